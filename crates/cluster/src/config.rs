@@ -1,0 +1,171 @@
+//! The cluster file: one TOML file, the same on every node.
+//!
+//! ```toml
+//! cluster = "orders"            # a node refuses peers and data folders of another cluster
+//!
+//! [[node]]                      # once for each node
+//! name = "us-east-0"
+//! region = "us-east"
+//! client = "10.0.0.5:6379"
+//! peer = "10.0.0.5:6380"
+//! http = "10.0.0.5:6381"        # optional
+//! data = "/var/lib/waybill"     # a relative path starts at this file's folder
+//! shards = [0]
+//!
+//! [round_trips.us-east]         # optional, in ms; decides which remote replica is nearest
+//! eu = 80
+//!
+//! [dial.eu]                     # optional: how nodes in eu reach a peer port that is behind NAT
+//! us-east-0 = "203.0.113.7:6380"
+//! ```
+//!
+//! A replica's lane is the position of its node among the nodes that host the shard, so the order
+//! of the `[[node]]` tables must never change.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+use serde::Deserialize;
+
+use crate::{Address, Limits, Tuning, validate};
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The cluster's id.
+    pub cluster: String,
+    /// A node's index is its position here.
+    #[serde(rename = "node")]
+    pub nodes: Vec<Node>,
+    #[serde(default)]
+    pub limits: Limits,
+    #[serde(default)]
+    pub tuning: Tuning,
+    #[serde(default)]
+    pub(crate) round_trips: BTreeMap<String, BTreeMap<String, u32>>,
+    #[serde(default)]
+    pub(crate) dial: BTreeMap<String, BTreeMap<String, Address>>,
+    /// For each shard, its nodes by lane.
+    #[serde(skip)]
+    hosts: Vec<Vec<usize>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Node {
+    pub name: String,
+    pub region: String,
+    /// Where it serves the Redis protocol.
+    pub client: Address,
+    /// Where it serves other nodes.
+    pub peer: Address,
+    /// Where it serves metrics, health and the live page.
+    pub http: Option<Address>,
+    pub data: PathBuf,
+    /// The shards of which it hosts a replica.
+    pub shards: Vec<usize>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot read the cluster file {}: {cause}", path.display())]
+    Unreadable { path: PathBuf, cause: io::Error },
+    #[error("{file}, line {line}: {message}")]
+    Invalid { file: String, line: usize, message: String },
+    #[error(
+        "the cluster file has no node named \"{0}\"; use the name of one of its [[node]] tables"
+    )]
+    NoSuchNode(String),
+}
+
+impl Config {
+    /// Reads and validates a cluster file, and anchors relative data folders at its folder.
+    pub fn load(path: &Path) -> Result<Config, Error> {
+        let text = fs::read_to_string(path)
+            .map_err(|cause| Error::Unreadable { path: path.to_owned(), cause })?;
+        let mut config = Config::parse_named(&text, &path.display().to_string())?;
+        let folder = path.parent().unwrap_or(Path::new(""));
+        for node in &mut config.nodes {
+            node.data = folder.join(&node.data);
+        }
+        Ok(config)
+    }
+
+    pub fn parse(text: &str) -> Result<Config, Error> {
+        Config::parse_named(text, "cluster file")
+    }
+
+    fn parse_named(text: &str, file: &str) -> Result<Config, Error> {
+        let invalid = |offset: usize, message: String| Error::Invalid {
+            file: file.to_owned(),
+            line: 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count(),
+            message,
+        };
+        let mut config: Config = toml::from_str(text).map_err(|error| {
+            invalid(error.span().map_or(0, |span| span.start), error.message().to_owned())
+        })?;
+        config.hosts = validate::check(&config)
+            .map_err(|mistake| invalid(mistake.offset_in(text), mistake.message))?;
+        Ok(config)
+    }
+
+    pub fn node_index(&self, name: &str) -> Result<usize, Error> {
+        let index = self.nodes.iter().position(|node| node.name == name);
+        index.ok_or_else(|| Error::NoSuchNode(name.to_owned()))
+    }
+
+    pub fn shard_count(&self) -> usize {
+        self.hosts.len()
+    }
+
+    /// The indexes of the nodes that host `shard`, by lane.
+    pub fn hosts(&self, shard: usize) -> &[usize] {
+        &self.hosts[shard]
+    }
+
+    pub fn lane_of(&self, shard: usize, node: usize) -> Option<usize> {
+        self.hosts[shard].iter().position(|&host| host == node)
+    }
+
+    /// Region names, in order of first appearance.
+    pub fn regions(&self) -> Vec<&str> {
+        let mut regions = Vec::new();
+        for node in &self.nodes {
+            if !regions.contains(&node.region.as_str()) {
+                regions.push(node.region.as_str());
+            }
+        }
+        regions
+    }
+
+    /// The round trip between two regions, if the file states it in either direction.
+    pub fn round_trip(&self, a: &str, b: &str) -> Option<Duration> {
+        let stated = |from: &str, to: &str| self.round_trips.get(from)?.get(to).copied();
+        let ms = if a == b { 0 } else { stated(a, b).or_else(|| stated(b, a))? };
+        Some(Duration::from_millis(ms.into()))
+    }
+
+    /// The address at which node `from` reaches the peer port of node `to`.
+    pub fn dial_address(&self, from: usize, to: usize) -> &Address {
+        let target = &self.nodes[to];
+        let table = self.dial.get(&self.nodes[from].region);
+        table.and_then(|table| table.get(&target.name)).unwrap_or(&target.peer)
+    }
+
+    /// For each shard, its lanes as seen from `node`, nearest first.
+    pub fn routes(&self, node: usize) -> Vec<Vec<usize>> {
+        let region = &self.nodes[node].region;
+        let route = |hosts: &Vec<usize>| {
+            let mut lanes: Vec<usize> = (0..hosts.len()).collect();
+            lanes.sort_by_key(|&lane| {
+                let host = &self.nodes[hosts[lane]];
+                let distance = self.round_trip(region, &host.region).unwrap_or(Duration::MAX);
+                (hosts[lane] != node, host.region != *region, distance)
+            });
+            lanes
+        };
+        self.hosts.iter().map(route).collect()
+    }
+}

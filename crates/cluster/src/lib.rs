@@ -1,0 +1,18 @@
+//! Where a key lives: its hash slot, the slot's shard, and the nodes that host the shard.
+//!
+//! Every node reads the same cluster file and derives the same placement from it, so nothing about
+//! placement is ever negotiated at run time.
+
+mod address;
+mod config;
+mod settings;
+mod slots;
+mod validate;
+
+pub use address::Address;
+pub use config::{Config, Error, Node};
+pub use settings::{Limits, Tuning};
+pub use slots::{SLOTS, shard_of, slot_of, slots_of};
+
+/// The most replicas that one shard may have.
+pub const REPLICAS_MAX: usize = 5;

@@ -1,0 +1,66 @@
+//! Hash slots, computed as Redis Cluster does, and their division among shards.
+
+use std::ops::Range;
+
+use crc::{CRC_16_XMODEM, Crc, Table};
+
+pub const SLOTS: usize = 16384;
+
+static CRC16: Crc<u16, Table<16>> = Crc::<u16, Table<16>>::new(&CRC_16_XMODEM);
+
+/// The slot of a key. If the key has a non-empty `{tag}`, only the tag counts.
+pub fn slot_of(key: &[u8]) -> u16 {
+    CRC16.checksum(hash_tag(key).unwrap_or(key)) % SLOTS as u16
+}
+
+fn hash_tag(key: &[u8]) -> Option<&[u8]> {
+    let rest = &key[memchr::memchr(b'{', key)? + 1..];
+    let tag = &rest[..memchr::memchr(b'}', rest)?];
+    (!tag.is_empty()).then_some(tag)
+}
+
+/// The shard that owns `slot` in a cluster of `shards` shards.
+pub fn shard_of(slot: u16, shards: usize) -> usize {
+    usize::from(slot) * shards / SLOTS
+}
+
+/// The contiguous slots that `shard` owns.
+pub fn slots_of(shard: usize, shards: usize) -> Range<u16> {
+    let first = |shard: usize| (shard * SLOTS).div_ceil(shards) as u16;
+    first(shard)..first(shard + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slots_match_redis() {
+        assert_eq!(slot_of(b"foo"), 12182);
+        assert_eq!(slot_of(b"123456789"), 0x31C3);
+        assert_eq!(slot_of(b""), 0);
+    }
+
+    #[test]
+    fn only_the_first_non_empty_tag_counts() {
+        assert_eq!(slot_of(b"a{foo}{bar}"), slot_of(b"foo"));
+        assert_eq!(slot_of(b"a{{foo}}"), slot_of(b"{foo"));
+        assert_eq!(hash_tag(b"a{}{foo}"), None);
+        assert_eq!(hash_tag(b"a}{foo"), None);
+    }
+
+    #[test]
+    fn shards_tile_the_slots() {
+        for shards in [1, 2, 3, 7, 60, 1000, SLOTS] {
+            let mut next = 0;
+            for shard in 0..shards {
+                let slots = slots_of(shard, shards);
+                assert_eq!(slots.start, next);
+                assert!(!slots.is_empty());
+                assert!(slots.clone().all(|slot| shard_of(slot, shards) == shard));
+                next = slots.end;
+            }
+            assert_eq!(usize::from(next), SLOTS);
+        }
+    }
+}

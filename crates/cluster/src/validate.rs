@@ -1,0 +1,168 @@
+//! The rules of a cluster file that its types cannot state. Each mistake names its line and a fix.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use toml::de::DeTable;
+
+use crate::{Config, REPLICAS_MAX, SLOTS};
+
+pub(crate) struct Mistake {
+    /// The keys and array indexes that lead to the wrong value.
+    path: Vec<String>,
+    pub message: String,
+}
+
+impl Mistake {
+    pub fn new(path: &[&str], message: impl Into<String>) -> Mistake {
+        Mistake {
+            path: path.iter().map(|&step| step.to_owned()).collect(),
+            message: message.into(),
+        }
+    }
+
+    pub fn in_node(index: usize, key: &str, message: impl Into<String>) -> Mistake {
+        Mistake::new(&["node", &index.to_string(), key], message)
+    }
+
+    /// Where the wrong value starts, or failing that the closest table around it.
+    pub fn offset_in(&self, text: &str) -> usize {
+        let Ok(root) = DeTable::parse(text) else { return 0 };
+        let Some(mut value) = root.get_ref().get(self.path[0].as_str()) else { return 0 };
+        for step in &self.path[1..] {
+            let inner = match step.parse::<usize>() {
+                Ok(index) if value.get_ref().is_array() => value.get_ref().get(index),
+                _ => value.get_ref().get(step.as_str()),
+            };
+            let Some(inner) = inner else { break };
+            value = inner;
+        }
+        value.span().start
+    }
+}
+
+/// Checks the whole file, and returns each shard's nodes by lane.
+pub(crate) fn check(config: &Config) -> Result<Vec<Vec<usize>>, Mistake> {
+    check_name(&config.cluster).map_err(|message| Mistake::new(&["cluster"], message))?;
+    if config.nodes.is_empty() {
+        return Err(Mistake::new(&["node"], "there are no nodes; add a [[node]] table"));
+    }
+    check_nodes(config)?;
+    check_routes(config)?;
+    check_settings(config)?;
+    place_shards(config)
+}
+
+/// Names end up in file names, log lines and metric labels, so they are kept plain.
+fn check_name(name: &str) -> Result<(), String> {
+    let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+    if plain && (1..=64).contains(&name.len()) && !name.starts_with('.') {
+        return Ok(());
+    }
+    Err(format!("\"{name}\" is not a name; use 1 to 64 letters, digits, '-', '_' or inner '.'"))
+}
+
+fn check_nodes(config: &Config) -> Result<(), Mistake> {
+    let mut names = HashSet::new();
+    let mut peers = HashMap::new();
+    for (index, node) in config.nodes.iter().enumerate() {
+        let mistake = |key, message: String| Mistake::in_node(index, key, message);
+        check_name(&node.name).map_err(|message| mistake("name", message))?;
+        check_name(&node.region).map_err(|message| mistake("region", message))?;
+        if !names.insert(&node.name) {
+            return Err(mistake("name", format!("two nodes are named {}; rename one", node.name)));
+        }
+        // Private networks of different regions may reuse an address, if [dial] tells them apart.
+        let scope = if config.dial.is_empty() { "" } else { node.region.as_str() };
+        if let Some(other) = peers.insert((scope, &node.peer), &node.name) {
+            let message = format!("{other} also has the address {}; change one", node.peer);
+            return Err(mistake("peer", message));
+        }
+        let http = node.http.as_ref();
+        if node.client == node.peer || http == Some(&node.client) || http == Some(&node.peer) {
+            return Err(mistake("client", "give client, peer and http a port each".into()));
+        }
+        if node.data.as_os_str().is_empty() {
+            return Err(mistake("data", "the data folder is empty; name a folder".into()));
+        }
+    }
+    Ok(())
+}
+
+fn check_routes(config: &Config) -> Result<(), Mistake> {
+    let regions = config.regions();
+    let check_region = |region: &str, path: &[&str]| {
+        if regions.contains(&region) {
+            return Ok(());
+        }
+        let known = regions.join(", ");
+        Err(Mistake::new(path, format!("no node is in region \"{region}\"; use one of {known}")))
+    };
+    for (from, row) in &config.round_trips {
+        for to in row.keys() {
+            check_region(from, &["round_trips", from])?;
+            check_region(to, &["round_trips", from, to])?;
+        }
+    }
+    for (region, table) in &config.dial {
+        check_region(region, &["dial", region])?;
+        for name in table.keys() {
+            let unknown =
+                |error: crate::Error| Mistake::new(&["dial", region, name], error.to_string());
+            config.node_index(name).map_err(unknown)?;
+        }
+    }
+    Ok(())
+}
+
+fn check_settings(config: &Config) -> Result<(), Mistake> {
+    let (limits, tuning) = (&config.limits, &config.tuning);
+    if limits.max_clients == 0 {
+        return Err(Mistake::new(&["limits", "max_clients"], "allow at least one client"));
+    }
+    if limits.max_value > limits.max_request {
+        let message = "max_value is above max_request; raise max_request too";
+        return Err(Mistake::new(&["limits", "max_value"], message));
+    }
+    if tuning.beat_interval.is_some_and(|interval| interval.is_zero()) {
+        let message = "beat_interval is zero; write one such as \"5ms\"";
+        return Err(Mistake::new(&["tuning", "beat_interval"], message));
+    }
+    if let Some(patience) = tuning.suspect_after
+        && patience <= 2 * tuning.beat_interval.unwrap_or_default()
+    {
+        let message = "one late beat would close a lane; make suspect_after several beat intervals";
+        return Err(Mistake::new(&["tuning", "suspect_after"], message));
+    }
+    Ok(())
+}
+
+fn place_shards(config: &Config) -> Result<Vec<Vec<usize>>, Mistake> {
+    let mut hosts: BTreeMap<usize, Vec<usize>> = BTreeMap::new();
+    for (index, node) in config.nodes.iter().enumerate() {
+        let mistake = |message: String| Err(Mistake::in_node(index, "shards", message));
+        if node.shards.is_empty() {
+            return mistake(format!("{} hosts nothing; list a shard, as in [0]", node.name));
+        }
+        for &shard in &node.shards {
+            let nodes = hosts.entry(shard).or_default();
+            if shard >= SLOTS {
+                return mistake(format!("there is no shard {shard}; use 0 to {}", SLOTS - 1));
+            } else if nodes.contains(&index) {
+                return mistake(format!("shard {shard} is listed twice; list it once"));
+            } else if nodes.len() == REPLICAS_MAX {
+                return mistake(format!(
+                    "shard {shard} has over {REPLICAS_MAX} replicas; drop one"
+                ));
+            }
+            nodes.push(index);
+        }
+    }
+    for (expected, (&shard, nodes)) in hosts.iter().enumerate() {
+        if shard != expected {
+            let message =
+                format!("no node hosts shard {expected}; number shards from 0, with no gap");
+            return Err(Mistake::in_node(nodes[0], "shards", message));
+        }
+    }
+    Ok(hosts.into_values().collect())
+}

@@ -1,0 +1,67 @@
+use std::time::Duration;
+
+use waybill_cluster::Config;
+
+const FILE: &str = r#"cluster = "test"
+[[node]]
+name = "a"
+region = "us"
+client = "127.0.0.1:1"
+peer = "127.0.0.1:2"
+data = "a"
+shards = [0, 1]
+[[node]]
+name = "b"
+region = "ap"
+client = "b.example:1"
+peer = "b.example:2"
+data = "b"
+shards = [0]
+[[node]]
+name = "c"
+region = "eu"
+client = "[::1]:1"
+peer = "[::1]:2"
+data = "c"
+shards = [1, 0]
+[round_trips]
+us = { ap = 150 }
+eu = { us = 80 }
+[dial.eu]
+a = "10.0.0.1:9"
+[limits]
+max_memory = "2 MiB"
+[tuning]
+beat_interval = "3ms"
+"#;
+
+#[test]
+fn placement_follows_the_file() {
+    let config = Config::parse(FILE).unwrap();
+    assert_eq!(config.shard_count(), 2);
+    assert_eq!(config.hosts(1), [0, 2]);
+    assert_eq!(config.lane_of(1, 2), Some(1));
+    assert_eq!(config.routes(0), [vec![0, 2, 1], vec![0, 1]]);
+    assert_eq!(config.dial_address(2, 0).as_str(), "10.0.0.1:9");
+    assert_eq!(config.dial_address(1, 0).as_str(), "127.0.0.1:2");
+    assert_eq!(config.limits.max_memory, 2 << 20);
+    assert_eq!(config.tuning.beat_interval, Some(Duration::from_millis(3)));
+}
+
+#[test]
+fn a_mistake_names_its_line_and_fix() {
+    for (right, wrong, line, advice) in [
+        ("data = \"b\"", "dta = \"b\"", 14, "expected one of"),
+        ("name = \"c\"", "name = \"a\"", 17, "rename one"),
+        ("b.example:2", "b.example", 13, "host:port"),
+        ("shards = [0]", "shards = [0, 3]", 15, "no node hosts shard 2"),
+        ("shards = [0]", "shards = [0, 0]", 15, "list it once"),
+        ("us = 80", "usa = 80", 25, "use one of us, ap, eu"),
+        ("a = \"10", "z = \"10", 27, "no node named"),
+        ("2 MiB", "0", 29, "64 MiB"),
+        ("3ms", "0s", 31, "5ms"),
+    ] {
+        let error = Config::parse(&FILE.replace(right, wrong)).unwrap_err().to_string();
+        assert!(error.contains(&format!("line {line}:")) && error.contains(advice), "{error}");
+    }
+}
