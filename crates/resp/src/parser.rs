@@ -1,0 +1,164 @@
+//! The request parser.
+//!
+//! A request is a flat array of bulk strings, or one inline line. The parser remembers how far it
+//! has read, so a request that arrives a byte at a time still costs linear time, and it allocates
+//! only for bytes that have arrived, never for a length that the client merely announces.
+
+use crate::{ProtocolError, inline, parse_integer};
+use bytes::{Buf, Bytes, BytesMut};
+use smallvec::SmallVec;
+use std::ops::Range;
+
+/// A command's name and arguments. Never empty.
+pub type Args = SmallVec<[Bytes; 4]>;
+
+/// What one request may hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    pub max_args: usize,
+    pub max_bulk_bytes: usize,
+    pub max_request_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Limits { max_args: 1 << 20, max_bulk_bytes: 16 << 20, max_request_bytes: 32 << 20 }
+    }
+}
+
+const INLINE_BYTES_MAX: usize = 64 << 10;
+/// A marker, a sign, 19 digits and a line ending.
+const HEADER_BYTES_MAX: usize = 23;
+
+/// One connection's place in its stream of requests.
+#[derive(Debug, Default)]
+pub struct Parser {
+    /// How much of the unfinished request has been examined.
+    position: usize,
+    /// Arguments still to come. Zero between requests.
+    missing: usize,
+    spans: SmallVec<[Range<usize>; 4]>,
+}
+
+impl Parser {
+    /// Takes one whole request off the front of `input`, or returns `None` and leaves the
+    /// unfinished one there. Between calls the caller may only append to `input`.
+    pub fn parse(
+        &mut self,
+        input: &mut BytesMut,
+        limits: Limits,
+    ) -> Result<Option<Args>, ProtocolError> {
+        loop {
+            let request = match input.first() {
+                None => None,
+                Some(b'*') => self.parse_array(input, limits)?,
+                Some(_) => self.parse_inline(input, limits)?,
+            };
+            // Redis skips empty requests without a reply.
+            if !request.as_ref().is_some_and(Args::is_empty) {
+                return Ok(request);
+            }
+        }
+    }
+
+    fn parse_array(
+        &mut self,
+        input: &mut BytesMut,
+        limits: Limits,
+    ) -> Result<Option<Args>, ProtocolError> {
+        if self.position == 0 {
+            const INVALID: &str = "invalid multibulk length";
+            let Some((count, used)) = header(input, INVALID)? else { return Ok(None) };
+            self.missing = usize::try_from(count).unwrap_or(0);
+            if self.missing > limits.max_args {
+                return Err(ProtocolError::new(INVALID));
+            }
+            self.position = used;
+        }
+        while self.missing > 0 {
+            let Some(span) = bulk(input, self.position, limits)? else { return Ok(None) };
+            self.position = span.end + 2;
+            self.missing -= 1;
+            self.spans.push(span);
+        }
+        let mut request = input.split_to(std::mem::take(&mut self.position)).freeze();
+        let last = self.spans.pop();
+        let mut args: Args = self.spans.drain(..).map(|span| request.slice(span)).collect();
+        // The last argument inherits the request's reference, which saves two atomic operations.
+        if let Some(span) = last {
+            request.truncate(span.end);
+            request.advance(span.start);
+            args.push(request);
+        }
+        if self.spans.spilled() {
+            self.spans = SmallVec::new();
+        }
+        Ok(Some(args))
+    }
+
+    fn parse_inline(
+        &mut self,
+        input: &mut BytesMut,
+        limits: Limits,
+    ) -> Result<Option<Args>, ProtocolError> {
+        let end = memchr::memchr(b'\n', &input[self.position..]).map(|at| self.position + at);
+        if end.unwrap_or(input.len()) > INLINE_BYTES_MAX.min(limits.max_request_bytes) {
+            return Err(ProtocolError::new("too big inline request"));
+        }
+        let Some(end) = end else {
+            self.position = input.len();
+            return Ok(None);
+        };
+        let args = inline::split(&input[..end])
+            .ok_or_else(|| ProtocolError::new("unbalanced quotes in request"))?;
+        if args.len() > limits.max_args || args.iter().any(|a| a.len() > limits.max_bulk_bytes) {
+            return Err(ProtocolError::new("too big inline request"));
+        }
+        input.advance(end + 1);
+        self.position = 0;
+        Ok(Some(args))
+    }
+}
+
+/// Finds the body of the bulk string that starts at `at`, once all of it has arrived.
+#[inline]
+fn bulk(input: &[u8], at: usize, limits: Limits) -> Result<Option<Range<usize>>, ProtocolError> {
+    const INVALID: &str = "invalid bulk length";
+    match input.get(at) {
+        None => return Ok(None),
+        Some(b'$') => {}
+        Some(&other) => {
+            return Err(ProtocolError::new(format!("expected '$', got '{}'", char::from(other))));
+        }
+    }
+    let Some((length, used)) = header(&input[at..], INVALID)? else { return Ok(None) };
+    let length = usize::try_from(length).ok().filter(|length| *length <= limits.max_bulk_bytes);
+    let start = at + used;
+    let end = start + length.ok_or_else(|| ProtocolError::new(INVALID))?;
+    if end + 2 > limits.max_request_bytes {
+        return Err(ProtocolError::new("too big request"));
+    }
+    match input.get(end..end + 2) {
+        None => Ok(None),
+        Some(b"\r\n") => Ok(Some(start..end)),
+        Some(_) => Err(ProtocolError::new("bulk string is longer than its length")),
+    }
+}
+
+/// Reads a line such as `$12`, and returns its number and its size.
+#[inline]
+fn header(input: &[u8], invalid: &'static str) -> Result<Option<(i64, usize)>, ProtocolError> {
+    if let [_, digit @ b'0'..=b'9', b'\r', b'\n', ..] = input {
+        return Ok(Some(((digit - b'0').into(), 4)));
+    }
+    match input.iter().take(HEADER_BYTES_MAX).position(|byte| *byte == b'\n') {
+        None if input.len() < HEADER_BYTES_MAX => Ok(None),
+        Some(end)
+            if let [_, digits @ .., b'\r'] = &input[..end]
+                && let Some(number) = parse_integer(digits) =>
+        {
+            Ok(Some((number, end + 1)))
+        }
+        _ => Err(ProtocolError::new(invalid)),
+    }
+}
