@@ -17,6 +17,15 @@
 //!
 //! [dial.eu]                     # optional: how nodes in eu reach a peer port that is behind NAT
 //! us-east-0 = "203.0.113.7:6380"
+//!
+//! [security]                    # needed to listen beyond loopback, as is a user
+//! certificates = "certs"
+//! client_tls = true
+//!
+//! [[user]]
+//! name = "worker"
+//! role = "read-write"           # or "read-only" or "admin"
+//! password_hash = "$argon2id$..."
 //! ```
 //!
 //! A replica's lane is the position of its node among the nodes that host the shard, so the order
@@ -29,7 +38,7 @@ use std::{fs, io};
 
 use serde::Deserialize;
 
-use crate::{Address, Limits, Tuning, validate};
+use crate::{Address, Limits, Security, Tuning, User, validate};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -43,6 +52,11 @@ pub struct Config {
     pub limits: Limits,
     #[serde(default)]
     pub tuning: Tuning,
+    #[serde(default)]
+    pub security: Security,
+    /// With none, every client is an admin and needs no password.
+    #[serde(default, rename = "user")]
+    pub users: Vec<User>,
     #[serde(default)]
     pub(crate) round_trips: BTreeMap<String, BTreeMap<String, u32>>,
     #[serde(default)]
@@ -90,6 +104,7 @@ impl Config {
         for node in &mut config.nodes {
             node.data = folder.join(&node.data);
         }
+        config.security.certificates = config.security.certificates.map(|path| folder.join(path));
         Ok(config)
     }
 

@@ -5,12 +5,14 @@
 
 mod address;
 mod config;
+mod security;
 mod settings;
 mod slots;
 mod validate;
 
 pub use address::Address;
 pub use config::{Config, Error, Node};
+pub use security::{Role, Security, User};
 pub use settings::{Limits, Tuning};
 pub use slots::{SLOTS, shard_of, slot_of, slots_of};
 

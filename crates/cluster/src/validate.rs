@@ -49,11 +49,12 @@ pub(crate) fn check(config: &Config) -> Result<Vec<Vec<usize>>, Mistake> {
     check_nodes(config)?;
     check_routes(config)?;
     check_settings(config)?;
+    crate::security::check(config)?;
     place_shards(config)
 }
 
 /// Names end up in file names, log lines and metric labels, so they are kept plain.
-fn check_name(name: &str) -> Result<(), String> {
+pub(crate) fn check_name(name: &str) -> Result<(), String> {
     let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
     if plain && (1..=64).contains(&name.len()) && !name.starts_with('.') {
         return Ok(());

@@ -65,3 +65,22 @@ fn a_mistake_names_its_line_and_fix() {
         assert!(error.contains(&format!("line {line}:")) && error.contains(advice), "{error}");
     }
 }
+
+#[test]
+fn a_mistake_in_security_names_its_line_and_never_a_password() {
+    let secure = format!(
+        "{FILE}[security]\nclient_tls = true\ncertificates = \"certs\"\n\
+         [[user]]\nname = \"app\"\nrole = \"admin\"\npassword_hash = \"$argon2id$x\"\n"
+    );
+    assert!(!format!("{:?}", Config::parse(&secure).unwrap()).contains("argon2"));
+    for (right, wrong, line, advice) in [
+        ("certificates = \"certs\"", "", 33, "name their folder"),
+        ("\"admin\"", "\"root\"", 37, "read-write"),
+        ("$argon2id$x", "hunter2", 38, "waybill hash-password"),
+        ("name = \"b\"", "name = \"B.1\"", 10, "lower-case"),
+    ] {
+        let error = Config::parse(&secure.replace(right, wrong)).unwrap_err().to_string();
+        assert!(error.contains(&format!("line {line}:")) && error.contains(advice), "{error}");
+        assert!(!error.contains("hunter2"));
+    }
+}

@@ -1,0 +1,92 @@
+//! The cluster file's `[security]` and `[[user]]` tables.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use serde::Deserialize;
+
+use crate::Config;
+use crate::validate::{Mistake, check_name};
+
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Security {
+    /// The folder with `ca.pem`, `NODE.pem` and `NODE.key`. Turns on mutual TLS between nodes.
+    pub certificates: Option<PathBuf>,
+    /// The client port speaks TLS, and nothing else.
+    pub client_tls: bool,
+    /// Lets a node listen beyond loopback without users or certificates.
+    pub trust_everyone_on_the_network: bool,
+}
+
+#[derive(Clone, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct User {
+    pub name: String,
+    pub role: Role,
+    /// From `waybill hash-password`.
+    pub password_hash: String,
+}
+
+/// Each role may do all that the ones before it may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Role {
+    ReadOnly,
+    ReadWrite,
+    Admin,
+}
+
+impl fmt::Debug for User {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} ({:?})", self.name, self.role)
+    }
+}
+
+impl Config {
+    /// The DNS name that a node's certificate must carry.
+    pub fn certified_name(&self, node: usize) -> String {
+        format!("{}.{}.waybill", self.nodes[node].name, self.cluster)
+    }
+}
+
+pub(crate) fn check(config: &Config) -> Result<(), Mistake> {
+    let security = &config.security;
+    if security.client_tls && security.certificates.is_none() {
+        let message = "client_tls needs certificates; name their folder in `certificates`";
+        return Err(Mistake::new(&["security", "client_tls"], message));
+    }
+    for (index, user) in config.users.iter().enumerate() {
+        let mistake =
+            |key, message: String| Mistake::new(&["user", &index.to_string(), key], message);
+        check_name(&user.name).map_err(|message| mistake("name", message))?;
+        if config.users[..index].iter().any(|other| other.name == user.name) {
+            return Err(mistake("name", format!("two users are named {}; rename one", user.name)));
+        }
+        // The value is not repeated: it may well be the password itself.
+        if !user.password_hash.starts_with("$argon2id$") {
+            let message = "this is not an Argon2id hash; make one with `waybill hash-password`";
+            return Err(mistake("password_hash", message.into()));
+        }
+    }
+    if security.certificates.is_some() {
+        check_certified_names(config)?;
+    }
+    Ok(())
+}
+
+/// Names in certificates ignore case, and their dots are what tells the node from the cluster.
+fn check_certified_names(config: &Config) -> Result<(), Mistake> {
+    let fits = |name: &str| {
+        let plain = |byte: u8| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'-';
+        name.len() < 64 && name.bytes().all(plain) && name.trim_matches('-') == name
+    };
+    let message = "this name goes into certificates; use lower-case letters, digits and inner '-'";
+    if !fits(&config.cluster) {
+        return Err(Mistake::new(&["cluster"], message));
+    }
+    match config.nodes.iter().position(|node| !fits(&node.name)) {
+        Some(index) => Err(Mistake::in_node(index, "name", message)),
+        None => Ok(()),
+    }
+}
