@@ -1,0 +1,163 @@
+//! A node's data folder: whose it is, who is using it, and where each shard's files lie.
+//!
+//! ```text
+//! lock               held by the one process that uses the folder
+//! identity           the cluster, node and layout that the data belongs to
+//! shard-3/           one replica's log and checkpoint
+//! shard-3.set-aside/ what that folder held when it was last found damaged, or was replaced
+//! ```
+
+use std::collections::BTreeMap;
+use std::fs::{self, TryLockError};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use prost::Message;
+
+use crate::disk::{Disk, RealDisk};
+use crate::{Error, sealed};
+
+const MAGIC: &[u8; 4] = b"WBID";
+/// The second is a spare, so that one flipped bit does not make the folder nobody's.
+const IDENTITY_NAMES: [&str; 2] = ["identity", "identity.copy"];
+
+/// What must not change for as long as a folder's data is used.
+#[derive(Clone, PartialEq, Message)]
+pub struct Identity {
+    #[prost(string, tag = "1")]
+    pub cluster: String,
+    #[prost(string, tag = "2")]
+    pub node: String,
+    /// The number of shards in the cluster, which decides the slots of each.
+    #[prost(uint64, tag = "3")]
+    pub shards: u64,
+    /// For each hosted shard, this node's lane.
+    #[prost(btree_map = "uint64, uint64", tag = "4")]
+    pub lanes: BTreeMap<u64, u64>,
+    /// For each hosted shard, its number of replicas.
+    #[prost(btree_map = "uint64, uint64", tag = "5")]
+    pub replicas: BTreeMap<u64, u64>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum FolderError {
+    #[error("it is in use by another process: stop that one, or give this node its own folder")]
+    InUse,
+    #[error("it belongs to cluster \"{found}\", not \"{wanted}\": give this node an empty folder")]
+    OtherCluster { found: String, wanted: String },
+    #[error("it belongs to node \"{found}\", not \"{wanted}\": give this node its own folder")]
+    OtherNode { found: String, wanted: String },
+    #[error(
+        "it was written for another layout: restore the number of shards, and the number and order \
+         of each shard's hosts, that the cluster file had then"
+    )]
+    OtherLayout,
+    #[error(
+        "it holds data but no readable identity, so it may be anyone's: give this node an empty \
+         folder, and it will copy its data from its peers"
+    )]
+    Anonymous,
+    #[error(transparent)]
+    Store(#[from] Error),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// A data folder, locked until this is dropped or the process ends.
+pub struct Folder {
+    path: PathBuf,
+    disk: RealDisk,
+    _lock: fs::File,
+}
+
+impl Folder {
+    /// Locks the folder and checks that it is `identity`'s. An absent or empty one becomes so.
+    pub fn open(path: &Path, identity: &Identity) -> Result<Folder, FolderError> {
+        let disk = RealDisk::new(path)?;
+        let lock = fs::File::options().create(true).append(true).open(path.join("lock"))?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => FolderError::InUse,
+            TryLockError::Error(error) => error.into(),
+        })?;
+        let folder = Folder { path: path.to_owned(), disk, _lock: lock };
+        folder.claim(identity)?;
+        Ok(folder)
+    }
+
+    pub fn shard_path(&self, shard: usize) -> PathBuf {
+        self.path.join(format!("shard-{shard}"))
+    }
+
+    pub fn shard(&self, shard: usize) -> io::Result<RealDisk> {
+        RealDisk::new(&self.shard_path(shard))
+    }
+
+    /// Moves a shard's files out of the way in one atomic step, and says where to. Only the latest
+    /// such copy is kept.
+    pub fn set_aside(&self, shard: usize) -> io::Result<PathBuf> {
+        let aside = self.shard_path(shard).with_extension("set-aside");
+        remove_if_present(&aside)?;
+        fs::rename(self.shard_path(shard), &aside)?;
+        self.disk.sync_folder()?;
+        Ok(aside)
+    }
+
+    /// An empty folder in which to prepare a shard's files for [`Folder::adopt_staged`].
+    pub fn stage(&self, shard: usize) -> io::Result<RealDisk> {
+        let staged = self.shard_path(shard).with_extension("staged");
+        remove_if_present(&staged)?;
+        RealDisk::new(&staged)
+    }
+
+    /// Makes the staged files the shard's, which must have none.
+    pub fn adopt_staged(&self, shard: usize) -> io::Result<()> {
+        fs::rename(self.shard_path(shard).with_extension("staged"), self.shard_path(shard))?;
+        self.disk.sync_folder()
+    }
+
+    fn claim(&self, wanted: &Identity) -> Result<(), FolderError> {
+        let mut unreadable = Vec::new();
+        for name in IDENTITY_NAMES {
+            match self.read_identity(name) {
+                Ok(found) => compare(found, wanted)?,
+                Err(Error::Damaged { .. }) => unreadable.push(name),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        let has_data = self.disk.list()?.iter().any(|name| name.starts_with("shard-"));
+        if has_data && unreadable.len() == IDENTITY_NAMES.len() {
+            return Err(FolderError::Anonymous);
+        }
+        for name in &unreadable {
+            let mut file = self.disk.create(name)?;
+            file.write_at(0, &sealed::seal(MAGIC, &wanted.encode_to_vec()))?;
+            file.sync()?;
+        }
+        Ok(self.disk.sync_folder()?)
+    }
+
+    fn read_identity(&self, name: &str) -> crate::Result<Identity> {
+        let file = self.disk.read(name).map_err(Error::reading(name))?;
+        Identity::decode(sealed::unseal(MAGIC, name, file)?)
+            .map_err(|problem| Error::damaged(name, problem))
+    }
+}
+
+fn compare(found: Identity, wanted: &Identity) -> Result<(), FolderError> {
+    if found.cluster != wanted.cluster {
+        Err(FolderError::OtherCluster { found: found.cluster, wanted: wanted.cluster.clone() })
+    } else if found.node != wanted.node {
+        Err(FolderError::OtherNode { found: found.node, wanted: wanted.node.clone() })
+    } else if found != *wanted {
+        Err(FolderError::OtherLayout)
+    } else {
+        Ok(())
+    }
+}
+
+fn remove_if_present(folder: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        outcome => outcome,
+    }
+}

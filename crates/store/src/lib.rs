@@ -1,0 +1,97 @@
+//! What one replica keeps on disk: a [`Log`] of records, and [`Checkpoints`] that replace its front.
+//!
+//! Everything here is opaque bytes behind the [`Disk`] trait. There are no threads and no clock, so
+//! the simulator runs this very code on a [`SimulatedDisk`].
+//!
+//! ```text
+//! log-0000000000000000   segments, named for the log position at which they begin
+//! log-0000000004000123
+//! pack-0000000000000007  the checkpoint's parts, many to a file, never changed once written
+//! manifest               where each part lies, and the position from which the log is still needed
+//! ```
+//!
+//! [`open`] tells three states apart. Work that a crash interrupted was never reported durable, and
+//! is cleared away. Bytes that were durable and have changed are [`Error::Damaged`], and nothing is
+//! touched. Files of a newer release are [`Error::Newer`].
+//!
+//! Two things are taken on trust: that `fsync` tells the truth, and that a power cut leaves each
+//! 512-byte sector either old or new. A disk that breaks them looks old or damaged, and the
+//! protocol above survives both.
+
+mod checkpoint;
+mod disk;
+mod error;
+mod folder;
+mod log;
+mod sealed;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+pub use checkpoint::{Checkpoints, Draft, PartId};
+pub use disk::{Disk, File, RealDisk, SimulatedDisk};
+pub use error::{Error, Result};
+pub use folder::{Folder, FolderError, Identity};
+pub use log::{Log, Position};
+
+/// The version of every file format in this crate.
+pub const FORMAT: u32 = 1;
+
+/// File sizes. They may change from one start to the next.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// A log segment is closed once it holds this much.
+    pub segment_bytes: u64,
+    /// How far a small append zeroes the file ahead of itself; 0 turns that off.
+    pub zero_ahead_bytes: usize,
+    /// A pack is closed at the first part boundary past this size.
+    pub pack_bytes: u64,
+    /// The most space that replaced parts may hold on to in packs that are still in use.
+    pub garbage_bytes: u64,
+    /// A checkpoint syncs after this much, so that the log's sync never queues behind more.
+    pub flush_bytes: u64,
+    /// Marks log frames. Clients must not be able to guess it, or a value could pose as a frame.
+    pub salt: u64,
+}
+
+impl Options {
+    /// Sizes for a replica that may use `log_bytes` of disk beyond two copies of its data.
+    pub fn new(log_bytes: u64, salt: u64) -> Options {
+        let segment_bytes = (log_bytes / 16).clamp(1, 16 << 20);
+        Options {
+            segment_bytes,
+            zero_ahead_bytes: (segment_bytes / 16).min(256 << 10) as usize,
+            pack_bytes: (log_bytes / 16).clamp(1, 64 << 20),
+            garbage_bytes: log_bytes / 16,
+            flush_bytes: 4 << 20,
+            salt,
+        }
+    }
+}
+
+/// A replica's files after recovery.
+pub struct Opened {
+    pub log: Log,
+    pub checkpoints: Checkpoints,
+    /// What the last checkpoint was committed with, if there is one.
+    pub head: Option<Vec<Bytes>>,
+    /// Every record appended since that checkpoint's position, in order.
+    pub records: Vec<Bytes>,
+    /// Whether the log ended in an append that a crash had cut short.
+    pub torn_tail: bool,
+}
+
+/// Recovers the files on `disk`, which may be empty. All that it returns is durable.
+///
+/// The checkpoint's parts are verified later, as [`Checkpoints::read`] reads them.
+pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Opened> {
+    // A killed process may have left a rename that we can see but that a power cut would undo.
+    disk.sync_folder().map_err(Error::io("sync", "the folder"))?;
+    let (checkpoints, head) = Checkpoints::open(disk.clone(), options)?;
+    let replay = log::replay(&*disk, head.is_some().then(|| checkpoints.log_position()))?;
+    let log = Log::resume(disk, options, replay.tail.as_ref())?;
+    checkpoints.remove_unused()?;
+    let torn_tail = replay.tail.is_some_and(|tail| tail.torn);
+    Ok(Opened { log, checkpoints, head, records: replay.records, torn_tail })
+}

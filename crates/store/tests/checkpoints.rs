@@ -1,0 +1,49 @@
+//! What checkpoints cost: bytes written, syncs, and space.
+
+use std::sync::Arc;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use waybill_store::{Opened, Options, PartId, SimulatedDisk};
+
+const PART_BYTES: u64 = 1000;
+
+fn open(disk: &SimulatedDisk, log_bytes: u64) -> Opened {
+    waybill_store::open(Arc::new(disk.clone()), Options::new(log_bytes, 7)).unwrap()
+}
+
+fn checkpoint(opened: &mut Opened, changed: impl IntoIterator<Item = PartId>) -> usize {
+    let (mut draft, wanted) = opened.checkpoints.begin(changed).unwrap();
+    for &part in &wanted {
+        draft.write(part, &[0; PART_BYTES as usize - 8]).unwrap();
+    }
+    draft.commit(Vec::new(), opened.log.end()).unwrap();
+    wanted.len()
+}
+
+#[test]
+fn sixteen_thousand_parts_take_a_few_syncs_and_only_changed_ones_are_written_again() {
+    let disk = SimulatedDisk::default();
+    let mut opened = open(&disk, 1 << 30);
+    let syncs = disk.syncs();
+    checkpoint(&mut opened, 0..16384);
+    assert!(disk.syncs() - syncs <= 8);
+    assert_eq!(checkpoint(&mut opened, [5, 9000]), 2);
+}
+
+#[test]
+fn any_churn_fits_in_twice_the_data_and_the_log_size() {
+    let (parts, log_bytes) = (1000, 200_000);
+    let disk = SimulatedDisk::default();
+    disk.set_capacity(Some(2 * u64::from(parts) * PART_BYTES + log_bytes));
+    let mut opened = open(&disk, log_bytes);
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    checkpoint(&mut opened, 0..parts);
+    for _ in 0..200 {
+        for _ in 0..log_bytes / 2 / 1000 {
+            opened.log.append(&[vec![1; 972].into()]).unwrap();
+        }
+        let share = random.random::<f64>().powi(3);
+        checkpoint(&mut opened, (0..parts).filter(|_| random.random_bool(share)));
+    }
+}

@@ -1,0 +1,227 @@
+//! Runs a writer on the simulated disk, breaks the disk in every way, and reads it back.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use waybill_store::{Disk, Error, Opened, Options, PartId, Result, SimulatedDisk};
+
+const OPTIONS: Options = Options {
+    segment_bytes: 3000,
+    zero_ahead_bytes: 2048,
+    pack_bytes: 2000,
+    garbage_bytes: 1500,
+    flush_bytes: 1200,
+    salt: 0x5eed_5a17_0bad_cafe,
+};
+
+/// The state that the log describes: each record replaces the part named by its first byte.
+type State = BTreeMap<PartId, Vec<u8>>;
+
+fn apply(state: &mut State, records: &[Bytes]) {
+    state.extend(records.iter().map(|record| (PartId::from(record[0]), record.to_vec())));
+}
+
+fn recover(disk: &SimulatedDisk) -> Result<(Opened, State)> {
+    let opened = waybill_store::open(Arc::new(disk.clone()), OPTIONS)?;
+    let mut state = State::new();
+    for part in opened.checkpoints.parts() {
+        opened.checkpoints.read(part, |chunk| {
+            state.entry(part).or_default().extend(chunk);
+            Ok::<_, Infallible>(())
+        })?;
+    }
+    apply(&mut state, &opened.records);
+    Ok((opened, state))
+}
+
+/// What a reader may find: all that was reported durable, with or without the append under way.
+#[derive(Clone, Default)]
+struct Writer {
+    durable: State,
+    in_flight: Vec<Bytes>,
+}
+
+impl Writer {
+    fn recover(&mut self, disk: &SimulatedDisk) -> Result<Opened> {
+        let (opened, found) = recover(disk).inspect_err(|error| {
+            assert!(matches!(error, Error::Io { .. }), "a crash passed for damage: {error}");
+        })?;
+        let in_flight = std::mem::take(&mut self.in_flight);
+        if found != self.durable {
+            apply(&mut self.durable, &in_flight);
+        }
+        assert!(found == self.durable, "recovery lost or invented data");
+        Ok(opened)
+    }
+
+    fn run(&mut self, disk: &SimulatedDisk, seed: u64, appends: usize) -> Result<()> {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let Opened { mut log, mut checkpoints, records, .. } = self.recover(disk)?;
+        let mut changed: Vec<PartId> = records.iter().map(|record| record[0].into()).collect();
+        for _ in 0..appends {
+            self.in_flight = (0..random.random_range(1..4)).map(|_| record(&mut random)).collect();
+            log.append(&self.in_flight)?;
+            changed.extend(self.in_flight.iter().map(|record| PartId::from(record[0])));
+            apply(&mut self.durable, &std::mem::take(&mut self.in_flight));
+            if random.random_ratio(1, 6) {
+                let (mut draft, wanted) = checkpoints.begin(changed.drain(..))?;
+                for part in wanted {
+                    self.durable[&part]
+                        .chunks(300)
+                        .try_for_each(|chunk| draft.write(part, chunk))?;
+                }
+                draft.commit(vec![Bytes::from_static(b"head")], log.end())?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn record(random: &mut ChaCha8Rng) -> Bytes {
+    let longest = [40, 1200][random.random_range(0..2)];
+    let mut record: Vec<u8> =
+        (0..random.random_range(1..longest)).map(|_| random.random()).collect();
+    record[0] %= 24;
+    record.into()
+}
+
+fn filled(seed: u64) -> (SimulatedDisk, Writer) {
+    let (disk, mut writer) = (SimulatedDisk::default(), Writer::default());
+    writer.run(&disk, seed, 30).unwrap();
+    (disk, writer)
+}
+
+#[test]
+fn a_power_cut_at_any_step_loses_nothing_durable() {
+    for seed in 0..12 {
+        for step in 0.. {
+            let (disk, mut writer) = (SimulatedDisk::default(), Writer::default());
+            disk.fail_after(Some(step));
+            if writer.run(&disk, seed, 30).is_ok() {
+                assert!(step > 100);
+                break;
+            }
+            for cut in 0..6 {
+                let (disk, mut writer) = (disk.copy(), writer.clone());
+                disk.cut_power(step * 6 + cut);
+                writer.run(&disk, cut, 3).unwrap();
+                writer.recover(&disk).unwrap();
+            }
+        }
+    }
+}
+
+/// A killed process leaves its unsynced writes visible, and the power may go only later.
+#[test]
+fn kills_failed_syncs_and_power_cuts_in_any_mix_lose_nothing() {
+    for seed in 0..400 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (disk, mut writer) = (SimulatedDisk::default(), Writer::default());
+        for _ in 0..40 {
+            let most_steps = [8, 60][random.random_range(0..2)];
+            disk.fail_after(Some(random.random_range(0..most_steps)));
+            writer.run(&disk, random.random(), 1000).unwrap_err();
+            if random.random() {
+                disk.cut_power(random.random());
+            }
+        }
+        disk.cut_power(seed);
+        writer.recover(&disk).unwrap();
+    }
+}
+
+#[test]
+fn a_full_disk_loses_nothing_and_works_again_with_room() {
+    for capacity in (0..16_000).step_by(53) {
+        let (disk, mut writer) = (SimulatedDisk::default(), Writer::default());
+        disk.set_capacity(Some(capacity));
+        assert!(writer.run(&disk, capacity, 1000).unwrap_err().is_disk_full());
+        assert!(writer.run(&disk, capacity, 1000).unwrap_err().is_disk_full());
+        disk.set_capacity(None);
+        writer.run(&disk, capacity, 10).unwrap();
+        disk.cut_power(capacity);
+        writer.recover(&disk).unwrap();
+    }
+}
+
+fn assert_intact_or_damaged(disk: &SimulatedDisk, writer: &Writer) -> bool {
+    match recover(disk) {
+        Ok((_, found)) => assert!(found == writer.durable, "damage went unnoticed"),
+        Err(Error::Damaged { .. }) => return true,
+        Err(error) => panic!("{error}"),
+    }
+    false
+}
+
+/// The last append included: its receipt shows that it was not torn.
+#[test]
+fn a_flipped_bit_is_reported_unless_nothing_uses_it() {
+    let mut reported = 0;
+    for seed in 0..20 {
+        let (disk, writer) = filled(seed);
+        for flip in 0..500 {
+            let disk = disk.copy();
+            disk.flip_bit(flip).unwrap();
+            reported += usize::from(assert_intact_or_damaged(&disk, &writer));
+        }
+    }
+    assert!(reported > 5000, "only {reported} flips hit live data");
+}
+
+#[test]
+fn a_missing_file_is_reported() {
+    for seed in 0..50 {
+        let (disk, writer) = filled(seed);
+        let names = disk.list().unwrap();
+        // Without its last segment a log is simply older, which no file can show.
+        let last_segment = names.iter().rfind(|name| name.starts_with("log"));
+        for name in names.iter().filter(|name| Some(*name) != last_segment) {
+            let disk = disk.copy();
+            disk.remove(name).unwrap();
+            assert_intact_or_damaged(&disk, &writer);
+        }
+    }
+}
+
+#[test]
+fn mangled_files_never_panic_the_readers() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    for seed in 0..20 {
+        let (disk, _) = filled(seed);
+        let names = disk.list().unwrap();
+        for _ in 0..500 {
+            let disk = disk.copy();
+            let mut pick = || &names[random.random_range(0..names.len())];
+            let (name, donor) = (pick(), disk.read(pick()).unwrap());
+            let mut file = disk.open(name).unwrap();
+            let at = random.random_range(0..=file.size().unwrap());
+            let length = random.random_range(0..=donor.len());
+            match random.random_range(0..4) {
+                0 => file.truncate(at),
+                1 => file.write_at(at, &vec![[0, 0xff][length % 2]; length]),
+                2 => file.write_at(at, &donor[length..]),
+                _ => file.write_at(0, &donor),
+            }
+            .unwrap();
+            assert!(matches!(recover(&disk), Ok(_) | Err(Error::Damaged { .. })));
+        }
+    }
+}
+
+#[test]
+fn a_torn_tail_is_dropped_and_mentioned() {
+    let disk = SimulatedDisk::default();
+    let (mut opened, _) = recover(&disk).unwrap();
+    opened.log.append(&[vec![1; 900].into()]).unwrap();
+    assert!(!recover(&disk.copy()).unwrap().0.torn_tail);
+    opened.log.append(&[vec![2; 900].into()]).unwrap();
+    let mut file = disk.open(&disk.list().unwrap()[0]).unwrap();
+    file.truncate(file.size().unwrap() - 100).unwrap();
+    let (opened, _) = recover(&disk).unwrap();
+    assert!(opened.torn_tail);
+    assert_eq!(opened.records, [vec![1; 900]]);
+}

@@ -1,0 +1,52 @@
+//! The data folder's refusals, on the real file system.
+
+use std::fs;
+
+use waybill_store::{Disk, Folder, FolderError, Identity};
+
+fn identity() -> Identity {
+    Identity { cluster: "a".into(), node: "eu-0".into(), shards: 2, ..Identity::default() }
+}
+
+#[test]
+fn a_folder_serves_one_process_of_one_node_of_one_cluster() {
+    let path = tempfile::tempdir().unwrap();
+    let open = |identity| Folder::open(path.path(), &identity);
+    let first = open(identity()).unwrap();
+    assert!(matches!(open(identity()), Err(FolderError::InUse)));
+    drop(first);
+    let other_cluster = open(Identity { cluster: "b".into(), ..identity() });
+    assert!(matches!(other_cluster, Err(FolderError::OtherCluster { .. })));
+    let other_node = open(Identity { node: "ap-0".into(), ..identity() });
+    assert!(matches!(other_node, Err(FolderError::OtherNode { .. })));
+    assert!(matches!(open(Identity { shards: 3, ..identity() }), Err(FolderError::OtherLayout)));
+    open(identity()).unwrap();
+}
+
+#[test]
+fn one_damaged_identity_is_mended_and_two_are_refused() {
+    let path = tempfile::tempdir().unwrap();
+    let open = || Folder::open(path.path(), &identity());
+    let damage = |name| fs::write(path.path().join(name), "rubbish, and plenty of it").unwrap();
+    open().unwrap().shard(0).unwrap();
+    for name in ["identity", "identity.copy"] {
+        damage(name);
+        open().unwrap();
+    }
+    damage("identity");
+    damage("identity.copy");
+    assert!(matches!(open(), Err(FolderError::Anonymous)));
+}
+
+#[test]
+fn only_the_latest_copy_stays_set_aside() {
+    let path = tempfile::tempdir().unwrap();
+    let folder = Folder::open(path.path(), &identity()).unwrap();
+    for name in ["first", "second"] {
+        folder.shard(0).unwrap().create(name).unwrap();
+        let aside = folder.set_aside(0).unwrap();
+        assert!(aside.join(name).exists());
+        assert_eq!(fs::read_dir(aside).unwrap().count(), 1);
+        assert!(folder.shard(0).unwrap().list().unwrap().is_empty());
+    }
+}
