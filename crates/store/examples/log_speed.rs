@@ -29,9 +29,9 @@ fn main() {
             );
         }
     }
-    for flush_bytes in [1 << 20, 4 << 20, 64 << 20, 1 << 30] {
+    for flush_bytes in [1 << 20, 4 << 20, 16 << 20, 64 << 20] {
         let (folder, done) = (folder(), AtomicBool::new(false));
-        let options = Options { flush_bytes, pack_bytes: flush_bytes.max(64 << 20), ..usual };
+        let options = Options { flush_bytes, ..usual };
         let times = thread::scope(|scope| {
             scope.spawn(|| checkpoint(&folder.path().join("checkpoint"), options, &done));
             let times = append(folder.path(), options, 1, 16 << 10);
