@@ -1,0 +1,15 @@
+//! Waybill seen from outside, as a client or an operator sees it.
+//!
+//! - [`local`] runs a four-region cluster on one machine and injects faults into it.
+//! - [`proxy`] is the wide-area network between those regions.
+//!
+//! Nothing here links the server: nodes are child processes, reached through their sockets.
+
+mod client;
+pub mod local;
+mod nodes;
+pub mod proxy;
+pub mod system;
+
+pub use client::{Client, Login};
+pub use nodes::{Node, read_nodes};

@@ -1,0 +1,199 @@
+//! The faults that a local cluster can suffer: `waybill local fault`.
+
+use std::fmt;
+use std::net::TcpStream;
+use std::str::FromStr;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use clap::{Parser, Subcommand};
+use rustix::process::Signal;
+
+use super::network::{Faults, Impairment, LINKS};
+use super::process::{self, Process};
+use super::state::State;
+use super::{Cluster, GRACE};
+use crate::system::raise_file_limit;
+
+/// How long `start` waits to see a node listen. A node with much to load may take longer.
+const LISTEN_WAIT: Duration = Duration::from_secs(3);
+
+#[derive(Subcommand, Clone, Debug, PartialEq)]
+pub enum Fault {
+    /// Send SIGKILL to a node, a region or `all`
+    Kill { target: String },
+    /// Send SIGTERM, and wait for the nodes to leave
+    Stop { target: String },
+    /// Start nodes that are not running
+    Start { target: String },
+    /// Send SIGSTOP
+    Pause { target: String },
+    /// Send SIGCONT
+    Resume { target: String },
+    /// Empty the disks of killed nodes
+    Wipe { target: String },
+    /// Silently cut a region off from all others, or from one; cuts add up
+    Cut {
+        region: String,
+        other: Option<String>,
+        /// Stop only what REGION sends
+        #[arg(long)]
+        one_way: bool,
+    },
+    /// Make a region's links, or one link, slow or lossy
+    Slow {
+        region: String,
+        other: Option<String>,
+        #[command(flatten)]
+        how: Impairment,
+    },
+    /// End all cuts and slowness
+    Heal,
+}
+
+impl FromStr for Fault {
+    type Err = clap::Error;
+
+    /// Reads a fault as it is written on the command line, such as `cut eu ap`.
+    fn from_str(text: &str) -> Result<Fault, clap::Error> {
+        #[derive(Parser)]
+        #[command(name = "fault", no_binary_name = true)]
+        struct Words {
+            #[command(subcommand)]
+            fault: Fault,
+        }
+        Ok(Words::try_parse_from(text.split_whitespace())?.fault)
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let link = |region: &str, other: &Option<String>| match other {
+            Some(other) => format!("{region} {other}"),
+            None => region.to_owned(),
+        };
+        match self {
+            Fault::Kill { target } => write!(f, "kill {target}"),
+            Fault::Stop { target } => write!(f, "stop {target}"),
+            Fault::Start { target } => write!(f, "start {target}"),
+            Fault::Pause { target } => write!(f, "pause {target}"),
+            Fault::Resume { target } => write!(f, "resume {target}"),
+            Fault::Wipe { target } => write!(f, "wipe {target}"),
+            Fault::Cut { region, other, one_way } => {
+                write!(f, "cut {}{}", link(region, other), if *one_way { " --one-way" } else { "" })
+            }
+            Fault::Slow { region, other, .. } => write!(f, "slow {}", link(region, other)),
+            Fault::Heal => write!(f, "heal"),
+        }
+    }
+}
+
+impl Cluster {
+    /// Returns once the fault is in force.
+    pub fn inject(&self, fault: &Fault) -> Result<()> {
+        match fault {
+            Fault::Kill { target } => self.kill(target),
+            Fault::Stop { target } => self.stop(target),
+            Fault::Start { target } => self.start(target),
+            Fault::Pause { target } => self.pause(target),
+            Fault::Resume { target } => self.resume(target),
+            Fault::Wipe { target } => self.wipe(target),
+            Fault::Cut { region, other, one_way: false } => self.cut(region, other.as_deref()),
+            Fault::Cut { region, other, .. } => self.cut_one_way(region, other.as_deref()),
+            Fault::Slow { region, other, how } => self.slow(region, other.as_deref(), *how),
+            Fault::Heal => self.heal(),
+        }
+    }
+
+    pub fn kill(&self, target: &str) -> Result<()> {
+        self.change(|state| process::end(&self.running(state, target)?, Duration::ZERO))
+    }
+
+    pub fn stop(&self, target: &str) -> Result<()> {
+        self.change(|state| process::end(&self.running(state, target)?, GRACE))
+    }
+
+    pub fn pause(&self, target: &str) -> Result<()> {
+        self.signal(target, Signal::STOP)
+    }
+
+    pub fn resume(&self, target: &str) -> Result<()> {
+        self.signal(target, Signal::CONT)
+    }
+
+    /// Starts the target's nodes that are not running. [`Self::wait_ready`] waits for them to serve.
+    pub fn start(&self, target: &str) -> Result<()> {
+        self.start_with_env(target, &[])
+    }
+
+    /// As [`Self::start`], with more environment variables, such as those of `libfaketime`.
+    pub fn start_with_env(&self, target: &str, env: &[(&str, &str)]) -> Result<()> {
+        raise_file_limit();
+        let nodes = self.select(target)?;
+        let state = self.change(|state| {
+            ensure!(!state.helpers.is_empty(), "the cluster is down; use `waybill local up`");
+            nodes.iter().try_for_each(|&node| self.start_node(state, node, env))?;
+            Ok(state.clone())
+        })?;
+        let deadline = Instant::now() + LISTEN_WAIT;
+        for node in nodes {
+            let addr = self.layout.client_addr(node);
+            while TcpStream::connect_timeout(&addr, LISTEN_WAIT).is_err()
+                && Instant::now() < deadline
+            {
+                ensure!(state.running(node).is_some(), self.describe_exit(&self.layout.name(node)));
+                thread::sleep(Duration::from_millis(5));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn wipe(&self, target: &str) -> Result<()> {
+        self.change(|state| {
+            ensure!(self.running(state, target)?.is_empty(), "{target} is running; kill it first");
+            self.select(target)?
+                .into_iter()
+                .try_for_each(|node| self.empty_disk(&self.layout.name(node)))
+        })
+    }
+
+    /// Cuts `region` off from `other`, or from all others.
+    pub fn cut(&self, region: &str, other: Option<&str>) -> Result<()> {
+        self.change_network(|faults| faults.cut(region, other, false))
+    }
+
+    /// Stops what `region` sends to `other`, or to all others. It still hears them.
+    pub fn cut_one_way(&self, region: &str, other: Option<&str>) -> Result<()> {
+        self.change_network(|faults| faults.cut(region, other, true))
+    }
+
+    pub fn slow(&self, region: &str, other: Option<&str>, how: Impairment) -> Result<()> {
+        self.change_network(|faults| faults.impair(region, other, how))
+    }
+
+    pub fn heal(&self) -> Result<()> {
+        self.change_network(|faults| {
+            *faults = Faults::default();
+            Ok(())
+        })
+    }
+
+    fn change_network(&self, change: impl FnOnce(&mut Faults) -> Result<()>) -> Result<()> {
+        self.change(|state| {
+            change(&mut state.faults)?;
+            (0..LINKS.len()).try_for_each(|link| state.send_conditions(link))
+        })
+    }
+
+    fn signal(&self, target: &str, signal: Signal) -> Result<()> {
+        self.change(|state| {
+            self.running(state, target)?.iter().for_each(|process| process.signal(signal));
+            Ok(())
+        })
+    }
+
+    fn running(&self, state: &State, target: &str) -> Result<Vec<Process>> {
+        Ok(self.select(target)?.into_iter().filter_map(|node| state.running(node)).collect())
+    }
+}

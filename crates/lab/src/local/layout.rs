@@ -1,0 +1,199 @@
+//! Which node has which name, shard and ports, and the files that tell the processes so.
+//!
+//! With `n` nodes and first port `P`, the ports are `n` for clients, `n` for peers, `n` for HTTP,
+//! `3n` proxy ports (one for each node and each other region), and one to control each proxy.
+
+use std::fmt::Write;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::network::{LINKS, REGIONS, RoundTrips};
+use crate::proxy::Route;
+
+/// Which program the nodes run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Server {
+    #[default]
+    Waybill,
+    /// `redis-server`: a primary in us-east and a replica in each other region. Every node's client
+    /// address leads to the primary, through the delays.
+    Redis,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Layout {
+    pub server: Server,
+    pub shards: usize,
+    pub port: u16,
+    pub rtt: RoundTrips,
+    pub jitter_ms: u32,
+    pub settings: String,
+}
+
+/// How many consecutive ports a local cluster of this many shards takes.
+pub fn port_count(shards: usize) -> usize {
+    6 * REGIONS.len() * shards + LINKS.len()
+}
+
+/// The first of enough consecutive free ports, drawn at random from below the ephemeral range so
+/// that clusters which start side by side are unlikely to meet.
+pub fn free_ports(shards: usize) -> Result<u16> {
+    let count = port_count(shards);
+    ensure!(count < 10_000, "{shards} shards take too many ports to pick them at random");
+    let candidates = (0..200).map(|_| rand::random_range(20_000..32_768 - count as u16));
+    let mut free = candidates.filter(|&first| first_busy(first, count).is_none());
+    free.next().context("found no range of free ports")
+}
+
+pub(super) fn first_busy(first: u16, count: usize) -> Option<u16> {
+    let mut ports = (first..=u16::MAX).take(count);
+    ports.find(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_err())
+}
+
+impl Layout {
+    pub fn node_count(&self) -> usize {
+        REGIONS.len() * self.shards
+    }
+
+    pub fn region(&self, node: usize) -> usize {
+        node / self.shards
+    }
+
+    pub fn name(&self, node: usize) -> String {
+        format!("{}-{}", REGIONS[self.region(node)], node % self.shards)
+    }
+
+    fn addr(&self, block: usize, offset: usize) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.port + (block * self.node_count() + offset) as u16).into()
+    }
+
+    pub fn client_addr(&self, node: usize) -> SocketAddr {
+        self.addr(0, node)
+    }
+
+    /// Where the node's process takes connections from other nodes.
+    pub fn peer_addr(&self, node: usize) -> SocketAddr {
+        let is_primary = self.server == Server::Redis && node == 0;
+        self.addr(usize::from(!is_primary), node)
+    }
+
+    pub fn http_addr(&self, node: usize) -> SocketAddr {
+        self.addr(2, node)
+    }
+
+    /// Where processes in `region` reach the node's peer address.
+    pub fn dial_addr(&self, region: usize, node: usize) -> SocketAddr {
+        match (region + REGIONS.len() - self.region(node)) % REGIONS.len() {
+            0 => self.peer_addr(node),
+            offset => self.addr(2 + offset, node),
+        }
+    }
+
+    pub fn control_addr(&self, link: usize) -> SocketAddr {
+        self.addr(6, link)
+    }
+
+    pub fn routes(&self, link: usize) -> Vec<Route> {
+        let mut routes = Vec::new();
+        for dialer in 0..2 {
+            let (from, to) = (LINKS[link][dialer], LINKS[link][1 - dialer]);
+            for node in (0..self.node_count()).filter(|&node| self.region(node) == to) {
+                let target = self.peer_addr(node);
+                routes.push(Route { listen: self.dial_addr(from, node), target, dialer });
+                if self.server == Server::Redis && node == 0 {
+                    routes.push(Route { listen: self.client_addr(from), target, dialer });
+                }
+            }
+        }
+        routes
+    }
+
+    pub fn cluster_file(&self, id: &str) -> Result<String, std::fmt::Error> {
+        let mut file = String::from("# Written anew by each `waybill local up`.\n");
+        writeln!(file, "cluster = \"{id}\"\n{}", self.settings)?;
+        for node in 0..self.node_count() {
+            let name = self.name(node);
+            writeln!(file, "\n[[node]]\nname = \"{name}\"")?;
+            writeln!(file, "region = \"{}\"", REGIONS[self.region(node)])?;
+            writeln!(file, "client = \"{}\"", self.client_addr(node))?;
+            writeln!(file, "peer = \"{}\"", self.peer_addr(node))?;
+            writeln!(file, "http = \"{}\"", self.http_addr(node))?;
+            writeln!(file, "data = \"data/{name}\"\nshards = [{}]", node % self.shards)?;
+        }
+        writeln!(file, "\n[round_trips]")?;
+        for ([a, b], ms) in LINKS.into_iter().zip(self.rtt.0) {
+            writeln!(file, "{}.{} = {ms}", REGIONS[a], REGIONS[b])?;
+        }
+        for (region, name) in REGIONS.iter().enumerate() {
+            writeln!(file, "\n[dial.{name}]")?;
+            for node in (0..self.node_count()).filter(|&node| self.region(node) != region) {
+                writeln!(file, "{} = \"{}\"", self.name(node), self.dial_addr(region, node))?;
+            }
+        }
+        Ok(file)
+    }
+
+    /// Redis at its fastest: nothing on disk, and buffers that no burst overflows.
+    pub fn redis_file(&self, node: usize) -> String {
+        let mut file = format!("bind 127.0.0.1\nport {}\n", self.peer_addr(node).port());
+        file += "save \"\"\nappendonly no\nmaxclients 15000\ntcp-backlog 4096\n";
+        file += "repl-diskless-sync-delay 0\nrepl-backlog-size 256mb\n";
+        file += "client-output-buffer-limit replica 0 0 0\n";
+        if node > 0 {
+            file += &format!("replicaof 127.0.0.1 {}\n", self.dial_addr(node, 0).port());
+        }
+        file + &self.settings
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn layout(shards: usize) -> Layout {
+        let (rtt, settings) = (RoundTrips::default(), "limits.max_clients = 9".into());
+        Layout { server: Server::Waybill, shards, port: 7000, rtt, jitter_ms: 0, settings }
+    }
+
+    #[test]
+    fn ports_are_distinct_and_compact() {
+        let layout = layout(3);
+        let mut addrs = Vec::new();
+        for node in 0..layout.node_count() {
+            addrs.extend([
+                layout.client_addr(node),
+                layout.peer_addr(node),
+                layout.http_addr(node),
+            ]);
+        }
+        for link in 0..LINKS.len() {
+            addrs.extend(layout.routes(link).iter().map(|route| route.listen));
+            addrs.push(layout.control_addr(link));
+        }
+        let ports: BTreeSet<usize> = addrs.iter().map(|addr| addr.port().into()).collect();
+        assert_eq!(ports.len(), addrs.len());
+        assert_eq!(ports, (7000..7000 + port_count(3)).collect());
+    }
+
+    #[test]
+    fn only_connections_between_regions_pass_a_proxy() {
+        let layout = layout(2);
+        let config = cluster::Config::parse(&layout.cluster_file("id").unwrap()).unwrap();
+        assert_eq!(config.limits.max_clients, 9);
+        for (from, to) in (0..8).flat_map(|from| (0..8).map(move |to| (from, to))) {
+            let dialled = config.dial_address(from, to).resolve().unwrap();
+            let ends = [layout.region(from), layout.region(to)];
+            let Some(link) = LINKS.iter().position(|&[a, b]| ends == [a, b] || ends == [b, a])
+            else {
+                assert_eq!(dialled, layout.peer_addr(to));
+                continue;
+            };
+            let route = layout.routes(link).into_iter().find(|r| r.listen == dialled).unwrap();
+            assert_eq!((route.target, LINKS[link][route.dialer]), (layout.peer_addr(to), ends[0]));
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! A process that outlives the command which started it, and is later found again by its id.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, test_kill_process, waitpid};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Process {
+    pub pid: u32,
+    /// Tells it from a later process with the same id, on systems that have `/proc`.
+    started: Option<u64>,
+}
+
+struct Stat {
+    started: u64,
+    /// Its last thread has gone, so its ports and file locks are free.
+    has_ended: bool,
+}
+
+impl Process {
+    /// Starts `command` in a process group of its own, out of reach of the terminal's Ctrl-C.
+    pub fn spawn(command: &mut Command, log: &Path) -> Result<(Process, Child)> {
+        let log = File::options().create(true).append(true).open(log)?;
+        let child = command.process_group(0).stdout(log.try_clone()?).stderr(log).spawn();
+        let child = child.with_context(|| format!("cannot run {:?}", command.get_program()))?;
+        let started = stat(child.id()).map(|stat| stat.started);
+        Ok((Process { pid: child.id(), started }, child))
+    }
+
+    pub fn is_running(&self) -> bool {
+        let Some(pid) = Pid::from_raw(self.pid as i32) else { return false };
+        let stat = stat(self.pid);
+        if stat.as_ref().map(|stat| stat.started) != self.started {
+            return false;
+        }
+        // Reaps it, if it is a child of ours that has ended.
+        let _ = waitpid(Some(pid), WaitOptions::NOHANG);
+        test_kill_process(pid).is_ok() && !stat.is_some_and(|stat| stat.has_ended)
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        if let (true, Some(pid)) = (self.is_running(), Pid::from_raw(self.pid as i32)) {
+            // It may have ended just now.
+            let _ = kill_process(pid, signal);
+        }
+    }
+}
+
+/// Ends the processes: with SIGTERM for as long as `grace` allows, then with SIGKILL.
+pub(super) fn end(processes: &[Process], grace: Duration) -> Result<()> {
+    let signal = |signal| processes.iter().for_each(|process| process.signal(signal));
+    if !grace.is_zero() {
+        signal(Signal::TERM);
+        signal(Signal::CONT);
+        wait_for_end(processes, grace);
+    }
+    signal(Signal::KILL);
+    anyhow::ensure!(wait_for_end(processes, Duration::from_secs(60)), "a process survived SIGKILL");
+    Ok(())
+}
+
+fn wait_for_end(processes: &[Process], timeout: Duration) -> bool {
+    let deadline = Instant::now() + timeout;
+    processes.iter().all(|process| {
+        while process.is_running() {
+            if Instant::now() > deadline {
+                return false;
+            }
+            thread::sleep(Duration::from_millis(2));
+        }
+        true
+    })
+}
+
+fn stat(pid: u32) -> Option<Stat> {
+    let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // The fields after the program's name, which may itself hold spaces; see proc_pid_stat(5).
+    let fields: Vec<&str> = text.rsplit_once(") ")?.1.split(' ').collect();
+    let (state, threads, started) = (*fields.first()?, *fields.get(17)?, fields.get(19)?);
+    Some(Stat { started: started.parse().ok()?, has_ended: state == "Z" && threads == "1" })
+}

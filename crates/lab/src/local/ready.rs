@@ -1,0 +1,86 @@
+//! Waiting until nodes take writes.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use resp::Reply;
+
+use super::state::State;
+use super::{Cluster, Server};
+use crate::Client;
+
+/// Generous, since a node may have gigabytes to load. A node that exits fails the wait at once.
+const READY_TIMEOUT: Duration = Duration::from_secs(300);
+const PROBES_AT_ONCE: usize = 64;
+
+/// A key that starts with `prefix` and belongs to `shard`.
+pub fn key_in_shard(prefix: &str, shard: usize, shards: usize) -> String {
+    let is_in_shard =
+        |key: &String| cluster::shard_of(cluster::slot_of(key.as_bytes()), shards) == shard;
+    let key = (0..1 << 24).map(|suffix| format!("{prefix}{suffix}")).find(is_in_shard);
+    key.expect("the prefix has a hash tag, or there is no such shard")
+}
+
+impl Cluster {
+    /// Returns once each of the target's nodes has taken a write for every shard.
+    pub fn wait_ready(&self, target: &str) -> Result<()> {
+        let shards = self.shards();
+        let keys: Vec<_> =
+            (0..shards).map(|shard| key_in_shard("waybill:probe:", shard, shards)).collect();
+        let deadline = Instant::now() + READY_TIMEOUT;
+        let target = self.select(target)?;
+        for nodes in target.chunks(PROBES_AT_ONCE) {
+            thread::scope(|scope| {
+                let (keys, target) = (&keys, &target);
+                let wait = |&node| scope.spawn(move || self.wait_for(node, target, keys, deadline));
+                let waits: Vec<_> = nodes.iter().map(wait).collect();
+                waits.into_iter().try_for_each(|wait| wait.join().expect("a probe panicked"))
+            })?;
+        }
+        Ok(())
+    }
+
+    fn wait_for(
+        &self,
+        node: usize,
+        all: &[usize],
+        keys: &[String],
+        deadline: Instant,
+    ) -> Result<()> {
+        let mut next_roll_call = Instant::now() + Duration::from_millis(500);
+        while let Err(error) = self.probe(node, keys) {
+            self.interrupt.check()?;
+            if Instant::now() > deadline {
+                return Err(error).context(format!("{} takes no writes", self.layout.name(node)));
+            }
+            if Instant::now() > next_roll_call {
+                let state = State::require(&self.dir)?;
+                if let Some(&dead) = all.iter().find(|&&other| state.running(other).is_none()) {
+                    bail!(self.describe_exit(&self.layout.name(dead)));
+                }
+                next_roll_call = Instant::now() + Duration::from_secs(2);
+            }
+            thread::sleep(Duration::from_millis(50));
+        }
+        Ok(())
+    }
+
+    /// Deleting a key that does not exist is a write, and leaves nothing behind.
+    fn probe(&self, node: usize, keys: &[String]) -> Result<()> {
+        let mut client = Client::connect_as(self.layout.client_addr(node), &self.login)?;
+        client.set_timeout(Duration::from_secs(5))?;
+        keys.iter().for_each(|key| client.queue(&["DEL", key]));
+        for _ in keys {
+            let reply = client.receive()?;
+            ensure!(matches!(reply, Reply::Integer(_)), "a write got {reply:?}");
+        }
+        if self.layout.server == Server::Redis {
+            client.queue(&["SET", &keys[0], "", "PX", "1"]);
+            client.receive()?;
+            let copies = client.call(&["WAIT", "3", "2000"])?;
+            ensure!(copies == Reply::Integer(3), "only {copies:?} replicas follow the primary");
+        }
+        Ok(())
+    }
+}

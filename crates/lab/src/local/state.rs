@@ -1,0 +1,82 @@
+//! What a local cluster remembers in its folder, so that any later command can act on it.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use super::layout::Layout;
+use super::network::{Faults, REGIONS};
+use super::process::Process;
+use crate::Node;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct State {
+    pub id: String,
+    /// The `waybill` program that runs the nodes.
+    pub program: PathBuf,
+    pub layout: Layout,
+    /// Whether the founding members have been marked. A disk that is empty after that was lost.
+    pub formed: bool,
+    /// By name.
+    pub nodes: BTreeMap<String, Process>,
+    /// The proxies and the keeper, by name.
+    pub helpers: BTreeMap<String, Process>,
+    pub faults: Faults,
+}
+
+impl State {
+    pub fn load(dir: &Path) -> Result<Option<State>> {
+        let path = dir.join("local.json");
+        match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            text => {
+                serde_json::from_slice(&text?).with_context(|| format!("bad {}", path.display()))
+            }
+        }
+    }
+
+    pub fn require(dir: &Path) -> Result<State> {
+        State::load(dir)?.with_context(|| {
+            format!("{} holds no local cluster; start one with `waybill local up`", dir.display())
+        })
+    }
+
+    pub fn save(&self, dir: &Path) -> Result<()> {
+        replace(&dir.join("local.json"), &serde_json::to_string_pretty(self)?)?;
+        let nodes =
+            self.node_list().iter().map(serde_json::to_string).collect::<Result<Vec<_>, _>>()?;
+        replace(&dir.join("nodes.json"), &format!("[\n  {}\n]\n", nodes.join(",\n  ")))
+    }
+
+    pub fn running(&self, node: usize) -> Option<Process> {
+        self.nodes.get(&self.layout.name(node)).copied().filter(Process::is_running)
+    }
+
+    pub fn node_list(&self) -> Vec<Node> {
+        let describe = |node| Node {
+            name: self.layout.name(node),
+            region: REGIONS[self.layout.region(node)].to_owned(),
+            addr: self.layout.client_addr(node),
+            pid: self.running(node).map(|process| process.pid),
+        };
+        (0..self.layout.node_count()).map(describe).collect()
+    }
+}
+
+/// Keeps other commands from changing the cluster until the returned file is dropped.
+pub(super) fn lock(dir: &Path) -> Result<File> {
+    let file = File::create(dir.join("local.lock"))?;
+    file.lock()?;
+    Ok(file)
+}
+
+/// Writes a file such that a reader sees all of the old one or all of the new one.
+pub(super) fn replace(path: &Path, text: &str) -> Result<()> {
+    let draft = path.with_extension("draft");
+    let outcome = fs::write(&draft, text).and_then(|()| fs::rename(&draft, path));
+    outcome.with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,33 @@
+//! `nodes.json`: the list of nodes that `waybill local` writes and the tools read.
+
+use std::fs;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Deserializer, Serialize, de};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub region: String,
+    /// Where this node's clients connect.
+    #[serde(deserialize_with = "resolve")]
+    pub addr: SocketAddr,
+    /// `None` for a node that is not running, or not on this machine.
+    #[serde(default)]
+    pub pid: Option<u32>,
+}
+
+pub fn read_nodes(path: &Path) -> Result<Vec<Node>> {
+    let read = || -> Result<Vec<Node>> { Ok(serde_json::from_slice(&fs::read(path)?)?) };
+    let nodes = read().with_context(|| format!("cannot read nodes from {}", path.display()))?;
+    ensure!(!nodes.is_empty(), "{} lists no nodes", path.display());
+    Ok(nodes)
+}
+
+fn resolve<'de, D: Deserializer<'de>>(input: D) -> Result<SocketAddr, D::Error> {
+    let text = String::deserialize(input)?;
+    let found = text.to_socket_addrs().ok().and_then(|all| all.min_by_key(SocketAddr::is_ipv6));
+    found.ok_or_else(|| de::Error::custom(format!("\"{text}\" is not a known host:port")))
+}

@@ -1,0 +1,224 @@
+//! The proxy's event loop: sockets in, pipes, sockets out.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use mio::event::Event;
+use mio::net::{TcpListener, TcpStream};
+use mio::{Events, Interest, Poll, Token, Waker};
+use rand::rngs::SmallRng;
+use rustc_hash::FxHashMap;
+use socket2::SockRef;
+
+use super::connection::{Connection, DIALER, Side, TARGET, Turn, watch};
+use super::control::{self, Change};
+use super::pipe::Segment;
+use super::{Conditions, Link, Route};
+use crate::system::poll_precisely;
+
+/// The least time between two rounds of the loop. Waking a process costs several times as much as
+/// relaying a message, so a busy relay sleeps this long and then serves all that has gathered.
+const ROUND: Duration = Duration::from_micros(200);
+/// The most that one direction of a connection holds in flight: 100 MB/s for a third of a second.
+const WINDOW_BYTES: usize = 32 << 20;
+/// Once the whole relay holds `TOTAL_BYTES`, windows shrink to `WINDOW_BYTES_SCARCE`.
+const TOTAL_BYTES: usize = 256 << 20;
+const WINDOW_BYTES_SCARCE: usize = 32 << 10;
+const READ_BYTES: usize = 256 << 10;
+const CONTROL: Token = Token(usize::MAX);
+
+pub struct Relay {
+    poll: Poll,
+    listeners: Vec<(TcpListener, Route)>,
+    changes: Receiver<Change>,
+    conditions: [Conditions; 2],
+    /// Ids are never reused. A side's token is twice the id, plus `DIALER` or `TARGET`.
+    connections: FxHashMap<usize, Connection>,
+    next_id: usize,
+    timers: BinaryHeap<Reverse<(Instant, usize)>>,
+    /// Sides that had more to read than their turn allowed.
+    unfinished: Vec<usize>,
+    /// An accept failed for want of files, and no event will come for what still waits.
+    must_accept: bool,
+    held_bytes: usize,
+    buffer: Vec<u8>,
+    random: SmallRng,
+}
+
+impl Relay {
+    pub fn bind(link: &Link) -> Result<Relay> {
+        let poll = Poll::new()?;
+        let mut listeners = Vec::new();
+        for (index, &route) in link.routes.iter().enumerate() {
+            let mut listener = TcpListener::bind(route.listen)
+                .with_context(|| format!("cannot listen on {}", route.listen))?;
+            SockRef::from(&listener).listen(4096)?;
+            poll.registry().register(&mut listener, Token(index), Interest::READABLE)?;
+            listeners.push((listener, route));
+        }
+        let control = std::net::TcpListener::bind(link.control)
+            .with_context(|| format!("cannot listen on {}", link.control))?;
+        let changes = control::serve(control, Arc::new(Waker::new(poll.registry(), CONTROL)?));
+        Ok(Relay {
+            poll,
+            next_id: listeners.len(),
+            listeners,
+            changes,
+            conditions: link.conditions,
+            connections: FxHashMap::default(),
+            timers: BinaryHeap::new(),
+            unfinished: Vec::new(),
+            must_accept: false,
+            held_bytes: 0,
+            buffer: vec![0; READ_BYTES],
+            random: rand::make_rng(),
+        })
+    }
+
+    /// Relays until the process ends.
+    pub fn run(mut self) -> Result<()> {
+        let mut events = Events::with_capacity(4096);
+        let mut round_began = Instant::now();
+        loop {
+            let now = Instant::now();
+            let idle = self.timers.peek().map_or(Duration::from_secs(1), |next| next.0.0 - now);
+            let mut timeout = if self.unfinished.is_empty() { idle } else { Duration::ZERO };
+            if self.unfinished.is_empty() && idle < ROUND {
+                thread::sleep(idle.max(round_began + ROUND - now));
+                timeout = Duration::ZERO;
+            }
+            poll_precisely(&mut self.poll, &mut events, timeout)?;
+            round_began = Instant::now();
+            for token in std::mem::take(&mut self.unfinished) {
+                self.serve(token);
+            }
+            for event in &events {
+                self.handle_event(event);
+            }
+            if std::mem::take(&mut self.must_accept) {
+                (0..self.listeners.len()).for_each(|index| self.accept(index));
+            }
+            self.fire_timers();
+        }
+    }
+
+    fn handle_event(&mut self, event: &Event) {
+        let Token(token) = event.token();
+        if event.token() == CONTROL {
+            while let Ok(change) = self.changes.try_recv() {
+                self.change_conditions(change.conditions);
+                change.acknowledge();
+            }
+        } else if token < self.listeners.len() {
+            self.accept(token);
+        } else if let Some(connection) = self.connections.get_mut(&(token / 2)) {
+            let side = &mut connection.sides[token % 2];
+            side.hung_up |= event.is_read_closed() || event.is_error();
+            side.readable |= event.is_readable() || side.hung_up;
+            let was_blocked = !side.writable;
+            side.writable |= event.is_writable() || event.is_error();
+            self.serve(token);
+            if was_blocked {
+                self.serve(token ^ 1);
+            }
+        }
+    }
+
+    fn fire_timers(&mut self) {
+        let now = Instant::now();
+        while let Some(&Reverse((due, token))) = self.timers.peek()
+            && due <= now
+        {
+            self.timers.pop();
+            if let Some(connection) = self.connections.get_mut(&(token / 2)) {
+                connection.sides[token % 2].sent.scheduled = false;
+                self.serve(token);
+            }
+        }
+    }
+
+    fn change_conditions(&mut self, conditions: [Conditions; 2]) {
+        let before = std::mem::replace(&mut self.conditions, conditions);
+        let now = Instant::now();
+        let mut healed = Vec::new();
+        for (id, connection) in &mut self.connections {
+            for (index, side) in connection.sides.iter_mut().enumerate() {
+                if before[side.end].cut && !conditions[side.end].cut {
+                    // What the cut swallowed has to be sent again, and cross the link.
+                    side.sent.hold_all(now + conditions[side.end].delay);
+                    healed.push(2 * id + index);
+                }
+            }
+        }
+        healed.into_iter().for_each(|token| self.serve(token));
+    }
+
+    fn accept(&mut self, listener: usize) {
+        loop {
+            let (listener, route) = &self.listeners[listener];
+            match listener.accept() {
+                Ok((socket, _)) => self.open(socket, *route),
+                Err(error) => {
+                    self.must_accept |= error.kind() != ErrorKind::WouldBlock;
+                    return;
+                }
+            }
+        }
+    }
+
+    fn open(&mut self, socket: TcpStream, route: Route) {
+        let (id, now) = (self.next_id, Instant::now());
+        self.next_id += 1;
+        let Ok(socket) = watch(&self.poll, socket, 2 * id + DIALER) else { return };
+        let mut sides = [Side::new(route.dialer, now), Side::new(1 - route.dialer, now)];
+        let (out, back) = (&self.conditions[route.dialer], &self.conditions[1 - route.dialer]);
+        let dialer = &mut sides[DIALER];
+        dialer.socket = Some(socket);
+        dialer.sent.push(now, Segment::Open, out, &mut self.random);
+        // A real dialer could send nothing until its SYN had been answered.
+        dialer.sent.hold_later_segments(now + 2 * out.delay + back.delay);
+        self.held_bytes += dialer.sent.held_bytes();
+        self.connections.insert(id, Connection { sides, target: route.target });
+        self.serve(2 * id + DIALER);
+    }
+
+    /// Moves what one side sends: from its socket into its pipe, and from there to the other side.
+    fn serve(&mut self, token: usize) {
+        let Some(connection) = self.connections.get_mut(&(token / 2)) else { return };
+        let held_before = connection.held_bytes();
+        let window = if self.held_bytes < TOTAL_BYTES { WINDOW_BYTES } else { WINDOW_BYTES_SCARCE };
+        let mut turn = Turn {
+            now: Instant::now(),
+            conditions: &self.conditions,
+            random: &mut self.random,
+            poll: &self.poll,
+        };
+        let from = token % 2;
+        connection.deliver(token, &mut turn);
+        if connection.sides[from].receive(window, &mut self.buffer, &mut turn) {
+            self.unfinished.push(token);
+        }
+        for index in [DIALER, TARGET] {
+            let blocked = connection.is_blocked(index);
+            let side = &mut connection.sides[index];
+            if let Some((due, _)) = side.sent.first()
+                && !(side.sent.scheduled || blocked || self.conditions[side.end].cut)
+            {
+                self.timers.push(Reverse((*due, token - from + index)));
+                side.sent.scheduled = true;
+            }
+        }
+        self.held_bytes -= held_before;
+        if connection.is_over(&self.conditions) {
+            self.connections.remove(&(token / 2));
+        } else {
+            self.held_bytes += connection.held_bytes();
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! `waybill local`.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+use std::{env, fs, thread};
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use lab::Login;
+use lab::local::{self, Cluster, Fault, Options, REGIONS, RoundTrips, Server};
+use lab::system::Interrupt;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Start a cluster, or resume the one in the folder
+    Up(Up),
+    /// Kill, pause or wipe nodes, or cut or slow the links between regions
+    Fault {
+        /// The cluster's folder
+        #[arg(long)]
+        dir: PathBuf,
+        #[command(subcommand)]
+        fault: Fault,
+    },
+    /// Stop the cluster, and keep its data
+    Down {
+        /// The cluster's folder
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    #[command(hide = true)]
+    Proxy {
+        #[arg(long)]
+        dir: PathBuf,
+        link: usize,
+    },
+    #[command(hide = true)]
+    Keeper {
+        #[arg(long)]
+        dir: PathBuf,
+    },
+}
+
+#[derive(Args)]
+pub struct Up {
+    /// Where the data, the logs and nodes.json go
+    #[arg(long)]
+    dir: PathBuf,
+    /// Shards, each with one node in each region [default: as last time, or 1]
+    #[arg(long, value_name = "N")]
+    shards: Option<usize>,
+    /// The first of the 24 N + 6 ports to use [default: as last time, or 7000]
+    #[arg(long, value_name = "P")]
+    port: Option<u16>,
+    /// Round trips between regions: one number for all links (0 for no delay), six numbers (us-east
+    /// to us-west, eu, ap; us-west to eu, ap; eu to ap), or changes such as us-east:eu=90,eu:ap=200
+    #[arg(long, value_name = "MS-OR-TABLE", default_value = "60,80,150,140,100,150")]
+    rtt: RoundTrips,
+    /// A random extra on each round trip, of up to this much
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    jitter: u32,
+    /// Return once every node takes writes, and leave the cluster running
+    #[arg(long)]
+    detach: bool,
+    /// A line to add to the cluster file, such as 'limits.max_memory = "1 GiB"'; may be repeated
+    #[arg(long, value_name = "LINE")]
+    set: Vec<String>,
+    /// A file of such lines
+    #[arg(long, value_name = "FILE")]
+    settings: Option<PathBuf>,
+    /// Run the nodes with another build of waybill
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
+    /// Run redis-server instead: a primary in us-east, which all clients reach through the delays,
+    /// and a replica in each other region. --set then adds lines to redis.conf
+    #[arg(long, conflicts_with = "program")]
+    redis: bool,
+    #[command(flatten)]
+    login: Login,
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Command::Up(up) => up.run(),
+            Command::Fault { dir, fault } => Cluster::open(&dir)?.inject(&fault),
+            Command::Down { dir } => Cluster::open(&dir)?.down(),
+            Command::Proxy { dir, link } => local::run_proxy(&dir, link),
+            Command::Keeper { dir } => local::run_keeper(&dir),
+        }
+    }
+}
+
+impl Up {
+    fn run(self) -> Result<()> {
+        let began = Instant::now();
+        let options = self.options()?;
+        let cluster = Cluster::up(&options)?;
+        let count = REGIONS.len() * cluster.shards();
+        println!("{count} nodes take writes, after {:.1?}.", began.elapsed());
+        for region in REGIONS {
+            println!("  {region:8} redis-cli -p {}", cluster.addr(region)?.port());
+        }
+        if options.server == Server::Waybill {
+            println!("Live page: http://{}", cluster.http_addr("all")?);
+        }
+        println!("All nodes: {}", options.dir.join("nodes.json").display());
+        if options.detach {
+            println!("To stop:   waybill local down --dir {}", options.dir.display());
+            return Ok(());
+        }
+        println!("To stop:   Ctrl-C");
+        while !options.interrupt.is_raised() {
+            thread::sleep(Duration::from_millis(250));
+            if !cluster.refresh()? {
+                return Ok(());
+            }
+        }
+        cluster.down()
+    }
+
+    fn options(self) -> Result<Options> {
+        let mut settings = self.set.join("\n") + "\n";
+        if let Some(path) = &self.settings {
+            settings +=
+                &fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
+        }
+        Ok(Options {
+            dir: self.dir,
+            program: env::current_exe()?,
+            node_program: self.program,
+            server: if self.redis { Server::Redis } else { Server::Waybill },
+            shards: self.shards,
+            port: self.port,
+            rtt: self.rtt,
+            jitter_ms: self.jitter,
+            settings,
+            login: self.login,
+            detach: self.detach,
+            interrupt: Interrupt::on_signals()?,
+        })
+    }
+}

@@ -1,0 +1,85 @@
+//! A local cluster of real processes for one test, on free ports and in a temporary folder.
+
+// Each test program uses its own part of this module.
+#![allow(dead_code)]
+
+use std::ops::Deref;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use lab::Client;
+use lab::local::{Cluster, Options, RoundTrips, free_ports};
+use resp::Reply;
+use tempfile::TempDir;
+
+pub const WAYBILL: &str = env!("CARGO_BIN_EXE_waybill");
+
+/// Ends its processes and deletes its folder when dropped. A failed test prints the logs first.
+pub struct TestCluster {
+    cluster: Cluster,
+    _folder: TempDir,
+}
+
+impl TestCluster {
+    /// Four regions, 10 ms apart.
+    pub fn start(shards: usize) -> TestCluster {
+        TestCluster::start_with(shards, |_| {})
+    }
+
+    pub fn start_with(shards: usize, adjust: impl FnOnce(&mut Options)) -> TestCluster {
+        let folder = TempDir::new().unwrap();
+        let mut options = Options::new(folder.path(), WAYBILL);
+        options.shards = Some(shards);
+        options.port = Some(free_ports(shards).unwrap());
+        options.rtt = RoundTrips::uniform(10);
+        adjust(&mut options);
+        TestCluster { cluster: Cluster::up(&options).unwrap(), _folder: folder }
+    }
+
+    /// A new connection to a node, or to the first node of a region.
+    pub fn client(&self, target: &str) -> Client {
+        self.cluster.connect(target).unwrap()
+    }
+}
+
+impl Deref for TestCluster {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        &self.cluster
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        if !thread::panicking() {
+            return;
+        }
+        for node in self.cluster.nodes().unwrap_or_default() {
+            let log = fs::read_to_string(self.cluster.log_path(&node.name)).unwrap_or_default();
+            let lines: Vec<&str> = log.lines().collect();
+            eprintln!("--- {}\n{}", node.name, lines[lines.len().saturating_sub(30)..].join("\n"));
+        }
+    }
+}
+
+/// Runs a command given as words, and sends it again for as long as it is certainly not applied.
+pub fn call(client: &mut Client, command: &str) -> Reply {
+    let words: Vec<&str> = command.split(' ').collect();
+    eventually(command, || match client.call(&words).unwrap() {
+        Reply::Error(error) if error.starts_with("TRYAGAIN") => None,
+        reply => Some(reply),
+    })
+}
+
+/// Polls until `attempt` gives a value. The limit only turns a hang into a failure.
+pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + Duration::from_secs(90);
+    loop {
+        if let Some(value) = attempt() {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting for: {what}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}

@@ -1,0 +1,30 @@
+# Sourced by the other scripts: name what is needed, then call install_needed.
+
+missing_packages=()
+
+# need PROGRAM DEBIAN-PACKAGE
+need() {
+    command -v "$1" >/dev/null || missing_packages+=("$2")
+}
+
+# need_rust COMPONENT CARGO-SUBCOMMAND
+need_rust() {
+    cargo "$2" --version >/dev/null 2>&1 && return
+    rustup component add "$1" && return
+    echo "Please install Rust's $1, for example from https://rustup.rs, and run this again." >&2
+    exit 1
+}
+
+install_needed() {
+    [ ${#missing_packages[@]} -eq 0 ] && return
+    local apt=(env DEBIAN_FRONTEND=noninteractive apt-get -q)
+    [ "$(id -u)" -eq 0 ] || apt=(sudo "${apt[@]}")
+    echo "Installing ${missing_packages[*]}"
+    if command -v apt-get >/dev/null && "${apt[@]}" update &&
+        "${apt[@]}" install -y --no-install-recommends "${missing_packages[@]}"; then
+        missing_packages=()
+        return
+    fi
+    echo "Please install these, as Debian names them, and run this again: ${missing_packages[*]}" >&2
+    exit 1
+}
