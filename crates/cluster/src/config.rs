@@ -38,7 +38,7 @@ use std::{fs, io};
 
 use serde::Deserialize;
 
-use crate::{Address, Limits, Security, Tuning, User, validate};
+use crate::{Address, Limits, Security, Storage, Tuning, User, validate};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -50,6 +50,8 @@ pub struct Config {
     pub nodes: Vec<Node>,
     #[serde(default)]
     pub limits: Limits,
+    #[serde(default)]
+    pub storage: Storage,
     #[serde(default)]
     pub tuning: Tuning,
     #[serde(default)]

@@ -1,4 +1,4 @@
-//! The cluster file's `[limits]` and `[tuning]` tables. Every key is optional.
+//! The cluster file's `[limits]`, `[storage]` and `[tuning]` tables. Every key is optional.
 //!
 //! Sizes are written as `"512 MiB"` or a number of bytes, and durations as `"5ms"`.
 
@@ -37,6 +37,35 @@ impl Default for Limits {
     }
 }
 
+/// How each replica uses its disk, and copies its state to others.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Storage {
+    /// The disk space that a replica may use beyond twice its data.
+    #[serde(deserialize_with = "size")]
+    pub log_size: usize,
+    /// Bytes a second at which a checkpoint is written, unless the log is filling faster.
+    #[serde(deserialize_with = "size")]
+    pub checkpoint_rate: usize,
+    /// Bytes a second at which a replica sends its state, to all peers and backups together.
+    #[serde(deserialize_with = "size")]
+    pub transfer_rate: usize,
+    /// How often replicas compare their states.
+    #[serde(with = "humantime_serde")]
+    pub digest_interval: Duration,
+}
+
+impl Default for Storage {
+    fn default() -> Self {
+        Storage {
+            log_size: 1024 * MIB,
+            checkpoint_rate: 200 * MIB,
+            transfer_rate: 200 * MIB,
+            digest_interval: Duration::from_secs(60),
+        }
+    }
+}
+
 /// Timings and sizes that trade one cost for another. `None` leaves the built-in default.
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -47,9 +76,10 @@ pub struct Tuning {
     /// The silence after which a lane is suspected.
     #[serde(with = "humantime_serde")]
     pub suspect_after: Option<Duration>,
-    /// Bytes of log after which a replica writes a checkpoint.
+    /// Bytes of applied envelopes that a replica keeps for a peer that is behind. A peer that is
+    /// further behind copies the changed slots instead.
     #[serde(deserialize_with = "some_size")]
-    pub checkpoint_after: Option<usize>,
+    pub retain_for_peers: Option<usize>,
 }
 
 fn size<'de, D: Deserializer<'de>>(input: D) -> Result<usize, D::Error> {
