@@ -1,0 +1,87 @@
+//! Barriers: a time that covers everything committed anywhere before a given instant.
+//!
+//! No horizon passes what a majority has vouched for. So if a majority echoes a beat that I sent
+//! after some instant, one of them vouched for each horizon of that instant, and its clock is still
+//! at or above it. The beats are flowing anyway, and no clock needs to be right.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::order::Order;
+use crate::{Now, Time, nth_highest};
+
+/// Rounds older than this are merged into one, once applied.
+const ROUNDS_KEPT_FOR: Duration = Duration::from_secs(5);
+const ROUNDS_MAX: usize = 8192;
+/// How much later than a round trip the majority's echoes may come before it counts as lost.
+const ECHO_SLACK: Duration = Duration::from_millis(400);
+
+#[derive(Default)]
+pub(crate) struct Rounds {
+    /// When each echoed round was sent, and its barrier, oldest first.
+    echoed: VecDeque<(Duration, Time)>,
+    /// The latest instant for which a round has been hurried.
+    hurried: Option<Duration>,
+}
+
+impl Order {
+    /// A time at or above every horizon that any replica had at my monotonic instant `since`.
+    ///
+    /// `None` until a majority has echoed a beat sent since then; asking hurries one. For an
+    /// instant more than a few seconds old, the answer is a time that has already been applied.
+    pub fn barrier(&mut self, now: Now, since: Duration) -> Option<Time> {
+        self.set_now(now);
+        let echoed = &self.rounds.echoed;
+        if let Some(&(_, time)) = echoed.get(echoed.partition_point(|round| round.0 < since)) {
+            return Some(time);
+        }
+        if self.config.replicas == 1 && self.is_started() {
+            return Some(self.progress.horizon).filter(|&horizon| horizon > 0);
+        }
+        if self.rounds.hurried < Some(since) {
+            self.rounds.hurried = Some(self.now.mono);
+            (self.beats.wanted, self.beats.hurry) = (true, true);
+            self.wake_now();
+        }
+        None
+    }
+
+    /// Whether a majority both reaches this replica and hears it. If not, stop appending.
+    pub fn hears_majority(&self) -> bool {
+        let now = self.now.mono;
+        let patience = self.shared_patience();
+        let in_touch = self.config.others().map(|peer| &self.peers[peer]).filter(|peer| {
+            let echo_due = peer.rtt() + patience * 2 + ECHO_SLACK;
+            peer.heard_within(now, patience * 2)
+                && peer.word.echoed.is_some_and(|(sent, _)| now <= sent + echo_due)
+        });
+        self.is_started() && 1 + in_touch.count() >= self.config.majority()
+    }
+
+    pub(crate) fn advance_rounds(&mut self) {
+        if self.config.replicas == 1 {
+            return;
+        }
+        let peers = self.config.others().map(|peer| &self.peers[peer].word);
+        let echoes = peers.map(|word| word.echoed);
+        let Some((sent, my_time)) = nth_highest(echoes, self.config.majority() - 1) else { return };
+        if self.rounds.echoed.back().is_some_and(|latest| latest.0 >= sent) {
+            return;
+        }
+        let peers = self.config.others().map(|peer| &self.peers[peer].word);
+        let echoers = peers.filter(|word| word.echoed.is_some_and(|echo| echo.0 >= sent));
+        let time = echoers.map(|word| word.time).fold(my_time.max(self.horizon()), Time::max);
+
+        let rounds = &mut self.rounds.echoed;
+        rounds.push_back((sent, time));
+        // Dropping a round is always safe, since the next one then answers for it.
+        while rounds.get(1).is_some_and(|&(next_sent, next_time)| {
+            next_sent + ROUNDS_KEPT_FOR < sent && next_time <= self.progress.applied_time
+        }) {
+            rounds.pop_front();
+        }
+        if rounds.len() > ROUNDS_MAX {
+            rounds.remove(1);
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Beats: the one message that carries acknowledgements, clocks and promises.
+//!
+//! A replica beats when it has envelopes to send, as soon as an fsync gives it more to acknowledge,
+//! and on a timer otherwise. All peers get the same bytes.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::message::{Beat, Body, Echo, LaneReport, Message, Promise, Stock};
+use crate::order::Order;
+use crate::peer::within;
+use crate::record::TermRecord;
+use crate::{Error, Time, nanos};
+
+/// How long after its last envelope a shard still beats at the active rate.
+const ACTIVE_FOR: Duration = Duration::from_secs(1);
+/// Envelopes are sent together up to this size.
+const BATCH_BYTES: usize = 1 << 20;
+/// A longer silence is an outage, and says nothing of how bumpy the network is.
+const GAP_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Beats {
+    /// There is news that should not wait for the timer.
+    pub wanted: bool,
+    /// The next beat should ask for echoes at once.
+    pub hurry: bool,
+    /// The highest time that someone is waiting for the horizon to reach.
+    pub awaited: Time,
+    /// My envelopes since the last beat.
+    pub unsent: Vec<Bytes>,
+    last_sent: Option<Duration>,
+    last_envelope: Option<Duration>,
+}
+
+impl Beats {
+    pub fn note_envelope(&mut self, now: Duration, time: Time) {
+        self.last_envelope = Some(now);
+        self.awaited = self.awaited.max(time);
+    }
+}
+
+impl Order {
+    pub(crate) fn beat_interval(&self) -> Duration {
+        let active = within(self.beats.last_envelope, self.now.mono, ACTIVE_FOR);
+        if active { self.config.active_beat } else { self.config.idle_beat }
+    }
+
+    /// Whether a beat now would vouch or promise further towards a time that is awaited.
+    pub(crate) fn owes_time(&self) -> bool {
+        let reachable = self.beats.awaited.min(self.sendable());
+        self.peers[self.config.me].word.time < reachable || self.can_promise(reachable)
+    }
+
+    pub(crate) fn advance_beats(&mut self) {
+        // With records queued, the beat that acknowledges them will bring the time along.
+        let urgent = self.beats.wanted || (self.owes_time() && !self.disk.has_records());
+        let pause = if urgent { self.config.beat_gap } else { self.beat_interval() };
+        let due = self.beats.last_sent.map_or(Duration::ZERO, |last| last + pause);
+        if !self.beats.unsent.is_empty() || self.is_due(due) {
+            self.beat();
+            self.is_due(self.now.mono + self.beat_interval());
+        }
+    }
+
+    fn beat(&mut self) {
+        let (me, now) = (self.config.me, self.now.mono);
+        let time = self.tick();
+        let promise = self.promise(time);
+        let own = &mut self.peers[me];
+        if time > own.word.time {
+            (own.word.time, own.ticked) = (time, Some(now));
+        }
+        (own.word.promise, own.word.echoed) = (promise, Some((now, time)));
+        (self.beats.last_sent, self.beats.wanted) = (Some(now), false);
+        self.counters.beats += 1;
+
+        let hurry = std::mem::take(&mut self.beats.hurry);
+        let unsent = std::mem::take(&mut self.beats.unsent);
+        if self.config.replicas == 1 {
+            return;
+        }
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        for record in unsent {
+            if bytes > 0 && bytes + record.len() > BATCH_BYTES {
+                self.post(self.pack(None, None, std::mem::take(&mut batch)));
+                bytes = 0;
+            }
+            bytes += record.len();
+            batch.push(record);
+        }
+        let lanes = (0..self.config.replicas).map(|lane| self.report(lane)).collect();
+        self.post(self.pack(None, Some(Body::Beat(Beat { time, lanes, hurry })), batch));
+    }
+
+    fn report(&self, index: usize) -> LaneReport {
+        let (lane, word) = (&self.lanes[index], &self.peers[index].word);
+        let durable = self.disk.durable.lanes[index];
+        let echo = |(echo, arrived)| Echo { age: nanos(self.now.mono - arrived), ..echo };
+        LaneReport {
+            term: durable.top,
+            stock: Stock { kept: lane.kept, held: durable.held },
+            fenced: durable.fenced,
+            seal: lane.seals_from(0).next_back(),
+            promise: word.promise.filter(|_| self.config.relay_promises || index == self.config.me),
+            echo: word.beat.map(echo),
+        }
+    }
+
+    pub(crate) fn handle_beat(&mut self, message: &Message, beat: &Beat) -> Result<(), Error> {
+        let (author, me) = (message.author as usize, self.config.me);
+        // Terms come first: the beat's time vouches only together with them.
+        for (lane, report) in beat.lanes.iter().enumerate() {
+            self.learn_term(lane, report.term);
+            self.learn_term(lane, report.promise.map_or(0, |promise| promise.last.term));
+            if let Some(end) = report.seal {
+                self.learn(TermRecord::sealed(lane, end))?;
+            }
+        }
+        let word = &mut self.peers[author].word;
+        if message.sent == word.newest {
+            for (stock, report) in word.stocks.iter_mut().zip(&beat.lanes) {
+                *stock = report.stock;
+            }
+            word.knows_my_seal =
+                beat.lanes[me].seal.is_some_and(|it| it.term == self.lanes[me].top);
+        }
+        if !self.is_started() {
+            return Ok(());
+        }
+        self.count_time(author, message.sent, beat.time);
+        for (lane, report) in beat.lanes.iter().enumerate() {
+            let seen = &mut self.peers[author].word.seen[lane];
+            *seen = report.seen().max(*seen);
+            let names_latest_boot = message.boots[lane] == self.boots[lane];
+            if lane == author || (lane != me && names_latest_boot) {
+                self.count_promise(lane, report.promise);
+            }
+        }
+        let word = &mut self.peers[author].word;
+        word.my_term = word.my_term.max(beat.lanes[me].term);
+        if let Some(echo) = beat.lanes[me].echo.filter(|_| message.boots[me] == self.boot()) {
+            self.count_echo(author, echo);
+        }
+        self.beats.wanted |= beat.hurry;
+        Ok(())
+    }
+
+    fn count_time(&mut self, author: usize, sent: u64, time: Time) {
+        let (now, peer) = (self.now.mono, &mut self.peers[author]);
+        self.clock.raise(time);
+        if peer.word.beat.is_none_or(|(echo, _)| (sent, time) > (echo.sent, echo.time)) {
+            peer.word.beat = Some((Echo { sent, time, age: 0 }, now));
+        }
+        if time > peer.word.time {
+            let same_boot = peer.word.time > 0;
+            let gap = now - peer.ticked.unwrap_or(now);
+            if same_boot && gap <= GAP_MAX {
+                peer.gaps.record(now, gap);
+            }
+            (peer.word.time, peer.ticked) = (time, Some(now));
+        }
+    }
+
+    fn count_promise(&mut self, lane: usize, promise: Option<Promise>) {
+        let word = &mut self.peers[lane].word;
+        word.promise = word.promise.max(promise);
+        if promise.is_some_and(|promise| promise.last <= self.lanes[lane].head) {
+            word.usable_promise = word.usable_promise.max(promise);
+        }
+    }
+
+    fn count_echo(&mut self, author: usize, echo: Echo) {
+        let (now, peer) = (self.now.mono, &mut self.peers[author]);
+        let sent = Duration::from_nanos(echo.sent);
+        if let Some(elapsed) = now.checked_sub(sent) {
+            peer.record_rtt(now, elapsed.saturating_sub(Duration::from_nanos(echo.age)));
+            peer.word.echoed = peer.word.echoed.max(Some((sent, echo.time)));
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! The hybrid clock, the ceiling that carries it over a restart, and the defence against a wrong
+//! wall clock.
+//!
+//! Safety needs only that a replica's times never go back, even across a crash. So it sends no time
+//! above a *ceiling* that it has on disk, and restarts above that. Following the wall clock is for
+//! speed: when clocks agree, a peer's promise is already on its way before an envelope reaches it.
+
+use std::time::Duration;
+
+use crate::order::Order;
+use crate::record::Record;
+use crate::{MAX_NUMBER, MAX_REPLICAS, Now, Rule, Time, nanos};
+
+/// Peers' wall clocks are only estimated, so ours may differ by this much before it is overruled.
+const WALL_TOLERANCE: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub(crate) struct Clock {
+    /// At or above every time sent, received or observed.
+    pub latest: Time,
+    /// The highest ceiling logged, which may not be on disk yet.
+    pub ceiling: Time,
+}
+
+impl Clock {
+    pub fn raise(&mut self, time: Time) {
+        self.latest = self.latest.max(time);
+    }
+}
+
+impl Order {
+    /// The wall clock, held between the shard's second-lowest and second-highest, so that no
+    /// single clock can move order time.
+    pub fn wall(&self, now: Now) -> Time {
+        let own = now.wall.min(MAX_NUMBER / 2);
+        let mut walls = [own; MAX_REPLICAS];
+        let mut count = 1;
+        for wall in self.peers.iter().filter_map(|peer| peer.wall(now.mono)) {
+            walls[count] = wall;
+            count += 1;
+        }
+        let walls = &mut walls[..count];
+        walls.sort_unstable();
+        let tolerance = nanos(WALL_TOLERANCE);
+        match count {
+            1 => own,
+            2 => own.min(walls[0] + tolerance),
+            _ => own.clamp(walls[1].saturating_sub(tolerance), walls[count - 2] + tolerance),
+        }
+    }
+
+    /// A time at or above the wall clock, and every time sent, received or observed.
+    pub fn clock(&self, now: Now) -> Time {
+        self.clock.latest.max(self.wall(now))
+    }
+
+    /// Raises the clock to `time`, and tells the peers soon so that the horizon gets there.
+    pub fn observe(&mut self, time: Time) {
+        let time = time.min(MAX_NUMBER / 2);
+        self.clock.raise(time);
+        self.beats.awaited = self.beats.awaited.max(time);
+        if self.owes_time() {
+            self.wake_now();
+        }
+    }
+
+    /// Moves the clock on, and returns as much of it as may be sent.
+    pub(crate) fn tick(&mut self) -> Time {
+        self.clock.latest = (self.clock.latest + 1).max(self.wall(self.now));
+        self.clock.latest.min(self.sendable())
+    }
+
+    /// The highest time that may leave this replica.
+    pub(crate) fn sendable(&self) -> Time {
+        if self.config.keeps(Rule::ClockCeiling) { self.disk.durable.ceiling } else { Time::MAX }
+    }
+
+    /// Keeps the ceiling ahead of the clock, riding on other writes when there are any.
+    pub(crate) fn renew_ceiling(&mut self) {
+        let lead = nanos(self.config.ceiling_lead);
+        let target = self.clock(self.now) + lead + 3 * nanos(self.disk.sync_time(self.now.mono));
+        let step = if self.disk.has_records() { lead / 8 } else { lead * 2 / 5 };
+        if target > self.clock.ceiling + step {
+            self.clock.ceiling = target;
+            self.log(Record::Ceiling(target));
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Settings, and the quorum sizes that follow from them.
+
+use std::time::Duration;
+
+/// The most replicas that a shard can have.
+pub const MAX_REPLICAS: usize = 5;
+
+/// How many disks must hold an envelope before it is applied.
+///
+/// The rules differ only for an even number of replicas, where half of them already meet every
+/// majority. All replicas of a shard must use the same rule.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum CommitRule {
+    /// A majority, for every envelope: 3 of 4.
+    #[default]
+    SavedAtMajority,
+    /// Half for other lanes' envelopes, a majority for a replica's own. A start needs every peer.
+    OrderedAtHalf,
+    /// Half, for every envelope: 2 of 4. A start needs every peer.
+    SavedAtHalf,
+}
+
+/// A safety rule that the simulator can remove, to show that it notices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// The horizon never passes the time that a majority has vouched for.
+    Vouching,
+    /// A fence is reported only once it is on disk.
+    FenceDurability,
+    /// A seal is proposed at the highest position reported.
+    HighestSeq,
+    /// A seal is accepted only by a replica that holds the lane up to it.
+    HoldBeforeAccept,
+    /// A term opens only once a majority has recorded it.
+    KnockQuorum,
+    /// An older boot's votes stop counting.
+    CrashVectors,
+    /// A restart begins above every time that it ever sent.
+    ClockCeiling,
+    /// A start takes over its peers' lanes, fences and clocks.
+    StartMerge,
+}
+
+/// How one replica takes part. Only `replicas` and `commit_rule` bear on safety.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// This replica's lane.
+    pub me: usize,
+    /// How many replicas the shard has.
+    pub replicas: usize,
+    /// Must differ on every start of the process: it tells one boot from another.
+    pub seed: u64,
+    /// A fingerprint of this replica's address, by which a replaced machine knows to retire.
+    pub address: u64,
+    /// When an envelope counts as saved.
+    pub commit_rule: CommitRule,
+    /// The least time between two beats that carry no envelope.
+    pub beat_gap: Duration,
+    /// The most time between two beats while some lane has written recently.
+    pub active_beat: Duration,
+    /// The most time between two beats otherwise.
+    pub idle_beat: Duration,
+    /// The least silence after which a lane is suspected. Stretches on a slow or jittery network.
+    pub patience: Duration,
+    /// How far a lane's promises may trail the majority's clocks, beyond a round trip.
+    pub trail_limit: Duration,
+    /// Whether beats pass on the promises of other lanes.
+    pub relay_promises: bool,
+    /// How long an envelope that a peer holds may be missing here before it is fetched.
+    pub repair_after: Duration,
+    /// How far ahead of the clock the ceiling is written. A restart waits this long at most.
+    pub ceiling_lead: Duration,
+    /// Applied envelopes kept in memory for peers that lack them.
+    pub retained_bytes: usize,
+    /// Envelopes are refused while this much waits for the disk.
+    pub unsynced_bytes: usize,
+    /// How much of one lane a fetch asks for at a time.
+    pub fetch_window_bytes: usize,
+    /// The pace at which fetches are served.
+    pub fetch_bytes_per_second: u64,
+    /// The safety rule to break.
+    #[cfg(feature = "mutations")]
+    pub without: Option<Rule>,
+}
+
+impl Config {
+    /// The default settings for lane `me` of `replicas`.
+    pub fn new(me: usize, replicas: usize, seed: u64) -> Config {
+        Config {
+            me,
+            replicas,
+            seed,
+            address: 0,
+            commit_rule: CommitRule::default(),
+            beat_gap: Duration::from_micros(500),
+            active_beat: Duration::from_millis(10),
+            idle_beat: Duration::from_millis(25),
+            patience: Duration::from_millis(100),
+            trail_limit: Duration::from_millis(150),
+            relay_promises: true,
+            repair_after: Duration::from_millis(30),
+            ceiling_lead: Duration::from_secs(1),
+            retained_bytes: 128 << 20,
+            unsynced_bytes: 256 << 20,
+            fetch_window_bytes: 16 << 20,
+            fetch_bytes_per_second: 400 << 20,
+            #[cfg(feature = "mutations")]
+            without: None,
+        }
+    }
+
+    pub(crate) fn majority(&self) -> usize {
+        self.replicas / 2 + 1
+    }
+
+    /// The disks that must hold an envelope for every later seal to include it.
+    pub(crate) fn save_quorum(&self) -> usize {
+        match self.commit_rule {
+            CommitRule::SavedAtMajority => self.majority(),
+            _ => self.replicas - self.majority() + 1,
+        }
+    }
+
+    /// The peers that a start must hear, so as to meet every quorum that it was ever part of.
+    pub(crate) fn start_quorum(&self) -> usize {
+        (self.replicas - self.save_quorum() + 1).min(self.replicas - 1)
+    }
+
+    /// Every replica but this one.
+    pub(crate) fn others(&self) -> impl Iterator<Item = usize> + use<> {
+        let me = self.me;
+        (0..self.replicas).filter(move |&replica| replica != me)
+    }
+
+    #[cfg(feature = "mutations")]
+    pub(crate) fn keeps(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    #[cfg(not(feature = "mutations"))]
+    pub(crate) fn keeps(&self, _: Rule) -> bool {
+        true
+    }
+}

@@ -1,0 +1,170 @@
+//! Group commit, and the line between what a replica knows and what it may say.
+//!
+//! State changes in memory first and queues a record. One write is in flight at a time, and carries
+//! a summary of the state that it makes durable. Beats are built from the last summary that came
+//! back, and a message that depends on newer state waits here for its write.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::envelope::Position;
+use crate::link::Packet;
+use crate::message::Vote;
+use crate::order::Order;
+use crate::record::{Boot, Record};
+use crate::watch::Peak;
+use crate::{MAX_REPLICAS, Now, Time};
+
+/// Records to append to the log and fsync, before calling [`Order::handle_synced`] with `id`.
+#[derive(Clone, Debug)]
+pub struct Write {
+    /// Counts up from 1 in each `Order`.
+    pub id: u64,
+    /// A crash may keep any prefix of these.
+    pub records: Vec<Bytes>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct DurableLane {
+    pub top: u64,
+    pub held: Position,
+    pub fenced: bool,
+}
+
+impl DurableLane {
+    pub fn seen(&self) -> Position {
+        self.held.unless_fenced(self.fenced)
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Durable {
+    pub lanes: [DurableLane; MAX_REPLICAS],
+    pub ceiling: Time,
+}
+
+/// Something to do once everything before it is on disk.
+pub(crate) enum Deferred {
+    Send(Packet),
+    CountOwn(Boot, Vote),
+    FinishStart(Boot),
+}
+
+struct InFlight {
+    id: u64,
+    durable: Durable,
+    deferred: Vec<Deferred>,
+    bytes: usize,
+    since: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Disk {
+    pub durable: Durable,
+    records: Vec<Bytes>,
+    record_bytes: usize,
+    deferred: Vec<Deferred>,
+    in_flight: Option<InFlight>,
+    last_id: u64,
+    sync_times: Peak,
+}
+
+impl Disk {
+    pub fn log(&mut self, record: Bytes) {
+        self.record_bytes += record.len();
+        self.records.push(record);
+    }
+
+    pub fn unsynced_bytes(&self) -> usize {
+        self.record_bytes + self.in_flight.as_ref().map_or(0, |write| write.bytes)
+    }
+
+    pub fn has_records(&self) -> bool {
+        !self.records.is_empty()
+    }
+
+    /// The longest that an fsync has taken lately.
+    pub fn sync_time(&self, now: Duration) -> Duration {
+        self.sync_times.get(now)
+    }
+
+    /// How long the write in flight has taken so far.
+    pub fn waiting(&self, now: Duration) -> Duration {
+        self.in_flight.as_ref().map_or(Duration::ZERO, |write| now.saturating_sub(write.since))
+    }
+}
+
+/// One hang should not be planned for as if it were the disk's usual speed.
+const SYNC_TIME_MAX: Duration = Duration::from_secs(1);
+
+impl Order {
+    /// The next batch of records, unless one is still in flight.
+    pub fn poll_write(&mut self) -> Option<Write> {
+        if self.disk.in_flight.is_some() || self.disk.records.is_empty() {
+            return None;
+        }
+        let durable = self.summarize();
+        let disk = &mut self.disk;
+        disk.last_id += 1;
+        disk.in_flight = Some(InFlight {
+            id: disk.last_id,
+            durable,
+            deferred: std::mem::take(&mut disk.deferred),
+            bytes: std::mem::take(&mut disk.record_bytes),
+            since: self.now.mono,
+        });
+        self.counters.writes += 1;
+        Some(Write { id: disk.last_id, records: std::mem::take(&mut disk.records) })
+    }
+
+    /// Reports that a [`Write`] is on disk.
+    pub fn handle_synced(&mut self, now: Now, write: u64) {
+        self.set_now(now);
+        let done = self.disk.in_flight.take().expect("a write is in flight");
+        assert_eq!(done.id, write, "writes complete in order");
+        let took = self.now.mono - done.since;
+        self.disk.sync_times.record(self.now.mono, took.min(SYNC_TIME_MAX));
+        if done.durable.lanes != self.disk.durable.lanes {
+            self.beats.wanted = true;
+        }
+        self.disk.durable = done.durable;
+        for deferred in done.deferred {
+            self.run_deferred(deferred);
+        }
+    }
+
+    /// What will be durable once every record queued so far is.
+    pub(crate) fn summarize(&self) -> Durable {
+        let mut durable = Durable { ceiling: self.clock.ceiling, ..Durable::default() };
+        for (summary, lane) in durable.lanes.iter_mut().zip(&self.lanes) {
+            *summary = DurableLane { top: lane.top, held: lane.head, fenced: lane.is_fenced() };
+        }
+        durable
+    }
+
+    pub(crate) fn log(&mut self, record: Record) {
+        self.disk.log(record.to_bytes());
+    }
+
+    pub(crate) fn after_sync(&mut self, deferred: Deferred) {
+        if self.disk.has_records() {
+            self.disk.deferred.push(deferred);
+        } else if let Some(write) = &mut self.disk.in_flight {
+            write.deferred.push(deferred);
+        } else {
+            self.run_deferred(deferred);
+        }
+    }
+
+    pub(crate) fn run_deferred(&mut self, deferred: Deferred) {
+        match deferred {
+            Deferred::Send(message) => self.post(message),
+            Deferred::CountOwn(boot, vote) if boot == self.boot() => {
+                self.handle_own_vote(vote);
+            }
+            Deferred::FinishStart(boot) if boot == self.boot() => self.finish_start(),
+            Deferred::CountOwn(..) | Deferred::FinishStart(_) => {}
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Envelopes, and their positions in a lane.
+
+use std::fmt;
+
+use bytes::Bytes;
+
+use crate::record::{EnvelopeRecord, Record};
+use crate::{Error, MAX_NUMBER, Time, ensure};
+
+/// A place in a lane: just after envelope `seq` of `term`. Seq 0 is the start of the term.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, prost::Message)]
+pub struct Position {
+    /// A stretch of the lane written by one boot of its owner. Term 0 is always empty.
+    #[prost(uint64, tag = "1")]
+    pub term: u64,
+    /// Counts the term's envelopes from 1.
+    #[prost(uint64, tag = "2")]
+    pub seq: u64,
+}
+
+impl Position {
+    pub(crate) fn new(term: u64, seq: u64) -> Position {
+        Position { term, seq }
+    }
+
+    pub(crate) fn next(self) -> Position {
+        Position::new(self.term, self.seq + 1)
+    }
+
+    pub(crate) fn is_sane(self) -> bool {
+        self.term < MAX_NUMBER && self.seq < MAX_NUMBER
+    }
+}
+
+impl fmt::Display for Position {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.term, self.seq)
+    }
+}
+
+/// One batch of writes in a lane. Cloning is cheap.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Envelope {
+    /// The replica that wrote it.
+    pub lane: usize,
+    /// The term in which it was written.
+    pub term: u64,
+    /// Its number within the term, from 1.
+    pub seq: u64,
+    /// Its place in the order, together with `lane`.
+    pub time: Time,
+    /// The writes, which mean nothing to this crate.
+    pub ops: Bytes,
+    /// Encoded once by its author; these same bytes are sent, relayed and logged everywhere.
+    pub(crate) record: Bytes,
+}
+
+impl Envelope {
+    pub(crate) fn new(fields: EnvelopeRecord) -> Envelope {
+        let record = Record::Envelope(fields).to_bytes();
+        Envelope::decode(record, crate::MAX_REPLICAS).expect("an envelope of our own making")
+    }
+
+    pub(crate) fn decode(record: Bytes, replicas: usize) -> Result<Envelope, Error> {
+        match Record::from_bytes(record.clone())? {
+            Record::Envelope(fields) => Envelope::from_record(fields, record, replicas),
+            _ => Err(Error::Invalid("envelope")),
+        }
+    }
+
+    pub(crate) fn from_record(
+        fields: EnvelopeRecord,
+        record: Bytes,
+        replicas: usize,
+    ) -> Result<Envelope, Error> {
+        let EnvelopeRecord { lane, position, time, ops, .. } = fields;
+        ensure((lane as usize) < replicas && time < MAX_NUMBER, "envelope")?;
+        ensure(position.is_sane() && position.seq > 0, "envelope position")?;
+        let Position { term, seq } = position;
+        Ok(Envelope { lane: lane as usize, term, seq, time, ops, record })
+    }
+
+    /// Its place in its lane.
+    pub fn position(&self) -> Position {
+        Position::new(self.term, self.seq)
+    }
+
+    /// Its parents in the causal graph: how far its author had seen each lane.
+    pub fn parents(&self) -> Vec<Position> {
+        match Record::from_bytes(self.record.clone()) {
+            Ok(Record::Envelope(fields)) => fields.seen,
+            _ => unreachable!("the record was decoded when the envelope was made"),
+        }
+    }
+
+    /// Roughly the memory that keeping it costs, including its share of the message it came in.
+    pub(crate) fn weight(&self) -> usize {
+        self.record.len() + 512
+    }
+}

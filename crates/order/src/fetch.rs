@@ -1,0 +1,210 @@
+//! Fetching envelopes that never arrived: one lost message, or everything missed in an outage.
+//!
+//! Beats say what each peer can serve, so the replica that is behind picks the nearest source and
+//! asks for one window at a time. The source sends it in paced chunks. If no peer still has the
+//! envelopes, the replica is *stranded* and needs a checkpoint.
+
+use std::time::Duration;
+
+use crate::envelope::Position;
+use crate::message::{Body, Chunk, Fetch};
+use crate::order::Order;
+use crate::record::TermRecord;
+use crate::status::Event;
+use crate::{Error, MAX_REPLICAS};
+
+const CHUNK_BYTES: usize = 256 << 10;
+/// Sending may run this far ahead of its pace, since timers are coarse.
+const PACE_BURST: Duration = Duration::from_millis(2);
+/// A fetch is given up after two round trips and this much more without a chunk.
+const FETCH_SLACK: Duration = Duration::from_millis(150);
+/// How long one peer is named as the source of a checkpoint before the next gets its turn.
+const CHECKPOINT_TURN: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Default)]
+struct Gap {
+    /// A position known to exist, and since when it has been missing here.
+    missing: Option<(Position, Duration)>,
+    asked: Option<Asked>,
+    /// Fetches in a row that brought nothing. Each moves on to the next source.
+    failures: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Asked {
+    source: usize,
+    id: u64,
+    after: Position,
+    expires: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Fetches {
+    gaps: [Gap; MAX_REPLICAS],
+    last_id: u64,
+    stranded_since: Option<Duration>,
+    /// What is left of each fetch that I am serving, and for whom. One for each peer and lane.
+    serving: Vec<(usize, Fetch)>,
+    next_chunk: Duration,
+}
+
+impl Fetches {
+    pub fn reset(&mut self) {
+        (self.gaps, self.stranded_since) = Default::default();
+    }
+}
+
+impl Order {
+    /// A peer to load a checkpoint from, if every peer has dropped envelopes that I lack.
+    /// The nearest at first, then each in turn until [`Order::install`] succeeds.
+    pub fn wants_checkpoint(&self) -> Option<usize> {
+        let waited = self.now.mono - self.fetches.stranded_since?;
+        let lanes = 0..self.config.replicas;
+        let sources = self.nearest(|peer| lanes.clone().any(|lane| self.is_ahead(peer, lane)));
+        let turn = waited.as_millis() / CHECKPOINT_TURN.as_millis();
+        sources.get(turn as usize % sources.len().max(1)).copied()
+    }
+
+    pub(crate) fn is_stranded(&self) -> bool {
+        self.fetches.stranded_since.is_some()
+    }
+
+    /// How far a peer holds a lane. An owner holds what it has promised after, even unsynced.
+    fn held_by(&self, peer: usize, lane: usize) -> Position {
+        let word = &self.peers[peer].word;
+        let written = word.promise.filter(|_| peer == lane).map(|promise| promise.last);
+        word.stocks[lane].held.max(written.unwrap_or_default())
+    }
+
+    fn is_ahead(&self, peer: usize, lane: usize) -> bool {
+        !self.lanes[lane].holds(self.held_by(peer, lane)) && self.is_present(peer)
+    }
+
+    fn can_serve(&self, peer: usize, lane: usize) -> bool {
+        self.is_ahead(peer, lane) && self.lanes[lane].holds(self.peers[peer].word.stocks[lane].kept)
+    }
+
+    /// The peers that qualify, those with a working direct link first, and then by distance.
+    fn nearest(&self, qualifies: impl Fn(usize) -> bool) -> Vec<usize> {
+        let mut peers: Vec<usize> = self.config.others().filter(|&peer| qualifies(peer)).collect();
+        peers.sort_by_key(|&peer| {
+            let broken = !self.hears_directly(peer) || self.peers[peer].is_deaf_to(self.config.me);
+            (broken, self.peers[peer].rtt())
+        });
+        peers
+    }
+
+    pub(crate) fn advance_fetches(&mut self) {
+        let mut stranded = false;
+        for lane in 0..self.config.replicas {
+            self.hold_early(lane);
+            let ahead = self.config.others().filter(|&peer| self.is_ahead(peer, lane));
+            match ahead.map(|peer| self.held_by(peer, lane)).max() {
+                None => self.fetches.gaps[lane] = Gap::default(),
+                Some(furthest) if self.config.others().any(|peer| self.can_serve(peer, lane)) => {
+                    self.close_gap(lane, furthest);
+                }
+                Some(_) => stranded = true,
+            }
+        }
+        if stranded != self.is_stranded() {
+            self.fetches.stranded_since = stranded.then_some(self.now.mono);
+            if stranded {
+                self.emit(Event::NeedsCheckpoint);
+            }
+        }
+        self.serve_fetches();
+    }
+
+    fn close_gap(&mut self, lane: usize, furthest: Position) {
+        let (now, mut gap) = (self.now.mono, self.fetches.gaps[lane]);
+        if gap.missing.is_none_or(|(goal, _)| self.lanes[lane].holds(goal)) {
+            gap = Gap { missing: Some((furthest, now)), ..Gap::default() };
+        }
+        if gap.asked.take_if(|asked| self.is_due(asked.expires)).is_some() {
+            gap.failures += 1;
+        }
+        let (goal, since) = gap.missing.expect("just set");
+        // Usually the envelopes are simply still on their way from their author.
+        let urgent = !self.is_started() || self.sealings.awaits(lane);
+        let overdue = urgent || self.is_due(since + self.config.repair_after);
+        if gap.asked.is_none() && overdue && !self.is_disk_behind() {
+            let sources = self.nearest(|peer| self.can_serve(peer, lane));
+            gap.asked = Some(self.ask(sources[gap.failures % sources.len()], lane, goal));
+        }
+        self.fetches.gaps[lane] = gap;
+    }
+
+    fn ask(&mut self, source: usize, lane: usize, goal: Position) -> Asked {
+        self.fetches.last_id += 1;
+        self.counters.fetches += 1;
+        let (id, after) = (self.fetches.last_id, self.lanes[lane].head);
+        let until = self.lanes[lane].first_early().filter(|&it| it > after).unwrap_or(goal);
+        let bytes = self.config.fetch_window_bytes as u64;
+        self.send(source, Body::Fetch(Fetch { lane: lane as u32, id, after, until, bytes }));
+        Asked { source, id, after, expires: self.fetch_deadline(source) }
+    }
+
+    fn fetch_deadline(&self, source: usize) -> Duration {
+        self.now.mono + self.peers[source].rtt() * 2 + FETCH_SLACK
+    }
+
+    pub(crate) fn handle_chunk(&mut self, source: usize, chunk: &Chunk) -> Result<(), Error> {
+        let lane = chunk.lane as usize;
+        chunk.seals.iter().try_for_each(|&end| self.learn(TermRecord::sealed(lane, end)))?;
+        let expires = self.fetch_deadline(source);
+        let gap = &mut self.fetches.gaps[lane];
+        let Some(asked) = gap.asked.as_mut().filter(|asked| asked.source == source) else {
+            return Ok(());
+        };
+        // Even a late chunk of an earlier fetch shows that the source is working on it.
+        asked.expires = expires;
+        if chunk.last && chunk.id == asked.id && self.lanes[lane].head != asked.after {
+            gap.asked = None;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn handle_fetch(&mut self, peer: usize, fetch: Fetch) {
+        let serving = &mut self.fetches.serving;
+        serving.retain(|(other, earlier)| (*other, earlier.lane) != (peer, fetch.lane));
+        serving.push((peer, fetch));
+    }
+
+    fn serve_fetches(&mut self) {
+        while !self.fetches.serving.is_empty()
+            && self.is_due(self.fetches.next_chunk.saturating_sub(PACE_BURST))
+        {
+            let (peer, fetch) = self.fetches.serving.remove(0);
+            if let Some(rest) = self.send_chunk(peer, fetch) {
+                self.fetches.serving.push((peer, rest));
+            }
+        }
+    }
+
+    /// Sends the next chunk of a fetch, and returns what is left of it.
+    fn send_chunk(&mut self, peer: usize, mut fetch: Fetch) -> Option<Fetch> {
+        let lane = &self.lanes[fetch.lane as usize];
+        let seals = lane.seals_from(fetch.after.term).collect();
+        let until = fetch.until;
+        let mut wanted = lane.after(fetch.after).take_while(|it| it.position() <= until).peekable();
+        let (mut records, mut bytes) = (Vec::new(), 0);
+        let limit = (CHUNK_BYTES as u64).min(fetch.bytes.max(1));
+        while let Some(envelope) = wanted.next_if(|_| bytes < limit) {
+            bytes += envelope.record.len() as u64;
+            fetch.after = envelope.position();
+            records.push(envelope.record.clone());
+        }
+        fetch.bytes = fetch.bytes.saturating_sub(bytes);
+        let last = fetch.bytes == 0 || wanted.peek().is_none();
+        drop(wanted);
+        let chunk = Chunk { lane: fetch.lane, id: fetch.id, seals, last };
+        self.post(self.pack(Some(peer), Some(Body::Chunk(chunk)), records));
+
+        let cost =
+            Duration::from_secs(bytes).as_nanos() / self.config.fetch_bytes_per_second as u128;
+        self.fetches.next_chunk =
+            self.fetches.next_chunk.max(self.now.mono) + Duration::from_nanos(cost as u64);
+        (!last).then_some(fetch)
+    }
+}

@@ -1,0 +1,259 @@
+//! One lane as a replica holds it: a gapless run of envelopes, and the ends of its terms.
+//!
+//! ```text
+//!   dropped  |  applied, kept for peers  |  unapplied  |  missing  |  early
+//!          kept                       cursor          head
+//! ```
+//!
+//! The head passes from one term to the next only through the first one's seal, so holding a
+//! position means holding the whole lane before it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::envelope::{Envelope, Position};
+use crate::record::TermRecord;
+use crate::{Error, Time, ensure};
+
+/// Envelopes that arrived ahead of a gap are kept up to this size. The rest are fetched later.
+const EARLY_BYTES_MAX: usize = 64 << 20;
+
+pub(crate) struct Lane {
+    index: usize,
+    /// The highest term known to exist.
+    pub top: u64,
+    /// What is known of each term from `kept.term` on. A term with nothing to say is absent.
+    terms: BTreeMap<u64, TermRecord>,
+    pub kept: Position,
+    pub cursor: Position,
+    pub head: Position,
+    applied: VecDeque<Envelope>,
+    unapplied: VecDeque<Envelope>,
+    early: BTreeMap<Position, Envelope>,
+    /// The time of the envelope at `head`, if that is in the head's term.
+    pub head_time: Time,
+    pub applied_bytes: usize,
+    pub unapplied_bytes: usize,
+    early_bytes: usize,
+}
+
+impl Lane {
+    pub fn new(index: usize) -> Lane {
+        let start = Position::default();
+        Lane {
+            index,
+            top: 0,
+            terms: BTreeMap::from([(0, TermRecord::sealed(index, start))]),
+            kept: start,
+            cursor: start,
+            head: start,
+            applied: VecDeque::new(),
+            unapplied: VecDeque::new(),
+            early: BTreeMap::new(),
+            head_time: 0,
+            applied_bytes: 0,
+            unapplied_bytes: 0,
+            early_bytes: 0,
+        }
+    }
+
+    pub fn term(&self, term: u64) -> TermRecord {
+        self.terms.get(&term).copied().unwrap_or(TermRecord::bare(self.index, term))
+    }
+
+    pub fn seal(&self, term: u64) -> Option<u64> {
+        self.terms.get(&term)?.seal
+    }
+
+    /// Whether the term's end was decided, even if the seal itself has since been dropped.
+    pub fn is_decided(&self, term: u64) -> bool {
+        term < self.head.term || self.seal(term).is_some()
+    }
+
+    pub fn seals_from(&self, term: u64) -> impl DoubleEndedIterator<Item = Position> {
+        self.terms.range(term..).filter_map(|(&term, it)| Some(Position::new(term, it.seal?)))
+    }
+
+    pub fn lowest_unsealed(&self) -> Option<u64> {
+        (self.head.term..=self.top).find(|&term| self.seal(term).is_none())
+    }
+
+    /// Whether nothing more can come: the highest term is held up to its seal.
+    pub fn is_closed(&self) -> bool {
+        self.seal(self.head.term) == Some(self.head.seq)
+    }
+
+    /// Whether everything up to `position` is held, leaving aside what a seal made void.
+    pub fn holds(&self, position: Position) -> bool {
+        position <= self.head || (position.term == self.head.term && self.is_closed())
+    }
+
+    /// Whether the head's term is fenced and undecided, so that it may not be acknowledged.
+    pub fn is_fenced(&self) -> bool {
+        let term = self.terms.get(&self.head.term);
+        term.is_some_and(|term| term.fence.is_some() && term.seal.is_none())
+    }
+
+    /// The records that restore everything known about the terms that are not fully applied.
+    pub fn live_terms(&self) -> impl Iterator<Item = TermRecord> {
+        let known = self.terms.range(self.cursor.term..self.top).map(|(_, &term)| term);
+        known.chain([self.term(self.top)])
+    }
+
+    /// Merges in news of a term. Returns whether anything changed.
+    pub fn learn(&mut self, news: TermRecord) -> Result<bool, Error> {
+        if news.term < self.kept.term {
+            return Ok(false);
+        }
+        let known = self.term(news.term);
+        if let Some(seal) = news.seal {
+            ensure(known.seal.is_none_or(|known| known == seal), "seal: it has another end")?;
+            let cuts_applied = self.cursor.term == news.term && self.cursor.seq > seal;
+            ensure(!cuts_applied, "seal: it ends before an applied envelope")?;
+        }
+        let merged = match known.seal.or(news.seal) {
+            Some(seq) => TermRecord::sealed(self.index, Position::new(news.term, seq)),
+            None => TermRecord {
+                fence: known.fence.max(news.fence),
+                accepted: known.accepted.max(news.accepted),
+                ..known
+            },
+        };
+        if merged == known && news.term <= self.top {
+            return Ok(false);
+        }
+        self.top = self.top.max(news.term);
+        if merged != known {
+            self.terms.insert(news.term, merged);
+        }
+        self.settle();
+        Ok(true)
+    }
+
+    /// Drops what a seal made void, and steps the head and the cursor over finished terms.
+    fn settle(&mut self) {
+        while let Some(seal) = self.seal(self.head.term) {
+            let end = Position::new(self.head.term, seal);
+            while let Some(void) = self.unapplied.pop_back_if(|last| last.position() > end) {
+                self.unapplied_bytes -= void.weight();
+            }
+            self.head = self.head.min(end);
+            if self.head < end || self.head.term == self.top {
+                break;
+            }
+            (self.head, self.head_time) = (Position::new(end.term + 1, 0), 0);
+        }
+        self.settle_cursor();
+    }
+
+    fn settle_cursor(&mut self) {
+        while self.cursor.term < self.head.term
+            && self.seal(self.cursor.term) == Some(self.cursor.seq)
+        {
+            self.cursor = Position::new(self.cursor.term + 1, 0);
+        }
+    }
+
+    pub fn fits(&self, envelope: &Envelope) -> bool {
+        envelope.position() == self.head.next() && !self.is_closed()
+    }
+
+    pub fn push(&mut self, envelope: Envelope) {
+        assert!(self.fits(&envelope));
+        (self.head, self.head_time) = (envelope.position(), envelope.time);
+        self.unapplied_bytes += envelope.weight();
+        self.unapplied.push_back(envelope);
+        self.settle();
+    }
+
+    /// Sets aside an envelope that does not fit yet.
+    pub fn push_early(&mut self, envelope: Envelope) {
+        if self.holds(envelope.position()) || self.early.contains_key(&envelope.position()) {
+            return;
+        }
+        self.early_bytes += envelope.weight();
+        self.early.insert(envelope.position(), envelope);
+        // The newest stay, so that a replica catching up eventually meets the live stream.
+        while self.early_bytes > EARLY_BYTES_MAX && self.pop_first_early().is_some() {}
+    }
+
+    /// The early envelope that now fits, if any.
+    pub fn pop_early(&mut self) -> Option<Envelope> {
+        loop {
+            let first = self.first_early()?;
+            if !self.holds(first) && first != self.head.next() {
+                return None;
+            }
+            if let Some(envelope) = self.pop_first_early().filter(|it| self.fits(it)) {
+                return Some(envelope);
+            }
+        }
+    }
+
+    fn pop_first_early(&mut self) -> Option<Envelope> {
+        let (_, envelope) = self.early.pop_first()?;
+        self.early_bytes -= envelope.weight();
+        Some(envelope)
+    }
+
+    pub fn first_early(&self) -> Option<Position> {
+        self.early.first_key_value().map(|(&position, _)| position)
+    }
+
+    pub fn next_unapplied(&self) -> Option<&Envelope> {
+        self.unapplied.front()
+    }
+
+    pub fn unapplied(&self, above: Time, up_to: Time) -> impl Iterator<Item = &Envelope> {
+        let start = self.unapplied.partition_point(|envelope| envelope.time <= above);
+        self.unapplied.range(start..).take_while(move |envelope| envelope.time <= up_to)
+    }
+
+    pub fn apply_next(&mut self) -> Option<&Envelope> {
+        let envelope = self.unapplied.pop_front()?;
+        self.unapplied_bytes -= envelope.weight();
+        self.applied_bytes += envelope.weight();
+        self.cursor = envelope.position();
+        self.applied.push_back(envelope);
+        self.settle_cursor();
+        self.applied.back()
+    }
+
+    /// The envelopes in memory that come after `position`.
+    pub fn after(&self, position: Position) -> impl Iterator<Item = &Envelope> {
+        [&self.applied, &self.unapplied].into_iter().flat_map(move |run| {
+            run.range(run.partition_point(|envelope| envelope.position() <= position)..)
+        })
+    }
+
+    pub fn oldest_applied(&self) -> Option<&Envelope> {
+        self.applied.front()
+    }
+
+    /// Forgets the applied part of the lane up to `position`.
+    pub fn drop_through(&mut self, position: Position) {
+        self.kept = self.kept.max(position.min(self.cursor));
+        while let Some(old) = self.applied.pop_front_if(|first| first.position() <= self.kept) {
+            self.applied_bytes -= old.weight();
+        }
+        while self.terms.first_key_value().is_some_and(|(&term, _)| term < self.kept.term) {
+            self.terms.pop_first();
+        }
+    }
+
+    /// Takes everything up to `position` as applied, on the word of a checkpoint.
+    pub fn skip_to(&mut self, position: Position) {
+        if position <= self.cursor {
+            return;
+        }
+        while let Some(old) = self.unapplied.pop_front_if(|first| first.position() <= position) {
+            self.unapplied_bytes -= old.weight();
+        }
+        if position > self.head {
+            (self.head, self.head_time) = (position, 0);
+        }
+        self.top = self.top.max(position.term);
+        self.cursor = position;
+        self.drop_through(position);
+        self.settle();
+    }
+}

@@ -1,0 +1,117 @@
+//! Envelope commit: the replicas of one shard agree on one order of writes, with no leader.
+//!
+//! Each replica appends batches of writes, called *envelopes*, to a *lane* that only it writes, and
+//! stamps each with a hybrid clock. The order is simply `(time, lane)`. What takes a protocol is
+//! knowing when that order is final:
+//!
+//! - An envelope is **saved** once a majority has it on disk. Replicas say how far they hold each
+//!   lane in their *beats*, which all peers hear, so everyone counts for itself (`commit`).
+//! - The **horizon** is the time up to which no unknown envelope can still appear. Each lane's
+//!   owner *promises* in its beats to write nothing more up to some time (`beat`).
+//! - Everyone thus waits for every open lane. A lane that goes quiet is suspected (`watch`) and its
+//!   *term* is **sealed** by a vote on where it ends (`seal`). Its owner later *knocks* to open the
+//!   next term (`tenure`).
+//! - A replica cannot tell that its disk is old, so each start is a new **boot** that relearns
+//!   from its peers whatever it may have voted for, before it votes again (`start`).
+//!
+//! Lost envelopes are fetched (`fetch`), broken links are bridged (`link`), and history is dropped
+//! once applied (`prune`). `docs/protocol.md` tells the whole story.
+//!
+//! # Driving an [`Order`]
+//!
+//! It has no clock, socket or disk. Give it input with the `handle_*` methods, call
+//! [`Order::advance`] after each round of input and at [`Order::next_wake`], then drain the
+//! `poll_*` methods. Links may lose, repeat and reorder messages. Whatever must not be said before
+//! it is on disk is held back here until [`Order::handle_synced`].
+//!
+//! # Left out
+//!
+//! The number of replicas is fixed. Peers are trusted to follow the protocol: malformed input is an
+//! error, but a well-formed lie is believed. A message is relayed over one hop at most.
+
+#![warn(missing_docs)]
+
+#[cfg(all(feature = "mutations", not(debug_assertions)))]
+compile_error!(
+    "the `mutations` feature breaks the protocol on purpose; it is for test builds only"
+);
+
+mod barrier;
+mod beat;
+mod clock;
+mod commit;
+mod config;
+mod disk;
+mod envelope;
+mod fetch;
+mod lane;
+mod link;
+mod message;
+mod order;
+mod peer;
+mod prune;
+mod record;
+mod seal;
+mod start;
+mod status;
+mod tenure;
+mod watch;
+
+use std::time::Duration;
+
+pub use config::{CommitRule, Config, MAX_REPLICAS, Rule};
+pub use disk::Write;
+pub use envelope::{Envelope, Position};
+pub use link::Outgoing;
+pub use message::{MessageKind, message_kind};
+pub use order::Order;
+pub use prune::Cut;
+pub use record::founding_record;
+pub use status::{Counters, Event, LaneState, LaneStatus, PeerStatus, Phase, Status, Suspicion};
+
+/// Order time: nanoseconds since the Unix epoch, on a hybrid logical clock.
+pub type Time = u64;
+
+/// One reading of the machine's two clocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Now {
+    /// Time since any fixed start. Never goes back.
+    pub mono: Duration,
+    /// The wall clock. May be wrong, and may jump.
+    pub wall: Time,
+}
+
+/// Input from a peer or a disk that cannot be right.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The bytes are in a format that this build does not know.
+    #[error("format version {0} is not supported by this build")]
+    Version(u8),
+    /// The bytes do not decode.
+    #[error("cannot decode: {0}")]
+    Decode(#[from] prost::DecodeError),
+    /// The bytes decode to something impossible.
+    #[error("invalid {0}")]
+    Invalid(&'static str),
+}
+
+/// No honest term, seq, round or time comes near this, so arithmetic on checked input is safe.
+const MAX_NUMBER: u64 = 1 << 62;
+
+fn ensure(holds: bool, what: &'static str) -> Result<(), Error> {
+    if holds { Ok(()) } else { Err(Error::Invalid(what)) }
+}
+
+fn nanos(duration: Duration) -> u64 {
+    duration.as_nanos() as u64
+}
+
+/// The `rank`-th highest of one value for each replica, counting from 1.
+fn nth_highest<T: Ord + Copy + Default>(values: impl Iterator<Item = T>, rank: usize) -> T {
+    let mut sorted = [T::default(); MAX_REPLICAS];
+    for (place, value) in sorted.iter_mut().zip(values) {
+        *place = value;
+    }
+    sorted.sort_unstable();
+    sorted[MAX_REPLICAS - rank]
+}

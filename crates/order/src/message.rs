@@ -1,0 +1,325 @@
+//! What replicas send each other: one version byte, then a protobuf message.
+//!
+//! A message names its author, so a third replica can relay its bytes unchanged. Everything is
+//! checked on the way in; the handlers may then index by lane and add to any number.
+
+use bytes::Bytes;
+
+use crate::envelope::Position;
+use crate::record::{self, Ballot, Boot, Proposal, TermRecord};
+use crate::{Error, MAX_NUMBER, Time, ensure};
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct Message {
+    #[prost(uint32, tag = "1")]
+    pub author: u32,
+    /// Absent if it is for everyone.
+    #[prost(uint32, optional, tag = "2")]
+    pub to: Option<u32>,
+    /// The latest boot of each replica that the author knows: its crash vector.
+    #[prost(message, repeated, tag = "3")]
+    pub boots: Vec<Boot>,
+    /// The author's monotonic clock, in nanoseconds.
+    #[prost(uint64, tag = "4")]
+    pub sent: u64,
+    /// The author's wall clock, uncorrected.
+    #[prost(fixed64, tag = "5")]
+    pub wall: Time,
+    /// One bit for each replica that the author does not hear directly.
+    #[prost(uint32, tag = "6")]
+    pub deaf_to: u32,
+    /// The author's save quorum, since mixed commit rules would be unsafe.
+    #[prost(uint32, tag = "7")]
+    pub save_quorum: u32,
+    /// Envelope records, of any lane. They are valid whoever brings them.
+    #[prost(bytes = "bytes", repeated, tag = "8")]
+    pub envelopes: Vec<Bytes>,
+    #[prost(oneof = "Body", tags = "9, 10, 11, 12, 13, 14")]
+    pub body: Option<Body>,
+}
+
+#[derive(Clone, PartialEq, prost::Oneof)]
+pub(crate) enum Body {
+    #[prost(message, tag = "9")]
+    Beat(Beat),
+    #[prost(message, tag = "10")]
+    Vote(Vote),
+    #[prost(message, tag = "11")]
+    Hello(Hello),
+    #[prost(message, tag = "12")]
+    Answer(Answer),
+    #[prost(message, tag = "13")]
+    Fetch(Fetch),
+    #[prost(message, tag = "14")]
+    Chunk(Chunk),
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct Beat {
+    /// Vouches that the author knew no later terms than these when its clock reached this time.
+    #[prost(fixed64, tag = "1")]
+    pub time: Time,
+    #[prost(message, repeated, tag = "2")]
+    pub lanes: Vec<LaneReport>,
+    /// Asks for an echo at once.
+    #[prost(bool, tag = "3")]
+    pub hurry: bool,
+}
+
+/// What a beat says about one lane and its owner.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct LaneReport {
+    /// The highest term on the author's disk.
+    #[prost(uint64, tag = "1")]
+    pub term: u64,
+    #[prost(message, required, tag = "2")]
+    pub stock: Stock,
+    /// The author has fenced the term in which its stock ends, so it acknowledges none of it.
+    #[prost(bool, tag = "3")]
+    pub fenced: bool,
+    /// The latest seal that the author knows.
+    #[prost(message, optional, tag = "4")]
+    pub seal: Option<Position>,
+    /// The latest promise by the boot of the owner that this message names.
+    #[prost(message, optional, tag = "5")]
+    pub promise: Option<Promise>,
+    #[prost(message, optional, tag = "6")]
+    pub echo: Option<Echo>,
+}
+
+impl LaneReport {
+    /// The prefix that the author acknowledges.
+    pub fn seen(&self) -> Position {
+        self.stock.held.unless_fenced(self.fenced)
+    }
+}
+
+impl Position {
+    pub(crate) fn unless_fenced(self, fenced: bool) -> Position {
+        Position::new(self.term, if fenced { 0 } else { self.seq })
+    }
+}
+
+/// The part of a lane that a replica can serve: everything after `kept`, up to `held`.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct Stock {
+    #[prost(message, required, tag = "1")]
+    pub kept: Position,
+    #[prost(message, required, tag = "2")]
+    pub held: Position,
+}
+
+/// "In this term, whatever I write after `last` will be stamped above `time`."
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, prost::Message)]
+pub(crate) struct Promise {
+    #[prost(message, required, tag = "1")]
+    pub last: Position,
+    #[prost(fixed64, tag = "2")]
+    pub time: Time,
+}
+
+/// The latest beat heard from a replica, handed back to it.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct Echo {
+    #[prost(uint64, tag = "1")]
+    pub sent: u64,
+    #[prost(fixed64, tag = "2")]
+    pub time: Time,
+    /// How long ago it arrived, in nanoseconds.
+    #[prost(uint64, tag = "3")]
+    pub age: u64,
+}
+
+/// One step towards sealing one term.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct Vote {
+    #[prost(uint32, tag = "1")]
+    pub lane: u32,
+    #[prost(uint64, tag = "2")]
+    pub term: u64,
+    #[prost(oneof = "Step", tags = "3, 4, 5, 6, 7, 8")]
+    pub step: Option<Step>,
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Oneof)]
+pub(crate) enum Step {
+    #[prost(message, tag = "3")]
+    Prepare(Ballot),
+    #[prost(message, tag = "4")]
+    Fenced(FenceReport),
+    #[prost(message, tag = "5")]
+    Accept(Proposal),
+    #[prost(message, tag = "6")]
+    Accepted(Proposal),
+    /// Names the higher ballot that the author has fenced for.
+    #[prost(message, tag = "7")]
+    Refused(Ballot),
+    #[prost(uint64, tag = "8")]
+    Sealed(u64),
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct FenceReport {
+    #[prost(message, required, tag = "1")]
+    pub ballot: Ballot,
+    /// How far the author holds the term.
+    #[prost(uint64, tag = "2")]
+    pub held: u64,
+    #[prost(message, optional, tag = "3")]
+    pub accepted: Option<Proposal>,
+}
+
+/// A starter asks its peers to record the boot that this message names.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct Hello {
+    #[prost(uint64, tag = "1")]
+    pub round: u64,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct Answer {
+    #[prost(uint64, tag = "1")]
+    pub round: u64,
+    /// When the hello was sent, on the starter's clock.
+    #[prost(uint64, tag = "2")]
+    pub asked: u64,
+    #[prost(fixed64, tag = "3")]
+    pub clock: Time,
+    #[prost(message, repeated, tag = "4")]
+    pub stocks: Vec<Stock>,
+    #[prost(message, repeated, tag = "5")]
+    pub terms: Vec<TermRecord>,
+}
+
+/// Asks for a lane's envelopes past `after`, up to `until` or `bytes`, whichever comes first.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct Fetch {
+    #[prost(uint32, tag = "1")]
+    pub lane: u32,
+    #[prost(uint64, tag = "2")]
+    pub id: u64,
+    #[prost(message, required, tag = "3")]
+    pub after: Position,
+    #[prost(message, required, tag = "4")]
+    pub until: Position,
+    #[prost(uint64, tag = "5")]
+    pub bytes: u64,
+}
+
+/// Goes with the envelopes that answer a fetch.
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct Chunk {
+    #[prost(uint32, tag = "1")]
+    pub lane: u32,
+    #[prost(uint64, tag = "2")]
+    pub id: u64,
+    #[prost(message, repeated, tag = "3")]
+    pub seals: Vec<Position>,
+    #[prost(bool, tag = "4")]
+    pub last: bool,
+}
+
+impl Message {
+    pub fn from_bytes(bytes: Bytes, replicas: usize) -> Result<Message, Error> {
+        let message: Message = record::decode(bytes)?;
+        record::check_boots(&message.boots, replicas)?;
+        ensure((message.author as usize) < replicas, "author")?;
+        ensure((message.to.unwrap_or(0) as usize) < replicas, "addressee")?;
+        ensure(message.sent < MAX_NUMBER, "send time")?;
+        message.body.as_ref().map_or(Ok(()), |body| body.check(replicas))?;
+        Ok(message)
+    }
+}
+
+impl Body {
+    fn check(&self, replicas: usize) -> Result<(), Error> {
+        let is_lane = |lane: u32| (lane as usize) < replicas;
+        match self {
+            Body::Beat(beat) => {
+                ensure(beat.time < MAX_NUMBER && beat.lanes.len() == replicas, "beat")?;
+                ensure(beat.lanes.iter().all(LaneReport::is_sane), "lane report")
+            }
+            Body::Vote(vote) => ensure(is_lane(vote.lane) && vote.is_sane(), "vote"),
+            Body::Hello(_) => Ok(()),
+            Body::Answer(answer) => {
+                ensure(answer.clock < MAX_NUMBER && answer.stocks.len() == replicas, "answer")?;
+                ensure(answer.stocks.iter().all(Stock::is_sane), "answer")?;
+                answer.terms.iter().try_for_each(|term| term.check(replicas))
+            }
+            Body::Fetch(fetch) => ensure(is_lane(fetch.lane), "fetch"),
+            Body::Chunk(chunk) => {
+                ensure(is_lane(chunk.lane) && chunk.seals.iter().all(|s| s.is_sane()), "chunk")
+            }
+        }
+    }
+}
+
+impl Stock {
+    fn is_sane(&self) -> bool {
+        self.kept.is_sane() && self.held.is_sane()
+    }
+}
+
+impl LaneReport {
+    fn is_sane(&self) -> bool {
+        self.term < MAX_NUMBER
+            && self.stock.is_sane()
+            && self.seal.is_none_or(Position::is_sane)
+            && self.promise.is_none_or(|p| p.last.is_sane() && p.time < MAX_NUMBER)
+            && self.echo.is_none_or(|echo| echo.time < MAX_NUMBER)
+    }
+}
+
+impl Vote {
+    fn is_sane(&self) -> bool {
+        let (round, seq) = match self.step {
+            Some(Step::Prepare(ballot) | Step::Refused(ballot)) => (ballot.round, 0),
+            Some(Step::Accept(it) | Step::Accepted(it)) => (it.ballot.round, it.seq),
+            Some(Step::Fenced(report)) => {
+                (report.ballot.round, report.held.max(report.accepted.map_or(0, |it| it.seq)))
+            }
+            Some(Step::Sealed(seq)) => (0, seq),
+            None => (0, 0),
+        };
+        self.term.max(round).max(seq) < MAX_NUMBER
+    }
+}
+
+/// What a message is for. Lets a trace name it, and a simulator single it out.
+#[allow(missing_docs)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MessageKind {
+    Beat,
+    Envelopes,
+    Prepare,
+    Fenced,
+    Accept,
+    Accepted,
+    Refused,
+    Sealed,
+    Hello,
+    Answer,
+    Fetch,
+    Chunk,
+}
+
+/// The kind of an encoded message, if it is one that this build knows.
+pub fn message_kind(bytes: &Bytes) -> Option<MessageKind> {
+    let message: Message = record::decode(bytes.clone()).ok()?;
+    Some(match message.body {
+        Some(Body::Beat(_)) if message.envelopes.is_empty() => MessageKind::Beat,
+        Some(Body::Beat(_)) | None => MessageKind::Envelopes,
+        Some(Body::Vote(vote)) => match vote.step? {
+            Step::Prepare(_) => MessageKind::Prepare,
+            Step::Fenced(_) => MessageKind::Fenced,
+            Step::Accept(_) => MessageKind::Accept,
+            Step::Accepted(_) => MessageKind::Accepted,
+            Step::Refused(_) => MessageKind::Refused,
+            Step::Sealed(_) => MessageKind::Sealed,
+        },
+        Some(Body::Hello(_)) => MessageKind::Hello,
+        Some(Body::Answer(_)) => MessageKind::Answer,
+        Some(Body::Fetch(_)) => MessageKind::Fetch,
+        Some(Body::Chunk(_)) => MessageKind::Chunk,
+    })
+}

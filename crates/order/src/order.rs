@@ -1,0 +1,321 @@
+//! The state of one replica, and the way in: recovery, messages and time.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::barrier::Rounds;
+use crate::beat::Beats;
+use crate::clock::Clock;
+use crate::commit::Progress;
+use crate::disk::Disk;
+use crate::envelope::{Envelope, Position};
+use crate::fetch::Fetches;
+use crate::lane::Lane;
+use crate::link::Outgoing;
+use crate::message::{Body, Message};
+use crate::peer::Peer;
+use crate::prune::{Cut, Retention};
+use crate::record::{self, Boot, Member, Record, TermRecord};
+use crate::seal::Sealings;
+use crate::start::Life;
+use crate::status::{Counters, Event};
+use crate::tenure::Tenure;
+use crate::watch::Watch;
+use crate::{Config, Error, MAX_NUMBER, MAX_REPLICAS, Now, Rule, ensure};
+
+/// Events that nobody polls are dropped, oldest first.
+const EVENTS_MAX: usize = 1024;
+
+/// One replica's part in ordering a shard. The crate's documentation says how to drive it.
+pub struct Order {
+    pub(crate) config: Config,
+    pub(crate) now: Now,
+    pub(crate) rng: ChaCha8Rng,
+
+    // Kept on disk.
+    pub(crate) lanes: Vec<Lane>,
+    pub(crate) boots: Vec<Boot>,
+    pub(crate) member: Option<Member>,
+    pub(crate) clock: Clock,
+
+    // Lost in a crash. Each is looked after by the module that defines it.
+    pub(crate) life: Life,
+    /// One for each lane. My own holds my own acknowledgements, time and promise.
+    pub(crate) peers: Vec<Peer>,
+    pub(crate) progress: Progress,
+    pub(crate) tenure: Tenure,
+    pub(crate) beats: Beats,
+    pub(crate) rounds: Rounds,
+    pub(crate) watch: Watch,
+    pub(crate) sealings: Sealings,
+    pub(crate) fetches: Fetches,
+    pub(crate) retention: Retention,
+
+    // Output.
+    pub(crate) disk: Disk,
+    pub(crate) outbox: VecDeque<Outgoing>,
+    pub(crate) counters: Counters,
+    events: VecDeque<Event>,
+    wake: Duration,
+}
+
+impl Order {
+    /// Rebuilds a replica from its checkpoint's cut and its log, and begins a new boot.
+    ///
+    /// Envelopes past the cut come out of [`Order::poll_commit`] again once the start is done.
+    pub fn recover(
+        config: Config,
+        cut: Option<Cut>,
+        records: impl IntoIterator<Item = Bytes>,
+        now: Now,
+    ) -> Result<Order, Error> {
+        ensure((1..=MAX_REPLICAS).contains(&config.replicas), "number of replicas")?;
+        ensure(config.me < config.replicas, "lane")?;
+        let mut order = Order::empty(config, now);
+        if let Some(cut) = cut {
+            ensure(cut.lanes() == order.lanes.len(), "checkpoint: another number of replicas")?;
+            order.skip_to(&cut);
+        }
+        for record in records {
+            order.replay(record)?;
+        }
+        if order.config.keeps(Rule::ClockCeiling) {
+            order.clock.raise(order.clock.ceiling);
+        }
+        order.disk.durable = order.summarize();
+        order.begin_boot();
+        Ok(order)
+    }
+
+    fn empty(config: Config, now: Now) -> Order {
+        let replicas = config.replicas;
+        Order {
+            rng: ChaCha8Rng::seed_from_u64(config.seed ^ now.wall.rotate_left(32)),
+            config,
+            now,
+            lanes: (0..replicas).map(Lane::new).collect(),
+            boots: vec![Boot::default(); replicas],
+            member: None,
+            clock: Clock::default(),
+            life: Life::Flushing,
+            peers: (0..replicas).map(|_| Peer::default()).collect(),
+            progress: Progress::default(),
+            tenure: Tenure::default(),
+            beats: Beats::default(),
+            rounds: Rounds::default(),
+            watch: Watch::default(),
+            sealings: Sealings::default(),
+            fetches: Fetches::default(),
+            retention: Retention::default(),
+            disk: Disk::default(),
+            outbox: VecDeque::new(),
+            counters: Counters::default(),
+            events: VecDeque::new(),
+            wake: Duration::ZERO,
+        }
+    }
+
+    fn replay(&mut self, bytes: Bytes) -> Result<(), Error> {
+        let replicas = self.config.replicas;
+        match Record::from_bytes(bytes.clone())? {
+            Record::Envelope(fields) => {
+                let envelope = Envelope::from_record(fields, bytes, replicas)?;
+                self.clock.raise(envelope.time);
+                let lane = &mut self.lanes[envelope.lane];
+                if lane.fits(&envelope) {
+                    lane.push(envelope);
+                }
+            }
+            Record::Term(term) => {
+                term.check(replicas)?;
+                self.lanes[term.lane as usize].learn(term)?;
+            }
+            Record::Boots(logged) => {
+                record::check_boots(&logged.boots, replicas)?;
+                for (known, logged) in self.boots.iter_mut().zip(logged.boots) {
+                    *known = logged.max(*known);
+                }
+            }
+            Record::Ceiling(ceiling) => {
+                ensure(ceiling < MAX_NUMBER, "ceiling")?;
+                self.clock.ceiling = self.clock.ceiling.max(ceiling);
+            }
+            Record::Member(member) => {
+                let address = member.address.or(self.member.and_then(|known| known.address));
+                self.member = Some(Member { address });
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes a message that arrived on the link from the replica of lane `from`.
+    pub fn handle_message(&mut self, now: Now, from: usize, bytes: Bytes) -> Result<(), Error> {
+        self.set_now(now);
+        let Config { me, replicas, .. } = self.config;
+        let message = Message::from_bytes(bytes.clone(), replicas)?;
+        let author = message.author as usize;
+        ensure(from < replicas && from != me && author != me, "sender")?;
+        ensure(message.save_quorum as usize == self.config.save_quorum(), "peer's commit rule")?;
+        if self.is_retired() {
+            return Ok(());
+        }
+        // Boots come first, so that nothing below is counted together with a vote they cancel.
+        self.learn_boots(&message.boots);
+        let is_current =
+            message.boots[author] == self.boots[author] || !self.config.keeps(Rule::CrashVectors);
+        if is_current {
+            self.note_heard(from, &message);
+            if from == author {
+                self.relay(&message, &bytes);
+            }
+        }
+        if message.to.is_some_and(|to| to as usize != me) {
+            return Ok(());
+        }
+        for record in &message.envelopes {
+            self.learn_envelope(Envelope::decode(record.clone(), replicas)?);
+        }
+        match &message.body {
+            Some(Body::Chunk(chunk)) => self.handle_chunk(author, chunk)?,
+            _ if !is_current => {}
+            Some(Body::Beat(beat)) => self.handle_beat(&message, beat)?,
+            Some(Body::Vote(vote)) => self.handle_vote(author, *vote)?,
+            Some(Body::Hello(hello)) => self.handle_hello(&message, *hello),
+            Some(Body::Answer(answer)) => self.handle_answer(&message, answer)?,
+            Some(Body::Fetch(fetch)) => self.handle_fetch(author, *fetch),
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn note_heard(&mut self, from: usize, message: &Message) {
+        let (now, author) = (self.now.mono, message.author as usize);
+        let peer = &mut self.peers[author];
+        if from == author {
+            peer.heard_directly = Some(now);
+        }
+        if message.sent > peer.word.newest || peer.word.newest == 0 {
+            (peer.word.newest, peer.word.deaf_to) = (message.sent, message.deaf_to);
+            peer.heard = Some(now);
+            peer.record_wall(now, message.wall);
+        }
+    }
+
+    /// Does whatever is due. Call it after each round of input, and at [`Order::next_wake`].
+    pub fn advance(&mut self, now: Now) {
+        self.set_now(now);
+        self.wake = self.now.mono + self.config.idle_beat;
+        if self.is_retired() {
+            return;
+        }
+        self.advance_start();
+        if self.is_started() {
+            self.renew_ceiling();
+            self.advance_watch();
+            self.advance_seals();
+            self.advance_tenure();
+            self.advance_beats();
+            self.advance_commit();
+            self.advance_rounds();
+        }
+        self.advance_fetches();
+        self.prune();
+    }
+
+    /// When [`Order::advance`] must next be called, on the monotonic clock.
+    pub fn next_wake(&self) -> Duration {
+        self.wake
+    }
+
+    /// The next line of the story, for the log.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    pub(crate) fn set_now(&mut self, now: Now) {
+        self.now = Now { mono: now.mono.max(self.now.mono), wall: now.wall };
+    }
+
+    /// Whether `deadline` has come. If not, makes sure to be woken for it.
+    pub(crate) fn is_due(&mut self, deadline: Duration) -> bool {
+        if deadline > self.now.mono {
+            self.wake = self.wake.min(deadline);
+        }
+        deadline <= self.now.mono
+    }
+
+    pub(crate) fn wake_now(&mut self) {
+        self.wake = self.wake.min(self.now.mono);
+    }
+
+    pub(crate) fn emit(&mut self, event: Event) {
+        if self.events.len() == EVENTS_MAX {
+            self.events.pop_front();
+        }
+        self.events.push_back(event);
+    }
+
+    pub(crate) fn boot(&self) -> Boot {
+        self.boots[self.config.me]
+    }
+
+    pub(crate) fn is_disk_behind(&self) -> bool {
+        self.disk.unsynced_bytes() > self.config.unsynced_bytes
+    }
+
+    pub(crate) fn learn_envelope(&mut self, envelope: Envelope) {
+        let lane = envelope.lane;
+        self.learn_term(lane, envelope.term);
+        self.clock.raise(envelope.time);
+        self.beats.note_envelope(self.now.mono, envelope.time);
+        if self.lanes[lane].fits(&envelope) && !self.is_disk_behind() {
+            self.hold(envelope);
+            self.hold_early(lane);
+        } else {
+            self.lanes[lane].push_early(envelope);
+        }
+    }
+
+    pub(crate) fn hold(&mut self, envelope: Envelope) {
+        self.disk.log(envelope.record.clone());
+        self.lanes[envelope.lane].push(envelope);
+    }
+
+    pub(crate) fn hold_early(&mut self, lane: usize) {
+        while !self.is_disk_behind()
+            && let Some(envelope) = self.lanes[lane].pop_early()
+        {
+            self.hold(envelope);
+        }
+    }
+
+    pub(crate) fn learn_term(&mut self, lane: usize, term: u64) {
+        if term > self.lanes[lane].top {
+            self.learn_own(TermRecord::bare(lane, term));
+        }
+    }
+
+    /// Records news that holds no seal, and so cannot contradict anything.
+    pub(crate) fn learn_own(&mut self, news: TermRecord) {
+        self.learn(news).expect("only a seal can conflict");
+    }
+
+    pub(crate) fn learn(&mut self, news: TermRecord) -> Result<(), Error> {
+        let lane = news.lane as usize;
+        if !self.lanes[lane].learn(news)? {
+            return Ok(());
+        }
+        self.log(Record::Term(news));
+        if let Some(seq) = news.seal {
+            self.counters.seals += 1;
+            self.beats.wanted = true;
+            self.emit(Event::Sealed { lane, end: Position::new(news.term, seq) });
+        }
+        self.hold_early(lane);
+        Ok(())
+    }
+}

@@ -1,0 +1,164 @@
+//! Forgetting the past.
+//!
+//! Below the applied time the graph is just a sequence, and a checkpoint stands for all of it. What
+//! the order must remember of that prefix is a [`Cut`]: one position for each lane. Applied
+//! envelopes stay in memory only until every peer holds them, or up to a limit if one is away.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::envelope::Position;
+use crate::order::Order;
+use crate::record::{self, Boots, Record};
+use crate::status::Event;
+use crate::{Error, MAX_NUMBER, MAX_REPLICAS, Now, Time, ensure};
+
+/// Seals of applied terms that are kept for an absent peer, however empty those terms were.
+const OLD_TERMS_MAX: u64 = 64;
+/// How many times the usual limit is retained for a peer that is loading a checkpoint.
+const PINNED_FACTOR: usize = 4;
+/// A peer that has loaded its checkpoint has yet to fetch what came after.
+const PIN_LINGERS: Duration = Duration::from_secs(20);
+
+/// An applied position in the order.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Cut {
+    #[prost(message, repeated, tag = "1")]
+    positions: Vec<Position>,
+    #[prost(fixed64, tag = "2")]
+    applied_time: Time,
+    /// The time of the last envelope. Above `applied_time` if another lane shares it.
+    #[prost(fixed64, tag = "3")]
+    last_time: Time,
+    #[prost(uint64, tag = "4")]
+    count: u64,
+}
+
+impl Cut {
+    /// The applied time.
+    pub fn time(&self) -> Time {
+        self.applied_time
+    }
+
+    /// How many envelopes the shard had ever applied.
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    /// Its form in a checkpoint.
+    pub fn encode(&self) -> Bytes {
+        record::encode(self)
+    }
+
+    /// Reads what [`Cut::encode`] wrote.
+    pub fn decode(bytes: Bytes) -> Result<Cut, Error> {
+        let cut: Cut = record::decode(bytes)?;
+        ensure((1..=MAX_REPLICAS).contains(&cut.lanes()), "cut")?;
+        ensure(cut.positions.iter().all(|position| position.is_sane()), "cut")?;
+        ensure(cut.applied_time.max(cut.last_time).max(cut.count) < MAX_NUMBER, "cut")?;
+        Ok(cut)
+    }
+
+    pub(crate) fn lanes(&self) -> usize {
+        self.positions.len()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Retention {
+    /// A checkpoint that a peer is loading.
+    pin: Option<Cut>,
+    released_at: Option<Duration>,
+}
+
+impl Order {
+    /// The position that [`Order::poll_commit`] has reached.
+    pub fn cut(&self) -> Cut {
+        Cut {
+            positions: self.lanes.iter().map(|lane| lane.cursor).collect(),
+            applied_time: self.progress.applied_time,
+            last_time: self.progress.last_time,
+            count: self.progress.applied_count,
+        }
+    }
+
+    /// Records that replace all earlier ones, together with a checkpoint at [`Order::cut`] taken at
+    /// the same moment and every later write.
+    pub fn restate(&self) -> Vec<Bytes> {
+        let boots = Record::Boots(Boots { boots: self.boots.clone() });
+        let mut records = vec![boots.to_bytes(), Record::Ceiling(self.clock.ceiling).to_bytes()];
+        for lane in &self.lanes {
+            records.extend(lane.live_terms().map(|term| Record::Term(term).to_bytes()));
+            records.extend(lane.after(lane.cursor).map(|envelope| envelope.record.clone()));
+        }
+        records.extend(self.member.map(|member| Record::Member(member).to_bytes()));
+        records
+    }
+
+    /// Jumps to a peer's checkpoint, which must already be durable here.
+    /// Returns false, having done nothing, if this replica is already as far.
+    pub fn install(&mut self, now: Now, cut: Cut) -> bool {
+        self.set_now(now);
+        let mut lanes = cut.positions.iter().zip(&self.lanes);
+        let is_ahead = cut.lanes() == self.lanes.len()
+            && cut.count >= self.progress.applied_count
+            && cut.applied_time >= self.progress.applied_time
+            && lanes.any(|(&position, lane)| position > lane.cursor);
+        if is_ahead {
+            self.skip_to(&cut);
+            self.fetches.reset();
+            // Any write will do, to bring the new positions into what beats may say.
+            self.log(Record::Ceiling(self.clock.ceiling));
+            self.counters.installs += 1;
+            self.emit(Event::Installed { time: cut.applied_time });
+            self.wake_now();
+        }
+        is_ahead
+    }
+
+    /// Keeps the envelopes past `cut`, up to a higher limit, while a peer loads that checkpoint.
+    pub fn retain_from(&mut self, cut: Option<&Cut>) {
+        match cut.filter(|cut| cut.lanes() == self.lanes.len()) {
+            Some(cut) => self.retention = Retention { pin: Some(cut.clone()), released_at: None },
+            None => _ = self.retention.released_at.get_or_insert(self.now.mono),
+        }
+    }
+
+    pub(crate) fn skip_to(&mut self, cut: &Cut) {
+        for (lane, &position) in self.lanes.iter_mut().zip(&cut.positions) {
+            lane.skip_to(position);
+        }
+        self.clock.raise(cut.applied_time.max(cut.last_time));
+        let progress = &mut self.progress;
+        progress.horizon = progress.horizon.max(cut.applied_time);
+        (progress.applied_time, progress.last_time) = (cut.applied_time, cut.last_time);
+        progress.applied_count = cut.count;
+    }
+
+    pub(crate) fn prune(&mut self) {
+        if self.retention.released_at.is_some_and(|at| self.now.mono >= at + PIN_LINGERS) {
+            self.retention = Retention::default();
+        }
+        for (index, lane) in self.lanes.iter_mut().enumerate() {
+            let held = self.config.others().map(|peer| self.peers[peer].word.stocks[index].held);
+            let ancient = Position::new(lane.cursor.term.saturating_sub(OLD_TERMS_MAX), 0);
+            lane.drop_through(held.min().unwrap_or(lane.cursor).max(ancient));
+        }
+        while self.retained_bytes() > self.config.retained_bytes {
+            let fronts = self.lanes.iter().filter_map(|lane| lane.oldest_applied());
+            let Some(oldest) = fronts.min_by_key(|it| (it.time, it.lane)) else { return };
+            let (lane, position) = (oldest.lane, oldest.position());
+            let pinned =
+                self.retention.pin.as_ref().is_some_and(|it| position > it.positions[lane]);
+            if pinned && self.retained_bytes() / PINNED_FACTOR <= self.config.retained_bytes {
+                return;
+            }
+            self.lanes[lane].drop_through(position);
+        }
+    }
+
+    pub(crate) fn retained_bytes(&self) -> usize {
+        self.lanes.iter().map(|lane| lane.applied_bytes).sum()
+    }
+}

@@ -1,0 +1,177 @@
+//! What goes in the log: one version byte, then a protobuf message.
+//!
+//! Every record only ever raises something, so replaying one twice, or replaying records that a
+//! checkpoint already covers, changes nothing.
+
+use std::fmt;
+
+use bytes::{Buf, Bytes};
+
+use crate::envelope::Position;
+use crate::{Error, MAX_NUMBER, Time, ensure};
+
+const VERSION: u8 = 1;
+
+pub(crate) fn encode(message: &impl prost::Message) -> Bytes {
+    let mut bytes = Vec::with_capacity(1 + message.encoded_len());
+    bytes.push(VERSION);
+    message.encode_raw(&mut bytes);
+    bytes.into()
+}
+
+pub(crate) fn decode<M: prost::Message + Default>(mut bytes: Bytes) -> Result<M, Error> {
+    match bytes.try_get_u8() {
+        Ok(VERSION) => Ok(M::decode(bytes)?),
+        Ok(version) => Err(Error::Version(version)),
+        Err(_) => Err(Error::Invalid("empty input")),
+    }
+}
+
+/// The first log record of a founding member.
+///
+/// Only a log with this record, or with a finished start, answers other starters. Empty disks
+/// therefore never form a cluster by themselves.
+pub fn founding_record() -> Bytes {
+    Record::Member(Member { address: None }).to_bytes()
+}
+
+/// One life of a replica's process.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, prost::Message)]
+pub(crate) struct Boot {
+    #[prost(uint64, tag = "1")]
+    pub number: u64,
+    /// Tells apart two boots that took the same number because a disk was lost in between.
+    #[prost(fixed64, tag = "2")]
+    pub nonce: u64,
+    #[prost(uint64, tag = "3")]
+    pub address: u64,
+}
+
+impl fmt::Display for Boot {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.number)
+    }
+}
+
+/// One attempt to seal a term. The default is the first ballot, which belongs to no one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, prost::Message)]
+pub(crate) struct Ballot {
+    #[prost(uint64, tag = "1")]
+    pub round: u64,
+    #[prost(uint32, tag = "2")]
+    pub replica: u32,
+    #[prost(message, required, tag = "3")]
+    pub boot: Boot,
+}
+
+/// A proposed end of a term.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, prost::Message)]
+pub(crate) struct Proposal {
+    #[prost(message, required, tag = "1")]
+    pub ballot: Ballot,
+    #[prost(uint64, tag = "2")]
+    pub seq: u64,
+}
+
+/// What one replica knows and has voted about the end of one term.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct TermRecord {
+    #[prost(uint32, tag = "1")]
+    pub lane: u32,
+    #[prost(uint64, tag = "2")]
+    pub term: u64,
+    #[prost(message, optional, tag = "3")]
+    pub fence: Option<Ballot>,
+    #[prost(message, optional, tag = "4")]
+    pub accepted: Option<Proposal>,
+    #[prost(uint64, optional, tag = "5")]
+    pub seal: Option<u64>,
+}
+
+impl TermRecord {
+    /// Says only that the term exists.
+    pub fn bare(lane: usize, term: u64) -> TermRecord {
+        TermRecord { lane: lane as u32, term, ..TermRecord::default() }
+    }
+
+    pub fn sealed(lane: usize, end: Position) -> TermRecord {
+        TermRecord { seal: Some(end.seq), ..TermRecord::bare(lane, end.term) }
+    }
+
+    pub fn check(&self, replicas: usize) -> Result<(), Error> {
+        let numbers = [
+            self.term,
+            self.fence.map_or(0, |fence| fence.round),
+            self.accepted.map_or(0, |accepted| accepted.seq),
+            self.seal.unwrap_or(0),
+        ];
+        ensure((self.lane as usize) < replicas, "lane")?;
+        ensure(numbers.iter().all(|&number| number < MAX_NUMBER), "term")
+    }
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct EnvelopeRecord {
+    #[prost(uint32, tag = "1")]
+    pub lane: u32,
+    #[prost(message, required, tag = "2")]
+    pub position: Position,
+    #[prost(fixed64, tag = "3")]
+    pub time: Time,
+    #[prost(message, repeated, tag = "4")]
+    pub seen: Vec<Position>,
+    #[prost(bytes = "bytes", tag = "5")]
+    pub ops: Bytes,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct Boots {
+    #[prost(message, repeated, tag = "1")]
+    pub boots: Vec<Boot>,
+}
+
+/// This disk belongs to the shard: it founded it, or has finished a start.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct Member {
+    /// Where it last finished a start.
+    #[prost(uint64, optional, tag = "1")]
+    pub address: Option<u64>,
+}
+
+#[derive(Clone, PartialEq, prost::Oneof)]
+pub(crate) enum Record {
+    #[prost(message, tag = "1")]
+    Envelope(EnvelopeRecord),
+    #[prost(message, tag = "2")]
+    Term(TermRecord),
+    #[prost(message, tag = "3")]
+    Boots(Boots),
+    #[prost(fixed64, tag = "4")]
+    Ceiling(Time),
+    #[prost(message, tag = "5")]
+    Member(Member),
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct Entry {
+    #[prost(oneof = "Record", tags = "1, 2, 3, 4, 5")]
+    record: Option<Record>,
+}
+
+impl Record {
+    pub fn to_bytes(&self) -> Bytes {
+        let mut bytes = Vec::with_capacity(1 + self.encoded_len());
+        bytes.push(VERSION);
+        self.encode(&mut bytes);
+        bytes.into()
+    }
+
+    pub fn from_bytes(bytes: Bytes) -> Result<Record, Error> {
+        decode::<Entry>(bytes)?.record.ok_or(Error::Invalid("kind of record"))
+    }
+}
+
+pub(crate) fn check_boots(boots: &[Boot], replicas: usize) -> Result<(), Error> {
+    ensure(boots.len() == replicas, "number of replicas")?;
+    ensure(boots.iter().all(|boot| boot.number < MAX_NUMBER), "boot")
+}

@@ -1,0 +1,322 @@
+//! Sealing a term: single-decree Paxos on the question "at which seq does it end?"
+//!
+//! Promising a ballot is a *fence*: the replica stops acknowledging the term and reports how far it
+//! holds it. Any saved envelope was acknowledged by one of any majority of fences, so the highest
+//! report includes it. Only a replica that holds the term up to the proposed end may accept it, so
+//! whatever a seal includes is saved too.
+//!
+//! The first ballot has no proposer. Its quorum is fixed as *every replica but the lane's owner*,
+//! and each reports once, to everyone. All therefore work out the same value and accept it unasked,
+//! and a dead lane is sealed two one-way trips after it is suspected, wherever the survivors are.
+//! If one of them is missing too, ordinary ballots take over.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::RngExt;
+
+use crate::disk::Deferred;
+use crate::envelope::Position;
+use crate::message::{Body, FenceReport, Step, Vote};
+use crate::order::Order;
+use crate::record::{Ballot, Proposal, TermRecord};
+use crate::{Error, MAX_REPLICAS, Rule};
+
+/// Retries slow down by up to this factor, until one ballot has time to finish.
+const RETRY_FACTOR_MAX: u32 = 8;
+
+fn is_first(ballot: Ballot) -> bool {
+    ballot.round == 0
+}
+
+/// The votes heard on one undecided term.
+#[derive(Default)]
+struct Sealing {
+    first_reports: [Option<FenceReport>; MAX_REPLICAS],
+    /// My own ballot, while it is gathering fences.
+    preparing: Option<(Ballot, [Option<FenceReport>; MAX_REPLICAS])>,
+    /// A proposal to accept as soon as its envelopes are here.
+    offered: Option<Proposal>,
+    accepted: [Option<Proposal>; MAX_REPLICAS],
+    highest_round: u64,
+    /// When to give up on the current ballot.
+    retry_at: Option<Duration>,
+    attempts: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Sealings(BTreeMap<(usize, u64), Sealing>);
+
+impl Sealings {
+    /// Stops counting the votes of a replica that has started again.
+    pub fn forget(&mut self, replica: usize) {
+        for sealing in self.0.values_mut() {
+            (sealing.first_reports[replica], sealing.accepted[replica]) = (None, None);
+            if let Some((_, reports)) = &mut sealing.preparing {
+                reports[replica] = None;
+            }
+        }
+    }
+
+    /// Whether a proposal is waiting for this lane's envelopes.
+    pub fn awaits(&self, lane: usize) -> bool {
+        self.0.range((lane, 0)..(lane + 1, 0)).any(|(_, sealing)| sealing.offered.is_some())
+    }
+}
+
+fn vote(lane: usize, term: u64, step: Step) -> Vote {
+    Vote { lane: lane as u32, term, step: Some(step) }
+}
+
+impl Order {
+    fn sealing(&mut self, lane: usize, term: u64) -> &mut Sealing {
+        self.sealings.0.entry((lane, term)).or_default()
+    }
+
+    /// Has the others seal my own lane.
+    pub(crate) fn ask_for_seal(&mut self) {
+        let me = self.config.me;
+        if let Some(term) = self.lanes[me].lowest_unsealed() {
+            self.join_first_ballot(me, term);
+        }
+    }
+
+    /// Fences for the first ballot, unless already fenced.
+    ///
+    /// That ballot's value is unique only because no replica reports twice. One that lost its disk
+    /// either inherits a fence at start, or was not fenced by a peer that now knows its new boot
+    /// and whose report will therefore cancel its old one.
+    pub(crate) fn join_first_ballot(&mut self, lane: usize, term: u64) {
+        if self.lanes[lane].term(term).fence.is_none() {
+            self.fence(lane, term, Ballot::default());
+        }
+    }
+
+    fn fence(&mut self, lane: usize, term: u64, ballot: Ballot) {
+        self.learn_own(TermRecord { fence: Some(ballot), ..TermRecord::bare(lane, term) });
+        let head = self.lanes[lane].head;
+        let held = if head.term == term { head.seq } else { 0 };
+        let report = FenceReport { ballot, held, accepted: self.lanes[lane].term(term).accepted };
+        let durably = self.config.keeps(Rule::FenceDurability);
+        self.cast(vote(lane, term, Step::Fenced(report)), durably);
+    }
+
+    /// Sends a vote to every replica, this one included.
+    fn cast(&mut self, vote: Vote, durably: bool) {
+        let packet = self.pack(None, Some(Body::Vote(vote)), Vec::new());
+        for deferred in [Deferred::Send(packet), Deferred::CountOwn(self.boot(), vote)] {
+            if durably { self.after_sync(deferred) } else { self.run_deferred(deferred) }
+        }
+    }
+
+    pub(crate) fn handle_own_vote(&mut self, vote: Vote) {
+        self.handle_vote(self.config.me, vote).expect("a seal that we voted for is consistent");
+    }
+
+    pub(crate) fn handle_vote(&mut self, voter: usize, cast: Vote) -> Result<(), Error> {
+        let (lane, term) = (cast.lane as usize, cast.term);
+        let Some(step) = cast.step else { return Ok(()) };
+        if let Step::Sealed(seq) = step {
+            return self.learn(TermRecord::sealed(lane, Position::new(term, seq)));
+        }
+        if !self.is_started() {
+            return Ok(());
+        }
+        if self.lanes[lane].is_decided(term) {
+            // Never a fresh fence. If the seal is gone too, the asker will find that it needs a
+            // checkpoint.
+            if let (Step::Prepare(_) | Step::Accept(_), Some(seq)) =
+                (step, self.lanes[lane].seal(term))
+            {
+                self.reply(voter, vote(lane, term, Step::Sealed(seq)));
+            }
+            return Ok(());
+        }
+        match step {
+            Step::Prepare(ballot) => {
+                if !is_first(ballot) && self.admits(voter, lane, term, ballot) {
+                    self.fence(lane, term, ballot);
+                }
+            }
+            Step::Fenced(report) => self.count_fence(voter, lane, term, report),
+            Step::Accept(proposal) => {
+                if self.admits(voter, lane, term, proposal.ballot) {
+                    self.offer(lane, term, proposal);
+                }
+            }
+            Step::Accepted(proposal) => return self.count_accept(voter, lane, term, proposal),
+            Step::Refused(ballot) => self.make_way(lane, term, ballot),
+            Step::Sealed(_) => {}
+        }
+        Ok(())
+    }
+
+    fn reply(&mut self, to: usize, vote: Vote) {
+        if to != self.config.me {
+            self.send(to, Body::Vote(vote));
+        }
+    }
+
+    /// Whether no higher ballot has been promised. If one has, tells the proposer.
+    fn admits(&mut self, proposer: usize, lane: usize, term: u64, ballot: Ballot) -> bool {
+        if let Some(higher) = self.lanes[lane].term(term).fence.filter(|&fence| fence > ballot) {
+            self.reply(proposer, vote(lane, term, Step::Refused(higher)));
+            return false;
+        }
+        self.make_way(lane, term, ballot);
+        true
+    }
+
+    /// Gives a ballot that is under way time to finish before I try one of my own.
+    fn make_way(&mut self, lane: usize, term: u64, ballot: Ballot) {
+        let attempts = self.sealing(lane, term).attempts;
+        let retry_at = self.now.mono + self.ballot_time(attempts);
+        let sealing = self.sealing(lane, term);
+        sealing.highest_round = sealing.highest_round.max(ballot.round);
+        sealing.retry_at = Some(retry_at);
+    }
+
+    /// How long a ballot may take, with a random part so that proposers do not duel for ever.
+    fn ballot_time(&mut self, attempts: u32) -> Duration {
+        let step = self.widest_rtt() + self.disk.sync_time(self.now.mono);
+        let least = step * 3 / 2 + self.shared_patience() / 2;
+        let factor = (attempts + 1).min(RETRY_FACTOR_MAX);
+        least + least * factor * self.rng.random_range(0..64) / 128
+    }
+
+    fn count_fence(&mut self, voter: usize, lane: usize, term: u64, report: FenceReport) {
+        if is_first(report.ballot) {
+            self.sealing(lane, term).first_reports[voter] = Some(report);
+            // One fence already dooms the term, so the sooner the rest follow the better.
+            self.join_first_ballot(lane, term);
+            return self.complete_first_ballot(lane, term);
+        }
+        let majority = self.config.majority();
+        let preparing = &mut self.sealing(lane, term).preparing;
+        let Some((ballot, reports)) = preparing else { return };
+        if *ballot == report.ballot {
+            reports[voter] = Some(report);
+        }
+        if let Some((ballot, reports)) =
+            preparing.take_if(|(_, reports)| reports.iter().flatten().count() >= majority)
+        {
+            let seq = self.choose_end(&reports);
+            self.cast(vote(lane, term, Step::Accept(Proposal { ballot, seq })), false);
+        }
+    }
+
+    fn complete_first_ballot(&mut self, lane: usize, term: u64) {
+        let Some(sealing) = self.sealings.0.get(&(lane, term)) else { return };
+        let mut reports = sealing.first_reports;
+        reports[lane] = None;
+        let count = reports.iter().flatten().count();
+        if count == self.config.replicas - 1 && count >= self.config.majority() {
+            let seq = self.choose_end(&reports);
+            self.offer(lane, term, Proposal { ballot: Ballot::default(), seq });
+        }
+    }
+
+    fn choose_end(&self, reports: &[Option<FenceReport>]) -> u64 {
+        if let Some(earlier) = reports.iter().flatten().filter_map(|it| it.accepted).max() {
+            return earlier.seq;
+        }
+        let held = reports.iter().flatten().map(|report| report.held);
+        let end = if self.config.keeps(Rule::HighestSeq) { held.max() } else { held.min() };
+        end.expect("a majority has reported")
+    }
+
+    fn offer(&mut self, lane: usize, term: u64, proposal: Proposal) {
+        let sealing = self.sealing(lane, term);
+        sealing.offered = sealing.offered.max(Some(proposal));
+        self.accept_if_held(lane, term);
+    }
+
+    fn accept_if_held(&mut self, lane: usize, term: u64) {
+        let Some(proposal) = self.sealing(lane, term).offered else { return };
+        let known = self.lanes[lane].term(term);
+        let outdated = self.lanes[lane].is_decided(term) || known.fence > Some(proposal.ballot);
+        let held = proposal.seq == 0 || self.lanes[lane].holds(Position::new(term, proposal.seq));
+        if outdated {
+            self.sealing(lane, term).offered = None;
+        } else if held || !self.config.keeps(Rule::HoldBeforeAccept) {
+            self.sealing(lane, term).offered = None;
+            let (fence, accepted) = (Some(proposal.ballot), Some(proposal));
+            self.learn_own(TermRecord { fence, accepted, ..known });
+            self.cast(vote(lane, term, Step::Accepted(proposal)), true);
+        }
+    }
+
+    fn count_accept(
+        &mut self,
+        voter: usize,
+        lane: usize,
+        term: u64,
+        proposal: Proposal,
+    ) -> Result<(), Error> {
+        let accepted = &mut self.sealing(lane, term).accepted;
+        accepted[voter] = accepted[voter].max(Some(proposal));
+        if accepted.iter().filter(|&&it| it == Some(proposal)).count() >= self.config.majority() {
+            return self.learn(TermRecord::sealed(lane, Position::new(term, proposal.seq)));
+        }
+        // Another's accept tells me the ballot's value as well as the proposer could.
+        if voter != self.config.me && self.lanes[lane].term(term).accepted < Some(proposal) {
+            self.offer(lane, term, proposal);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn advance_seals(&mut self) {
+        if !self.sealings.0.is_empty() {
+            self.sealings.0.retain(|&(lane, term), _| !self.lanes[lane].is_decided(term));
+            for (lane, term) in self.sealings.0.keys().copied().collect::<Vec<_>>() {
+                self.accept_if_held(lane, term);
+            }
+        }
+        // A fenced replica acknowledges nothing, so it must see the seal through.
+        for lane in 0..self.config.replicas {
+            if let Some(term) = self.lanes[lane].lowest_unsealed()
+                && let Some(fence) = self.lanes[lane].term(term).fence
+            {
+                self.press_on(lane, term, fence);
+            }
+        }
+    }
+
+    fn press_on(&mut self, lane: usize, term: u64, fence: Ballot) {
+        let Some(retry_at) = self.sealing(lane, term).retry_at else {
+            if self.should_propose_at_once(lane) {
+                return self.propose(lane, term, fence);
+            }
+            return self.make_way(lane, term, fence);
+        };
+        if self.is_due(retry_at) {
+            self.propose(lane, term, fence);
+        }
+    }
+
+    /// Whether the first ballot is hopeless, and I am the lowest replica that could know it.
+    fn should_propose_at_once(&self, lane: usize) -> bool {
+        let (me, replicas) = (self.config.me, self.config.replicas);
+        let patience = self.shared_patience();
+        let is_live = |replica: usize| {
+            replica == me
+                || crate::peer::within(self.peers[replica].ticked, self.now.mono, patience)
+        };
+        let hopeless = replicas < 3 || (0..replicas).any(|it| it != lane && !is_live(it));
+        hopeless && !(0..me).any(|lower| lower != lane && is_live(lower))
+    }
+
+    fn propose(&mut self, lane: usize, term: u64, fence: Ballot) {
+        // A replica that is cut off would only pile up ballots with which to disturb the others.
+        if !self.hears_majority() {
+            return;
+        }
+        let (replica, boot) = (self.config.me as u32, self.boot());
+        let sealing = self.sealing(lane, term);
+        let ballot = Ballot { round: sealing.highest_round.max(fence.round) + 1, replica, boot };
+        sealing.preparing = Some((ballot, Default::default()));
+        sealing.attempts += 1;
+        self.counters.ballots += 1;
+        self.cast(vote(lane, term, Step::Prepare(ballot)), false);
+    }
+}

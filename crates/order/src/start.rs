@@ -1,0 +1,236 @@
+//! Starting: every boot assumes that its disk may be old or empty.
+//!
+//! The starter has its peers record its new boot, which cancels its earlier votes wherever their
+//! messages go. It takes over what they know, from enough of them to meet every quorum that it was
+//! ever part of, and fetches what they hold. The same boots must answer twice, or a peer could lose
+//! its disk, and the record with it, between one answer and another's. Until all that is on disk
+//! the starter neither votes nor vouches, but it does answer other starters.
+
+use std::time::Duration;
+
+use rand::RngExt;
+
+use crate::barrier::Rounds;
+use crate::disk::Deferred;
+use crate::envelope::Position;
+use crate::message::{Answer, Body, Hello, Message, Stock};
+use crate::order::Order;
+use crate::peer::Word;
+use crate::record::{Boot, Boots, Member, Record};
+use crate::seal::Sealings;
+use crate::status::Event;
+use crate::watch::Watch;
+use crate::{Error, MAX_REPLICAS, Rule, nanos};
+
+const HELLO_INTERVAL: Duration = Duration::from_millis(100);
+/// A replacement numbers its boots so far ahead that the replaced machine cannot overtake them by
+/// restarting.
+const REPLACEMENT_LEAP: u64 = 1 << 20;
+
+pub(crate) enum Life {
+    Asking(Box<Asking>),
+    /// The merged state is on its way to disk.
+    Flushing,
+    Running,
+    /// Another machine has taken this replica's place.
+    Retired,
+}
+
+#[derive(Default)]
+pub(crate) struct Asking {
+    since: Duration,
+    round: u64,
+    next_hello: Duration,
+    witnesses: [Option<Witness>; MAX_REPLICAS],
+}
+
+/// One boot of a peer that has answered.
+#[derive(Clone, Copy)]
+struct Witness {
+    /// My latest round when its first answer came, and the latest round that it has answered.
+    first_heard: u64,
+    answered: u64,
+    /// What it held. Its word counts once I hold as much.
+    held: [Position; MAX_REPLICAS],
+}
+
+impl Order {
+    /// Whether this boot has relearned all that it may have forgotten, and takes part.
+    pub fn is_started(&self) -> bool {
+        matches!(self.life, Life::Running)
+    }
+
+    /// Whether a machine at another address has replaced this one. It then does nothing more.
+    pub fn is_retired(&self) -> bool {
+        matches!(self.life, Life::Retired)
+    }
+
+    /// Begins a boot above the highest one known.
+    pub(crate) fn begin_boot(&mut self) {
+        let (me, address) = (self.config.me, self.config.address);
+        let previous = self.boot();
+        let moved = previous.number > 0 && previous.address != address;
+        let number = previous.number + if moved { REPLACEMENT_LEAP } else { 1 };
+        self.boots[me] = Boot { number, nonce: self.rng.random(), address };
+        self.log_boots();
+        self.life = Life::Asking(Box::new(Asking { since: self.now.mono, ..Asking::default() }));
+        for peer in &mut self.peers {
+            peer.word = Word::default();
+        }
+        self.tenure.abandon();
+        (self.sealings, self.rounds) = (Sealings::default(), Rounds::default());
+        (self.watch, self.progress.caught_up) = (Watch::default(), false);
+        self.emit(Event::Starting { boot: number });
+    }
+
+    fn log_boots(&mut self) {
+        self.log(Record::Boots(Boots { boots: self.boots.clone() }));
+    }
+
+    pub(crate) fn learn_boots(&mut self, boots: &[Boot]) {
+        for peer in self.config.others() {
+            if boots[peer] > self.boots[peer] {
+                self.boots[peer] = boots[peer];
+                self.log_boots();
+                self.forget_votes_of(peer);
+            }
+        }
+        let (me, address) = (self.config.me, self.config.address);
+        if boots[me] <= self.boot() {
+            return;
+        }
+        let settled_here = self.member.is_some_and(|member| member.address == Some(address));
+        if settled_here && boots[me].address != address {
+            self.life = Life::Retired;
+            self.tenure.abandon();
+            self.emit(Event::Retired);
+        } else {
+            self.boots[me] = boots[me];
+            self.begin_boot();
+        }
+    }
+
+    fn forget_votes_of(&mut self, peer: usize) {
+        if !self.config.keeps(Rule::CrashVectors) {
+            let word = &mut self.peers[peer].word;
+            (word.newest, word.beat) = (0, None);
+            return;
+        }
+        self.peers[peer].word = Word::default();
+        self.sealings.forget(peer);
+        if let Life::Asking(asking) = &mut self.life {
+            asking.witnesses[peer] = None;
+        }
+    }
+
+    pub(crate) fn handle_hello(&mut self, message: &Message, hello: Hello) {
+        if self.member.is_none() {
+            return;
+        }
+        let answer = Answer {
+            round: hello.round,
+            asked: message.sent,
+            clock: self.clock.latest,
+            stocks: self.lanes.iter().map(|it| Stock { kept: it.kept, held: it.head }).collect(),
+            terms: self.lanes.iter().flat_map(|lane| lane.live_terms()).collect(),
+        };
+        let to = Some(message.author as usize);
+        self.after_sync(Deferred::Send(self.pack(to, Some(Body::Answer(answer)), Vec::new())));
+    }
+
+    pub(crate) fn handle_answer(
+        &mut self,
+        message: &Message,
+        answer: &Answer,
+    ) -> Result<(), Error> {
+        let (author, now) = (message.author as usize, self.now.mono);
+        if !matches!(self.life, Life::Asking(_)) || message.boots[self.config.me] != self.boot() {
+            return Ok(());
+        }
+        let mut held = [Position::default(); MAX_REPLICAS];
+        if self.config.keeps(Rule::StartMerge) {
+            self.clock.raise(answer.clock);
+            answer.terms.iter().try_for_each(|&term| self.learn(term))?;
+            for (held, stock) in held.iter_mut().zip(&answer.stocks) {
+                *held = stock.held;
+            }
+        }
+        let peer = &mut self.peers[author];
+        peer.record_rtt(now, now.saturating_sub(Duration::from_nanos(answer.asked)));
+        for (known, stock) in peer.word.stocks.iter_mut().zip(&answer.stocks) {
+            if stock.held >= known.held || message.sent == peer.word.newest {
+                *known = *stock;
+            }
+        }
+        let Life::Asking(asking) = &mut self.life else { return Ok(()) };
+        let fresh = Witness { first_heard: asking.round, answered: 0, held };
+        let witness = asking.witnesses[author].get_or_insert(fresh);
+        // Later answers do not move the goal, or a busy shard could never be caught.
+        if witness.answered <= witness.first_heard && answer.round > witness.answered {
+            witness.held = held;
+        }
+        witness.answered = witness.answered.max(answer.round);
+        Ok(())
+    }
+
+    pub(crate) fn advance_start(&mut self) {
+        let Life::Asking(asking) = &self.life else { return };
+        if self.is_witnessed(asking) && self.has_waited_out_clock(asking.since) {
+            return self.flush_start();
+        }
+        let Life::Asking(asking) = &self.life else { return };
+        let needed = self.config.start_quorum();
+        let witnesses = || asking.witnesses.iter().flatten();
+        let confirmable = witnesses().filter(|it| it.first_heard < asking.round).count();
+        let can_confirm = confirmable < needed && witnesses().count() >= needed;
+        if (can_confirm || self.is_due(asking.next_hello))
+            && let Life::Asking(asking) = &mut self.life
+        {
+            asking.round += 1;
+            asking.next_hello = self.now.mono + HELLO_INTERVAL;
+            let round = asking.round;
+            self.broadcast(Body::Hello(Hello { round }));
+        }
+    }
+
+    /// Whether enough peers, whose lanes I now hold, answered both before and after one round.
+    fn is_witnessed(&self, asking: &Asking) -> bool {
+        let needed = self.config.start_quorum();
+        if needed == 0 {
+            return self.member.is_some();
+        }
+        let holds_all = |it: &&Witness| self.lanes.iter().zip(it.held).all(|(l, at)| l.holds(at));
+        let witnesses = || asking.witnesses.iter().flatten().filter(holds_all);
+        witnesses().map(|witness| witness.answered).any(|round| {
+            witnesses().filter(|it| it.first_heard < round && round <= it.answered).count()
+                >= needed
+        })
+    }
+
+    /// Starting above the old ceiling at once would drag the shard's clock ahead of the wall. So
+    /// wait for the wall, unless it is far off or the shard's clock is ahead of it anyway.
+    fn has_waited_out_clock(&mut self, since: Duration) -> bool {
+        let ahead = self.clock.latest.saturating_sub(self.wall(self.now));
+        let near = ahead <= 3 * nanos(self.config.ceiling_lead);
+        let ready_at = self.now.mono + Duration::from_nanos(ahead);
+        let waited_enough = self.now.mono >= since + self.config.ceiling_lead * 3;
+        !near || waited_enough || self.is_due(ready_at)
+    }
+
+    fn flush_start(&mut self) {
+        self.life = Life::Flushing;
+        self.renew_ceiling();
+        let member = Member { address: Some(self.config.address) };
+        self.member = Some(member);
+        self.log(Record::Member(member));
+        self.after_sync(Deferred::FinishStart(self.boot()));
+    }
+
+    pub(crate) fn finish_start(&mut self) {
+        if matches!(self.life, Life::Flushing) {
+            self.life = Life::Running;
+            (self.beats.wanted, self.beats.hurry) = (true, true);
+            self.emit(Event::Started { boot: self.boot().number });
+        }
+    }
+}

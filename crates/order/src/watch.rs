@@ -1,0 +1,155 @@
+//! Deciding that a lane has gone quiet. A mistake here costs time, never safety.
+//!
+//! A lane is judged against the majority, not against my own clock: if most replicas seem silent,
+//! the trouble is more likely mine. Patience stretches with whatever has lately made a healthy lane
+//! look dead, so that false suspicions do not feed on themselves.
+
+use std::time::Duration;
+
+use crate::envelope::Position;
+use crate::order::Order;
+use crate::peer::within;
+use crate::status::{Event, Suspicion};
+use crate::{MAX_REPLICAS, Time, nanos, nth_highest};
+
+const PEAK_FADES_IN: Duration = Duration::from_secs(10);
+const PATIENCE_MAX: Duration = Duration::from_secs(2);
+/// A longer stall of this process was a pause, and says nothing of how busy the machine is.
+const STALL_MAX: Duration = Duration::from_secs(1);
+
+/// The highest recent sample, fading to zero.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Peak {
+    value: Duration,
+    fades_by: Duration,
+}
+
+impl Peak {
+    pub fn get(&self, now: Duration) -> Duration {
+        let left = self.fades_by.saturating_sub(now).min(PEAK_FADES_IN);
+        let (left, span) = (left.as_millis() as u64, PEAK_FADES_IN.as_millis() as u64);
+        Duration::from_nanos(nanos(self.value) * left / span)
+    }
+
+    pub fn record(&mut self, now: Duration, sample: Duration) {
+        if sample >= self.get(now) {
+            *self = Peak { value: sample, fades_by: now + PEAK_FADES_IN };
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct LaneWatch {
+    /// The highest term and the latest promise heard of, by any path.
+    promise: (u64, Time),
+    promise_moved: Duration,
+    /// How far the lane is actually usable here.
+    usable: (Position, Time),
+    usable_moved: Duration,
+    /// When it was last seen not to trail the majority.
+    kept_up: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Watch {
+    lanes: [LaneWatch; MAX_REPLICAS],
+    last_advance: Option<Duration>,
+    /// How late this process has been woken.
+    stalls: Peak,
+}
+
+impl Watch {
+    /// Gives every lane its full patience again.
+    fn forgive(&mut self, now: Duration) {
+        for lane in &mut self.lanes {
+            (lane.promise_moved, lane.usable_moved, lane.kept_up) = (now, now, now);
+        }
+    }
+}
+
+impl Order {
+    /// The patience owed to every lane: more on a wide network, and much more when this machine
+    /// is starved or several peers stutter at once.
+    pub(crate) fn shared_patience(&self) -> Duration {
+        let now = self.now.mono;
+        let stutter = nth_highest(self.peers.iter().map(|peer| peer.gaps.get(now)), 2);
+        let trouble = (stutter.max(self.watch.stalls.get(now)) * 2).min(PATIENCE_MAX);
+        // Long enough for promises to come round by a third replica when one link stalls.
+        let detour = self.widest_rtt() * 3 / 5;
+        self.config.patience.max(self.beat_interval() * 3).max(detour).max(trouble)
+    }
+
+    /// One peer's own stutter earns it only a little more, since everyone waits for it meanwhile.
+    fn patience_for(&self, lane: usize, shared: Duration) -> Duration {
+        let stutter = self.peers[lane].gaps.get(self.now.mono) * 2;
+        shared.max(stutter.min(self.config.patience * 2))
+    }
+
+    pub(crate) fn advance_watch(&mut self) {
+        let now = self.now.mono;
+        let asleep = now - self.watch.last_advance.replace(now).unwrap_or(now);
+        let stall = asleep.saturating_sub(self.config.idle_beat);
+        if stall <= STALL_MAX {
+            self.watch.stalls.record(now, asleep.saturating_sub(self.beat_interval()));
+        }
+        let shared = self.shared_patience();
+        if stall > shared / 2 || !self.majority_ticked_within(shared) {
+            self.watch.forgive(now);
+        }
+        let may_judge = self.majority_ticked_within(shared / 2);
+        for lane in self.config.others() {
+            if let Some(suspicion) = self.examine(lane, self.patience_for(lane, shared))
+                && may_judge
+                && let Some(term) = self.lanes[lane].lowest_unsealed()
+                && self.lanes[lane].term(term).fence.is_none()
+            {
+                self.counters.suspicions += 1;
+                self.emit(Event::Suspected { lane, term, suspicion });
+                self.join_first_ballot(lane, term);
+            }
+        }
+    }
+
+    fn majority_ticked_within(&self, span: Duration) -> bool {
+        let ticking = self.peers.iter().filter(|peer| within(peer.ticked, self.now.mono, span));
+        ticking.count() >= self.config.majority()
+    }
+
+    fn examine(&mut self, index: usize, patience: Duration) -> Option<Suspicion> {
+        let (now, rtt) = (self.now.mono, self.widest_rtt());
+        let lane = &self.lanes[index];
+        let heard = self.peers[index].word.promise.filter(|it| it.last.term == lane.top);
+        let promise = (lane.top, heard.map_or(0, |promise| promise.time).max(lane.head_time));
+        let usable = (lane.head, self.lane_promised(index));
+        let settled = lane.lowest_unsealed().is_none();
+        // If a third replica holds more, it is I who am behind.
+        let mut third_parties = self.config.others().filter(|&peer| peer != index);
+        let my_fault = self.is_disk_behind()
+            || self.is_stranded()
+            || third_parties.any(|peer| {
+                self.is_present(peer) && !lane.holds(self.peers[peer].word.stocks[index].held)
+            });
+        let trails = promise.1 + nanos(rtt / 2 + self.config.trail_limit) < self.progress.vouched;
+
+        let watch = &mut self.watch.lanes[index];
+        if promise > watch.promise || settled {
+            (watch.promise, watch.promise_moved) = (promise, now);
+        }
+        if usable != watch.usable || settled || my_fault {
+            (watch.usable, watch.usable_moved) = (usable, now);
+        }
+        if !trails || settled {
+            watch.kept_up = now;
+        }
+        let LaneWatch { promise_moved, usable_moved, kept_up, .. } = *watch;
+        if self.is_due(promise_moved + patience) {
+            Some(Suspicion::Silent)
+        } else if now >= kept_up + patience * 2 {
+            Some(Suspicion::Trailing)
+        } else if now >= usable_moved + patience * 2 + rtt {
+            Some(Suspicion::Incomplete)
+        } else {
+            None
+        }
+    }
+}

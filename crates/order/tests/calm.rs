@@ -1,0 +1,95 @@
+//! Shards of every size on a perfect network. Faults are the simulator's business.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use waybill_order::{Config, Envelope, Now, Order, founding_record};
+
+struct Shard {
+    now: Now,
+    replicas: Vec<Order>,
+    applied: Vec<Vec<Envelope>>,
+    /// Every message and record that was ever produced.
+    messages: Vec<(usize, usize, Bytes)>,
+    records: Vec<Bytes>,
+}
+
+impl Shard {
+    fn new(size: usize, log: &[Bytes]) -> Shard {
+        let now = Now { mono: Duration::ZERO, wall: 1_800_000_000_000_000_000 };
+        let start = |me| Order::recover(Config::new(me, size, me as u64), None, log.to_vec(), now);
+        let replicas = (0..size).map(|me| start(me).unwrap()).collect();
+        Shard { now, replicas, applied: vec![vec![]; size], messages: vec![], records: vec![] }
+    }
+
+    fn run(&mut self, millis: u64) {
+        for _ in 0..millis {
+            self.now.mono += Duration::from_millis(1);
+            self.now.wall += 1_000_000;
+            for me in 0..self.replicas.len() {
+                self.step(me);
+            }
+        }
+    }
+
+    fn step(&mut self, me: usize) {
+        let order = &mut self.replicas[me];
+        order.advance(self.now);
+        self.applied[me].extend(std::iter::from_fn(|| order.poll_commit()));
+        if let Some(write) = order.poll_write() {
+            order.handle_synced(self.now, write.id);
+            self.records.extend(write.records);
+        }
+        while let Some(out) = self.replicas[me].poll_message() {
+            self.messages.push((me, out.to, out.bytes.clone()));
+            self.replicas[out.to].handle_message(self.now, me, out.bytes).unwrap();
+        }
+    }
+
+    fn write_everywhere(&mut self) {
+        for order in &mut self.replicas {
+            let time = order.clock(self.now).max(order.promised() + 1);
+            assert!(order.append(self.now, time, Bytes::from_static(b"pop")));
+        }
+    }
+}
+
+#[test]
+fn every_replica_applies_the_same_sequence() {
+    for size in 1..=5 {
+        let mut shard = Shard::new(size, &[founding_record()]);
+        shard.run(100);
+        for _ in 0..10 {
+            shard.write_everywhere();
+            shard.run(1);
+        }
+        shard.run(10);
+        assert_eq!(shard.applied[0].len(), 10 * size);
+        assert!(shard.applied[0].is_sorted_by_key(|it| (it.time, it.lane)));
+        assert!(shard.applied.iter().all(|applied| *applied == shard.applied[0]));
+        assert_eq!(shard.applied[0][0].parents().len(), size);
+    }
+}
+
+#[test]
+fn empty_disks_never_form_a_shard() {
+    for size in 1..=5 {
+        let mut shard = Shard::new(size, &[]);
+        shard.run(1000);
+        assert!(shard.replicas.iter().all(|order| !order.is_started()));
+    }
+}
+
+#[test]
+fn a_replica_leaves_with_its_lane_sealed() {
+    for size in 1..=5 {
+        let mut shard = Shard::new(size, &[founding_record()]);
+        shard.run(100);
+        shard.write_everywhere();
+        shard.replicas[0].leave(shard.now);
+        assert!(!shard.replicas[0].has_left());
+        shard.run(50);
+        assert!(shard.replicas[0].has_left(), "with {size} replicas");
+        assert_eq!(shard.applied[0].len(), size);
+    }
+}
