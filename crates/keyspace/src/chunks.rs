@@ -1,0 +1,257 @@
+//! A slot as a stream of bounded chunks, for checkpoints and transfers.
+//!
+//! The stream is a header and then each key in order, with a list's items or a hash's fields
+//! following their key as pieces of their own. Chunks break between pieces, so one huge value
+//! spans many. Counts in the header and before each value expose a stream that stops short;
+//! checksums are the business of whoever stores or carries the chunks.
+//!
+//! ```text
+//! header  = version:1 slot:8 changed:8 removed:8 keys:8
+//! key     = kind:1 name stamp:8 [expiry:8 (string | count:8)]    only the stamp if unchanged
+//! element = item | name value                                    strings are framed
+//! ```
+
+use crate::collections::{End, List, Named, framing, position_of};
+use crate::keyspace::Keyspace;
+use crate::slot::Slot;
+use crate::value::{Entry, Hash, Label, Table, Value};
+
+const VERSION: u8 = 1;
+const CHUNK_BYTES: usize = 1 << 20;
+const NO_EXPIRY: u64 = u64::MAX;
+
+const UNCHANGED: u8 = 0;
+const STRING: u8 = 1;
+const LIST: u8 = 2;
+/// The two forms of a hash list their fields in different orders, so the form is part of the state.
+const PACKED_HASH: u8 = 3;
+const TABLE: u8 = 4;
+
+/// Chunks that do not make a slot.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ChunkError {
+    #[error("slot data has format version {0}, and this build reads version {VERSION}")]
+    Version(u8),
+    #[error("slot data is damaged: {0}")]
+    Damaged(&'static str),
+    #[error("slot data refers to a key that its base lacks, or holds in another version")]
+    MissingFromBase,
+}
+
+/// A list's item, or a hash's name and value.
+type Element<'a> = (&'a [u8], Option<&'a [u8]>);
+
+pub(crate) fn encode(number: u16, slot: &Slot, since: u64) -> impl Iterator<Item = Vec<u8>> + Send {
+    let mut header = vec![VERSION];
+    put_numbers(
+        &[number.into(), slot.changed, slot.removed, slot.entries.len() as u64],
+        &mut header,
+    );
+    let mut entries = slot.entries.iter();
+    let mut elements: Box<dyn Iterator<Item = Element> + Send> = Box::new(std::iter::empty());
+    std::iter::from_fn(move || {
+        let mut chunk = std::mem::take(&mut header);
+        while chunk.len() < CHUNK_BYTES {
+            if let Some((first, second)) = elements.next() {
+                put_string(first, &mut chunk);
+                second.inspect(|second| put_string(second, &mut chunk));
+            } else if let Some((_, entry)) = entries.next() {
+                elements = put_key(entry, since, &mut chunk);
+            } else {
+                break;
+            }
+        }
+        (!chunk.is_empty()).then_some(chunk)
+    })
+}
+
+/// Writes a key's own piece, and returns the elements that must follow it.
+fn put_key<'a>(
+    entry: &'a Entry,
+    since: u64,
+    out: &mut Vec<u8>,
+) -> Box<dyn Iterator<Item = Element<'a>> + Send + 'a> {
+    let label = entry.label();
+    let kind = match entry.value() {
+        // Strictly before: the base may hold only some of the writes that share the time `since`.
+        _ if label.stamp < since => UNCHANGED,
+        Value::String(_) => STRING,
+        Value::List(_) => LIST,
+        Value::Hash(Hash::Packed(_)) => PACKED_HASH,
+        Value::Hash(Hash::Table(_)) => TABLE,
+    };
+    out.push(kind);
+    put_string(label.key, out);
+    put_numbers(&[label.stamp], out);
+    if kind == UNCHANGED {
+        return Box::new(std::iter::empty());
+    }
+    put_numbers(&[label.expiry.unwrap_or(NO_EXPIRY)], out);
+    match entry.value() {
+        Value::String(string) => {
+            put_string(string.as_slice(), out);
+            Box::new(std::iter::empty())
+        }
+        Value::List(list) => {
+            put_numbers(&[list.len() as u64], out);
+            Box::new(list.iter().map(|item| (item, None)))
+        }
+        Value::Hash(hash) => {
+            put_numbers(&[hash.len() as u64], out);
+            Box::new(hash.iter().map(|(name, value)| (name, Some(value.as_slice()))))
+        }
+    }
+}
+
+fn put_string(string: &[u8], out: &mut Vec<u8>) {
+    framing::put(string, |part| out.extend_from_slice(part));
+}
+
+fn put_numbers(numbers: &[u64], out: &mut Vec<u8>) {
+    numbers.iter().for_each(|number| out.extend_from_slice(&number.to_le_bytes()));
+}
+
+/// Rebuilds a slot from the chunks of [`Keyspace::slot_chunks`], given in order.
+pub struct SlotBuilder {
+    number: u16,
+    base: Slot,
+    slot: Slot,
+    /// Known once the header has been read.
+    keys: Option<u64>,
+    open: Option<OpenKey>,
+}
+
+/// A key whose elements are still arriving.
+struct OpenKey {
+    key: Vec<u8>,
+    stamp: u64,
+    expiry: Option<u64>,
+    missing: u64,
+    elements: Elements,
+}
+
+enum Elements {
+    List(List),
+    Packed(Vec<(Vec<u8>, Vec<u8>)>),
+    Table(Table),
+}
+
+const CUT_SHORT: ChunkError = ChunkError::Damaged("it stops short");
+
+impl SlotBuilder {
+    /// `base` supplies the keys that were sent by name only.
+    pub fn new(base: &Keyspace, slot: u16) -> Self {
+        let base =
+            if base.slots().contains(&slot) { base.slot(slot).clone() } else { Slot::default() };
+        SlotBuilder { number: slot, base, slot: Slot::default(), keys: None, open: None }
+    }
+
+    /// After an error the builder is of no further use.
+    pub fn add(&mut self, mut chunk: &[u8]) -> Result<(), ChunkError> {
+        if self.keys.is_none() {
+            self.read_header(&mut chunk)?;
+        }
+        while !chunk.is_empty() {
+            match self.open.take() {
+                Some(open) => self.read_elements(open, &mut chunk)?,
+                None => self.read_key(&mut chunk)?,
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<Slot, ChunkError> {
+        if self.open.is_some() || self.keys != Some(self.slot.entries.len() as u64) {
+            return Err(ChunkError::Damaged("it does not hold the keys that it announced"));
+        }
+        Ok(self.slot)
+    }
+
+    fn read_header(&mut self, input: &mut &[u8]) -> Result<(), ChunkError> {
+        match take_byte(input)? {
+            VERSION => {}
+            other => return Err(ChunkError::Version(other)),
+        }
+        if take_number(input)? != u64::from(self.number) {
+            return Err(ChunkError::Damaged("it is another slot's"));
+        }
+        self.slot.changed = take_number(input)?;
+        self.slot.removed = take_number(input)?;
+        self.keys = Some(take_number(input)?);
+        Ok(())
+    }
+
+    fn read_key(&mut self, input: &mut &[u8]) -> Result<(), ChunkError> {
+        let (kind, key, stamp) = (take_byte(input)?, take_string(input)?, take_number(input)?);
+        if kind == UNCHANGED {
+            let entry = self.base.entries.get(position_of(key), key);
+            let entry = entry.filter(|entry| entry.label().stamp == stamp);
+            return self.put(entry.ok_or(ChunkError::MissingFromBase)?.clone());
+        }
+        let expiry = match take_number(input)? {
+            NO_EXPIRY => None,
+            expiry if i64::try_from(expiry).is_ok() => Some(expiry),
+            _ => return Err(ChunkError::Damaged("an expiry is out of range")),
+        };
+        let elements = match kind {
+            STRING => {
+                return self
+                    .put(Entry::of_string(Label { key, stamp, expiry }, take_string(input)?));
+            }
+            LIST => Elements::List(List::default()),
+            PACKED_HASH => Elements::Packed(Vec::new()),
+            TABLE => Elements::Table(Table::default()),
+            _ => return Err(ChunkError::Damaged("a key has an unknown type")),
+        };
+        let missing = take_number(input)?;
+        self.read_elements(OpenKey { key: key.to_vec(), stamp, expiry, missing, elements }, input)
+    }
+
+    fn read_elements(&mut self, mut open: OpenKey, input: &mut &[u8]) -> Result<(), ChunkError> {
+        while open.missing > 0 && !input.is_empty() {
+            let first = take_string(input)?;
+            match &mut open.elements {
+                Elements::List(list) => list.push(End::Right, first),
+                Elements::Packed(fields) => fields.push((first.into(), take_string(input)?.into())),
+                Elements::Table(table) => _ = table.insert(first, take_string(input)?),
+            }
+            open.missing -= 1;
+        }
+        if open.missing > 0 {
+            self.open = Some(open);
+            return Ok(());
+        }
+        let label = Label { key: &open.key, stamp: open.stamp, expiry: open.expiry };
+        self.put(match open.elements {
+            Elements::List(list) => Entry::of_list(label, list),
+            Elements::Table(table) => Entry::of_table(label, table),
+            Elements::Packed(fields) => {
+                let fields: Vec<_> = fields.iter().map(|(n, v)| (&n[..], &v[..])).collect();
+                Entry::of_fields(label, &fields)
+            }
+        })
+    }
+
+    fn put(&mut self, entry: Entry) -> Result<(), ChunkError> {
+        let key = smallvec::SmallVec::<[u8; 64]>::from_slice(entry.name());
+        if entry.is_hollow() || cluster::slot_of(&key) != self.number {
+            return Err(ChunkError::Damaged("a key is empty or in the wrong slot"));
+        }
+        self.slot.put(position_of(&key), &key, entry);
+        Ok(())
+    }
+}
+
+fn take_byte(input: &mut &[u8]) -> Result<u8, ChunkError> {
+    input.split_off_first().copied().ok_or(CUT_SHORT)
+}
+
+fn take_number(input: &mut &[u8]) -> Result<u64, ChunkError> {
+    let (number, rest) = input.split_first_chunk().ok_or(CUT_SHORT)?;
+    *input = rest;
+    Ok(u64::from_le_bytes(*number))
+}
+
+fn take_string<'a>(input: &mut &'a [u8]) -> Result<&'a [u8], ChunkError> {
+    framing::take(input).ok_or(CUT_SHORT)
+}

@@ -1,0 +1,306 @@
+//! A list: items packed in blocks, and blocks gathered in groups.
+//!
+//! Packing saves an allocation for each item. Grouping bounds what the first write after a
+//! snapshot copies: the row of groups and one group, a few hundred pointers each for 2 GB of items.
+
+use super::End;
+use super::block::{BLOCK_BYTES, Block, framed_size};
+use crate::reaper;
+use ecow::EcoVec;
+use smallvec::SmallVec;
+use std::ops::Range;
+
+const GROUP_BLOCKS_MAX: usize = if cfg!(test) { 4 } else { 256 };
+
+/// No group and no block is ever empty.
+#[derive(Clone, Default)]
+pub struct List {
+    groups: SmallVec<[EcoVec<Block>; 1]>,
+    len: usize,
+    size: usize,
+}
+
+/// Where a block is.
+#[derive(Clone, Copy)]
+struct Address {
+    group: usize,
+    block: usize,
+}
+
+impl List {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// The bytes of all items with their framing, which does not depend on how they are packed.
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &[u8]> {
+        self.groups.iter().flatten().flat_map(Block::items)
+    }
+
+    /// The items from `index` on.
+    pub fn iter_from(&self, index: usize) -> impl Iterator<Item = &[u8]> {
+        self.locate(index).into_iter().flat_map(|(at, skip)| {
+            let later = self.groups[at.group + 1..].iter().flatten();
+            self.groups[at.group][at.block..].iter().chain(later).flat_map(Block::items).skip(skip)
+        })
+    }
+
+    #[inline]
+    pub fn push(&mut self, end: End, item: &[u8]) {
+        if !self.edge(end).is_some_and(|at| self.block_mut(at).try_push(end, item)) {
+            self.push_block(end, Block::new(item, BLOCK_BYTES.min(self.size / 2), end));
+        }
+        self.len += 1;
+        self.size += framed_size(item);
+    }
+
+    /// Removes the item at `end`, and lends it to `take`.
+    #[inline]
+    pub fn pop<R>(&mut self, end: End, take: impl FnOnce(&[u8]) -> R) -> Option<R> {
+        let at = self.edge(end)?;
+        let block = self.block_mut(at);
+        let item = block.pop(end);
+        let (size, taken) = (framed_size(item), take(item));
+        if block.len() == 0 {
+            self.remove_block(at);
+        }
+        self.len -= 1;
+        self.size -= size;
+        Some(taken)
+    }
+
+    /// Drops `count` items from `end`, in time that depends on blocks rather than items.
+    pub fn trim(&mut self, end: End, count: usize) {
+        let (keep, size) = (self.len - count, self.size);
+        let mut dropped = Vec::new();
+        while let Some(at) = self.edge(end).filter(|_| self.len > keep) {
+            let group = &self.groups[at.group];
+            let group_len = || group.iter().map(Block::len).sum::<usize>();
+            if self.len - keep < self.block(at).len() {
+                self.pop(end, |_| ());
+            } else if self.len - keep < group_len() {
+                self.replace_block(at, []);
+            } else {
+                self.len -= group_len();
+                self.size -= group.iter().map(Block::size).sum::<usize>();
+                dropped.push(self.groups.remove(at.group));
+            }
+        }
+        reaper::discard(dropped, size - self.size);
+    }
+
+    /// Puts `item` in place of the one at `index`, which must exist.
+    pub fn set(&mut self, index: usize, item: &[u8]) {
+        self.splice(index, 1, item);
+    }
+
+    /// Puts `item` before the one at `index`, or last if `index` is the length.
+    pub fn insert(&mut self, index: usize, item: &[u8]) {
+        if index == self.len { self.push(End::Right, item) } else { self.splice(index, 0, item) }
+    }
+
+    /// Removes the first `limit` copies of `item` as seen from `end`, and counts them.
+    pub fn remove(&mut self, item: &[u8], end: End, limit: usize) -> usize {
+        let mut found: Vec<(Address, SmallVec<[Range<usize>; 1]>)> = Vec::new();
+        let mut removed = 0;
+        let mut addresses = self.addresses();
+        while removed < limit
+            && let Some(at) =
+                if end == End::Left { addresses.next() } else { addresses.next_back() }
+        {
+            let mut spans: SmallVec<_> =
+                self.block(at).spans().filter(|span| span.1 == item).map(|span| span.0).collect();
+            let excess = spans.len().saturating_sub(limit - removed);
+            spans.drain(if end == End::Left {
+                spans.len() - excess..spans.len()
+            } else {
+                0..excess
+            });
+            if !spans.is_empty() {
+                removed += spans.len();
+                found.push((at, spans));
+            }
+        }
+        drop(addresses);
+        // From right to left, so that a block that vanishes moves none that is still to be edited.
+        if end == End::Left {
+            found.reverse();
+        }
+        for (at, spans) in found {
+            self.cut_out(at, &spans);
+        }
+        removed
+    }
+
+    fn cut_out(&mut self, at: Address, spans: &[Range<usize>]) {
+        let block = self.block(at);
+        let starts = [0].into_iter().chain(spans.iter().map(|span| span.end));
+        let ends = spans.iter().map(|span| span.start).chain([block.size()]);
+        let kept: Vec<_> =
+            starts.zip(ends).map(|(start, end)| &block.framed()[start..end]).collect();
+        self.replace_block(at, [Block::exact(&kept, block.len() - spans.len())]);
+    }
+
+    /// Puts `item` at `index`, in place of `replaced` items, which is 0 or 1.
+    fn splice(&mut self, index: usize, replaced: usize, item: &[u8]) {
+        let (at, offset) = self.locate(index).expect("the caller checked the index");
+        let block = self.block(at);
+        let (span, _) = block.spans().nth(offset).expect("located in this block");
+        let before = &block.framed()[..span.start];
+        let after = &block.framed()[span.start + replaced * span.len()..];
+        let after_len = block.len() - offset - replaced;
+        let new = Block::new(item, 0, End::Right);
+        if before.len() + new.size() + after.len() <= BLOCK_BYTES {
+            let joined = Block::exact(&[before, new.framed(), after], offset + 1 + after_len);
+            self.replace_block(at, [joined]);
+        } else {
+            let parts = [Block::exact(&[before], offset), new, Block::exact(&[after], after_len)];
+            self.replace_block(at, parts);
+        }
+    }
+
+    /// The block that holds `index` and the index within it, sought from the nearer end.
+    fn locate(&self, index: usize) -> Option<(Address, usize)> {
+        if index < self.len / 2 {
+            let mut end = 0;
+            self.addresses().find_map(|at| {
+                let start = end;
+                end += self.block(at).len();
+                (index < end).then(|| (at, index - start))
+            })
+        } else {
+            let mut start = self.len;
+            self.addresses().rev().take_while(|_| index < self.len).find_map(|at| {
+                start -= self.block(at).len();
+                (index >= start).then(|| (at, index - start))
+            })
+        }
+    }
+
+    fn addresses(&self) -> impl DoubleEndedIterator<Item = Address> {
+        let groups = self.groups.iter().enumerate();
+        groups.flat_map(|(group, blocks)| {
+            (0..blocks.len()).map(move |block| Address { group, block })
+        })
+    }
+
+    #[inline]
+    fn edge(&self, end: End) -> Option<Address> {
+        let last = self.groups.last()?;
+        Some(match end {
+            End::Left => Address { group: 0, block: 0 },
+            End::Right => Address { group: self.groups.len() - 1, block: last.len() - 1 },
+        })
+    }
+
+    fn block(&self, at: Address) -> &Block {
+        &self.groups[at.group][at.block]
+    }
+
+    #[inline]
+    fn block_mut(&mut self, at: Address) -> &mut Block {
+        &mut self.groups[at.group].make_mut()[at.block]
+    }
+
+    fn push_block(&mut self, end: End, block: Block) {
+        let Some(at) = self.edge(end) else { return self.groups.push([block].into()) };
+        self.block_mut(at).shrink();
+        let past = usize::from(end == End::Right);
+        if self.groups[at.group].len() < GROUP_BLOCKS_MAX {
+            self.groups[at.group].insert(at.block + past, block);
+        } else {
+            self.groups.insert(at.group + past, [block].into());
+        }
+    }
+
+    fn remove_block(&mut self, at: Address) {
+        self.groups[at.group].remove(at.block);
+        if self.groups[at.group].is_empty() {
+            self.groups.remove(at.group);
+        }
+    }
+
+    fn replace_block<const N: usize>(&mut self, at: Address, blocks: [Block; N]) {
+        let group = &mut self.groups[at.group];
+        self.len -= group[at.block].len();
+        self.size -= group[at.block].size();
+        for block in blocks.into_iter().rev().filter(|block| block.len() > 0) {
+            self.len += block.len();
+            self.size += block.size();
+            group.insert(at.block + 1, block);
+        }
+        self.remove_block(at);
+        if let Some(group) = self.groups.get_mut(at.group).filter(|g| g.len() > GROUP_BLOCKS_MAX) {
+            let upper = EcoVec::from(&group[group.len() / 2..]);
+            group.truncate(group.len() / 2);
+            self.groups.insert(at.group + 1, upper);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{RngExt, SeedableRng};
+
+    fn assert_same(list: &List, model: &[Vec<u8>]) {
+        assert_eq!(list.len(), model.len());
+        assert_eq!(list.size(), model.iter().map(|item| framed_size(item)).sum::<usize>());
+        assert!(list.iter().eq(model.iter().map(Vec::as_slice)));
+        assert!(list.iter().rev().eq(model.iter().rev().map(Vec::as_slice)));
+    }
+
+    #[test]
+    fn matches_a_vector_and_leaves_clones_alone() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (mut list, mut model) = (List::default(), Vec::<Vec<u8>>::new());
+        let mut frozen = (list.clone(), model.clone());
+        for step in 0..200_000 {
+            let size = [0, 1, 1, 9, 9, 40, 40, 254, 255, 700][rng.random_range(0..10)];
+            let item = vec![[1, 255][rng.random_range(0..2)]; size];
+            let end = if rng.random() { End::Left } else { End::Right };
+            let (index, len) = (rng.random_range(0..=model.len()), model.len());
+            let edge = |len: usize| if end == End::Left { 0 } else { len };
+            match rng.random_range(0..1000) {
+                0..450 => {
+                    list.push(end, &item);
+                    model.insert(edge(len), item);
+                }
+                450..750 => {
+                    let expected = (len > 0).then(|| model.remove(edge(len - 1)));
+                    assert_eq!(list.pop(end, <[u8]>::to_vec), expected);
+                }
+                750..850 => {
+                    list.insert(index, &item);
+                    model.insert(index, item);
+                }
+                850..950 if index < len => {
+                    list.set(index, &item);
+                    model[index] = item;
+                }
+                950..990 => {
+                    let limit = rng.random_range(1..6);
+                    let mut copies: Vec<_> = (0..len).filter(|i| model[*i] == item).collect();
+                    while copies.len() > limit {
+                        copies.remove(copies.len() - 1 - edge(copies.len() - 1));
+                    }
+                    assert_eq!(list.remove(&item, end, limit), copies.len());
+                    copies.iter().rev().for_each(|i| drop(model.remove(*i)));
+                }
+                990 => {
+                    list.trim(end, index);
+                    model.drain(edge(len - index)..edge(len - index) + index);
+                }
+                _ => assert!(list.iter_from(index).eq(model[index..].iter().map(Vec::as_slice))),
+            }
+            if step % 50 == 0 {
+                assert_same(&frozen.0, &frozen.1);
+                frozen = (list.clone(), model.clone());
+            }
+        }
+    }
+}

@@ -1,0 +1,414 @@
+//! A copy-on-write B+ tree, ordered by a 64-bit position and then by name.
+//!
+//! With a hash as the position it stands in for a hash table, and gives what one cannot:
+//!
+//! - It grows a node at a time, so it never stalls to rehash.
+//! - Its order depends on its contents alone, so a position is a scan cursor that every replica
+//!   understands, and a rank is a fair random draw.
+//! - The hash can be fixed and public. Names that collide are merely sorted by name, so flooding
+//!   cannot push any operation past logarithmic time.
+//!
+//! Hashes are spread evenly, so a search starts where the position ought to be and usually touches
+//! one or two cache lines of each node.
+
+use ecow::EcoVec;
+use smallvec::SmallVec;
+use std::cmp::Ordering;
+use std::{mem, slice};
+use triomphe::Arc;
+
+/// Tiny under test, so that small trees are deep.
+const WIDTH_MAX: usize = if cfg!(test) { 8 } else { 64 };
+const WIDTH_MIN: usize = WIDTH_MAX / 4;
+
+/// An item that carries its own name.
+pub trait Named: Clone {
+    fn name(&self) -> &[u8];
+}
+
+#[derive(Clone)]
+pub struct Tree<T> {
+    root: Node<T>,
+    len: usize,
+}
+
+#[derive(Clone)]
+enum Node<T> {
+    Leaf(EcoVec<(u64, T)>),
+    Inner(EcoVec<Child<T>>),
+}
+
+/// A subtree, and a lower bound on what is in it.
+#[derive(Clone)]
+struct Child<T> {
+    position: u64,
+    /// The bound's name, kept only if the previous child ends at the same position.
+    tie: Option<Arc<Box<[u8]>>>,
+    tree: Tree<T>,
+}
+
+/// A search on its way down: what it seeks, and the positions that the current node covers.
+#[derive(Clone, Copy)]
+struct Search<'a> {
+    position: u64,
+    name: &'a [u8],
+    low: u64,
+    high: u64,
+}
+
+impl<'a> Search<'a> {
+    fn new(position: u64, name: &'a [u8]) -> Self {
+        Search { position, name, low: 0, high: u64::MAX }
+    }
+
+    /// Counts the leading `cells` that are `before` the target, starting from a guess.
+    #[inline]
+    fn partition<C>(&self, cells: &[C], before: impl Fn(&C) -> bool) -> usize {
+        let mut index = 0;
+        if cells.len() > 4 {
+            let step = (self.high - self.low) / cells.len() as u64 + 1;
+            index = ((self.position - self.low) / step) as usize;
+        }
+        while index < cells.len() && before(&cells[index]) {
+            index += 1;
+        }
+        while index > 0 && !before(&cells[index - 1]) {
+            index -= 1;
+        }
+        index
+    }
+
+    #[inline]
+    fn descend<T>(&mut self, children: &[Child<T>]) -> usize {
+        let index = self.partition(children, |child| match child.position.cmp(&self.position) {
+            Ordering::Equal => child.tie.as_ref().is_none_or(|tie| tie[..] <= *self.name),
+            order => order.is_lt(),
+        }) - 1;
+        self.low = children[index].position;
+        self.high = children.get(index + 1).map_or(self.high, |next| next.position);
+        index
+    }
+
+    /// Where the target is, or else where it would go.
+    #[inline]
+    fn find<T: Named>(&self, cells: &[(u64, T)]) -> Result<usize, usize> {
+        let mut index = self.partition(cells, |(position, _)| *position < self.position);
+        while let Some((_, item)) = cells.get(index).filter(|cell| cell.0 == self.position) {
+            match item.name().cmp(self.name) {
+                Ordering::Less => index += 1,
+                Ordering::Equal => return Ok(index),
+                Ordering::Greater => break,
+            }
+        }
+        Err(index)
+    }
+}
+
+impl<T> Default for Tree<T> {
+    fn default() -> Self {
+        Tree { root: Node::Leaf(EcoVec::new()), len: 0 }
+    }
+}
+
+impl<T: Named> Tree<T> {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    #[inline]
+    pub fn get(&self, position: u64, name: &[u8]) -> Option<&T> {
+        let (mut node, mut search) = (&self.root, Search::new(position, name));
+        loop {
+            match node {
+                Node::Inner(children) => node = &children[search.descend(children)].tree.root,
+                Node::Leaf(cells) => return search.find(cells).ok().map(|index| &cells[index].1),
+            }
+        }
+    }
+
+    /// The caller must not change the item's name.
+    #[inline]
+    pub fn get_mut(&mut self, position: u64, name: &[u8]) -> Option<&mut T> {
+        let (mut node, mut search) = (&mut self.root, Search::new(position, name));
+        loop {
+            match node {
+                Node::Inner(children) => {
+                    let index = search.descend(children);
+                    node = &mut children.make_mut()[index].tree.root;
+                }
+                Node::Leaf(cells) => {
+                    return search.find(cells).ok().map(|index| &mut cells.make_mut()[index].1);
+                }
+            }
+        }
+    }
+
+    /// Adds `item`, which must be called `name`, and returns the one that it replaces.
+    pub fn insert(&mut self, position: u64, name: &[u8], item: T) -> Option<T> {
+        let replaced = self.insert_below(Search::new(position, name), item);
+        if self.width() > WIDTH_MAX {
+            let len = self.len;
+            let right = self.split();
+            let left = Child { position: 0, tie: None, tree: mem::take(self) };
+            *self = Tree { root: Node::Inner([left, right].into()), len };
+        }
+        replaced
+    }
+
+    pub fn remove(&mut self, position: u64, name: &[u8]) -> Option<T> {
+        let removed = self.remove_below(Search::new(position, name))?;
+        if let Node::Inner(children) = &mut self.root
+            && children.len() == 1
+        {
+            *self = children.remove(0).tree;
+        }
+        Some(removed)
+    }
+
+    /// How many items have a position below `position`.
+    pub fn rank(&self, position: u64) -> usize {
+        let (mut node, mut search, mut rank) = (&self.root, Search::new(position, b""), 0);
+        loop {
+            match node {
+                Node::Inner(children) => {
+                    let index = search.descend(children);
+                    rank += children[..index].iter().map(|child| child.tree.len).sum::<usize>();
+                    node = &children[index].tree.root;
+                }
+                Node::Leaf(cells) => return rank + cells.partition_point(|cell| cell.0 < position),
+            }
+        }
+    }
+
+    pub fn nth(&self, rank: usize) -> Option<(u64, &T)> {
+        self.iter_from(rank).next()
+    }
+
+    pub fn iter(&self) -> Iter<'_, T> {
+        self.iter_from(0)
+    }
+
+    pub fn iter_from(&self, rank: usize) -> Iter<'_, T> {
+        let mut iter = Iter { path: SmallVec::new(), cells: [].iter() };
+        if rank < self.len {
+            iter.enter(self, rank);
+        }
+        iter
+    }
+
+    fn insert_below(&mut self, mut search: Search, item: T) -> Option<T> {
+        let replaced = match &mut self.root {
+            Node::Leaf(cells) => match search.find(cells) {
+                Ok(index) => Some(mem::replace(&mut cells.make_mut()[index].1, item)),
+                Err(index) => {
+                    insert_snugly(cells, index, (search.position, item));
+                    None
+                }
+            },
+            Node::Inner(children) => {
+                let index = search.descend(children);
+                let replaced = children.make_mut()[index].tree.insert_below(search, item);
+                split_if_wide(children, index);
+                replaced
+            }
+        };
+        self.len += usize::from(replaced.is_none());
+        replaced
+    }
+
+    fn remove_below(&mut self, mut search: Search) -> Option<T> {
+        let removed = match &mut self.root {
+            Node::Leaf(cells) => cells.remove(search.find(cells).ok()?).1,
+            Node::Inner(children) => {
+                let index = search.descend(children);
+                let removed = children.make_mut()[index].tree.remove_below(search)?;
+                if children[index].tree.width() < WIDTH_MIN {
+                    let left = index.saturating_sub(1);
+                    let right = children.remove(left + 1).tree;
+                    children.make_mut()[left].tree.absorb(right);
+                    split_if_wide(children, left);
+                }
+                removed
+            }
+        };
+        self.len -= 1;
+        Some(removed)
+    }
+
+    fn width(&self) -> usize {
+        match &self.root {
+            Node::Leaf(cells) => cells.len(),
+            Node::Inner(children) => children.len(),
+        }
+    }
+
+    /// Gives up the upper half of the root.
+    fn split(&mut self) -> Child<T> {
+        let right = match &mut self.root {
+            Node::Leaf(cells) => {
+                let upper = split_half(cells);
+                let (position, first) = &upper[0];
+                let tied = cells.last().is_some_and(|last| last.0 == *position);
+                let (position, tie) = (*position, tied.then(|| Arc::new(first.name().into())));
+                Child { position, tie, tree: Tree { len: upper.len(), root: Node::Leaf(upper) } }
+            }
+            Node::Inner(children) => {
+                let upper = split_half(children);
+                let len = upper.iter().map(|child| child.tree.len).sum();
+                let (position, tie) = (upper[0].position, upper[0].tie.clone());
+                Child { position, tie, tree: Tree { len, root: Node::Inner(upper) } }
+            }
+        };
+        self.len -= right.tree.len;
+        right
+    }
+
+    fn absorb(&mut self, right: Tree<T>) {
+        self.len += right.len;
+        match (&mut self.root, right.root) {
+            (Node::Leaf(left), Node::Leaf(right)) => join(left, right),
+            (Node::Inner(left), Node::Inner(right)) => join(left, right),
+            _ => unreachable!("all leaves are at one depth"),
+        }
+    }
+}
+
+fn split_if_wide<T: Named>(children: &mut EcoVec<Child<T>>, index: usize) {
+    if children[index].tree.width() > WIDTH_MAX {
+        let right = children.make_mut()[index].tree.split();
+        insert_snugly(children, index + 1, right);
+    }
+}
+
+/// Grows by an eighth rather than doubling: spare cells would otherwise outweigh small keys.
+fn insert_snugly<C: Clone>(cells: &mut EcoVec<C>, index: usize, cell: C) {
+    if cells.len() == cells.capacity() {
+        *cells = collect(cells.len() + cells.len() / 8 + 1, mem::take(cells));
+    }
+    cells.insert(index, cell);
+}
+
+fn split_half<C: Clone>(cells: &mut EcoVec<C>) -> EcoVec<C> {
+    let half = cells.len() / 2;
+    let mut all = mem::take(cells).into_iter();
+    *cells = collect(half + 2, all.by_ref().take(half));
+    collect(half + 2, all)
+}
+
+fn join<C: Clone>(left: &mut EcoVec<C>, right: EcoVec<C>) {
+    *left = collect(left.len() + right.len(), mem::take(left).into_iter().chain(right));
+}
+
+fn collect<C: Clone>(capacity: usize, cells: impl IntoIterator<Item = C>) -> EcoVec<C> {
+    let mut all = EcoVec::with_capacity(capacity);
+    all.extend(cells);
+    all
+}
+
+/// Items with their positions, in order.
+pub struct Iter<'a, T> {
+    /// At each level, the children not yet entered.
+    path: SmallVec<[slice::Iter<'a, Child<T>>; 4]>,
+    cells: slice::Iter<'a, (u64, T)>,
+}
+
+impl<'a, T> Iter<'a, T> {
+    fn enter(&mut self, mut tree: &'a Tree<T>, mut rank: usize) {
+        loop {
+            match &tree.root {
+                Node::Leaf(cells) => return self.cells = cells[rank..].iter(),
+                Node::Inner(children) => {
+                    let mut rest = children.iter();
+                    for child in rest.by_ref() {
+                        tree = &child.tree;
+                        if rank < tree.len {
+                            break;
+                        }
+                        rank -= tree.len;
+                    }
+                    self.path.push(rest);
+                }
+            }
+        }
+    }
+}
+
+impl<'a, T> Iterator for Iter<'a, T> {
+    type Item = (u64, &'a T);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        loop {
+            if let Some((position, item)) = self.cells.next() {
+                return Some((*position, item));
+            }
+            match self.path.last_mut()?.next() {
+                Some(child) => self.enter(&child.tree, 0),
+                None => drop(self.path.pop()),
+            }
+        }
+    }
+}
+
+impl Named for Arc<[u8]> {
+    fn name(&self) -> &[u8] {
+        self
+    }
+}
+
+impl<const N: usize> Named for [u8; N] {
+    fn name(&self) -> &[u8] {
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{RngExt, SeedableRng};
+    use std::collections::BTreeSet;
+
+    type Model = BTreeSet<(u64, [u8; 2])>;
+
+    fn assert_same(tree: &Tree<[u8; 2]>, model: &Model) {
+        assert_eq!(tree.len(), model.len());
+        assert!(tree.iter().map(|(position, name)| (position, *name)).eq(model.iter().copied()));
+    }
+
+    /// The masks give an honest hash, heavy collisions, and a flood on one position.
+    #[test]
+    fn matches_a_sorted_set_and_leaves_clones_alone() {
+        for mask in [u64::MAX, 0xC000_0000_0000_0003, 0] {
+            let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(mask);
+            let (mut tree, mut model) = (Tree::default(), Model::new());
+            let mut frozen = (tree.clone(), model.clone());
+            for step in 0..60_000 {
+                let name = rng.random_range(0..1500u16).to_be_bytes();
+                let position = crate::collections::position_of(&name) & mask;
+                if rng.random_bool([0.9, 0.5, 0.0][step / 10_000 % 3]) {
+                    let replaced = tree.insert(position, &name, name);
+                    assert_eq!(replaced.is_none(), model.insert((position, name)));
+                } else {
+                    assert_eq!(
+                        tree.get_mut(position, &name).is_some(),
+                        model.contains(&(position, name))
+                    );
+                    assert_eq!(
+                        tree.remove(position, &name).is_some(),
+                        model.remove(&(position, name))
+                    );
+                }
+                assert_eq!(tree.get(position, &name).is_some(), model.contains(&(position, name)));
+                if step % 100 == 0 {
+                    let rank = tree.rank(position);
+                    assert_eq!(rank, model.range(..(position, [0; 2])).count());
+                    assert_eq!(
+                        tree.nth(rank).map(|(p, n)| (p, *n)),
+                        model.iter().nth(rank).copied()
+                    );
+                    assert_same(&frozen.0, &frozen.1);
+                    frozen = (tree.clone(), model.clone());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! What the command table says about a command, and how a name finds its row.
+
+use crate::access::{Reader, Writer};
+use crate::collections::position_of;
+use crate::commands::TABLE;
+use crate::errors;
+use bytes::Bytes;
+use resp::Reply;
+use smallvec::SmallVec;
+use std::time::Duration;
+
+/// `Err` is an early reply from a command that changed nothing. It is usually an error.
+pub(crate) type Outcome = Result<Reply, Reply>;
+pub(crate) type ReadFn = fn(&mut Reader, &[Bytes]) -> Outcome;
+pub(crate) type WriteFn = fn(&mut Writer, &[Bytes]) -> Outcome;
+pub(crate) type TimeoutFn = fn(&[Bytes]) -> Result<Option<Duration>, Reply>;
+
+/// One row of the table that drives dispatch, routing, `COMMAND` and the reference.
+#[derive(Debug)]
+pub struct Command {
+    /// In lower case.
+    pub name: &'static str,
+    /// The number of arguments with the name. Negative means at least that many.
+    pub arity: i32,
+    pub access: Access,
+    /// May add data, and so is refused when memory is full.
+    pub grows: bool,
+    pub scope: Scope,
+    pub blocking: bool,
+    pub key_spec: KeySpec,
+    pub group: Group,
+    /// The arguments, as the reference shows them.
+    pub syntax: &'static str,
+    pub summary: &'static str,
+    pub(crate) handler: Handler,
+    pub(crate) timeout: Option<TimeoutFn>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Handler {
+    Read(ReadFn),
+    Write(WriteFn),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    Read,
+    Write,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Group {
+    String,
+    List,
+    Hash,
+    Key,
+}
+
+/// Which shards a command needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// The one that holds all its keys.
+    Keys,
+    /// A read that may be split into one command for each key.
+    EachKey(Merge),
+    AllShards(Merge),
+    /// The one that [`crate::cursor_slot`] names.
+    Cursor,
+}
+
+/// Where a command's keys are among its arguments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeySpec {
+    None,
+    /// A negative `last` counts from the end.
+    Range {
+        first: usize,
+        last: isize,
+        step: usize,
+    },
+    /// The argument at `at` says how many keys follow it.
+    Counted {
+        at: usize,
+    },
+}
+
+/// How the replies to the parts of a split command become one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Merge {
+    Concat,
+    Sum,
+    Ok,
+    /// Any one reply that is not nil.
+    Any,
+}
+
+impl Merge {
+    /// If any part is an error, the first such is the reply.
+    pub fn merge(self, mut parts: Vec<Reply>) -> Reply {
+        if let Some(failed) = parts.iter().position(Reply::is_error) {
+            return parts.swap_remove(failed);
+        }
+        match self {
+            Merge::Ok => Reply::OK,
+            Merge::Sum => Reply::Integer(parts.iter().fold(0, |sum, part| match part {
+                Reply::Integer(number) => sum.saturating_add(*number),
+                _ => sum,
+            })),
+            Merge::Concat => {
+                let items = parts.into_iter().flat_map(|part| match part {
+                    Reply::Array(items) => items,
+                    other => vec![other],
+                });
+                let whole = Reply::Array(items.collect());
+                crate::limits::ReplyBudget::check(0, whole.weight()).err().unwrap_or(whole)
+            }
+            Merge::Any => {
+                parts.retain(|part| *part != Reply::Nil);
+                // The parts are random already, so together they can choose among themselves.
+                let mut bytes = Vec::new();
+                parts.iter().for_each(|part| part.encode_lossless(&mut bytes));
+                let chosen = position_of(&bytes).checked_rem(parts.len() as u64);
+                chosen.map_or(Reply::Nil, |index| parts.swap_remove(index as usize))
+            }
+        }
+    }
+}
+
+impl Command {
+    #[inline]
+    pub fn check_arity(&self, args: &[Bytes]) -> Result<(), Reply> {
+        let wanted = self.arity.unsigned_abs() as usize;
+        if args.len() == wanted || (self.arity < 0 && args.len() > wanted) {
+            return Ok(());
+        }
+        Err(errors::arity(self.name))
+    }
+
+    /// The keys that the command names. A malformed command may name none: it can then run on any
+    /// shard, and gets its error there.
+    #[inline]
+    pub fn keys<'a>(&self, args: &'a [Bytes]) -> SmallVec<[&'a Bytes; 2]> {
+        let (span, step) = match self.key_spec {
+            KeySpec::None => (0..0, 1),
+            KeySpec::Range { first, last: last @ 0.., step } => (first..last as usize + 1, step),
+            KeySpec::Range { first, last, step } => {
+                (first..(args.len() + 1).saturating_add_signed(last), step)
+            }
+            KeySpec::Counted { at } => {
+                let count = args.get(at).and_then(|count| resp::parse_integer(count));
+                let count = count.and_then(|count| usize::try_from(count).ok()).unwrap_or(0);
+                (at + 1..count.saturating_add(at + 1), 1)
+            }
+        };
+        args.get(span).unwrap_or_default().iter().step_by(step).collect()
+    }
+
+    /// How long a blocking command waits, or the error that it gets instead. `None` is for ever.
+    /// When the time is up, every blocking command answers [`Reply::NilArray`].
+    pub fn timeout(&self, args: &[Bytes]) -> Result<Option<Duration>, Reply> {
+        self.check_arity(args)?;
+        self.timeout.map_or(Ok(None), |timeout| timeout(args))
+    }
+}
+
+pub fn commands() -> &'static [Command] {
+    TABLE
+}
+
+/// Finds a command by its name, in any case.
+#[inline]
+pub fn lookup(name: &[u8]) -> Option<&'static Command> {
+    let mut bucket = bucket_of(name);
+    loop {
+        let command = TABLE.get(usize::from(INDEX[bucket]))?;
+        if command.name.as_bytes().eq_ignore_ascii_case(name) {
+            return Some(command);
+        }
+        bucket = (bucket + 1) % BUCKETS;
+    }
+}
+
+const BUCKETS: usize = 1024;
+
+/// Row numbers by open addressing, built at compile time.
+static INDEX: [u8; BUCKETS] = {
+    assert!(TABLE.len() < u8::MAX as usize);
+    let mut index = [u8::MAX; BUCKETS];
+    let mut row = 0;
+    while row < TABLE.len() {
+        let mut bucket = bucket_of(TABLE[row].name.as_bytes());
+        while index[bucket] != u8::MAX {
+            bucket = (bucket + 1) % BUCKETS;
+        }
+        index[bucket] = row as u8;
+        row += 1;
+    }
+    index
+};
+
+#[inline]
+const fn bucket_of(name: &[u8]) -> usize {
+    const LOWER_CASE: u32 = 0x2020_2020;
+    let [first, second, .., last] = *name else { return 0 };
+    let sample = u32::from_le_bytes([first, second, last, name.len() as u8]) | LOWER_CASE;
+    (sample.wrapping_mul(0x9E37_79B1) >> 22) as usize % BUCKETS
+}

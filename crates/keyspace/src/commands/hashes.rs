@@ -1,0 +1,238 @@
+//! Hash commands.
+
+use super::args::{self, integer, is, symmetric_integer};
+use super::float::Float;
+use super::{blob_or_nil, count, flag};
+use crate::access::{Place, Reader, Writer};
+use crate::command::Outcome;
+use crate::errors::{NOT_FINITE, NOT_FLOAT, OVERFLOW, SYNTAX, error};
+use crate::limits::ReplyBudget;
+use crate::value::{Blob, Entry, Hash, Label, Table};
+use bytes::Bytes;
+use resp::Reply;
+use smallvec::SmallVec;
+use std::collections::BTreeSet;
+
+type Fields<'a> = SmallVec<[(&'a [u8], &'a [u8]); 16]>;
+
+/// An absent key reads as an empty hash.
+#[inline]
+fn read<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Hash<'a>, Reply> {
+    db.get(key)?.map_or(Ok(Hash::EMPTY), Entry::hash)
+}
+
+fn current<'a>(db: &'a Writer, place: Place, name: &[u8]) -> Result<Option<&'a [u8]>, Reply> {
+    Ok(db.get(place).map_or(Ok(Hash::EMPTY), Entry::hash)?.get(name).map(Blob::as_slice))
+}
+
+fn unpacked(hash: Hash<'_>) -> Fields<'_> {
+    hash.iter().map(|(name, value)| (name, value.as_slice())).collect()
+}
+
+/// Sets fields, making the hash if need be, and counts the new ones.
+fn store<T: AsRef<[u8]>>(db: &mut Writer, place: Place, pairs: &[[T; 2]]) -> Result<usize, Reply> {
+    let edited = db.edit(place, |entry| {
+        if let Some(table) = entry.table_mut() {
+            return Ok(insert_all(table, pairs));
+        }
+        let added;
+        (*entry, added) = rebuilt(entry.label(), entry.hash()?, pairs);
+        Ok(added)
+    })?;
+    Ok(edited.unwrap_or_else(|| {
+        let (entry, added) = rebuilt(db.label(place, None), Hash::EMPTY, pairs);
+        db.put(place, entry);
+        added
+    }))
+}
+
+fn insert_all<T: AsRef<[u8]>>(table: &mut Table, pairs: &[[T; 2]]) -> usize {
+    pairs.iter().filter(|[name, value]| table.insert(name.as_ref(), value.as_ref())).count()
+}
+
+/// A packed hash with `pairs` set in it, and how many of them were new.
+fn rebuilt<T: AsRef<[u8]>>(label: Label, old: Hash, pairs: &[[T; 2]]) -> (Entry, usize) {
+    let mut fields = unpacked(old);
+    if !Hash::may_pack(pairs.len()) {
+        let mut table = fields.into_iter().collect();
+        let added = insert_all(&mut table, pairs);
+        return (Entry::of_table(label, table), added);
+    }
+    let before = fields.len();
+    for [name, value] in pairs {
+        match fields.iter_mut().find(|field| field.0 == name.as_ref()) {
+            Some(field) => field.1 = value.as_ref(),
+            None => fields.push((name.as_ref(), value.as_ref())),
+        }
+    }
+    (Entry::of_fields(label, &fields), fields.len() - before)
+}
+
+pub fn hset(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    let pairs = args::pairs(&args[0], &args[2..])?;
+    store(db, db.place(&args[1])?, pairs).map(count)
+}
+
+pub fn hmset(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    hset(db, args).map(|_| Reply::OK)
+}
+
+pub fn hsetnx(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    match current(db, db.place(&args[1])?, &args[2])? {
+        Some(_) => Ok(count(0)),
+        None => hset(db, args),
+    }
+}
+
+pub fn hdel(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    let names = &args[2..];
+    let removed = db.edit(db.place(&args[1])?, |entry| {
+        if let Some(table) = entry.table_mut() {
+            let removed = names.iter().filter(|name| table.remove(name)).count();
+            return if removed > 0 { Ok(removed) } else { Err(count(0)) };
+        }
+        let (smaller, removed) = {
+            let mut fields = unpacked(entry.hash()?);
+            let before = fields.len();
+            fields.retain(|field| !names.iter().any(|name| name == field.0));
+            if fields.len() == before {
+                return Err(count(0));
+            }
+            (Entry::of_fields(entry.label(), &fields), before - fields.len())
+        };
+        *entry = smaller;
+        Ok(removed)
+    })?;
+    Ok(count(removed.unwrap_or(0)))
+}
+
+pub fn hincrby(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    let (amount, place) = (integer(&args[3])?, db.place(&args[1])?);
+    let old = current(db, place, &args[2])?.map_or(Some(0), resp::parse_integer);
+    let new = old
+        .ok_or(error("ERR hash value is not an integer"))?
+        .checked_add(amount)
+        .ok_or(OVERFLOW)?;
+    store(db, place, &[[&args[2][..], itoa::Buffer::new().format(new).as_bytes()]])?;
+    Ok(Reply::Integer(new))
+}
+
+pub fn hincrbyfloat(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    let (amount, place) = (Float::parse(&args[3]).ok_or(NOT_FLOAT)?, db.place(&args[1])?);
+    if !amount.is_finite() {
+        return Err(error("ERR value is NaN or Infinity"));
+    }
+    let old = current(db, place, &args[2])?.map_or(Some(Float::ZERO), Float::parse);
+    let new = old.ok_or(error("ERR hash value is not a float"))?.add(amount).ok_or(NOT_FINITE)?;
+    store(db, place, &[[&args[2][..], new.as_bytes()]])?;
+    Ok(Reply::Bulk(new.into()))
+}
+
+pub fn hget(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    Ok(blob_or_nil(read(db, &args[1])?.get(&args[2])))
+}
+
+pub fn hmget(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    let (hash, mut budget) = (read(db, &args[1])?, ReplyBudget::default());
+    let values = args[2..].iter().map(|name| hash.get(name));
+    let values =
+        values.map(|value| value.map_or(Ok(Reply::Nil), |value| element(value, &mut budget)));
+    values.collect::<Result<_, _>>().map(Reply::Array)
+}
+
+pub fn hexists(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    Ok(flag(read(db, &args[1])?.get(&args[2]).is_some()))
+}
+
+pub fn hlen(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    Ok(count(read(db, &args[1])?.len()))
+}
+
+pub fn hstrlen(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    Ok(count(read(db, &args[1])?.get(&args[2]).map_or(0, |value| value.as_slice().len())))
+}
+
+pub fn hgetall(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    pair_replies(read_whole(db, &args[1])?.iter()).map(Reply::Map)
+}
+
+pub fn hkeys(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    array(read_whole(db, &args[1])?.iter().map(|(name, _)| Blob::Packed(name)))
+}
+
+pub fn hvals(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    array(read_whole(db, &args[1])?.iter().map(|(_, value)| value))
+}
+
+/// Refuses at once a hash that has too many fields for any reply.
+fn read_whole<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Hash<'a>, Reply> {
+    let hash = read(db, key)?;
+    if let Hash::Table(_) = hash {
+        ReplyBudget::check(hash.len(), 0)?;
+    }
+    Ok(hash)
+}
+
+fn element(blob: Blob, budget: &mut ReplyBudget) -> Outcome {
+    budget.spend(blob.as_slice())?;
+    Ok(blob.to_reply())
+}
+
+fn array<'a>(blobs: impl Iterator<Item = Blob<'a>>) -> Outcome {
+    let mut budget = ReplyBudget::default();
+    blobs.map(|blob| element(blob, &mut budget)).collect::<Result<_, _>>().map(Reply::Array)
+}
+
+fn pair_replies<'a>(
+    fields: impl Iterator<Item = (&'a [u8], Blob<'a>)>,
+) -> Result<Vec<(Reply, Reply)>, Reply> {
+    let budget = &mut ReplyBudget::default();
+    fields
+        .map(|(name, value)| Ok((element(Blob::Packed(name), budget)?, element(value, budget)?)))
+        .collect()
+}
+
+pub fn hrandfield(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    let Some(wanted) = args.get(2) else {
+        let hash = read(db, &args[1])?;
+        let field = hash.iter_from(db.draw(hash.len())).next();
+        return Ok(field.map_or(Reply::Nil, |(name, _)| Reply::bulk(name)));
+    };
+    let wanted = symmetric_integer(wanted)?;
+    let with_values = match &args[3..] {
+        [] => false,
+        [word] if is(word, "withvalues") => true,
+        _ => return Err(SYNTAX),
+    };
+    if with_values && wanted.abs() > i64::MAX / 2 {
+        return Err(error("ERR value is out of range"));
+    }
+    let hash = read(db, &args[1])?;
+    let ranks = draw_ranks(db, hash.len(), wanted)?;
+    let fields = ranks.into_iter().filter_map(|rank| hash.iter_from(rank).next());
+    if with_values {
+        pair_replies(fields).map(Reply::Pairs)
+    } else {
+        array(fields.map(|(name, _)| Blob::Packed(name)))
+    }
+}
+
+/// Up to `wanted` distinct ranks below `len`, or if it is negative, that many with repeats.
+fn draw_ranks(db: &mut Reader, len: usize, wanted: i64) -> Result<Vec<usize>, Reply> {
+    let most = if wanted < 0 && len > 0 { usize::MAX } else { len };
+    let draws = usize::try_from(wanted.abs()).map_or(most, |wanted| wanted.min(most));
+    if draws > crate::limits::DRAWS_MAX {
+        return Err(crate::errors::REPLY_TOO_LARGE);
+    }
+    if wanted < 0 {
+        return Ok((0..draws).map(|_| db.draw(len)).collect());
+    }
+    // Floyd's method: a fair sample in exactly as many draws as it has members.
+    let mut ranks = BTreeSet::new();
+    for highest in len - draws..len {
+        if !ranks.insert(db.draw(highest + 1)) {
+            ranks.insert(highest);
+        }
+    }
+    Ok(ranks.into_iter().collect())
+}

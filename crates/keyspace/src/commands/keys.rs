@@ -1,0 +1,111 @@
+//! Commands on keys of any type.
+
+use super::args::{self, integer, is};
+use super::{count, flag};
+use crate::access::{Place, Reader, Writer};
+use crate::command::Outcome;
+use crate::errors::{self, NO_SUCH_KEY, SYNTAX, error};
+use crate::value::Entry;
+use bytes::Bytes;
+use resp::Reply;
+use smallvec::SmallVec;
+
+pub fn del(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    let places: SmallVec<[_; 2]> =
+        args[1..].iter().map(|key| db.place(key)).collect::<Result<_, _>>()?;
+    Ok(count(places.into_iter().filter(|place| db.remove(*place)).count()))
+}
+
+pub fn exists(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    let found = args[1..].iter().map(|key| Ok(usize::from(db.get(key)?.is_some())));
+    found.sum::<Result<_, _>>().map(count)
+}
+
+pub fn type_of(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    Ok(Reply::simple(db.get(&args[1])?.map_or("none", Entry::type_name)))
+}
+
+pub fn rename(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    move_key(db, args, true).map(|_| Reply::OK)
+}
+
+pub fn renamenx(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    move_key(db, args, false).map(flag)
+}
+
+fn move_key(db: &mut Writer, args: &[Bytes], replace: bool) -> Result<bool, Reply> {
+    let source = db.place(&args[1])?;
+    db.get(source).ok_or(NO_SUCH_KEY)?;
+    Ok(args[1] != args[2] && duplicate(db, source, &args[2], replace)? && db.remove(source))
+}
+
+pub fn copy(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    let mut replace = false;
+    let mut words = args[3..].iter();
+    while let Some(word) = words.next() {
+        if is(word, "replace") {
+            replace = true;
+        } else if is(word, "db") {
+            check_database(args::value(&mut words)?)?;
+        } else {
+            return Err(SYNTAX);
+        }
+    }
+    if args[1] == args[2] {
+        return Err(error("ERR source and destination objects are the same"));
+    }
+    duplicate(db, db.place(&args[1])?, &args[2], replace).map(flag)
+}
+
+fn check_database(index: &[u8]) -> Result<(), Reply> {
+    match i32::try_from(integer(index)?) {
+        Ok(0) => Ok(()),
+        Ok(_) => Err(error("ERR DB index is out of range")),
+        Err(_) => {
+            Err(error("ERR value is out of range, value must between -2147483648 and 2147483647"))
+        }
+    }
+}
+
+/// Gives `target` the value and expiry of `source`, and says whether it did.
+fn duplicate(db: &mut Writer, source: Place, target: &Bytes, replace: bool) -> Result<bool, Reply> {
+    let place = db.place(target)?;
+    let Some(entry) = db.get(source).filter(|_| replace || db.get(place).is_none()) else {
+        return Ok(false);
+    };
+    let entry = entry.relabelled(db.label(place, entry.label().expiry));
+    if entry.list().is_ok() {
+        db.effects.ready.push(target.clone());
+    }
+    db.put(place, entry);
+    Ok(true)
+}
+
+pub fn dbsize(db: &mut Reader, _: &[Bytes]) -> Outcome {
+    Ok(count(db.everything().1))
+}
+
+pub fn flush(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    match &args[1..] {
+        [] => {}
+        [mode] if is(mode, "sync") || is(mode, "async") => {}
+        _ => return Err(SYNTAX),
+    }
+    db.clear();
+    Ok(Reply::OK)
+}
+
+pub fn memory(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    if !is(&args[1], "usage") {
+        let name = errors::quote(&args[1]);
+        return Err(Reply::error(format!("ERR unknown subcommand '{name}'. Try MEMORY USAGE.")));
+    }
+    let key = args.get(2).ok_or_else(|| errors::arity("memory|usage"))?;
+    let mut words = args[3..].iter();
+    while let Some(word) = words.next() {
+        if !is(word, "samples") || integer(args::value(&mut words)?)? < 0 {
+            return Err(SYNTAX);
+        }
+    }
+    Ok(db.get(key)?.map_or(Reply::Nil, |entry| count(entry.weight())))
+}

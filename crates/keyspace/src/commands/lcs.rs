@@ -1,0 +1,88 @@
+//! `LCS`: the longest common subsequence of two strings.
+
+use super::args::{self, integer, is};
+use super::count;
+use crate::access::Reader;
+use crate::command::Outcome;
+use crate::errors::{SYNTAX, error};
+use crate::limits::LCS_CELLS_MAX;
+use bytes::Bytes;
+use resp::Reply;
+
+/// A stretch of the subsequence that is unbroken in both strings.
+struct Run {
+    first: usize,
+    second: usize,
+    length: usize,
+}
+
+pub fn lcs(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    let (first, second) = (operand(db, &args[1])?, operand(db, &args[2])?);
+    let (mut length_only, mut indexes, mut with_lengths, mut least) = (false, false, false, 0);
+    let mut words = args[3..].iter();
+    while let Some(word) = words.next() {
+        match () {
+            () if is(word, "len") => length_only = true,
+            () if is(word, "idx") => indexes = true,
+            () if is(word, "withmatchlen") => with_lengths = true,
+            () if is(word, "minmatchlen") => least = integer(args::value(&mut words)?)?,
+            () => return Err(SYNTAX),
+        }
+    }
+    if length_only && indexes {
+        return Err(error("ERR If you want both the length and indexes, please just use IDX."));
+    }
+    let runs = common_runs(first, second)?;
+    let length = count(runs.iter().map(|run| run.length).sum());
+    if length_only {
+        return Ok(length);
+    } else if !indexes {
+        let bytes = runs.iter().rev().flat_map(|run| &first[run.first..][..run.length]);
+        return Ok(Reply::Bulk(bytes.copied().collect()));
+    }
+    let matches = runs.iter().filter(|run| run.length as i64 >= least).map(|run| {
+        let span = |start| Reply::Array(vec![count(start), count(start + run.length - 1)]);
+        let mut parts = vec![span(run.first), span(run.second)];
+        parts.extend(with_lengths.then(|| count(run.length)));
+        Reply::Array(parts)
+    });
+    let matches = Reply::Array(matches.collect());
+    Ok(Reply::Map(vec![(Reply::bulk("matches"), matches), (Reply::bulk("len"), length)]))
+}
+
+fn operand<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<&'a [u8], Reply> {
+    let Some(entry) = db.get(key)? else { return Ok(&[]) };
+    let string = entry.string().or(Err(error("ERR The specified keys must contain string values")));
+    Ok(string?.as_slice())
+}
+
+/// The runs of one longest subsequence, last first. Ties break as they do in Redis.
+fn common_runs(first: &[u8], second: &[u8]) -> Result<Vec<Run>, Reply> {
+    if first.len().saturating_mul(second.len()) > LCS_CELLS_MAX {
+        return Err(error("ERR strings are too long for LCS"));
+    }
+    // The limit keeps the shorter string, and so every length here, within 4,096.
+    let width = second.len() + 1;
+    let mut lengths = vec![0u16; (first.len() + 1) * width];
+    for (i, a) in first.iter().enumerate() {
+        let (above, row) = lengths[i * width..(i + 2) * width].split_at_mut(width);
+        for (j, b) in second.iter().enumerate() {
+            row[j + 1] = if a == b { above[j] + 1 } else { above[j + 1].max(row[j]) };
+        }
+    }
+    let mut runs: Vec<Run> = Vec::new();
+    let (mut i, mut j) = (first.len(), second.len());
+    while i > 0 && j > 0 {
+        if first[i - 1] == second[j - 1] {
+            let length =
+                runs.pop_if(|run| (run.first, run.second) == (i, j)).map_or(0, |r| r.length);
+            (i, j) = (i - 1, j - 1);
+            runs.push(Run { first: i, second: j, length: length + 1 });
+        } else if lengths[(i - 1) * width + j] > lengths[i * width + j - 1] {
+            i -= 1;
+        } else {
+            j -= 1;
+        }
+    }
+    Ok(runs)
+}

@@ -1,0 +1,197 @@
+//! Commands that take items off the end of a list: pops, moves, and their blocking forms.
+//!
+//! Nothing waits here. A blocking command that finds its lists empty names them in
+//! `Effects::blocked_on`, and the replica runs it again when one of them is in `Effects::ready`.
+
+use super::args::{self, at_least, is};
+use super::float::Float;
+use super::lists::{self, check_reply};
+use crate::access::{Taken, Writer};
+use crate::collections::End;
+use crate::command::Outcome;
+use crate::errors::{self, SYNTAX, error};
+use crate::value::Entry;
+use bytes::Bytes;
+use resp::Reply;
+use std::time::Duration;
+
+type Timeout = Result<Option<Duration>, Reply>;
+
+#[inline]
+fn remove_one(db: &mut Writer, key: &[u8], end: End) -> Result<Option<Bytes>, Reply> {
+    let place = db.place(key)?;
+    Ok(db.edit(place, |entry| Ok(entry.list_mut()?.pop(end, Bytes::copy_from_slice)))?.flatten())
+}
+
+#[inline]
+fn hand_over(db: &mut Writer, key: &Bytes, item: Bytes) -> Reply {
+    db.effects.taken.push(Taken { key: key.clone(), item: item.clone() });
+    Reply::Bulk(item)
+}
+
+/// Pops up to `wanted` items as an array, if the list exists.
+fn take_many(
+    db: &mut Writer,
+    key: &Bytes,
+    end: End,
+    wanted: usize,
+) -> Result<Option<Reply>, Reply> {
+    let items = db.edit(db.place(key)?, |entry| {
+        let list = entry.list_mut()?;
+        let wanted = wanted.min(list.len());
+        match end {
+            _ if wanted == 0 => return Err(Reply::Array(Vec::new())),
+            End::Left => check_reply(list, wanted, list.iter())?,
+            End::Right => check_reply(list, wanted, list.iter().rev())?,
+        }
+        Ok((0..wanted).filter_map(|_| list.pop(end, Bytes::copy_from_slice)).collect::<Vec<_>>())
+    })?;
+    Ok(items.map(|items| {
+        Reply::Array(items.into_iter().map(|item| hand_over(db, key, item)).collect())
+    }))
+}
+
+pub fn pop(db: &mut Writer, args: &[Bytes], end: End) -> Outcome {
+    match args {
+        [_, key] => {
+            Ok(remove_one(db, key, end)?.map_or(Reply::Nil, |item| hand_over(db, key, item)))
+        }
+        [_, key, wanted] => {
+            let wanted = at_least(wanted, 0, "ERR value is out of range, must be positive")?;
+            Ok(take_many(db, key, end, wanted)?.unwrap_or(Reply::NilArray))
+        }
+        _ => Err(errors::arity(if end == End::Left { "lpop" } else { "rpop" })),
+    }
+}
+
+pub fn blocking_pop(db: &mut Writer, args: &[Bytes], end: End) -> Outcome {
+    last_timeout(args)?;
+    let keys = &args[1..args.len() - 1];
+    for key in keys {
+        if let Some(item) = remove_one(db, key, end)? {
+            return Ok(Reply::Array(vec![Reply::bulk(key), hand_over(db, key, item)]));
+        }
+    }
+    db.effects.blocked_on.extend_from_slice(keys);
+    Ok(Reply::NilArray)
+}
+
+/// The arguments of `LMPOP`, from the number of keys on.
+struct MultiPop<'a> {
+    keys: &'a [Bytes],
+    end: End,
+    wanted: usize,
+}
+
+impl<'a> MultiPop<'a> {
+    fn parse(args: &'a [Bytes]) -> Result<Self, Reply> {
+        let count = at_least(&args[0], 1, "ERR numkeys should be greater than 0")?;
+        let Some((keys, [end, options @ ..])) = args[1..].split_at_checked(count) else {
+            return Err(SYNTAX);
+        };
+        let end = args::end(end)?;
+        let (wanted, rest) = match options {
+            [word, wanted, rest @ ..] if is(word, "count") => {
+                (at_least(wanted, 1, "ERR count should be greater than 0")?, rest)
+            }
+            _ => (1, options),
+        };
+        if rest.is_empty() { Ok(MultiPop { keys, end, wanted }) } else { Err(SYNTAX) }
+    }
+
+    fn run(&self, db: &mut Writer) -> Outcome {
+        for key in self.keys {
+            if let Some(items) = take_many(db, key, self.end, self.wanted)? {
+                return Ok(Reply::Array(vec![Reply::bulk(key), items]));
+            }
+        }
+        Ok(Reply::NilArray)
+    }
+}
+
+pub fn lmpop(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    MultiPop::parse(&args[1..])?.run(db)
+}
+
+pub fn blmpop(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    let pop = MultiPop::parse(&args[2..])?;
+    timeout(&args[1])?;
+    let reply = pop.run(db)?;
+    if reply == Reply::NilArray {
+        db.effects.blocked_on.extend_from_slice(pop.keys);
+    }
+    Ok(reply)
+}
+
+pub fn lmove(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    move_item(db, args, args::end(&args[3])?, args::end(&args[4])?)
+}
+
+pub fn rpoplpush(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    move_item(db, args, End::Right, End::Left)
+}
+
+fn move_item(db: &mut Writer, args: &[Bytes], from: End, to: End) -> Outcome {
+    let (source, target) = (db.place(&args[1])?, db.place(&args[2])?);
+    if source.key == target.key {
+        // In one edit, or a list of one item would vanish for a moment and lose its expiry.
+        let item = db.edit(source, |entry| {
+            let list = entry.list_mut()?;
+            Ok(list.pop(from, Bytes::copy_from_slice).inspect(|item| list.push(to, item)))
+        })?;
+        return Ok(item.flatten().map_or(Reply::Nil, Reply::Bulk));
+    }
+    if let Some(Err(wrong_type)) = db.get(target).map(Entry::list) {
+        return db.get(source).map_or(Ok(Reply::Nil), |_| Err(wrong_type));
+    }
+    let item = remove_one(db, source.key, from)?.ok_or(Reply::Nil)?;
+    lists::push(db, &args[2], to, std::slice::from_ref(&item))?;
+    Ok(Reply::Bulk(item))
+}
+
+pub fn blmove(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    blmove_timeout(args)?;
+    let (Ok(reply) | Err(reply)) = lmove(db, args);
+    Ok(block_if_nil(db, &args[1], reply))
+}
+
+pub fn brpoplpush(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    last_timeout(args)?;
+    let (Ok(reply) | Err(reply)) = rpoplpush(db, args);
+    Ok(block_if_nil(db, &args[1], reply))
+}
+
+fn block_if_nil(db: &mut Writer, source: &Bytes, reply: Reply) -> Reply {
+    if reply == Reply::Nil {
+        db.effects.blocked_on.push(source.clone());
+    }
+    reply
+}
+
+pub fn last_timeout(args: &[Bytes]) -> Timeout {
+    timeout(&args[args.len() - 1])
+}
+
+pub fn blmove_timeout(args: &[Bytes]) -> Timeout {
+    args::end(&args[3])?;
+    args::end(&args[4])?;
+    last_timeout(args)
+}
+
+pub fn blmpop_timeout(args: &[Bytes]) -> Timeout {
+    MultiPop::parse(&args[2..])?;
+    timeout(&args[1])
+}
+
+fn timeout(seconds: &[u8]) -> Timeout {
+    // Nearly every timeout is a whole number, which spares the software floating point.
+    let millis = match resp::parse_integer(seconds).and_then(|whole| whole.checked_mul(1000)) {
+        Some(millis) => millis,
+        None => Float::parse(seconds)
+            .ok_or(error("ERR timeout is not a float or out of range"))?
+            .to_millis()
+            .ok_or(error("ERR timeout is out of range"))?,
+    };
+    let millis = u64::try_from(millis).or(Err(error("ERR timeout is negative")))?;
+    Ok((millis > 0).then(|| Duration::from_millis(millis.min(crate::limits::BLOCK_MILLIS_MAX))))
+}

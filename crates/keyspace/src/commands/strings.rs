@@ -1,0 +1,220 @@
+//! String commands.
+
+use super::args::{self, integer, is};
+use super::expiry::Unit;
+use super::{blob_or_nil, count, flag};
+use crate::access::{Place, Reader, Writer};
+use crate::command::Outcome;
+use crate::errors::{SYNTAX, error};
+use crate::limits::{ReplyBudget, STRING_BYTES_MAX};
+use crate::value::{Blob, Entry};
+use bytes::Bytes;
+use resp::Reply;
+
+#[inline]
+fn read<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Option<Blob<'a>>, Reply> {
+    db.get(key)?.map(Entry::string).transpose()
+}
+
+fn current<'a>(db: &'a Writer, place: Place) -> Result<Option<Blob<'a>>, Reply> {
+    db.get(place).map(Entry::string).transpose()
+}
+
+fn store(db: &mut Writer, place: Place, value: &[u8], expiry: Option<u64>) {
+    db.put(place, Entry::of_string(db.label(place, expiry), value));
+}
+
+pub fn get(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    Ok(blob_or_nil(read(db, &args[1])?))
+}
+
+pub fn mget(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    let mut budget = ReplyBudget::default();
+    let values = args[1..].iter().map(|key| {
+        let value = db.get(key)?.and_then(|entry| entry.string().ok());
+        budget.spend(value.map_or(&[], Blob::as_slice))?;
+        Ok(blob_or_nil(value))
+    });
+    values.collect::<Result<_, _>>().map(Reply::Array)
+}
+
+pub fn strlen(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    Ok(count(read(db, &args[1])?.map_or(0, |value| value.as_slice().len())))
+}
+
+pub fn getrange(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    let (start, end) = (integer(&args[2])?, integer(&args[3])?);
+    let value = read(db, &args[1])?.unwrap_or(Blob::Packed(&[]));
+    let length = value.as_slice().len() as i64;
+    // Unlike a list's range, an end before the beginning still takes the first byte.
+    let resolve = |index: i64| if index < 0 { (index + length).max(0) } else { index };
+    let (first, last) = (resolve(start), resolve(end).min(length - 1));
+    if first > last || (start < 0 && start > end && end < 0) {
+        return Ok(Reply::bulk(""));
+    }
+    Ok(match value {
+        Blob::Packed(bytes) => Reply::bulk(&bytes[first as usize..=last as usize]),
+        Blob::Shared(bytes) => Reply::Bulk(bytes.slice(first as usize..=last as usize)),
+    })
+}
+
+/// What `SET` or `GETEX` is told to do with the key's expiry.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Lifetime<'a> {
+    #[default]
+    Unstated,
+    Keep,
+    Persist,
+    Until(Unit, &'a [u8]),
+}
+
+#[derive(Default)]
+struct Options<'a> {
+    must_exist: Option<bool>,
+    get: bool,
+    lifetime: Lifetime<'a>,
+}
+
+impl<'a> Options<'a> {
+    /// An option may be repeated, but not contradicted.
+    fn parse(words: &'a [Bytes], for_set: bool) -> Result<Self, Reply> {
+        let mut options = Options::default();
+        let mut words = words.iter();
+        while let Some(word) = words.next() {
+            if for_set && (is(word, "nx") || is(word, "xx")) {
+                if options.must_exist.replace(is(word, "xx")) == Some(is(word, "nx")) {
+                    return Err(SYNTAX);
+                }
+                continue;
+            } else if for_set && is(word, "get") {
+                options.get = true;
+                continue;
+            }
+            let lifetime = match Unit::of_option(word) {
+                Some(unit) => Lifetime::Until(unit, args::value(&mut words)?),
+                None if for_set && is(word, "keepttl") => Lifetime::Keep,
+                None if !for_set && is(word, "persist") => Lifetime::Persist,
+                None => return Err(SYNTAX),
+            };
+            match (std::mem::replace(&mut options.lifetime, lifetime), lifetime) {
+                (Lifetime::Unstated, _) => {}
+                (Lifetime::Until(old, _), Lifetime::Until(new, _)) if old == new => {}
+                (old, new) if old == new => {}
+                _ => return Err(SYNTAX),
+            }
+        }
+        Ok(options)
+    }
+}
+
+pub fn set(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    let options = Options::parse(&args[3..], true)?;
+    let mut expiry = match options.lifetime {
+        Lifetime::Until(unit, amount) => Some(unit.positive(amount, db.now_millis(), &args[0])?),
+        _ => None,
+    };
+    let place = db.place(&args[1])?;
+    let old = if options.get { Some(blob_or_nil(current(db, place)?)) } else { None };
+    if options.must_exist.is_some_and(|must_exist| must_exist != db.get(place).is_some()) {
+        return Ok(old.unwrap_or(Reply::Nil));
+    }
+    if options.lifetime == Lifetime::Keep {
+        expiry = db.get(place).and_then(|entry| entry.label().expiry);
+    }
+    store(db, place, &args[2], expiry);
+    Ok(old.unwrap_or(Reply::OK))
+}
+
+pub fn setex(db: &mut Writer, args: &[Bytes], unit: Unit) -> Outcome {
+    let expiry = unit.positive(&args[2], db.now_millis(), &args[0])?;
+    store(db, db.place(&args[1])?, &args[3], Some(expiry));
+    Ok(Reply::OK)
+}
+
+pub fn getset(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    let place = db.place(&args[1])?;
+    let old = blob_or_nil(current(db, place)?);
+    store(db, place, &args[2], None);
+    Ok(old)
+}
+
+pub fn getdel(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    let place = db.place(&args[1])?;
+    let old = blob_or_nil(current(db, place)?);
+    db.remove(place);
+    Ok(old)
+}
+
+pub fn getex(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    let options = Options::parse(&args[2..], false)?;
+    let place = db.place(&args[1])?;
+    let entry = db.get(place).ok_or(Reply::Nil)?;
+    let value = entry.string()?.to_reply();
+    match options.lifetime {
+        Lifetime::Until(unit, amount) => {
+            let expiry = unit.positive(amount, db.now_millis(), &args[0])?;
+            db.set_expiry(place, Some(expiry as i64));
+        }
+        Lifetime::Persist if entry.label().expiry.is_some() => db.set_expiry(place, None),
+        _ => {}
+    }
+    Ok(value)
+}
+
+pub fn mset(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    set_all(db, args, true).map(|_| Reply::OK)
+}
+
+/// Also `SETNX`, which is the case of one key.
+pub fn msetnx(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    set_all(db, args, false).map(flag)
+}
+
+fn set_all(db: &mut Writer, args: &[Bytes], overwrite: bool) -> Result<bool, Reply> {
+    let pairs = args::pairs(&args[0], &args[1..])?;
+    let places: Vec<_> = pairs.iter().map(|[key, _]| db.place(key)).collect::<Result<_, _>>()?;
+    if !overwrite && places.iter().any(|place| db.get(*place).is_some()) {
+        return Ok(false);
+    }
+    for (place, [_, value]) in places.into_iter().zip(pairs) {
+        store(db, place, value, None);
+    }
+    Ok(true)
+}
+
+pub fn append(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    let place = db.place(&args[1])?;
+    let length = current(db, place)?.map_or(0, |value| value.as_slice().len());
+    overwrite(db, place, length, &args[2])
+}
+
+pub fn setrange(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    let offset =
+        usize::try_from(integer(&args[2])?).or(Err(error("ERR offset is out of range")))?;
+    let place = db.place(&args[1])?;
+    let length = current(db, place)?.map_or(0, |value| value.as_slice().len());
+    if args[3].is_empty() {
+        return Ok(count(length));
+    }
+    overwrite(db, place, offset, &args[3])
+}
+
+/// Writes `part` at `offset` of a key that is a string or absent, padding with zeros.
+fn overwrite(db: &mut Writer, place: Place, offset: usize, part: &[u8]) -> Outcome {
+    let end = offset.saturating_add(part.len());
+    if end > STRING_BYTES_MAX {
+        return Err(error("ERR string exceeds maximum allowed size (proto-max-bulk-len)"));
+    }
+    if db.get(place).is_none() {
+        store(db, place, b"", None);
+    }
+    let mut length = 0;
+    db.edit(place, |entry| {
+        entry.edit_string(|value| {
+            length = value.len().max(end);
+            value.resize(length, 0);
+            value[offset..end].copy_from_slice(part);
+        })
+    })?;
+    Ok(count(length))
+}

@@ -1,0 +1,262 @@
+//! The command table. A row has its key as its first argument unless it says otherwise.
+
+use super::expiry::Unit::{Millis, Seconds, UnixMillis, UnixSeconds};
+use super::{counters, expiry, hashes, keys, lcs, lists, pops, scan, strings};
+use crate::collections::End::{Left, Right};
+use crate::command::Group::{Hash, Key, List, String};
+use crate::command::Merge::{Any, Concat, Sum};
+use crate::command::Scope::AllShards;
+use crate::command::{Access, Command, Group, Handler, KeySpec, Merge, Scope};
+use crate::command::{ReadFn, TimeoutFn, WriteFn};
+
+#[rustfmt::skip]
+pub static TABLE: &[Command] = &[
+    write(String, "append", 3, strings::append).grows()
+        .doc("key value", "Adds to the end of a string."),
+    write(String, "decr", 2, |db, args| counters::add(db, &args[1], -1)).grows()
+        .doc("key", "Subtracts one from a counter."),
+    write(String, "decrby", 3, counters::decrby).grows()
+        .doc("key decrement", "Subtracts from a counter."),
+    read(String, "get", 2, strings::get)
+        .doc("key", "Returns a string."),
+    write(String, "getdel", 2, strings::getdel)
+        .doc("key", "Returns a string and deletes it."),
+    write(String, "getex", -2, strings::getex)
+        .doc("key [EX seconds | PX ms | EXAT unix-seconds | PXAT unix-ms | PERSIST]",
+             "Returns a string and changes its expiry."),
+    read(String, "getrange", 4, strings::getrange)
+        .doc("key start end", "Returns part of a string."),
+    write(String, "getset", 3, strings::getset).grows()
+        .doc("key value", "Sets a string and returns the old one."),
+    write(String, "incr", 2, |db, args| counters::add(db, &args[1], 1)).grows()
+        .doc("key", "Adds one to a counter."),
+    write(String, "incrby", 3, counters::incrby).grows()
+        .doc("key increment", "Adds to a counter."),
+    write(String, "incrbyfloat", 3, counters::incrbyfloat).grows()
+        .doc("key increment", "Adds a fraction to a counter."),
+    read(String, "lcs", -3, lcs::lcs).at(TWO)
+        .doc("key1 key2 [LEN] [IDX] [MINMATCHLEN length] [WITHMATCHLEN]",
+             "Finds the longest common subsequence of two strings."),
+    read(String, "mget", -2, strings::mget).each_key(Concat)
+        .doc("key [key ...]", "Returns several strings."),
+    write(String, "mset", -3, strings::mset).grows().at(PAIRS)
+        .doc("key value [key value ...]", "Sets several strings."),
+    write(String, "msetnx", -3, strings::msetnx).grows().at(PAIRS)
+        .doc("key value [key value ...]", "Sets several strings, if none of them exists."),
+    write(String, "psetex", 4, |db, args| strings::setex(db, args, Millis)).grows()
+        .doc("key ms value", "Sets a string that expires in so many milliseconds."),
+    write(String, "set", -3, strings::set).grows()
+        .doc("key value [NX | XX] [GET] [EX seconds | PX ms | EXAT unix-seconds | PXAT unix-ms | KEEPTTL]",
+             "Sets a string."),
+    write(String, "setex", 4, |db, args| strings::setex(db, args, Seconds)).grows()
+        .doc("key seconds value", "Sets a string that expires in so many seconds."),
+    write(String, "setnx", 3, strings::msetnx).grows()
+        .doc("key value", "Sets a string, if the key does not exist."),
+    write(String, "setrange", 4, strings::setrange).grows()
+        .doc("key offset value", "Overwrites part of a string."),
+    read(String, "strlen", 2, strings::strlen)
+        .doc("key", "Returns a string's length."),
+    read(String, "substr", 4, strings::getrange)
+        .doc("key start end", "The old name of GETRANGE."),
+
+    write(List, "blmove", 6, pops::blmove).at(TWO).blocks(pops::blmove_timeout)
+        .doc("source destination <LEFT | RIGHT> <LEFT | RIGHT> timeout",
+             "LMOVE, waiting for an item."),
+    write(List, "blmpop", -5, pops::blmpop)
+        .at(KeySpec::Counted { at: 2 }).blocks(pops::blmpop_timeout)
+        .doc("timeout numkeys key [key ...] <LEFT | RIGHT> [COUNT count]",
+             "LMPOP, waiting for an item."),
+    write(List, "blpop", -3, |db, args| pops::blocking_pop(db, args, Left))
+        .at(ALL_BUT_LAST).blocks(pops::last_timeout)
+        .doc("key [key ...] timeout",
+             "Takes the first item of the first list that has one, waiting if none has."),
+    write(List, "brpop", -3, |db, args| pops::blocking_pop(db, args, Right))
+        .at(ALL_BUT_LAST).blocks(pops::last_timeout)
+        .doc("key [key ...] timeout",
+             "Takes the last item of the first list that has one, waiting if none has."),
+    write(List, "brpoplpush", 4, pops::brpoplpush).at(TWO).blocks(pops::last_timeout)
+        .doc("source destination timeout", "RPOPLPUSH, waiting for an item."),
+    read(List, "lindex", 3, lists::lindex)
+        .doc("key index", "Returns the item at an index."),
+    write(List, "linsert", 5, lists::linsert).grows()
+        .doc("key <BEFORE | AFTER> pivot item", "Inserts an item beside another."),
+    read(List, "llen", 2, lists::llen)
+        .doc("key", "Returns a list's length."),
+    write(List, "lmove", 5, pops::lmove).at(TWO)
+        .doc("source destination <LEFT | RIGHT> <LEFT | RIGHT>",
+             "Moves an item from an end of one list to an end of another."),
+    write(List, "lmpop", -4, pops::lmpop).at(KeySpec::Counted { at: 1 })
+        .doc("numkeys key [key ...] <LEFT | RIGHT> [COUNT count]",
+             "Takes items from the first list that has any."),
+    write(List, "lpop", -2, |db, args| pops::pop(db, args, Left))
+        .doc("key [count]", "Takes items from the head of a list."),
+    read(List, "lpos", -3, lists::lpos)
+        .doc("key item [RANK rank] [COUNT count] [MAXLEN length]", "Finds where an item is."),
+    write(List, "lpush", -3, |db, args| lists::push(db, &args[1], Left, &args[2..])).grows()
+        .doc("key item [item ...]", "Adds items at the head of a list."),
+    write(List, "lpushx", -3, |db, args| lists::pushx(db, args, Left)).grows()
+        .doc("key item [item ...]", "LPUSH, if the list exists."),
+    read(List, "lrange", 4, lists::lrange)
+        .doc("key start stop", "Returns a range of items."),
+    write(List, "lrem", 4, lists::lrem)
+        .doc("key count item", "Removes copies of an item."),
+    write(List, "lset", 4, lists::lset).grows()
+        .doc("key index item", "Replaces the item at an index."),
+    write(List, "ltrim", 4, lists::ltrim)
+        .doc("key start stop", "Keeps only a range of items."),
+    write(List, "rpop", -2, |db, args| pops::pop(db, args, Right))
+        .doc("key [count]", "Takes items from the tail of a list."),
+    write(List, "rpoplpush", 3, pops::rpoplpush).at(TWO)
+        .doc("source destination", "Moves the tail of one list to the head of another."),
+    write(List, "rpush", -3, |db, args| lists::push(db, &args[1], Right, &args[2..])).grows()
+        .doc("key item [item ...]", "Adds items at the tail of a list."),
+    write(List, "rpushx", -3, |db, args| lists::pushx(db, args, Right)).grows()
+        .doc("key item [item ...]", "RPUSH, if the list exists."),
+
+    write(Hash, "hdel", -3, hashes::hdel)
+        .doc("key field [field ...]", "Deletes fields."),
+    read(Hash, "hexists", 3, hashes::hexists)
+        .doc("key field", "Says whether a field exists."),
+    read(Hash, "hget", 3, hashes::hget)
+        .doc("key field", "Returns a field's value."),
+    read(Hash, "hgetall", 2, hashes::hgetall)
+        .doc("key", "Returns all fields and values."),
+    write(Hash, "hincrby", 4, hashes::hincrby).grows()
+        .doc("key field increment", "Adds to a field."),
+    write(Hash, "hincrbyfloat", 4, hashes::hincrbyfloat).grows()
+        .doc("key field increment", "Adds a fraction to a field."),
+    read(Hash, "hkeys", 2, hashes::hkeys)
+        .doc("key", "Returns all fields."),
+    read(Hash, "hlen", 2, hashes::hlen)
+        .doc("key", "Counts the fields."),
+    read(Hash, "hmget", -3, hashes::hmget)
+        .doc("key field [field ...]", "Returns several fields' values."),
+    write(Hash, "hmset", -4, hashes::hmset).grows()
+        .doc("key field value [field value ...]", "The old form of HSET."),
+    read(Hash, "hrandfield", -2, hashes::hrandfield)
+        .doc("key [count [WITHVALUES]]", "Returns random fields."),
+    read(Hash, "hscan", -3, scan::hscan)
+        .doc("key cursor [MATCH pattern] [COUNT count]", "Walks the fields a page at a time."),
+    write(Hash, "hset", -4, hashes::hset).grows()
+        .doc("key field value [field value ...]", "Sets fields."),
+    write(Hash, "hsetnx", 4, hashes::hsetnx).grows()
+        .doc("key field value", "Sets a field, if it does not exist."),
+    read(Hash, "hstrlen", 3, hashes::hstrlen)
+        .doc("key field", "Returns the length of a field's value."),
+    read(Hash, "hvals", 2, hashes::hvals)
+        .doc("key", "Returns all values."),
+
+    write(Key, "copy", -3, keys::copy).grows().at(TWO)
+        .doc("source destination [DB 0] [REPLACE]", "Copies a key."),
+    read(Key, "dbsize", 1, keys::dbsize).keyless(AllShards(Sum))
+        .doc("", "Counts the keys."),
+    write(Key, "del", -2, keys::del).at(ALL)
+        .doc("key [key ...]", "Deletes keys."),
+    read(Key, "exists", -2, keys::exists).each_key(Sum)
+        .doc("key [key ...]", "Counts how many of the keys exist."),
+    write(Key, "expire", -3, |db, args| expiry::expire(db, args, Seconds))
+        .doc("key seconds [NX | XX | GT | LT]", "Makes a key expire in so many seconds."),
+    write(Key, "expireat", -3, |db, args| expiry::expire(db, args, UnixSeconds))
+        .doc("key unix-seconds [NX | XX | GT | LT]", "Makes a key expire at a Unix second."),
+    read(Key, "expiretime", 2, |db, args| expiry::ttl(db, args, UnixSeconds))
+        .doc("key", "Returns the Unix second at which a key expires."),
+    write(Key, "flushall", -1, keys::flush).keyless(AllShards(Merge::Ok))
+        .doc("[ASYNC | SYNC]", "Deletes every key."),
+    write(Key, "flushdb", -1, keys::flush).keyless(AllShards(Merge::Ok))
+        .doc("[ASYNC | SYNC]", "The same as FLUSHALL: there is one database."),
+    read(Key, "keys", 2, scan::keys).keyless(AllShards(Concat))
+        .doc("pattern", "Returns every key that fits a pattern."),
+    read(Key, "memory", -2, keys::memory).at(KeySpec::Range { first: 2, last: 2, step: 1 })
+        .doc("USAGE key [SAMPLES count]", "Estimates the bytes that a key takes on each replica."),
+    write(Key, "persist", 2, expiry::persist)
+        .doc("key", "Removes a key's expiry."),
+    write(Key, "pexpire", -3, |db, args| expiry::expire(db, args, Millis))
+        .doc("key ms [NX | XX | GT | LT]", "Makes a key expire in so many milliseconds."),
+    write(Key, "pexpireat", -3, |db, args| expiry::expire(db, args, UnixMillis))
+        .doc("key unix-ms [NX | XX | GT | LT]", "Makes a key expire at a Unix millisecond."),
+    read(Key, "pexpiretime", 2, |db, args| expiry::ttl(db, args, UnixMillis))
+        .doc("key", "Returns the Unix millisecond at which a key expires."),
+    read(Key, "pttl", 2, |db, args| expiry::ttl(db, args, Millis))
+        .doc("key", "Returns the milliseconds that a key has left."),
+    read(Key, "randomkey", 1, scan::randomkey).keyless(AllShards(Any))
+        .doc("", "Returns a random key."),
+    write(Key, "rename", 3, keys::rename).at(TWO)
+        .doc("key newkey", "Renames a key."),
+    write(Key, "renamenx", 3, keys::renamenx).at(TWO)
+        .doc("key newkey", "Renames a key, if the new name is free."),
+    read(Key, "scan", -2, scan::scan).keyless(Scope::Cursor)
+        .doc("cursor [MATCH pattern] [COUNT count] [TYPE type]",
+             "Walks the keys a page at a time."),
+    read(Key, "touch", -2, keys::exists).each_key(Sum)
+        .doc("key [key ...]", "The same as EXISTS: nothing is evicted, so no use is recorded."),
+    read(Key, "ttl", 2, |db, args| expiry::ttl(db, args, Seconds))
+        .doc("key", "Returns the seconds that a key has left."),
+    read(Key, "type", 2, keys::type_of)
+        .doc("key", "Returns a key's type."),
+    write(Key, "unlink", -2, keys::del).at(ALL)
+        .doc("key [key ...]", "The same as DEL, which also frees large values in the background."),
+];
+
+const ONE: KeySpec = KeySpec::Range { first: 1, last: 1, step: 1 };
+const TWO: KeySpec = KeySpec::Range { first: 1, last: 2, step: 1 };
+const ALL: KeySpec = KeySpec::Range { first: 1, last: -1, step: 1 };
+const ALL_BUT_LAST: KeySpec = KeySpec::Range { first: 1, last: -2, step: 1 };
+const PAIRS: KeySpec = KeySpec::Range { first: 1, last: -1, step: 2 };
+
+const fn read(group: Group, name: &'static str, arity: i32, handler: ReadFn) -> Command {
+    row(group, name, arity, Access::Read, Handler::Read(handler))
+}
+
+const fn write(group: Group, name: &'static str, arity: i32, handler: WriteFn) -> Command {
+    row(group, name, arity, Access::Write, Handler::Write(handler))
+}
+
+const fn row(
+    group: Group,
+    name: &'static str,
+    arity: i32,
+    access: Access,
+    handler: Handler,
+) -> Command {
+    Command {
+        name,
+        arity,
+        access,
+        grows: false,
+        scope: Scope::Keys,
+        blocking: false,
+        key_spec: ONE,
+        group,
+        syntax: "",
+        summary: "",
+        handler,
+        timeout: None,
+    }
+}
+
+impl Command {
+    /// Moves do not count, unlike in Redis: workers must be able to drain a full node.
+    const fn grows(self) -> Self {
+        Command { grows: true, ..self }
+    }
+
+    const fn at(self, key_spec: KeySpec) -> Self {
+        Command { key_spec, ..self }
+    }
+
+    const fn each_key(self, merge: Merge) -> Self {
+        Command { key_spec: ALL, scope: Scope::EachKey(merge), ..self }
+    }
+
+    const fn keyless(self, scope: Scope) -> Self {
+        Command { key_spec: KeySpec::None, scope, ..self }
+    }
+
+    const fn blocks(self, timeout: TimeoutFn) -> Self {
+        Command { blocking: true, timeout: Some(timeout), ..self }
+    }
+
+    const fn doc(self, syntax: &'static str, summary: &'static str) -> Self {
+        Command { syntax, summary, ..self }
+    }
+}

@@ -1,0 +1,29 @@
+//! Error replies that more than one command gives, worded as Redis words them.
+
+use resp::Reply;
+use std::borrow::Cow;
+
+pub const fn error(text: &'static str) -> Reply {
+    Reply::Error(Cow::Borrowed(text))
+}
+
+pub const WRONG_TYPE: Reply =
+    error("WRONGTYPE Operation against a key holding the wrong kind of value");
+pub const SYNTAX: Reply = error("ERR syntax error");
+pub const NOT_INTEGER: Reply = error("ERR value is not an integer or out of range");
+pub const NOT_FLOAT: Reply = error("ERR value is not a valid float");
+pub const NOT_FINITE: Reply = error("ERR increment would produce NaN or Infinity");
+pub const OVERFLOW: Reply = error("ERR increment or decrement would overflow");
+pub const NO_SUCH_KEY: Reply = error("ERR no such key");
+pub const REPLY_TOO_LARGE: Reply = error("ERR reply is too large, ask for less at a time");
+pub const OTHER_SHARD: Reply =
+    error("CROSSSLOT Keys in request don't hash to the same slot; give them a common {tag}");
+
+pub fn arity(command: &str) -> Reply {
+    Reply::error(format!("ERR wrong number of arguments for '{command}' command"))
+}
+
+/// The start of a client's argument, fit to quote in an error.
+pub fn quote(arg: &[u8]) -> Cow<'_, str> {
+    String::from_utf8_lossy(&arg[..arg.len().min(128)])
+}

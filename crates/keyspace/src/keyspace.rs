@@ -1,0 +1,215 @@
+//! A range of slots, with running totals and the order in which they have keys to expire.
+
+use crate::access::{Effects, Reader, Reading, Writer};
+use crate::collections::{Tree, position_of};
+use crate::command::{Command, Handler};
+use crate::slot::Slot;
+use crate::{chunks, reaper};
+use bytes::Bytes;
+use ecow::EcoVec;
+use resp::Reply;
+use std::ops::Range;
+
+const ROW_SLOTS: usize = 128;
+
+/// One shard's keys. A clone is a snapshot, and costs two reference counts.
+///
+/// Times are order times: nanoseconds since the Unix epoch. Methods that take a slot number panic
+/// if it is outside the shard.
+#[derive(Clone)]
+pub struct Keyspace {
+    slots: Range<u16>,
+    /// In rows, so that the first write after a snapshot copies one row and not every slot.
+    rows: EcoVec<EcoVec<Slot>>,
+    /// The numbers of the slots that have expiring keys, by their first ending.
+    endings: Tree<[u8; 2]>,
+    keys: usize,
+    expiring: usize,
+    weight: usize,
+    changed: u64,
+}
+
+impl Keyspace {
+    pub fn new(slots: Range<u16>) -> Self {
+        Keyspace::empty_since(slots, 0)
+    }
+
+    fn empty_since(slots: Range<u16>, time: u64) -> Self {
+        let slot = Slot { changed: time, removed: time, ..Slot::default() };
+        let row = EcoVec::from_elem(slot, ROW_SLOTS);
+        let rows = EcoVec::from_elem(row, slots.len().div_ceil(ROW_SLOTS));
+        let endings = Tree::default();
+        Keyspace { slots, rows, endings, keys: 0, expiring: 0, weight: 0, changed: time }
+    }
+
+    /// Runs any command at `time`, which becomes the stamp of what it changes, and must never
+    /// decrease. A blocking command that finds nothing answers as it does inside `MULTI`, and
+    /// sets [`Effects::blocked_on`].
+    pub fn execute(
+        &mut self,
+        command: &Command,
+        args: &[Bytes],
+        time: u64,
+        effects: &mut Effects,
+    ) -> Reply {
+        let Handler::Write(write) = command.handler else {
+            return self.read(command, args, time).reply;
+        };
+        let mut writer = Writer::new(self, time, effects);
+        let (Ok(reply) | Err(reply)) =
+            command.check_arity(args).and_then(|()| write(&mut writer, args));
+        reply
+    }
+
+    /// Runs a read, judging expiry at `time`.
+    pub fn read(&self, command: &Command, args: &[Bytes], time: u64) -> Reading {
+        self.read_salted(command, args, time, 0)
+    }
+
+    /// As [`Keyspace::read`], with `salt` varying the draws of `RANDOMKEY` and `HRANDFIELD`, which
+    /// otherwise depend on `time` alone. Only for reads that no other replica repeats.
+    pub fn read_salted(&self, command: &Command, args: &[Bytes], time: u64, salt: u64) -> Reading {
+        let mut reader = Reader::new(self, time, salt);
+        let (Ok(reply) | Err(reply)) = match command.handler {
+            Handler::Read(read) => command.check_arity(args).and_then(|()| read(&mut reader, args)),
+            Handler::Write(_) => Err(Reply::error("ERR a write cannot run as a read")),
+        };
+        reader.finish(reply)
+    }
+
+    /// When `key` last changed: its stamp, its ending if it has expired by `time`, or for an absent
+    /// key the last removal from its slot. Zero for a key of another shard.
+    pub fn stamp(&self, key: &[u8], time: u64) -> u64 {
+        let mut reader = Reader::new(self, time, 0);
+        let _ = reader.get(key);
+        reader.finish(Reply::Nil).stamp
+    }
+
+    pub fn has_list(&self, key: &[u8], time: u64) -> bool {
+        matches!(Reader::new(self, time, 0).get(key), Ok(Some(entry)) if entry.list().is_ok())
+    }
+
+    /// Frees up to `budget` keys that have expired by `time`, earliest first, and counts them.
+    /// They already read as absent, but this can raise the stamps of their slots' absent keys, so
+    /// all replicas must sweep at the same places in the order.
+    pub fn sweep(&mut self, time: u64, budget: usize) -> usize {
+        for swept in 0..budget {
+            let Some((number, _)) = self.slots_ending_by(time).next() else { return swept };
+            self.change_slot(number, |slot| {
+                let (end, key) = slot.endings.keys.nth(0).expect("the slot has an ending");
+                let key = key.clone();
+                slot.remove(position_of(&key), &key, end, time);
+            });
+        }
+        budget
+    }
+
+    /// The first time at which [`Keyspace::sweep`] has something to do.
+    pub fn next_expiry(&self) -> Option<u64> {
+        self.endings.nth(0).map(|(end, _)| end)
+    }
+
+    pub fn slots(&self) -> Range<u16> {
+        self.slots.clone()
+    }
+
+    /// Includes expired keys that have not been swept.
+    pub fn key_count(&self) -> usize {
+        self.keys
+    }
+
+    pub fn expiring_count(&self) -> usize {
+        self.expiring
+    }
+
+    /// An estimate of the memory in use, which is the same on every replica.
+    pub fn used_bytes(&self) -> usize {
+        self.weight
+    }
+
+    /// The time of the slot's last change of any kind, sweeps included.
+    pub fn slot_changed(&self, slot: u16) -> u64 {
+        self.slot(slot).changed
+    }
+
+    /// The slot as chunks of about 1 MiB, at least one, for a [`crate::SlotBuilder`]. Keys last
+    /// changed before `since` go by name only, and the builder takes them from its base.
+    pub fn slot_chunks(&self, slot: u16, since: u64) -> impl Iterator<Item = Vec<u8>> + Send {
+        chunks::encode(slot, self.slot(slot), since)
+    }
+
+    /// Equal for equal contents and stamps, whatever the history. Reads the whole slot.
+    pub fn slot_digest(&self, slot: u16) -> u64 {
+        self.slot(slot).digest()
+    }
+
+    pub fn set_slot(&mut self, slot: u16, built: Slot) {
+        let old = self.change_slot(slot, |slot| std::mem::replace(slot, built));
+        let weight = old.weight;
+        reaper::discard(old, weight);
+    }
+
+    pub(crate) fn clear(&mut self, time: u64) {
+        let old = std::mem::replace(self, Keyspace::empty_since(self.slots(), time));
+        let weight = old.weight;
+        reaper::discard(old, weight);
+    }
+
+    pub(crate) fn changed(&self) -> u64 {
+        self.changed
+    }
+
+    /// The slots that hold keys expired by `time`.
+    pub(crate) fn slots_ending_by(&self, time: u64) -> impl Iterator<Item = (u16, &Slot)> {
+        let ended = self.endings.iter().take_while(move |(end, _)| *end <= time && *end < u64::MAX);
+        ended
+            .map(|(_, number)| u16::from_be_bytes(*number))
+            .map(|number| (number, self.slot(number)))
+    }
+
+    /// The first ending in any slot that holds no key expired by `time`.
+    pub(crate) fn first_slot_ending_after(&self, time: u64) -> Option<u64> {
+        self.endings.nth(self.endings.rank(time.saturating_add(1))).map(|(end, _)| end)
+    }
+
+    #[inline]
+    fn address(&self, slot: u16) -> (usize, usize) {
+        assert!(self.slots.contains(&slot), "slot {slot} is outside {:?}", self.slots);
+        let index = usize::from(slot - self.slots.start);
+        (index / ROW_SLOTS, index % ROW_SLOTS)
+    }
+
+    #[inline]
+    pub(crate) fn slot(&self, slot: u16) -> &Slot {
+        let (row, column) = self.address(slot);
+        &self.rows[row][column]
+    }
+
+    /// The only way to change a slot, so that the totals stay true.
+    #[inline]
+    pub(crate) fn change_slot<R>(&mut self, number: u16, change: impl FnOnce(&mut Slot) -> R) -> R {
+        let (row, column) = self.address(number);
+        let slot = &mut self.rows.make_mut()[row].make_mut()[column];
+        let first = slot.endings.first;
+        self.keys -= slot.entries.len();
+        self.expiring -= slot.endings.keys.len();
+        self.weight -= slot.weight;
+        let result = change(slot);
+        self.keys += slot.entries.len();
+        self.expiring += slot.endings.keys.len();
+        self.weight += slot.weight;
+        self.changed = self.changed.max(slot.changed);
+        if slot.endings.first != first {
+            let name = number.to_be_bytes();
+            first.and_then(|end| self.endings.remove(end, &name));
+            slot.endings.first.and_then(|end| self.endings.insert(end, &name, name));
+        }
+        result
+    }
+}
+
+impl std::fmt::Debug for Keyspace {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "Keyspace({:?}, {} keys, {} bytes)", self.slots, self.keys, self.weight)
+    }
+}

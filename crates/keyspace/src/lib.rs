@@ -1,0 +1,36 @@
+//! One shard's keys, and every command that reads or changes them.
+//!
+//! The log holds commands, not results, so every replica runs every write, and all must get the
+//! same reply and the same state. Three rules follow.
+//!
+//! - **Nothing local shows.** Time is an argument, randomness derives from it, and keys are ordered
+//!   by a fixed hash. No reply depends on the shape that a structure happens to have, so a replica
+//!   that loaded a checkpoint agrees with one that ran the history.
+//! - **No command can do harm.** A panic or a long stall here would hit all replicas at once.
+//!   Commands check everything before they change anything, and [`limits`] bounds what a small
+//!   request can cost.
+//! - **A snapshot is a clone.** Every structure is copy-on-write in small pieces, so cloning a
+//!   [`Keyspace`] takes constant time, and so does the next write, whatever the size of the value.
+//!
+//! From the top: `commands` has the table and one file for each type. Commands reach keys through
+//! `access`, which handles expiry and stamps. A `keyspace` is a range of `slot`s, each a tree of
+//! `value`s, built from `collections`. `chunks` turns a slot into bytes and back.
+
+mod access;
+mod chunks;
+mod collections;
+mod command;
+mod commands;
+mod errors;
+mod keyspace;
+pub mod limits;
+mod reaper;
+mod slot;
+mod value;
+
+pub use access::{Effects, Reading, Taken};
+pub use chunks::{ChunkError, SlotBuilder};
+pub use command::{Access, Command, Group, KeySpec, Merge, Scope, commands, lookup};
+pub use commands::{cursor_slot, glob_matches};
+pub use keyspace::Keyspace;
+pub use slot::Slot;

@@ -1,0 +1,25 @@
+//! Frees huge values on another thread.
+//!
+//! Deleting a hash of ten million fields is one step for the state machine and ten million for
+//! the allocator. This is the crate's only thread, and nothing it does can be observed.
+
+use std::sync::LazyLock;
+use std::sync::mpsc::{Sender, channel};
+
+/// Freeing less than this takes a few milliseconds at worst, and usually microseconds.
+const INLINE_BYTES_MAX: usize = 2 << 20;
+
+static REAPER: LazyLock<Sender<Box<dyn Send>>> = LazyLock::new(|| {
+    let (sender, receiver) = channel();
+    // Without the thread every send fails, which drops the value on the spot.
+    let _ =
+        std::thread::Builder::new().name("reaper".into()).spawn(|| receiver.into_iter().count());
+    sender
+});
+
+/// Drops `value`, which holds about `bytes`.
+pub fn discard(value: impl Send + 'static, bytes: usize) {
+    if bytes > INLINE_BYTES_MAX {
+        let _ = REAPER.send(Box::new(value));
+    }
+}

@@ -1,0 +1,120 @@
+//! The keys of one hash slot: the unit in which state is checkpointed, compared and transferred.
+
+use crate::collections::Tree;
+use crate::reaper;
+use crate::value::{Entry, Value};
+use triomphe::Arc;
+use xxhash_rust::xxh3::xxh3_64_with_seed as mix;
+
+/// One slot's contents. Outside this crate it only passes from a builder to a keyspace.
+#[derive(Clone, Default)]
+pub struct Slot {
+    pub(crate) entries: Tree<Entry>,
+    pub(crate) endings: Endings,
+    pub(crate) weight: usize,
+    /// The time of the last change of any kind.
+    pub(crate) changed: u64,
+    /// The stamp of every absent key. It is all that deleted keys leave behind.
+    pub(crate) removed: u64,
+}
+
+/// The keys that expire, by the order time at which they are gone.
+#[derive(Clone, Default)]
+pub(crate) struct Endings {
+    pub keys: Tree<Arc<[u8]>>,
+    pub first: Option<u64>,
+}
+
+impl Endings {
+    /// Records that a key's end has moved. `None` is a key that is absent or has no expiry.
+    #[inline]
+    fn update(&mut self, key: &[u8], old: Option<u64>, new: Option<u64>) {
+        if old == new {
+            return;
+        }
+        if let Some(end) = old {
+            self.keys.remove(end, key).expect("every expiry is indexed");
+        }
+        if let Some(end) = new {
+            self.keys.insert(end, key, key.into());
+        }
+        self.first = self.keys.nth(0).map(|(end, _)| end);
+    }
+}
+
+#[inline]
+fn ending(entry: &Entry) -> Option<u64> {
+    let label = entry.label();
+    label.expiry.map(|_| label.end())
+}
+
+impl Slot {
+    pub(crate) fn put(&mut self, position: u64, key: &[u8], entry: Entry) {
+        let new_end = ending(&entry);
+        self.weight += entry.weight();
+        self.changed = self.changed.max(entry.label().stamp);
+        let old = self.entries.insert(position, key, entry);
+        self.endings.update(key, old.as_ref().and_then(ending), new_end);
+        if let Some(old) = old {
+            self.release(old);
+        }
+    }
+
+    /// Removes a key at `time`, leaving `stamp` as the stamp of its absence.
+    pub(crate) fn remove(&mut self, position: u64, key: &[u8], stamp: u64, time: u64) {
+        let old = self.entries.remove(position, key).expect("the caller found it");
+        self.endings.update(key, ending(&old), None);
+        self.removed = self.removed.max(stamp);
+        self.changed = self.changed.max(time);
+        self.release(old);
+    }
+
+    /// Runs `change` on a key that is alive. `Ok` means that it changed something.
+    #[inline]
+    pub(crate) fn edit<R, E>(
+        &mut self,
+        position: u64,
+        key: &[u8],
+        time: u64,
+        change: impl FnOnce(&mut Entry) -> Result<R, E>,
+    ) -> Result<Option<R>, E> {
+        let entry = self.entries.get_mut(position, key);
+        let Some(entry) = entry.filter(|entry| entry.label().is_alive(time)) else {
+            return Ok(None);
+        };
+        let (old_weight, old_end) = (entry.weight(), ending(entry));
+        let result = change(entry)?;
+        entry.set_stamp(time);
+        self.weight = self.weight - old_weight + entry.weight();
+        self.changed = self.changed.max(time);
+        self.endings.update(key, old_end, ending(entry));
+        if entry.is_hollow() {
+            self.remove(position, key, time, time);
+        }
+        Ok(Some(result))
+    }
+
+    fn release(&mut self, entry: Entry) {
+        let weight = entry.weight();
+        self.weight -= weight;
+        reaper::discard(entry, weight);
+    }
+
+    pub(crate) fn digest(&self) -> u64 {
+        let start = mix(&self.removed.to_le_bytes(), 0);
+        self.entries.iter().fold(start, |digest, (_, entry)| {
+            let label = entry.label();
+            let value = match entry.value() {
+                Value::String(string) => mix(string.as_slice(), 1),
+                Value::List(list) => list.iter().fold(2, |digest, item| mix(item, digest)),
+                // A sum, because equal hashes may hold their fields in different orders.
+                Value::Hash(hash) => hash
+                    .iter()
+                    .map(|(name, value)| mix(value.as_slice(), mix(name, 3)))
+                    .fold(0, u64::wrapping_add),
+            };
+            let numbers = [label.stamp, label.expiry.unwrap_or(u64::MAX), value];
+            mix(numbers.map(u64::to_le_bytes).as_flattened(), mix(label.key, digest))
+        })
+    }
+}

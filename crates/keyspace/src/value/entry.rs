@@ -1,0 +1,281 @@
+//! A key with its stamp, its expiry and its value.
+
+use super::{Blob, Hash, SHARED_BYTES_MIN, Table};
+use crate::collections::{List, Named, framing};
+use crate::errors::WRONG_TYPE;
+use bytes::{Bytes, BytesMut};
+use resp::Reply;
+use smallvec::SmallVec;
+use triomphe::Arc;
+
+/// Two words in its tree, and one shared allocation if the value is small.
+#[derive(Clone)]
+pub struct Entry(Form);
+
+const _: () = assert!(size_of::<Entry>() == 2 * size_of::<usize>());
+
+#[derive(Clone)]
+enum Form {
+    /// A small string or hash: stamp (8), flags (1), expiry (8, if flagged), framed key, value.
+    Packed(Arc<[u8]>),
+    Boxed(Arc<Object>),
+}
+
+const FLAGS_AT: usize = 8;
+const HAS_EXPIRY: u8 = 1;
+const IS_HASH: u8 = 2;
+
+#[derive(Clone)]
+struct Object {
+    key: Box<[u8]>,
+    stamp: u64,
+    expiry: Option<u64>,
+    body: Body,
+}
+
+#[derive(Clone)]
+enum Body {
+    String(Bytes),
+    List(List),
+    Hash(Table),
+}
+
+/// Everything about an entry but its value.
+#[derive(Clone, Copy)]
+pub struct Label<'a> {
+    pub key: &'a [u8],
+    /// The order time of the last change.
+    pub stamp: u64,
+    /// The last Unix millisecond in which the key is alive.
+    pub expiry: Option<u64>,
+}
+
+/// An entry's value, however it is stored.
+#[derive(Clone, Copy)]
+pub enum Value<'a> {
+    String(Blob<'a>),
+    List(&'a List),
+    Hash(Hash<'a>),
+}
+
+impl Entry {
+    pub fn of_string(label: Label, value: &[u8]) -> Entry {
+        if value.len() < SHARED_BYTES_MIN {
+            return Entry::packed(label, 0, value);
+        }
+        Entry::boxed(label, Body::String(Bytes::copy_from_slice(value)))
+    }
+
+    pub fn of_list(label: Label, list: List) -> Entry {
+        Entry::boxed(label, Body::List(list))
+    }
+
+    pub fn of_table(label: Label, table: Table) -> Entry {
+        Entry::boxed(label, Body::Hash(table))
+    }
+
+    /// A hash of these distinct fields, packed in their order if it is small enough.
+    pub fn of_fields(label: Label, fields: &[(&[u8], &[u8])]) -> Entry {
+        match Hash::pack(fields) {
+            Some(packed) => Entry::packed(label, IS_HASH, &packed),
+            None => Entry::of_table(label, fields.iter().copied().collect()),
+        }
+    }
+
+    fn packed(label: Label, flags: u8, value: &[u8]) -> Entry {
+        let mut bytes = SmallVec::<[u8; 512]>::with_capacity(22 + label.key.len() + value.len());
+        bytes.extend_from_slice(&label.stamp.to_le_bytes());
+        bytes.push(flags | label.expiry.map_or(0, |_| HAS_EXPIRY));
+        if let Some(expiry) = label.expiry {
+            bytes.extend_from_slice(&expiry.to_le_bytes());
+        }
+        framing::put(label.key, |part| bytes.extend_from_slice(part));
+        bytes.extend_from_slice(value);
+        Entry(Form::Packed(bytes[..].into()))
+    }
+
+    fn boxed(Label { key, stamp, expiry }: Label, body: Body) -> Entry {
+        Entry(Form::Boxed(Arc::new(Object { key: key.into(), stamp, expiry, body })))
+    }
+
+    #[inline]
+    pub fn label(&self) -> Label<'_> {
+        match &self.0 {
+            Form::Packed(bytes) => unpack(bytes).0,
+            Form::Boxed(object) => {
+                Label { key: &object.key, stamp: object.stamp, expiry: object.expiry }
+            }
+        }
+    }
+
+    #[inline]
+    pub fn value(&self) -> Value<'_> {
+        match &self.0 {
+            Form::Packed(bytes) if bytes[FLAGS_AT] & IS_HASH != 0 => {
+                Value::Hash(Hash::Packed(unpack(bytes).1))
+            }
+            Form::Packed(bytes) => Value::String(Blob::Packed(unpack(bytes).1)),
+            Form::Boxed(object) => match &object.body {
+                Body::String(bytes) => Value::String(Blob::Shared(bytes)),
+                Body::List(list) => Value::List(list),
+                Body::Hash(table) => Value::Hash(Hash::Table(table)),
+            },
+        }
+    }
+
+    pub fn type_name(&self) -> &'static str {
+        match self.value() {
+            Value::String(_) => "string",
+            Value::List(_) => "list",
+            Value::Hash(_) => "hash",
+        }
+    }
+
+    #[inline]
+    pub fn string(&self) -> Result<Blob<'_>, Reply> {
+        if let Value::String(blob) = self.value() { Ok(blob) } else { Err(WRONG_TYPE) }
+    }
+
+    pub fn list(&self) -> Result<&List, Reply> {
+        if let Value::List(list) = self.value() { Ok(list) } else { Err(WRONG_TYPE) }
+    }
+
+    #[inline]
+    pub fn hash(&self) -> Result<Hash<'_>, Reply> {
+        if let Value::Hash(hash) = self.value() { Ok(hash) } else { Err(WRONG_TYPE) }
+    }
+
+    #[inline]
+    pub fn list_mut(&mut self) -> Result<&mut List, Reply> {
+        if let Some(Body::List(list)) = self.body_mut() { Ok(list) } else { Err(WRONG_TYPE) }
+    }
+
+    /// The hash, if it is too large to be packed.
+    pub fn table_mut(&mut self) -> Option<&mut Table> {
+        if let Some(Body::Hash(table)) = self.body_mut() { Some(table) } else { None }
+    }
+
+    #[inline]
+    fn body_mut(&mut self) -> Option<&mut Body> {
+        match &mut self.0 {
+            Form::Packed(_) => None,
+            Form::Boxed(object) => Some(&mut Arc::make_mut(object).body),
+        }
+    }
+
+    /// Lets `change` lengthen or overwrite a string: in place, if it is large and nobody shares it.
+    pub fn edit_string(&mut self, change: impl FnOnce(&mut BytesMut)) -> Result<(), Reply> {
+        if let Some(Body::String(bytes)) = self.body_mut() {
+            let mut buffer = BytesMut::from(std::mem::take(bytes));
+            change(&mut buffer);
+            *bytes = buffer.freeze();
+        } else {
+            let mut buffer = BytesMut::from(self.string()?.as_slice());
+            change(&mut buffer);
+            *self = Entry::of_string(self.label(), &buffer);
+        }
+        Ok(())
+    }
+
+    /// The same value under another label. Large values are shared, not copied.
+    pub fn relabelled(&self, label: Label) -> Entry {
+        match &self.0 {
+            Form::Packed(bytes) => Entry::packed(label, bytes[FLAGS_AT] & IS_HASH, unpack(bytes).1),
+            Form::Boxed(object) => Entry::boxed(label, object.body.clone()),
+        }
+    }
+
+    pub fn set_expiry(&mut self, expiry: Option<u64>) {
+        match &mut self.0 {
+            Form::Packed(_) => *self = self.relabelled(Label { expiry, ..self.label() }),
+            Form::Boxed(object) => Arc::make_mut(object).expiry = expiry,
+        }
+    }
+
+    #[inline]
+    pub fn set_stamp(&mut self, stamp: u64) {
+        match &mut self.0 {
+            Form::Packed(bytes) => match Arc::get_mut(bytes) {
+                Some(bytes) => bytes[..FLAGS_AT].copy_from_slice(&stamp.to_le_bytes()),
+                None => *self = self.relabelled(Label { stamp, ..self.label() }),
+            },
+            Form::Boxed(object) => Arc::make_mut(object).stamp = stamp,
+        }
+    }
+
+    /// Whether this is a list or hash with nothing left in it, which must not be kept.
+    #[inline]
+    pub fn is_hollow(&self) -> bool {
+        match self.value() {
+            Value::String(_) => false,
+            Value::List(list) => list.len() == 0,
+            Value::Hash(Hash::Packed(bytes)) => bytes.is_empty(),
+            Value::Hash(table) => table.len() == 0,
+        }
+    }
+
+    /// The memory that the entry takes. It is estimated from the contents alone, so that every
+    /// replica gets the same number.
+    #[inline]
+    pub fn weight(&self) -> usize {
+        const PACKED_OVERHEAD: usize = 48;
+        const BOXED_OVERHEAD: usize = 200;
+        const EXPIRY_OVERHEAD: usize = 48;
+        let Label { key, expiry, .. } = self.label();
+        let own = match &self.0 {
+            Form::Packed(bytes) => PACKED_OVERHEAD + bytes.len(),
+            Form::Boxed(object) => {
+                let body = match &object.body {
+                    Body::String(bytes) => bytes.len(),
+                    Body::List(list) => list.size(),
+                    Body::Hash(table) => table.weight(),
+                };
+                BOXED_OVERHEAD + key.len() + body
+            }
+        };
+        own + expiry.map_or(0, |_| EXPIRY_OVERHEAD + key.len())
+    }
+}
+
+#[inline]
+fn unpack(bytes: &[u8]) -> (Label<'_>, &[u8]) {
+    fn number(bytes: &[u8]) -> (u64, &[u8]) {
+        let (number, rest) = bytes.split_first_chunk().expect("we packed it");
+        (u64::from_le_bytes(*number), rest)
+    }
+    let (stamp, rest) = number(bytes);
+    let (expiry, mut rest) = if rest[0] & HAS_EXPIRY == 0 {
+        (None, &rest[1..])
+    } else {
+        let (expiry, rest) = number(&rest[1..]);
+        (Some(expiry), rest)
+    };
+    let key = framing::take(&mut rest).expect("we packed it");
+    (Label { key, stamp, expiry }, rest)
+}
+
+impl Named for Entry {
+    #[inline]
+    fn name(&self) -> &[u8] {
+        self.label().key
+    }
+}
+
+/// The order time at which a key with this expiry is gone.
+#[inline]
+fn end_of(expiry: u64) -> u64 {
+    expiry.saturating_add(1).saturating_mul(1_000_000)
+}
+
+impl Label<'_> {
+    /// The order time at which the key is gone, or `u64::MAX`.
+    #[inline]
+    pub fn end(&self) -> u64 {
+        self.expiry.map_or(u64::MAX, end_of)
+    }
+
+    #[inline]
+    pub fn is_alive(&self, time: u64) -> bool {
+        self.end() == u64::MAX || time < self.end()
+    }
+}

@@ -1,0 +1,166 @@
+//! Hashes. A small one is packed into its entry, in the order its fields were added, as in Redis.
+//! One that outgrows that becomes a tree, and stays one.
+
+use super::{Blob, SHARED_BYTES_MIN};
+use crate::collections::{Named, Tree, framing, position_of};
+use bytes::Bytes;
+use smallvec::SmallVec;
+use triomphe::Arc;
+
+/// Every write copies a packed hash and every read scans it, so it must stay small.
+const PACKED_FIELDS_MAX: usize = 128;
+const PACKED_BYTES_MAX: usize = 8 << 10;
+
+/// A stored hash.
+#[derive(Clone, Copy)]
+pub enum Hash<'a> {
+    /// Framed names and values in turn.
+    Packed(&'a [u8]),
+    Table(&'a Table),
+}
+
+impl<'a> Hash<'a> {
+    pub const EMPTY: Hash<'static> = Hash::Packed(&[]);
+
+    pub fn may_pack(fields: usize) -> bool {
+        fields <= PACKED_FIELDS_MAX
+    }
+
+    pub(super) fn pack(fields: &[(&[u8], &[u8])]) -> Option<SmallVec<[u8; 512]>> {
+        let mut packed = SmallVec::new();
+        for (name, value) in fields {
+            if !Hash::may_pack(fields.len())
+                || value.len() >= SHARED_BYTES_MIN
+                || packed.len() + name.len() + value.len() > PACKED_BYTES_MAX
+            {
+                return None;
+            }
+            framing::put(name, |part| packed.extend_from_slice(part));
+            framing::put(value, |part| packed.extend_from_slice(part));
+        }
+        Some(packed)
+    }
+
+    pub fn len(self) -> usize {
+        match self {
+            Hash::Packed(bytes) => packed_fields(bytes).count(),
+            Hash::Table(table) => table.fields.len(),
+        }
+    }
+
+    #[inline]
+    pub fn get(self, name: &[u8]) -> Option<Blob<'a>> {
+        match self {
+            Hash::Packed(bytes) => {
+                packed_fields(bytes).find(|field| field.0 == name).map(|field| field.1)
+            }
+            Hash::Table(table) => table.fields.get(position_of(name), name).map(|f| f.parts().1),
+        }
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = (&'a [u8], Blob<'a>)> {
+        self.iter_from(0)
+    }
+
+    pub fn iter_from(self, rank: usize) -> impl Iterator<Item = (&'a [u8], Blob<'a>)> {
+        let (packed, table) = match self {
+            Hash::Packed(bytes) => (bytes, None),
+            Hash::Table(table) => (&[][..], Some(table.fields.iter_from(rank))),
+        };
+        packed_fields(packed).skip(rank).chain(table.into_iter().flatten().map(|(_, f)| f.parts()))
+    }
+}
+
+#[inline]
+fn packed_fields(mut bytes: &[u8]) -> impl Iterator<Item = (&[u8], Blob<'_>)> {
+    std::iter::from_fn(move || {
+        Some((framing::take(&mut bytes)?, Blob::Packed(framing::take(&mut bytes)?)))
+    })
+}
+
+/// A hash that is too large to pack.
+#[derive(Clone, Default)]
+pub struct Table {
+    fields: Tree<Field>,
+    weight: usize,
+}
+
+impl Table {
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    /// The fields at `position` and above, with their positions.
+    pub fn scan(&self, position: u64) -> impl Iterator<Item = (u64, (&[u8], Blob<'_>))> {
+        self.fields.iter_from(self.fields.rank(position)).map(|(at, field)| (at, field.parts()))
+    }
+
+    /// Returns whether the field is new.
+    pub fn insert(&mut self, name: &[u8], value: &[u8]) -> bool {
+        let field = Field::new(name, value);
+        self.weight += field.weight();
+        let replaced = self.fields.insert(position_of(name), name, field);
+        replaced.inspect(|old| self.weight -= old.weight()).is_none()
+    }
+
+    pub fn remove(&mut self, name: &[u8]) -> bool {
+        self.fields
+            .remove(position_of(name), name)
+            .inspect(|old| self.weight -= old.weight())
+            .is_some()
+    }
+}
+
+impl<'a> FromIterator<(&'a [u8], &'a [u8])> for Table {
+    fn from_iter<I: IntoIterator<Item = (&'a [u8], &'a [u8])>>(fields: I) -> Table {
+        let mut table = Table::default();
+        for (name, value) in fields {
+            table.insert(name, value);
+        }
+        table
+    }
+}
+
+#[derive(Clone)]
+enum Field {
+    /// The framed name, then the value.
+    Packed(Arc<[u8]>),
+    Shared(Arc<(Box<[u8]>, Bytes)>),
+}
+
+impl Field {
+    fn new(name: &[u8], value: &[u8]) -> Field {
+        if value.len() >= SHARED_BYTES_MIN {
+            return Field::Shared(Arc::new((name.into(), Bytes::copy_from_slice(value))));
+        }
+        let mut bytes = SmallVec::<[u8; 512]>::new();
+        framing::put(name, |part| bytes.extend_from_slice(part));
+        bytes.extend_from_slice(value);
+        Field::Packed(bytes[..].into())
+    }
+
+    #[inline]
+    fn parts(&self) -> (&[u8], Blob<'_>) {
+        match self {
+            Field::Packed(bytes) => {
+                let mut rest = &bytes[..];
+                (framing::take(&mut rest).expect("we packed it"), Blob::Packed(rest))
+            }
+            Field::Shared(parts) => (&parts.0, Blob::Shared(&parts.1)),
+        }
+    }
+
+    fn weight(&self) -> usize {
+        match self {
+            Field::Packed(bytes) => 44 + bytes.len(),
+            Field::Shared(parts) => 112 + parts.0.len() + parts.1.len(),
+        }
+    }
+}
+
+impl Named for Field {
+    #[inline]
+    fn name(&self) -> &[u8] {
+        self.parts().0
+    }
+}

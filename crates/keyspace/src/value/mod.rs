@@ -1,0 +1,38 @@
+//! What a key holds, and how it is laid out in memory.
+
+mod entry;
+mod hash;
+
+pub use entry::{Entry, Label, Value};
+pub use hash::{Hash, Table};
+
+use bytes::Bytes;
+
+/// From this size a string has an allocation to itself. Replies then share it rather than copy it,
+/// and no header pushes a round size such as 2 KiB into the allocator's next class.
+const SHARED_BYTES_MIN: usize = 1024;
+
+/// A stored string.
+#[derive(Clone, Copy)]
+pub enum Blob<'a> {
+    Packed(&'a [u8]),
+    Shared(&'a Bytes),
+}
+
+impl<'a> Blob<'a> {
+    #[inline]
+    pub fn as_slice(self) -> &'a [u8] {
+        match self {
+            Blob::Packed(bytes) => bytes,
+            Blob::Shared(bytes) => bytes,
+        }
+    }
+
+    #[inline]
+    pub fn to_reply(self) -> resp::Reply {
+        match self {
+            Blob::Packed(bytes) => resp::Reply::bulk(bytes),
+            Blob::Shared(bytes) => resp::Reply::Bulk(bytes.clone()),
+        }
+    }
+}
