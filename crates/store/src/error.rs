@@ -29,7 +29,7 @@ impl Error {
         matches!(self, Error::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
     }
 
-    pub(crate) fn io(action: &'static str, file: &str) -> impl FnOnce(io::Error) -> Error {
+    pub fn io(action: &'static str, file: &str) -> impl FnOnce(io::Error) -> Error {
         move |cause| Error::Io { action, file: file.to_owned(), cause }
     }
 
