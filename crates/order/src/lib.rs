@@ -65,7 +65,7 @@ pub use envelope::{Envelope, Position};
 pub use link::Outgoing;
 pub use message::{MessageKind, message_kind};
 pub use order::Order;
-pub use prune::Cut;
+pub use prune::{Cut, founding_at};
 pub use record::founding_record;
 pub use status::{Counters, Event, LaneState, LaneStatus, PeerStatus, Phase, Status, Suspicion};
 

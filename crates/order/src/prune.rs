@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use crate::envelope::Position;
 use crate::order::Order;
-use crate::record::{self, Boots, Record};
+use crate::record::{self, Boots, Record, TermRecord};
 use crate::status::Event;
 use crate::{Error, MAX_NUMBER, MAX_REPLICAS, Now, Time, ensure};
 
@@ -63,6 +63,18 @@ impl Cut {
     pub(crate) fn lanes(&self) -> usize {
         self.positions.len()
     }
+}
+
+/// The cut and the records with which a shard is founded on an existing state, at `time`.
+///
+/// Terms and the count leap to numbers that only so much real time could have used up. A replica
+/// from before the founding is thus simply far behind, and replaces its state with a checkpoint.
+pub fn founding_at(time: Time, replicas: usize) -> Result<(Cut, Vec<Bytes>), Error> {
+    let end = Position::new(time / 1_000_000, 0);
+    let positions = vec![end; replicas];
+    let cut = Cut { positions, applied_time: time, last_time: time, count: time / 1000 };
+    let seals = (0..replicas).map(|lane| Record::Term(TermRecord::sealed(lane, end)).to_bytes());
+    Ok((Cut::decode(cut.encode())?, seals.chain([record::founding_record()]).collect()))
 }
 
 #[derive(Default)]
