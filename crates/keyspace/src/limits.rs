@@ -10,8 +10,8 @@ pub const STRING_BYTES_MAX: usize = 16 << 20;
 pub const REPLY_BYTES_MAX: usize = 128 << 20;
 pub const REPLY_ELEMENT_BYTES: usize = 64;
 
-/// The largest product of the two lengths that `LCS` compares.
-pub const LCS_CELLS_MAX: usize = 1 << 24;
+/// The largest table that `LCS` fills: what Redis allows itself when strings have the same limit.
+pub const LCS_CELLS_MAX: usize = STRING_BYTES_MAX / 4;
 
 /// `COUNT` is only a hint, and a scan takes no more than this from it.
 pub const SCAN_COUNT_MAX: usize = 100_000;

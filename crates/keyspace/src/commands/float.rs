@@ -39,12 +39,11 @@ impl Float {
         sum.is_finite().then(|| format(sum))
     }
 
-    /// Seconds as whole milliseconds, rounded up, unless that overflows.
-    pub fn to_millis(self) -> Option<i64> {
+    /// Seconds as whole milliseconds, rounded up. Too many come out negative, as in Redis.
+    pub fn to_millis(self) -> i64 {
         let millis = (self.0 * Extended::from_u128(1000).value).value;
         let whole = millis.to_i128_r(64, Round::TowardPositive, &mut true);
-        (millis.is_negative() || !whole.status.contains(Status::INVALID_OP))
-            .then_some(whole.value as i64)
+        if whole.status.contains(Status::INVALID_OP) { i64::MIN } else { whole.value as i64 }
     }
 }
 

@@ -58,10 +58,12 @@ fn operand<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<&'a [u8], Reply> {
 
 /// The runs of one longest subsequence, last first. Ties break as they do in Redis.
 fn common_runs(first: &[u8], second: &[u8]) -> Result<Vec<Run>, Reply> {
-    if first.len().saturating_mul(second.len()) > LCS_CELLS_MAX {
-        return Err(error("ERR strings are too long for LCS"));
+    if (first.len() + 1).saturating_mul(second.len() + 1) > LCS_CELLS_MAX {
+        return Err(error(
+            "ERR Insufficient memory, transient memory for LCS exceeds proto-max-bulk-len",
+        ));
     }
-    // The limit keeps the shorter string, and so every length here, within 4,096.
+    // The limit keeps the shorter string, and so every length here, within 2,048.
     let width = second.len() + 1;
     let mut lengths = vec![0u16; (first.len() + 1) * width];
     for (i, a) in first.iter().enumerate() {

@@ -1,6 +1,6 @@
 //! List commands, except those that take items off an end, which are in `pops`.
 
-use super::args::{self, at_least, integer, is, symmetric_integer};
+use super::args::{self, at_least, integer, is};
 use super::count;
 use crate::access::{Place, Reader, Writer};
 use crate::collections::{End, List};
@@ -98,7 +98,7 @@ pub fn lpos(db: &mut Reader, args: &[Bytes]) -> Outcome {
     while let Some(word) = words.next() {
         let value = args::value(&mut words)?;
         match () {
-            () if is(word, "rank") => rank = symmetric_integer(value)?,
+            () if is(word, "rank") => rank = integer(value)?,
             () if is(word, "count") => {
                 wanted = Some(at_least(value, 0, "ERR COUNT can't be negative")?)
             }
@@ -118,7 +118,7 @@ pub fn lpos(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let mut items = list.iter();
     let mut matches = (0..list.len().min(unless_zero(reach)))
         .filter(|_| (if rank > 0 { items.next() } else { items.next_back() }) == Some(&args[2]))
-        .skip(usize::try_from(rank.abs() - 1).unwrap_or(usize::MAX))
+        .skip(usize::try_from(rank.unsigned_abs() - 1).unwrap_or(usize::MAX))
         .map(|steps| count(if rank > 0 { steps } else { list.len() - 1 - steps }));
     let Some(wanted) = wanted else { return Ok(matches.next().unwrap_or(Reply::Nil)) };
     let mut budget = ReplyBudget::default();

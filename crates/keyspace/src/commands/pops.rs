@@ -189,8 +189,7 @@ fn timeout(seconds: &[u8]) -> Timeout {
         Some(millis) => millis,
         None => Float::parse(seconds)
             .ok_or(error("ERR timeout is not a float or out of range"))?
-            .to_millis()
-            .ok_or(error("ERR timeout is out of range"))?,
+            .to_millis(),
     };
     let millis = u64::try_from(millis).or(Err(error("ERR timeout is negative")))?;
     Ok((millis > 0).then(|| Duration::from_millis(millis.min(crate::limits::BLOCK_MILLIS_MAX))))

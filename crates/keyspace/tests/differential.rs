@@ -1,0 +1,86 @@
+//! Random commands go to a real Redis and to a keyspace, and the replies must agree.
+//! `WAYBILL_DIFFERENTIAL_STEPS` lengthens the run, and `WAYBILL_DIFFERENTIAL_SEED` varies it.
+
+#[path = "support/generate.rs"]
+mod generate;
+#[path = "support/redis.rs"]
+mod redis;
+
+use bytes::Bytes;
+use keyspace::{Effects, Keyspace};
+use redis::{Redis, Server};
+use resp::{Protocol, Reply};
+use std::collections::BTreeSet;
+use std::time::{SystemTime, UNIX_EPOCH};
+use waybill_keyspace as keyspace;
+
+struct Ours {
+    keyspace: Keyspace,
+    protocol: Protocol,
+    time: u64,
+}
+
+impl Server for Ours {
+    fn call(&mut self, args: &[Bytes]) -> Reply {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_nanos() as u64;
+        self.time = self.time.max(now);
+        let command = keyspace::lookup(&args[0]).unwrap();
+        let reply = self.keyspace.execute(command, args, self.time, &mut Effects::default());
+        let mut bytes = Vec::new();
+        reply.encode(self.protocol, &mut bytes);
+        Reply::decode(&bytes).unwrap().unwrap().0
+    }
+}
+
+/// Redis with each command in a transaction, where nothing blocks, as nothing does in a keyspace.
+struct Unblocked<S>(S);
+
+impl<S: Server> Server for Unblocked<S> {
+    fn call(&mut self, args: &[Bytes]) -> Reply {
+        if !keyspace::lookup(&args[0]).unwrap().blocking {
+            return self.0.call(args);
+        }
+        self.0.say(&["MULTI"]);
+        match (self.0.call(args), self.0.say(&["EXEC"])) {
+            (_, Reply::Array(mut replies)) => replies.remove(0),
+            (refusal, _) => refusal,
+        }
+    }
+}
+
+fn setting(name: &str, default: u64) -> u64 {
+    std::env::var(format!("WAYBILL_DIFFERENTIAL_{name}")).map_or(default, |v| v.parse().unwrap())
+}
+
+fn run(protocol: Protocol, seed: u64) {
+    let redis = Redis::start();
+    let mut theirs = Unblocked(redis.connect(protocol));
+    let mut ours = Ours { keyspace: Keyspace::new(0..16384), protocol, time: 0 };
+    let mut generator = generate::Generator::new(seed + 2 * setting("SEED", 0), "", false);
+    let mut succeeded = BTreeSet::new();
+    for step in 0..setting("STEPS", 40_000) {
+        let (command, args) = generator.command();
+        if redis::is_safe_for_redis(&args)
+            && !redis::compare(&mut theirs, &mut ours, &args).is_error()
+        {
+            succeeded.insert(command.name);
+        }
+        if step % 100 == 0 {
+            redis::compare_state(&mut theirs, &mut ours, &generator.keys());
+        }
+    }
+    let missed = keyspace::commands().iter().filter(|command| !succeeded.contains(command.name));
+    let missed: Vec<_> =
+        missed.map(|command| command.name).filter(|name| !name.starts_with("flush")).collect();
+    assert!(missed.is_empty(), "only errors were compared for {missed:?}");
+}
+
+#[test]
+fn agrees_with_redis_in_resp2() {
+    run(Protocol::Resp2, 0);
+}
+
+#[test]
+fn agrees_with_redis_in_resp3() {
+    run(Protocol::Resp3, 1);
+}

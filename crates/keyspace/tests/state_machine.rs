@@ -1,0 +1,353 @@
+//! What replication relies on: no input panics, equal histories give equal states, a snapshot
+//! stays as it was, chunks rebuild a slot exactly, and no change escapes a stamp.
+
+#[path = "support/generate.rs"]
+mod generate;
+
+use arbtest::arbtest;
+use bytes::Bytes;
+use generate::Generator;
+use keyspace::{Access, ChunkError, Effects, Keyspace, SlotBuilder, Taken, commands, lookup};
+use rand::RngExt;
+use resp::Reply;
+use std::collections::BTreeSet;
+use waybill_keyspace as keyspace;
+
+const MS: u64 = 1_000_000;
+const START: u64 = 1_800_000_000_000 * MS;
+
+fn words(line: &str) -> Vec<Bytes> {
+    line.split(' ').map(|word| Bytes::from(word.to_string())).collect()
+}
+
+fn execute(keyspace: &mut Keyspace, args: &[Bytes], time: u64) -> (Reply, Effects) {
+    let mut effects = Effects::default();
+    (keyspace.execute(lookup(&args[0]).unwrap(), args, time, &mut effects), effects)
+}
+
+fn run(keyspace: &mut Keyspace, line: &str, time: u64) -> Reply {
+    execute(keyspace, &words(line), time).0
+}
+
+fn whole() -> Keyspace {
+    Keyspace::new(0..16384)
+}
+
+fn copy_slot(from: &Keyspace, to: &mut Keyspace, slot: u16, since: u64) -> Result<(), ChunkError> {
+    let mut builder = SlotBuilder::new(to, slot);
+    from.slot_chunks(slot, since).try_for_each(|chunk| builder.add(&chunk))?;
+    to.set_slot(slot, builder.finish()?);
+    Ok(())
+}
+
+fn summary(keyspace: &Keyspace, slot: u16) -> impl PartialEq + std::fmt::Debug + use<> {
+    let totals = (keyspace.key_count(), keyspace.expiring_count(), keyspace.used_bytes());
+    (keyspace.slot_digest(slot), keyspace.slot_changed(slot), keyspace.next_expiry(), totals)
+}
+
+#[test]
+fn a_replica_that_loads_chunks_agrees_with_one_that_ran_the_history() {
+    let slot = cluster::slot_of(b"t");
+    let mut generator = Generator::new(1, "{t}", true);
+    let new = || Keyspace::new(slot..slot + 1);
+    let (mut ran, mut loaded, mut time) = (new(), new(), START);
+    let mut frozen = (ran.clone(), summary(&ran, slot), time);
+    for step in 0..60_000 {
+        time += generator.rng.random_range(0..2) * 700_000;
+        let (_, args) = generator.command();
+        assert_eq!(execute(&mut ran, &args, time), execute(&mut loaded, &args, time), "{args:?}");
+        if step % 37 == 0 {
+            assert_eq!(ran.sweep(time, 1), loaded.sweep(time, 1));
+        }
+        if step % 50 == 0 {
+            assert_eq!(summary(&ran, slot), summary(&loaded, slot));
+            assert_eq!(summary(&frozen.0, slot), frozen.1, "a snapshot changed");
+            let since;
+            (loaded, since) = if step % 100 == 0 { (frozen.0, frozen.2) } else { (new(), 0) };
+            copy_slot(&ran, &mut loaded, slot, since).unwrap();
+            frozen = (ran.clone(), summary(&ran, slot), time);
+        }
+    }
+    run(&mut ran, &format!("del {}", generator.keys().join(" ")), time);
+    ran.sweep(time, usize::MAX);
+    assert_eq!((ran.used_bytes(), ran.key_count(), ran.next_expiry()), (0, 0, None));
+}
+
+#[test]
+fn only_named_keys_change_and_every_change_is_stamped() {
+    let mut generator = Generator::new(2, "", true);
+    let (mut keyspace, mut time, keys) = (whole(), START, generator.keys());
+    let observe = |keyspace: &Keyspace, key: &String, time| {
+        let contents = ["get K", "lrange K 0 -1", "hgetall K", "pexpiretime K"].map(|line| {
+            let args = words(&line.replace('K', key));
+            keyspace.read(lookup(&args[0]).unwrap(), &args, time).reply
+        });
+        (contents, keyspace.stamp(key.as_bytes(), time))
+    };
+    let mut seen: Vec<_> = keys.iter().map(|key| observe(&keyspace, key, time)).collect();
+    for step in 0..20_000 {
+        time += MS / 3;
+        keyspace.sweep(time, usize::from(step % 20 == 0));
+        let before: Vec<_> = keys.iter().map(|key| observe(&keyspace, key, time)).collect();
+        let (command, args) = generator.command();
+        let (reply, effects) = execute(&mut keyspace, &args, time);
+        for ((key, seen), before) in keys.iter().zip(&mut seen).zip(before) {
+            assert!(before.1 > seen.1 || before == *seen, "{key} expired without a new stamp");
+            *seen = observe(&keyspace, key, time);
+            if *seen == before {
+                continue;
+            }
+            assert_eq!(seen.1, time, "{args:?} did not stamp {key}");
+            assert!(command.access == Access::Write && !reply.is_error(), "{args:?}");
+            let named = command.keys(&args).iter().any(|named| *named == key);
+            assert!(named || command.name.starts_with("flush"), "{args:?} changed {key}");
+            let was_list = matches!(&before.0[1], Reply::Array(items) if !items.is_empty());
+            if !was_list && keyspace.has_list(key.as_bytes(), time) {
+                assert!(effects.ready.iter().any(|ready| ready == key), "{args:?} woke nobody");
+            }
+        }
+    }
+}
+
+#[test]
+fn no_arguments_make_a_command_panic() {
+    arbtest(|u| {
+        let mut generator = Generator::new(u.arbitrary()?, "", true);
+        let mut keyspace = Keyspace::new(u.choose(&[0..16384, 3000..12000])?.clone());
+        let mut time = *u.choose(&[0, START, u64::MAX - 5 * MS])?;
+        while !u.is_empty() {
+            let (command, mut args) = generator.command();
+            if args.len() > 1 && u.ratio(1, 3)? {
+                let at = u.int_in_range(1..=args.len() - 1)?;
+                args[at] = match u.int_in_range(0..=2)? {
+                    0 => u.bytes(u.len().min(at * 2))?.to_vec().into(),
+                    1 => (u.arbitrary::<i64>()? >> u.int_in_range(0..=63)?).to_string().into(),
+                    _ => format!(
+                        "{}.{}e{}",
+                        u.arbitrary::<i8>()?,
+                        u.arbitrary::<u64>()?,
+                        u.arbitrary::<i64>()? >> u.int_in_range(0..=63)?
+                    )
+                    .into(),
+                };
+            }
+            time = time.saturating_add(MS);
+            let _ = (command.keys(&args), command.timeout(&args), keyspace::cursor_slot(&args));
+            execute(&mut keyspace, &args, time);
+            keyspace.sweep(time, 1);
+        }
+        Ok(())
+    })
+    .size_min(512)
+    .budget_ms(3000);
+}
+
+#[test]
+fn damaged_chunks_give_an_error_or_a_usable_slot() {
+    let slot = cluster::slot_of(b"t");
+    let mut source = whole();
+    for line in ["set {t}s v px 9", "rpush {t}l a b c", "hset {t}h a 1 b 2"] {
+        run(&mut source, line, START);
+    }
+    let chunk = source.slot_chunks(slot, 0).next().unwrap();
+    let load = |bytes: &[u8]| {
+        let mut builder = SlotBuilder::new(&source, slot);
+        builder.add(bytes).and_then(|()| builder.finish())
+    };
+    for at in 0..chunk.len() {
+        assert!(load(&chunk[..at]).is_err(), "accepted {at} of {} bytes", chunk.len());
+        for byte in [0, 1, 2, 3, 4, 128, 255] {
+            let Ok(built) = load(&[&chunk[..at], &[byte], &chunk[at + 1..]].concat()) else {
+                continue;
+            };
+            let mut target = whole();
+            target.set_slot(slot, built);
+            target.sweep(u64::MAX, 9);
+            run(&mut target, "del {t}s {t}l {t}h", START);
+        }
+    }
+    assert_eq!(copy_slot(&source, &mut whole(), slot, START + 1), Err(ChunkError::MissingFromBase));
+}
+
+#[test]
+fn huge_values_span_bounded_chunks_and_go_by_name_if_unchanged() {
+    let slot = cluster::slot_of(b"t");
+    let (mut source, mut target) = (whole(), whole());
+    for n in 0..50_000 {
+        for line in ["rpush {t}list N", "hset {t}hash N N", "set {t}N N"] {
+            run(&mut source, &line.replace('N', &format!("{n:050}")), START);
+        }
+    }
+    let sizes: Vec<_> = source.slot_chunks(slot, 0).map(|chunk| chunk.len()).collect();
+    assert!(sizes.len() > 10 && sizes.iter().all(|size| *size < (1 << 20) + 200), "{sizes:?}");
+    copy_slot(&source, &mut target, slot, 0).unwrap();
+    run(&mut source, "set {t}new 1", START + 2);
+    let again: usize = source.slot_chunks(slot, START + 1).map(|chunk| chunk.len()).sum();
+    assert!(again < sizes.iter().sum::<usize>() / 4);
+    copy_slot(&source, &mut target, slot, START + 1).unwrap();
+    assert_eq!(summary(&source, slot), summary(&target, slot));
+}
+
+#[test]
+fn the_digest_sees_every_part_of_a_key() {
+    let variants = [
+        "set k a",
+        "set k b",
+        "set k a px 9",
+        "rpush k a b",
+        "rpush k b a",
+        "rpush k ab",
+        "hset k a b",
+        "hset k b a",
+        "set {k}2 a",
+    ];
+    let digest = |line: &str, time| {
+        let mut keyspace = whole();
+        run(&mut keyspace, line, time);
+        keyspace.slot_digest(cluster::slot_of(b"k"))
+    };
+    let digests = variants.iter().flat_map(|line| [digest(line, START), digest(line, START + 1)]);
+    assert_eq!(digests.collect::<BTreeSet<_>>().len(), 2 * variants.len());
+    assert_eq!(digest("hset k a 1 b 2", START), digest("hset k b 2 a 1", START));
+}
+
+#[test]
+fn expiry_follows_order_time_and_needs_no_read() {
+    let mut keyspace = whole();
+    run(&mut keyspace, "set a 1 px 1500", START);
+    run(&mut keyspace, "set b 1 px 9000", START);
+    let end = START + 1501 * MS;
+    assert_eq!(run(&mut keyspace, "ttl a", START), Reply::Integer(2));
+    assert_eq!(run(&mut keyspace, "ttl a", START + MS), Reply::Integer(1));
+    assert_eq!(run(&mut keyspace, "pttl a", end - 1), Reply::Integer(0));
+    let read = |line: &str, time| {
+        let reading = keyspace.read(lookup(&words(line)[0]).unwrap(), &words(line), time);
+        (reading.reply, reading.stamp, reading.expires)
+    };
+    assert_eq!(read("get a", end - 1), (Reply::bulk("1"), START, end));
+    assert_eq!(read("get a", end), (Reply::Nil, end, u64::MAX));
+    assert_eq!(read("dbsize", end - 1), (Reply::Integer(2), START, end));
+    assert_eq!(read("dbsize", end), (Reply::Integer(1), end, START + 9001 * MS));
+    assert_eq!(read("keys *", end).0, Reply::Array(vec![Reply::bulk("b")]));
+    assert_eq!((keyspace.next_expiry(), keyspace.sweep(end - 1, 9)), (Some(end), 0));
+    assert_eq!((keyspace.sweep(end + 5, 9), keyspace.key_count()), (1, 1));
+    assert_eq!(keyspace.stamp(b"a", end + 5), end);
+}
+
+#[test]
+fn pops_report_what_they_took_and_moves_do_not() {
+    let mut keyspace = whole();
+    let mut effects = |line| execute(&mut keyspace, &words(line), START).1;
+    let taken = |items: &str| {
+        words(items).into_iter().map(|item| Taken { key: "q".into(), item }).collect::<Vec<_>>()
+    };
+    assert_eq!(effects("blpop p q 0").blocked_on, words("p q"));
+    assert_eq!(effects("blmpop 0 2 p q left").blocked_on, words("p q"));
+    assert_eq!(effects("blmove q p left left 0").blocked_on, words("q"));
+    assert_eq!(effects("lpop q"), Effects::default());
+    assert_eq!(effects("rpush q 1 2 3 4 5 6 7").ready, words("q"));
+    assert_eq!(effects("lpop q").taken, taken("1"));
+    assert_eq!(effects("rpop q 2").taken, taken("7 6"));
+    assert_eq!(effects("blpop p q 0").taken, taken("2"));
+    assert_eq!(effects("blmpop 0 2 p q left count 2").taken, taken("3 4"));
+    assert_eq!(effects("brpoplpush q p 0"), Effects { ready: words("p"), ..Effects::default() });
+}
+
+#[test]
+fn a_scan_crosses_shards_and_returns_lasting_keys_once_despite_churn() {
+    let mut shards: Vec<_> =
+        (0..3).map(|shard| Keyspace::new(cluster::slots_of(shard, 3))).collect();
+    let write = |shards: &mut [Keyspace], line: String| {
+        run(&mut shards[cluster::shard_of(cluster::slot_of(&words(&line)[1]), 3)], &line, START)
+    };
+    let lasting: Vec<_> = (0..2000).map(|n| format!("{{{}}}stay{n}", n % 7)).collect();
+    lasting.iter().for_each(|key| _ = write(&mut shards, format!("set {key} 1")));
+    let (mut args, mut found) = (words("scan 0 match *stay*"), Vec::new());
+    for round in 0.. {
+        write(&mut shards, format!("set {{{}}}go{round} 1", round % 7));
+        write(&mut shards, format!("del {{{}}}go{}", round / 2 % 7, round / 2));
+        let shard = cluster::shard_of(keyspace::cursor_slot(&args).unwrap(), 3);
+        let Reply::Array(page) = execute(&mut shards[shard], &args, START).0 else { panic!() };
+        let [Reply::Bulk(cursor), Reply::Array(keys)] = &page[..] else { panic!() };
+        found.extend_from_slice(keys);
+        args[1] = cursor.clone();
+        if cursor == "0" {
+            break;
+        }
+    }
+    assert_eq!(found.len(), lasting.len());
+    assert!(lasting.iter().all(|key| found.contains(&Reply::bulk(key))));
+}
+
+#[test]
+fn random_fields_are_fair_and_distinct() {
+    let mut keyspace = whole();
+    (0..200).for_each(|n| _ = run(&mut keyspace, &format!("hset h {n} v"), START));
+    let mut draw = |line| {
+        let Reply::Array(fields) = run(&mut keyspace, line, START) else { panic!() };
+        (0..200).map(move |n| fields.iter().filter(|f| **f == Reply::bulk(n.to_string())).count())
+    };
+    assert!(draw("hrandfield h -20000").all(|times| (55..145).contains(&times)));
+    assert_eq!(draw("hrandfield h 150").filter(|times| *times == 1).count(), 150);
+}
+
+#[test]
+fn small_requests_cannot_cost_much() {
+    let mut keyspace = whole();
+    run(&mut keyspace, "setrange big 16777215 x", START);
+    run(&mut keyspace, "hset h f v", START);
+    run(&mut keyspace, &format!("set {} 1", "a".repeat(100_000)), START);
+    let item = "i".repeat(1 << 20);
+    (0..130).for_each(|_| _ = run(&mut keyspace, &format!("rpush q {item}"), START));
+    let before = keyspace.used_bytes();
+    for line in [
+        "append big x",
+        "setrange other 9223372036854775807 x",
+        "hrandfield h -9223372036854775807",
+        "lcs big big",
+        "mget big big big big big big big big big",
+        "lrange q 0 -1",
+        "lpop q 1000",
+        &format!("keys *{}b", "a".repeat(5000)),
+    ] {
+        assert!(run(&mut keyspace, line, START).is_error(), "{line}");
+    }
+    assert_eq!(keyspace.used_bytes(), before);
+    assert_eq!(
+        run(&mut keyspace, &format!("keys {}b", "a*".repeat(40)), START),
+        Reply::Array(vec![])
+    );
+}
+
+#[test]
+fn a_command_with_another_shards_key_changes_nothing() {
+    let slot = cluster::slot_of(b"a");
+    let mut keyspace = Keyspace::new(slot..slot + 1);
+    run(&mut keyspace, "rpush a 1", START);
+    let before = summary(&keyspace, slot);
+    for line in ["mset a 1 b 2", "del a b", "lmove a b left left", "rename a b", "get b"] {
+        let reply = run(&mut keyspace, line, START + 1);
+        assert!(matches!(&reply, Reply::Error(text) if text.starts_with("CROSSSLOT")), "{line}");
+        assert_eq!(summary(&keyspace, slot), before, "{line}");
+    }
+}
+
+#[test]
+fn nothing_stored_keeps_the_request_alive() {
+    let request = Bytes::from(vec![b'x'; 10_000]);
+    let mut keyspace = whole();
+    for line in ["set V V px 9", "rename V l", "append s V", "rpush q V", "hset h V V"] {
+        let fill = |word: Bytes| if word == "V" { request.slice(..5000) } else { word };
+        let args: Vec<_> = words(line).into_iter().map(fill).collect();
+        assert!(!execute(&mut keyspace, &args, START).0.is_error());
+    }
+    assert!(request.is_unique());
+}
+
+#[test]
+fn every_command_is_found_in_any_case() {
+    for command in commands() {
+        assert_eq!(lookup(command.name.to_uppercase().as_bytes()).unwrap().name, command.name);
+    }
+    assert!(["", "g", "gets", "sadd"].iter().all(|name| lookup(name.as_bytes()).is_none()));
+}

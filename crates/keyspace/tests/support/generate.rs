@@ -1,0 +1,190 @@
+//! Random commands, grown from the syntax in the command table, so that a new row is tested
+//! without anyone remembering to. One in six is then damaged, to reach the error paths.
+
+use super::keyspace::{Command, Group, commands};
+use bytes::Bytes;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const EDGES: &str = "9223372036854775807 -9223372036854775808 -9223372036854775807 \
+    9223372036854775808 4611686018427387904 -4611686018427387904 4294967296 -0 +1 01 1.0 x";
+const FLOATS: &str = "0.1 0.2 -0.3 10.5 5.0e3 1e-18 -1e-18 6e-18 1e20 1.5e300 1e4932 1e5000 1e-5000 \
+    .5 5. inf -Infinity nan 1e 3.14159265358979323846 -0.0 123456789.123456789";
+const WORDS: &str = "nx XX gt LT get keepttl persist left RIGHT before count rank maxlen match \
+    withvalues replace db idx len minmatchlen async samples";
+const PATTERNS: &str = r"* *1 *[0-2] *[^1] ?? f* f?* *\1 *[2-0] *[ *[] *[1\] \ **s** *s*1 *[a-]";
+
+pub struct Generator {
+    pub rng: ChaCha8Rng,
+    /// Starts every key. A `{tag}` keeps them in one slot.
+    prefix: String,
+    /// Whether lifetimes may be short enough to end during a test.
+    brief_lives: bool,
+    lifetimes: u64,
+}
+
+impl Generator {
+    pub fn new(seed: u64, prefix: &str, brief_lives: bool) -> Self {
+        let rng = ChaCha8Rng::seed_from_u64(seed);
+        Generator { rng, prefix: prefix.into(), brief_lives, lifetimes: 0 }
+    }
+
+    pub fn keys(&self) -> Vec<String> {
+        let key =
+            |number: usize| format!("{}{}{}", self.prefix, &"slh"[number / 3..][..1], number % 3);
+        (0..9).map(key).collect()
+    }
+
+    pub fn command(&mut self) -> (&'static Command, Vec<Bytes>) {
+        let command = loop {
+            let command = commands().choose(&mut self.rng).unwrap();
+            let weight = match command.name {
+                "flushall" | "flushdb" => 0.002,
+                "lpush" | "rpush" | "hset" | "set" => 1.0,
+                "del" | "unlink" | "ltrim" | "rename" => 0.05,
+                _ => 0.2,
+            };
+            if self.rng.random_bool(weight) {
+                break command;
+            }
+        };
+        let spaced = command.syntax.replace('[', "[ ").replace(']', " ]");
+        let spaced = spaced.replace('<', "< ").replace('>', " >");
+        let mut args =
+            vec![if self.rng.random() { command.name.into() } else { command.name.to_uppercase() }];
+        self.expand(command, &spaced.split_whitespace().collect::<Vec<_>>(), &mut args);
+        if let Some(at) = args.iter().position(|arg| arg == "numkeys") {
+            args[at] = args.iter().filter(|arg| self.keys().contains(arg)).count().to_string();
+        }
+        if self.rng.random_ratio(1, 6) {
+            self.damage(command, &mut args);
+        }
+        (command, args.into_iter().map(Bytes::from).collect())
+    }
+
+    fn expand(&mut self, command: &Command, mut tokens: &[&str], args: &mut Vec<String>) {
+        while let [token, rest @ ..] = tokens {
+            tokens = rest;
+            if !matches!(*token, "[" | "<") {
+                args.extend((*token != "...").then(|| self.argument(command, token)));
+                continue;
+            }
+            let mut depth = 1;
+            let close = rest.iter().position(|token| {
+                depth +=
+                    i32::from(matches!(*token, "[" | "<")) - i32::from(matches!(*token, "]" | ">"));
+                depth == 0
+            });
+            let inner = &rest[..close.expect("balanced syntax")];
+            tokens = &rest[inner.len() + 1..];
+            let times = match (*token, inner) {
+                ("<", _) => 1,
+                (_, ["field" | "item", .., "..."]) if self.rng.random_ratio(1, 40) => 300,
+                (_, [.., "..."]) => self.rng.random_range(0..4),
+                _ => self.rng.random_range(0..2),
+            };
+            let choices: Vec<_> = inner.split(|token| *token == "|").collect();
+            for _ in 0..times {
+                let choice = *choices.choose(&mut self.rng).unwrap();
+                self.expand(command, choice, args);
+            }
+        }
+    }
+
+    fn argument(&mut self, command: &Command, placeholder: &str) -> String {
+        match placeholder {
+            "key" | "key1" | "key2" | "newkey" | "source" | "destination" => {
+                self.key(command.group)
+            }
+            "value" | "item" | "pivot" => self.value(),
+            "field" if self.rng.random() => format!("f{}", self.rng.random_range(0..400)),
+            "field" => self.pick("f0 f1 f2 f3"),
+            "increment" if command.name.ends_with("float") && self.rng.random() => {
+                self.pick(FLOATS)
+            }
+            "seconds" | "ms" | "unix-seconds" | "unix-ms" => self.lifetime(placeholder),
+            "timeout" => self.pick("0 1 0.01 0.01 2.5 -1 -0.5 x 1e30 inf"),
+            "pattern" => self.pick(PATTERNS),
+            "type" => self.pick("string LIST hash zset"),
+            "cursor" => "0".into(),
+            "0" => self.pick("0 0 0 -1 99 x 4294967296"),
+            "increment" | "decrement" | "start" | "end" | "stop" | "offset" | "index" | "count"
+            | "rank" | "length" => self.integer(),
+            keyword => {
+                assert!(keyword == "numkeys" || keyword == keyword.to_uppercase(), "{keyword}?");
+                keyword.into()
+            }
+        }
+    }
+
+    fn pick(&mut self, words: &str) -> String {
+        words.split(' ').collect::<Vec<_>>().choose(&mut self.rng).unwrap().to_string()
+    }
+
+    /// Usually a key of the command's own type.
+    pub fn key(&mut self, group: Group) -> String {
+        let range = match group {
+            _ if self.rng.random_ratio(1, 12) => 0..9,
+            Group::String => 0..3,
+            Group::List => 3..6,
+            Group::Hash => 6..9,
+            Group::Key => 0..9,
+        };
+        self.keys().swap_remove(self.rng.random_range(range))
+    }
+
+    fn integer(&mut self) -> String {
+        match self.rng.random_range(0..12) {
+            0 => self.pick(EDGES).replace("4294967296", "99999999999"),
+            1 => self.rng.random_range(-400..400).to_string(),
+            _ => self.rng.random_range(-4..6).to_string(),
+        }
+    }
+
+    fn value(&mut self) -> String {
+        match self.rng.random_range(0..20) {
+            0 => self
+                .pick("a \r\n é")
+                .repeat(*[0, 254, 255, 1024, 1500].choose(&mut self.rng).unwrap()),
+            1 => self.pick(FLOATS),
+            2..6 => (0..self.rng.random_range(0..12)).map(|_| self.pick("a b c")).collect(),
+            6..10 => self.integer(),
+            _ => self.pick("a b 1"),
+        }
+    }
+
+    /// Relative lifetimes lie hours apart, so that `GT` and `LT` never hang on the clock.
+    fn lifetime(&mut self, unit: &str) -> String {
+        self.lifetimes += 1;
+        let hours = 1000 + self.lifetimes * 7919 % 100_003;
+        match (unit, self.rng.random_range(0..10)) {
+            (_, 0) => self.pick("0 -1 -100 x 9223372036854775807 -9223372036854775808"),
+            ("ms", 1..8) if self.brief_lives => self.rng.random_range(1..200).to_string(),
+            ("seconds", _) => (hours * 3600).to_string(),
+            ("ms", _) => (hours * 3_600_000).to_string(),
+            ("unix-seconds", _) => {
+                self.pick("1 9000000000 9000000001 9223372036854775 9223372036854776")
+            }
+            _ => self.pick("1 9000000000000 9000000000499 9000000000500 9000000001000"),
+        }
+    }
+
+    fn damage(&mut self, command: &Command, args: &mut Vec<String>) {
+        let at = self.rng.random_range(1..=args.len());
+        // A small number in a lifetime's place would make the outcome hang on the clock.
+        let timed = command.syntax.contains("seconds") || command.syntax.contains("ms");
+        let stray = match self.rng.random_range(0..3) {
+            0 if !timed || self.brief_lives => self.integer(),
+            1 => self.key(Group::Key),
+            _ => self.pick(WORDS),
+        };
+        let shifts_values = timed && !self.brief_lives && command.name.ends_with("setex");
+        match self.rng.random_range(0..4) {
+            0 => args.truncate(at),
+            1 if at < args.len() && !shifts_values => drop(args.remove(at)),
+            2 if at < args.len() => args[at] = stray,
+            _ => args.insert(at, stray),
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! A real Redis to compare with, and the comparison.
+
+use bytes::Bytes;
+use resp::{Protocol, Reply, encode_command};
+use std::io::{Read, Write};
+use std::os::unix::net::UnixStream;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+/// Anything that answers commands, with its reply as a client would decode it.
+pub trait Server {
+    fn call(&mut self, args: &[Bytes]) -> Reply;
+
+    fn say(&mut self, words: &[&str]) -> Reply {
+        self.call(&words.iter().map(|word| Bytes::from(word.to_string())).collect::<Vec<_>>())
+    }
+}
+
+pub struct Connection<S> {
+    stream: S,
+    input: Vec<u8>,
+}
+
+impl<S: Read + Write> Connection<S> {
+    pub fn new(stream: S, protocol: Protocol) -> Self {
+        let mut connection = Connection { stream, input: Vec::new() };
+        if protocol == Protocol::Resp3 {
+            assert!(matches!(connection.say(&["HELLO", "3"]), Reply::Map(_)));
+        }
+        connection
+    }
+}
+
+impl<S: Read + Write> Server for Connection<S> {
+    fn call(&mut self, args: &[Bytes]) -> Reply {
+        let mut request = Vec::new();
+        encode_command(args, &mut request);
+        self.stream.write_all(&request).unwrap();
+        let mut buffer = [0; 1 << 14];
+        loop {
+            if let Some((reply, used)) = Reply::decode(&self.input).unwrap() {
+                self.input.drain(..used);
+                return reply;
+            }
+            match self.stream.read(&mut buffer) {
+                Ok(read @ 1..) => self.input.extend_from_slice(&buffer[..read]),
+                other => panic!("no reply to {args:?}: {other:?}"),
+            }
+        }
+    }
+}
+
+pub struct Redis {
+    process: Child,
+    folder: tempfile::TempDir,
+}
+
+impl Redis {
+    pub fn start() -> Redis {
+        let folder = tempfile::tempdir().unwrap();
+        let process = Command::new("redis-server")
+            .args(["--port", "0", "--save", "", "--databases", "1", "--hz", "200"])
+            .args(["--proto-max-bulk-len", "16mb", "--unixsocket", "socket"])
+            .current_dir(&folder)
+            .stdout(Stdio::null())
+            .spawn()
+            .expect("this test needs redis-server 7.0, which scripts/test installs");
+        Redis { process, folder }
+    }
+
+    pub fn connect(&self, protocol: Protocol) -> Connection<UnixStream> {
+        for _ in 0..3000 {
+            match UnixStream::connect(self.folder.path().join("socket")) {
+                Ok(stream) => {
+                    stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+                    return Connection::new(stream, protocol);
+                }
+                Err(_) => std::thread::sleep(Duration::from_millis(10)),
+            }
+        }
+        panic!("redis-server did not start");
+    }
+}
+
+impl Drop for Redis {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+pub fn name_of(args: &[Bytes]) -> String {
+    String::from_utf8_lossy(&args[0]).to_lowercase()
+}
+
+/// Whether Redis can be asked this. It would build a reply of any size for `HRANDFIELD`, and it
+/// overflows when it negates the lowest `RANK` of `LPOS`.
+pub fn is_safe_for_redis(args: &[Bytes]) -> bool {
+    if name_of(args) == "lpos" {
+        return !args.contains(&i64::MIN.to_string().into());
+    }
+    let count = args.get(2).and_then(|count| resp::parse_integer(count));
+    name_of(args) != "hrandfield" || !count.is_some_and(|count| count < -1000 && count > i64::MIN)
+}
+
+/// Calls a command. A scan is followed to its end, since only the whole of it can be compared.
+pub fn call_whole(server: &mut impl Server, args: &[Bytes]) -> Reply {
+    let cursor_at = match name_of(args).as_str() {
+        "scan" => 1,
+        "hscan" => 2,
+        _ => return server.call(args),
+    };
+    let (mut args, mut all) = (args.to_vec(), Vec::new());
+    if let Some(cursor) = args.get_mut(cursor_at).filter(|cursor| {
+        cursor.iter().any(u8::is_ascii_digit)
+            && cursor.len() < 21
+            && !cursor.iter().any(u8::is_ascii_alphabetic)
+    }) {
+        *cursor = "0".into();
+    }
+    loop {
+        let reply = server.call(&args);
+        let Reply::Array(parts) = &reply else { return reply };
+        let [Reply::Bulk(cursor), Reply::Array(items)] = &parts[..] else { return reply };
+        all.extend_from_slice(items);
+        if cursor == "0" {
+            return Reply::Array(all);
+        }
+        args[cursor_at] = cursor.clone();
+    }
+}
+
+/// Whether two replies agree, apart from what Redis itself leaves open: order, chance, the clock
+/// and the size of its own structures.
+pub fn agree(args: &[Bytes], theirs: &Reply, ours: &Reply) -> bool {
+    match (name_of(args).as_str(), theirs, ours) {
+        _ if theirs == ours => true,
+        ("ttl" | "expiretime", Reply::Integer(a @ 0..), Reply::Integer(b @ 0..)) => {
+            !(9_000_000_000..9_000_000_002).contains(a) && a.abs_diff(*b) < 60
+        }
+        ("pttl" | "pexpiretime", Reply::Integer(a @ 0..), Reply::Integer(b @ 0..)) => {
+            a.abs_diff(*b) < 60_000
+        }
+        ("keys" | "scan" | "hkeys" | "hvals", Reply::Array(a), Reply::Array(b)) => {
+            sorted(a.iter()) == sorted(b.iter())
+        }
+        ("hgetall" | "hscan", Reply::Array(a), Reply::Array(b)) => {
+            sorted(a.chunks(2)) == sorted(b.chunks(2))
+        }
+        ("hgetall", Reply::Map(a), Reply::Map(b)) => sorted(a.iter()) == sorted(b.iter()),
+        ("hrandfield" | "randomkey" | "memory", a, b) => same_shape(a, b),
+        _ => false,
+    }
+}
+
+fn sorted(items: impl Iterator<Item = impl std::fmt::Debug>) -> Vec<String> {
+    let mut items: Vec<_> = items.map(|item| format!("{item:?}")).collect();
+    items.sort();
+    items
+}
+
+pub fn same_shape(a: &Reply, b: &Reply) -> bool {
+    match (a, b) {
+        (Reply::Bulk(_), Reply::Bulk(_)) | (Reply::Integer(_), Reply::Integer(_)) => true,
+        (Reply::Array(a), Reply::Array(b)) => {
+            a.len() == b.len() && a.iter().zip(b).all(|(a, b)| same_shape(a, b))
+        }
+        // We have only one of MEMORY's subcommands, and say so instead of pointing to HELP.
+        (Reply::Error(a), Reply::Error(b)) => a.split(". Try").next() == b.split(". Try").next(),
+        _ => a == b,
+    }
+}
+
+/// Sends a command to both, and panics if they disagree.
+pub fn compare(theirs: &mut impl Server, ours: &mut impl Server, args: &[Bytes]) -> Reply {
+    let (expected, got) = (call_whole(theirs, args), call_whole(ours, args));
+    assert!(agree(args, &expected, &got), "{args:?}\n  redis: {expected:?}\n   ours: {got:?}");
+    if name_of(args) == "set" && args.len() > 1 {
+        // Redis counts a key that was set to expire in the past until something looks at it.
+        theirs.call(&["exists".into(), args[1].clone()]);
+    }
+    got
+}
+
+/// Compares everything that the keys hold.
+pub fn compare_state(theirs: &mut impl Server, ours: &mut impl Server, keys: &[String]) {
+    for key in keys {
+        for words in ["get", "lrange 0 -1", "hgetall", "pexpiretime"] {
+            let mut args: Vec<Bytes> = words.split(' ').map(Bytes::from).collect();
+            args.insert(1, key.clone().into());
+            compare(theirs, ours, &args);
+        }
+    }
+}
