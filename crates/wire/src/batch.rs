@@ -1,0 +1,158 @@
+//! A gateway's writes to one shard, and what became of them.
+
+use bytes::Bytes;
+use prost::Message;
+
+use crate::Time;
+
+/// Stands in [`Batch::slots`] for an op that may change any key.
+pub const WHOLE_SHARD: u32 = u32::MAX;
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Batch {
+    #[prost(fixed64, tag = "1")]
+    pub session: u64,
+    /// The gateway's node, for the ledger to name.
+    #[prost(bytes = "bytes", tag = "2")]
+    pub node: Bytes,
+    /// The place in the session, from 1. A batch with no ops has 0, and may be lost or repeated.
+    #[prost(uint64, tag = "3")]
+    pub seq: u64,
+    /// The gateway has given up on every unapplied batch below this one.
+    #[prost(uint64, tag = "4")]
+    pub base: u64,
+    /// Rises each time that the gateway sends its open batches again. A later copy may have ops
+    /// blanked out, so an earlier copy of its successor must not be applied after it.
+    #[prost(uint64, tag = "5")]
+    pub attempt: u64,
+    /// Different in every copy of every batch of the session, and rising.
+    #[prost(uint64, tag = "6")]
+    pub serial: u64,
+    /// When the first copy was sent. Tells a new session from one that has been forgotten.
+    #[prost(fixed64, tag = "7")]
+    pub born: Time,
+    /// This copy is void if it is ordered later.
+    #[prost(fixed64, tag = "8")]
+    pub deadline: Time,
+    /// The gateway has every [`Outcomes`] up to this number.
+    #[prost(uint64, tag = "9")]
+    pub received: u64,
+    /// Encoded [`crate::Op`]s. An empty one is a blank: it keeps its place and does nothing.
+    #[prost(bytes = "bytes", repeated, tag = "10")]
+    pub ops: Vec<Bytes>,
+    /// The slots that the ops may change, so that reads of other slots need not wait for them.
+    #[prost(uint32, repeated, tag = "11")]
+    pub slots: Vec<u32>,
+    #[prost(message, optional, tag = "12")]
+    pub settlement: Option<Settlement>,
+    #[prost(message, repeated, tag = "13")]
+    pub cancels: Vec<Cancel>,
+}
+
+/// An op's name within its session.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Message)]
+pub struct OpId {
+    #[prost(uint64, tag = "1")]
+    pub seq: u64,
+    #[prost(uint32, tag = "2")]
+    pub index: u32,
+}
+
+/// Ends the wait of a parked pop, if it still waits.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Cancel {
+    #[prost(message, required, tag = "1")]
+    pub op: OpId,
+    /// Its client is still there and gets nil. Otherwise the pop never happened.
+    #[prost(bool, tag = "2")]
+    pub timed_out: bool,
+}
+
+/// Names a reply that carries popped items, by its place in the session's [`Outcomes`].
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Message)]
+pub struct ReceiptId {
+    #[prost(uint64, tag = "1")]
+    pub number: u64,
+    #[prost(uint32, tag = "2")]
+    pub position: u32,
+}
+
+/// Says which popped items reached their clients: all in outcomes up to `through`, but for those
+/// named here.
+#[derive(Clone, PartialEq, Message)]
+pub struct Settlement {
+    #[prost(uint64, tag = "1")]
+    pub through: u64,
+    /// Not known yet.
+    #[prost(message, repeated, tag = "2")]
+    pub undecided: Vec<ReceiptId>,
+    /// Never to be confirmed.
+    #[prost(message, repeated, tag = "3")]
+    pub doubts: Vec<Doubt>,
+}
+
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Doubt {
+    #[prost(message, required, tag = "1")]
+    pub receipt: ReceiptId,
+    /// The reply was never sent.
+    #[prost(bool, tag = "2")]
+    pub undelivered: bool,
+}
+
+/// What became of consecutive ops of one batch.
+#[derive(Clone, PartialEq, Message)]
+pub struct Outcomes {
+    /// The place in the session's outbox, from 1.
+    #[prost(uint64, tag = "1")]
+    pub number: u64,
+    #[prost(message, required, tag = "2")]
+    pub first: OpId,
+    #[prost(fixed64, tag = "3")]
+    pub time: Time,
+    /// One [`Outcome::code`] for each op.
+    #[prost(uint64, repeated, tag = "4")]
+    pub codes: Vec<u64>,
+    /// Their replies, end to end.
+    #[prost(bytes = "bytes", tag = "5")]
+    pub replies: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Replied,
+    /// Replied with popped items, whose delivery the gateway must settle.
+    Took,
+    /// It waits for a push. Another outcome will follow.
+    Parked,
+    /// It did nothing, and never will.
+    Void,
+}
+
+impl Outcome {
+    const ALL: [Outcome; 4] = [Outcome::Replied, Outcome::Took, Outcome::Parked, Outcome::Void];
+
+    /// Packs the outcome with the length of its reply.
+    pub fn code(self, reply_bytes: usize) -> u64 {
+        (reply_bytes as u64) << 2 | self as u64
+    }
+}
+
+impl Outcomes {
+    /// Whether the codes describe exactly the replies. [`Outcomes::iter`] needs that.
+    pub fn is_sound(&self) -> bool {
+        let total = self.codes.iter().try_fold(0u64, |sum, code| sum.checked_add(code >> 2));
+        total == Some(self.replies.len() as u64)
+            && u32::try_from(self.first.index as usize + self.codes.len()).is_ok()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (OpId, Outcome, Bytes)> {
+        let mut end = 0;
+        self.codes.iter().zip(self.first.index..).map(move |(code, index)| {
+            let start = end;
+            end += (code >> 2) as usize;
+            let outcome = Outcome::ALL[(code & 3) as usize];
+            (OpId { seq: self.first.seq, index }, outcome, self.replies.slice(start..end))
+        })
+    }
+}

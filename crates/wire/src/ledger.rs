@@ -1,0 +1,59 @@
+//! The commands on a list's unclaimed ledger. The gateway parses them to route them, and the
+//! replica to run them.
+
+use bytes::Bytes;
+use resp::{Reply, parse_integer};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum LedgerCommand<'a> {
+    /// `WB.UNCLAIMED key [count]`
+    List { key: &'a Bytes, count: usize },
+    /// `WB.REQUEUE key id [LEFT|RIGHT]`
+    Requeue { key: &'a Bytes, id: u64, left: bool },
+    /// `WB.DROP key id`
+    Drop { key: &'a Bytes, id: u64 },
+}
+
+impl<'a> LedgerCommand<'a> {
+    /// `None` if the name is not one of ours.
+    pub fn parse(args: &'a [Bytes]) -> Option<Result<Self, Reply>> {
+        let name = ["wb.unclaimed", "wb.requeue", "wb.drop"]
+            .into_iter()
+            .find(|name| args[0].eq_ignore_ascii_case(name.as_bytes()))?;
+        Some(Self::parse_arguments(name, &args[1..]))
+    }
+
+    fn parse_arguments(name: &str, args: &'a [Bytes]) -> Result<Self, Reply> {
+        Ok(match (name, args) {
+            ("wb.unclaimed", [key]) => Self::List { key, count: usize::MAX },
+            ("wb.unclaimed", [key, count]) => Self::List { key, count: number(count)? as usize },
+            ("wb.requeue", [key, id]) => Self::Requeue { key, id: number(id)?, left: true },
+            ("wb.requeue", [key, id, end]) => {
+                let left = end.eq_ignore_ascii_case(b"left");
+                if !left && !end.eq_ignore_ascii_case(b"right") {
+                    return Err(Reply::error("ERR syntax error"));
+                }
+                Self::Requeue { key, id: number(id)?, left }
+            }
+            ("wb.drop", [key, id]) => Self::Drop { key, id: number(id)? },
+            _ => {
+                let text = format!("ERR wrong number of arguments for '{name}' command");
+                return Err(Reply::error(text));
+            }
+        })
+    }
+
+    pub fn key(&self) -> &'a Bytes {
+        let (Self::List { key, .. } | Self::Requeue { key, .. } | Self::Drop { key, .. }) = self;
+        key
+    }
+
+    pub fn is_write(&self) -> bool {
+        !matches!(self, Self::List { .. })
+    }
+}
+
+fn number(text: &[u8]) -> Result<u64, Reply> {
+    let number = parse_integer(text).and_then(|number| u64::try_from(number).ok());
+    number.ok_or(Reply::error("ERR value is not an integer or out of range"))
+}

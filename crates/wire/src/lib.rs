@@ -1,0 +1,54 @@
+//! What a gateway and a replica say to each other, and what a write looks like in the log.
+//!
+//! A link between the two delivers [`Request`]s one way and [`Response`]s the other, in order,
+//! until it breaks. Reads are answered by the replica alone. Writes travel in [`Batch`]es, which
+//! the replica puts in its lane unchanged, so every replica of the shard applies the same bytes.
+//!
+//! A gateway has one *session* with each shard. Its batches are numbered, and the shard applies
+//! each number once and in order, whichever lanes its copies arrive through. Their [`Outcomes`]
+//! are numbered too, and are part of the replicated state until the gateway has them. A gateway
+//! can therefore move to another replica at any moment and send everything again.
+
+mod batch;
+mod ledger;
+mod message;
+mod op;
+
+pub use batch::{
+    Batch, Cancel, Doubt, OpId, Outcome, Outcomes, ReceiptId, Settlement, WHOLE_SHARD,
+};
+pub use ledger::LedgerCommand;
+pub use message::{Answer, Attach, Read, Request, Reservation, Reserve, Response, Status, Submit};
+pub use op::{Once, Op, Watch};
+
+use std::time::Duration;
+
+/// Order time: nanoseconds since the Unix epoch, on a shard's hybrid logical clock.
+pub type Time = u64;
+
+/// How long a session's parked pops keep their place after its last batch.
+pub const WAITER_LEASE: Duration = Duration::from_secs(2);
+
+/// How long a shard remembers a silent session, and so how long a batch may be sent again.
+pub const SESSION_LIFE: Duration = Duration::from_secs(3600);
+
+/// How long a shard remembers the reply to a `WB.ONCE`.
+pub const ONCE_WINDOW: Duration = Duration::from_secs(300);
+
+/// How long past its lead a replica holds its promises back for a [`Reserve`].
+pub const RESERVATION_LIFE: Duration = Duration::from_millis(60);
+
+/// A duration in the unit of [`Time`].
+pub const fn span(duration: Duration) -> Time {
+    let nanos = duration.as_nanos();
+    if nanos > u64::MAX as u128 { u64::MAX } else { nanos as u64 }
+}
+
+/// Bytes that no gateway or replica of this version would have sent.
+#[derive(Debug, thiserror::Error)]
+pub enum Malformed {
+    #[error("malformed message: {0}")]
+    Encoding(#[from] prost::DecodeError),
+    #[error("malformed message: {0}")]
+    Content(&'static str),
+}

@@ -1,0 +1,170 @@
+//! The messages on a link between a gateway and a replica.
+
+use bytes::Bytes;
+use prost::{Message, Oneof};
+
+use crate::{Batch, Malformed, Outcomes, Time};
+
+/// From a gateway to a replica.
+#[derive(Clone, PartialEq, Oneof)]
+pub enum Request {
+    #[prost(message, tag = "1")]
+    Read(Read),
+    #[prost(message, tag = "2")]
+    Submit(Submit),
+    #[prost(message, tag = "3")]
+    Attach(Attach),
+    /// Stop sending this link's session its outcomes.
+    #[prost(message, tag = "4")]
+    Detach(()),
+    #[prost(message, tag = "5")]
+    Reserve(Reserve),
+    /// Ends this link's reservation.
+    #[prost(message, tag = "6")]
+    Release(()),
+    /// Asks for a [`Response::Pong`].
+    #[prost(message, tag = "7")]
+    Ping(()),
+}
+
+/// From a replica to a gateway.
+#[derive(Clone, PartialEq, Oneof)]
+pub enum Response {
+    #[prost(message, tag = "1")]
+    Answer(Answer),
+    /// The read with this id cannot be answered here without breaking a promise.
+    #[prost(uint64, tag = "2")]
+    Unanswerable(u64),
+    #[prost(message, tag = "3")]
+    Outcomes(Outcomes),
+    /// The batch with this serial was not applied. Another copy may have been.
+    #[prost(uint64, tag = "4")]
+    Rejected(u64),
+    /// The settlement in the batch with this serial was applied. Sent only if it had doubts or
+    /// travelled without ops.
+    #[prost(uint64, tag = "5")]
+    Settled(u64),
+    #[prost(message, tag = "6")]
+    Reserved(Reservation),
+    /// Sent when the link opens and whenever it changes.
+    #[prost(message, tag = "7")]
+    Status(Status),
+    #[prost(message, tag = "8")]
+    Pong(Status),
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Read {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+    /// The answer must include every write up to this time.
+    #[prost(fixed64, tag = "2")]
+    pub floor: Time,
+    /// It must also include every write that was committed this many nanoseconds ago.
+    #[prost(uint64, optional, tag = "3")]
+    pub age: Option<u64>,
+    /// An encoded [`crate::Op`].
+    #[prost(bytes = "bytes", tag = "4")]
+    pub op: Bytes,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Answer {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+    /// The reply holds at every time from `stamp` to `valid_until`.
+    #[prost(fixed64, tag = "2")]
+    pub stamp: Time,
+    #[prost(fixed64, tag = "3")]
+    pub valid_until: Time,
+    /// In the protocol version that the op asked for.
+    #[prost(bytes = "bytes", tag = "4")]
+    pub reply: Bytes,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Submit {
+    #[prost(message, required, tag = "1")]
+    pub batch: Batch,
+    /// The batch must be ordered above this time.
+    #[prost(fixed64, tag = "2")]
+    pub floor: Time,
+    /// Part of a run: the batch is ordered at exactly this time, under the link's reservation.
+    #[prost(fixed64, optional, tag = "3")]
+    pub at: Option<Time>,
+}
+
+/// Asks for a session's outcomes, from the one after `received`.
+#[derive(Clone, PartialEq, Message)]
+pub struct Attach {
+    #[prost(fixed64, tag = "1")]
+    pub session: u64,
+    #[prost(uint64, tag = "2")]
+    pub received: u64,
+}
+
+/// Asks a replica to keep its lane able to take any time above the one that it answers with.
+#[derive(Clone, PartialEq, Message)]
+pub struct Reserve {
+    #[prost(uint64, tag = "1")]
+    pub round: u64,
+    /// Nanoseconds that the gateway expects to need. Nobody else waits during them.
+    #[prost(uint64, tag = "2")]
+    pub lead: u64,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Reservation {
+    #[prost(uint64, tag = "1")]
+    pub round: u64,
+    /// Also at or above the time of every batch that came earlier on this link.
+    #[prost(fixed64, tag = "2")]
+    pub time: Time,
+}
+
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Status {
+    /// It has started and holds a state that it may read from.
+    #[prost(bool, tag = "1")]
+    pub serving: bool,
+    /// The term in which it takes batches. When that ends, uncommitted ones may be gone.
+    #[prost(uint64, optional, tag = "2")]
+    pub term: Option<u64>,
+    /// It is about to stop, and would like its gateways to move on.
+    #[prost(bool, tag = "3")]
+    pub leaving: bool,
+    /// The shard is at its memory limit.
+    #[prost(bool, tag = "4")]
+    pub full: bool,
+    #[prost(fixed64, tag = "5")]
+    pub clock: Time,
+    /// Its wall clock, capped by those of its peers.
+    #[prost(fixed64, tag = "6")]
+    pub wall: Time,
+}
+
+#[derive(Message)]
+struct RequestFrame {
+    #[prost(oneof = "Request", tags = "1, 2, 3, 4, 5, 6, 7")]
+    request: Option<Request>,
+}
+
+#[derive(Message)]
+struct ResponseFrame {
+    #[prost(oneof = "Response", tags = "1, 2, 3, 4, 5, 6, 7, 8")]
+    response: Option<Response>,
+}
+
+impl Request {
+    /// The inverse of [`Request::encode`].
+    pub fn decode(bytes: Bytes) -> Result<Request, Malformed> {
+        RequestFrame::decode(bytes)?.request.ok_or(Malformed::Content("unknown request"))
+    }
+}
+
+impl Response {
+    /// The inverse of [`Response::encode`].
+    pub fn decode(bytes: Bytes) -> Result<Response, Malformed> {
+        ResponseFrame::decode(bytes)?.response.ok_or(Malformed::Content("unknown response"))
+    }
+}

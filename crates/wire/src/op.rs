@@ -1,0 +1,199 @@
+//! One command or transaction, as it is logged: what the client asked for, never its result.
+//!
+//! Every replica decodes every op, a million a second on a hot list, so the form is a tag byte
+//! and length-prefixed strings that decode without allocating. A new kind of op takes a new tag.
+
+use bytes::{Buf, Bytes};
+use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
+use resp::{Args, Protocol};
+
+use crate::{Malformed, Time};
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Op {
+    Command(Args),
+    /// `MULTI` to `EXEC`.
+    Transaction {
+        watches: Vec<Watch>,
+        commands: Vec<Args>,
+    },
+    /// `WB.ONCE`.
+    Once(Once, Args),
+    /// Ties a `WB.ONCE` id to its command in the id's own shard, when the keys are in another.
+    Claim(Once),
+    /// `WATCH`: a read that answers with the key's stamp alone.
+    Stamp(Bytes),
+}
+
+/// A transaction is aborted if this key has changed since this stamp.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Watch {
+    pub key: Bytes,
+    pub stamp: Time,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Once {
+    /// The client's id, prefixed with its user.
+    pub id: Bytes,
+    /// Of the command, to notice an id that is used for another.
+    pub digest: Bytes,
+}
+
+const COMMAND: u8 = 0;
+const TRANSACTION: u8 = 1;
+const ONCE: u8 = 2;
+const CLAIM: u8 = 3;
+const STAMP: u8 = 4;
+const RESP3: u8 = 0x80;
+
+impl Op {
+    /// Encodes the op with the protocol version that its reply must have.
+    pub fn encode(&self, protocol: Protocol) -> Bytes {
+        let version = if protocol == Protocol::Resp3 { RESP3 } else { 0 };
+        let mut out = Vec::new();
+        match self {
+            Op::Command(args) => {
+                let strings = args.iter().map(|arg| length_bytes(arg.len()) + arg.len());
+                out.reserve_exact(1 + length_bytes(args.len()) + strings.sum::<usize>());
+                out.push(version | COMMAND);
+                put_args(args, &mut out);
+            }
+            Op::Transaction { watches, commands } => {
+                out.push(version | TRANSACTION);
+                encode_varint(watches.len() as u64, &mut out);
+                for watch in watches {
+                    put_string(&watch.key, &mut out);
+                    encode_varint(watch.stamp, &mut out);
+                }
+                encode_varint(commands.len() as u64, &mut out);
+                commands.iter().for_each(|args| put_args(args, &mut out));
+            }
+            Op::Once(once, args) => {
+                out.push(version | ONCE);
+                once.put(&mut out);
+                put_args(args, &mut out);
+            }
+            Op::Claim(once) => {
+                out.push(version | CLAIM);
+                once.put(&mut out);
+            }
+            Op::Stamp(key) => {
+                out.push(version | STAMP);
+                put_string(key, &mut out);
+            }
+        }
+        out.into()
+    }
+
+    /// The strings in the result are slices of `input`.
+    pub fn decode(mut input: Bytes) -> Result<(Op, Protocol), Malformed> {
+        let input = &mut input;
+        let tag = input.try_get_u8().map_err(|_| Malformed::Content("an empty op"))?;
+        let op = match tag & !RESP3 {
+            COMMAND => Op::Command(get_args(input)?),
+            TRANSACTION => {
+                let watches = get_list(input, |input| {
+                    Ok(Watch { key: get_string(input)?, stamp: decode_varint(input)? })
+                })?;
+                Op::Transaction { watches, commands: get_list(input, get_args)? }
+            }
+            ONCE => Op::Once(Once::get(input)?, get_args(input)?),
+            CLAIM => Op::Claim(Once::get(input)?),
+            STAMP => Op::Stamp(get_string(input)?),
+            _ => return Err(Malformed::Content("an unknown kind of op")),
+        };
+        if input.has_remaining() {
+            return Err(Malformed::Content("bytes after an op"));
+        }
+        Ok((op, if tag & RESP3 == 0 { Protocol::Resp2 } else { Protocol::Resp3 }))
+    }
+}
+
+impl Once {
+    fn put(&self, out: &mut Vec<u8>) {
+        put_string(&self.id, out);
+        put_string(&self.digest, out);
+    }
+
+    fn get(input: &mut Bytes) -> Result<Once, Malformed> {
+        Ok(Once { id: get_string(input)?, digest: get_string(input)? })
+    }
+}
+
+fn length_bytes(length: usize) -> usize {
+    encoded_len_varint(length as u64)
+}
+
+fn put_string(string: &[u8], out: &mut Vec<u8>) {
+    encode_varint(string.len() as u64, out);
+    out.extend_from_slice(string);
+}
+
+fn put_args(args: &[Bytes], out: &mut Vec<u8>) {
+    encode_varint(args.len() as u64, out);
+    args.iter().for_each(|arg| put_string(arg, out));
+}
+
+/// A count of bytes or of items. Each item takes at least a byte, so one bound serves both.
+fn get_length(input: &mut Bytes) -> Result<usize, Malformed> {
+    match usize::try_from(decode_varint(input)?) {
+        Ok(length) if length <= input.len() => Ok(length),
+        _ => Err(Malformed::Content("a length beyond the end of its op")),
+    }
+}
+
+fn get_string(input: &mut Bytes) -> Result<Bytes, Malformed> {
+    get_length(input).map(|length| input.split_to(length))
+}
+
+fn get_args(input: &mut Bytes) -> Result<Args, Malformed> {
+    let mut args = Args::new();
+    for _ in 0..get_length(input)? {
+        args.push(get_string(input)?);
+    }
+    if args.is_empty() { Err(Malformed::Content("a command with no name")) } else { Ok(args) }
+}
+
+fn get_list<T>(
+    input: &mut Bytes,
+    get: impl Fn(&mut Bytes) -> Result<T, Malformed>,
+) -> Result<Vec<T>, Malformed> {
+    (0..get_length(input)?).map(|_| get(input)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn samples() -> Vec<Op> {
+        let args: Args = ["rpush", "jobs", ""].into_iter().map(Bytes::from).collect();
+        let once = Once { id: "id".into(), digest: "digest".into() };
+        let watches = vec![Watch { key: "key".into(), stamp: u64::MAX }];
+        vec![
+            Op::Command(args.clone()),
+            Op::Transaction { watches, commands: vec![args.clone(), args.clone()] },
+            Op::Once(once.clone(), args),
+            Op::Claim(once),
+            Op::Stamp("key".into()),
+        ]
+    }
+
+    #[test]
+    fn every_kind_survives_a_round_trip() {
+        for op in samples() {
+            for protocol in [Protocol::Resp2, Protocol::Resp3] {
+                assert_eq!(Op::decode(op.encode(protocol)).unwrap(), (op.clone(), protocol));
+            }
+        }
+    }
+
+    #[test]
+    fn a_truncated_op_is_an_error() {
+        for whole in samples().iter().map(|op| op.encode(Protocol::Resp2)) {
+            for length in 0..whole.len() {
+                assert!(Op::decode(whole.slice(..length)).is_err());
+            }
+        }
+    }
+}
