@@ -1,0 +1,185 @@
+//! Gives batches their order times, and appends them to this replica's lane.
+//!
+//! Most batches take whatever time the clock shows. A pipeline that spans shards cannot: its
+//! writes must keep their order, so they all get one time, picked by the gateway. The gateway
+//! first *reserves* in each shard. From then on this lane promises nothing beyond the time that it
+//! answered, so that any later time is still free when the run arrives. Reservations overlap
+//! freely; each only makes the lane's promise trail by one round trip inside the region.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use order::{Now, Order, Time};
+use prost::Message;
+use wire::{Batch, Malformed, RESERVATION_LIFE, Submit, span};
+
+use crate::state::Payload;
+use crate::{Config, LinkId};
+
+/// Batches beyond this many bytes start another envelope, so that none holds up a link for long.
+const ENVELOPE_BYTES: usize = 1 << 20;
+
+/// Room for the writes that are in flight when a shard becomes full.
+const MEMORY_SLACK: usize = 32 << 20;
+
+const MAX_LEAD: Duration = Duration::from_secs(1);
+
+/// No honest floor is this far ahead, and the clock can never be brought back.
+const MAX_CLOCK_JUMP: Duration = Duration::from_secs(10 * 365 * 86_400);
+
+/// How soon to try again while the clock ceiling is on its way to disk.
+const CEILING_WAIT: Duration = Duration::from_millis(1);
+
+struct Reservation {
+    time: Time,
+    expires: Duration,
+}
+
+pub struct Intake {
+    interval: Duration,
+    memory_limit: Option<u64>,
+    /// The next envelope, which has no time yet.
+    unstamped: Option<Payload>,
+    unstamped_bytes: usize,
+    stamped: BTreeMap<Time, Payload>,
+    reservations: BTreeMap<LinkId, Reservation>,
+    next_append: Duration,
+}
+
+/// Lets a client's floor raise the clock, unless it is absurd.
+pub fn observe(now: Now, time: Time, order: &mut Order) -> Result<(), Malformed> {
+    let clock = order.clock(now);
+    if time > clock.saturating_add(span(MAX_CLOCK_JUMP)) {
+        return Err(Malformed::Content("a time that is years ahead"));
+    }
+    if time > clock {
+        order.observe(time);
+    }
+    Ok(())
+}
+
+impl Intake {
+    pub fn new(config: &Config) -> Intake {
+        let slack = config.max_memory / 8 + MEMORY_SLACK;
+        Intake {
+            interval: config.batch_interval,
+            memory_limit: config.max_memory.checked_add(slack).map(|limit| limit as u64),
+            unstamped: None,
+            unstamped_bytes: 0,
+            stamped: BTreeMap::new(),
+            reservations: BTreeMap::new(),
+            next_append: Duration::ZERO,
+        }
+    }
+
+    /// False if the batch belongs to a run that came too late for its reservation.
+    pub fn submit(
+        &mut self,
+        now: Now,
+        link: LinkId,
+        submit: Submit,
+        order: &mut Order,
+    ) -> Result<bool, Malformed> {
+        observe(now, submit.at.unwrap_or(submit.floor), order)?;
+        let Some(time) = submit.at else {
+            self.push(now, submit.batch, order);
+            return Ok(true);
+        };
+        if self.reservations.get(&link).is_none_or(|reservation| time <= reservation.time) {
+            return Ok(false);
+        }
+        // The link's next batch must be ordered after this one even if the wall clock steps back.
+        order.observe(time);
+        self.stamped.entry(time).or_default().batches.push(submit.batch);
+        Ok(true)
+    }
+
+    pub fn reserve(&mut self, now: Now, link: LinkId, lead: u64, order: &mut Order) -> Time {
+        self.stamp(now, order);
+        let lead = Duration::from_nanos(lead).min(MAX_LEAD);
+        let time = order.clock(now).max(order.wall(now) + span(lead));
+        let expires = now.mono + lead + RESERVATION_LIFE;
+        self.reservations.insert(link, Reservation { time, expires });
+        self.hold_promises(order);
+        time
+    }
+
+    pub fn release(&mut self, link: LinkId) {
+        self.reservations.remove(&link);
+    }
+
+    /// Makes sure that an envelope is written soon, even an empty one.
+    pub fn request_envelope(&mut self) {
+        self.unstamped.get_or_insert_default();
+    }
+
+    /// Drops everything, when a term ends.
+    pub fn clear(&mut self, order: &mut Order) {
+        (self.unstamped, self.unstamped_bytes) = (None, 0);
+        self.stamped.clear();
+        self.reservations.clear();
+        order.hold_promises(None);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.unstamped.is_none() && self.stamped.is_empty()
+    }
+
+    pub fn append_due(&mut self, now: Now, order: &mut Order) {
+        self.reservations.retain(|_, reservation| now.mono < reservation.expires);
+        if now.mono >= self.next_append {
+            self.stamp(now, order);
+            let limit = self.reserved_from();
+            while let Some(mut entry) = self.stamped.first_entry()
+                && *entry.key() <= limit
+            {
+                entry.get_mut().memory_limit = self.memory_limit;
+                if !order.append(now, *entry.key(), entry.get().encode_to_vec().into()) {
+                    self.next_append = now.mono + CEILING_WAIT;
+                    break;
+                }
+                entry.remove();
+                self.next_append = now.mono + self.interval;
+            }
+        }
+        self.hold_promises(order);
+    }
+
+    pub fn next_wake(&self) -> Duration {
+        let first = self.stamped.keys().next();
+        let has_work =
+            self.unstamped.is_some() || first.is_some_and(|&t| t <= self.reserved_from());
+        let expiries = self.reservations.values().map(|reservation| reservation.expires);
+        expiries.chain(has_work.then_some(self.next_append)).min().unwrap_or(Duration::MAX)
+    }
+
+    fn push(&mut self, now: Now, batch: Batch, order: &mut Order) {
+        self.unstamped_bytes += batch.encoded_len();
+        self.unstamped.get_or_insert_default().batches.push(batch);
+        if self.unstamped_bytes >= ENVELOPE_BYTES {
+            self.stamp(now, order);
+            self.hold_promises(order);
+        }
+    }
+
+    fn stamp(&mut self, now: Now, order: &mut Order) {
+        if let Some(payload) = self.unstamped.take() {
+            let time = order.clock(now) + 1;
+            order.observe(time);
+            self.unstamped_bytes = 0;
+            let previous = self.stamped.insert(time, payload);
+            assert!(previous.is_none(), "the clock is above every stamped envelope");
+        }
+    }
+
+    /// The lowest time above which some gateway may still place a run.
+    fn reserved_from(&self) -> Time {
+        self.reservations.values().map(|reservation| reservation.time).min().unwrap_or(Time::MAX)
+    }
+
+    fn hold_promises(&self, order: &mut Order) {
+        let before_first = self.stamped.keys().next().map_or(Time::MAX, |time| time - 1);
+        let limit = before_first.min(self.reserved_from());
+        order.hold_promises((limit < Time::MAX).then_some(limit));
+    }
+}

@@ -1,0 +1,317 @@
+//! One copy of one shard, as a pure state machine: no clock, socket or disk.
+//!
+//! A write's path runs through the files in this order:
+//!
+//! 1. [`intake`] gives a gateway's batch a time and appends it to this replica's lane.
+//! 2. The `order` crate agrees with the other replicas on one sequence of envelopes.
+//! 3. [`state`] applies them. Everything in that folder is replicated: it depends on nothing but
+//!    the envelopes, and is the same on every replica at the same position.
+//! 4. [`links`] sends the outcomes to the gateway, if it is attached here.
+//!
+//! [`reads`] answers from the state as soon as a client's floor allows, with no message to a peer.
+//!
+//! The caller feeds input, calls [`Replica::advance`], and drains [`Replica::poll_response`] and
+//! the order's own outputs. It calls `advance` again no later than [`Replica::next_wake`].
+
+mod intake;
+mod links;
+mod reads;
+mod state;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use keyspace::Keyspace;
+use order::{Cut, Now, Order};
+use wire::{Malformed, Request, Reservation, Response, Status, span};
+
+use intake::Intake;
+use links::Links;
+use reads::Reads;
+use state::State;
+pub use state::Tables;
+
+/// Chosen by the caller: each link gets a higher one than the links opened before it.
+pub type LinkId = u64;
+
+/// Ops applied in one `advance`, so that a backlog cannot keep this replica from beating.
+const APPLY_BUDGET: usize = 4096;
+
+/// How long a leaving replica waits for its gateways to move elsewhere.
+const DRAIN_LIMIT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// This replica's lane.
+    pub lane: usize,
+    pub slots: Range<u16>,
+    /// Bytes of state above which gateways refuse writes that add data.
+    pub max_memory: usize,
+    /// The least time between two envelopes. A write to an idle lane does not wait.
+    pub batch_interval: Duration,
+}
+
+impl Config {
+    pub fn new(lane: usize, slots: Range<u16>) -> Config {
+        Config { lane, slots, max_memory: usize::MAX, batch_interval: Duration::from_millis(1) }
+    }
+}
+
+/// The whole shard at one applied position. Taking one copies nothing large.
+#[derive(Clone)]
+pub struct Snapshot {
+    pub cut: Cut,
+    pub keyspace: Keyspace,
+    pub tables: Tables,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stats {
+    pub keys: usize,
+    pub expiring_keys: usize,
+    pub used_bytes: usize,
+    pub sessions: usize,
+    pub waiters: usize,
+    pub unclaimed: usize,
+    pub once_ids: usize,
+    pub waiting_reads: usize,
+    pub ops_applied: u64,
+    pub reads_answered: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Running,
+    Draining { until: Duration },
+    Leaving,
+}
+
+pub struct Replica {
+    config: Config,
+    order: Order,
+    state: State,
+    intake: Intake,
+    reads: Reads,
+    links: Links,
+    /// What the gateways have been told.
+    status: Status,
+    phase: Phase,
+    /// `advance` stopped with committed envelopes left to apply.
+    has_backlog: bool,
+    next_chore_check: Duration,
+}
+
+impl Replica {
+    /// `saved` is the state at the cut that `order` was recovered from.
+    pub fn new(config: Config, order: Order, saved: Option<(Keyspace, Tables)>) -> Replica {
+        let (keyspace, tables) =
+            saved.unwrap_or_else(|| (Keyspace::new(config.slots.clone()), Tables::default()));
+        Replica {
+            state: State::new(config.slots.clone(), keyspace, tables),
+            intake: Intake::new(&config),
+            reads: Reads::default(),
+            links: Links::default(),
+            status: Status::default(),
+            phase: Phase::Running,
+            has_backlog: false,
+            next_chore_check: Duration::ZERO,
+            config,
+            order,
+        }
+    }
+
+    pub fn order(&self) -> &Order {
+        &self.order
+    }
+
+    /// For peers' messages and the log. Commits are this replica's to poll.
+    pub fn order_mut(&mut self) -> &mut Order {
+        &mut self.order
+    }
+
+    pub fn handle_link_opened(&mut self, now: Now, link: LinkId) {
+        self.links.open(link);
+        self.links.send(link, Response::Status(self.timed_status(now)));
+    }
+
+    pub fn handle_link_closed(&mut self, link: LinkId) {
+        self.links.close(link);
+        self.intake.release(link);
+    }
+
+    /// After an error the caller must close the link.
+    pub fn handle_request(
+        &mut self,
+        now: Now,
+        link: LinkId,
+        request: Request,
+    ) -> Result<(), Malformed> {
+        // Without a term the gateway has been told so, and will send its batches again.
+        let takes_writes = self.status.term.is_some();
+        match request {
+            Request::Read(read) if !self.status.serving => {
+                self.links.send(link, Response::Unanswerable(read.id));
+            }
+            Request::Read(read) => {
+                let response = self.reads.begin(now, link, read, &mut self.order, &self.state)?;
+                response.into_iter().for_each(|response| self.links.send(link, response));
+            }
+            Request::Submit(submit) if takes_writes => {
+                let serial = submit.batch.serial;
+                if !self.intake.submit(now, link, submit, &mut self.order)? {
+                    self.links.send(link, Response::Rejected(serial));
+                }
+            }
+            Request::Reserve(reserve) if takes_writes => {
+                let time = self.intake.reserve(now, link, reserve.lead, &mut self.order);
+                let reservation = Reservation { round: reserve.round, time };
+                self.links.send(link, Response::Reserved(reservation));
+            }
+            Request::Submit(_) | Request::Reserve(_) => {}
+            Request::Release(()) => self.intake.release(link),
+            Request::Attach(attach) => {
+                self.links.attach(link, &attach);
+                self.links.send_outcomes(attach.session, &self.state.tables);
+            }
+            Request::Detach(()) => self.links.detach(link),
+            Request::Ping(()) => self.links.send(link, Response::Pong(self.timed_status(now))),
+        }
+        Ok(())
+    }
+
+    pub fn advance(&mut self, now: Now) {
+        self.publish_status(now);
+        if self.status.term.is_some() {
+            self.request_chores(now);
+        }
+        self.intake.append_due(now, &mut self.order);
+        self.continue_leaving(now);
+        self.order.advance(now);
+        self.apply_commits(now);
+        self.publish_status(now);
+        self.reads.resume(now, &mut self.order, &self.state, &mut self.links);
+    }
+
+    pub fn next_wake(&self) -> Duration {
+        if self.has_backlog {
+            return Duration::ZERO;
+        }
+        self.order.next_wake().min(self.intake.next_wake())
+    }
+
+    pub fn poll_response(&mut self) -> Option<(LinkId, Response)> {
+        self.links.poll()
+    }
+
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot {
+            cut: self.order.cut(),
+            keyspace: self.state.keyspace.clone(),
+            tables: self.state.tables.clone(),
+        }
+    }
+
+    /// Jumps to a peer's checkpoint, which must be durable here. Returns the state that it
+    /// replaced, since freeing that takes a while, or `None` if this replica is already further.
+    pub fn install(&mut self, now: Now, snapshot: Snapshot) -> Option<(Keyspace, Tables)> {
+        if !self.order.install(now, snapshot.cut) {
+            return None;
+        }
+        let replaced = self.state.replace(snapshot.keyspace, snapshot.tables);
+        self.links.send_all_outcomes(&self.state.tables);
+        Some(replaced)
+    }
+
+    /// Sends the gateways elsewhere, then seals this lane so that no peer waits for it.
+    pub fn leave(&mut self, now: Now) {
+        if self.phase == Phase::Running {
+            self.phase = Phase::Draining { until: now.mono + DRAIN_LIMIT };
+        }
+    }
+
+    pub fn has_left(&self) -> bool {
+        self.phase == Phase::Leaving && self.order.has_left()
+    }
+
+    pub fn stats(&self) -> Stats {
+        Stats {
+            waiting_reads: self.reads.waiting(),
+            reads_answered: self.reads.answered(),
+            ..self.state.stats()
+        }
+    }
+
+    fn apply_commits(&mut self, now: Now) {
+        let stop_at = self.state.ops_applied + APPLY_BUDGET as u64;
+        self.has_backlog = false;
+        while !self.has_backlog
+            && let Some(envelope) = self.order.poll_commit()
+        {
+            // Only the lane's owner passes verdicts on: the link that a batch came by leads there.
+            let is_mine = envelope.lane == self.config.lane;
+            for (session, verdict) in self.state.apply(envelope.time, envelope.ops) {
+                if is_mine {
+                    // A rejection for lateness needs the right time to be of use.
+                    let status = Response::Status(self.timed_status(now));
+                    self.links.send_to_session(session, [status, verdict]);
+                }
+            }
+            self.has_backlog = self.state.ops_applied >= stop_at;
+        }
+        for session in self.state.take_notified() {
+            self.links.send_outcomes(session, &self.state.tables);
+        }
+    }
+
+    /// Expiry and leases move only with envelopes, so a quiet shard writes empty ones when needed.
+    fn request_chores(&mut self, now: Now) {
+        const BACKLOG: Duration = Duration::from_secs(1);
+        if now.mono < self.next_chore_check {
+            return;
+        }
+        let applied = self.order.applied_time();
+        let overdue = applied.saturating_sub(self.state.next_chore());
+        let is_behind = overdue > span(BACKLOG);
+        let is_quiet =
+            applied.saturating_sub(self.state.tables.stamp) > span(state::CHORE_INTERVAL);
+        if overdue > 0 && (is_quiet || is_behind) {
+            self.intake.request_envelope();
+        }
+        self.next_chore_check = now.mono + state::CHORE_INTERVAL / if is_behind { 10 } else { 1 };
+    }
+
+    fn continue_leaving(&mut self, now: Now) {
+        if let Phase::Draining { until } = self.phase
+            && (now.mono >= until || !self.links.any_attached() && self.intake.is_empty())
+        {
+            self.phase = Phase::Leaving;
+            self.order.leave(now);
+        }
+    }
+
+    fn publish_status(&mut self, now: Now) {
+        let order = &self.order;
+        // Once caught up, a replica may fall behind and still read: floors keep the answers right.
+        let serving = order.is_started() && (self.status.serving || order.is_caught_up());
+        let takes_writes = serving && order.hears_majority() && self.phase != Phase::Leaving;
+        let status = Status {
+            serving,
+            term: order.open_term().filter(|_| takes_writes),
+            leaving: self.phase != Phase::Running,
+            full: self.state.used_bytes() >= self.config.max_memory,
+            ..Status::default()
+        };
+        if status == self.status {
+            return;
+        }
+        if status.term != self.status.term {
+            self.intake.clear(&mut self.order);
+        }
+        self.status = status;
+        self.links.broadcast(Response::Status(self.timed_status(now)));
+    }
+
+    fn timed_status(&self, now: Now) -> Status {
+        Status { clock: self.order.clock(now), wall: self.order.wall(now), ..self.status }
+    }
+}

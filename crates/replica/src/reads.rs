@@ -1,0 +1,193 @@
+//! Answers reads from the applied state, as soon as that cannot show a client less than its floor.
+//!
+//! The state may be behind the floor and still be right for one key: once the horizon has passed
+//! the floor, this replica holds every write up to it, and can see whether any that is not yet
+//! applied touches the key's slot. Nearly always none does.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use order::{Now, Order, Time};
+use prost::Message;
+use resp::Protocol;
+use rustc_hash::FxHashMap;
+use wire::{Answer, Malformed, Op, Read, Response, WHOLE_SHARD};
+
+use crate::links::Links;
+use crate::state::{Footprint, Payload, State};
+use crate::{LinkId, intake};
+
+/// After this long another replica is the better bet.
+const PATIENCE: Duration = Duration::from_millis(1200);
+
+/// Waiting reads are looked at no more often than this, however many there are.
+const RESUME_INTERVAL: Duration = Duration::from_micros(250);
+
+const MAX_WAITING: usize = 100_000;
+
+struct Pending {
+    link: LinkId,
+    id: u64,
+    op: Op,
+    protocol: Protocol,
+    floor: Time,
+    /// It must see what was committed by this instant. Folded into `floor` once that is known.
+    since: Option<Duration>,
+    arrived: Duration,
+}
+
+#[derive(Default)]
+pub struct Reads {
+    waiting: Vec<Pending>,
+    unapplied: UnappliedWrites,
+    next_resume: Duration,
+    answered: u64,
+}
+
+impl Reads {
+    /// Returns the response, or keeps the read for [`Reads::resume`].
+    pub fn begin(
+        &mut self,
+        now: Now,
+        link: LinkId,
+        read: Read,
+        order: &mut Order,
+        state: &State,
+    ) -> Result<Option<Response>, Malformed> {
+        let (op, protocol) = Op::decode(read.op)?;
+        if read.floor > order.horizon() {
+            intake::observe(now, read.floor, order)?;
+        }
+        let since = read.age.map(|age| now.mono.saturating_sub(Duration::from_nanos(age)));
+        let Read { id, floor, .. } = read;
+        let mut read = Pending { link, id, op, protocol, floor, since, arrived: now.mono };
+        let response = self.attempt(now, &mut read, order, state);
+        if response.is_none() {
+            if self.waiting.len() >= MAX_WAITING {
+                return Ok(Some(Response::Unanswerable(id)));
+            }
+            self.waiting.push(read);
+        }
+        Ok(response)
+    }
+
+    pub fn resume(&mut self, now: Now, order: &mut Order, state: &State, links: &mut Links) {
+        self.unapplied.forget_through(order.applied_time());
+        if self.waiting.is_empty() || self.waiting.len() > 64 && now.mono < self.next_resume {
+            return;
+        }
+        self.next_resume = now.mono + RESUME_INTERVAL * (1 + self.waiting.len() as u32 / 512);
+        let mut waiting = std::mem::take(&mut self.waiting);
+        waiting.retain_mut(|read| {
+            let response = self.attempt(now, read, order, state);
+            response.map(|response| links.send(read.link, response)).is_none()
+        });
+        self.waiting = waiting;
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.waiting.len()
+    }
+
+    pub fn answered(&self) -> u64 {
+        self.answered
+    }
+
+    fn attempt(
+        &mut self,
+        now: Now,
+        read: &mut Pending,
+        order: &mut Order,
+        state: &State,
+    ) -> Option<Response> {
+        if !order.is_started() {
+            return Some(Response::Unanswerable(read.id));
+        }
+        let Some(current_through) = self.current_through(now, read, order, state) else {
+            let is_hopeless = !order.hears_majority() || now.mono >= read.arrived + PATIENCE;
+            return is_hopeless.then_some(Response::Unanswerable(read.id));
+        };
+        let reading = state.read(&read.op, read.floor.max(order.applied_time()), self.answered);
+        let mut reply = Vec::with_capacity(reading.reply.weight());
+        reading.reply.encode(read.protocol, &mut reply);
+        self.answered += 1;
+        Some(Response::Answer(Answer {
+            id: read.id,
+            stamp: reading.stamp,
+            valid_until: current_through.min(reading.expires.saturating_sub(1)).max(reading.stamp),
+            reply: reply.into(),
+        }))
+    }
+
+    /// The time up to which the state has every write that the read could see, if that is enough.
+    fn current_through(
+        &mut self,
+        now: Now,
+        read: &mut Pending,
+        order: &mut Order,
+        state: &State,
+    ) -> Option<Time> {
+        if let Some(since) = read.since {
+            read.floor = read.floor.max(order.barrier(now, since)?);
+            read.since = None;
+        }
+        let applied = order.applied_time();
+        if read.floor <= applied {
+            return Some(applied);
+        }
+        if read.floor > order.horizon() {
+            return None;
+        }
+        let Footprint::Slots(slots) = state.footprint(&read.op) else { return None };
+        self.unapplied.extend_to(read.floor, order);
+        let slots = slots.into_iter().map(u32::from).chain([WHOLE_SHARD]);
+        let through = slots.map(|slot| self.unapplied.untouched_through(slot)).min()?;
+        (through >= read.floor).then_some(through)
+    }
+}
+
+/// The slots touched by envelopes between the applied time and some floor below the horizon.
+/// It is filled only when a read needs it, so a shard that is only written to pays nothing.
+#[derive(Default)]
+struct UnappliedWrites {
+    complete_through: Time,
+    times_by_slot: FxHashMap<u32, VecDeque<Time>>,
+    oldest_first: VecDeque<(Time, u32)>,
+}
+
+impl UnappliedWrites {
+    fn extend_to(&mut self, time: Time, order: &Order) {
+        self.forget_through(order.applied_time());
+        if time <= self.complete_through {
+            return;
+        }
+        let mut touches = Vec::new();
+        for envelope in order.unapplied(self.complete_through, time) {
+            let batches = Payload::decode(envelope.ops.clone()).unwrap_or_default().batches;
+            let slots = batches.into_iter().flat_map(|batch| batch.slots);
+            touches.extend(slots.map(|slot| (envelope.time, slot)));
+        }
+        touches.sort_unstable();
+        touches.dedup();
+        for &(time, slot) in &touches {
+            self.times_by_slot.entry(slot).or_default().push_back(time);
+        }
+        self.oldest_first.extend(touches);
+        self.complete_through = time;
+    }
+
+    fn forget_through(&mut self, applied: Time) {
+        self.complete_through = self.complete_through.max(applied);
+        while let Some((_, slot)) = self.oldest_first.pop_front_if(|(time, _)| *time <= applied) {
+            let times = self.times_by_slot.get_mut(&slot).expect("both lists hold each touch");
+            times.pop_front();
+            if times.is_empty() {
+                self.times_by_slot.remove(&slot);
+            }
+        }
+    }
+
+    fn untouched_through(&self, slot: u32) -> Time {
+        self.times_by_slot.get(&slot).map_or(self.complete_through, |times| times[0] - 1)
+    }
+}

@@ -1,0 +1,144 @@
+//! Popped items that may not have reached anyone. They stay until a client requeues or drops
+//! them, or their gateway confirms the delivery after all.
+
+use bytes::Bytes;
+use imbl::OrdMap;
+use order::Time;
+use prost::Message;
+use resp::Reply;
+
+use super::session::Receipt;
+
+/// An entry's share of the map, roughly.
+const ENTRY_BYTES: usize = 256;
+
+/// A longer listing is cut off here. Dealing with those entries shows the next.
+const LISTING_BYTES: usize = 64 << 20;
+
+#[derive(Clone, Message)]
+pub struct Unclaimed {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+    #[prost(bytes = "bytes", tag = "2")]
+    pub key: Bytes,
+    #[prost(bytes = "bytes", tag = "3")]
+    pub item: Bytes,
+    #[prost(fixed64, tag = "4")]
+    pub popped_at: Time,
+    #[prost(bytes = "bytes", tag = "5")]
+    pub node: Bytes,
+    /// Its reply was certainly never sent.
+    #[prost(bool, tag = "6")]
+    pub undelivered: bool,
+    #[prost(bytes = "bytes", tag = "7")]
+    pub once: Bytes,
+}
+
+impl Unclaimed {
+    /// Copies the strings, which would otherwise keep whole envelopes alive.
+    pub fn new(receipt: &Receipt, popped_at: Time, node: &Bytes, undelivered: bool) -> Unclaimed {
+        Unclaimed {
+            id: 0,
+            key: Bytes::copy_from_slice(&receipt.key),
+            item: Bytes::copy_from_slice(&receipt.item),
+            popped_at,
+            node: node.clone(),
+            undelivered: undelivered && !receipt.repeated,
+            once: Bytes::copy_from_slice(&receipt.once),
+        }
+    }
+
+    fn bytes(&self) -> usize {
+        ENTRY_BYTES + self.key.len() + self.item.len()
+    }
+
+    fn describe(&self) -> Reply {
+        Reply::Array(vec![
+            Reply::Integer(self.id as i64),
+            Reply::Bulk(self.item.clone()),
+            Reply::Integer((self.popped_at / 1_000_000) as i64),
+            Reply::Bulk(self.node.clone()),
+            Reply::bulk(if self.undelivered { "undelivered" } else { "in-doubt" }),
+        ])
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Ledger {
+    entries: OrdMap<(Bytes, u64), Unclaimed>,
+    /// The entries that a repeated `WB.ONCE` would take back: their keys, by its id and theirs.
+    by_once: OrdMap<(Bytes, u64), Bytes>,
+    pub last_id: u64,
+    bytes: usize,
+}
+
+impl Ledger {
+    /// Gives the entry an id, and returns that.
+    pub fn add(&mut self, entry: Unclaimed) -> u64 {
+        self.last_id += 1;
+        self.restore(Unclaimed { id: self.last_id, ..entry });
+        self.last_id
+    }
+
+    pub fn restore(&mut self, entry: Unclaimed) {
+        self.bytes += entry.bytes();
+        if !entry.once.is_empty() {
+            self.by_once.insert((entry.once.clone(), entry.id), entry.key.clone());
+        }
+        self.entries.insert((entry.key.clone(), entry.id), entry);
+    }
+
+    pub fn get(&self, key: &Bytes, id: u64) -> Option<&Unclaimed> {
+        self.entries.get(&(key.clone(), id))
+    }
+
+    pub fn remove(&mut self, key: &Bytes, id: u64) -> Option<Unclaimed> {
+        let entry = self.entries.remove(&(key.clone(), id))?;
+        self.by_once.remove(&(entry.once.clone(), id));
+        self.bytes -= entry.bytes();
+        Some(entry)
+    }
+
+    pub fn mark_undelivered(&mut self, key: &Bytes, id: u64) {
+        if let Some(entry) = self.entries.get_mut(&(key.clone(), id)) {
+            entry.undelivered = true;
+        }
+    }
+
+    /// Removes and returns the items of the `WB.ONCE` pop that was last answered at `time`.
+    pub fn withdraw(&mut self, once: &Bytes, time: Time) -> Vec<Receipt> {
+        let candidates = self.by_once.range((once.clone(), 0)..=(once.clone(), u64::MAX));
+        let entries: Vec<(Bytes, u64)> = candidates
+            .filter(|((_, id), key)| self.get(key, *id).is_some_and(|e| e.popped_at == time))
+            .map(|((_, id), key)| (key.clone(), *id))
+            .collect();
+        let removed = entries.iter().filter_map(|(key, id)| self.remove(key, *id));
+        let receipt =
+            |Unclaimed { key, item, once, .. }| Receipt { key, item, once, ..Receipt::default() };
+        removed.map(receipt).collect()
+    }
+
+    /// The reply to `WB.UNCLAIMED`, oldest first.
+    pub fn list(&self, key: &Bytes, count: usize) -> Reply {
+        let mut bytes = 0;
+        let entries = self.entries.range((key.clone(), 0)..=(key.clone(), u64::MAX)).take(count);
+        let fitting = entries.take_while(|(_, entry)| {
+            let fits = bytes < LISTING_BYTES;
+            bytes += entry.item.len() + entry.node.len();
+            fits
+        });
+        Reply::Array(fitting.map(|(_, entry)| entry.describe()).collect())
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Unclaimed> {
+        self.entries.values()
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+}

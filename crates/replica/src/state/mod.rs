@@ -1,0 +1,218 @@
+//! The replicated state of a shard, and how an envelope changes it.
+//!
+//! Nothing here may depend on which replica runs it, on a clock, or on a hash map's order.
+
+mod execute;
+mod ledger;
+mod once;
+mod session;
+mod tables;
+mod waiters;
+
+use std::collections::btree_map::Entry;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keyspace::{Effects, Keyspace};
+use order::Time;
+use prost::Message;
+use wire::{Batch, OpId, Outcome, Response, SESSION_LIFE, WAITER_LEASE, span};
+
+pub use execute::Footprint;
+use session::{Admission, OutcomesBuilder, Session};
+pub use tables::Tables;
+
+use crate::Stats;
+
+/// In order time, how often leases, receipts and old ids are looked at.
+pub const CHORE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Expired keys that one envelope frees.
+const SWEEP_BUDGET: usize = 512;
+
+/// Replies that a session may leave uncollected before its ops are refused. A few small commands
+/// can ask for huge replies, and every replica has to keep them.
+const OUTBOX_BYTES: usize = 256 << 20;
+
+/// What an envelope carries.
+#[derive(Message)]
+pub struct Payload {
+    #[prost(message, repeated, tag = "1")]
+    pub batches: Vec<Batch>,
+    /// Bytes of state above which ops that add data are void. Gateways stop well before, but not
+    /// at once, and a short command can add megabytes. It travels here so that replicas agree.
+    #[prost(uint64, optional, tag = "2")]
+    pub memory_limit: Option<u64>,
+}
+
+pub struct State {
+    slots: Range<u16>,
+    pub keyspace: Keyspace,
+    pub tables: Tables,
+    /// Scratch space, empty between ops.
+    effects: Effects,
+    /// Of the envelope being applied.
+    memory_limit: usize,
+    /// Sessions with new outcomes. Like the count below, it is not replicated.
+    notified: Vec<u64>,
+    pub ops_applied: u64,
+}
+
+impl State {
+    pub fn new(slots: Range<u16>, keyspace: Keyspace, tables: Tables) -> State {
+        State {
+            slots,
+            keyspace,
+            tables,
+            effects: Effects::default(),
+            memory_limit: usize::MAX,
+            notified: Vec::new(),
+            ops_applied: 0,
+        }
+    }
+
+    pub fn replace(&mut self, keyspace: Keyspace, tables: Tables) -> (Keyspace, Tables) {
+        use std::mem::replace;
+        (replace(&mut self.keyspace, keyspace), replace(&mut self.tables, tables))
+    }
+
+    /// Applies the next envelope. Returns what its batches' gateways should hear besides outcomes.
+    pub fn apply(&mut self, time: Time, payload: Bytes) -> Vec<(u64, Response)> {
+        // Two lanes can share a time, and `WATCH` must still tell their writes apart.
+        self.tables.stamp = time.max(self.tables.stamp + 1);
+        self.do_chores();
+        // Skipping what cannot be read would let replicas of different versions drift apart.
+        let payload = Payload::decode(payload).expect("a committed envelope holds batches");
+        self.memory_limit = payload.memory_limit.map_or(usize::MAX, |limit| limit as usize);
+        let verdicts = payload.batches.into_iter().filter_map(|batch| {
+            let session = batch.session;
+            self.apply_batch(batch).map(|verdict| (session, verdict))
+        });
+        verdicts.collect()
+    }
+
+    pub fn take_notified(&mut self) -> Vec<u64> {
+        self.notified.sort_unstable();
+        self.notified.dedup();
+        std::mem::take(&mut self.notified)
+    }
+
+    /// The first order time at which an empty envelope would change something.
+    pub fn next_chore(&self) -> Time {
+        let sessions = self.tables.sessions.iter().map(|(&id, session)| {
+            let life = if self.tables.waiters.has_any(id) { WAITER_LEASE } else { SESSION_LIFE };
+            session.next_overdue().min(session.last_heard + span(life))
+        });
+        let others = [self.keyspace.next_expiry(), self.tables.once.next_expiry()];
+        sessions.chain(others.into_iter().flatten()).min().unwrap_or(Time::MAX)
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        self.keyspace.used_bytes() + self.tables.ledger.bytes() + self.tables.once.bytes()
+    }
+
+    pub fn stats(&self) -> Stats {
+        Stats {
+            keys: self.keyspace.key_count(),
+            expiring_keys: self.keyspace.expiring_count(),
+            used_bytes: self.used_bytes(),
+            sessions: self.tables.sessions.len(),
+            waiters: self.tables.waiters.len(),
+            unclaimed: self.tables.ledger.len(),
+            once_ids: self.tables.once.len(),
+            ops_applied: self.ops_applied,
+            ..Stats::default()
+        }
+    }
+
+    fn apply_batch(&mut self, batch: Batch) -> Option<Response> {
+        let time = self.tables.stamp;
+        let rejected = Some(Response::Rejected(batch.serial));
+        if time > batch.deadline {
+            return rejected;
+        }
+        let session = match self.tables.sessions.entry(batch.session) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(_) if time.saturating_sub(batch.born) >= span(SESSION_LIFE) => {
+                return rejected;
+            }
+            Entry::Vacant(unknown) => unknown.insert(Session::new(&batch)),
+        };
+        let admission = session.admit(&batch, time);
+        let mut verdict = None;
+        if let Some(settlement) = &batch.settlement {
+            session.settle(settlement, &mut self.tables.ledger);
+            let is_awaited = batch.ops.is_empty() || !settlement.doubts.is_empty();
+            verdict = is_awaited.then_some(Response::Settled(batch.serial));
+        }
+        match admission {
+            Admission::Next => self.run_ops(batch.session, batch.seq, batch.ops),
+            Admission::Nothing => {}
+            Admission::OutOfOrder => verdict = rejected,
+        }
+        for cancel in batch.cancels {
+            self.cancel_waiter(batch.session, cancel);
+        }
+        verdict
+    }
+
+    fn run_ops(&mut self, session: u64, seq: u64, ops: Vec<Bytes>) {
+        self.ops_applied += ops.len() as u64;
+        let mut outcomes = OutcomesBuilder::new(OpId { seq, index: 0 }, ops.len());
+        let mut uncollected = self.tables.sessions[&session].outbox_bytes;
+        let mut is_stalled = false;
+        for op in ops {
+            is_stalled |= uncollected > OUTBOX_BYTES
+                || self.used_bytes() > self.memory_limit && execute::grows(&op);
+            if op.is_empty() || is_stalled {
+                outcomes.push_silent(Outcome::Void);
+            } else {
+                self.run_op(session, op, &mut outcomes);
+                self.serve_waiters();
+            }
+            if outcomes.is_large() {
+                let rest = OutcomesBuilder::new(outcomes.next_op(), 0);
+                uncollected = self.post(session, std::mem::replace(&mut outcomes, rest));
+            }
+        }
+        self.post(session, outcomes);
+        if is_stalled {
+            self.session(session).stall();
+        }
+    }
+
+    /// Puts outcomes in a session's outbox, and returns the bytes now in it.
+    fn post(&mut self, id: u64, outcomes: OutcomesBuilder) -> usize {
+        self.notified.push(id);
+        let time = self.tables.stamp;
+        let session = self.session(id);
+        session.post(outcomes, time);
+        session.outbox_bytes
+    }
+
+    fn session(&mut self, id: u64) -> &mut Session {
+        self.tables.sessions.get_mut(&id).expect("a session outlives its ops and waiters")
+    }
+
+    fn do_chores(&mut self) {
+        let time = self.tables.stamp;
+        self.keyspace.sweep(time, SWEEP_BUDGET);
+        self.tables.once.forget_expired(time, SWEEP_BUDGET);
+        if time < self.tables.next_chores {
+            return;
+        }
+        self.tables.next_chores = time + span(CHORE_INTERVAL);
+        let mut silent = Vec::new();
+        self.tables.sessions.retain(|&id, session| {
+            session.move_overdue(time, &mut self.tables.ledger);
+            let silence = time - session.last_heard;
+            if silence >= span(WAITER_LEASE) && self.tables.waiters.has_any(id) {
+                silent.push(id);
+                return true;
+            }
+            silence < span(SESSION_LIFE) || session.has_receipts()
+        });
+        silent.into_iter().for_each(|session| self.dismiss_waiters(session));
+    }
+}

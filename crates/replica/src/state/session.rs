@@ -1,0 +1,285 @@
+//! What a shard remembers of one gateway: which batch is next, the outcomes that the gateway has
+//! not collected, and the popped items whose delivery it has not confirmed.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use order::Time;
+use prost::Message;
+use wire::{Batch, OpId, Outcome, Outcomes, ReceiptId, Settlement, span};
+
+use super::ledger::{Ledger, Unclaimed};
+
+/// A pop that is not confirmed by then goes to the ledger.
+const CONFIRM_WITHIN: Duration = Duration::from_secs(5);
+
+/// Items that one round of chores moves to the ledger, for each session.
+const OVERDUE_BUDGET: usize = 4096;
+
+/// Outcomes are cut about here, so that a frame never needs much more than one reply.
+const OUTCOMES_BYTES: usize = 1 << 20;
+
+/// A popped item, kept until its client is known to have it.
+#[derive(Clone, Message)]
+pub struct Receipt {
+    /// Of the reply, in its outcomes.
+    #[prost(uint32, tag = "1")]
+    pub position: u32,
+    #[prost(bytes = "bytes", tag = "2")]
+    pub key: Bytes,
+    #[prost(bytes = "bytes", tag = "3")]
+    pub item: Bytes,
+    /// The `WB.ONCE` id of the pop, or empty. A repeat of it takes the item over.
+    #[prost(bytes = "bytes", tag = "4")]
+    pub once: Bytes,
+    /// An earlier answer carried the item too, so it can never be called undelivered.
+    #[prost(bool, tag = "5")]
+    pub repeated: bool,
+}
+
+/// The receipts of one [`Outcomes`].
+#[derive(Clone, Message)]
+pub struct Receipts {
+    #[prost(uint64, tag = "1")]
+    pub number: u64,
+    #[prost(fixed64, tag = "2")]
+    pub time: Time,
+    #[prost(message, repeated, tag = "3")]
+    pub items: Vec<Receipt>,
+}
+
+/// An item that went to the ledger only because its gateway was slow. It may yet be confirmed.
+#[derive(Clone, Message)]
+pub struct Overdue {
+    #[prost(message, required, tag = "1")]
+    pub receipt: ReceiptId,
+    #[prost(bytes = "bytes", tag = "2")]
+    pub key: Bytes,
+    #[prost(uint64, tag = "3")]
+    pub entry: u64,
+    #[prost(bool, tag = "4")]
+    pub repeated: bool,
+}
+
+#[derive(Clone, Copy, Message)]
+pub struct Counters {
+    #[prost(uint64, tag = "1")]
+    next_seq: u64,
+    /// The `base` that last made the session skip a batch.
+    #[prost(uint64, tag = "2")]
+    skipped_to: u64,
+    #[prost(uint64, tag = "3")]
+    attempt: u64,
+    #[prost(uint64, tag = "4")]
+    last_number: u64,
+    /// Ops were voided in outcomes up to this number, unasked.
+    #[prost(uint64, tag = "5")]
+    stalled_at: u64,
+}
+
+#[derive(Clone)]
+pub struct Session {
+    pub node: Bytes,
+    pub last_heard: Time,
+    pub counters: Counters,
+    pub outbox: VecDeque<Arc<Outcomes>>,
+    pub outbox_bytes: usize,
+    /// Oldest first.
+    pub receipts: VecDeque<Arc<Receipts>>,
+    pub overdue: Arc<Vec<Overdue>>,
+}
+
+pub enum Admission {
+    /// Its ops are the ones to apply now.
+    Next,
+    /// It has no ops, or another copy of it was applied.
+    Nothing,
+    /// Applying it could leave a hole in a client's pipeline.
+    OutOfOrder,
+}
+
+impl Session {
+    pub fn new(batch: &Batch) -> Session {
+        Session {
+            node: Bytes::copy_from_slice(&batch.node),
+            last_heard: 0,
+            // The gateway may have had an earlier, forgotten session under the same id.
+            counters: Counters { next_seq: 1, last_number: batch.received, ..Counters::default() },
+            outbox: VecDeque::new(),
+            outbox_bytes: 0,
+            receipts: VecDeque::new(),
+            overdue: Arc::default(),
+        }
+    }
+
+    pub fn admit(&mut self, batch: &Batch, time: Time) -> Admission {
+        self.last_heard = time;
+        while let Some(sent) = self.outbox.pop_front_if(|sent| sent.number <= batch.received) {
+            self.outbox_bytes -= sent.replies.len();
+        }
+        let counters = &mut self.counters;
+        if batch.base > counters.next_seq {
+            (counters.next_seq, counters.skipped_to) = (batch.base, batch.base);
+        }
+        counters.attempt = counters.attempt.max(batch.attempt);
+        if batch.seq < counters.next_seq {
+            return Admission::Nothing;
+        }
+        // Each of these means that the copy was made before its gateway knew that an earlier op
+        // would not apply, so it may hold an op that must not apply without that one.
+        let is_outdated = batch.base < counters.skipped_to
+            || batch.attempt < counters.attempt
+            || batch.received < counters.stalled_at;
+        if batch.seq > counters.next_seq || is_outdated {
+            return Admission::OutOfOrder;
+        }
+        counters.next_seq = counters.next_seq.saturating_add(1);
+        Admission::Next
+    }
+
+    /// Takes no more ops until the gateway has seen everything posted so far.
+    pub fn stall(&mut self) {
+        self.counters.stalled_at = self.counters.last_number;
+    }
+
+    pub fn post(&mut self, built: OutcomesBuilder, time: Time) {
+        let OutcomesBuilder { first, codes, replies, receipts } = built;
+        if codes.is_empty() {
+            return;
+        }
+        self.counters.last_number = self.counters.last_number.saturating_add(1);
+        let number = self.counters.last_number;
+        self.outbox_bytes += replies.len();
+        let replies = replies.into();
+        self.outbox.push_back(Arc::new(Outcomes { number, first, time, codes, replies }));
+        if !receipts.is_empty() {
+            self.receipts.push_back(Arc::new(Receipts { number, time, items: receipts }));
+        }
+    }
+
+    pub fn outcomes_after(&self, number: u64) -> impl Iterator<Item = &Outcomes> {
+        let start = self.outbox.partition_point(|outcomes| outcomes.number <= number);
+        self.outbox.range(start..).map(Arc::as_ref)
+    }
+
+    pub fn settle(&mut self, settlement: &Settlement, ledger: &mut Ledger) {
+        let undecided: BTreeSet<ReceiptId> = settlement.undecided.iter().copied().collect();
+        let doubts: BTreeMap<ReceiptId, bool> =
+            settlement.doubts.iter().map(|doubt| (doubt.receipt, doubt.undelivered)).collect();
+        let is_open = |id: &ReceiptId| id.number > settlement.through || undecided.contains(id);
+        Arc::make_mut(&mut self.overdue).retain(|overdue| {
+            match doubts.get(&overdue.receipt) {
+                Some(true) if !overdue.repeated => {
+                    ledger.mark_undelivered(&overdue.key, overdue.entry)
+                }
+                Some(_) => {}
+                None if is_open(&overdue.receipt) => return true,
+                None => drop(ledger.remove(&overdue.key, overdue.entry)),
+            }
+            false
+        });
+        let named: BTreeSet<u64> =
+            undecided.iter().chain(doubts.keys()).map(|id| id.number).collect();
+        self.receipts.retain_mut(|receipts| {
+            let Receipts { number, time, .. } = **receipts;
+            if !named.contains(&number) {
+                return number > settlement.through;
+            }
+            Arc::make_mut(receipts).items.retain(|receipt| {
+                let id = ReceiptId { number, position: receipt.position };
+                let Some(&undelivered) = doubts.get(&id) else { return is_open(&id) };
+                ledger.add(Unclaimed::new(receipt, time, &self.node, undelivered));
+                false
+            });
+            !receipts.items.is_empty()
+        });
+    }
+
+    pub fn has_receipts(&self) -> bool {
+        !self.receipts.is_empty()
+    }
+
+    pub fn next_overdue(&self) -> Time {
+        self.receipts.front().map_or(Time::MAX, |oldest| oldest.time + span(CONFIRM_WITHIN))
+    }
+
+    pub fn move_overdue(&mut self, time: Time, ledger: &mut Ledger) {
+        let stop_at = self.overdue.len() + OVERDUE_BUDGET;
+        while self.next_overdue() <= time && self.overdue.len() < stop_at {
+            let receipts = self.receipts.pop_front().expect("one is overdue");
+            for receipt in &receipts.items {
+                let unclaimed = Unclaimed::new(receipt, receipts.time, &self.node, false);
+                let id = ReceiptId { number: receipts.number, position: receipt.position };
+                let key = unclaimed.key.clone();
+                let (entry, repeated) = (ledger.add(unclaimed), receipt.repeated);
+                Arc::make_mut(&mut self.overdue).push(Overdue {
+                    receipt: id,
+                    key,
+                    entry,
+                    repeated,
+                });
+            }
+        }
+    }
+
+    /// Removes and returns the receipts of the `WB.ONCE` pop that was last answered at `time`.
+    pub fn withdraw(&mut self, once: &[u8], time: Time) -> Vec<Receipt> {
+        let start = self.receipts.partition_point(|receipts| receipts.time < time);
+        let mut withdrawn = Vec::new();
+        for receipts in self.receipts.range_mut(start..).take_while(|each| each.time == time) {
+            withdrawn.extend(Arc::make_mut(receipts).items.extract_if(.., |r| r.once == once));
+        }
+        withdrawn
+    }
+}
+
+/// Outcomes that are still being written.
+pub struct OutcomesBuilder {
+    first: OpId,
+    codes: Vec<u64>,
+    pub replies: Vec<u8>,
+    pub receipts: Vec<Receipt>,
+}
+
+/// Where an op's reply and receipts begin in an [`OutcomesBuilder`].
+#[derive(Clone, Copy)]
+pub struct Mark {
+    pub replies: usize,
+    pub receipts: usize,
+}
+
+impl OutcomesBuilder {
+    pub fn new(first: OpId, expected: usize) -> OutcomesBuilder {
+        let codes = Vec::with_capacity(expected);
+        OutcomesBuilder { first, codes, replies: Vec::new(), receipts: Vec::new() }
+    }
+
+    pub fn next_op(&self) -> OpId {
+        OpId { seq: self.first.seq, index: self.first.index + self.position() }
+    }
+
+    pub fn position(&self) -> u32 {
+        self.codes.len() as u32
+    }
+
+    pub fn mark(&self) -> Mark {
+        Mark { replies: self.replies.len(), receipts: self.receipts.len() }
+    }
+
+    /// Ends an op whose reply and receipts were added since `mark`.
+    pub fn push_reply(&mut self, mark: Mark) {
+        let took = self.receipts.len() > mark.receipts;
+        let outcome = if took { Outcome::Took } else { Outcome::Replied };
+        self.codes.push(outcome.code(self.replies.len() - mark.replies));
+    }
+
+    pub fn push_silent(&mut self, outcome: Outcome) {
+        self.codes.push(outcome.code(0));
+    }
+
+    pub fn is_large(&self) -> bool {
+        self.replies.len() >= OUTCOMES_BYTES
+    }
+}

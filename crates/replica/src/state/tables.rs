@@ -1,0 +1,129 @@
+//! The replicated state beside the keys, and its form in a checkpoint.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use order::Time;
+use prost::Message;
+use wire::{Malformed, Op, Outcomes};
+
+use super::ledger::{Ledger, Unclaimed};
+use super::once::{OnceRecord, OnceTable};
+use super::session::{Counters, Overdue, Receipts, Session};
+use super::waiters::{Waiter, Waiters};
+
+/// Cloning is cheap: the large parts are shared until they change.
+#[derive(Clone, Default)]
+pub struct Tables {
+    /// Of the last envelope applied.
+    pub(crate) stamp: Time,
+    pub(super) next_chores: Time,
+    pub(super) sessions: BTreeMap<u64, Session>,
+    pub(super) waiters: Waiters,
+    pub(super) ledger: Ledger,
+    pub(super) once: OnceTable,
+}
+
+#[derive(Message)]
+struct SavedTables {
+    #[prost(fixed64, tag = "1")]
+    stamp: Time,
+    #[prost(fixed64, tag = "2")]
+    next_chores: Time,
+    #[prost(message, repeated, tag = "3")]
+    sessions: Vec<SavedSession>,
+    #[prost(message, repeated, tag = "4")]
+    waiters: Vec<Waiter>,
+    #[prost(uint64, tag = "5")]
+    last_ticket: u64,
+    #[prost(message, repeated, tag = "6")]
+    ledger: Vec<Unclaimed>,
+    #[prost(uint64, tag = "7")]
+    last_ledger_id: u64,
+    #[prost(message, repeated, tag = "8")]
+    once: Vec<OnceRecord>,
+}
+
+#[derive(Message)]
+struct SavedSession {
+    #[prost(fixed64, tag = "1")]
+    id: u64,
+    #[prost(bytes = "bytes", tag = "2")]
+    node: Bytes,
+    #[prost(fixed64, tag = "3")]
+    last_heard: Time,
+    #[prost(message, required, tag = "4")]
+    counters: Counters,
+    #[prost(message, repeated, tag = "5")]
+    outbox: Vec<Outcomes>,
+    #[prost(message, repeated, tag = "6")]
+    receipts: Vec<Receipts>,
+    #[prost(message, repeated, tag = "7")]
+    overdue: Vec<Overdue>,
+}
+
+impl Tables {
+    /// Replicas at the same position give the same bytes.
+    pub fn encode(&self) -> Vec<u8> {
+        let sessions = self.sessions.iter().map(|(&id, session)| SavedSession {
+            id,
+            node: session.node.clone(),
+            last_heard: session.last_heard,
+            counters: session.counters,
+            outbox: session.outbox.iter().map(|each| Outcomes::clone(each)).collect(),
+            receipts: session.receipts.iter().map(|each| Receipts::clone(each)).collect(),
+            overdue: session.overdue.to_vec(),
+        });
+        let saved = SavedTables {
+            stamp: self.stamp,
+            next_chores: self.next_chores,
+            sessions: sessions.collect(),
+            waiters: self.waiters.iter().cloned().collect(),
+            last_ticket: self.waiters.last_ticket,
+            ledger: self.ledger.iter().cloned().collect(),
+            last_ledger_id: self.ledger.last_id,
+            once: self.once.iter().cloned().collect(),
+        };
+        saved.encode_to_vec()
+    }
+
+    pub fn decode(bytes: Bytes) -> Result<Tables, Malformed> {
+        // From a slice, so that each string is a copy and none keeps the whole input alive.
+        let saved = SavedTables::decode(&bytes[..])?;
+        let mut tables =
+            Tables { stamp: saved.stamp, next_chores: saved.next_chores, ..Tables::default() };
+        for session in saved.sessions {
+            let restored = Session {
+                node: session.node,
+                last_heard: session.last_heard.min(saved.stamp),
+                counters: session.counters,
+                outbox_bytes: session.outbox.iter().map(|each| each.replies.len()).sum(),
+                outbox: session.outbox.into_iter().map(Arc::new).collect(),
+                receipts: session.receipts.into_iter().map(Arc::new).collect(),
+                overdue: Arc::new(session.overdue),
+            };
+            tables.sessions.insert(session.id, restored);
+        }
+        for waiter in saved.waiters {
+            Op::decode(waiter.op.clone())?;
+            if !tables.sessions.contains_key(&waiter.session) {
+                return Err(Malformed::Content("a waiter without its session"));
+            }
+            tables.waiters.restore(waiter);
+        }
+        tables.waiters.last_ticket = saved.last_ticket;
+        saved.ledger.into_iter().for_each(|entry| tables.ledger.restore(entry));
+        tables.ledger.last_id = saved.last_ledger_id;
+        saved.once.into_iter().for_each(|record| tables.once.restore(record));
+        Ok(tables)
+    }
+
+    pub(crate) fn outcomes_after(
+        &self,
+        session: u64,
+        number: u64,
+    ) -> impl Iterator<Item = &Outcomes> {
+        self.sessions.get(&session).into_iter().flat_map(move |it| it.outcomes_after(number))
+    }
+}

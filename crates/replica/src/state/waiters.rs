@@ -1,0 +1,100 @@
+//! Blocked pops, waiting their turn. They are replicated so that a push finds the longest-waiting
+//! worker of any region within its own commit.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use imbl::OrdMap;
+use prost::Message;
+use wire::OpId;
+
+#[derive(Clone, Message)]
+pub struct Waiter {
+    /// Its place in line.
+    #[prost(uint64, tag = "1")]
+    pub ticket: u64,
+    #[prost(fixed64, tag = "2")]
+    pub session: u64,
+    #[prost(message, required, tag = "3")]
+    pub id: OpId,
+    /// Run again when one of `keys` has an item.
+    #[prost(bytes = "bytes", tag = "4")]
+    pub op: Bytes,
+    #[prost(bytes = "bytes", repeated, tag = "5")]
+    pub keys: Vec<Bytes>,
+    /// Its `WB.ONCE` id, or empty.
+    #[prost(bytes = "bytes", tag = "6")]
+    pub once: Bytes,
+    /// Waking it may change a slot other than the one that was pushed to.
+    #[prost(bool, tag = "7")]
+    pub crosses_slots: bool,
+}
+
+#[derive(Clone, Default)]
+pub struct Waiters {
+    by_op: OrdMap<(u64, OpId), Arc<Waiter>>,
+    lines: OrdMap<(Bytes, u64), Arc<Waiter>>,
+    by_once: OrdMap<Bytes, Arc<Waiter>>,
+    pub last_ticket: u64,
+    crossing: usize,
+}
+
+impl Waiters {
+    /// Puts the waiter at the back of its lines.
+    pub fn park(&mut self, waiter: Waiter) {
+        self.last_ticket += 1;
+        self.restore(Waiter { ticket: self.last_ticket, ..waiter });
+    }
+
+    pub fn restore(&mut self, waiter: Waiter) {
+        let waiter = Arc::new(waiter);
+        for key in &waiter.keys {
+            self.lines.insert((key.clone(), waiter.ticket), waiter.clone());
+        }
+        if !waiter.once.is_empty() {
+            self.by_once.insert(waiter.once.clone(), waiter.clone());
+        }
+        self.crossing += usize::from(waiter.crosses_slots);
+        self.by_op.insert((waiter.session, waiter.id), waiter);
+    }
+
+    pub fn remove(&mut self, session: u64, id: OpId) -> Option<Arc<Waiter>> {
+        let waiter = self.by_op.remove(&(session, id))?;
+        for key in &waiter.keys {
+            self.lines.remove(&(key.clone(), waiter.ticket));
+        }
+        self.by_once.remove(&waiter.once);
+        self.crossing -= usize::from(waiter.crosses_slots);
+        Some(waiter)
+    }
+
+    pub fn first_for(&self, key: &Bytes) -> Option<Arc<Waiter>> {
+        let (found, waiter) = self.lines.get_next(&(key.clone(), 0))?;
+        (found.0 == key).then(|| waiter.clone())
+    }
+
+    pub fn first_of(&self, session: u64) -> Option<OpId> {
+        let (&(found, id), _) = self.by_op.get_next(&(session, OpId::default()))?;
+        (found == session).then_some(id)
+    }
+
+    pub fn with_once(&self, id: &Bytes) -> Option<Arc<Waiter>> {
+        self.by_once.get(id).cloned()
+    }
+
+    pub fn has_any(&self, session: u64) -> bool {
+        self.first_of(session).is_some()
+    }
+
+    pub fn any_crosses_slots(&self) -> bool {
+        self.crossing > 0
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Waiter> {
+        self.by_op.values().map(Arc::as_ref)
+    }
+
+    pub fn len(&self) -> usize {
+        self.by_op.len()
+    }
+}
