@@ -1,0 +1,127 @@
+//! Takes in what the shards say about a connection's commands.
+
+use resp::Reply;
+
+use super::Client;
+use super::entry::{CLAIM, Failure, Path, State};
+use crate::context::Context;
+use crate::shard::{Completed, Completion, Owner};
+
+impl Client {
+    /// False once the client has had some other answer.
+    pub fn awaits(&self, owner: Owner) -> bool {
+        self.entry(owner.entry).is_some_and(|entry| match entry.state {
+            State::Unsent => owner.part == CLAIM,
+            State::Reading | State::Logged | State::Parked => owner.part != CLAIM,
+            State::Void | State::Done => false,
+        })
+    }
+
+    pub fn complete(&mut self, Completion { owner, result }: Completion, context: &mut Context) {
+        self.wake(context);
+        let number = owner.entry;
+        if owner.part == CLAIM {
+            return self.complete_claim(number, result);
+        }
+        let entry = self.at(number);
+        let part = &mut entry.parts[owner.part as usize];
+        match result {
+            Completed::Read { reply, stamp, valid_until } => {
+                (part.reply, part.stamp, part.valid_until) = (Some(reply), stamp, valid_until);
+            }
+            Completed::Applied { reply, time, receipt } => {
+                (part.reply, part.stamp, part.receipt) = (Some(reply), time, receipt);
+            }
+            Completed::Void => part.reply = None,
+            Completed::Parked(_) => {
+                entry.state = State::Parked;
+                return;
+            }
+            Completed::Unanswerable => return self.fail(number, Failure::Unreadable, context),
+            Completed::Forgotten => return self.fail(number, Failure::Unknown, context),
+        }
+        entry.pending -= 1;
+        if entry.pending > 0 {
+            return;
+        }
+        let applied = entry.parts.iter().filter(|part| part.reply.is_some()).count();
+        if applied > 0 && applied < entry.parts.len() && entry.is_write() {
+            return self.fail(number, Failure::Unknown, context);
+        }
+        if entry.state == State::Parked {
+            // If its lease lapsed, it goes back in line with all its time.
+            entry.began = context.now;
+        }
+        let is_whole = applied == entry.parts.len();
+        entry.state = if is_whole { State::Done } else { State::Void };
+        if entry.path == Path::Log {
+            self.in_flight.awaited -= 1;
+            self.in_flight.is_broken |= !is_whole;
+        }
+    }
+
+    /// Answers an entry with an error, and cuts the pipeline short if it was a write.
+    pub(super) fn fail(&mut self, number: u64, failure: Failure, context: &mut Context) {
+        self.fail_behind_cut(number, failure, context);
+        if self.at(number).is_write() {
+            self.cut.get_or_insert_default().begin(number, context.now);
+        }
+    }
+
+    pub(super) fn fail_behind_cut(&mut self, number: u64, failure: Failure, context: &mut Context) {
+        let entry = &mut self.queue[(number - self.head) as usize];
+        if matches!(entry.state, State::Logged | State::Parked) {
+            self.in_flight.awaited -= 1;
+            self.in_flight.is_broken = true;
+        }
+        (entry.state, entry.failure) = (State::Done, Some(failure));
+        if entry.is_write() {
+            self.cut.get_or_insert_default().add(number, &entry.slots, failure);
+        }
+        let stats = &mut context.stats;
+        *if failure == Failure::Unknown { &mut stats.unknown } else { &mut stats.refused } += 1;
+        self.wake(context);
+    }
+
+    /// Decides about the unapplied entry at the head, once all behind it have their outcomes.
+    /// Unapplied entries behind the last write that took effect are simply sent again.
+    pub(super) fn resolve_void(&mut self, context: &mut Context) {
+        let sent = self.head..self.cursor;
+        let last_effect = sent.clone().rev().find(|&number| {
+            let entry = self.at(number);
+            let may_be_applied = entry.failure.is_none_or(|failure| failure == Failure::Unknown);
+            entry.path == Path::Log
+                && entry.state == State::Done
+                && entry.is_write()
+                && may_be_applied
+        });
+        if let Some(last_effect) = last_effect {
+            for number in self.head..last_effect {
+                if self.at(number).state == State::Void {
+                    self.fail(number, Failure::Overtaken, context);
+                }
+            }
+            return;
+        }
+        for number in sent {
+            let entry = self.at(number);
+            if std::mem::replace(&mut entry.path, Path::None) == Path::Log
+                && entry.failure.is_none()
+            {
+                entry.state = State::Unsent;
+            }
+        }
+        self.cursor = self.head;
+        self.in_flight.reset();
+        self.expire(context);
+    }
+
+    fn complete_claim(&mut self, number: u64, result: Completed) {
+        let Completed::Applied { reply, .. } = result else { return self.claims.push_back(number) };
+        let entry = self.at(number);
+        entry.extras_mut().claim = None;
+        if let Ok(Some((error @ Reply::Error(_), _))) = Reply::decode(&reply) {
+            entry.conclude(error);
+        }
+    }
+}

@@ -1,0 +1,263 @@
+//! Sends a connection's commands as early as their order allows.
+//!
+//! - Reads with no write in flight go out together, outside the log. [`super::emit`] repeats any
+//!   that an earlier one has made stale.
+//! - Writes to one shard go out together, and its session keeps them in order.
+//! - Writes that span shards go out together too, as a run with one time: see [`crate::round`].
+//! - A read between writes goes through the log with them. One after the last write waits for it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use wire::Time;
+
+use super::Client;
+use super::entry::{CLAIM, Entry, Failure, Path, State};
+use super::timeouts::ANSWER_WITHIN;
+use crate::context::Context;
+use crate::local::Consistency;
+use crate::shard::{COPY_LIFE, Owner, ReadRequest, Write};
+
+/// Reads of one connection that may be out at once.
+const READ_WINDOW: usize = 256;
+
+/// How far ahead a connection looks for the shards of a run.
+const RUN_ENTRIES: usize = 4096;
+
+/// The entries that have been sent and not yet answered to the client. They are all reads outside
+/// the log, or all in the log.
+#[derive(Default)]
+pub struct InFlight {
+    pub reads: usize,
+    pub logged: usize,
+    /// Logged entries whose outcome has not come.
+    pub awaited: usize,
+    /// Where the last entry went, unless to several shards.
+    last_shard: Option<usize>,
+    /// Entries in `last_shard` have times that only their replica knows.
+    is_untimed: bool,
+    /// The time of the last run.
+    pub run_time: Time,
+    /// An entry below this number has a later one in another shard. It cannot be sent again, since
+    /// a new time would put it behind that one.
+    pinned_below: u64,
+    /// Several copies of some entry are out, and no replica's answer bounds the times of all.
+    is_resent: bool,
+    /// An entry may turn out unapplied. Those behind it must not be sent, nor sent again.
+    pub is_broken: bool,
+    wants_round: bool,
+}
+
+impl InFlight {
+    /// Starts afresh, once no logged entry is left.
+    pub fn reset(&mut self) {
+        *self = InFlight { reads: self.reads, wants_round: self.wants_round, ..Self::default() };
+    }
+
+    fn must_wait_for_time(&self, entry: &Entry) -> bool {
+        match &entry.parts[..] {
+            [part] => self.is_untimed && self.last_shard != Some(part.shard),
+            _ => true,
+        }
+    }
+
+    /// The shards that must be in a round for the entry to join its run.
+    fn shards_for(&self, entry: &Entry) -> impl Iterator<Item = usize> {
+        let untimed = self.last_shard.filter(|_| self.is_untimed);
+        untimed.into_iter().chain(entry.parts.iter().map(|part| part.shard))
+    }
+}
+
+impl Client {
+    /// `run` is the time of the run that is being sent, if this is called for one.
+    pub fn dispatch(&mut self, run: Option<Time>, context: &mut Context) {
+        if run.is_none() {
+            self.send_claims(context);
+        }
+        while let Some(entry) = self.entry(self.cursor) {
+            let has_moved = if entry.state != State::Unsent {
+                true
+            } else if !entry.is_write() && self.in_flight.logged == 0 {
+                self.try_read(context)
+            } else {
+                self.try_log(run, context)
+            };
+            if !has_moved {
+                return;
+            }
+            self.cursor += 1;
+        }
+    }
+
+    /// Adds the shards that this connection needs in the round that is starting.
+    pub fn join_round(&mut self, shards: &mut BTreeSet<usize>, context: &mut Context) {
+        self.in_flight.wants_round = false;
+        let entries = (self.cursor..self.writes_end).map_while(|number| self.entry(number));
+        let mut joined = 0;
+        for entry in entries.take(RUN_ENTRIES).filter(|entry| entry.state == State::Unsent) {
+            let needed = || self.in_flight.shards_for(entry);
+            if entry.claim().is_some() || needed().any(|shard| !context.shards[shard].is_ready()) {
+                break;
+            }
+            shards.extend(needed());
+            joined += 1;
+        }
+        if joined == 0 {
+            // Something has changed since it asked, and it must find out what to wait for now.
+            self.wake(context);
+        }
+    }
+
+    /// The op to put in a new copy of its batch, or `None` for a blank.
+    pub fn op_to_resend(&mut self, now: Duration, owner: Owner) -> Option<Bytes> {
+        let entry = self.entry(owner.entry).filter(|_| self.awaits(owner))?;
+        if owner.part == CLAIM {
+            return entry.claim().map(|claim| claim.op.clone());
+        }
+        let op = entry.parts[owner.part as usize].op.clone();
+        let is_late = now + COPY_LIFE > entry.began + self.patience();
+        let in_flight = &mut self.in_flight;
+        in_flight.is_broken |= is_late || owner.entry < in_flight.pinned_below;
+        (in_flight.is_resent, in_flight.is_untimed) = (true, true);
+        (!in_flight.is_broken).then_some(op)
+    }
+
+    pub(super) fn send_read(&mut self, number: u64, part: usize, context: &mut Context) {
+        let floor = self.read_floor(context);
+        let owner = Owner { client: self.id, entry: number, part: part as u32 };
+        let (consistency, opened) = (self.settings.consistency, self.opened);
+        let entry = self.at(number);
+        let since = match consistency {
+            Consistency::Causal => Some(opened),
+            Consistency::Linearizable => Some(entry.began),
+            Consistency::ReadOnly => None,
+        };
+        (entry.state, entry.pending) = (State::Reading, entry.pending + 1);
+        let part = &mut entry.parts[part];
+        part.reply = None;
+        let request = ReadRequest { owner, op: part.op.clone(), floor, since };
+        context.shards[part.shard].read(context.now, request, &mut context.outputs);
+        context.touch(part.shard);
+    }
+
+    fn try_read(&mut self, context: &mut Context) -> bool {
+        if self.in_flight.reads >= READ_WINDOW {
+            return false;
+        }
+        self.in_flight.reads += 1;
+        let entry = self.at(self.cursor);
+        entry.path = Path::Read;
+        for part in 0..entry.parts.len() {
+            self.send_read(self.cursor, part, context);
+        }
+        true
+    }
+
+    /// True if the entry at the cursor was sent or refused.
+    fn try_log(&mut self, run: Option<Time>, context: &mut Context) -> bool {
+        let in_flight = &self.in_flight;
+        if in_flight.reads > 0 || in_flight.is_broken || self.cursor >= self.writes_end {
+            return false;
+        }
+        if self.refuse_if_hopeless(context) {
+            return true;
+        }
+        let entry = self.entry(self.cursor).expect("the caller found it");
+        let needs_run = self.in_flight.must_wait_for_time(entry);
+        if entry.claim().is_some() || self.in_flight.is_resent && (needs_run || run.is_some()) {
+            return false;
+        }
+        let can_send = if run.is_some() {
+            self.in_flight.shards_for(entry).all(|shard| context.shards[shard].is_in_run())
+        } else {
+            let busy = self.in_flight.shards_for(entry).find(|&it| !context.shards[it].is_ready());
+            if let Some(shard) = busy {
+                context.shards[shard].demand(context.now, Some(self.id));
+                context.touch(shard);
+            } else if needs_run && !std::mem::replace(&mut self.in_flight.wants_round, true) {
+                context.want_round.push(self.id);
+            }
+            busy.is_none() && !needs_run
+        };
+        if !can_send || !self.has_turn(context) {
+            return false;
+        }
+        self.send_logged(run, context);
+        true
+    }
+
+    fn refuse_if_hopeless(&mut self, context: &mut Context) -> bool {
+        let entry = self.entry(self.cursor).expect("the caller found it");
+        if let Some(failure) = self.cut.as_ref().and_then(|cut| cut.stops(self.cursor, entry)) {
+            self.fail_behind_cut(self.cursor, failure, context);
+            return true;
+        }
+        let mut failure = None;
+        for part in &entry.parts {
+            let shard = &mut context.shards[part.shard];
+            if entry.grows && shard.is_full() {
+                failure = Some(Failure::Full);
+            } else if entry.is_write() && self.settings.hold.is_zero() && shard.is_out(context.now)
+            {
+                shard.demand(context.now, None);
+                failure = Some(Failure::Unavailable);
+            }
+        }
+        failure.map(|failure| self.fail(self.cursor, failure, context)).is_some()
+    }
+
+    /// Writes that were held through an outage are paced.
+    fn has_turn(&mut self, context: &mut Context) -> bool {
+        if context.now < self.at(self.cursor).began + ANSWER_WITHIN {
+            return true;
+        }
+        context.pace_held_write().map_err(|due| self.set_timer(due, context)).is_ok()
+    }
+
+    fn send_logged(&mut self, run: Option<Time>, context: &mut Context) {
+        let (number, floor) = (self.cursor, self.write_floor(context));
+        let entry = &mut self.queue[(number - self.head) as usize];
+        (entry.state, entry.path) = (State::Logged, Path::Log);
+        entry.pending = entry.parts.len() as u32;
+        let mut last_op = None;
+        for (position, part) in (0..).zip(&entry.parts) {
+            let owner = Owner { client: self.id, entry: number, part: position };
+            let write = Write { owner, op: &part.op, slots: &entry.slots, floor };
+            last_op =
+                Some(context.shards[part.shard].write(context.now, write, &mut context.outputs));
+            context.touch(part.shard);
+        }
+        if let Some(blocking) = entry.blocking() {
+            (blocking.op, blocking.is_cancelled) = (last_op, false);
+        }
+        let in_flight = &mut self.in_flight;
+        let shard = if let [part] = &entry.parts[..] { Some(part.shard) } else { None };
+        if shard.is_none() || shard != in_flight.last_shard {
+            in_flight.pinned_below = number + u64::from(shard.is_none());
+        }
+        in_flight.last_shard = shard;
+        in_flight.is_untimed = run.is_none();
+        in_flight.run_time = run.unwrap_or(in_flight.run_time);
+        in_flight.logged += 1;
+        in_flight.awaited += 1;
+    }
+
+    /// Claims change no key, so they need no place in the connection's order and all go at once.
+    fn send_claims(&mut self, context: &mut Context) {
+        while let Some(&number) = self.claims.front() {
+            let entry = self.entry(number).filter(|entry| entry.state == State::Unsent);
+            if let Some(claim) = entry.and_then(Entry::claim) {
+                context.touch(claim.shard);
+                let shard = &mut context.shards[claim.shard];
+                if !shard.is_ready() {
+                    return shard.demand(context.now, Some(self.id));
+                }
+                let owner = Owner { client: self.id, entry: number, part: CLAIM };
+                let write = Write { owner, op: &claim.op, slots: &[], floor: 0 };
+                shard.write(context.now, write, &mut context.outputs);
+            }
+            self.claims.pop_front();
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Writes a connection's replies, in order, and raises its floor by what they show.
+
+use resp::Reply;
+use wire::{Time, Watch};
+
+use super::Client;
+use super::entry::{Entry, Path, State};
+use crate::Event;
+use crate::context::Context;
+
+impl Client {
+    /// True if the queue has changed in a way that may let more be parsed or sent.
+    pub(super) fn emit(&mut self, context: &mut Context) -> bool {
+        let was_empty = self.output.unwritten().is_empty();
+        let deliveries = self.output.deliveries();
+        let mut has_moved = false;
+        while let Some(entry) = self.queue.front() {
+            match entry.state {
+                State::Void if self.in_flight.awaited == 0 => self.resolve_void(context),
+                State::Done => {
+                    if self.holds_failure_back(context.now) || self.repeat_stale_reads(context) {
+                        break;
+                    }
+                    self.emit_head(context);
+                }
+                _ => break,
+            }
+            has_moved = true;
+        }
+        let events = &mut context.outputs.events;
+        if was_empty && !self.output.unwritten().is_empty() {
+            events.push_back(Event::Output(self.id));
+        }
+        if self.output.deliveries() > deliveries {
+            events.push_back(Event::AwaitDelivery(self.id));
+        }
+        has_moved
+    }
+
+    /// Reads that ran side by side must look as if they ran in turn, and the parts of one command
+    /// as if at one time. True if the head does not, and is being read again.
+    fn repeat_stale_reads(&mut self, context: &mut Context) -> bool {
+        let is_read = |entry: &Entry| {
+            entry.path == Path::Read && entry.state == State::Done && entry.failure.is_none()
+        };
+        let head = &self.queue[0];
+        let time = head.parts.iter().map(|part| part.stamp).fold(self.floor, Time::max);
+        if !is_read(head) || head.parts.iter().all(|part| part.valid_until >= time) {
+            return false;
+        }
+        self.raise_floor(time, context);
+        for number in self.head..self.cursor {
+            if is_read(self.at(number)) {
+                for part in 0..self.at(number).parts.len() {
+                    if self.at(number).parts[part].valid_until < time {
+                        self.send_read(number, part, context);
+                    }
+                }
+            }
+        }
+        true
+    }
+
+    fn emit_head(&mut self, context: &mut Context) {
+        let mut entry = self.queue.pop_front().expect("the caller found it");
+        self.head += 1;
+        self.cursor = self.cursor.max(self.head);
+        self.queue_bytes -= entry.bytes;
+        let stats = &mut context.stats;
+        *if entry.is_held { &mut stats.held_bytes } else { &mut stats.queued_bytes } -= entry.bytes;
+        match entry.path {
+            Path::None => {}
+            Path::Read => self.in_flight.reads -= 1,
+            Path::Log if self.in_flight.logged == 1 => self.in_flight.reset(),
+            Path::Log => self.in_flight.logged -= 1,
+        }
+        if let Some(time) = entry.parts.iter().map(|part| part.stamp).max() {
+            self.raise_floor(time, context);
+        }
+        self.record_watches(&mut entry);
+        match (take_verdict(&mut entry), &entry.parts[..]) {
+            (Some(reply), _) => self.output.push_reply(&reply, entry.protocol, context),
+            (None, [part]) => {
+                let reply = part.reply.as_deref().unwrap_or_default();
+                self.output.push(reply, part.receipt.map(|receipt| (part.shard, receipt)), context);
+            }
+            (None, _) => self.output.push_reply(&merge(&entry), entry.protocol, context),
+        }
+        if self.output.is_excessive(context) {
+            context.outputs.events.push_back(Event::Abort(self.id));
+            self.stop_parsing();
+            self.disconnect(context);
+        }
+    }
+
+    fn record_watches(&mut self, entry: &mut Entry) {
+        let Some(extras) = &mut entry.extras else { return };
+        if entry.failure.is_some() && !extras.watched.is_empty() {
+            // A client that pipelined past the error must not get an unguarded transaction.
+            self.transaction.is_spoilt = true;
+        }
+        let watches = extras.watched.drain(..).zip(&entry.parts);
+        self.transaction
+            .watches
+            .extend(watches.map(|(key, part)| Watch { key, stamp: part.stamp }));
+    }
+}
+
+fn take_verdict(entry: &mut Entry) -> Option<Reply> {
+    let failure = entry.failure.map(|failure| failure.reply());
+    failure.or_else(|| entry.extras.as_mut()?.verdict.take())
+}
+
+fn merge(entry: &Entry) -> Reply {
+    let replies = entry.parts.iter().map(|part| {
+        match Reply::decode(part.reply.as_deref().unwrap_or_default()) {
+            Ok(Some((reply, _))) => reply,
+            _ => Reply::error("ERR a replica sent a malformed reply"),
+        }
+    });
+    entry.merge.expect("several parts have a merge").merge(replies.collect())
+}

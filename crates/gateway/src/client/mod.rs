@@ -1,0 +1,259 @@
+//! One client connection: a queue of commands that are answered in the order sent.
+
+mod complete;
+mod cut;
+mod dispatch;
+mod emit;
+mod entry;
+mod output;
+mod parse;
+mod timeouts;
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use resp::{Args, Parser};
+use wire::Time;
+
+use crate::context::Context;
+use crate::floor::PoolId;
+use crate::local::{Settings, Transaction};
+use crate::{ClientId, Event};
+use cut::Cut;
+use dispatch::InFlight;
+use entry::Entry;
+use output::Output;
+
+/// Input that is accepted while no more of it can be parsed.
+const BACKLOG_BYTES: usize = 64 << 10;
+
+/// Buffers that grew beyond this are given back once they are empty.
+const IDLE_BUFFER_BYTES: usize = 16 << 10;
+const IDLE_QUEUE_ENTRIES: usize = 16;
+
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Life {
+    Open,
+    /// The client has sent all that it will. What is in the input is still run.
+    InputEnded,
+    /// Nothing more is parsed. The connection closes when its queue is empty.
+    Draining,
+    /// The caller has been asked to close it.
+    Closing,
+}
+
+pub struct Client {
+    pub id: ClientId,
+    pub peer: SocketAddr,
+    pub opened: Duration,
+    pub settings: Settings,
+    pub transaction: Transaction,
+    pub output: Output,
+    life: Life,
+
+    input: BytesMut,
+    is_input_large: bool,
+    parser: Parser,
+    pub last_input: Duration,
+    /// Parsing stopped for another reason than a lack of input.
+    is_parsing_blocked: bool,
+    /// [`Client::wants_input`] has been false, so the caller must be told when it is true.
+    is_paused: bool,
+    /// A command that waits for the queue to empty before it is looked at.
+    deferred: Option<Args>,
+
+    queue: VecDeque<Entry>,
+    queue_bytes: usize,
+    /// Entries are numbered from 0. These are the first in the queue, and the first unsent.
+    head: u64,
+    cursor: u64,
+    /// One past the last write.
+    writes_end: u64,
+    /// Entries whose `WB.ONCE` claim is still to be sent.
+    claims: VecDeque<u64>,
+    in_flight: InFlight,
+    cut: Option<Box<Cut>>,
+
+    /// The highest time that this connection has written or read.
+    floor: Time,
+    pool: PoolId,
+    /// What earlier connections to this node may have shown the same client.
+    inherited_floor: Time,
+
+    is_awake: bool,
+    timer: Option<Duration>,
+}
+
+impl Client {
+    pub fn new(id: ClientId, peer: SocketAddr, context: &mut Context) -> Client {
+        Client {
+            id,
+            peer,
+            opened: context.now,
+            settings: Settings::default(),
+            transaction: Transaction::default(),
+            output: Output::default(),
+            life: if context.is_leaving { Life::Draining } else { Life::Open },
+            input: BytesMut::new(),
+            is_input_large: false,
+            parser: Parser::default(),
+            last_input: context.now,
+            is_parsing_blocked: false,
+            is_paused: false,
+            deferred: None,
+            queue: VecDeque::new(),
+            queue_bytes: 0,
+            head: 0,
+            cursor: 0,
+            writes_end: 0,
+            claims: VecDeque::new(),
+            in_flight: InFlight::default(),
+            cut: None,
+            floor: 0,
+            pool: context.pools.join(peer.ip(), &Bytes::new()),
+            inherited_floor: context.pools.highest,
+            is_awake: false,
+            timer: None,
+        }
+    }
+
+    pub fn receive(&mut self, bytes: &[u8], context: &mut Context) {
+        if self.life == Life::Open {
+            self.input.extend_from_slice(bytes);
+            self.is_input_large |= self.input.len() > IDLE_BUFFER_BYTES;
+            self.is_paused |= !self.wants_input();
+            self.last_input = context.now;
+            self.wake(context);
+        }
+    }
+
+    pub fn wants_input(&self) -> bool {
+        !self.is_parsing_blocked || self.input.len() < BACKLOG_BYTES
+    }
+
+    pub fn end_input(&mut self, context: &mut Context) {
+        if self.life == Life::Open {
+            self.life = Life::InputEnded;
+        }
+        // Nobody is there to wait for a job, or through an outage.
+        if !std::mem::take(&mut self.settings.hold).is_zero() {
+            self.expire(context);
+        }
+        self.abandon_blocking_pop(context);
+        self.wake(context);
+    }
+
+    pub fn disconnect(&mut self, context: &mut Context) {
+        self.output.discard(context);
+        self.end_input(context);
+    }
+
+    /// The node is stopping.
+    pub fn dismiss(&mut self, context: &mut Context) {
+        self.stop_parsing();
+        self.settings.hold = Duration::ZERO;
+        self.hurry_blocking_pop(context.now);
+        self.expire(context);
+        self.wake(context);
+    }
+
+    /// Closes the connection once what is queued has been answered.
+    pub fn stop_parsing(&mut self) {
+        if self.life < Life::Draining {
+            self.life = Life::Draining;
+        }
+        (self.input, self.deferred, self.is_parsing_blocked) = (BytesMut::new(), None, false);
+    }
+
+    pub fn wake(&mut self, context: &mut Context) {
+        if !std::mem::replace(&mut self.is_awake, true) {
+            context.awake.push(self.id);
+        }
+    }
+
+    /// Moves every command as far as it can go.
+    pub fn serve(&mut self, context: &mut Context) {
+        self.is_awake = false;
+        self.emit(context);
+        loop {
+            self.parse(context);
+            self.dispatch(None, context);
+            if !self.emit(context) {
+                break;
+            }
+        }
+        if self.wants_input() && std::mem::take(&mut self.is_paused) {
+            // The silence was ours, not the client's.
+            self.last_input = context.now;
+            context.outputs.events.push_back(Event::Resume(self.id));
+        }
+        self.is_paused = !self.wants_input();
+        self.review_cut(context.now);
+        self.schedule_timeouts(context);
+        if self.queue.is_empty() {
+            self.rest(context);
+        }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.output.is_discarded() && self.queue.is_empty()
+    }
+
+    pub fn release(self, context: &mut Context) {
+        context.pools.leave(self.pool);
+        context.shards.iter_mut().for_each(|shard| shard.forget(self.id));
+        if let Some(due) = self.timer {
+            context.timers.remove(&(due, self.id));
+        }
+    }
+
+    /// What a read must include.
+    pub fn read_floor(&self, context: &Context) -> Time {
+        self.floor.max(context.pools.floor(self.pool))
+    }
+
+    /// What a write must be ordered after.
+    pub fn write_floor(&self, context: &Context) -> Time {
+        self.read_floor(context).max(self.inherited_floor).max(self.in_flight.run_time)
+    }
+
+    pub fn raise_floor(&mut self, time: Time, context: &mut Context) {
+        self.floor = self.floor.max(time);
+        context.pools.raise(self.pool, time);
+    }
+
+    /// Names the connection, which moves it to the pool of that name.
+    pub fn set_name(&mut self, name: &[u8], context: &mut Context) {
+        self.settings.name = Bytes::copy_from_slice(name);
+        let pool = context.pools.join(self.peer.ip(), &self.settings.name);
+        context.pools.leave(std::mem::replace(&mut self.pool, pool));
+        context.pools.raise(pool, self.floor);
+    }
+
+    fn rest(&mut self, context: &mut Context) {
+        self.queue.shrink_to(IDLE_QUEUE_ENTRIES);
+        if self.input.is_empty() && std::mem::take(&mut self.is_input_large) {
+            self.input = BytesMut::new();
+        }
+        if matches!(self.life, Life::InputEnded | Life::Draining) && !self.output.is_discarded() {
+            self.life = Life::Closing;
+            context.outputs.events.push_back(Event::Close(self.id));
+        }
+    }
+
+    /// The number that the next entry will get.
+    fn tail(&self) -> u64 {
+        self.head + self.queue.len() as u64
+    }
+
+    fn entry(&self, number: u64) -> Option<&Entry> {
+        self.queue.get(number.checked_sub(self.head)? as usize)
+    }
+
+    /// For a number that is known to be in the queue.
+    fn at(&mut self, number: u64) -> &mut Entry {
+        &mut self.queue[(number - self.head) as usize]
+    }
+}

@@ -1,0 +1,109 @@
+//! A connection's unwritten replies, and the popped items in them that are not yet confirmed.
+
+use std::collections::VecDeque;
+
+use resp::{Protocol, Reply};
+use wire::ReceiptId;
+
+use super::IDLE_BUFFER_BYTES;
+use crate::context::Context;
+
+/// Once all clients together have this many times one client's limit unread, the limit drops.
+const SHARED_LIMIT_FACTOR: usize = 4;
+const CROWDED_LIMIT_BYTES: usize = 1 << 20;
+
+struct Delivery {
+    /// The reply's place in all the connection's output.
+    start: u64,
+    end: u64,
+    shard: usize,
+    receipt: ReceiptId,
+}
+
+#[derive(Default)]
+pub struct Output {
+    buffer: Vec<u8>,
+    /// Of the buffer, and of all output.
+    consumed: usize,
+    written: u64,
+    deliveries: VecDeque<Delivery>,
+    is_discarded: bool,
+}
+
+impl Output {
+    pub fn unwritten(&self) -> &[u8] {
+        &self.buffer[self.consumed..]
+    }
+
+    pub fn deliveries(&self) -> usize {
+        self.deliveries.len()
+    }
+
+    pub fn is_discarded(&self) -> bool {
+        self.is_discarded
+    }
+
+    pub fn is_excessive(&self, context: &Context) -> bool {
+        let limit = context.config.max_output_bytes;
+        let is_crowded = context.stats.output_bytes > limit.saturating_mul(SHARED_LIMIT_FACTOR);
+        self.unwritten().len() > if is_crowded { CROWDED_LIMIT_BYTES } else { limit }
+    }
+
+    pub fn push_reply(&mut self, reply: &Reply, protocol: Protocol, context: &mut Context) {
+        if !self.is_discarded {
+            let before = self.buffer.len();
+            reply.encode(protocol, &mut self.buffer);
+            context.stats.output_bytes += self.buffer.len() - before;
+        }
+    }
+
+    /// `took` names the shard and receipt of the popped items in the reply, if it has any.
+    pub fn push(&mut self, reply: &[u8], took: Option<(usize, ReceiptId)>, context: &mut Context) {
+        if self.is_discarded {
+            took.into_iter()
+                .for_each(|(shard, receipt)| context.shards[shard].doubt(receipt, true));
+            return;
+        }
+        let start = self.written + self.unwritten().len() as u64;
+        let end = start + reply.len() as u64;
+        self.deliveries.extend(took.map(|(shard, receipt)| Delivery {
+            start,
+            end,
+            shard,
+            receipt,
+        }));
+        self.buffer.extend_from_slice(reply);
+        context.stats.output_bytes += reply.len();
+    }
+
+    pub fn consume(&mut self, bytes: usize, context: &mut Context) {
+        if self.is_discarded {
+            return;
+        }
+        assert!(bytes <= self.unwritten().len(), "only what was offered can be written");
+        self.consumed += bytes;
+        self.written += bytes as u64;
+        context.stats.output_bytes -= bytes;
+        if self.consumed * 2 >= self.buffer.len() {
+            self.buffer.drain(..std::mem::take(&mut self.consumed));
+        }
+        if self.buffer.is_empty() && self.buffer.capacity() > IDLE_BUFFER_BYTES {
+            self.buffer = Vec::new();
+        }
+    }
+
+    pub fn confirm(&mut self, total_bytes: u64, context: &mut Context) {
+        while let Some(delivery) = self.deliveries.pop_front_if(|it| it.end <= total_bytes) {
+            context.shards[delivery.shard].confirm(delivery.receipt);
+        }
+    }
+
+    /// The socket is gone: whatever is unconfirmed stays so.
+    pub fn discard(&mut self, context: &mut Context) {
+        for Delivery { start, shard, receipt, .. } in self.deliveries.drain(..) {
+            context.shards[shard].doubt(receipt, start >= self.written);
+        }
+        context.stats.output_bytes -= self.unwritten().len();
+        (self.buffer, self.consumed, self.is_discarded) = (Vec::new(), 0, true);
+    }
+}

@@ -1,0 +1,139 @@
+//! Answers commands that take too long, and ends blocking pops.
+//!
+//! Stock clients send a command again after three seconds of silence, and the copy would be applied
+//! too. So every write is answered sooner, with `TRYAGAIN` if it never left and else `UNKNOWN`.
+
+use std::time::Duration;
+
+use super::Client;
+use super::cut::PAUSE;
+use super::entry::{Failure, State};
+use crate::context::Context;
+use crate::shard::COPY_LIFE;
+
+/// Leaves room, within the promised 2.5 s, for an error to wait for the end of its pipeline.
+pub const ANSWER_WITHIN: Duration = Duration::from_millis(2350);
+
+/// How often a connection with overdue commands is looked at.
+const RECHECK: Duration = Duration::from_millis(25);
+
+impl Client {
+    pub fn handle_timer(&mut self, context: &mut Context) {
+        self.timer = None;
+        self.expire(context);
+        self.wake(context);
+    }
+
+    /// How long a command may go unanswered.
+    pub(super) fn patience(&self) -> Duration {
+        ANSWER_WITHIN.max(self.settings.hold)
+    }
+
+    pub(super) fn expire(&mut self, context: &mut Context) {
+        let (now, patience) = (context.now, self.patience());
+        self.cancel_if_due(context);
+        for number in self.head..self.tail() {
+            let entry = &mut self.queue[(number - self.head) as usize];
+            let waited = now.saturating_sub(entry.began);
+            if waited + COPY_LIFE < patience {
+                return;
+            }
+            let is_waiting = entry.blocking().is_some_and(|blocking| !blocking.is_cancelled);
+            let failure = match entry.state {
+                State::Done => continue,
+                State::Parked if is_waiting => continue,
+                State::Logged | State::Parked | State::Reading if waited < patience => continue,
+                _ if !entry.is_write() => Failure::Unreadable,
+                State::Logged | State::Parked => Failure::Unknown,
+                State::Unsent | State::Void | State::Reading => Failure::Unavailable,
+            };
+            if failure != Failure::Unknown {
+                entry.parts.iter().for_each(|part| context.shards[part.shard].forget(self.id));
+            } else {
+                self.cancel(number, false, context);
+            }
+            self.fail(number, failure, context);
+        }
+    }
+
+    pub(super) fn schedule_timeouts(&mut self, context: &mut Context) {
+        let (now, send_within) = (context.now, self.patience() - COPY_LIFE);
+        if self.cut.as_ref().is_some_and(|cut| cut.is_open()) {
+            self.set_timer(now + PAUSE / 2, context);
+        }
+        let Some(last) = self.queue.back_mut() else { return };
+        let is_sent = matches!(last.state, State::Logged | State::Parked);
+        let mut is_waiting = false;
+        if let Some(blocking) = last.blocking().filter(|blocking| is_sent && !blocking.is_cancelled)
+        {
+            is_waiting = true;
+            if let Some(until) = blocking.until {
+                self.set_timer(until.max(now + Duration::from_micros(1)), context);
+            }
+        }
+        let head = &self.queue[0];
+        if !(is_waiting && head.state == State::Parked) {
+            self.set_timer((head.began + send_within).max(now + RECHECK), context);
+        }
+    }
+
+    /// Has the connection looked at no later than `due`.
+    pub(super) fn set_timer(&mut self, due: Duration, context: &mut Context) {
+        if self.timer.is_none_or(|earlier| due < earlier) {
+            if let Some(later) = self.timer.replace(due) {
+                context.timers.remove(&(later, self.id));
+            }
+            context.timers.insert((due, self.id));
+        }
+    }
+
+    /// Makes a blocking pop time out now.
+    pub(super) fn hurry_blocking_pop(&mut self, now: Duration) {
+        if let Some(blocking) = self.queue.back_mut().and_then(|last| last.blocking()) {
+            blocking.until = Some(now);
+        }
+    }
+
+    /// Its client has left. Like Redis, it gets no answer and nothing behind it runs.
+    pub(super) fn abandon_blocking_pop(&mut self, context: &mut Context) {
+        let Some(last) = self.queue.back_mut() else { return };
+        if last.state == State::Done || last.blocking().is_none() {
+            return;
+        }
+        let is_sent = matches!(last.state, State::Logged | State::Parked);
+        (last.state, last.parts[0].reply) = (State::Done, None);
+        context.shards[last.parts[0].shard].forget(self.id);
+        if is_sent {
+            self.in_flight.awaited -= 1;
+            self.cancel(self.tail() - 1, false, context);
+        }
+        self.stop_parsing();
+    }
+
+    /// The nil must take its place in the order like any pop's, so the timeout is a write too.
+    fn cancel_if_due(&mut self, context: &mut Context) {
+        let Some(last) = self.queue.back_mut() else { return };
+        let state = last.state;
+        let is_due = last.blocking().is_some_and(|blocking| {
+            !blocking.is_cancelled && blocking.until.is_some_and(|until| until <= context.now)
+        });
+        if is_due && state == State::Parked {
+            last.began = context.now;
+        }
+        if is_due && matches!(state, State::Logged | State::Parked) {
+            self.cancel(self.tail() - 1, true, context);
+        }
+    }
+
+    fn cancel(&mut self, number: u64, timed_out: bool, context: &mut Context) {
+        let entry = self.at(number);
+        let shard = entry.parts[0].shard;
+        if let Some(blocking) = entry.blocking()
+            && let Some(op) = blocking.op
+        {
+            blocking.is_cancelled = true;
+            context.shards[shard].cancel(op, timed_out);
+            context.touch(shard);
+        }
+    }
+}

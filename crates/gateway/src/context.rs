@@ -1,0 +1,106 @@
+//! Everything that the clients of one gateway share.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use wire::Request;
+
+use crate::floor::{Clock, Pools};
+use crate::shard::Shard;
+use crate::{ClientId, Config, Event, ReplicaId, Stats};
+
+/// Held writes enter at most this fast after a heal, so that live traffic hardly notices them.
+const HELD_WRITE_SPACING: Duration = Duration::from_micros(8);
+const HELD_WRITE_BURST: Duration = Duration::from_millis(4);
+
+#[derive(Default)]
+pub struct Outputs {
+    pub requests: VecDeque<(ReplicaId, Request)>,
+    pub events: VecDeque<Event>,
+}
+
+pub struct Context {
+    pub config: Config,
+    /// Of the call in progress.
+    pub now: Duration,
+    pub shards: Vec<Shard>,
+    pub outputs: Outputs,
+    pub pools: Pools,
+    pub clock: Clock,
+    pub stats: Stats,
+    pub is_leaving: bool,
+    /// Clients to serve in the next `advance`.
+    pub awake: Vec<ClientId>,
+    /// Clients whose next write needs a round.
+    pub want_round: Vec<ClientId>,
+    /// Shards to steer and flush in the next `advance`.
+    pub touched: Vec<usize>,
+    pub timers: BTreeSet<(Duration, ClientId)>,
+    next_held_write: Duration,
+}
+
+impl Context {
+    pub fn new(config: Config, seed: u64) -> Context {
+        let shards = config.routes.iter().enumerate();
+        let shards = shards.map(|(index, lanes)| Shard::new(index, lanes, seed, &config.name));
+        Context {
+            now: Duration::ZERO,
+            shards: shards.collect(),
+            outputs: Outputs::default(),
+            pools: Pools::default(),
+            clock: Clock::default(),
+            stats: Stats::default(),
+            is_leaving: false,
+            awake: Vec::new(),
+            want_round: Vec::new(),
+            touched: Vec::new(),
+            timers: BTreeSet::new(),
+            next_held_write: Duration::ZERO,
+            config,
+        }
+    }
+
+    pub fn touch(&mut self, shard: usize) {
+        if !std::mem::replace(&mut self.shards[shard].is_touched, true) {
+            self.touched.push(shard);
+        }
+    }
+
+    /// Sends what the touched shards have gathered. True if any of them now awaits something.
+    pub fn flush_shards(&mut self) -> bool {
+        let mut is_busy = false;
+        for index in self.touched.drain(..) {
+            let shard = &mut self.shards[index];
+            shard.is_touched = false;
+            shard.flush(self.now, self.is_leaving, &mut self.outputs);
+            is_busy |= shard.is_busy();
+        }
+        is_busy
+    }
+
+    /// Wakes the clients that waited for a shard, if it now has an answer for them.
+    pub fn unblock(&mut self, shard: usize) {
+        self.awake.extend(self.shards[shard].take_unblocked(self.now));
+    }
+
+    pub fn pop_due_timer(&mut self) -> Option<ClientId> {
+        let &(due, id) = self.timers.first()?;
+        (due <= self.now).then(|| self.timers.pop_first()).map(|_| id)
+    }
+
+    pub fn next_wake(&self) -> Duration {
+        if !self.awake.is_empty() {
+            return Duration::ZERO;
+        }
+        self.timers.first().map_or(Duration::MAX, |&(due, _)| due)
+    }
+
+    /// Takes a turn for one held write, or says when to ask again.
+    pub fn pace_held_write(&mut self) -> Result<(), Duration> {
+        if self.next_held_write > self.now + HELD_WRITE_BURST {
+            return Err(self.next_held_write);
+        }
+        self.next_held_write = self.next_held_write.max(self.now) + HELD_WRITE_SPACING;
+        Ok(())
+    }
+}

@@ -1,0 +1,98 @@
+//! A client's causal past is one number, its floor: the highest order time that it has written or
+//! read. Stock clients spread one application over a pool of connections and carry no token, so
+//! connections from one address with one name share a floor.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use wire::{Status, Time, span};
+
+/// How far ahead of the wall clock a client's token may be.
+const TOKEN_TOLERANCE: Duration = Duration::from_secs(1);
+
+pub type PoolId = usize;
+
+struct Pool {
+    key: (IpAddr, Bytes),
+    floor: Time,
+    members: usize,
+}
+
+#[derive(Default)]
+pub struct Pools {
+    ids: BTreeMap<(IpAddr, Bytes), PoolId>,
+    pools: Vec<Pool>,
+    unused: Vec<PoolId>,
+    /// Of all floors so far. A pool is forgotten with its last connection; the next one starts here.
+    pub highest: Time,
+}
+
+impl Pools {
+    pub fn join(&mut self, address: IpAddr, name: &Bytes) -> PoolId {
+        let key = (address, name.clone());
+        let id = *self.ids.entry(key.clone()).or_insert_with(|| {
+            let pool = Pool { key, floor: 0, members: 0 };
+            match self.unused.pop() {
+                Some(id) => {
+                    self.pools[id] = pool;
+                    id
+                }
+                None => {
+                    self.pools.push(pool);
+                    self.pools.len() - 1
+                }
+            }
+        });
+        self.pools[id].members += 1;
+        id
+    }
+
+    pub fn leave(&mut self, id: PoolId) {
+        let pool = &mut self.pools[id];
+        pool.members -= 1;
+        if pool.members == 0 {
+            self.ids.remove(&pool.key);
+            self.unused.push(id);
+        }
+    }
+
+    pub fn floor(&self, id: PoolId) -> Time {
+        self.pools[id].floor
+    }
+
+    pub fn raise(&mut self, id: PoolId, time: Time) {
+        self.pools[id].floor = self.pools[id].floor.max(time);
+        self.highest = self.highest.max(time);
+    }
+}
+
+/// The time of day as the replicas tell it. Theirs is checked against their peers'; this node's
+/// own might be a day off.
+#[derive(Default)]
+pub struct Clock {
+    /// A wall time, and when it was heard.
+    wall: Option<(Time, Duration)>,
+    highest_clock: Time,
+}
+
+impl Clock {
+    pub fn observe(&mut self, now: Duration, status: &Status) {
+        if status.serving {
+            self.wall = Some((status.wall, now));
+            self.highest_clock = self.highest_clock.max(status.clock);
+        }
+    }
+
+    /// `None` until some replica has started.
+    pub fn wall_at(&self, instant: Duration) -> Option<Time> {
+        let (wall, heard) = self.wall?;
+        Some(wall.saturating_add(span(instant)).saturating_sub(span(heard)))
+    }
+
+    /// The highest token that is believable. A higher one would drag shards' clocks along.
+    pub fn token_limit(&self, now: Duration) -> Option<Time> {
+        Some(self.wall_at(now + TOKEN_TOLERANCE)?.max(self.highest_clock))
+    }
+}

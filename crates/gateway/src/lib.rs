@@ -1,0 +1,313 @@
+//! A node's Redis clients, as a pure state machine: bytes in, bytes out, and messages to replicas.
+//!
+//! A command's path runs through the files in this order:
+//!
+//! 1. [`client::parse`] reads it and queues it on its connection; [`plan`] finds its shards.
+//! 2. [`client::dispatch`] sends it once that keeps the connection's order. A pipeline that spans
+//!    shards first gets one time for all of it from a [`round`].
+//! 3. [`shard`] picks the replica, and sends it again through another if that one fails.
+//! 4. [`client::complete`] takes the result, and [`client::emit`] writes the replies in order.
+//!
+//! The caller feeds input, calls [`Gateway::advance`], and drains [`Gateway::poll_request`] and
+//! [`Gateway::poll_event`]. It calls `advance` again no later than [`Gateway::next_wake`].
+
+mod client;
+mod context;
+mod floor;
+mod local;
+mod plan;
+mod round;
+mod shard;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use wire::{Request, Response};
+
+use client::Client;
+use context::Context;
+use round::Rounds;
+use shard::Completion;
+
+pub type ClientId = u64;
+
+/// How often links and sessions are looked at, with and without work outstanding.
+const BUSY_TICK: Duration = Duration::from_millis(10);
+const IDLE_TICK: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ReplicaId {
+    pub shard: usize,
+    pub lane: usize,
+}
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The node's position in the cluster. No two gateways give a run the same time.
+    pub index: usize,
+    pub name: String,
+    /// For each shard, its lanes from the nearest to the farthest.
+    pub routes: Vec<Vec<usize>>,
+    pub limits: resp::Limits,
+    /// Bytes of unanswered commands above which new writes are refused.
+    pub max_queued_bytes: usize,
+    /// Bytes of commands under `WB.HOLD` above which their connections are not read.
+    pub max_held_bytes: usize,
+    /// Bytes of replies that one client may leave unread before it is disconnected.
+    pub max_output_bytes: usize,
+}
+
+impl Config {
+    pub fn new(index: usize, name: String, routes: Vec<Vec<usize>>) -> Config {
+        Config {
+            index,
+            name,
+            routes,
+            limits: resp::Limits::default(),
+            max_queued_bytes: 256 << 20,
+            max_held_bytes: 2 << 30,
+            max_output_bytes: 256 << 20,
+        }
+    }
+}
+
+/// What the gateway needs its caller to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// [`Gateway::output`] is no longer empty.
+    Output(ClientId),
+    /// [`Gateway::wants_input`] is true again.
+    Resume(ClientId),
+    /// The output holds popped items. Watch the socket, and call [`Gateway::handle_delivered`].
+    AwaitDelivery(ClientId),
+    /// Write the output, judge its delivery, close the socket, and call [`Gateway::handle_closed`].
+    Close(ClientId),
+    /// Reset the socket now, and call [`Gateway::handle_closed`].
+    Abort(ClientId),
+    /// Answer with [`Gateway::handle_link_up`] or [`Gateway::handle_link_down`].
+    Dial(ReplicaId),
+    /// Close the link. The gateway already counts it as down.
+    HangUp(ReplicaId),
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stats {
+    pub clients: usize,
+    pub connections: u64,
+    pub commands: u64,
+    /// Answered with `TRYAGAIN` or `OOM`.
+    pub refused: u64,
+    /// Answered with `UNKNOWN`.
+    pub unknown: u64,
+    /// Times that a shard's open batches were sent again.
+    pub resends: u64,
+    pub runs: u64,
+    pub abandoned_rounds: u64,
+    pub queued_bytes: usize,
+    pub held_bytes: usize,
+    pub output_bytes: usize,
+}
+
+pub struct Gateway {
+    clients: FxHashMap<ClientId, Box<Client>>,
+    context: Context,
+    rounds: Rounds,
+    last_tick: Duration,
+    next_tick: Duration,
+    /// Scratch space, empty between calls.
+    completions: Vec<Completion>,
+}
+
+impl Gateway {
+    /// `seed` must be random, and different at each start: it names this gateway's sessions.
+    pub fn new(config: Config, seed: u64) -> Gateway {
+        Gateway {
+            clients: FxHashMap::default(),
+            rounds: Rounds::new(config.index),
+            context: Context::new(config, seed),
+            last_tick: Duration::ZERO,
+            next_tick: Duration::ZERO,
+            completions: Vec::new(),
+        }
+    }
+
+    pub fn handle_connect(&mut self, now: Duration, peer: SocketAddr) -> ClientId {
+        self.context.now = now;
+        self.context.stats.connections += 1;
+        let id = self.context.stats.connections;
+        let mut client = Box::new(Client::new(id, peer, &mut self.context));
+        client.wake(&mut self.context);
+        self.clients.insert(id, client);
+        id
+    }
+
+    pub fn handle_input(&mut self, now: Duration, id: ClientId, bytes: &[u8]) {
+        self.with_client(now, id, |client, context| client.receive(bytes, context));
+    }
+
+    /// The client will send no more. Its blocked pop and held writes end; the rest is answered.
+    pub fn handle_eof(&mut self, now: Duration, id: ClientId) {
+        self.with_client(now, id, |client, context| client.end_input(context));
+    }
+
+    /// The socket is gone. Report what was delivered first.
+    pub fn handle_closed(&mut self, now: Duration, id: ClientId) {
+        self.with_client(now, id, |client, context| client.disconnect(context));
+    }
+
+    /// The client's host has acknowledged this much of all output, and no reset came soon after.
+    pub fn handle_delivered(&mut self, now: Duration, id: ClientId, total_bytes: u64) {
+        self.with_client(now, id, |client, context| client.output.confirm(total_bytes, context));
+    }
+
+    pub fn wants_input(&self, id: ClientId) -> bool {
+        self.clients.get(&id).is_some_and(|client| client.wants_input())
+    }
+
+    pub fn output(&self, id: ClientId) -> &[u8] {
+        self.clients.get(&id).map_or(&[], |client| client.output.unwritten())
+    }
+
+    pub fn handle_written(&mut self, id: ClientId, bytes: usize) {
+        if let Some(client) = self.clients.get_mut(&id) {
+            client.output.consume(bytes, &mut self.context);
+        }
+    }
+
+    pub fn handle_link_up(&mut self, now: Duration, replica: ReplicaId) {
+        let Context { shards, outputs, .. } = &mut self.context;
+        shards[replica.shard].handle_link_up(now, replica.lane, outputs);
+    }
+
+    pub fn handle_link_down(&mut self, now: Duration, replica: ReplicaId) {
+        self.context.shards[replica.shard].handle_link_down(now, replica.lane);
+        self.context.touch(replica.shard);
+    }
+
+    pub fn handle_response(&mut self, now: Duration, replica: ReplicaId, response: Response) {
+        self.context.now = now;
+        match &response {
+            Response::Status(status) | Response::Pong(status) => {
+                self.context.clock.observe(now, status);
+            }
+            Response::Reserved(reservation) => self.rounds.note(replica.shard, reservation),
+            _ => {}
+        }
+        let Context { shards, outputs, .. } = &mut self.context;
+        let shard = &mut shards[replica.shard];
+        shard.handle_response(now, replica.lane, response, outputs, &mut self.completions);
+        self.context.touch(replica.shard);
+        self.complete(replica.shard);
+    }
+
+    pub fn advance(&mut self, now: Duration) {
+        self.context.now = now;
+        // Timeouts come first, so that nothing is sent for a command that is already too late.
+        while let Some(id) = self.context.pop_due_timer() {
+            self.with_client(now, id, Client::handle_timer);
+        }
+        if now >= self.next_tick {
+            self.tick(now);
+        }
+        for position in 0..self.context.touched.len() {
+            self.steer(self.context.touched[position]);
+        }
+        self.rounds.finish(&mut self.clients, &mut self.context);
+        self.serve_clients();
+        if self.context.flush_shards() {
+            self.next_tick = self.next_tick.min(now + BUSY_TICK);
+        }
+        self.rounds.start(&mut self.clients, &mut self.context);
+    }
+
+    pub fn next_wake(&self) -> Duration {
+        self.next_tick.min(self.context.next_wake()).min(self.rounds.next_wake())
+    }
+
+    pub fn poll_request(&mut self) -> Option<(ReplicaId, Request)> {
+        self.context.outputs.requests.pop_front()
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.context.outputs.events.pop_front()
+    }
+
+    /// Takes no more commands, answers those in flight, and closes each connection.
+    pub fn leave(&mut self, now: Duration) {
+        self.context.now = now;
+        self.context.is_leaving = true;
+        self.clients.values_mut().for_each(|client| client.dismiss(&mut self.context));
+    }
+
+    /// Every client is gone, and the shards know what became of their pops.
+    pub fn has_left(&self) -> bool {
+        let Context { is_leaving, shards, .. } = &self.context;
+        *is_leaving && self.clients.is_empty() && shards.iter().all(|shard| shard.is_settled())
+    }
+
+    pub fn stats(&self) -> Stats {
+        Stats { clients: self.clients.len(), ..self.context.stats }
+    }
+
+    fn with_client(
+        &mut self,
+        now: Duration,
+        id: ClientId,
+        act: impl FnOnce(&mut Client, &mut Context),
+    ) {
+        self.context.now = now;
+        if let Some(client) = self.clients.get_mut(&id) {
+            act(client, &mut self.context);
+        }
+    }
+
+    fn tick(&mut self, now: Duration) {
+        // Time in which this node did not run says nothing about any other.
+        let lost = now.saturating_sub(self.next_tick.max(self.last_tick) + BUSY_TICK);
+        let mut is_busy = false;
+        for index in 0..self.context.shards.len() {
+            let Context { shards, outputs, .. } = &mut self.context;
+            let clients = &self.clients;
+            let is_awaited = |owner: shard::Owner| {
+                clients.get(&owner.client).is_some_and(|client| client.awaits(owner))
+            };
+            is_busy |= shards[index].tick(now, lost, is_awaited, outputs, &mut self.completions);
+            self.complete(index);
+            self.context.touch(index);
+        }
+        self.last_tick = now;
+        self.next_tick = now + if is_busy { BUSY_TICK } else { IDLE_TICK };
+    }
+
+    /// Lets a shard change replicas, and wakes the clients that waited for it.
+    fn steer(&mut self, index: usize) {
+        let Context { now, shards, outputs, stats, .. } = &mut self.context;
+        let clients = &mut self.clients;
+        let op_to_resend = |owner: shard::Owner| {
+            clients.get_mut(&owner.client).and_then(|client| client.op_to_resend(*now, owner))
+        };
+        stats.resends += u64::from(shards[index].steer(*now, op_to_resend, outputs));
+        self.context.unblock(index);
+    }
+
+    fn complete(&mut self, shard: usize) {
+        for completion in self.completions.drain(..) {
+            let client = self.clients.get_mut(&completion.owner.client);
+            match client.filter(|client| client.awaits(completion.owner)) {
+                Some(client) => client.complete(completion, &mut self.context),
+                None => self.context.shards[shard].disown(completion.result),
+            }
+        }
+    }
+
+    fn serve_clients(&mut self) {
+        for id in std::mem::take(&mut self.context.awake) {
+            let Some(client) = self.clients.get_mut(&id) else { continue };
+            client.serve(&mut self.context);
+            if client.is_finished() {
+                self.clients.remove(&id).expect("just served").release(&mut self.context);
+            }
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! The commands by which a client chooses its guarantees.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use resp::Reply;
+use wire::SESSION_LIFE;
+
+use super::{Action, Consistency, Handled, is, planner};
+use crate::client::Client;
+use crate::context::Context;
+
+/// A held write must be answered while its shard still remembers the session.
+const MAX_HOLD: Duration = SESSION_LIFE.checked_div(2).unwrap();
+
+const NO_CLOCK: &str = "TRYAGAIN this node has not reached any replica yet";
+
+pub fn readonly(client: &mut Client, _: &[Bytes], _: &mut Context) -> Handled {
+    choose(client, Consistency::ReadOnly)
+}
+
+pub fn readwrite(client: &mut Client, _: &[Bytes], _: &mut Context) -> Handled {
+    choose(client, Consistency::Causal)
+}
+
+pub fn reads(client: &mut Client, args: &[Bytes], _: &mut Context) -> Handled {
+    match &args[1] {
+        word if is(word, "causal") => choose(client, Consistency::Causal),
+        word if is(word, "linearizable") => choose(client, Consistency::Linearizable),
+        _ => Err(Reply::error("ERR WB.READS takes CAUSAL or LINEARIZABLE")),
+    }
+}
+
+fn choose(client: &mut Client, consistency: Consistency) -> Handled {
+    client.settings.consistency = consistency;
+    Ok(Reply::OK.into())
+}
+
+pub fn token(client: &mut Client, _: &[Bytes], context: &mut Context) -> Handled {
+    // The token also stands for whatever the client did before it opened this connection.
+    let opened = match client.settings.consistency {
+        Consistency::ReadOnly => 0,
+        _ => context.clock.wall_at(client.opened).ok_or(Reply::error(NO_CLOCK))?,
+    };
+    Ok(Reply::bulk(client.read_floor(context).max(opened).to_string()).into())
+}
+
+pub fn after(client: &mut Client, args: &[Bytes], context: &mut Context) -> Handled {
+    let token = number(&args[1]).ok_or(Reply::error("ERR not a token from WB.TOKEN"))?;
+    let limit = context.clock.token_limit(context.now).ok_or(Reply::error(NO_CLOCK))?;
+    if token > limit.max(context.pools.highest) {
+        return Err(Reply::error("ERR the token is ahead of this cluster's clocks"));
+    }
+    client.raise_floor(token, context);
+    Ok(Reply::OK.into())
+}
+
+pub fn hold(client: &mut Client, args: &[Bytes], _: &mut Context) -> Handled {
+    let hold = number(&args[1]).map(Duration::from_millis).filter(|hold| *hold <= MAX_HOLD);
+    let range = || format!("ERR WB.HOLD takes 0 to {} milliseconds", MAX_HOLD.as_millis());
+    client.settings.hold = hold.ok_or_else(|| Reply::error(range()))?;
+    Ok(Reply::OK.into())
+}
+
+pub fn once(client: &mut Client, args: &[Bytes], context: &mut Context) -> Handled {
+    let planner = planner(client, context);
+    planner.once(&client.settings.user, &args[1], args[2..].into()).map(Action::Send)
+}
+
+fn number(text: &[u8]) -> Option<u64> {
+    resp::parse_integer(text)?.try_into().ok()
+}

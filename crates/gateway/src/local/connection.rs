@@ -1,0 +1,74 @@
+//! Handshakes and other commands about the connection itself.
+
+use bytes::Bytes;
+use resp::{Protocol, Reply};
+
+use super::{Handled, is, quote, wrong_arity};
+use crate::client::Client;
+use crate::context::Context;
+
+pub fn ping(_: &mut Client, args: &[Bytes], _: &mut Context) -> Handled {
+    match args {
+        [_] => Ok(Reply::simple("PONG").into()),
+        [_, message] => Ok(Reply::bulk(message).into()),
+        _ => Err(wrong_arity("ping")),
+    }
+}
+
+pub fn echo(_: &mut Client, args: &[Bytes], _: &mut Context) -> Handled {
+    Ok(Reply::bulk(&args[1]).into())
+}
+
+pub fn select(_: &mut Client, args: &[Bytes], _: &mut Context) -> Handled {
+    match resp::parse_integer(&args[1]) {
+        Some(0) => Ok(Reply::OK.into()),
+        Some(_) => Err(Reply::error("ERR DB index is out of range")),
+        None => Err(Reply::error("ERR value is not an integer or out of range")),
+    }
+}
+
+pub fn quit(client: &mut Client, _: &[Bytes], _: &mut Context) -> Handled {
+    client.stop_parsing();
+    Ok(Reply::OK.into())
+}
+
+pub fn hello(client: &mut Client, args: &[Bytes], context: &mut Context) -> Handled {
+    let protocol = match args.get(1).map(|version| &version[..]) {
+        None => client.settings.protocol,
+        Some(b"2") => Protocol::Resp2,
+        Some(b"3") => Protocol::Resp3,
+        Some(_) => return Err(Reply::error("NOPROTO unsupported protocol version")),
+    };
+    match args.get(2..).unwrap_or_default() {
+        [] => {}
+        [option, name] if is(option, "setname") => client.set_name(name, context),
+        [option, ..] => {
+            return Err(Reply::error(format!(
+                "ERR Syntax error in HELLO option '{}'",
+                quote(option)
+            )));
+        }
+    }
+    client.settings.protocol = protocol;
+    let fields = [
+        ("server", Reply::bulk("redis")),
+        ("version", Reply::bulk("7.0.0")),
+        ("proto", Reply::Integer(if protocol == Protocol::Resp3 { 3 } else { 2 })),
+        ("id", Reply::Integer(client.id as i64)),
+        ("mode", Reply::bulk("standalone")),
+        ("role", Reply::bulk("master")),
+        ("modules", Reply::Array(Vec::new())),
+    ];
+    Ok(Reply::Map(fields.map(|(name, value)| (Reply::bulk(name), value)).into()).into())
+}
+
+pub fn client(client: &mut Client, args: &[Bytes], context: &mut Context) -> Handled {
+    match &args[1..] {
+        [verb, name] if is(verb, "setname") => {
+            client.set_name(name, context);
+            Ok(Reply::OK.into())
+        }
+        [verb] if is(verb, "id") => Ok(Reply::Integer(client.id as i64).into()),
+        _ => Err(Reply::error(format!("ERR unknown subcommand '{}'", quote(&args[1])))),
+    }
+}

@@ -1,0 +1,127 @@
+//! Reads that are on their way to one shard. They change nothing, so any replica may be asked.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use wire::{Answer, Read, Request, Time, span};
+
+use super::link::Link;
+use super::{Completed, Completion, Owner};
+use crate::context::Outputs;
+
+/// How long a read waits for a replica to ask, and for another once one has said no.
+const WAIT_FOR_ANY: Duration = Duration::from_millis(1500);
+const WAIT_FOR_ANOTHER: Duration = Duration::from_millis(500);
+
+pub struct ReadRequest {
+    pub owner: Owner,
+    pub op: Bytes,
+    pub floor: Time,
+    /// It must see every write that was committed by this instant.
+    pub since: Option<Duration>,
+}
+
+struct Ticket {
+    request: ReadRequest,
+    /// A bit for each link that could not answer it.
+    refused_by: u8,
+}
+
+#[derive(Default)]
+pub struct Reads {
+    /// By id, with the link that each is on.
+    sent: FxHashMap<u64, (usize, Ticket)>,
+    /// With nowhere to go, and since when.
+    stranded: Vec<(Duration, Ticket)>,
+    last_id: u64,
+}
+
+impl Reads {
+    pub fn is_empty(&self) -> bool {
+        self.sent.is_empty() && self.stranded.is_empty()
+    }
+
+    pub fn has_stranded(&self) -> bool {
+        !self.stranded.is_empty()
+    }
+
+    pub fn begin(
+        &mut self,
+        now: Duration,
+        request: ReadRequest,
+        links: &mut [Link],
+        outputs: &mut Outputs,
+    ) {
+        self.send(now, (now, Ticket { request, refused_by: 0 }), links, outputs);
+    }
+
+    pub fn answer(&mut self, answer: Answer, links: &mut [Link]) -> Option<Completion> {
+        let Answer { id, reply, stamp, valid_until } = answer;
+        let (link, ticket) = self.sent.remove(&id)?;
+        links[link].reads -= 1;
+        let result = Completed::Read { reply, stamp, valid_until };
+        Some(Completion { owner: ticket.request.owner, result })
+    }
+
+    pub fn refuse(&mut self, now: Duration, id: u64, links: &mut [Link]) {
+        if let Some((link, mut ticket)) = self.sent.remove(&id) {
+            links[link].reads -= 1;
+            ticket.refused_by |= 1 << link;
+            self.stranded.push((now, ticket));
+        }
+    }
+
+    /// Takes back the reads on a link that has failed.
+    pub fn strand(&mut self, now: Duration, link: usize, links: &mut [Link]) {
+        let taken = self.sent.extract_if(|_, (on, _)| *on == link);
+        self.stranded.extend(taken.map(|(_, (_, ticket))| (now, ticket)));
+        links[link].reads = 0;
+    }
+
+    pub fn retry(&mut self, now: Duration, links: &mut [Link], outputs: &mut Outputs) {
+        if self.stranded.iter().any(|(_, ticket)| ticket.choose(links).is_some()) {
+            for stranded in std::mem::take(&mut self.stranded) {
+                self.send(now, stranded, links, outputs);
+            }
+        }
+    }
+
+    /// During an outage no other replica is worth waiting for.
+    pub fn expire(&mut self, now: Duration, is_out: bool, completions: &mut Vec<Completion>) {
+        let expired = self.stranded.extract_if(.., |(since, ticket)| {
+            let wait = if ticket.refused_by == 0 { WAIT_FOR_ANY } else { WAIT_FOR_ANOTHER };
+            is_out || now >= *since + wait
+        });
+        completions.extend(expired.map(|(_, ticket)| Completion {
+            owner: ticket.request.owner,
+            result: Completed::Unanswerable,
+        }));
+    }
+
+    fn send(
+        &mut self,
+        now: Duration,
+        (stranded_since, ticket): (Duration, Ticket),
+        links: &mut [Link],
+        outputs: &mut Outputs,
+    ) {
+        let Some(link) = ticket.choose(links) else {
+            return self.stranded.push((stranded_since, ticket));
+        };
+        self.last_id += 1;
+        let ReadRequest { op, floor, since, .. } = &ticket.request;
+        // A duration, not a time, so that no two clocks need to agree.
+        let age = since.map(|since| span(now.saturating_sub(since)));
+        let read = Read { id: self.last_id, floor: *floor, age, op: op.clone() };
+        links[link].send(Request::Read(read), outputs);
+        links[link].reads += 1;
+        self.sent.insert(self.last_id, (link, ticket));
+    }
+}
+
+impl Ticket {
+    fn choose(&self, links: &[Link]) -> Option<usize> {
+        (0..links.len()).find(|&link| self.refused_by & 1 << link == 0 && links[link].takes_reads())
+    }
+}

@@ -1,0 +1,329 @@
+//! The gateway's end of its session with one shard: batches that are not yet answered, parked
+//! pops, and the housekeeping that rides along with them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use wire::{
+    Batch, Cancel, OpId, Outcome, Outcomes, ReceiptId, Request, Submit, Time, WAITER_LEASE, span,
+};
+
+use super::deliveries::Deliveries;
+use super::link::Link;
+use super::{Completed, Completion, Owner};
+use crate::context::Outputs;
+
+/// How long a copy of a batch stays valid. No op is sent later than this before its client would
+/// be told `UNKNOWN`, so it cannot take effect after that client's next command.
+pub const COPY_LIFE: Duration = Duration::from_millis(900);
+
+const BATCH_BYTES: usize = 256 << 10;
+
+/// Unanswered bytes above which writes wait. An op counts for more than its length: it is work.
+const WINDOW_BYTES: usize = 24 << 20;
+const OP_BYTES: usize = 128;
+
+const SETTLE_EVERY: Duration = Duration::from_millis(250);
+const RENEW_EVERY: Duration = WAITER_LEASE.checked_div(4).unwrap();
+/// A settlement or cancel that may have been lost is repeated this often.
+const REPEAT_EVERY: Duration = Duration::from_millis(500);
+/// Outcomes are acknowledged with the next batch, or alone after this long or this many bytes.
+const ACKNOWLEDGE_AFTER: Duration = Duration::from_secs(10);
+const ACKNOWLEDGE_BYTES: usize = 1 << 20;
+
+pub struct Write<'a> {
+    pub owner: Owner,
+    pub op: &'a Bytes,
+    pub slots: &'a [u32],
+    pub floor: Time,
+}
+
+#[derive(Default)]
+struct OpenBatch {
+    seq: u64,
+    owners: Vec<Owner>,
+    slots: Vec<u32>,
+    floor: Time,
+    bytes: usize,
+    born: Time,
+    sent: Duration,
+}
+
+pub struct Session {
+    pub id: u64,
+    node: Bytes,
+    /// The batch being gathered, and its ops.
+    next: OpenBatch,
+    next_ops: Vec<Bytes>,
+    /// Set while the batches being gathered belong to a run.
+    pub run_time: Option<Time>,
+    /// Sent and not fully answered, with consecutive seqs.
+    open: VecDeque<OpenBatch>,
+    open_bytes: usize,
+    parked: BTreeMap<OpId, Owner>,
+    /// Repeated until the op's last outcome comes, each with whether it timed out.
+    cancels: BTreeMap<OpId, bool>,
+    new_cancels: Vec<Cancel>,
+    pub deliveries: Deliveries,
+    attempt: u64,
+    serial: u64,
+    attempt_began_at_serial: u64,
+    pub received: u64,
+    /// Of outcomes that the shard has not been told it may forget.
+    unacknowledged_bytes: usize,
+    last_sent: Duration,
+    last_settlement: Duration,
+    last_cancels: Duration,
+}
+
+impl Session {
+    pub fn new(id: u64, node: &str) -> Session {
+        Session {
+            id,
+            node: Bytes::copy_from_slice(node.as_bytes()),
+            next: OpenBatch { seq: 1, ..OpenBatch::default() },
+            next_ops: Vec::new(),
+            run_time: None,
+            open: VecDeque::new(),
+            open_bytes: 0,
+            parked: BTreeMap::new(),
+            cancels: BTreeMap::new(),
+            new_cancels: Vec::new(),
+            deliveries: Deliveries::default(),
+            attempt: 0,
+            serial: 0,
+            attempt_began_at_serial: 0,
+            received: 0,
+            unacknowledged_bytes: 0,
+            last_sent: Duration::ZERO,
+            last_settlement: Duration::ZERO,
+            last_cancels: Duration::ZERO,
+        }
+    }
+
+    pub fn next_seq(&self) -> u64 {
+        self.next.seq
+    }
+
+    /// The oldest batch that is still wanted.
+    pub fn base(&self) -> u64 {
+        self.open.front().unwrap_or(&self.next).seq
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.open_bytes < WINDOW_BYTES
+    }
+
+    pub fn is_batch_full(&self) -> bool {
+        self.next.bytes >= BATCH_BYTES
+    }
+
+    pub fn awaits_outcomes(&self) -> bool {
+        !self.open.is_empty()
+            || !self.parked.is_empty()
+            || !self.cancels.is_empty()
+            || self.deliveries.is_unconfirmed()
+    }
+
+    pub fn is_settled(&self) -> bool {
+        !self.awaits_outcomes() && self.deliveries.is_settled()
+    }
+
+    pub fn silent_for(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.last_sent)
+    }
+
+    /// Whether a rejection of this serial calls for a resend that has not been made yet.
+    pub fn is_current(&self, serial: u64) -> bool {
+        serial > self.attempt_began_at_serial
+    }
+
+    pub fn push(&mut self, write: Write) -> OpId {
+        let next = &mut self.next;
+        next.owners.push(write.owner);
+        if !next.slots.ends_with(write.slots) {
+            next.slots.extend_from_slice(write.slots);
+        }
+        next.floor = next.floor.max(write.floor);
+        next.bytes += write.op.len() + OP_BYTES;
+        self.next_ops.push(write.op.clone());
+        OpId { seq: next.seq, index: next.owners.len() as u32 - 1 }
+    }
+
+    pub fn cancel(&mut self, op: OpId, timed_out: bool) {
+        self.cancels.insert(op, timed_out);
+        self.new_cancels.push(Cancel { op, timed_out });
+    }
+
+    pub fn disown(&mut self, result: Completed) {
+        match result {
+            Completed::Applied { receipt: Some(receipt), .. } => {
+                self.deliveries.doubt(receipt, true)
+            }
+            Completed::Parked(op) => self.cancel(op, false),
+            _ => {}
+        }
+    }
+
+    pub fn flush(&mut self, now: Duration, link: &mut Link, outputs: &mut Outputs) {
+        if self.next_ops.is_empty() {
+            return;
+        }
+        let following = OpenBatch { seq: self.next.seq + 1, ..OpenBatch::default() };
+        let mut batch = std::mem::replace(&mut self.next, following);
+        batch.slots.sort_unstable();
+        batch.slots.dedup();
+        // A later copy takes whatever time it gets, but must not fall below what came before it.
+        batch.floor = batch.floor.max(self.run_time.unwrap_or(0));
+        (batch.born, batch.sent) = (link.clock(now), now);
+        self.open_bytes += batch.bytes;
+        self.open.push_back(batch);
+        let ops = std::mem::take(&mut self.next_ops);
+        let submit = Submit { at: self.run_time, ..self.copy(now, self.open.len() - 1, ops, link) };
+        link.send(Request::Submit(submit), outputs);
+    }
+
+    /// Sends every open batch again, with blanks for the ops that `op_for` withholds. True if
+    /// there was any.
+    pub fn resend(
+        &mut self,
+        now: Duration,
+        link: &mut Link,
+        mut op_for: impl FnMut(Owner) -> Option<Bytes>,
+        outputs: &mut Outputs,
+    ) -> bool {
+        self.attempt += 1;
+        self.attempt_began_at_serial = self.serial;
+        for position in 0..self.open.len() {
+            let owners = self.open[position].owners.iter();
+            let ops = owners.map(|&owner| op_for(owner).unwrap_or_default()).collect();
+            let submit = self.copy(now, position, ops, link);
+            link.send(Request::Submit(submit), outputs);
+        }
+        !self.open.is_empty()
+    }
+
+    /// Sends a batch with no ops, if something cannot wait for the next write.
+    pub fn keep_house(
+        &mut self,
+        now: Duration,
+        is_leaving: bool,
+        link: &mut Link,
+        outputs: &mut Outputs,
+    ) {
+        let silence = self.silent_for(now);
+        let must_repeat = now >= self.last_settlement + REPEAT_EVERY;
+        let must_settle = self.deliveries.is_unconfirmed() && must_repeat
+            || self.deliveries.has_news() && now >= self.last_settlement + SETTLE_EVERY;
+        let must_cancel = !self.new_cancels.is_empty()
+            || !self.cancels.is_empty() && now >= self.last_cancels + REPEAT_EVERY;
+        let must_renew = !self.parked.is_empty() && silence >= RENEW_EVERY;
+        let must_acknowledge = self.unacknowledged_bytes >= ACKNOWLEDGE_BYTES
+            || self.unacknowledged_bytes > 0 && (silence >= ACKNOWLEDGE_AFTER || is_leaving);
+        if !(must_settle || must_cancel || must_renew || must_acknowledge) {
+            return;
+        }
+        let mut batch = self.header(now, must_settle, link);
+        batch.cancels = std::mem::take(&mut self.new_cancels);
+        if now >= self.last_cancels + REPEAT_EVERY {
+            let all = self.cancels.iter().map(|(&op, &timed_out)| Cancel { op, timed_out });
+            (batch.cancels, self.last_cancels) = (all.collect(), now);
+        }
+        link.send(Request::Submit(Submit { batch, floor: 0, at: None }), outputs);
+    }
+
+    pub fn receive(&mut self, now: Duration, outcomes: &Outcomes, done: &mut Vec<Completion>) {
+        // Repeats come from a replica that was given up on. After a gap, the next one resends.
+        if outcomes.number != self.received + 1 {
+            return;
+        }
+        self.received = outcomes.number;
+        self.unacknowledged_bytes += outcomes.replies.len() + OP_BYTES;
+        for (position, (op, outcome, reply)) in (0..).zip(outcomes.iter()) {
+            let owner = self.parked.remove(&op).or_else(|| self.take_owner(op));
+            let receipt = ReceiptId { number: outcomes.number, position };
+            let time = outcomes.time;
+            let result = match outcome {
+                Outcome::Replied => Completed::Applied { reply, time, receipt: None },
+                Outcome::Took => {
+                    self.deliveries.expect(now, receipt);
+                    Completed::Applied { reply, time, receipt: Some(receipt) }
+                }
+                Outcome::Parked => Completed::Parked(op),
+                Outcome::Void => Completed::Void,
+            };
+            if outcome == Outcome::Parked {
+                self.parked.extend(owner.map(|owner| (op, owner)));
+            } else {
+                self.cancels.remove(&op);
+            }
+            match owner {
+                Some(owner) => done.push(Completion { owner, result }),
+                None => self.disown(result),
+            }
+        }
+    }
+
+    /// Stops waiting for the oldest batches once all their clients have had an answer.
+    pub fn drop_abandoned(&mut self, now: Duration, is_awaited: impl Fn(Owner) -> bool) {
+        while let Some(oldest) = self.open.front()
+            && now >= oldest.sent + COPY_LIFE
+            && !oldest.owners.iter().any(|&owner| is_awaited(owner))
+        {
+            let seq = oldest.seq;
+            self.cancels.retain(|op, _| op.seq != seq || self.parked.contains_key(op));
+            self.close_oldest();
+        }
+    }
+
+    pub fn forget_waiters(&mut self, done: &mut Vec<Completion>) {
+        self.cancels.clear();
+        let owners = std::mem::take(&mut self.parked).into_values();
+        done.extend(owners.map(|owner| Completion { owner, result: Completed::Forgotten }));
+    }
+
+    /// Outcomes come in order, so only the oldest batch can be the one.
+    fn take_owner(&mut self, op: OpId) -> Option<Owner> {
+        let oldest = self.open.front().filter(|oldest| oldest.seq == op.seq)?;
+        let owner = *oldest.owners.get(op.index as usize)?;
+        if op.index as usize + 1 == oldest.owners.len() {
+            self.close_oldest();
+        }
+        Some(owner)
+    }
+
+    fn close_oldest(&mut self) {
+        self.open_bytes -= self.open.pop_front().map_or(0, |oldest| oldest.bytes);
+    }
+
+    fn copy(&mut self, now: Duration, position: usize, ops: Vec<Bytes>, link: &Link) -> Submit {
+        let settle = self.deliveries.has_news() && now >= self.last_settlement + SETTLE_EVERY;
+        let header = self.header(now, settle, link);
+        let OpenBatch { seq, born, floor, ref slots, .. } = self.open[position];
+        let deadline = header.deadline.max(floor.saturating_add(span(COPY_LIFE)));
+        let batch = Batch { seq, born, deadline, ops, slots: slots.clone(), ..header };
+        Submit { batch, floor, at: None }
+    }
+
+    fn header(&mut self, now: Duration, settle: bool, link: &Link) -> Batch {
+        self.serial += 1;
+        (self.last_sent, self.unacknowledged_bytes) = (now, 0);
+        let settlement = settle.then(|| {
+            self.last_settlement = now;
+            self.deliveries.settlement(now, self.received, self.serial)
+        });
+        Batch {
+            session: self.id,
+            node: self.node.clone(),
+            base: self.base(),
+            attempt: self.attempt,
+            serial: self.serial,
+            born: link.clock(now),
+            deadline: link.clock(now).saturating_add(span(COPY_LIFE)),
+            received: self.received,
+            settlement,
+            ..Batch::default()
+        }
+    }
+}
