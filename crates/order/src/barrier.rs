@@ -35,8 +35,8 @@ impl Order {
         if let Some(&(_, time)) = echoed.get(echoed.partition_point(|round| round.0 < since)) {
             return Some(time);
         }
-        if self.config.replicas == 1 && self.is_started() {
-            return Some(self.progress.horizon).filter(|&horizon| horizon > 0);
+        if self.config.replicas == 1 {
+            return echoed.front().map(|&(_, first_time)| first_time.max(self.progress.horizon));
         }
         if self.rounds.hurried < Some(since) {
             self.rounds.hurried = Some(self.now.mono);
@@ -60,6 +60,10 @@ impl Order {
 
     pub(crate) fn advance_rounds(&mut self) {
         if self.config.replicas == 1 {
+            // Alone, only the horizons of earlier boots can be above my own; my first beat is too.
+            if self.rounds.echoed.is_empty() {
+                self.rounds.echoed.extend(self.peers[0].word.echoed);
+            }
             return;
         }
         let peers = self.config.others().map(|peer| &self.peers[peer].word);

@@ -144,6 +144,7 @@ impl Order {
                 ensure(ceiling < MAX_NUMBER, "ceiling")?;
                 self.clock.ceiling = self.clock.ceiling.max(ceiling);
             }
+            Record::Applied(cut) => self.replay_cut(&cut)?,
             Record::Member(member) => {
                 let address = member.address.or(self.member.and_then(|known| known.address));
                 self.member = Some(Member { address });

@@ -54,10 +54,14 @@ impl Cut {
     /// Reads what [`Cut::encode`] wrote.
     pub fn decode(bytes: Bytes) -> Result<Cut, Error> {
         let cut: Cut = record::decode(bytes)?;
-        ensure((1..=MAX_REPLICAS).contains(&cut.lanes()), "cut")?;
-        ensure(cut.positions.iter().all(|position| position.is_sane()), "cut")?;
-        ensure(cut.applied_time.max(cut.last_time).max(cut.count) < MAX_NUMBER, "cut")?;
+        cut.check()?;
         Ok(cut)
+    }
+
+    fn check(&self) -> Result<(), Error> {
+        ensure((1..=MAX_REPLICAS).contains(&self.lanes()), "cut")?;
+        ensure(self.positions.iter().all(|position| position.is_sane()), "cut")?;
+        ensure(self.applied_time.max(self.last_time).max(self.count) < MAX_NUMBER, "cut")
     }
 
     pub(crate) fn lanes(&self) -> usize {
@@ -100,6 +104,7 @@ impl Order {
     pub fn restate(&self) -> Vec<Bytes> {
         let boots = Record::Boots(Boots { boots: self.boots.clone() });
         let mut records = vec![boots.to_bytes(), Record::Ceiling(self.clock.ceiling).to_bytes()];
+        records.push(Record::Applied(self.cut()).to_bytes());
         for lane in &self.lanes {
             records.extend(lane.live_terms().map(|term| Record::Term(term).to_bytes()));
             records.extend(lane.after(lane.cursor).map(|envelope| envelope.record.clone()));
@@ -120,8 +125,7 @@ impl Order {
         if is_ahead {
             self.skip_to(&cut);
             self.fetches.reset();
-            // Any write will do, to bring the new positions into what beats may say.
-            self.log(Record::Ceiling(self.clock.ceiling));
+            self.log(Record::Applied(self.cut()));
             self.counters.installs += 1;
             self.emit(Event::Installed { time: cut.applied_time });
             self.wake_now();
@@ -146,6 +150,17 @@ impl Order {
         progress.horizon = progress.horizon.max(cut.applied_time);
         (progress.applied_time, progress.last_time) = (cut.applied_time, cut.last_time);
         progress.applied_count = cut.count;
+    }
+
+    pub(crate) fn replay_cut(&mut self, cut: &Cut) -> Result<(), Error> {
+        cut.check()?;
+        // Otherwise the checkpoint is an older one, and does not hold what would be skipped.
+        if cut.count <= self.progress.applied_count {
+            for (lane, &position) in self.lanes.iter_mut().zip(&cut.positions) {
+                lane.skip_to(position);
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn prune(&mut self) {

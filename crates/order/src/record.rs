@@ -8,6 +8,7 @@ use std::fmt;
 use bytes::{Buf, Bytes};
 
 use crate::envelope::Position;
+use crate::prune::Cut;
 use crate::{Error, MAX_NUMBER, Time, ensure};
 
 const VERSION: u8 = 1;
@@ -150,11 +151,15 @@ pub(crate) enum Record {
     Ceiling(Time),
     #[prost(message, tag = "5")]
     Member(Member),
+    /// How far this replica had applied. A peer's later checkpoint can stop short of it in a lane
+    /// whose last terms were empty, and the records that follow would then hang over a gap.
+    #[prost(message, tag = "6")]
+    Applied(Cut),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Entry {
-    #[prost(oneof = "Record", tags = "1, 2, 3, 4, 5")]
+    #[prost(oneof = "Record", tags = "1, 2, 3, 4, 5, 6")]
     record: Option<Record>,
 }
 

@@ -69,8 +69,13 @@ impl Order {
     pub(crate) fn begin_boot(&mut self) {
         let (me, address) = (self.config.me, self.config.address);
         let previous = self.boot();
-        let moved = previous.number > 0 && previous.address != address;
-        let number = previous.number + if moved { REPLACEMENT_LEAP } else { 1 };
+        let number = if previous == Boot::default() {
+            // An empty disk begins below every founder, so that it hears of the boot it replaces.
+            u64::from(self.member.is_some())
+        } else {
+            let continues = previous.address == address && previous.number > 0;
+            previous.number + if continues { 1 } else { REPLACEMENT_LEAP }
+        };
         self.boots[me] = Boot { number, nonce: self.rng.random(), address };
         self.log_boots();
         self.life = Life::Asking(Box::new(Asking { since: self.now.mono, ..Asking::default() }));
@@ -99,7 +104,8 @@ impl Order {
         if boots[me] <= self.boot() {
             return;
         }
-        let settled_here = self.member.is_some_and(|member| member.address == Some(address));
+        let settled_here =
+            self.member.is_some_and(|member| member.address.is_none_or(|it| it == address));
         if settled_here && boots[me].address != address {
             self.life = Life::Retired;
             self.tenure.abandon();
@@ -176,7 +182,8 @@ impl Order {
     pub(crate) fn advance_start(&mut self) {
         let Life::Asking(asking) = &self.life else { return };
         if self.is_witnessed(asking) && self.has_waited_out_clock(asking.since) {
-            return self.flush_start();
+            // No one knew of an earlier boot, but a founder may yet turn up with boot 1.
+            return if self.boot().number == 0 { self.begin_boot() } else { self.flush_start() };
         }
         let Life::Asking(asking) = &self.life else { return };
         let needed = self.config.start_quorum();

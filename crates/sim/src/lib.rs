@@ -1,0 +1,5 @@
+//! Seeded, deterministic simulators. They run the shipping state machines on virtual clocks, disks
+//! and networks, so a seed and a commit replay a run exactly.
+
+pub mod ordering;
+pub mod seeds;

@@ -1,0 +1,21 @@
+//! The simulators' command line. It is a program of its own so that nothing here, and above all no
+//! way to break the protocol, is linked into a node.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use waybill_sim::ordering;
+
+/// Waybill's deterministic simulators
+#[derive(Parser)]
+enum Command {
+    Order(ordering::command::Faults),
+    Latency(ordering::command::Latency),
+}
+
+fn main() -> ExitCode {
+    match Command::parse() {
+        Command::Order(command) => command.run(),
+        Command::Latency(command) => command.run(),
+    }
+}

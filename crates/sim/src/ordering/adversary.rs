@@ -1,0 +1,454 @@
+//! Fault schedules drawn from a seed.
+//!
+//! A run is a series of *scenes*. Each lets some replicas talk and blocks the rest, hangs some
+//! disks, lets clients work for a moment, and ends in crashes or other blows. Blocked messages may
+//! turn up scenes later, long after their authors have died. A scene often ends the instant that a
+//! chosen kind of message is sent, which lands the blow in the middle of a seal or a start. Each
+//! seed also draws its own *climate*, since no one mix of faults finds every bug.
+//!
+//! Then the faults stop, usually with a minority dead for good, and every survivor must commit a
+//! new write and apply everything that was ever committed.
+
+use std::time::Duration;
+
+use order::{CommitRule, Config, Event, MessageKind, Order, Rule};
+
+use super::dice::Dice;
+use super::disk::Disk;
+use super::judge::{Violation, letter, require};
+use super::machine::{EPOCH, Machine};
+use super::network::Link;
+use super::world::World;
+
+const DAY: i64 = 86_400_000_000_000;
+/// How long the survivors get to recover. The longest back-off alone is 8 s.
+const RECOVERY_LIMIT: Duration = Duration::from_secs(30);
+const TRIPWIRES: [MessageKind; 8] = {
+    use MessageKind::*;
+    [Envelopes, Prepare, Fenced, Fenced, Accept, Accepted, Answer, Chunk]
+};
+
+/// What a seed does not choose for itself.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    pub replicas: Option<usize>,
+    pub commit_rule: CommitRule,
+    /// A safety rule to break. Needs the `mutations` feature.
+    pub without: Option<Rule>,
+    pub trace: bool,
+}
+
+/// What a run got through, to show that it was not idle.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    pub runs: u64,
+    pub commits: u64,
+    pub seals_learned: u64,
+    pub starts: u64,
+    pub disks_lost: u64,
+    pub checkpoints_installed: u64,
+    pub barriers: u64,
+}
+
+impl std::ops::AddAssign for Tally {
+    fn add_assign(&mut self, other: Tally) {
+        self.runs += other.runs;
+        self.commits += other.commits;
+        self.seals_learned += other.seals_learned;
+        self.starts += other.starts;
+        self.disks_lost += other.disks_lost;
+        self.checkpoints_installed += other.checkpoints_installed;
+        self.barriers += other.barriers;
+    }
+}
+
+/// Runs one seed. Returns the verdict, and the trace if one was asked for.
+pub fn run(seed: u64, options: Options) -> (Result<Tally, Violation>, Vec<String>) {
+    let mut adversary = Adversary::new(seed, options);
+    let verdict = adversary.play().map(|()| adversary.tally());
+    (verdict, adversary.world.trace.unwrap_or_default())
+}
+
+/// The odds of each fault in one run.
+#[derive(Clone, Copy, Debug)]
+struct Climate {
+    scenes: usize,
+    scene_length: Duration,
+    weather: Link,
+    write: f64,
+    crash: f64,
+    blackout: f64,
+    bad_disk: f64,
+    hung_disk: f64,
+    stay_down: f64,
+    pause: f64,
+    leave: f64,
+    checkpoint: f64,
+    tripwire: f64,
+    picky_link: f64,
+    late_delivery: f64,
+    clocks: Clocks,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Clocks {
+    Right,
+    /// One machine's clock jumps by a day, which must not move order time.
+    OneWrong(usize),
+    /// Every clock jumps, and clients bring floors from the future.
+    Wild,
+}
+
+impl Climate {
+    fn draw(dice: &mut Dice, replicas: usize) -> Climate {
+        let one_wrong = Clocks::OneWrong(dice.below(replicas));
+        Climate {
+            scenes: dice.pick(&[4, 8, 16]),
+            scene_length: dice.millis(&[150, 300, 600]),
+            weather: Link {
+                delay: dice.millis(&[1, 1, 5, 20]),
+                jitter: dice.millis(&[0, 2, 10, 60]),
+                in_order: dice.chance(0.3),
+                loss: dice.pick(&[0.0, 0.0, 0.02, 0.2]),
+                repeats: dice.pick(&[0.0, 0.0, 0.1]),
+                stalls: dice.pick(&[0.0, 0.0, 0.01]),
+                stall: dice.millis(&[200, 1000]),
+                ..Link::default()
+            },
+            write: dice.pick(&[0.05, 0.15, 0.4]),
+            crash: dice.pick(&[0.0, 0.3, 0.6, 0.9]),
+            blackout: dice.pick(&[0.0, 0.05, 0.3]),
+            bad_disk: dice.pick(&[0.0, 0.4, 1.0]),
+            hung_disk: dice.pick(&[0.0, 0.05, 0.3]),
+            stay_down: dice.pick(&[0.0, 0.0, 0.5]),
+            pause: dice.pick(&[0.0, 0.0, 0.1]),
+            leave: dice.pick(&[0.0, 0.0, 0.1]),
+            checkpoint: dice.pick(&[0.0, 0.02, 0.1]),
+            tripwire: dice.pick(&[0.0, 0.3, 0.7]),
+            picky_link: dice.pick(&[0.0, 0.0, 0.1, 0.4]),
+            late_delivery: dice.pick(&[0.1, 0.5, 1.0]),
+            clocks: dice.pick(&[Clocks::Right, one_wrong, Clocks::Wild]),
+        }
+    }
+}
+
+fn draw_config(dice: &mut Dice, options: Options) -> Config {
+    let replicas = options.replicas.unwrap_or(dice.pick(&[1, 2, 3, 3, 3, 4, 4, 4, 4, 4, 4, 5]));
+    let beat = dice.millis(&[20, 30]);
+    assert!(cfg!(feature = "mutations") || options.without.is_none(), "built without mutations");
+    Config {
+        commit_rule: options.commit_rule,
+        beat_gap: dice.millis(&[1, 10, 10]),
+        active_beat: beat,
+        idle_beat: beat,
+        patience: dice.millis(&[60, 60, 200, 1000]),
+        relay_promises: dice.chance(0.7),
+        ceiling_lead: dice.millis(&[100, 100, 400]),
+        retained_bytes: dice.pick(&[0, 2000, 1 << 20]),
+        unsynced_bytes: dice.pick(&[1000, 1 << 20, 1 << 20]),
+        fetch_window_bytes: dice.pick(&[200, 1 << 20]),
+        #[cfg(feature = "mutations")]
+        without: options.without,
+        ..Config::new(0, replicas, dice.bits())
+    }
+}
+
+struct Adversary {
+    world: World,
+    dice: Dice,
+    climate: Climate,
+    lanes: usize,
+    /// Earlier states of each lane's disk.
+    backups: Vec<Vec<Disk>>,
+    disks_lost: u64,
+}
+
+impl Adversary {
+    fn new(seed: u64, options: Options) -> Adversary {
+        let mut dice = Dice::new(seed);
+        let config = draw_config(&mut dice, options);
+        let lanes = config.replicas;
+        let climate = Climate::draw(&mut dice, lanes);
+        let mut world = World::new(config);
+        world.trace = options.trace.then(|| vec![format!("{:?}\n{climate:?}", world.config)]);
+        let backups = vec![vec![Disk::founding()]; lanes];
+        Adversary { world, dice, climate, lanes, backups, disks_lost: 0 }
+    }
+
+    fn play(&mut self) -> Result<(), Violation> {
+        self.shake_clocks();
+        if self.dice.chance(0.8) {
+            self.calm_down();
+            (0..self.lanes).try_for_each(|machine| self.world.power_on(machine))?;
+            self.world.run_for(self.climate.weather.delay * 10 + Duration::from_millis(40))?;
+        }
+        for _ in 0..self.climate.scenes {
+            self.set_scene()?;
+            self.let_clients_work()?;
+            self.strike();
+        }
+        self.demand_recovery()?;
+        self.check_lasting_promises()
+    }
+
+    fn any_machine(&mut self) -> usize {
+        self.dice.below(self.world.machines.len())
+    }
+
+    fn set_scene(&mut self) -> Result<(), Violation> {
+        self.draw_links();
+        let Climate { stay_down, pause, hung_disk, .. } = self.climate;
+        for machine in 0..self.world.machines.len() {
+            if !self.dice.chance(stay_down) {
+                self.world.power_on(machine)?;
+            }
+            if self.dice.chance(pause) {
+                self.world.pause(machine);
+            } else {
+                self.world.resume(machine);
+            }
+            let hung = self.dice.chance(hung_disk);
+            self.world.machines[machine].disk_hung = hung;
+            self.world.machines[machine].sync_time = self.dice.millis(&[0, 1, 1, 10, 40]);
+            let links = &self.world.links[self.world.machines[machine].lane];
+            let blocked: Vec<u16> = links.iter().map(|link| link.blocked).collect();
+            self.world.note(machine, || format!("SCENE blocked {blocked:x?}, disk hung: {hung}"));
+        }
+        self.world.release(self.climate.late_delivery);
+        Ok(())
+    }
+
+    fn draw_links(&mut self) {
+        let (one, other) = (self.dice.below(self.lanes), self.dice.below(self.lanes));
+        let (shape, side, kinds) = (self.dice.below(9), self.dice.bits(), self.dice.bits() as u16);
+        for from in 0..self.lanes {
+            for to in (0..self.lanes).filter(|&to| to != from) {
+                let cut = match shape {
+                    0 => false,
+                    1..=3 => from == one || to == one,
+                    4 => from == one && to != other,
+                    5 => to == one || from == other,
+                    6 => (side >> from ^ side >> to) & 1 == 1,
+                    7 => (from == one || to == one) && from != other && to != other,
+                    _ => self.dice.chance(0.35),
+                };
+                let picky = if self.dice.chance(self.climate.picky_link) { kinds } else { 0 };
+                self.world.links[from][to] = Link {
+                    blocked: if cut { Link::ALL_KINDS } else { picky },
+                    keeps_blocked: self.dice.chance(0.6),
+                    ..self.climate.weather
+                };
+            }
+        }
+    }
+
+    fn let_clients_work(&mut self) -> Result<(), Violation> {
+        let end = self.world.now + self.dice.up_to(self.climate.scene_length);
+        let armed = self.dice.chance(self.climate.tripwire);
+        self.world.tripwire = if armed { Link::bit(self.dice.pick(&TRIPWIRES)) } else { 0 };
+        while self.world.now < end && self.world.tripped.is_none() {
+            let machine = self.any_machine();
+            self.act_as_client(machine)?;
+            self.world.run_for(self.dice.up_to(Duration::from_millis(20)))?;
+        }
+        self.world.tripwire = 0;
+        if let Some(sender) = self.world.tripped.take() {
+            // Perhaps let the message land, and its answers leave, before the blow.
+            let moments = self.dice.pick(&[0, 0, 1, 2, 3]);
+            self.world.run_for(self.climate.weather.delay * moments)?;
+            if self.dice.chance(self.climate.crash) {
+                self.crash(sender);
+            }
+        }
+        Ok(())
+    }
+
+    fn act_as_client(&mut self, machine: usize) -> Result<(), Violation> {
+        if self.dice.chance(self.climate.write) {
+            // As low as is allowed, at the clock, or at a round time that other lanes may share.
+            let style = self.dice.below(3);
+            self.world.write_at(machine, |order, now| match style {
+                0 => 0,
+                1 => order.clock(now),
+                _ => order.clock(now).next_multiple_of(20_000_000),
+            })?;
+        }
+        if self.dice.chance(0.1) {
+            self.world.ask_barrier(machine);
+        }
+        if self.dice.chance(0.1) {
+            let holds = self.dice.chance(0.3);
+            self.world.call(machine, |order, now| {
+                order.hold_promises(holds.then(|| order.clock(now)));
+            });
+        }
+        if self.climate.clocks == Clocks::Wild && self.dice.chance(0.03) {
+            let ahead = self.dice.up_to(Duration::from_secs(5)).as_nanos() as u64;
+            self.world.call(machine, |order, now| order.observe(order.clock(now) + ahead));
+        }
+        if self.dice.chance(self.climate.checkpoint) {
+            self.world.checkpoint(machine);
+        }
+        Ok(())
+    }
+
+    fn strike(&mut self) {
+        let Climate { crash, blackout, leave, .. } = self.climate;
+        let (victim, all) = (self.any_machine(), self.dice.chance(blackout));
+        let crashes = self.dice.chance(crash);
+        for machine in 0..self.world.machines.len() {
+            let hung = self.world.machines[machine].disk_hung;
+            if all || (crashes && (machine == victim || hung)) {
+                self.crash(machine);
+            } else if self.dice.chance(leave) {
+                self.world.leave(machine);
+            }
+        }
+        let Machine { lane, ref disk, replaced, .. } = self.world.machines[victim];
+        if !replaced && self.dice.chance(0.3) {
+            self.backups[lane].push(disk.clone());
+        }
+        if self.dice.chance(0.02) && self.world.machines.len() == self.lanes {
+            self.replace(victim);
+        }
+        if self.dice.chance(0.3) {
+            self.shake_clocks();
+        }
+    }
+
+    /// A shard tolerates one bad disk at a time, and a lone replica none.
+    fn may_lose_disk(&self, index: usize) -> bool {
+        let machines = &self.world.machines;
+        let others_sound = machines.iter().enumerate().all(|(i, it)| i == index || !it.rebuilding);
+        let has_twin = machines.iter().any(|it| it.replaced && it.lane == machines[index].lane);
+        self.world.copies_promised() > 1 && others_sound && !has_twin
+    }
+
+    fn crash(&mut self, machine: usize) {
+        self.world.crash(machine);
+        if self.may_lose_disk(machine) && self.dice.chance(self.climate.bad_disk) {
+            let backups = &self.backups[self.world.machines[machine].lane];
+            let old = &backups[self.dice.below(backups.len())];
+            let disk = if self.dice.chance(0.5) { old.clone() } else { Disk::default() };
+            self.world.swap_disk(machine, disk);
+            self.disks_lost += 1;
+        }
+    }
+
+    /// Gives the lane to a new machine, and leaves the old one running.
+    fn replace(&mut self, old: usize) {
+        if self.may_lose_disk(old) && !self.world.machines[old].rebuilding {
+            let machines = &mut self.world.machines;
+            machines[old].replaced = true;
+            machines.push(Machine { rebuilding: true, ..Machine::new(old, 1, Disk::default()) });
+            self.world.note(old, || "is replaced".into());
+            self.disks_lost += 1;
+        }
+    }
+
+    fn shake_clocks(&mut self) {
+        let (machine, skews): (usize, &[i64]) = match self.climate.clocks {
+            Clocks::Right => return,
+            Clocks::OneWrong(machine) => (machine, &[-DAY, 0, DAY]),
+            Clocks::Wild => (self.any_machine(), &[-DAY, -1 << 30, 0, 1 << 26, 1 << 31, DAY]),
+        };
+        self.world.machines[machine].skew = self.dice.pick(skews);
+    }
+
+    fn calm_down(&mut self) {
+        let calm = Link { delay: self.climate.weather.delay, ..Link::default() };
+        self.world.links.iter_mut().for_each(|links| links.fill(calm));
+        for index in 0..self.world.machines.len() {
+            self.world.resume(index);
+            self.world.call(index, |order, _| order.hold_promises(None));
+            let machine = &mut self.world.machines[index];
+            (machine.disk_hung, machine.sync_time) = (false, Duration::from_millis(1));
+        }
+        self.world.release(self.dice.pick(&[0.0, 0.5, 1.0]));
+    }
+
+    fn demand_recovery(&mut self) -> Result<(), Violation> {
+        self.world.note(0, || "FAULTS STOP".into());
+        self.calm_down();
+        let mut doomed = vec![false; self.lanes];
+        for _ in 0..(self.lanes - 1) / 2 {
+            doomed[self.dice.below(self.lanes)] |= self.dice.chance(0.7);
+        }
+        let (deadline, committed) = (self.world.now + RECOVERY_LIMIT, self.world.judge.order.len());
+        let first_new_op = self.world.judge.ops.len();
+        let mut waiting = Vec::new();
+        while self.world.now < deadline {
+            self.keep_survivors_on(&doomed)?;
+            waiting.clear();
+            for index in 0..self.world.machines.len() {
+                let Machine { lane, replaced, ref process, .. } = self.world.machines[index];
+                let new_ops = &self.world.judge.ops[first_new_op..];
+                let served = new_ops.iter().any(|op| op.lane == lane && op.acknowledged);
+                let current = process.as_ref().is_some_and(|it| it.applied >= committed);
+                if !(replaced || doomed[lane] || (served && current)) {
+                    waiting.push(letter(lane));
+                    self.world.write(index)?;
+                }
+            }
+            if waiting.is_empty() {
+                return Ok(());
+            }
+            self.world.run_for(Duration::from_millis(40))?;
+        }
+        for index in 0..self.world.machines.len() {
+            let now = self.world.machines[index].clocks(self.world.now);
+            let status = self.world.order(index).map(|order| order.status(now));
+            self.world.note(index, || format!("{status:?}"));
+        }
+        require(false, "progress", || format!("{waiting:?} never commit again, or lack a commit"))
+    }
+
+    /// A bare majority cannot always start a replica, so the doomed stay while one has to.
+    fn keep_survivors_on(&mut self, doomed: &[bool]) -> Result<(), Violation> {
+        let survivors = || {
+            (0..self.world.machines.len()).filter(|&index| {
+                let machine = &self.world.machines[index];
+                !machine.replaced && !doomed[machine.lane]
+            })
+        };
+        let unstarted =
+            survivors().filter(|&it| !self.world.order(it).is_some_and(Order::is_started));
+        let rebuilding = survivors().any(|index| self.world.machines[index].rebuilding);
+        let has_slack = self.world.copies_promised() * 2 > self.lanes + 1 && !rebuilding;
+        let doomed_are_needed = unstarted.count() > 0 && !has_slack;
+        for index in 0..self.world.machines.len() {
+            let Machine { lane, replaced, .. } = self.world.machines[index];
+            if doomed[lane] && !doomed_are_needed {
+                self.world.crash(index);
+            } else if !replaced {
+                self.world.power_on(index)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_lasting_promises(&self) -> Result<(), Violation> {
+        let World { judge, machines, now, .. } = &self.world;
+        let copies = self.world.copies_promised();
+        judge.order.iter().try_for_each(|&op| judge.durable(op, machines, copies))?;
+        let a_minute_ahead = EPOCH + (*now + Duration::from_secs(60)).as_nanos() as u64;
+        let excused =
+            self.climate.clocks == Clocks::Wild || self.lanes == 1 || machines.len() > self.lanes;
+        require(excused || judge.highest_horizon < a_minute_ahead, "clock", || {
+            "one wrong clock moved order time".into()
+        })
+    }
+
+    fn tally(&self) -> Tally {
+        let count = |is: fn(&Event) -> bool| self.world.events.iter().filter(|it| is(it)).count();
+        Tally {
+            runs: 1,
+            commits: self.world.judge.order.len() as u64,
+            seals_learned: count(|event| matches!(event, Event::Sealed { .. })) as u64,
+            starts: count(|event| matches!(event, Event::Started { .. })) as u64,
+            disks_lost: self.disks_lost,
+            checkpoints_installed: count(|event| matches!(event, Event::Installed { .. })) as u64,
+            barriers: self.world.barriers,
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! The command line of the ordering simulator.
+
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use clap::{Args, ValueEnum};
+use order::{CommitRule, Config, Rule};
+
+use super::adversary::{self, Options, Tally};
+use super::latency::{DEFAULT_RTTS, Experiment, Outcome, REGIONS, Trouble};
+use crate::seeds::sweep;
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Commit {
+    SavedAtMajority,
+    OrderedAtHalf,
+    SavedAtHalf,
+}
+
+impl From<Commit> for CommitRule {
+    fn from(commit: Commit) -> CommitRule {
+        match commit {
+            Commit::SavedAtMajority => CommitRule::SavedAtMajority,
+            Commit::OrderedAtHalf => CommitRule::OrderedAtHalf,
+            Commit::SavedAtHalf => CommitRule::SavedAtHalf,
+        }
+    }
+}
+
+/// Every rule that can be broken, by its name on the command line.
+pub const RULES: [(&str, Rule); 8] = [
+    ("vouching", Rule::Vouching),
+    ("fence-durability", Rule::FenceDurability),
+    ("highest-seq", Rule::HighestSeq),
+    ("hold-before-accept", Rule::HoldBeforeAccept),
+    ("knock-quorum", Rule::KnockQuorum),
+    ("crash-vectors", Rule::CrashVectors),
+    ("clock-ceiling", Rule::ClockCeiling),
+    ("start-merge", Rule::StartMerge),
+];
+
+fn parse_rule(name: &str) -> Result<Rule, String> {
+    if !cfg!(feature = "mutations") {
+        return Err("this needs a debug build with `--features mutations`".into());
+    }
+    let found = RULES.iter().find(|rule| rule.0 == name);
+    found.map(|rule| rule.1).ok_or(format!("choose from {}", RULES.map(|rule| rule.0).join(", ")))
+}
+
+/// Attack the ordering protocol with seeded faults
+#[derive(Args)]
+pub struct Faults {
+    /// The first seed
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// How many seeds to run
+    #[arg(long, default_value_t = 10_000)]
+    seeds: u64,
+    /// Run this one seed, and print all that happens
+    #[arg(long, value_name = "SEED")]
+    replay: Option<u64>,
+    /// Replicas in the shard [default: each seed chooses]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=5))]
+    replicas: Option<u8>,
+    #[arg(long, value_enum, default_value = "saved-at-majority")]
+    commit: Commit,
+    /// Break one safety rule, to see it caught
+    #[arg(long, value_name = "RULE", value_parser = parse_rule)]
+    without: Option<Rule>,
+    /// [default: one for each core]
+    #[arg(long)]
+    threads: Option<usize>,
+}
+
+impl Faults {
+    pub fn run(self) -> ExitCode {
+        let options = Options {
+            replicas: self.replicas.map(usize::from),
+            commit_rule: self.commit.into(),
+            without: self.without,
+            trace: self.replay.is_some(),
+        };
+        let seeds = self.replay.map_or(self.from..self.from + self.seeds, |seed| seed..seed + 1);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let (began, mut total) = (Instant::now(), Tally::default());
+        let run = |seed| {
+            let (verdict, trace) = adversary::run(seed, options);
+            trace.iter().for_each(|line| println!("{line}"));
+            verdict
+        };
+        match sweep(seeds, self.threads.unwrap_or(cores), run, |tally| total += tally) {
+            Ok(()) => {
+                println!("clean in {:.0?}: {total:?}", began.elapsed());
+                ExitCode::SUCCESS
+            }
+            Err((seed, violation)) => {
+                println!("seed {seed} breaks {violation}\nsee why with --replay {seed}");
+                ExitCode::FAILURE
+            }
+        }
+    }
+}
+
+/// Measure commit latency in virtual time, on several networks and under several troubles
+#[derive(Args)]
+pub struct Latency {
+    /// Only the experiments whose name contains this
+    #[arg(default_value = "")]
+    filter: String,
+    #[arg(long, value_enum, default_value = "saved-at-majority")]
+    commit: Commit,
+    #[arg(long, value_name = "MS")]
+    patience: Option<f64>,
+    #[arg(long, value_name = "MS")]
+    trail_limit: Option<f64>,
+    #[arg(long, value_name = "MS")]
+    repair_after: Option<f64>,
+    #[arg(long, value_name = "MS")]
+    beat_gap: Option<f64>,
+    #[arg(long, value_name = "MS")]
+    active_beat: Option<f64>,
+    #[arg(long, value_name = "MS")]
+    idle_beat: Option<f64>,
+    #[arg(long)]
+    no_relayed_promises: bool,
+    /// Envelopes a second from each region, up to 1000
+    #[arg(long, default_value_t = 500.0)]
+    rate: f64,
+    /// Virtual seconds for each experiment
+    #[arg(long, default_value_t = 20)]
+    seconds: u64,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+impl Latency {
+    pub fn run(self) -> ExitCode {
+        println!("{:<26}{:>22}{:>22}   max  seals  msg/s fsync/s", "ms", "p50", "p99");
+        for (name, rtts, trouble) in experiments() {
+            if !name.contains(&self.filter) {
+                continue;
+            }
+            let (length, load) = (Duration::from_secs(self.seconds), (self.rate / 1000.0).min(1.0));
+            match (Experiment { config: self.config(), rtts, trouble, length, load }).run() {
+                Ok(outcome) => print_row(&name, &outcome),
+                Err(violation) => {
+                    println!("{name} breaks {violation}");
+                    return ExitCode::FAILURE;
+                }
+            }
+        }
+        println!("regions: {}", REGIONS.join(" / "));
+        ExitCode::SUCCESS
+    }
+
+    fn config(&self) -> Config {
+        let usual = Config::new(0, REGIONS.len(), self.seed);
+        let or = |millis: Option<f64>, usual| {
+            millis.map_or(usual, |ms| Duration::from_secs_f64(ms / 1e3))
+        };
+        Config {
+            commit_rule: self.commit.into(),
+            patience: or(self.patience, usual.patience),
+            trail_limit: or(self.trail_limit, usual.trail_limit),
+            repair_after: or(self.repair_after, usual.repair_after),
+            beat_gap: or(self.beat_gap, usual.beat_gap),
+            active_beat: or(self.active_beat, usual.active_beat),
+            idle_beat: or(self.idle_beat, usual.idle_beat),
+            relay_promises: !self.no_relayed_promises,
+            ..usual
+        }
+    }
+}
+
+fn experiments() -> Vec<(String, [[u64; 4]; 4], Trouble)> {
+    let ms = Duration::from_millis;
+    let doubled = DEFAULT_RTTS.map(|row| row.map(|rtt| rtt * 2));
+    let mut all = vec![
+        ("calm".into(), DEFAULT_RTTS, Trouble::None),
+        ("calm, all 0".into(), [[0; 4]; 4], Trouble::None),
+        ("calm, all 60".into(), [[60; 4]; 4], Trouble::None),
+        ("calm, all 150".into(), [[150; 4]; 4], Trouble::None),
+        ("calm, doubled".into(), doubled, Trouble::None),
+        ("rough: doubled, jitter 50".into(), doubled, Trouble::Jitter(ms(50))),
+        ("doubled, kill ap".into(), doubled, Trouble::Kill(3)),
+    ];
+    let troubles = [
+        ("rough: jitter 10", Trouble::Jitter(ms(10))),
+        ("rough: jitter 50", Trouble::Jitter(ms(50))),
+        ("rough: loss 0.01%", Trouble::Loss(0.0001)),
+        ("rough: loss 0.1%", Trouble::Loss(0.001)),
+        ("rough: one lossy link", Trouble::BadLink(0, 1, 0.001)),
+        ("rough: one dead link", Trouble::BrokenLink(0, 1)),
+        ("rough: ap stutters 60", Trouble::Stutter(3, ms(60))),
+        ("rough: ap stutters 150", Trouble::Stutter(3, ms(150))),
+        ("rough: ap stutters 400", Trouble::Stutter(3, ms(400))),
+        ("rough: ap lags 100", Trouble::Lag(3, ms(100))),
+        ("rough: ap lags 300", Trouble::Lag(3, ms(300))),
+        ("rough: all starved 200", Trouble::Starved(ms(200))),
+        ("clock a day ahead", Trouble::Skew(3, 86_400_000)),
+        ("clock a day behind", Trouble::Skew(3, -86_400_000)),
+    ];
+    all.extend(troubles.map(|(name, trouble)| (name.into(), DEFAULT_RTTS, trouble)));
+    let failures = [
+        ("kill", Trouble::Kill as fn(usize) -> Trouble),
+        ("cut", Trouble::Cut),
+        ("hang disk", Trouble::HangDisk),
+        ("restart", Trouble::Restart),
+        ("leave", Trouble::Leave),
+    ];
+    for (failure, trouble) in failures {
+        for (region, name) in REGIONS.iter().enumerate() {
+            all.push((format!("fail: {failure} {name}"), DEFAULT_RTTS, trouble(region)));
+        }
+    }
+    all
+}
+
+fn print_row(name: &str, outcome: &Outcome) {
+    let millis = |time: Duration| format!("{:.0}", time.as_secs_f64() * 1e3);
+    let by_region = |percent| {
+        let cell = |region| outcome.percentile(region, percent).map_or("-".into(), millis);
+        [0, 1, 2, 3].map(cell).join("/")
+    };
+    println!(
+        "{name:<26}{:>22}{:>22}{:>6}{:>7}{:>7.0}{:>8.1}",
+        by_region(50.0),
+        by_region(99.0),
+        millis(outcome.slowest()),
+        outcome.seals,
+        outcome.messages_per_second,
+        outcome.fsyncs_per_second,
+    );
+}

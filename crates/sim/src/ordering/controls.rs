@@ -1,0 +1,144 @@
+//! What can be done to a world: faults, and the calls that a node makes for its clients.
+
+use std::time::Duration;
+
+use order::{Config, Order, Time};
+
+use super::disk::{Disk, encode_op};
+use super::judge::{Violation, millis, name};
+use super::machine::{Input, Process};
+use super::world::World;
+
+impl World {
+    pub fn power_on(&mut self, index: usize) -> Result<(), Violation> {
+        let machine = &mut self.machines[index];
+        if machine.process.is_some() {
+            return Ok(());
+        }
+        let (me, address, seed) = (machine.lane, machine.address, self.dice.bits());
+        let config = Config { me, address, seed, ..self.config.clone() };
+        let Disk { checkpoint, log } = machine.disk.clone();
+        let order = Order::recover(config, checkpoint, log, machine.clocks(self.now))
+            .map_err(|error| Violation { promise: "recovery", detail: error.to_string() })?;
+        self.serial += 1;
+        machine.process = Some(Process::new(order, self.serial, self.now));
+        Ok(())
+    }
+
+    /// Cuts the power. Any prefix of the write in flight may have reached the disk.
+    pub fn crash(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        let Some(process) = machine.process.take() else { return };
+        if let Some(write) = process.writing.filter(|_| self.dice.chance(0.4)) {
+            let landed = self.dice.below(write.records.len() + 1);
+            machine.disk.log.extend(write.records.into_iter().take(landed));
+        }
+        self.note(index, || "is off".into());
+    }
+
+    /// Swaps in an empty disk.
+    pub fn wipe(&mut self, index: usize) {
+        self.swap_disk(index, Disk::default());
+    }
+
+    pub(super) fn swap_disk(&mut self, index: usize, disk: Disk) {
+        self.crash(index);
+        let age = if disk.log.is_empty() { "empty" } else { "old" };
+        (self.machines[index].disk, self.machines[index].rebuilding) = (disk, true);
+        self.note(index, || format!("gets an {age} disk"));
+    }
+
+    pub fn pause(&mut self, index: usize) {
+        if let Some(process) = self.machines[index].awake() {
+            process.backlog = Some(Vec::new());
+            self.note(index, || "is paused".into());
+        }
+    }
+
+    pub fn resume(&mut self, index: usize) {
+        let process = self.machines[index].process.as_mut();
+        if let Some(backlog) = process.and_then(|process| process.backlog.take()) {
+            backlog.into_iter().for_each(|input| self.schedule(self.now, index, input));
+            self.note(index, || "resumes".into());
+        }
+    }
+
+    /// Lets hung fsyncs finish, and about `share` of the kept messages through links now open.
+    pub(super) fn release(&mut self, share: f64) {
+        for (index, input) in std::mem::take(&mut self.parked) {
+            let machine = &self.machines[index];
+            let (passes, delay) = match input {
+                Input::Message { from, .. } => {
+                    let link = self.links[from][machine.lane];
+                    (link.blocked == 0 && self.dice.chance(share), self.dice.up_to(link.jitter))
+                }
+                _ => (!machine.disk_hung, Duration::ZERO),
+            };
+            if passes {
+                self.schedule(self.now + delay, index, input);
+            } else {
+                self.parked.push((index, input));
+            }
+        }
+    }
+
+    /// Calls the replica as its node would, if it is running.
+    pub(super) fn call(&mut self, index: usize, call: impl FnOnce(&mut Order, order::Now)) {
+        let now = self.machines[index].clocks(self.now);
+        if let Some(process) = self.machines[index].awake() {
+            call(&mut process.order, now);
+            process.wake = process.wake.min(process.launched + process.order.next_wake());
+        }
+    }
+
+    pub fn leave(&mut self, index: usize) {
+        self.note(index, || "is told to leave".into());
+        self.call(index, Order::leave);
+    }
+
+    /// Writes one op at the replica's clock, if it is taking writes. Returns the op's number.
+    pub fn write(&mut self, index: usize) -> Result<Option<usize>, Violation> {
+        self.write_at(index, Order::clock)
+    }
+
+    pub(super) fn write_at(
+        &mut self,
+        index: usize,
+        choose: impl FnOnce(&Order, order::Now) -> Time,
+    ) -> Result<Option<usize>, Violation> {
+        let (op, lane, mut written) = (self.judge.ops.len(), self.machines[index].lane, None);
+        self.call(index, |order, now| {
+            let time = choose(order, now).max(order.promised() + 1);
+            let is_open = order.open_term().is_some() && order.hears_majority();
+            if is_open && order.append(now, time, encode_op(op)) {
+                let mine = order.unapplied(time - 1, time).filter(|it| it.lane == lane);
+                written = mine.last().cloned();
+            }
+        });
+        let Some(envelope) = written else { return Ok(None) };
+        self.note(index, || format!("writes {} at {}", name(&envelope), millis(envelope.time)));
+        self.judge.written(&envelope).map(|()| Some(op))
+    }
+
+    /// Has the replica ask for a barrier that covers this instant.
+    pub(super) fn ask_barrier(&mut self, index: usize) {
+        let (since, horizon) =
+            (self.machines[index].clocks(self.now).mono, self.judge.highest_horizon);
+        if let Some(process) = self.machines[index].awake() {
+            process.barrier.get_or_insert((since, horizon));
+            process.wake = self.now;
+        }
+    }
+
+    /// Begins a checkpoint, after which the log is cut.
+    pub fn checkpoint(&mut self, index: usize) {
+        let Some(process) = self.machines[index].awake() else { return };
+        if process.checkpoint.is_none() && !process.loading {
+            let next = Disk { checkpoint: Some(process.order.cut()), log: process.order.restate() };
+            process.checkpoint = Some((next, process.last_write + 1));
+            let input = Input::Checkpointed { process: process.id };
+            let done = self.now + self.dice.up_to(Duration::from_millis(50));
+            self.schedule(done, index, input);
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! What survives a crash: a checkpoint and a log.
+
+use bytes::Bytes;
+use order::Cut;
+
+/// Every simulated op ends in this and its number, so a disk can be searched for it without
+/// trusting the code under test to say what it has written.
+const OP_MARK: &[u8] = b"op number ";
+
+pub fn encode_op(op: usize) -> Bytes {
+    [OP_MARK, &(op as u64).to_le_bytes()].concat().into()
+}
+
+pub fn decode_op(bytes: &[u8]) -> Option<usize> {
+    let (rest, number) = bytes.split_last_chunk()?;
+    rest.ends_with(OP_MARK).then_some(u64::from_le_bytes(*number) as usize)
+}
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub checkpoint: Option<Cut>,
+    pub log: Vec<Bytes>,
+}
+
+impl Disk {
+    pub fn founding() -> Disk {
+        Disk { checkpoint: None, log: vec![order::founding_record()] }
+    }
+
+    /// How many envelopes of the order the checkpoint stands for.
+    pub fn checkpointed(&self) -> usize {
+        self.checkpoint.as_ref().map_or(0, |cut| cut.count() as usize)
+    }
+
+    pub fn has_op(&self, op: usize) -> bool {
+        self.log.iter().rev().any(|record| decode_op(record) == Some(op))
+    }
+}

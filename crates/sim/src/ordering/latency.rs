@@ -1,0 +1,256 @@
+//! Commit latency in virtual time: four regions, steady writes, and no cost for CPU.
+//!
+//! It shows what the protocol and its timers cost on a given network, apart from everything else.
+//! Links behave like TCP: nothing is lost or overtaken, but a lost packet stalls the stream.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use order::{Config, Event};
+
+use super::judge::Violation;
+use super::network::Link;
+use super::world::World;
+
+pub const REGIONS: [&str; 4] = ["us-east", "us-west", "eu", "ap"];
+/// Round trips in milliseconds between the regions above.
+pub const DEFAULT_RTTS: [[u64; 4]; 4] =
+    [[0, 60, 80, 150], [60, 0, 140, 100], [80, 140, 0, 150], [150, 100, 150, 0]];
+
+const STEP: Duration = Duration::from_millis(1);
+const WARM_UP: Duration = Duration::from_secs(3);
+const DRAIN: Duration = Duration::from_secs(3);
+
+/// What goes wrong during an experiment. The numbers name regions.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Trouble {
+    None,
+    /// Every link adds a random one-way delay of up to this much.
+    Jitter(Duration),
+    /// This share of messages on every link waits a round trip for its retransmission.
+    Loss(f64),
+    /// The same on one link only, with a 200 ms timeout instead.
+    BadLink(usize, usize, f64),
+    /// One link is dead in both directions.
+    BrokenLink(usize, usize),
+    /// One node freezes for up to this long, about twice a second.
+    Stutter(usize, Duration),
+    /// Every node does, as on a starved machine.
+    Starved(Duration),
+    /// Everything that one node sends is this much later.
+    Lag(usize, Duration),
+    /// One node's wall clock is off by this many milliseconds.
+    Skew(usize, i64),
+    /// The rest strike once, a quarter of the way through.
+    Kill(usize),
+    Cut(usize),
+    HangDisk(usize),
+    Leave(usize),
+    /// The node is killed and started at once.
+    Restart(usize),
+}
+
+impl Trouble {
+    /// The region whose own clients would go elsewhere, and are not measured.
+    fn victim(self) -> Option<usize> {
+        use Trouble::*;
+        match self {
+            Stutter(region, _) | Lag(region, _) => Some(region),
+            Kill(region) | Cut(region) | HangDisk(region) | Leave(region) | Restart(region) => {
+                Some(region)
+            }
+            _ => Option::None,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Experiment {
+    pub config: Config,
+    pub rtts: [[u64; 4]; 4],
+    pub trouble: Trouble,
+    pub length: Duration,
+    /// The chance that a region has a write in any one millisecond.
+    pub load: f64,
+}
+
+#[derive(Debug, Default)]
+pub struct Outcome {
+    /// From a write's arrival to its reply, sorted, for each region.
+    pub latencies: [Vec<Duration>; 4],
+    /// Terms that were sealed.
+    pub seals: usize,
+    /// For one node.
+    pub messages_per_second: f64,
+    pub fsyncs_per_second: f64,
+}
+
+impl Outcome {
+    pub fn percentile(&self, region: usize, percent: f64) -> Option<Duration> {
+        let sorted = &self.latencies[region];
+        sorted.get((sorted.len().checked_sub(1)? as f64 * percent / 100.0) as usize).copied()
+    }
+
+    pub fn slowest(&self) -> Duration {
+        self.latencies.iter().filter_map(|sorted| sorted.last()).copied().max().unwrap_or_default()
+    }
+}
+
+/// One region's clients. A write that a seal makes void is sent again, and keeps its arrival time.
+#[derive(Default)]
+struct Clients {
+    waiting: Vec<Duration>,
+    in_flight: BTreeMap<usize, Vec<Duration>>,
+}
+
+impl Experiment {
+    pub fn new(config: Config, trouble: Trouble) -> Experiment {
+        Experiment {
+            config,
+            rtts: DEFAULT_RTTS,
+            trouble,
+            length: Duration::from_secs(20),
+            load: 0.5,
+        }
+    }
+
+    pub fn run(&self) -> Result<Outcome, Violation> {
+        let mut world = self.build()?;
+        let (mut outcome, mut clients) = (Outcome::default(), <[Clients; 4]>::default());
+        let mut thaw = [Duration::ZERO; 4];
+        let steps = self.length.as_millis() as usize;
+        let witness = (self.trouble.victim().unwrap_or(3) + 1) % 4;
+        let counters = |world: &World| {
+            let now = world.machines[witness].clocks(world.now);
+            world.order(witness).expect("the witness lives").status(now).counters
+        };
+        let before = counters(&world);
+        for step in 0..steps + DRAIN.as_millis() as usize {
+            if step == steps / 4 {
+                self.strike(&mut world)?;
+            }
+            if step == steps {
+                let (after, seconds) = (counters(&world), self.length.as_secs_f64());
+                outcome.messages_per_second =
+                    (after.messages_sent - before.messages_sent) as f64 / seconds;
+                outcome.fsyncs_per_second = (after.writes - before.writes) as f64 / seconds;
+            }
+            for (region, clients) in clients.iter_mut().enumerate() {
+                self.stutter(&mut world, region, &mut thaw[region]);
+                if step < steps && world.dice.chance(self.load) {
+                    clients.waiting.push(world.now);
+                }
+                clients.submit(&mut world, region)?;
+            }
+            world.run_for(STEP)?;
+            for (op, replied) in world.replies.drain(..) {
+                let region = world.judge.ops[op].lane;
+                let arrivals = clients[region].in_flight.remove(&op).unwrap_or_default();
+                outcome.latencies[region].extend(arrivals.iter().map(|&arrived| replied - arrived));
+            }
+        }
+        for (region, clients) in clients.iter().enumerate() {
+            let unanswered = clients.waiting.iter().chain(clients.in_flight.values().flatten());
+            outcome.latencies[region].extend(unanswered.map(|&arrived| world.now - arrived));
+            outcome.latencies[region].retain(|_| Some(region) != self.trouble.victim());
+            outcome.latencies[region].sort();
+        }
+        outcome.seals = count_seals(&world.events);
+        Ok(outcome)
+    }
+
+    fn build(&self) -> Result<World, Violation> {
+        let mut world = World::new(self.config.clone());
+        for region in 0..4 {
+            for to in 0..4 {
+                world.links[region][to] = self.link(region, to);
+            }
+            world.machines[region].sync_time = Duration::from_micros(500);
+            if let Trouble::Skew(wrong, millis) = self.trouble {
+                world.machines[wrong].skew = millis * 1_000_000;
+            }
+            world.power_on(region)?;
+        }
+        let out_of_step = world.dice.up_to(Duration::from_millis(100));
+        world.run_for(WARM_UP + out_of_step)?;
+        Ok(world)
+    }
+
+    fn link(&self, from: usize, to: usize) -> Link {
+        let rtt = Duration::from_millis(self.rtts[from][to]);
+        let link = Link { delay: rtt / 2, in_order: true, ..Link::default() };
+        let joins = |a, b| (from, to) == (a, b) || (from, to) == (b, a);
+        match self.trouble {
+            Trouble::Jitter(jitter) => Link { jitter, ..link },
+            Trouble::Loss(stalls) => Link { stalls, stall: rtt, ..link },
+            Trouble::BadLink(a, b, stalls) if joins(a, b) => {
+                Link { stalls, stall: rtt + Duration::from_millis(200), ..link }
+            }
+            Trouble::BrokenLink(a, b) if joins(a, b) => Link { blocked: Link::ALL_KINDS, ..link },
+            _ => link,
+        }
+    }
+
+    fn strike(&self, world: &mut World) -> Result<(), Violation> {
+        match self.trouble {
+            Trouble::Kill(region) => world.crash(region),
+            Trouble::Restart(region) => {
+                world.crash(region);
+                world.power_on(region)?;
+            }
+            Trouble::Cut(region) => {
+                for other in 0..4 {
+                    world.links[region][other].blocked = Link::ALL_KINDS;
+                    world.links[other][region].blocked = Link::ALL_KINDS;
+                }
+            }
+            Trouble::Lag(region, lag) => {
+                world.links[region].iter_mut().for_each(|it| it.delay += lag)
+            }
+            Trouble::HangDisk(region) => world.machines[region].disk_hung = true,
+            Trouble::Leave(region) => world.leave(region),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn stutter(&self, world: &mut World, region: usize, thaw: &mut Duration) {
+        let longest = match self.trouble {
+            Trouble::Stutter(slow, longest) if slow == region => longest,
+            Trouble::Starved(longest) => longest,
+            _ => return,
+        };
+        if world.now >= *thaw {
+            world.resume(region);
+            if world.dice.chance(0.002) {
+                *thaw = world.now + world.dice.up_to(longest);
+                world.pause(region);
+            }
+        }
+    }
+}
+
+impl Clients {
+    fn submit(&mut self, world: &mut World, region: usize) -> Result<(), Violation> {
+        let applied_time = world.order(region).map_or(0, |order| order.applied_time());
+        while let Some(oldest) = self.in_flight.first_entry()
+            && world.judge.ops[*oldest.key()].time <= applied_time
+        {
+            self.waiting.extend(oldest.remove());
+        }
+        if !self.waiting.is_empty()
+            && let Some(op) = world.write(region)?
+        {
+            self.in_flight.insert(op, std::mem::take(&mut self.waiting));
+        }
+        Ok(())
+    }
+}
+
+fn count_seals(events: &[Event]) -> usize {
+    let sealed = events.iter().filter_map(|event| match event {
+        Event::Sealed { lane, end } => Some((lane, end.term)),
+        _ => None,
+    });
+    sealed.collect::<std::collections::BTreeSet<_>>().len()
+}

@@ -1,0 +1,102 @@
+//! One computer: a disk, two clocks, and perhaps a running replica.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use order::{Cut, Now, Order, Time, Write};
+
+use super::disk::Disk;
+
+/// The true wall clock when a run begins.
+pub const EPOCH: Time = 1_800_000_000_000_000_000;
+
+pub struct Machine {
+    pub lane: usize,
+    pub address: u64,
+    pub disk: Disk,
+    /// The disk is old or empty, and no start has finished on it since.
+    pub rebuilding: bool,
+    /// Another machine has been given its lane.
+    pub replaced: bool,
+    /// How far its wall clock is off, in nanoseconds.
+    pub skew: i64,
+    pub sync_time: Duration,
+    /// While set, no fsync completes.
+    pub disk_hung: bool,
+    pub process: Option<Process>,
+}
+
+/// Everything that a crash loses.
+pub struct Process {
+    pub order: Order,
+    /// Tells this process's disk completions from an earlier one's.
+    pub id: u64,
+    pub launched: Duration,
+    pub wake: Duration,
+    /// While paused, input piles up here.
+    pub backlog: Option<Vec<Input>>,
+    pub writing: Option<Write>,
+    /// The disk that a checkpoint under way will leave, and the first write to be added to it.
+    pub checkpoint: Option<(Disk, u64)>,
+    pub last_write: u64,
+    pub loading: bool,
+    /// How much of the order it has applied, and the horizon up to which it has been judged.
+    pub applied: usize,
+    pub horizon: Time,
+    /// A barrier that it waits for: the instant, and the highest horizon anywhere at that instant.
+    pub barrier: Option<(Duration, Time)>,
+}
+
+pub enum Input {
+    Message { from: usize, bytes: Bytes },
+    Synced { process: u64 },
+    Checkpointed { process: u64 },
+    Loaded { process: u64, cut: Cut },
+}
+
+impl Machine {
+    pub fn new(lane: usize, address: u64, disk: Disk) -> Machine {
+        Machine {
+            lane,
+            address,
+            disk,
+            rebuilding: false,
+            replaced: false,
+            skew: 0,
+            sync_time: Duration::from_millis(1),
+            disk_hung: false,
+            process: None,
+        }
+    }
+
+    /// Its clocks at the true time `now`. The monotonic one starts afresh with each process.
+    pub fn clocks(&self, now: Duration) -> Now {
+        let launched = self.process.as_ref().map_or(now, |process| process.launched);
+        let wall = (EPOCH + now.as_nanos() as u64).saturating_add_signed(self.skew);
+        Now { mono: now - launched, wall }
+    }
+
+    /// Its process, if that is running and not paused.
+    pub fn awake(&mut self) -> Option<&mut Process> {
+        self.process.as_mut().filter(|process| process.backlog.is_none())
+    }
+}
+
+impl Process {
+    pub fn new(order: Order, id: u64, now: Duration) -> Process {
+        Process {
+            applied: order.cut().count() as usize,
+            horizon: order.horizon(),
+            order,
+            id,
+            launched: now,
+            wake: now,
+            backlog: None,
+            writing: None,
+            checkpoint: None,
+            last_write: 0,
+            loading: false,
+            barrier: None,
+        }
+    }
+}

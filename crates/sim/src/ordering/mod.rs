@@ -1,0 +1,20 @@
+//! One shard's ordering protocol under a virtual clock.
+//!
+//! A [`World`] holds the replicas with their disks and links, and a judge that watches everything
+//! they commit. Three things drive it: the [`adversary`], which draws faults from a seed; the
+//! [`latency`] experiments; and the golden scripts in `tests/scripts`.
+
+pub mod adversary;
+pub mod command;
+mod controls;
+mod dice;
+mod disk;
+mod judge;
+pub mod latency;
+mod machine;
+mod network;
+mod world;
+
+pub use judge::Violation;
+pub use network::Link;
+pub use world::World;
