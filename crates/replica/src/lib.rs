@@ -9,14 +9,19 @@
 //! 4. [`links`] sends the outcomes to the gateway, if it is attached here.
 //!
 //! [`reads`] answers from the state as soon as a client's floor allows, with no message to a peer.
+//! [`checkpoint`] and [`transfer`] carry a [`Snapshot`] to the disk and to a peer.
 //!
 //! The caller feeds input, calls [`Replica::advance`], and drains [`Replica::poll_response`] and
 //! the order's own outputs. It calls `advance` again no later than [`Replica::next_wake`].
 
+pub mod checkpoint;
 mod intake;
 mod links;
+mod moments;
 mod reads;
+mod salvage;
 mod state;
+pub mod transfer;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -27,7 +32,9 @@ use wire::{Malformed, Request, Reservation, Response, Status, span};
 
 use intake::Intake;
 use links::Links;
+use moments::Moments;
 use reads::Reads;
+pub use salvage::Salvaged;
 use state::State;
 pub use state::Tables;
 
@@ -93,6 +100,7 @@ pub struct Replica {
     intake: Intake,
     reads: Reads,
     links: Links,
+    moments: Moments,
     /// What the gateways have been told.
     status: Status,
     phase: Phase,
@@ -111,6 +119,7 @@ impl Replica {
             intake: Intake::new(&config),
             reads: Reads::default(),
             links: Links::default(),
+            moments: Moments::default(),
             status: Status::default(),
             phase: Phase::Running,
             has_backlog: false,
@@ -217,6 +226,7 @@ impl Replica {
         if !self.order.install(now, snapshot.cut) {
             return None;
         }
+        self.settle_moments(false);
         let replaced = self.state.replace(snapshot.keyspace, snapshot.tables);
         self.links.send_all_outcomes(&self.state.tables);
         Some(replaced)
@@ -244,6 +254,7 @@ impl Replica {
     fn apply_commits(&mut self, now: Now) {
         let stop_at = self.state.ops_applied + APPLY_BUDGET as u64;
         self.has_backlog = false;
+        self.settle_moments(true);
         while !self.has_backlog
             && let Some(envelope) = self.order.poll_commit()
         {
@@ -256,6 +267,7 @@ impl Replica {
                     self.links.send_to_session(session, [status, verdict]);
                 }
             }
+            self.settle_moments(true);
             self.has_backlog = self.state.ops_applied >= stop_at;
         }
         for session in self.state.take_notified() {

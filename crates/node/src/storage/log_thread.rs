@@ -1,0 +1,64 @@
+//! The thread that waits for the log's syncs.
+//!
+//! The order hands out one write at a time and gathers the next meanwhile, so a slower disk makes
+//! larger batches rather than a longer queue.
+
+use std::io;
+use std::sync::mpsc;
+use std::time::Instant;
+
+use store::{Log, Position};
+
+use super::{Host, Remote};
+
+enum Job {
+    Append(order::Write),
+    Report(mpsc::Sender<Position>),
+}
+
+pub(super) struct LogThread {
+    jobs: mpsc::Sender<Job>,
+}
+
+impl LogThread {
+    pub fn spawn(log: Log, host: &Host) -> io::Result<LogThread> {
+        let (jobs, queue) = mpsc::channel();
+        let remote = host.remote.clone();
+        std::thread::Builder::new().name(format!("log-{}", host.shard)).spawn(move || {
+            if let Err(error) = run(log, queue, &remote) {
+                remote.fail(error);
+            }
+        })?;
+        Ok(LogThread { jobs })
+    }
+
+    pub fn append(&self, write: order::Write) {
+        // If the thread is gone, its error is already on the way to the loop.
+        let _ = self.jobs.send(Job::Append(write));
+    }
+
+    /// The log's end, once all that has been handed over so far is durable.
+    pub fn position(&self) -> mpsc::Receiver<Position> {
+        let (sender, position) = mpsc::channel();
+        let _ = self.jobs.send(Job::Report(sender));
+        position
+    }
+}
+
+fn run(mut log: Log, jobs: mpsc::Receiver<Job>, remote: &Remote) -> store::Result<()> {
+    for job in jobs {
+        match job {
+            Job::Append(order::Write { id, records }) => {
+                let (began, start) = (Instant::now(), log.end());
+                log.append(&records)?;
+                let (took, bytes) = (began.elapsed(), log.end() - start);
+                remote.post(move |turn| {
+                    turn.replica.order_mut().handle_synced(turn.now, id);
+                    turn.storage.status.count_sync(bytes, took);
+                });
+            }
+            Job::Report(sender) => drop(sender.send(log.end())),
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,177 @@
+//! One replica's disk, and the threads that keep all waiting for it away from the event loop.
+//!
+//! - The **log thread** appends what the order asks for, and reports each sync.
+//! - The **keeper** writes checkpoints, and fetches a peer's state when the replica is too far
+//!   behind. One thread does both, so the two can never race for the manifest.
+//! - The **auditor**, and a thread for each peer that we serve, are in [`crate::transfer`].
+//!
+//! Only the loop touches the replica. A thread that needs it sends a closure through its
+//! [`Remote`], and [`Storage::collect`] runs that in the next turn.
+
+mod folder;
+mod keeper;
+mod log_thread;
+mod pacer;
+mod remote;
+pub(crate) mod restart;
+mod schedule;
+mod status;
+
+use std::io::{self, Read, Write};
+use std::ops::Range;
+use std::sync::{Arc, mpsc};
+
+use anyhow::Context;
+use keyspace::Keyspace;
+use order::{Now, Order};
+use replica::{Replica, Tables};
+
+use crate::transfer::{self, Acceptor};
+pub use folder::{DataFolder, form};
+use keeper::Keeper;
+use log_thread::LogThread;
+pub(crate) use pacer::Pacer;
+pub(crate) use remote::{Remote, Turn};
+use schedule::Schedule;
+pub use status::{Progress, Status};
+
+/// A blocking transfer link, past its handshake, whose reads and writes time out.
+pub trait Stream: Read + Write + Send {}
+impl<T: Read + Write + Send> Stream for T {}
+
+/// Opens a transfer link to the replica of a shard in a lane.
+pub type Dial = Arc<dyn Fn(usize, usize) -> io::Result<Box<dyn Stream>> + Send + Sync>;
+
+/// What storage needs from the node around it.
+#[derive(Clone)]
+pub struct Hooks {
+    pub now: Arc<dyn Fn() -> Now + Send + Sync>,
+    /// Makes the loop take a turn.
+    pub wake: Arc<dyn Fn() + Send + Sync>,
+    pub dial: Dial,
+}
+
+/// The replica that a [`Storage`] serves, as its threads know it.
+#[derive(Clone)]
+pub(crate) struct Host {
+    pub shard: usize,
+    pub lane: usize,
+    pub slots: Range<u16>,
+    /// The node of each lane.
+    pub names: Arc<[String]>,
+    pub settings: cluster::Storage,
+    pub dial: Dial,
+    pub remote: Remote,
+}
+
+pub struct Storage {
+    tasks: mpsc::Receiver<remote::Task>,
+    log: LogThread,
+    keeper: Keeper,
+    schedule: Schedule,
+    acceptor: Acceptor,
+    pub(crate) loans: transfer::Loans,
+    pub(crate) status: Status,
+}
+
+/// What [`Storage::open`] found: the order, and the state at its cut.
+pub type Opened = (Storage, Order, Option<(Keyspace, Tables)>);
+
+impl Storage {
+    /// Recovers the replica of `shard` from the folder, and starts its threads.
+    pub fn open(
+        folder: &DataFolder,
+        shard: usize,
+        config: order::Config,
+        hooks: Hooks,
+    ) -> anyhow::Result<Opened> {
+        let lane = config.me;
+        let restarted = restart::restart(folder, shard, config, &*hooks.now)
+            .with_context(|| format!("cannot open shard {shard} in {folder}"))?;
+        let (remote, tasks) = Remote::new(hooks.wake);
+        let cluster = folder.config();
+        let host = Host {
+            shard,
+            lane,
+            slots: folder.slots(shard),
+            names: cluster
+                .hosts(shard)
+                .iter()
+                .map(|&node| cluster.nodes[node].name.clone())
+                .collect(),
+            settings: cluster.storage.clone(),
+            dial: hooks.dial,
+            remote,
+        };
+        let status = Status {
+            log_bytes: restarted.log.end() - restarted.checkpointer.log_position(),
+            checkpoint_bytes: restarted.checkpointer.bytes(),
+            repairs: restarted.repaired.into(),
+            ..Status::default()
+        };
+        let storage = Storage {
+            tasks,
+            schedule: Schedule::new(host.settings.log_size as u64, status.checkpoint_bytes),
+            log: LogThread::spawn(restarted.log, &host)?,
+            keeper: Keeper::spawn(restarted.checkpointer, &host)?,
+            acceptor: Acceptor::new(host.clone()),
+            loans: transfer::Loans::default(),
+            status,
+        };
+        transfer::spawn_auditor(host, storage.acceptor.digests())?;
+        Ok((storage, restarted.order, restarted.state))
+    }
+
+    /// Takes in what the threads have finished. An error means that the disk has failed, and that
+    /// the node must stop.
+    pub fn collect(&mut self, now: Now, replica: &mut Replica) -> anyhow::Result<()> {
+        while let Ok(task) = self.tasks.try_recv() {
+            task(Turn { now, replica, storage: self })?;
+        }
+        Ok(())
+    }
+
+    /// Hands the threads whatever the replica now needs of them.
+    pub fn submit(&mut self, now: Now, replica: &mut Replica) {
+        while let Some(write) = replica.order_mut().poll_write() {
+            self.log.append(write);
+        }
+        self.loans.deliver_snapshots(replica);
+        let source = replica.order().wants_checkpoint();
+        let log_bytes = self.status.log_bytes;
+        if self.keeper.is_busy() {
+            self.keeper.hurry(source.is_some() || self.schedule.is_urgent(log_bytes));
+        } else if let Some(lane) = source.filter(|_| self.schedule.may_fetch(now.mono)) {
+            self.keeper.start(keeper::Job::CatchUp { lane });
+        } else if self.schedule.is_due(now.mono, log_bytes) {
+            self.keeper.start(keeper::Job::Checkpoint);
+        }
+    }
+
+    pub fn acceptor(&self) -> Acceptor {
+        self.acceptor.clone()
+    }
+
+    pub fn status(&self) -> Status {
+        self.status.clone()
+    }
+}
+
+impl Host {
+    /// Starts a thread that yields the processor to the event loop and the log.
+    pub fn spawn_background(
+        &self,
+        name: &str,
+        work: impl FnOnce() + Send + 'static,
+    ) -> io::Result<()> {
+        let span = tracing::info_span!("replica", shard = self.shard);
+        let thread = std::thread::Builder::new().name(format!("{name}-{}", self.shard));
+        thread.spawn(move || {
+            // Only Linux keeps a priority for each thread. Failing to lower it costs only latency.
+            #[cfg(target_os = "linux")]
+            let _ = rustix::process::nice(5);
+            span.in_scope(work)
+        })?;
+        Ok(())
+    }
+}

@@ -1,0 +1,26 @@
+//! Holds a stream of bytes to a rate, by sleeping.
+
+use std::time::{Duration, Instant};
+
+/// Sleeping for less costs more than it smooths, and no more than this is saved up while idle.
+const GRAIN: Duration = Duration::from_millis(5);
+
+pub(crate) struct Pacer {
+    bytes_per_second: f64,
+    paid_until: Instant,
+}
+
+impl Pacer {
+    pub fn new(bytes_per_second: usize) -> Pacer {
+        Pacer { bytes_per_second: bytes_per_second as f64, paid_until: Instant::now() }
+    }
+
+    pub fn spend(&mut self, bytes: usize) {
+        let now = Instant::now();
+        let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second);
+        self.paid_until = self.paid_until.max(now.checked_sub(4 * GRAIN).unwrap_or(now)) + cost;
+        if self.paid_until > now + GRAIN {
+            std::thread::sleep(self.paid_until - now);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Checks in the background that the replicas of a shard really hold the same state.
+//!
+//! They never stand at the same position at the same moment, so each digests its state as it passes
+//! the same multiples of an interval in order time. Each then asks one peer, a different one every
+//! round, for its recent digests. A difference means a bug or bad memory. It is reported, and left
+//! to the operator: two replicas cannot tell which of them is wrong.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use order::Time;
+use replica::Snapshot;
+use tracing::{debug, error};
+
+use super::message::{self, Ask, Digests};
+use crate::storage::Host;
+
+const ROUNDS_KEPT: usize = 4;
+const BYTES_PER_ROUND: usize = 512 << 20;
+const SLOTS_PER_DIGEST: usize = 16;
+
+#[derive(Clone, Default)]
+pub(crate) struct RecentDigests(Arc<Mutex<VecDeque<Digests>>>);
+
+impl RecentDigests {
+    pub fn all(&self) -> Vec<Digests> {
+        self.0.lock().expect("no panic under the lock").iter().cloned().collect()
+    }
+
+    fn push(&self, digests: Digests) {
+        let mut recent = self.0.lock().expect("no panic under the lock");
+        recent.push_front(digests);
+        recent.truncate(ROUNDS_KEPT);
+    }
+}
+
+pub(crate) fn spawn_auditor(host: Host, recent: RecentDigests) -> io::Result<()> {
+    if host.names.len() == 1 {
+        return Ok(());
+    }
+    host.clone().spawn_background("audit", move || {
+        let peers = (1..host.names.len()).map(|step| (host.lane + step) % host.names.len());
+        for peer in peers.cycle() {
+            let Ok(passed) = await_round(&host) else { return };
+            if let Some((time, snapshot)) = passed {
+                recent.push(digest(&host, time, snapshot));
+            }
+            std::thread::sleep(host.settings.digest_interval / 4);
+            if let Err(problem) = compare(&host, peer, &recent.all()) {
+                debug!(peer = host.names[peer], "cannot compare digests: {problem:#}");
+            }
+        }
+    })
+}
+
+/// The state at the next round, or `None` if a transfer took the replica over it.
+fn await_round(host: &Host) -> anyhow::Result<Option<(Time, Snapshot)>> {
+    let interval = interval(host);
+    // Shards take their turns at different moments, in case they share a machine.
+    let phase = interval / cluster::SLOTS as Time * Time::from(host.slots.start);
+    let (time, awaited) = host.remote.call(move |turn| {
+        let clock = turn.replica.order().clock(turn.now);
+        let time = (clock / interval + 1) * interval + phase;
+        let time = if time - interval > clock { time - interval } else { time };
+        (time, turn.storage.loans.snapshot_at(turn.replica, time))
+    })?;
+    Ok(awaited.recv().ok().map(|snapshot| (time, snapshot)))
+}
+
+/// Digests all runs of slots, or of a large shard this round's share.
+fn digest(host: &Host, time: Time, snapshot: Snapshot) -> Digests {
+    let shares = (snapshot.keyspace.used_bytes() / BYTES_PER_ROUND + 1).next_power_of_two();
+    let round = (time / interval(host)) as usize;
+    let digest_run = |(run, first): (usize, u16)| {
+        let slots = first..host.slots.end.min(first + SLOTS_PER_DIGEST as u16);
+        let is_due = run % shares == round % shares;
+        if is_due { replica::transfer::digest(&snapshot.keyspace, slots) } else { 0 }
+    };
+    let slots = host.slots.clone().step_by(SLOTS_PER_DIGEST).enumerate().map(digest_run).collect();
+    Digests { time, slots, tables: crc32fast::hash(&snapshot.tables.encode()) }
+}
+
+fn interval(host: &Host) -> Time {
+    (host.settings.digest_interval.as_nanos() as Time).max(1_000_000)
+}
+
+fn compare(host: &Host, peer: usize, ours: &[Digests]) -> anyhow::Result<()> {
+    let mut link = (host.dial)(host.shard, peer)?;
+    message::ask(&mut link, Ask::Digests(()))?;
+    let theirs = message::read_answer(&mut link)?.digests;
+    let mut pairs = ours.iter().flat_map(|ours| theirs.iter().map(move |theirs| (ours, theirs)));
+    let Some((ours, theirs)) = pairs.find(|(ours, theirs)| ours.time == theirs.time) else {
+        return Ok(());
+    };
+    let differs = ours != theirs;
+    if differs {
+        let run = ours.slots.iter().zip(&theirs.slots).position(|(ours, theirs)| ours != theirs);
+        error!(
+            peer = host.names[peer],
+            time = ours.time,
+            near_slot = run.map(|run| usize::from(host.slots.start) + run * SLOTS_PER_DIGEST),
+            tables_differ = ours.tables != theirs.tables,
+            "REPLICAS DIFFER: this replica and its peer hold different data at the same position. \
+             Stop the one that differs from all the others, and start it with an empty folder"
+        );
+    }
+    host.remote.post(move |turn| {
+        turn.storage.status.digest_checks += 1;
+        turn.storage.status.digest_mismatches += u64::from(differs);
+    });
+    Ok(())
+}

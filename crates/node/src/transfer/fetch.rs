@@ -1,0 +1,118 @@
+//! Copies a peer's state into memory, carrying on from whatever earlier attempts brought.
+
+use std::io::BufReader;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use replica::Snapshot;
+use replica::transfer::{Piece, Receiver};
+use tracing::{error, info};
+
+use super::message::{self, Ask, Changes};
+use crate::storage::{Host, Progress, Remote, Stream};
+
+const REPORT_EVERY: Duration = Duration::from_millis(100);
+const FIRST_LOG_AFTER: Duration = Duration::from_secs(1);
+const LOG_EVERY: Duration = Duration::from_secs(10);
+
+pub(crate) struct Fetcher {
+    host: Host,
+    /// What a broken transfer left.
+    partial: Option<Receiver>,
+    /// Our own state proved no fit base, so this transfer started from nothing.
+    is_whole: bool,
+}
+
+pub(crate) struct Fetched {
+    pub snapshot: Snapshot,
+    pub is_whole: bool,
+    pub progress: Progress,
+    /// While this is open, the peer keeps the envelopes that follow the snapshot.
+    _link: Box<dyn Stream>,
+}
+
+impl Fetcher {
+    pub fn new(host: Host) -> Fetcher {
+        Fetcher { host, partial: None, is_whole: false }
+    }
+
+    pub fn fetch(&mut self, lane: usize) -> anyhow::Result<Fetched> {
+        let from = self.host.names[lane].clone();
+        info!(
+            from,
+            resumed = self.partial.is_some(),
+            "too far behind for the log: copying a peer's state"
+        );
+        self.receive(lane).with_context(|| format!("cannot copy the state of {from}"))
+    }
+
+    fn receive(&mut self, lane: usize) -> anyhow::Result<Fetched> {
+        let Host { shard, slots, remote, dial, names, .. } = &self.host;
+        let own = remote.call(|turn| turn.replica.snapshot())?;
+        let applied = own.cut.time();
+        let receiver = self.partial.get_or_insert_with(|| Receiver::on_top_of(own));
+        let mut link = dial(*shard, lane)?;
+        let since = receiver.since().to_vec();
+        message::ask(&mut link, Ask::Changes(Changes { applied, since }))?;
+        let mut input = BufReader::with_capacity(64 << 10, link);
+        let mut progress = Progress {
+            from: names[lane].clone(),
+            slots_total: slots.len() as u32,
+            ..Progress::default()
+        };
+        let mut reporter = Reporter::new();
+        loop {
+            let piece = message::read_piece(&mut input)?;
+            count(&mut progress, &piece);
+            reporter.report(remote, &progress);
+            match receiver.add(piece) {
+                Ok(None) => {}
+                Ok(Some(snapshot)) => {
+                    self.partial = None;
+                    let is_whole = std::mem::take(&mut self.is_whole);
+                    return Ok(Fetched { snapshot, is_whole, progress, _link: input.into_inner() });
+                }
+                Err(problem) => {
+                    error!(from = progress.from, "{problem}; will copy everything afresh");
+                    remote.post(|turn| turn.storage.status.digest_mismatches += 1);
+                    *receiver = Receiver::empty(slots.clone());
+                    self.is_whole = true;
+                    return Err(problem.into());
+                }
+            }
+        }
+    }
+}
+
+fn count(progress: &mut Progress, piece: &Piece) {
+    progress.bytes += piece.encoded_len() as u64;
+    if let Piece::Proof(proof) = piece {
+        progress.slots_done = progress.slots_done.saturating_add(proof.slots);
+    }
+}
+
+/// Shows progress in the status often, and in the log now and then.
+struct Reporter {
+    next_status: Instant,
+    next_log: Instant,
+}
+
+impl Reporter {
+    fn new() -> Reporter {
+        Reporter { next_status: Instant::now(), next_log: Instant::now() + FIRST_LOG_AFTER }
+    }
+
+    fn report(&mut self, remote: &Remote, progress: &Progress) {
+        let now = Instant::now();
+        let Progress { from, slots_done, slots_total, bytes } = progress;
+        if now >= self.next_log {
+            info!(from, slots_done, slots_total, bytes, "still copying");
+            self.next_log = now + LOG_EVERY;
+        }
+        if now >= self.next_status || slots_done == slots_total {
+            let progress = progress.clone();
+            remote.post(|turn| turn.storage.status.transfer = Some(progress));
+            self.next_status = now + REPORT_EVERY;
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! What is said on a transfer link. A backup file holds the same frames.
+//!
+//! A frame is `length u32, checksum u32, body`. TCP's own checksum is too weak for gigabytes.
+
+use std::io::{Read, Write};
+
+use anyhow::{Context, bail, ensure};
+use bytes::{Buf, Bytes};
+use order::Time;
+use prost::{Message, Oneof};
+use replica::transfer::Piece;
+
+/// Above Redis's largest value, since a chunk holds at least one.
+const MOST_FRAME_BYTES: u32 = 1 << 30;
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Request {
+    #[prost(oneof = "Ask", tags = "1, 2, 3, 4")]
+    pub ask: Option<Ask>,
+}
+
+#[derive(Clone, PartialEq, Oneof)]
+pub enum Ask {
+    /// The present state, as pieces.
+    #[prost(message, tag = "1")]
+    Changes(Changes),
+    /// The state at exactly this time, which must still lie ahead, as pieces.
+    #[prost(uint64, tag = "2")]
+    StateAt(Time),
+    #[prost(message, tag = "3")]
+    Clock(()),
+    #[prost(message, tag = "4")]
+    Digests(()),
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Changes {
+    /// The asker's applied time. A state that is not past it is of no use.
+    #[prost(uint64, tag = "1")]
+    pub applied: Time,
+    #[prost(fixed64, repeated, tag = "2")]
+    pub since: Vec<Time>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Answer {
+    #[prost(oneof = "Piece", tags = "1, 2, 3, 4, 5")]
+    pub piece: Option<Piece>,
+    #[prost(string, optional, tag = "16")]
+    pub refusal: Option<String>,
+    #[prost(uint64, tag = "17")]
+    pub clock: Time,
+    #[prost(message, repeated, tag = "18")]
+    pub digests: Vec<Digests>,
+}
+
+/// A replica's state at `time`, in brief.
+#[derive(Clone, PartialEq, Message)]
+pub struct Digests {
+    #[prost(uint64, tag = "1")]
+    pub time: Time,
+    /// One for each run of slots.
+    #[prost(fixed64, repeated, tag = "2")]
+    pub slots: Vec<u64>,
+    #[prost(fixed32, tag = "3")]
+    pub tables: u32,
+}
+
+/// Returns the frame's size.
+pub fn write(output: &mut impl Write, message: &impl Message) -> std::io::Result<usize> {
+    let body = message.encode_to_vec();
+    let header = [body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes);
+    output.write_all(header.as_flattened())?;
+    output.write_all(&body)?;
+    Ok(8 + body.len())
+}
+
+pub fn read<M: Message + Default>(input: &mut impl Read) -> anyhow::Result<M> {
+    let mut header = [0; 8];
+    input.read_exact(&mut header).context("the stream broke off")?;
+    let mut fields = &header[..];
+    let (length, checksum) = (fields.get_u32_le(), fields.get_u32_le());
+    ensure!(length <= MOST_FRAME_BYTES, "a frame claims {length} bytes");
+    // Memory is taken as bytes arrive, not on the word of a length.
+    let mut body = Vec::with_capacity(length.min(2 << 20) as usize);
+    input.take(length.into()).read_to_end(&mut body).context("the stream broke off")?;
+    ensure!(body.len() == length as usize, "the stream broke off");
+    ensure!(crc32fast::hash(&body) == checksum, "a frame fails its checksum");
+    Ok(M::decode(Bytes::from(body))?)
+}
+
+pub fn ask(link: &mut impl Write, ask: Ask) -> std::io::Result<()> {
+    write(link, &Request { ask: Some(ask) })?;
+    link.flush()
+}
+
+pub fn read_answer(input: &mut impl Read) -> anyhow::Result<Answer> {
+    match read(input)? {
+        Answer { refusal: Some(reason), .. } => bail!("refused: {reason}"),
+        answer => Ok(answer),
+    }
+}
+
+/// Skips empty answers, which only show that the sender is still at work.
+pub fn read_piece(input: &mut impl Read) -> anyhow::Result<Piece> {
+    loop {
+        if let Some(piece) = read_answer(input)?.piece {
+            return Ok(piece);
+        }
+    }
+}
+
+pub fn write_piece(output: &mut impl Write, piece: Piece) -> std::io::Result<usize> {
+    write(output, &Answer { piece: Some(piece), ..Answer::default() })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_flipped_bit_and_every_truncation_is_an_error() {
+        let mut frame = Vec::new();
+        write_piece(&mut frame, Piece::Chunk(Bytes::from_static(b"some keys"))).unwrap();
+        assert!(read_piece(&mut &frame[..]).is_ok());
+        for bit in 0..frame.len() * 8 {
+            let mut flipped = frame.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert!(read_piece(&mut &flipped[..]).is_err());
+            assert!(read_piece(&mut &frame[..bit / 8]).is_err());
+        }
+    }
+}

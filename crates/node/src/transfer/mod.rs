@@ -1,0 +1,15 @@
+//! Whole states on the move: catch-up from a peer, comparison with a peer, and backups.
+//!
+//! All of it runs on blocking threads and on connections of its own, so that bulk never queues
+//! ahead of a beat. A connection carries one [`message::Request`] and its answer.
+
+mod audit;
+mod fetch;
+mod loans;
+pub(crate) mod message;
+mod serve;
+
+pub(crate) use audit::spawn_auditor;
+pub(crate) use fetch::Fetcher;
+pub(crate) use loans::Loans;
+pub use serve::Acceptor;

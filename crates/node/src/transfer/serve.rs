@@ -1,0 +1,145 @@
+//! Answers transfer links, each on a thread of its own, from copy-on-write snapshots.
+
+use std::io::{BufWriter, ErrorKind, Read, Write};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::RecvTimeoutError;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::{bail, ensure};
+use order::Time;
+use replica::Snapshot;
+use tracing::{info, warn};
+
+use super::audit::RecentDigests;
+use super::message::{self, Answer, Ask, Changes, Request};
+use crate::storage::{Host, Pacer, Stream};
+
+const MOST_LINKS: usize = 16;
+/// How long a peer may take to save what we sent, and how long after to ask for what followed.
+const MOST_SAVING_TIME: Duration = Duration::from_secs(300);
+const LINGER: Duration = Duration::from_secs(10);
+const MOST_WAIT_FOR_A_TIME: Duration = Duration::from_secs(30);
+
+type Link = BufWriter<Box<dyn Stream>>;
+
+#[derive(Clone)]
+pub struct Acceptor {
+    host: Host,
+    digests: RecentDigests,
+    /// Shared, so that the rate holds for all who copy this replica together.
+    pacer: Arc<Mutex<Pacer>>,
+    open_links: Arc<AtomicUsize>,
+}
+
+impl Acceptor {
+    pub(crate) fn new(host: Host) -> Acceptor {
+        let pacer = Arc::new(Mutex::new(Pacer::new(host.settings.transfer_rate)));
+        Acceptor { host, digests: RecentDigests::default(), pacer, open_links: Arc::default() }
+    }
+
+    pub(crate) fn digests(&self) -> RecentDigests {
+        self.digests.clone()
+    }
+
+    /// Returns at once. With too many links open it hangs up, and the peer tries another.
+    pub fn serve(&self, stream: Box<dyn Stream>) {
+        if self.open_links.fetch_add(1, Relaxed) >= MOST_LINKS {
+            self.open_links.fetch_sub(1, Relaxed);
+            return;
+        }
+        let acceptor = self.clone();
+        let spawned = self.host.spawn_background("serve", move || {
+            let mut link = BufWriter::with_capacity(64 << 10, stream);
+            if let Err(problem) = acceptor.answer(&mut link) {
+                let refusal = format!("{problem:#}");
+                warn!("did not finish a transfer: {refusal}");
+                let _ = send(&mut link, Answer { refusal: Some(refusal), ..Answer::default() });
+            }
+            acceptor.open_links.fetch_sub(1, Relaxed);
+        });
+        if let Err(problem) = spawned {
+            self.open_links.fetch_sub(1, Relaxed);
+            warn!("cannot start a thread for a transfer: {problem}");
+        }
+    }
+
+    fn answer(&self, link: &mut Link) -> anyhow::Result<()> {
+        match message::read::<Request>(link.get_mut())?.ask {
+            Some(Ask::Changes(changes)) => self.lend(link, changes),
+            Some(Ask::StateAt(time)) => self.send_state_at(link, time),
+            Some(Ask::Clock(())) => {
+                let clock = self.host.remote.call(|turn| {
+                    let order = turn.replica.order();
+                    (order.is_caught_up() && order.hears_majority()).then(|| order.clock(turn.now))
+                })?;
+                let Some(clock) = clock else { bail!("this replica is behind or cut off") };
+                send(link, Answer { clock, ..Answer::default() })
+            }
+            Some(Ask::Digests(())) => {
+                send(link, Answer { digests: self.digests.all(), ..Answer::default() })
+            }
+            None => bail!("this release does not know that request"),
+        }
+    }
+
+    /// Sends the present state, and keeps the envelopes after it until the peer can ask for them.
+    fn lend(&self, link: &mut Link, changes: Changes) -> anyhow::Result<()> {
+        let remote = &self.host.remote;
+        let (loan, snapshot) = remote.call(|turn| turn.storage.loans.begin(turn.replica))?;
+        let outcome = (|| {
+            ensure!(snapshot.cut.time() > changes.applied, "this replica is no further along");
+            self.send_state(link, snapshot, &changes.since)?;
+            await_hang_up(link.get_mut());
+            std::thread::sleep(LINGER);
+            Ok(())
+        })();
+        remote.post(move |turn| turn.storage.loans.end(turn.replica, loan));
+        outcome
+    }
+
+    fn send_state_at(&self, link: &mut Link, time: Time) -> anyhow::Result<()> {
+        let remote = &self.host.remote;
+        let awaited =
+            remote.call(move |turn| turn.storage.loans.snapshot_at(turn.replica, time))?;
+        let began = Instant::now();
+        while began.elapsed() < MOST_WAIT_FOR_A_TIME {
+            match awaited.recv_timeout(Duration::from_secs(1)) {
+                Ok(snapshot) => return self.send_state(link, snapshot, &[]),
+                Err(RecvTimeoutError::Timeout) => send(link, Answer::default())?,
+                Err(RecvTimeoutError::Disconnected) => bail!("this replica is past that time"),
+            }
+        }
+        bail!("this replica does not reach that time")
+    }
+
+    fn send_state(&self, link: &mut Link, state: Snapshot, since: &[Time]) -> anyhow::Result<()> {
+        let (began, mut bytes) = (Instant::now(), 0);
+        let mut flushed = began;
+        for piece in replica::transfer::pieces(&state, since) {
+            let written = message::write_piece(link, piece)?;
+            bytes += written;
+            self.pacer.lock().expect("no panic under the lock").spend(written);
+            // A trickle of small pieces must not look like silence.
+            if flushed.elapsed() > Duration::from_millis(200) {
+                link.flush()?;
+                flushed = Instant::now();
+            }
+        }
+        link.flush()?;
+        info!(bytes, took = ?began.elapsed(), "sent this replica's state");
+        Ok(())
+    }
+}
+
+fn send(link: &mut Link, answer: Answer) -> anyhow::Result<()> {
+    message::write(link, &answer)?;
+    Ok(link.flush()?)
+}
+
+fn await_hang_up(stream: &mut impl Read) {
+    let began = Instant::now();
+    let timed_out =
+        |error: std::io::Error| matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::TimedOut);
+    while began.elapsed() < MOST_SAVING_TIME && stream.read(&mut [0]).is_err_and(timed_out) {}
+}

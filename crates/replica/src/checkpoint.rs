@@ -1,0 +1,143 @@
+//! A [`Snapshot`] as a checkpoint on disk: one part for each slot, and one for the tables.
+//!
+//! The checkpoint's head is the cut, followed by the order's restated records. Those records and
+//! the log from the checkpoint's position on are all that [`order::Order::recover`] needs.
+
+use std::convert::Infallible;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use keyspace::{Keyspace, Slot, SlotBuilder};
+use order::{Cut, Time};
+use store::{Checkpoints, Disk, Error, Log, Options, PartId, Position, Result};
+
+use crate::{Snapshot, Tables};
+
+const TABLES_PART: PartId = PartId::MAX;
+pub(crate) const TABLES_CHUNK_BYTES: usize = 1 << 20;
+
+/// One replica's disk after recovery. [`Checkpointer::load`] reads the state that goes with `cut`.
+pub struct Recovered {
+    pub log: Log,
+    pub checkpointer: Checkpointer,
+    pub cut: Option<Cut>,
+    pub records: Vec<Bytes>,
+    pub torn_tail: bool,
+}
+
+/// All that a checkpoint holds, taken at one moment.
+pub struct Capture {
+    /// The replica's own, or a peer's that is further ahead.
+    pub snapshot: Snapshot,
+    /// From [`order::Order::restate`].
+    pub restated: Vec<Bytes>,
+    /// The log's end, once every write that the order had handed out by then is durable.
+    pub log_position: Position,
+}
+
+pub struct Checkpointer {
+    checkpoints: Checkpoints,
+    slots: Range<u16>,
+    /// The checkpoint on disk has every change up to this time.
+    saved_time: Time,
+}
+
+/// Opens the disk, which may be empty, of a replica that owns `slots`.
+pub fn open(disk: Arc<dyn Disk>, options: Options, slots: Range<u16>) -> Result<Recovered> {
+    let store::Opened { log, checkpoints, head, records, torn_tail } = store::open(disk, options)?;
+    let mut head = head.into_iter().flatten();
+    let cut = head.next().map(Cut::decode).transpose().map_err(damaged)?;
+    let saved_time = cut.as_ref().map_or(0, Cut::time);
+    let checkpointer = Checkpointer { checkpoints, slots, saved_time };
+    Ok(Recovered { log, checkpointer, cut, records: head.chain(records).collect(), torn_tail })
+}
+
+impl Checkpointer {
+    /// Reads and verifies the whole checkpoint. A node spreads the same steps over threads.
+    pub fn load(&self) -> Result<(Keyspace, Tables)> {
+        let mut keyspace = self.empty_keyspace();
+        for slot in self.saved_slots() {
+            keyspace.set_slot(slot, self.load_slot(&keyspace, slot)?);
+        }
+        Ok((keyspace, self.load_tables()?))
+    }
+
+    pub fn empty_keyspace(&self) -> Keyspace {
+        Keyspace::new(self.slots.clone())
+    }
+
+    pub fn saved_slots(&self) -> impl Iterator<Item = u16> {
+        let slots = self.checkpoints.parts().filter_map(|part| u16::try_from(part).ok());
+        slots.filter(|slot| self.slots.contains(slot))
+    }
+
+    pub fn load_slot(&self, keyspace: &Keyspace, slot: u16) -> Result<Slot> {
+        let mut builder = SlotBuilder::new(keyspace, slot);
+        self.checkpoints.read(slot.into(), |chunk| builder.add(chunk))?;
+        builder.finish().map_err(damaged)
+    }
+
+    pub fn load_tables(&self) -> Result<Tables> {
+        let mut encoded = Vec::new();
+        self.checkpoints.read(TABLES_PART, |chunk| {
+            encoded.extend_from_slice(chunk);
+            Ok::<_, Infallible>(())
+        })?;
+        Tables::decode(encoded.into()).map_err(damaged)
+    }
+
+    /// Writes the slots that changed since the last checkpoint, commits, and cuts the log. Calls
+    /// `pace` with the size of each chunk, and returns the bytes written in all.
+    ///
+    /// After [`Error::is_disk_full`] the previous checkpoint stands, and saving may be tried again.
+    pub fn save(&mut self, capture: Capture, pace: impl FnMut(usize)) -> Result<u64> {
+        let time = capture.snapshot.cut.time();
+        let outcome = self.write(capture, pace);
+        match &outcome {
+            Ok(_) => self.saved_time = time,
+            Err(error) if error.is_disk_full() => self.checkpoints.remove_unused()?,
+            Err(_) => {}
+        }
+        outcome
+    }
+
+    /// Makes the next checkpoint a whole one, for a state that does not descend from the last.
+    pub fn distrust_saved(&mut self) {
+        self.saved_time = 0;
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.checkpoints.bytes()
+    }
+
+    pub fn log_position(&self) -> Position {
+        self.checkpoints.log_position()
+    }
+
+    fn write(&mut self, capture: Capture, mut pace: impl FnMut(usize)) -> Result<u64> {
+        let Snapshot { cut, keyspace, tables } = capture.snapshot;
+        let since = self.saved_time;
+        let changed =
+            self.slots.clone().filter(|&slot| since == 0 || keyspace.slot_changed(slot) > since);
+        let (mut draft, wanted) =
+            self.checkpoints.begin(changed.map(PartId::from).chain([TABLES_PART]))?;
+        let slots = wanted.into_iter().filter_map(|part| u16::try_from(part).ok());
+        for slot in slots.filter(|&slot| keyspace.slot_changed(slot) > 0) {
+            for chunk in keyspace.slot_chunks(slot, 0) {
+                draft.write(slot.into(), &chunk)?;
+                pace(chunk.len());
+            }
+        }
+        for chunk in tables.encode().chunks(TABLES_CHUNK_BYTES) {
+            draft.write(TABLES_PART, chunk)?;
+            pace(chunk.len());
+        }
+        let head = [cut.encode()].into_iter().chain(capture.restated).collect();
+        draft.commit(head, capture.log_position)
+    }
+}
+
+fn damaged(problem: impl ToString) -> Error {
+    Error::damaged("the checkpoint", problem)
+}

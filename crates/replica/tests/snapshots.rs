@@ -1,0 +1,167 @@
+//! Snapshots of a randomly changing keyspace, through checkpoints and through transfers.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use keyspace::{Effects, Keyspace};
+use order::Time;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use store::{Options, SimulatedDisk};
+use waybill_replica::checkpoint::{self, Capture, Recovered};
+use waybill_replica::transfer::{self, Error, Piece, Receiver};
+use waybill_replica::{Snapshot, Tables};
+
+const SLOTS: Range<u16> = 0..16384;
+
+struct History {
+    keyspace: Keyspace,
+    time: Time,
+    random: ChaCha8Rng,
+}
+
+impl History {
+    fn new(seed: u64) -> History {
+        History {
+            keyspace: Keyspace::new(SLOTS),
+            time: 1 << 40,
+            random: SeedableRng::seed_from_u64(seed),
+        }
+    }
+
+    fn run(&mut self, command: &str) {
+        let args: Vec<Bytes> = command.split(' ').map(|word| word.to_owned().into()).collect();
+        let command = keyspace::lookup(&args[0]).unwrap();
+        self.time += self.random.random_range(1..1_000_000);
+        self.keyspace.sweep(self.time, 2);
+        self.keyspace.execute(command, &args, self.time, &mut Effects::default());
+    }
+
+    fn advance(&mut self, commands: usize) -> Snapshot {
+        for _ in 0..commands {
+            let key = format!(
+                "{{{}}}{}",
+                self.random.random_range(0..30),
+                self.random.random_range(0..8)
+            );
+            let command = match self.random.random_range(0..300) {
+                0 => "FLUSHALL".into(),
+                1..40 => format!("DEL {key}"),
+                40..80 => format!("PEXPIRE {key} 20"),
+                80..120 => format!("LPOP {key}"),
+                120..180 => format!("RPUSH {key} {}", self.time),
+                180..240 => format!("HSET {key} {} 1", self.time),
+                _ => format!("SET {key} {}", self.time),
+            };
+            self.run(&command);
+        }
+        let cut = order::founding_at(self.time, 4).unwrap().0;
+        Snapshot { cut, keyspace: self.keyspace.clone(), tables: Tables::default() }
+    }
+}
+
+fn digest(keyspace: &Keyspace) -> u64 {
+    transfer::digest(keyspace, SLOTS)
+}
+
+fn open(disk: &SimulatedDisk) -> Recovered {
+    checkpoint::open(Arc::new(disk.clone()), Options::new(20_000, 1), SLOTS).unwrap()
+}
+
+#[test]
+fn a_chain_of_incremental_checkpoints_and_crashes_loads_the_last_one_or_the_one_under_way() {
+    for seed in 0..4 {
+        let (mut history, disk) = (History::new(seed), SimulatedDisk::default());
+        let mut saved = digest(&history.keyspace);
+        for round in 0..25 {
+            let mut recovered = open(&disk);
+            disk.fail_after(Some(history.random.random_range(0..60)));
+            let under_way = loop {
+                let snapshot = history.advance(20);
+                let capture = Capture { snapshot, restated: Vec::new(), log_position: 0 };
+                match recovered.checkpointer.save(capture, |_| {}) {
+                    Ok(_) => saved = digest(&history.keyspace),
+                    Err(_) => break digest(&history.keyspace),
+                }
+            };
+            disk.cut_power(round);
+            let found = digest(&open(&disk).checkpointer.load().unwrap().0);
+            assert!(found == saved || found == under_way);
+            saved = found;
+        }
+    }
+}
+
+fn receive(
+    receiver: &mut Receiver,
+    from: &Snapshot,
+    pieces: usize,
+) -> Result<Option<Snapshot>, Error> {
+    let mut stream = transfer::pieces(from, receiver.since()).take(pieces);
+    stream.try_fold(None, |_, piece| receiver.add(piece))
+}
+
+#[test]
+fn streams_that_break_anywhere_are_finished_by_a_sender_ahead_or_behind() {
+    for seed in 0..40 {
+        let mut history = History::new(seed);
+        let mut receiver = Receiver::on_top_of(history.advance(200));
+        let senders = [(); 3].map(|()| history.advance(60));
+        let mut pick = || &senders[history.random.random_range(0..3)];
+        let [first, second, last] = [pick(), pick(), pick()];
+        for sender in [first, second] {
+            receive(&mut receiver, sender, history.random.random_range(0..300)).unwrap();
+        }
+        let built = receive(&mut receiver, last, usize::MAX).unwrap().unwrap();
+        assert_eq!(built.cut.time(), last.cut.time());
+        assert_eq!(digest(&built.keyspace), digest(&last.keyspace));
+    }
+}
+
+#[test]
+fn unchanged_values_are_not_sent() {
+    let mut history = History::new(0);
+    history.run(&format!("SET {{a}}large {}", "x".repeat(100_000)));
+    history.run("SET {a}small 1");
+    let receiver = Receiver::on_top_of(history.advance(0));
+    history.run("SET {a}small 2");
+    let later = history.advance(0);
+    let bytes: usize = transfer::pieces(&later, receiver.since()).map(|it| it.encoded_len()).sum();
+    assert!(bytes < 10_000, "{bytes}");
+}
+
+#[test]
+fn a_base_that_differs_in_a_slot_which_is_not_sent_is_caught() {
+    let [mut ours, mut theirs] = [History::new(0), History::new(0)];
+    ours.run("SET key ours");
+    theirs.run("SET key theirs");
+    theirs.run("SET other 1");
+    let outcome =
+        receive(&mut Receiver::on_top_of(ours.advance(0)), &theirs.advance(0), usize::MAX);
+    assert!(matches!(outcome, Err(Error::Mismatch(_))));
+}
+
+#[test]
+fn a_mangled_stream_never_yields_another_state() {
+    let mut history = History::new(0);
+    let snapshot = history.advance(200);
+    let sound: Vec<Piece> = transfer::pieces(&snapshot, &[]).collect();
+    for _ in 0..500 {
+        let mut pieces = sound.clone();
+        let [at, other] = [(); 2].map(|()| history.random.random_range(0..pieces.len()));
+        match &mut pieces[at] {
+            Piece::Chunk(chunk) => {
+                let mut bytes = chunk.to_vec();
+                bytes[other % chunk.len()] = history.random.random();
+                *chunk = bytes.into();
+            }
+            _ if other % 2 == 0 => pieces.swap(at, other),
+            _ => drop(pieces.remove(at)),
+        }
+        let mut receiver = Receiver::empty(SLOTS);
+        if let Ok(Some(built)) = pieces.into_iter().try_fold(None, |_, piece| receiver.add(piece)) {
+            assert_eq!(digest(&built.keyspace), digest(&snapshot.keyspace));
+        }
+    }
+}
