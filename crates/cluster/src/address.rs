@@ -15,6 +15,11 @@ impl Address {
         &self.0
     }
 
+    /// The name or IP address, without the port.
+    pub fn host(&self) -> &str {
+        self.0.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']))
+    }
+
     /// The address, if it is written as an IP address and so needs no look-up.
     pub fn literal(&self) -> Option<SocketAddr> {
         self.0.parse().ok()

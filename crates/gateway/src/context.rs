@@ -7,7 +7,7 @@ use wire::Request;
 
 use crate::floor::{Clock, Pools};
 use crate::shard::Shard;
-use crate::{ClientId, Config, Event, ReplicaId, Stats};
+use crate::{Attempt, ClientId, Config, Event, ReplicaId, Stats};
 
 /// Held writes enter at most this fast after a heal, so that live traffic hardly notices them.
 const HELD_WRITE_SPACING: Duration = Duration::from_micros(8);
@@ -17,6 +17,7 @@ const HELD_WRITE_BURST: Duration = Duration::from_millis(4);
 pub struct Outputs {
     pub requests: VecDeque<(ReplicaId, Request)>,
     pub events: VecDeque<Event>,
+    pub attempts: VecDeque<Attempt>,
 }
 
 pub struct Context {

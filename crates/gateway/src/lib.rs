@@ -27,6 +27,7 @@ use wire::{Request, Response};
 
 use client::Client;
 use context::Context;
+pub use local::login::{Attempt, Verdict};
 use round::Rounds;
 use shard::Completion;
 
@@ -50,6 +51,8 @@ pub struct Config {
     /// For each shard, its lanes from the nearest to the farthest.
     pub routes: Vec<Vec<usize>>,
     pub limits: resp::Limits,
+    /// Connections start as strangers. The caller must then serve [`Gateway::poll_attempt`].
+    pub requires_login: bool,
     /// Bytes of unanswered commands above which new writes are refused.
     pub max_queued_bytes: usize,
     /// Bytes of commands under `WB.HOLD` above which their connections are not read.
@@ -65,6 +68,7 @@ impl Config {
             name,
             routes,
             limits: resp::Limits::default(),
+            requires_login: false,
             max_queued_bytes: 256 << 20,
             max_held_bytes: 2 << 30,
             max_output_bytes: 256 << 20,
@@ -165,6 +169,12 @@ impl Gateway {
         self.clients.get(&id).is_some_and(|client| client.wants_input())
     }
 
+    /// Whether the client should get [`Self::handle_eof`] as soon as it hangs up, even if some of
+    /// its input is unread.
+    pub fn is_waiting(&mut self, id: ClientId) -> bool {
+        self.clients.get_mut(&id).is_some_and(|client| client.is_waiting())
+    }
+
     pub fn output(&self, id: ClientId) -> &[u8] {
         self.clients.get(&id).map_or(&[], |client| client.output.unwritten())
     }
@@ -231,6 +241,29 @@ impl Gateway {
 
     pub fn poll_event(&mut self) -> Option<Event> {
         self.context.outputs.events.pop_front()
+    }
+
+    /// A password to check. Answer with [`Self::handle_verdict`].
+    pub fn poll_attempt(&mut self) -> Option<Attempt> {
+        self.context.outputs.attempts.pop_front()
+    }
+
+    pub fn handle_verdict(&mut self, now: Duration, id: ClientId, verdict: Verdict) {
+        self.with_client(now, id, |client, context| {
+            (client.login.is_checking, client.login.verdict) = (false, Some(verdict));
+            client.wake(context);
+        });
+    }
+
+    /// Closes the connections of users that no longer exist, or no longer have the same role.
+    pub fn review_users(&mut self, now: Duration, users: &[cluster::User]) {
+        self.context.now = now;
+        for client in self.clients.values_mut().filter(|_| !users.is_empty()) {
+            let user = users.iter().find(|user| user.name.as_bytes() == client.settings.user);
+            if client.login.role.is_some() && client.login.role != user.map(|user| user.role) {
+                client.dismiss(&mut self.context);
+            }
+        }
     }
 
     /// Takes no more commands, answers those in flight, and closes each connection.

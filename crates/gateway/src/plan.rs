@@ -69,6 +69,10 @@ impl Checked {
         }))
     }
 
+    pub fn is_write(&self) -> bool {
+        self.is_write
+    }
+
     fn scope(&self) -> Scope {
         self.command.map_or(Scope::Keys, |command| command.scope)
     }

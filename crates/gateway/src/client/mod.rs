@@ -19,6 +19,7 @@ use wire::Time;
 
 use crate::context::Context;
 use crate::floor::PoolId;
+use crate::local::login::{self, Login};
 use crate::local::{Settings, Transaction};
 use crate::{ClientId, Event};
 use cut::Cut;
@@ -48,6 +49,7 @@ pub struct Client {
     pub id: ClientId,
     pub peer: SocketAddr,
     pub opened: Duration,
+    pub login: Login,
     pub settings: Settings,
     pub transaction: Transaction,
     pub output: Output,
@@ -92,6 +94,7 @@ impl Client {
             id,
             peer,
             opened: context.now,
+            login: Login::new(context),
             settings: Settings::default(),
             transaction: Transaction::default(),
             output: Output::default(),
@@ -133,6 +136,12 @@ impl Client {
         !self.is_parsing_blocked || self.input.len() < BACKLOG_BYTES
     }
 
+    /// Whether its input may go unread for long, behind a blocking pop or held writes.
+    pub fn is_waiting(&mut self) -> bool {
+        let is_blocked = self.queue.back_mut().is_some_and(|last| last.blocking().is_some());
+        self.life == Life::Open && (is_blocked || !self.settings.hold.is_zero())
+    }
+
     pub fn end_input(&mut self, context: &mut Context) {
         if self.life == Life::Open {
             self.life = Life::InputEnded;
@@ -165,6 +174,7 @@ impl Client {
             self.life = Life::Draining;
         }
         (self.input, self.deferred, self.is_parsing_blocked) = (BytesMut::new(), None, false);
+        self.login.is_checking = false;
     }
 
     pub fn wake(&mut self, context: &mut Context) {
@@ -192,7 +202,8 @@ impl Client {
         self.is_paused = !self.wants_input();
         self.review_cut(context.now);
         self.schedule_timeouts(context);
-        if self.queue.is_empty() {
+        login::watch_stranger(self, context);
+        if self.queue.is_empty() && !self.login.is_checking {
             self.rest(context);
         }
     }

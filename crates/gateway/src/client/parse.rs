@@ -46,7 +46,7 @@ impl Client {
     }
 
     fn has_room(&self, context: &Context) -> bool {
-        let Some(last) = self.queue.back() else { return true };
+        let Some(last) = self.queue.back() else { return !self.login.is_checking };
         let has_space = if self.settings.hold.is_zero() {
             self.queue_bytes < QUEUE_BYTES
         } else {
@@ -59,7 +59,7 @@ impl Client {
         if self.deferred.is_some() {
             return self.deferred.take();
         }
-        match self.parser.parse(&mut self.input, context.config.limits) {
+        match self.parser.parse(&mut self.input, self.login.limits(context)) {
             Ok(args) => args,
             Err(error) => {
                 self.answer(error.reply(), context);

@@ -78,7 +78,7 @@ impl Client {
     }
 
     /// Has the connection looked at no later than `due`.
-    pub(super) fn set_timer(&mut self, due: Duration, context: &mut Context) {
+    pub fn set_timer(&mut self, due: Duration, context: &mut Context) {
         if self.timer.is_none_or(|earlier| due < earlier) {
             if let Some(later) = self.timer.replace(due) {
                 context.timers.remove(&(later, self.id));

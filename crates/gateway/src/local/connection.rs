@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use resp::{Protocol, Reply};
 
-use super::{Handled, is, quote, wrong_arity};
+use super::{Handled, is, login, quote, wrong_arity};
 use crate::client::Client;
 use crate::context::Context;
 
@@ -39,15 +39,30 @@ pub fn hello(client: &mut Client, args: &[Bytes], context: &mut Context) -> Hand
         Some(b"3") => Protocol::Resp3,
         Some(_) => return Err(Reply::error("NOPROTO unsupported protocol version")),
     };
-    match args.get(2..).unwrap_or_default() {
-        [] => {}
-        [option, name] if is(option, "setname") => client.set_name(name, context),
-        [option, ..] => {
-            return Err(Reply::error(format!(
-                "ERR Syntax error in HELLO option '{}'",
-                quote(option)
-            )));
+    let (mut options, mut credentials, mut name) = (args.get(2..).unwrap_or_default(), None, None);
+    loop {
+        match options {
+            [] => break,
+            [option, user, password, rest @ ..] if is(option, "auth") => {
+                (credentials, options) = (Some((user, password)), rest);
+            }
+            [option, value, rest @ ..] if is(option, "setname") => {
+                (name, options) = (Some(value), rest)
+            }
+            [option, ..] => {
+                let text = format!("ERR Syntax error in HELLO option '{}'", quote(option));
+                return Err(Reply::error(text));
+            }
         }
+    }
+    if let Some((user, password)) = credentials
+        && !login::log_in(client, user, password, context)?
+    {
+        return Ok(login::again(args));
+    }
+    login::require(client)?;
+    if let Some(name) = name {
+        client.set_name(name, context);
     }
     client.settings.protocol = protocol;
     let fields = [

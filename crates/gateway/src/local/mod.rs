@@ -2,6 +2,7 @@
 
 mod causality;
 mod connection;
+pub mod login;
 mod transaction;
 
 use std::time::Duration;
@@ -85,6 +86,7 @@ const COMMANDS: &[LocalCommand] = &[
     command("ping", -1, When::AtOnce, connection::ping),
     command("echo", 2, When::AtOnce, connection::echo),
     command("select", 2, When::AtOnce, connection::select),
+    command("auth", -2, When::InTurn, login::auth),
     command("hello", -1, When::InTurn, connection::hello),
     command("client", -2, When::InTurn, connection::client),
     command("quit", -1, When::Always, connection::quit),
@@ -110,7 +112,12 @@ pub fn interpret(
     context: &mut Context,
 ) -> Action {
     let is_queueing = client.transaction.is_open();
-    let command = match Checked::new(&args) {
+    let checked = Checked::new(&args);
+    let is_write = matches!(&checked, Some(Ok(checked)) if checked.is_write());
+    if let Err(refusal) = login::authorize(client, &args, is_write) {
+        return client.transaction.spoil(refusal).into();
+    }
+    let command = match checked {
         Some(Ok(checked)) if is_queueing => {
             return client.transaction.queue(checked, args, context.config.limits).into();
         }

@@ -1,0 +1,125 @@
+//! Logging in and roles, on a gateway that has no replica: a refusal must need none.
+
+use std::time::Duration;
+
+use cluster::{Role, User};
+use waybill_gateway::{ClientId, Config, Event, Gateway, Verdict};
+
+const START: Duration = Duration::ZERO;
+
+struct Session {
+    gateway: Gateway,
+    client: ClientId,
+}
+
+impl Session {
+    fn stranger() -> Session {
+        let config = Config { requires_login: true, ..Config::new(0, "n".into(), vec![vec![0]]) };
+        let mut gateway = Gateway::new(config, 1);
+        let client = gateway.handle_connect(START, "10.0.0.1:1".parse().unwrap());
+        Session { gateway, client }
+    }
+
+    fn of(role: Role) -> Session {
+        let mut session = Session::stranger();
+        session.send("AUTH app secret");
+        assert_eq!(session.judge(Verdict::Granted(role)), "+OK\r\n");
+        session
+    }
+
+    fn send(&mut self, lines: &str) -> String {
+        self.gateway.handle_input(START, self.client, format!("{lines}\r\n").as_bytes());
+        self.replies(START)
+    }
+
+    fn judge(&mut self, verdict: Verdict) -> String {
+        let attempt = self.gateway.poll_attempt().unwrap();
+        assert_eq!((&attempt.user[..], &attempt.password[..]), (&b"app"[..], &b"secret"[..]));
+        self.gateway.handle_verdict(START, attempt.client, verdict);
+        self.replies(START)
+    }
+
+    fn replies(&mut self, now: Duration) -> String {
+        self.gateway.advance(now);
+        let replies = String::from_utf8(self.gateway.output(self.client).to_vec()).unwrap();
+        self.gateway.handle_written(self.client, replies.len());
+        replies
+    }
+
+    fn has_asked(&mut self, event: fn(ClientId) -> Event) -> bool {
+        std::iter::from_fn(|| self.gateway.poll_event()).any(|asked| asked == event(self.client))
+    }
+}
+
+#[test]
+fn a_stranger_may_only_log_in() {
+    let mut session = Session::stranger();
+    for command in ["PING", "GET k", "MULTI", "WB.UNCLAIMED k", "HELLO 3", "HELLO 3 SETNAME x"] {
+        assert!(session.send(command).starts_with("-NOAUTH"), "{command}");
+    }
+    session.send("AUTH app secret\r\nPING");
+    let replies = session.judge(Verdict::Denied);
+    assert!(replies.starts_with("-WRONGPASS") && replies.contains("-NOAUTH"), "{replies}");
+}
+
+#[test]
+fn commands_behind_a_login_wait_for_it_even_after_a_half_close() {
+    let mut session = Session::stranger();
+    let long = "x".repeat(20_000);
+    assert_eq!(session.send(&format!("HELLO 3 AUTH app secret SETNAME w\r\nECHO {long}")), "");
+    session.gateway.handle_eof(START, session.client);
+    assert_eq!(session.replies(START), "");
+    assert!(!session.has_asked(Event::Close));
+    let replies = session.judge(Verdict::Granted(Role::ReadOnly));
+    assert!(replies.starts_with("%7") && replies.ends_with(&format!("{long}\r\n")));
+    assert!(session.has_asked(Event::Close));
+}
+
+#[test]
+fn a_stranger_gets_little_room_and_little_time() {
+    for request in ["*11", "*2\r\n$4\r\nAUTH\r\n$20000"] {
+        let mut session = Session::stranger();
+        assert!(session.send(request).starts_with("-ERR Protocol error"));
+        assert!(session.has_asked(Event::Close));
+    }
+    let mut noisy = Session::stranger();
+    noisy.send(&"x\r\n".repeat(10_000));
+    assert!(noisy.has_asked(Event::Abort));
+
+    for (mut session, is_dropped) in
+        [(Session::stranger(), true), (Session::of(Role::Admin), false)]
+    {
+        session.replies(START);
+        session.replies(Duration::from_secs(11));
+        assert_eq!(session.has_asked(Event::Abort), is_dropped);
+    }
+}
+
+#[test]
+fn a_role_holds_however_the_command_is_wrapped() {
+    let writes = ["LPOP k", "getex k", "WB.ONCE 1 INCR k", "WB.REQUEUE k 1", "WB.DROP k 1"];
+    let chores = ["FLUSHALL", "flushdb", "SLOWLOG GET", "CLIENT LIST", "CLIENT KILL ID 1"];
+    for role in [Role::ReadOnly, Role::ReadWrite, Role::Admin] {
+        let least = writes.map(|command| (command, Role::ReadWrite)).into_iter();
+        let least = least.chain(chores.map(|command| (command, Role::Admin)));
+        for (command, least) in least.chain([("GET k", Role::ReadOnly)]) {
+            let is_refused = Session::of(role).send(command).starts_with("-NOPERM");
+            assert_eq!(is_refused, role < least, "{role:?} {command}");
+            let replies = Session::of(role).send(&format!("MULTI\r\n{command}\r\nEXEC"));
+            assert!(!is_refused || replies.contains("-EXECABORT"), "{role:?} {command}");
+        }
+    }
+}
+
+#[test]
+fn a_user_that_is_removed_or_demoted_loses_its_connections() {
+    for (name, role, is_closed) in
+        [("app", Role::Admin, false), ("app", Role::ReadOnly, true), ("other", Role::Admin, true)]
+    {
+        let mut session = Session::of(Role::Admin);
+        let user = User { name: name.into(), role, password_hash: String::new() };
+        session.gateway.review_users(START, &[user]);
+        session.replies(START);
+        assert_eq!(session.has_asked(Event::Close), is_closed);
+    }
+}
