@@ -25,7 +25,10 @@ pub(crate) struct Tail {
 /// Reads every record from the checkpoint's position on, or from the beginning if there is none.
 pub(crate) fn replay(disk: &dyn Disk, checkpoint: Option<Position>) -> Result<Replay> {
     let mut starts = list_numbered(disk, PREFIX)?;
-    discard_stillborn_segment(disk, &mut starts)?;
+    // A checkpoint vouches for the one segment that it continues in, however empty that is.
+    if starts.len() > 1 || (starts == [0] && checkpoint.is_none()) {
+        discard_stillborn_segment(disk, &mut starts)?;
+    }
     let mut replay = Replay { records: Vec::new(), tail: None };
     if starts.is_empty() && checkpoint.is_none() {
         return Ok(replay);
@@ -52,7 +55,7 @@ fn discard_stillborn_segment(disk: &dyn Disk, starts: &mut Vec<Position>) -> Res
     let Some(&start) = starts.last() else { return Ok(()) };
     let name = numbered(PREFIX, start);
     let size = disk.open(&name).and_then(|file| file.size()).map_err(Error::reading(&name))?;
-    if size <= SEGMENT_HEADER_BYTES as u64 && (starts.len() > 1 || start == 0) {
+    if size <= SEGMENT_HEADER_BYTES as u64 {
         disk.remove(&name).and_then(|()| disk.sync_folder()).map_err(Error::io("remove", &name))?;
         starts.pop();
     }
