@@ -2,9 +2,11 @@
 //!
 //! - [`local`] runs a four-region cluster on one machine and injects faults into it.
 //! - [`proxy`] is the wide-area network between those regions.
+//! - [`bench`] puts load on any Redis-protocol server, and checks every answer.
 //!
 //! Nothing here links the server: nodes are child processes, reached through their sockets.
 
+pub mod bench;
 mod client;
 pub mod local;
 mod nodes;

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -46,6 +46,14 @@ impl Interrupt {
 
     pub fn check(&self) -> anyhow::Result<()> {
         anyhow::ensure!(!self.is_raised(), "interrupted");
+        Ok(())
+    }
+
+    pub fn sleep_until(&self, time: Instant) -> anyhow::Result<()> {
+        while Instant::now() < time {
+            self.check()?;
+            std::thread::sleep((time - Instant::now()).min(Duration::from_millis(50)));
+        }
         Ok(())
     }
 }

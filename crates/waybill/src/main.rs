@@ -1,6 +1,8 @@
 //! The `waybill` command line. Each subcommand has a module, which parses and prints; the work is
 //! done in the crates below.
 
+mod bench;
+mod demo;
 mod local;
 
 use std::process::ExitCode;
@@ -19,9 +21,13 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// See workers in four regions share one queue, and survive the loss of a region
+    Demo(demo::Command),
     /// Run a four-region cluster on this machine, and break it on purpose
     #[command(subcommand)]
     Local(local::Command),
+    /// Put load on any Redis-protocol server, and check every answer
+    Bench(Box<bench::Command>),
 }
 
 fn main() -> ExitCode {
@@ -33,6 +39,8 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Demo(command) => return command.run(),
+        Command::Bench(command) => return command.run(),
         Command::Local(command) => command.run()?,
     }
     Ok(ExitCode::SUCCESS)

@@ -7,8 +7,11 @@ use std::ops::Deref;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use clap::Parser;
 use lab::Client;
+use lab::bench::{self, Plan, Report};
 use lab::local::{Cluster, Options, RoundTrips, free_ports};
+use lab::system::Interrupt;
 use resp::Reply;
 use tempfile::TempDir;
 
@@ -40,6 +43,21 @@ impl TestCluster {
     pub fn client(&self, target: &str) -> Client {
         self.cluster.connect(target).unwrap()
     }
+
+    /// Runs `waybill bench` with these words.
+    pub fn bench(&self, words: &str) -> Report {
+        self.bench_with_faults(words, &[])
+    }
+
+    pub fn bench_with_faults(&self, words: &str, faults: &[&str]) -> Report {
+        let plan = Plan {
+            nodes: self.dir().join("nodes.json"),
+            faults: faults.iter().map(|fault| fault.parse().unwrap()).collect(),
+            quiet: true,
+            ..Plan::parse_from(words.split(' '))
+        };
+        Report::new(&bench::run(&plan, &Interrupt::default()).unwrap().unwrap())
+    }
 }
 
 impl Deref for TestCluster {
@@ -70,6 +88,11 @@ pub fn call(client: &mut Client, command: &str) -> Reply {
         Reply::Error(error) if error.starts_with("TRYAGAIN") => None,
         reply => Some(reply),
     })
+}
+
+pub fn text(reply: &Reply) -> String {
+    let Reply::Bulk(bytes) = reply else { panic!("{reply:?} is not a string") };
+    String::from_utf8_lossy(bytes).into_owned()
 }
 
 /// Polls until `attempt` gives a value. The limit only turns a hang into a failure.

@@ -1,0 +1,113 @@
+//! After a run: reading what is left in the lists and in their unclaimed ledgers.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use resp::Reply;
+
+use super::jobs::{Account, Job, JobSet, Remains};
+use super::loads::Setting;
+use crate::system::Interrupt;
+use crate::{Client, Node};
+
+const PAGE_BYTES: usize = 4 << 20;
+/// A pop whose reply was lost reaches the ledger some seconds later.
+pub(super) const LEDGER_DELAY: Duration = Duration::from_secs(8);
+const PATIENCE: Duration = Duration::from_secs(20);
+
+/// Asks the nodes in turn until one answers. If the whole run's `account` is known and finds jobs
+/// missing, asks again for a while, as they may be on their way to the ledger.
+pub(super) fn read_remains(
+    setting: &Setting,
+    nodes: &[Node],
+    account: Option<&Account>,
+    interrupt: &Interrupt,
+) -> Result<Remains> {
+    let (began, mut node) = (Instant::now(), 0);
+    let mut last = None;
+    loop {
+        interrupt.check()?;
+        let is_late = began.elapsed() > PATIENCE;
+        let client = Client::connect_as(nodes[node % nodes.len()].addr, &setting.plan.login);
+        match client.and_then(|mut client| read_from(&mut client, setting)) {
+            Ok(remains) => {
+                let is_whole = account.is_none_or(|account| account.judge(&remains).lost == 0);
+                if is_whole || is_late || remains.unclaimed.is_none() {
+                    return Ok(remains);
+                }
+                last = Some(remains);
+                thread::sleep(Duration::from_secs(1));
+            }
+            Err(error) if is_late && node >= setting.regions.len() => return last.ok_or(error),
+            Err(_) => {
+                node += 1;
+                thread::sleep(Duration::from_millis(100));
+            }
+        }
+    }
+}
+
+fn all_lists(setting: &Setting) -> Vec<String> {
+    let hot = setting.plan.hot_rate().map(|_| setting.hot_list());
+    hot.into_iter().chain(setting.lists()).collect()
+}
+
+fn read_from(client: &mut Client, setting: &Setting) -> Result<Remains> {
+    client.set_timeout(Duration::from_secs(5))?;
+    let bytes = setting.item_bytes();
+    let mut remains = Remains::default();
+    for list in all_lists(setting) {
+        for item in read_list(client, &list, bytes)? {
+            match item {
+                Some(id) if remains.listed.0.insert(id) => {}
+                Some(id) => _ = remains.listed_again.0.insert(id),
+                None => remains.garbled += 1,
+            }
+        }
+        let in_progress = read_list(client, &Setting::in_progress(&list), bytes)?;
+        remains.in_progress.0.extend(in_progress.into_iter().flatten());
+        match client.call(&["WB.UNCLAIMED", &list])? {
+            Reply::Array(entries) => {
+                let JobSet(unclaimed) = remains.unclaimed.get_or_insert_default();
+                for entry in entries {
+                    let Reply::Array(fields) = entry else { bail!("a ledger entry is {entry:?}") };
+                    unclaimed.extend(fields.get(1).and_then(|item| id_of(item, bytes)));
+                }
+            }
+            Reply::Error(error) if error.starts_with("ERR unknown command") => {}
+            other => bail!("WB.UNCLAIMED got {other:?}"),
+        }
+    }
+    Ok(remains)
+}
+
+fn read_list(client: &mut Client, list: &str, item_bytes: usize) -> Result<Vec<Option<u64>>> {
+    let (mut ids, page) = (Vec::new(), PAGE_BYTES.div_ceil(item_bytes));
+    loop {
+        let (first, last) = (ids.len().to_string(), (ids.len() + page - 1).to_string());
+        let reply = client.call(&["LRANGE", list, &first, &last])?;
+        let Reply::Array(items) = reply else { bail!("LRANGE got {reply:?}") };
+        ids.extend(items.iter().map(|item| id_of(item, item_bytes)));
+        if items.len() < page {
+            return Ok(ids);
+        }
+    }
+}
+
+fn id_of(item: &Reply, item_bytes: usize) -> Option<u64> {
+    let Reply::Bulk(item) = item else { return None };
+    Some(Job::read(item, item_bytes)?.id)
+}
+
+/// Deletes the run's lists through the first node that will. They are only litter if none does.
+pub(super) fn delete_lists(setting: &Setting, nodes: &[Node]) {
+    let lists = all_lists(setting);
+    let delete = |node: &Node| -> Result<bool> {
+        let mut client = Client::connect_as(node.addr, &setting.plan.login)?;
+        client.set_timeout(Duration::from_secs(3))?;
+        lists.iter().for_each(|list| client.queue(&["DEL", list]));
+        lists.iter().try_fold(true, |all, _| Ok(all & !client.receive()?.is_error()))
+    };
+    nodes.iter().take(4).any(|node| delete(node).unwrap_or(false));
+}

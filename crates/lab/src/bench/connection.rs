@@ -1,0 +1,239 @@
+//! One pipelined client connection of the load generator.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::SocketAddr;
+
+use mio::net::TcpStream;
+use resp::Reply;
+
+use super::tally::Micros;
+
+/// Beyond these a connection counts as stuck, and further requests as unsent.
+const OUTPUT_BYTES_MAX: usize = 32 << 20;
+const AWAITED_MAX: usize = 200_000;
+/// The errors that say "certainly not applied", in Waybill or in Redis.
+const REFUSALS: [&str; 6] = ["TRYAGAIN", "OOM", "LOADING", "READONLY", "NOREPLICAS", "MASTERDOWN"];
+
+/// Where a connection goes, and what it says first.
+pub(super) struct Endpoint {
+    pub addr: SocketAddr,
+    pub region: usize,
+    pub greeting: Vec<Vec<String>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Kind {
+    Read,
+    Write,
+    /// A blocking pop, which may rightly never be answered.
+    Parked,
+}
+
+pub(super) struct Request<Op> {
+    pub connection: usize,
+    pub due: Micros,
+    pub kind: Kind,
+    pub op: Op,
+}
+
+#[derive(Debug)]
+pub(super) enum Failure {
+    Refused,
+    Unknown,
+    Unsent,
+    Unexpected(String),
+}
+
+pub(super) type Answer<Op> = (Request<Op>, Result<Reply, Failure>);
+
+enum Awaited<Op> {
+    Greeting,
+    Request(Request<Op>),
+    Replicas,
+}
+
+pub(super) struct Connection<Op> {
+    pub endpoint: Endpoint,
+    socket: Option<TcpStream>,
+    greetings_left: usize,
+    output: Vec<u8>,
+    written: usize,
+    /// The start of a reply that has not all arrived.
+    input: Vec<u8>,
+    awaited: VecDeque<Awaited<Op>>,
+    replication: Option<Replication<Op>>,
+}
+
+/// `WAIT` blocks its connection, so one for each pipelined write would serialise them. As a good
+/// Redis client would, we keep one `WAIT` in flight, which covers every write before it.
+struct Replication<Op> {
+    replicas: String,
+    in_flight: bool,
+    has_uncovered_writes: bool,
+    unconfirmed: Vec<Answer<Op>>,
+}
+
+impl<Op> Connection<Op> {
+    pub fn new(endpoint: Endpoint, wait: Option<u32>) -> Self {
+        Connection {
+            endpoint,
+            socket: None,
+            greetings_left: 0,
+            output: Vec::new(),
+            written: 0,
+            input: Vec::new(),
+            awaited: VecDeque::new(),
+            replication: wait.map(|replicas| Replication {
+                replicas: replicas.to_string(),
+                in_flight: false,
+                has_uncovered_writes: false,
+                unconfirmed: Vec::new(),
+            }),
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.socket.is_some() && self.greetings_left == 0
+    }
+
+    pub fn is_greeting(&self) -> bool {
+        self.socket.is_some() && self.greetings_left > 0
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.output.len() - self.written < OUTPUT_BYTES_MAX && self.awaited.len() < AWAITED_MAX
+    }
+
+    pub fn has_output(&self) -> bool {
+        !self.output.is_empty()
+    }
+
+    pub fn open(&mut self, socket: TcpStream) {
+        self.socket = Some(socket);
+        self.greetings_left = self.endpoint.greeting.len();
+        for command in &self.endpoint.greeting {
+            resp::encode_command(command, &mut self.output);
+            self.awaited.push_back(Awaited::Greeting);
+        }
+    }
+
+    /// Whatever is unanswered now has an unknown outcome.
+    pub fn close(&mut self, answers: &mut VecDeque<Answer<Op>>) {
+        (self.socket, self.output, self.written, self.input) = (None, Vec::new(), 0, Vec::new());
+        if let Some(replication) = &mut self.replication {
+            let unconfirmed = replication.unconfirmed.drain(..);
+            answers.extend(unconfirmed.map(|(request, _)| (request, Err(Failure::Unknown))));
+            (replication.in_flight, replication.has_uncovered_writes) = (false, false);
+        }
+        for awaited in self.awaited.drain(..) {
+            if let Awaited::Request(request) = awaited {
+                answers.push_back((request, Err(Failure::Unknown)));
+            }
+        }
+    }
+
+    pub fn send(&mut self, request: Request<Op>, args: &[&[u8]]) {
+        resp::encode_command(args, &mut self.output);
+        if let Some(replication) = &mut self.replication {
+            replication.has_uncovered_writes |= request.kind != Kind::Read;
+        }
+        self.awaited.push_back(Awaited::Request(request));
+    }
+
+    pub fn flush(&mut self) -> io::Result<()> {
+        let Some(socket) = &mut self.socket else { return Ok(()) };
+        if let Some(replication) = &mut self.replication
+            && replication.has_uncovered_writes
+            && !replication.in_flight
+        {
+            resp::encode_command(&["WAIT", &replication.replicas, "0"], &mut self.output);
+            self.awaited.push_back(Awaited::Replicas);
+            (replication.in_flight, replication.has_uncovered_writes) = (true, false);
+        }
+        while self.written < self.output.len() {
+            match socket.write(&self.output[self.written..]) {
+                Ok(count) => self.written += count,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error)
+                    if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::NotConnected) =>
+                {
+                    break;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        if 2 * self.written >= self.output.len() {
+            self.output.drain(..std::mem::take(&mut self.written));
+        }
+        Ok(())
+    }
+
+    /// Reads all that has arrived. `hung_up` says that a close or an error lies behind it.
+    pub fn receive(
+        &mut self,
+        buffer: &mut [u8],
+        hung_up: bool,
+        answers: &mut VecDeque<Answer<Op>>,
+    ) -> io::Result<()> {
+        while let Some(socket) = &mut self.socket {
+            let count = match socket.read(buffer) {
+                Ok(0) => return Err(io::Error::other("the server closed the connection")),
+                Ok(count) => count,
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                Err(error) => return Err(error),
+            };
+            let mut held = std::mem::take(&mut self.input);
+            if held.is_empty() {
+                let parsed = self.parse(&buffer[..count], answers)?;
+                self.input = buffer[parsed..count].to_vec();
+            } else {
+                held.extend_from_slice(&buffer[..count]);
+                let parsed = self.parse(&held, answers)?;
+                self.input = if parsed == 0 { held } else { held[parsed..].to_vec() };
+            }
+            if count < buffer.len() && !hung_up {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn parse(&mut self, input: &[u8], answers: &mut VecDeque<Answer<Op>>) -> io::Result<usize> {
+        let malformed = |error: String| io::Error::new(ErrorKind::InvalidData, error);
+        let mut parsed = 0;
+        while let Some((reply, length)) =
+            Reply::decode(&input[parsed..]).map_err(|error| malformed(error.to_string()))?
+        {
+            parsed += length;
+            match (self.awaited.pop_front(), &mut self.replication) {
+                (Some(Awaited::Request(request)), Some(replication))
+                    if request.kind != Kind::Read =>
+                {
+                    replication.unconfirmed.push((request, classify(reply)));
+                }
+                (Some(Awaited::Request(request)), _) => {
+                    answers.push_back((request, classify(reply)))
+                }
+                _ if reply.is_error() => return Err(io::Error::other(format!("{reply:?}"))),
+                (Some(Awaited::Greeting), _) => self.greetings_left -= 1,
+                (Some(Awaited::Replicas), Some(replication)) => {
+                    answers.extend(replication.unconfirmed.drain(..));
+                    replication.in_flight = false;
+                }
+                _ => return Err(malformed(format!("{reply:?} answers no request"))),
+            }
+        }
+        Ok(parsed)
+    }
+}
+
+pub(super) fn classify(reply: Reply) -> Result<Reply, Failure> {
+    let Reply::Error(error) = reply else { return Ok(reply) };
+    Err(match error.split(' ').next().unwrap_or_default() {
+        "UNKNOWN" => Failure::Unknown,
+        code if REFUSALS.contains(&code) => Failure::Refused,
+        _ => Failure::Unexpected(error.into_owned()),
+    })
+}

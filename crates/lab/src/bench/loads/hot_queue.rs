@@ -1,0 +1,130 @@
+//! `hot-queue`: every worker in every region pops one list, and producers push as fast.
+
+use std::time::Duration;
+
+use super::{Arrivals, Resting, Setting, Share, length};
+use crate::bench::connection::{Answer, Endpoint, Kind, Request};
+use crate::bench::generator::Load;
+use crate::bench::jobs::{Job, JobIds};
+use crate::bench::pool::Pool;
+use crate::bench::tally::{Class, Micros};
+
+#[derive(Debug)]
+pub enum Op {
+    Pop { ends_batch: bool },
+    Push(u64),
+}
+
+enum Pace {
+    Open {
+        pops: Box<Arrivals>,
+        pushes: Box<Arrivals>,
+    },
+    /// Each job that is popped is replaced from the same region, so the list keeps its length.
+    Closed {
+        resting: Resting,
+        producers_by_region: Vec<Vec<usize>>,
+    },
+}
+
+pub struct HotQueue {
+    list: String,
+    pace: Pace,
+    pipeline: u32,
+    job_bytes: usize,
+    ids: JobIds,
+    item: Vec<u8>,
+}
+
+impl HotQueue {
+    pub fn new(setting: &Setting, share: Share, rate: u64) -> (HotQueue, Vec<Endpoint>) {
+        let plan = setting.plan;
+        let (workers, producers) =
+            (share.part.of(plan.workers.into()), setting.producers(share.part));
+        let (worker_count, producer_count) = (length(&workers), length(&producers));
+        let endpoints = setting.queue_endpoints(workers, producers);
+        let producers = worker_count..worker_count + producer_count;
+        let pace = if plan.closed {
+            let of_region = |region| {
+                let near = producers.clone().filter(|&index| endpoints[index].region == region);
+                Some(Vec::from_iter(near))
+                    .filter(|near| !near.is_empty())
+                    .unwrap_or(producers.clone().collect())
+            };
+            let producers_by_region = (0..setting.regions.len()).map(of_region).collect();
+            Pace::Closed { resting: Resting::at_start(worker_count), producers_by_region }
+        } else {
+            let batches = rate as f64 / f64::from(plan.pipeline) * worker_count as f64
+                / f64::from(plan.workers);
+            let arrivals = |connections| Box::new(Arrivals::new(batches, connections));
+            Pace::Open { pops: arrivals(0..worker_count), pushes: arrivals(producers) }
+        };
+        let (list, job_bytes) = (setting.hot_list(), setting.item_bytes());
+        let (pipeline, ids) = (plan.pipeline, share.ids);
+        (HotQueue { list, pace, pipeline, job_bytes, ids, item: Vec::new() }, endpoints)
+    }
+
+    fn pop(&self, (due, connection): (Micros, usize), pool: &mut Pool<Op>) {
+        for count in 1..=self.pipeline {
+            let op = Op::Pop { ends_batch: count == self.pipeline };
+            pool.send(
+                Request { connection, due, kind: Kind::Write, op },
+                &[b"LPOP", self.list.as_bytes()],
+            );
+        }
+    }
+
+    fn push(&mut self, (due, connection): (Micros, usize), pool: &mut Pool<Op>) {
+        let id = self.ids.next();
+        Job { id, pushed_at: due }.write(self.job_bytes, &mut self.item);
+        let request = Request { connection, due, kind: Kind::Write, op: Op::Push(id) };
+        pool.send(request, &[b"RPUSH", self.list.as_bytes(), &self.item]);
+    }
+}
+
+impl Load for HotQueue {
+    type Op = Op;
+    const ROUND: Duration = Duration::from_micros(200);
+
+    fn next_due(&self) -> Micros {
+        match &self.pace {
+            Pace::Open { pops, pushes } => pops.next_due().min(pushes.next_due()),
+            Pace::Closed { resting, .. } => resting.next_due(),
+        }
+    }
+
+    fn issue(&mut self, pool: &mut Pool<Op>) {
+        let pop = match &mut self.pace {
+            Pace::Open { pops, pushes } if pushes.next_due() < pops.next_due() => {
+                let push = pushes.take();
+                return (0..self.pipeline).for_each(|_| self.push(push, pool));
+            }
+            Pace::Open { pops, .. } => pops.take(),
+            Pace::Closed { resting, .. } => resting.take(),
+        };
+        self.pop(pop, pool);
+    }
+
+    fn handle(&mut self, answer: Answer<Op>, pool: &mut Pool<Op>) {
+        let ends_batch = match answer.0.op {
+            Op::Push(id) => return pool.judge_push(Class::Push, &answer, id),
+            Op::Pop { ends_batch } => ends_batch,
+        };
+        let job = pool.judge_pop(Class::Pop, &answer, self.job_bytes);
+        let (worker, now) = (answer.0.connection, pool.now);
+        let Pace::Closed { resting, producers_by_region } = &mut self.pace else { return };
+        let near = &producers_by_region[pool.connections()[worker].endpoint.region];
+        let producer = near[worker / producers_by_region.len() % near.len()];
+        if now >= pool.end {
+            return;
+        }
+        match answer.1 {
+            Err(_) if ends_batch => resting.add(now, worker),
+            Ok(_) if ends_batch => self.pop((now, worker), pool),
+            _ => {}
+        }
+        if job.is_some() {
+            self.push((now, producer), pool);
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! The loads, and what they share: arrival times, and the spreading of connections over nodes.
+
+mod dispatch;
+mod hot_queue;
+mod keys;
+mod mixed;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use rand_distr::Exp1;
+
+pub(super) use dispatch::Dispatch;
+pub(super) use hot_queue::HotQueue;
+pub(super) use keys::Keys;
+pub(super) use mixed::Mixed;
+
+use super::Plan;
+use super::connection::Endpoint;
+use super::jobs::{HEADER_BYTES, JobIds};
+use super::plan::{LoadKind, Part};
+use super::tally::{Micros, SECOND};
+use crate::Node;
+
+/// How long a worker rests after a failure, so that a dead node is not hammered.
+const REST: Micros = SECOND / 5;
+
+/// The parts of a run that every thread needs to know.
+pub(super) struct Setting<'a> {
+    pub plan: &'a Plan,
+    /// Makes this run's keys fresh.
+    pub run: u64,
+    pub regions: Vec<String>,
+    /// Taking turns by region, so that any stretch of them is spread evenly.
+    pub nodes: Vec<Node>,
+}
+
+impl Setting<'_> {
+    pub fn hot_list(&self) -> String {
+        format!("bench:{:x}:jobs", self.run)
+    }
+
+    /// The lists of `dispatch` or `mixed`. Each has a hash tag, to share with its jobs in progress.
+    pub fn lists(&self) -> Vec<String> {
+        let count = match self.plan.load {
+            LoadKind::HotQueue => 0,
+            LoadKind::Dispatch => self.plan.lists.min(self.plan.workers),
+            LoadKind::Mixed => self.plan.lists,
+        };
+        (0..count).map(|list| format!("bench:{{{:x}:{list}}}", self.run)).collect()
+    }
+
+    pub fn in_progress(list: &str) -> String {
+        format!("{list}:in-progress")
+    }
+
+    /// The size of a list item. In `dispatch` that is only the id, and the job is in a hash.
+    pub fn item_bytes(&self) -> usize {
+        if self.plan.load == LoadKind::Dispatch {
+            HEADER_BYTES
+        } else {
+            self.plan.job_bytes as usize
+        }
+    }
+
+    /// This thread's producers, of which it has at least one.
+    fn producers(&self, share: Part) -> Range<u64> {
+        let few = (self.plan.workers / 25).next_multiple_of(self.nodes.len() as u32);
+        let total = self.plan.producers.unwrap_or(few.max(4 * self.nodes.len() as u32));
+        share.of(total.max(share.count).into())
+    }
+
+    /// Connections with one `client` name at one node share their causal floor.
+    fn endpoint(&self, role: &str, client: u64) -> Endpoint {
+        let (plan, node) = (self.plan, &self.nodes[client as usize % self.nodes.len()]);
+        let words = |words: &[&str]| words.iter().map(|&word| word.to_owned()).collect();
+        let mut greeting = Vec::from_iter(plan.login.command().map(|auth| words(&auth)));
+        greeting.push(words(&["CLIENT", "SETNAME", &format!("{role}-{client}")]));
+        if let Some(seconds) = plan.hold
+            && (plan.hold_in.is_empty() || plan.hold_in.contains(&node.region))
+        {
+            greeting.push(words(&["WB.HOLD", &(seconds * 1000).to_string()]));
+        }
+        let region = self.regions.iter().position(|region| *region == node.region);
+        Endpoint { addr: node.addr, region: region.expect("a region of the nodes"), greeting }
+    }
+
+    /// The endpoints of a thread's workers, followed by those of its producers.
+    fn queue_endpoints(&self, workers: Range<u64>, producers: Range<u64>) -> Vec<Endpoint> {
+        let workers = workers.map(|worker| self.endpoint("worker", worker));
+        workers.chain(producers.map(|producer| self.endpoint("producer", producer))).collect()
+    }
+}
+
+/// One generator thread's share of a load.
+pub(super) struct Share {
+    pub part: Part,
+    pub ids: JobIds,
+}
+
+/// A Poisson process whose arrivals go to a range of connections in turn.
+struct Arrivals {
+    due: f64,
+    mean_gap: f64,
+    connections: Range<usize>,
+    turn: usize,
+    random: SmallRng,
+}
+
+impl Arrivals {
+    fn new(per_second: f64, connections: Range<usize>) -> Arrivals {
+        let (mean_gap, random) = (SECOND as f64 / per_second, rand::make_rng());
+        let mut arrivals = Arrivals { due: 0.0, mean_gap, connections, turn: 0, random };
+        arrivals.take();
+        arrivals
+    }
+
+    fn next_due(&self) -> Micros {
+        self.due as Micros
+    }
+
+    /// The next arrival's time and connection.
+    fn take(&mut self) -> (Micros, usize) {
+        let due = self.next_due();
+        self.due += self.mean_gap * self.random.sample::<f64, _>(Exp1);
+        self.turn += 1;
+        (due, self.connections.start + self.turn % self.connections.len())
+    }
+}
+
+/// Workers that are waiting to start, or resting after a failure, in the order of their waking.
+struct Resting(VecDeque<(Micros, usize)>);
+
+impl Resting {
+    /// Workers start one after another, so that they do not move in lockstep.
+    fn at_start(workers: usize) -> Resting {
+        Resting(
+            (0..workers).map(|worker| (REST * worker as u64 / workers as u64, worker)).collect(),
+        )
+    }
+
+    fn add(&mut self, now: Micros, worker: usize) {
+        self.0.push_back((now + REST, worker));
+    }
+
+    fn next_due(&self) -> Micros {
+        self.0.front().map_or(Micros::MAX, |first| first.0)
+    }
+
+    fn take(&mut self) -> (Micros, usize) {
+        self.0.pop_front().expect("a worker is due")
+    }
+}
+
+fn length(range: &Range<u64>) -> usize {
+    (range.end - range.start) as usize
+}

@@ -1,0 +1,252 @@
+//! One generator thread's connections, and its tallies of what came back on them.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
+use std::fmt::Debug;
+use std::io::{self, ErrorKind};
+use std::time::{Duration, Instant};
+
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use resp::Reply;
+use rustc_hash::FxHashMap;
+
+use super::connection::{Answer, Connection, Endpoint, Failure, Kind, Request};
+use super::jobs::{Account, Job};
+use super::tally::{Class, Latencies, Micros, SECOND, Tally};
+
+const REDIAL_MS: std::ops::Range<u64> = 250..750;
+const NOTES_MAX: usize = 5;
+
+/// What a thread has measured since it last reported.
+#[derive(Default)]
+pub(super) struct Measurements {
+    /// By class, region and second.
+    pub tallies: FxHashMap<(Class, usize, usize), Tally>,
+    /// By second.
+    pub lag: FxHashMap<usize, Latencies>,
+    /// Examples of wrong answers.
+    pub wrong: BTreeSet<String>,
+    /// Examples of why connections failed.
+    pub broken: BTreeSet<String>,
+}
+
+pub(super) struct Pool<Op> {
+    connections: Vec<Connection<Op>>,
+    registry: Registry,
+    to_flush: Vec<usize>,
+    to_redial: BinaryHeap<Reverse<(Instant, usize)>>,
+    answers: VecDeque<Answer<Op>>,
+    buffer: Vec<u8>,
+    /// Requests that must be answered before the run is over.
+    pub outstanding: usize,
+    pub now: Micros,
+    /// When the load stops issuing new work.
+    pub end: Micros,
+    pub measured: Measurements,
+    pub account: Account,
+}
+
+impl<Op> Pool<Op> {
+    pub fn new(
+        endpoints: Vec<Endpoint>,
+        wait: Option<u32>,
+        registry: Registry,
+        end: Micros,
+    ) -> Self {
+        Pool {
+            connections: endpoints.into_iter().map(|to| Connection::new(to, wait)).collect(),
+            registry,
+            to_flush: Vec::new(),
+            to_redial: BinaryHeap::new(),
+            answers: VecDeque::new(),
+            buffer: vec![0; 256 << 10],
+            outstanding: 0,
+            now: 0,
+            end,
+            measured: Measurements::default(),
+            account: Account::default(),
+        }
+    }
+
+    pub fn connections(&self) -> &[Connection<Op>] {
+        &self.connections
+    }
+
+    pub fn dial(&mut self, index: usize) {
+        let dialled =
+            TcpStream::connect(self.connections[index].endpoint.addr).and_then(|mut socket| {
+                socket.set_nodelay(true)?;
+                self.registry.register(
+                    &mut socket,
+                    Token(index),
+                    Interest::READABLE | Interest::WRITABLE,
+                )?;
+                Ok(socket)
+            });
+        match dialled {
+            Ok(socket) => self.connections[index].open(socket),
+            Err(error) => self.fail(index, &error),
+        }
+    }
+
+    pub fn redial(&mut self, now: Instant) {
+        while let Some(&Reverse((due, index))) = self.to_redial.peek()
+            && due <= now
+        {
+            self.to_redial.pop();
+            self.dial(index);
+        }
+    }
+
+    fn fail(&mut self, index: usize, error: &io::Error) {
+        let (connection, measured) = (&mut self.connections[index], &mut self.measured);
+        let is_garbage = error.kind() == ErrorKind::InvalidData;
+        let notes = if is_garbage { &mut measured.wrong } else { &mut measured.broken };
+        if notes.len() < NOTES_MAX {
+            notes.insert(format!("{}: {error}", connection.endpoint.addr));
+        }
+        connection.close(&mut self.answers);
+        let pause = Duration::from_millis(rand::random_range(REDIAL_MS));
+        self.to_redial.push(Reverse((Instant::now() + pause, index)));
+    }
+
+    /// Ends every connection. A pop that is still parked has not failed, so it gets no answer.
+    pub fn close(&mut self) {
+        self.connections.iter_mut().for_each(|connection| connection.close(&mut self.answers));
+        self.answers.retain(|(request, _)| request.kind != Kind::Parked);
+    }
+
+    pub fn handle_event(&mut self, event: &Event) {
+        let Token(index) = event.token();
+        let connection = &mut self.connections[index];
+        let hung_up = event.is_read_closed() || event.is_error();
+        let mut outcome = Ok(());
+        if event.is_readable() || hung_up {
+            outcome = connection.receive(&mut self.buffer, hung_up, &mut self.answers);
+        }
+        match outcome {
+            Ok(()) => self.to_flush.push(index),
+            Err(error) => self.fail(index, &error),
+        }
+    }
+
+    pub fn flush(&mut self) {
+        let mut indexes = std::mem::take(&mut self.to_flush);
+        for index in indexes.drain(..) {
+            if let Err(error) = self.connections[index].flush() {
+                self.fail(index, &error);
+            }
+        }
+        self.to_flush = indexes;
+    }
+
+    /// Every request gets exactly one answer from [`Self::next_answer`], even if it cannot be sent.
+    pub fn send(&mut self, request: Request<Op>, args: &[&[u8]]) {
+        self.outstanding += usize::from(request.kind != Kind::Parked);
+        let connection = &mut self.connections[request.connection];
+        if !(connection.is_ready() && connection.has_room()) {
+            return self.answers.push_back((request, Err(Failure::Unsent)));
+        }
+        if !connection.has_output() {
+            self.to_flush.push(request.connection);
+        }
+        connection.send(request, args);
+    }
+
+    pub fn next_answer(&mut self) -> Option<Answer<Op>> {
+        let answer = self.answers.pop_front()?;
+        self.outstanding -= usize::from(answer.0.kind != Kind::Parked);
+        Some(answer)
+    }
+
+    fn tally(&mut self, class: Class, request: &Request<Op>, time: Micros) -> &mut Tally {
+        let region = self.connections[request.connection].endpoint.region;
+        self.measured.tallies.entry((class, region, (time / SECOND) as usize)).or_default()
+    }
+
+    pub fn count_success(&mut self, class: Class, request: &Request<Op>) {
+        let now = self.now;
+        self.tally(class, request, request.due)
+            .latencies
+            .record(now.saturating_sub(request.due), 1);
+        self.tally(class, request, now).complete(now);
+    }
+
+    pub fn count_failure(&mut self, class: Class, request: &Request<Op>, failure: &Failure) {
+        let misses = &mut self.tally(class, request, request.due).misses;
+        match failure {
+            Failure::Refused => misses.refused += 1,
+            Failure::Unknown => misses.unknown += 1,
+            Failure::Unsent => misses.unsent += 1,
+            Failure::Unexpected(error) => {
+                misses.wrong += 1;
+                if self.measured.wrong.len() < NOTES_MAX {
+                    self.measured.wrong.insert(format!("{}: {error:.300}", class.name()));
+                }
+            }
+        }
+    }
+
+    /// Counts an answer, and gives back what `check` makes of it if it is a right one.
+    pub fn judge<T>(
+        &mut self,
+        class: Class,
+        (request, outcome): &Answer<Op>,
+        check: impl FnOnce(&Reply) -> Option<T>,
+    ) -> Option<T>
+    where
+        Op: Debug,
+    {
+        match outcome.as_ref().map(|reply| check(reply).ok_or(reply)) {
+            Ok(Ok(value)) => {
+                self.count_success(class, request);
+                return Some(value);
+            }
+            Ok(Err(reply)) => {
+                let wrong = Failure::Unexpected(format!("{:?} got {reply:?}", request.op));
+                self.count_failure(class, request, &wrong);
+            }
+            Err(failure) => self.count_failure(class, request, failure),
+        }
+        None
+    }
+
+    pub fn judge_push(&mut self, class: Class, answer: &Answer<Op>, id: u64)
+    where
+        Op: Debug,
+    {
+        if self
+            .judge(class, answer, |reply| matches!(reply, Reply::Integer(1..)).then_some(()))
+            .is_some()
+        {
+            self.account.pushed.0.insert(id);
+        } else if !matches!(answer.1, Err(Failure::Refused | Failure::Unsent)) {
+            self.account.perhaps_pushed.0.insert(id);
+        }
+    }
+
+    pub fn judge_pop(&mut self, class: Class, answer: &Answer<Op>, job_bytes: usize) -> Option<Job>
+    where
+        Op: Debug,
+    {
+        if matches!(answer.1, Ok(Reply::Nil)) {
+            self.tally(class, &answer.0, answer.0.due).misses.nil += 1;
+            return None;
+        }
+        self.account.perhaps_taken += u64::from(matches!(answer.1, Err(Failure::Unknown)));
+        let job = self.judge(class, answer, |reply| job_in(reply, job_bytes))?;
+        self.account.take(job.id);
+        Some(job)
+    }
+}
+
+/// The job in the reply to `LPOP`, `BLMOVE` or `BLPOP`.
+pub(super) fn job_in(reply: &Reply, job_bytes: usize) -> Option<Job> {
+    match reply {
+        Reply::Bulk(item) => Job::read(item, job_bytes),
+        Reply::Array(pair) if pair.len() == 2 => job_in(&pair[1], job_bytes),
+        _ => None,
+    }
+}

@@ -1,0 +1,208 @@
+//! Putting data in place before a run: `mixed`'s keys, and a backlog in each queue.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+
+use super::connection::{Failure, classify};
+use super::jobs::{Account, Job, JobIds};
+use super::loads::{Keys, Setting};
+use super::plan::LoadKind;
+use crate::Client;
+use crate::system::Interrupt;
+
+const CONNECTIONS: usize = 32;
+const BATCH_KEYS: usize = 1000;
+const BATCH_BYTES: usize = 2 << 20;
+const JOBS_IN_EACH_LIST: u64 = 500;
+/// How long a loader keeps trying without getting anything written.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Writes this part's share of the keys.
+pub(super) fn load_keys(setting: &Setting, interrupt: &Interrupt) -> Result<()> {
+    let (plan, began) = (setting.plan, Instant::now());
+    let loader =
+        Loader { setting, interrupt, keys: Keys::new(plan), next: 0.into(), bytes: 0.into() };
+    thread::scope(|scope| {
+        let loader = &loader;
+        let threads =
+            Vec::from_iter((0..CONNECTIONS).map(|node| scope.spawn(move || loader.run(node))));
+        let mut next_report = Duration::from_secs(5);
+        while !threads.iter().all(|thread| thread.is_finished()) {
+            thread::sleep(Duration::from_millis(20));
+            if !plan.quiet && began.elapsed() > next_report {
+                let turns = loader.next.load(Ordering::Relaxed) * u64::from(plan.part.count);
+                eprintln!("preloading: {}%", (100 * turns / u64::from(plan.keys)).min(100));
+                next_report += Duration::from_secs(5);
+            }
+        }
+        threads.into_iter().try_for_each(|thread| thread.join().expect("a loader panicked"))
+    })?;
+    if !plan.quiet {
+        let megabytes = loader.bytes.into_inner() / 1_000_000;
+        eprintln!("preloaded {megabytes} MB in {:.1?}", began.elapsed());
+    }
+    Ok(())
+}
+
+struct Loader<'a> {
+    setting: &'a Setting<'a>,
+    interrupt: &'a Interrupt,
+    keys: Keys,
+    /// Counts this part's keys.
+    next: AtomicU64,
+    bytes: AtomicU64,
+}
+
+impl Loader<'_> {
+    fn run(&self, mut node: usize) -> Result<()> {
+        let mut client = None;
+        loop {
+            let mut batch = self.next_batch();
+            if batch.is_empty() {
+                return Ok(());
+            }
+            let deadline = Instant::now() + PATIENCE;
+            // These writes can be repeated without harm, so any failure is simply tried again.
+            while let Err(error) = self.write(&mut client, node, &mut batch) {
+                if Instant::now() > deadline {
+                    return Err(error).context("cannot preload");
+                }
+                self.interrupt.check()?;
+                (client, node) = (None, node + 1);
+                thread::sleep(Duration::from_millis(200));
+            }
+            self.interrupt.check()?;
+        }
+    }
+
+    /// Parts take keys in turn, not in ranges, because the big keys are all at one end.
+    fn next_batch(&self) -> Vec<u32> {
+        let part = self.setting.plan.part;
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while batch.len() < BATCH_KEYS && bytes < BATCH_BYTES {
+            let turn = self.next.fetch_add(1, Ordering::Relaxed);
+            let key = turn * u64::from(part.count) + u64::from(part.index);
+            if key >= self.keys.count.into() {
+                break;
+            }
+            bytes += self.keys.body(key as u32).len();
+            batch.push(key as u32);
+        }
+        self.bytes.fetch_add(bytes as u64, Ordering::Relaxed);
+        batch
+    }
+
+    /// Leaves in `batch` the keys that may not have been written.
+    fn write(&self, client: &mut Option<Client>, node: usize, batch: &mut Vec<u32>) -> Result<()> {
+        let Setting { nodes, plan, .. } = self.setting;
+        let client = match client {
+            Some(client) => client,
+            None => client.insert(Client::connect_as(nodes[node % nodes.len()].addr, &plan.login)?),
+        };
+        let mut name = Vec::new();
+        for &key in batch.iter() {
+            self.keys.write_name(key, &mut name);
+            match self.keys.body(key) {
+                body if self.keys.small => client.queue(&[b"SET", &name[..], body]),
+                body => client.queue(&[b"HSET", &name[..], b"body", body]),
+            }
+        }
+        let replies = batch.iter().map(|_| client.receive()).collect::<Result<Vec<_>>>()?;
+        let mut each = replies.iter();
+        batch.retain(|_| each.next().is_some_and(|reply| reply.is_error()));
+        replies.iter().find(|reply| reply.is_error()).map_or(Ok(()), |error| bail!("{error:?}"))
+    }
+}
+
+/// Pushes this part's share of each queue's backlog, so that pops do not find them empty.
+pub(super) fn fill_queues(
+    setting: &Setting,
+    ids: JobIds,
+    interrupt: &Interrupt,
+) -> Result<Account> {
+    let plan = setting.plan;
+    let mut backlogs = Vec::new();
+    if let Some(rate) = plan.hot_rate() {
+        let in_flight = u64::from(plan.workers) * u64::from(plan.pipeline);
+        backlogs.push((setting.hot_list(), plan.backlog.unwrap_or(rate + 2 * in_flight)));
+    }
+    if plan.load == LoadKind::Mixed {
+        backlogs.extend(setting.lists().into_iter().map(|list| (list, JOBS_IN_EACH_LIST)));
+    }
+    let per_push = (BATCH_BYTES / 8 / setting.item_bytes()).max(1);
+    let mut pushes = Vec::new();
+    for (list, total) in &backlogs {
+        let share = plan.part.of(*total);
+        let count = |first: u64| per_push.min((share.end - first) as usize);
+        pushes.extend(share.clone().step_by(per_push).map(|first| (list.as_str(), count(first))));
+    }
+    let mut filler = Filler { setting, ids, account: Account::default(), node: 0 };
+    let mut deadline = Instant::now() + PATIENCE;
+    while !pushes.is_empty() {
+        interrupt.check()?;
+        let window = pushes.split_off(pushes.len().saturating_sub(32));
+        match filler.push(&window, &mut pushes) {
+            Ok(()) => deadline = Instant::now() + PATIENCE,
+            Err(error) if Instant::now() > deadline || filler.node >= 8 * setting.nodes.len() => {
+                return Err(error).context("cannot fill the queues");
+            }
+            Err(_) => {
+                filler.node += 1;
+                thread::sleep(Duration::from_millis(100));
+            }
+        }
+    }
+    Ok(filler.account)
+}
+
+struct Filler<'a> {
+    setting: &'a Setting<'a>,
+    ids: JobIds,
+    account: Account,
+    node: usize,
+}
+
+impl Filler<'_> {
+    /// Sends one push of fresh jobs for each list and count, and adds those that fail to `again`.
+    fn push<'l>(
+        &mut self,
+        window: &[(&'l str, usize)],
+        again: &mut Vec<(&'l str, usize)>,
+    ) -> Result<()> {
+        let Setting { nodes, plan, .. } = self.setting;
+        let client = Client::connect_as(nodes[self.node % nodes.len()].addr, &plan.login);
+        let mut client = client.inspect_err(|_| again.extend(window))?;
+        client.set_timeout(Duration::from_secs(5))?;
+        let mut sent = Vec::new();
+        for &(list, count) in window {
+            let ids = Vec::from_iter((0..count).map(|_| self.ids.next()));
+            let mut args = vec![b"RPUSH".to_vec(), list.into()];
+            for &id in &ids {
+                Job { id, pushed_at: 0 }
+                    .write(self.setting.item_bytes(), args.push_mut(Vec::new()));
+            }
+            client.queue(&args);
+            sent.push(ids);
+        }
+        let (mut is_broken, mut trouble) = (false, None);
+        for (ids, push) in sent.into_iter().zip(window) {
+            let reply = if is_broken { None } else { client.receive().ok() };
+            is_broken = reply.is_none();
+            match reply.map_or(Err(Failure::Unknown), classify) {
+                Ok(_) => self.account.pushed.0.extend(ids),
+                Err(failure) => {
+                    if !matches!(failure, Failure::Refused) {
+                        self.account.perhaps_pushed.0.extend(ids);
+                    }
+                    again.push(*push);
+                    trouble = Some(failure);
+                }
+            }
+        }
+        ensure!(trouble.is_none(), "a push failed: {trouble:?}");
+        Ok(())
+    }
+}

@@ -1,0 +1,138 @@
+//! `waybill demo`: the main job on a local cluster, with a region killed part-way.
+
+use std::env;
+use std::io::{self, IsTerminal};
+use std::process::ExitCode;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use clap::{Args, Parser};
+use lab::bench::{self, Class, Plan, Report, TimedFault};
+use lab::local::{Cluster, Fault, Options, REGIONS, free_ports};
+use lab::system::{Interrupt, cores, raise_file_limit};
+
+const WORKERS_MAX: u64 = 5000;
+/// What one core carries with ease, while it also runs its share of the nodes and the network.
+const WORKERS_PER_CORE: u64 = 500;
+const POPS_PER_WORKER: u64 = 5;
+const VICTIM: &str = "us-east";
+
+#[derive(Args)]
+pub struct Command {
+    /// Seconds of load; a region is killed half-way
+    #[arg(long, value_name = "S", default_value_t = 16, value_parser = clap::value_parser!(u32).range(4..))]
+    duration: u32,
+    /// Seconds to leave the cluster running afterwards, to try it out [default: 60 at a terminal]
+    #[arg(long, value_name = "S")]
+    stay: Option<u64>,
+    /// The first of the 30 ports to use [default: any that are free]
+    #[arg(long, value_name = "P")]
+    port: Option<u16>,
+}
+
+impl Command {
+    pub fn run(self) -> Result<ExitCode> {
+        let interrupt = Interrupt::on_signals()?;
+        let folder = tempfile::Builder::new().prefix("waybill-demo-").tempdir()?;
+        let mut options = Options::new(folder.path(), env::current_exe()?);
+        options.port = Some(self.port.map_or_else(|| free_ports(1), Ok)?);
+        options.interrupt = interrupt.clone();
+        println!("Starting four nodes, one for each region, with 60 to 150 ms between them.");
+        let outcome = Cluster::up(&options).and_then(|cluster| self.show(&cluster, &interrupt));
+        folder.close()?;
+        println!("The cluster is stopped, and its data deleted.");
+        if outcome.is_err() && interrupt.is_raised() { Ok(ExitCode::from(130)) } else { outcome }
+    }
+
+    fn show(&self, cluster: &Cluster, interrupt: &Interrupt) -> Result<ExitCode> {
+        explain_access(cluster)?;
+        let plan = self.plan(cluster);
+        println!(
+            "{} workers, a quarter in each region, pop one list {} times a second.",
+            plan.workers,
+            plan.rate()
+        );
+        println!("A pop is answered once three regions have it on disk.");
+        println!("After {} s, {VICTIM} is killed with SIGKILL.\n", plan.faults[0].second);
+        let report = Report::new(&bench::run(&plan, interrupt)?.context("nothing was measured")?);
+        summarise(&report)?;
+
+        let at_terminal = io::stdin().is_terminal() && io::stdout().is_terminal();
+        let stay = self.stay.unwrap_or(if at_terminal { 60 } else { 0 });
+        if stay > 0 {
+            cluster.start(VICTIM)?;
+            println!("{VICTIM} is back. The cluster stays up for {stay} s, or until Ctrl-C.");
+            explain_access(cluster)?;
+            let end = Instant::now() + Duration::from_secs(stay);
+            while Instant::now() < end && !interrupt.is_raised() {
+                thread::sleep(Duration::from_millis(50));
+            }
+        }
+        println!("For a cluster that stays: waybill local up --dir DIR, then redis-cli -p 7000");
+        Ok(if report.failed || report.jobs.is_none() {
+            ExitCode::FAILURE
+        } else {
+            ExitCode::SUCCESS
+        })
+    }
+
+    fn plan(&self, cluster: &Cluster) -> Plan {
+        // The generator also holds a producer for every 25 workers, and a few files of its own.
+        let fit_files = raise_file_limit().saturating_sub(150) / 26 * 25;
+        let workers =
+            WORKERS_MAX.min(WORKERS_PER_CORE * cores() as u64).min(fit_files).max(4) / 4 * 4;
+        let fault = Fault::Kill { target: VICTIM.into() };
+        Plan {
+            nodes: cluster.dir().join("nodes.json"),
+            workers: workers as u32,
+            rate: Some(workers * POPS_PER_WORKER),
+            duration: self.duration,
+            warmup: 2,
+            faults: vec![TimedFault { second: self.duration / 2, fault }],
+            ..Plan::parse_from(["hot-queue"])
+        }
+    }
+}
+
+fn explain_access(cluster: &Cluster) -> Result<()> {
+    println!();
+    for region in REGIONS {
+        println!("  {region:10} redis-cli -p {}", cluster.addr(region)?.port());
+    }
+    println!("  {:10} http://{}\n", "live page", cluster.http_addr("eu")?);
+    Ok(())
+}
+
+fn summarise(report: &Report) -> Result<()> {
+    let [before, after] = &report.phases[..] else { anyhow::bail!("the kill came too late") };
+    let ms = |ms: Option<f64>| ms.map_or("-".into(), |ms| format!("{ms:.0}"));
+    println!("\nPop latency, ms    all four regions       through and after the kill");
+    println!("                 p50    p99    max        p50    p99    max   longest gap");
+    for region in REGIONS {
+        let [before, after] = [before, after].map(|phase| &phase.latency[&Class::Pop][region]);
+        let [before_ms, after_ms] = [before, after]
+            .map(|row| format!("{:>7}{:>7}{:>7}", ms(row.p50_ms), ms(row.p99_ms), ms(row.max_ms)));
+        match region {
+            VICTIM => println!("  {region:11}{before_ms}        killed"),
+            _ => println!("  {region:11}{before_ms}    {after_ms}{:>14}", after.longest_gap_ms),
+        }
+    }
+    if let Some(jobs) = report.jobs {
+        println!(
+            "\n{} jobs pushed, {} popped, {} still queued.",
+            jobs.pushed, jobs.popped, jobs.still_listed
+        );
+        println!("  handed out twice  {}", jobs.duplicated);
+        println!("  lost              {}", jobs.lost);
+        println!(
+            "  in doubt          {}  (the reply died with {VICTIM}; WB.UNCLAIMED names each)",
+            jobs.in_doubt
+        );
+    }
+    for trouble in report.wrong_examples.iter().chain(&report.warnings) {
+        println!("Warning: {trouble}");
+    }
+    println!("{}", if report.failed { "FAILED: a promise was broken.\n" } else { "" });
+    Ok(())
+}

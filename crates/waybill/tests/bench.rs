@@ -1,0 +1,107 @@
+//! `waybill bench` against a plain Redis, behaving well and tampered with.
+
+mod common;
+
+use std::process::Command;
+use std::thread;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use common::{TestCluster, WAYBILL, call, eventually};
+use lab::Client;
+use lab::bench::{ALL, Class};
+use lab::local::Server;
+use resp::Reply;
+
+fn redis() -> TestCluster {
+    TestCluster::start_with(1, |options| options.server = Server::Redis)
+}
+
+#[test]
+fn every_load_passes_on_a_correct_server() {
+    let cluster = redis();
+    for (load, class) in [
+        ("hot-queue --rate 500", Class::Pop),
+        ("hot-queue --closed --pipeline 3 --wait 2", Class::Pop),
+        ("dispatch --rate 200 --lists 2 --burst 2", Class::Pickup),
+        ("mixed --rate 2000 --keys 1000 --connections 16 --writes 30", Class::Read),
+        ("mixed --rate 2000 --keys 1000 --connections 16 --small-keys --hot-queue 200", Class::Pop),
+    ] {
+        let report = cluster.bench(&format!("{load} --workers 16 --warmup 0 --duration 2"));
+        assert!(!report.failed && report.jobs.unwrap().popped > 0, "{report}");
+        assert_eq!(report.main_class(), Some(class));
+        assert!(report.latency[&class][ALL].ok > 0, "{report}");
+    }
+}
+
+fn hot_list(client: &mut Client) -> String {
+    eventually("the run's list", || match call(client, "KEYS bench:*:jobs") {
+        Reply::Array(keys) => keys.first().map(common::text),
+        other => panic!("{other:?}"),
+    })
+}
+
+#[test]
+fn duplicates_losses_and_damage_are_caught() {
+    let cluster = redis();
+    let report = thread::scope(|scope| {
+        let run = scope.spawn(|| cluster.bench("--workers 8 --rate 200 --warmup 0 --duration 5"));
+        let mut vandal = cluster.client("us-east");
+        let list = hot_list(&mut vandal);
+        let [job, _lost] =
+            [0; 2].map(|_| common::text(&call(&mut vandal, &format!("LPOP {list}"))));
+        call(&mut vandal, &format!("LPUSH {list} {job} {job} garbage"));
+        run.join().unwrap()
+    });
+    let jobs = report.jobs.unwrap();
+    assert_eq!((jobs.duplicated, jobs.lost, report.wrong_answers), (1, 1, 1), "{report}");
+    assert!(report.failed);
+}
+
+#[test]
+fn a_count_that_goes_backward_is_caught() {
+    let cluster = redis();
+    let report = thread::scope(|scope| {
+        let load = "mixed --keys 100 --connections 8 --rate 2000 --warmup 0 --duration 3";
+        let run = scope.spawn(|| cluster.bench(load));
+        let mut vandal = cluster.client("us-east");
+        while !run.is_finished() {
+            call(&mut vandal, "DEL wb:counter:0");
+            thread::sleep(std::time::Duration::from_millis(300));
+        }
+        run.join().unwrap()
+    });
+    assert!(report.failed && report.wrong_examples[0].contains("Counter(0)"), "{report}");
+}
+
+#[test]
+fn a_stall_is_charged_to_every_request_that_was_due() {
+    let load = "--workers 4 --rate 400 --warmup 0 --duration 4";
+    let report = redis().bench_with_faults(load, &["1:cut eu", "3:heal"]);
+    let eu = &report.latency[&Class::Pop]["eu"];
+    // Timed from when each was sent or answered, a single request would have been slow.
+    assert!(eu.p99_ms > Some(1000.0) && eu.longest_gap_ms > 1000, "{report}");
+}
+
+#[test]
+fn parts_merge_into_one_account() {
+    let cluster = redis();
+    let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 6;
+    let waybill = |words: &str| {
+        let mut command = Command::new(WAYBILL);
+        command.current_dir(cluster.dir()).args(words.split(' ')).output().unwrap()
+    };
+    thread::scope(|scope| {
+        for (part, only) in ["us-east,us-west", "eu,ap"].into_iter().enumerate() {
+            let load = "bench --workers 8 --rate 400 --warmup 0 --duration 2 --drain 3";
+            let words =
+                format!("{load} --only {only} --part {part}/2 --start-at {start} --record {part}");
+            scope.spawn(move || assert!(waybill(&words).status.success()));
+        }
+    });
+    let merged = waybill("bench merge 0 1 --json --plot run.svg");
+    let report: serde_json::Value = serde_json::from_slice(&merged.stdout).unwrap();
+    assert_eq!(report["regions"].as_array().unwrap().len(), 4);
+    assert_eq!((&report["jobs"]["lost"], &report["jobs"]["invented"]), (&0.into(), &0.into()));
+    assert!(merged.status.success() && cluster.dir().join("run.svg").exists());
+    assert!(!waybill("bench merge 0 0").status.success());
+}
