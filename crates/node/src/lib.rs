@@ -1,4 +1,36 @@
 //! One Waybill process: the sockets, timers and files around a gateway and its replicas.
+//!
+//! One thread owns the gateway, every hosted replica and every socket (see `event_loop`), so a
+//! read of a local key crosses no thread and takes no lock. Whatever can block has a thread of its
+//! own and wakes the loop when it is done: fsyncs, checkpoints, transfers, password hashes and
+//! name look-ups.
+//!
+//! ```text
+//! start        listeners, limits and recovery, up to the first turn
+//! event_loop   a turn: read, advance, write
+//! clients      client sockets, and whether a pop's reply was delivered
+//! links        connections to other nodes
+//! hosted       one replica, with its storage and the gateways that use it
+//! storage      a replica's log and checkpoints
+//! transfer     checkpoints between replicas
+//! net          sockets, TLS, frames and the hello
+//! ```
 
+pub mod certificates;
+mod clients;
+mod clock;
+mod event_loop;
+mod hosted;
+pub mod init;
+mod links;
+pub mod net;
+mod passwords;
+mod settings;
+mod source;
+mod start;
 pub mod storage;
 mod transfer;
+
+pub use event_loop::Retired;
+pub use passwords::hash_password;
+pub use start::run;

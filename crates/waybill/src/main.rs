@@ -3,7 +3,9 @@
 
 mod bench;
 mod demo;
+mod init;
 mod local;
+mod node;
 
 use std::process::ExitCode;
 
@@ -23,6 +25,16 @@ struct Cli {
 enum Command {
     /// See workers in four regions share one queue, and survive the loss of a region
     Demo(demo::Command),
+    /// Run one node of a cluster
+    Node(node::Args),
+    /// Write a cluster file, certificates and first passwords for a list of regions and hosts
+    Init(init::Init),
+    /// Mark an empty data folder as that of a founding member
+    Form(init::Form),
+    /// Issue a new certificate for one node
+    Certify(init::Certify),
+    /// Read a password, and print a hash of it for the cluster file
+    HashPassword,
     /// Run a four-region cluster on this machine, and break it on purpose
     #[command(subcommand)]
     Local(local::Command),
@@ -41,6 +53,11 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Demo(command) => return command.run(),
         Command::Bench(command) => return command.run(),
+        Command::Node(node) => return Ok(node.run()),
+        Command::Init(init) => init.run()?,
+        Command::Form(form) => form.run()?,
+        Command::Certify(certify) => certify.run()?,
+        Command::HashPassword => init::hash_password()?,
         Command::Local(command) => command.run()?,
     }
     Ok(ExitCode::SUCCESS)

@@ -1,0 +1,85 @@
+//! A cluster's own certificate authority, for those who do not bring theirs.
+
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use cluster::Config;
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use time::{Duration, OffsetDateTime};
+
+const AUTHORITY_DAYS: i64 = 20 * 365;
+const NODE_DAYS: i64 = 5 * 365;
+/// A node whose clock is behind must still accept a fresh certificate.
+const BACKDATED_DAYS: i64 = 7;
+
+/// Writes `ca.pem` and `ca.key` into the cluster's certificate folder, and a pair for each node.
+pub fn create(config: &Config, names: &[String]) -> Result<()> {
+    let folder = folder(config)?;
+    anyhow::ensure!(
+        !folder.join("ca.pem").exists(),
+        "{} already holds an authority, and a new one would shut out every running node",
+        folder.display()
+    );
+    fs::create_dir_all(folder)?;
+    let mut params = params(&format!("Waybill cluster {}", config.cluster), [], AUTHORITY_DAYS)?;
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+    let key = KeyPair::generate()?;
+    write_pair(folder, "ca", &params.self_signed(&key)?.pem(), &key)?;
+    (0..config.nodes.len()).try_for_each(|node| issue(config, node, names))
+}
+
+/// Writes a new pair for one node, valid for its hosts and for `names`, such as a balancer's.
+pub fn issue(config: &Config, node: usize, names: &[String]) -> Result<()> {
+    let folder = folder(config)?;
+    let read = |file: &str| {
+        let path = folder.join(file);
+        fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
+    };
+    let issuer = Issuer::from_ca_cert_pem(&read("ca.pem")?, KeyPair::from_pem(&read("ca.key")?)?)?;
+
+    let (identity, node) = (config.certified_name(node), &config.nodes[node]);
+    anyhow::ensure!(node.name != "ca", "a node named ca would overwrite the authority; rename it");
+    let mut all = vec![identity.clone(), node.client.host().into(), node.peer.host().into()];
+    all.dedup();
+    all.extend_from_slice(names);
+    let mut params = params(&identity, all, NODE_DAYS)?;
+    params.use_authority_key_identifier_extension = true;
+    params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    params.extended_key_usages =
+        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    let key = KeyPair::generate()?;
+    write_pair(folder, &node.name, &params.signed_by(&key, &issuer)?.pem(), &key)
+}
+
+fn folder(config: &Config) -> Result<&Path> {
+    let folder = config.security.certificates.as_deref();
+    folder.context("the cluster file names no folder; set `certificates` under [security]")
+}
+
+fn params(subject: &str, names: impl Into<Vec<String>>, days: i64) -> Result<CertificateParams> {
+    let mut params = CertificateParams::new(names)?;
+    params.distinguished_name.push(DnType::CommonName, subject);
+    params.not_before = OffsetDateTime::now_utc() - Duration::days(BACKDATED_DAYS);
+    params.not_after = OffsetDateTime::now_utc() + Duration::days(days);
+    Ok(params)
+}
+
+fn write_pair(folder: &Path, stem: &str, certificate: &str, key: &KeyPair) -> Result<()> {
+    for (extension, text, mode) in
+        [("key", &*key.serialize_pem(), 0o600), ("pem", certificate, 0o644)]
+    {
+        let path = folder.join(format!("{stem}.{extension}"));
+        let mut options = OpenOptions::new();
+        let file = options.write(true).create(true).truncate(true).mode(mode).open(&path);
+        file.and_then(|mut file| file.write_all(text.as_bytes()))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,56 @@
+//! Judges whether a pop's reply reached its client.
+//!
+//! A successful write says only that our own kernel has the bytes. The most that a server can know
+//! is that the client's host acknowledged them and did not then reset the connection, which is
+//! what a host does when a process exits or closes with input unread. So delivery takes two looks
+//! at the socket: one to sample how much is acknowledged, and one a quarter of a second later to
+//! see that no reset came. A steady worker costs one ioctl for each look, however much it pops.
+
+use std::time::Duration;
+
+/// Long enough for a delayed acknowledgement.
+pub const FIRST_LOOK: Duration = Duration::from_millis(50);
+pub const RESET_WINDOW: Duration = Duration::from_millis(250);
+
+/// All positions count bytes of the connection's output.
+#[derive(Default)]
+pub struct Delivery {
+    /// The end of the last reply that carries a popped item.
+    awaited: u64,
+    sampled: u64,
+    confirmed: u64,
+    /// Nothing past here is written until all up to here is confirmed.
+    hold: u64,
+}
+
+impl Delivery {
+    pub fn await_up_to(&mut self, end: u64) {
+        self.awaited = end;
+    }
+
+    pub fn is_pending(&self) -> bool {
+        self.confirmed < self.awaited
+    }
+
+    /// The client is on its way out, and may have closed already. A later reply, even QUIT's own,
+    /// would then draw a reset that we could not tell from that of an unread pop.
+    pub fn hold_later_replies(&mut self) {
+        if self.hold == 0 {
+            self.hold = self.awaited;
+        }
+    }
+
+    pub fn write_limit(&self) -> u64 {
+        if self.confirmed < self.hold { self.hold } else { u64::MAX }
+    }
+
+    /// A look that found no reset. Returns what is newly confirmed.
+    pub fn look(&mut self, acknowledged: impl FnOnce() -> u64) -> Option<u64> {
+        let news = (self.sampled > self.confirmed).then_some(self.sampled);
+        self.confirmed = self.sampled;
+        if self.is_pending() {
+            self.sampled = self.sampled.max(acknowledged());
+        }
+        news
+    }
+}

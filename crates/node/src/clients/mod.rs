@@ -1,0 +1,288 @@
+//! Client sockets: moves bytes between them and the gateway, a bounded amount in each turn.
+
+mod delivery;
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::io::{self, Write};
+use std::mem;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use gateway::{ClientId, Gateway};
+use mio::Registry;
+use mio::net::TcpStream;
+use rustc_hash::FxHashMap;
+
+use self::delivery::{Delivery, FIRST_LOOK, RESET_WINDOW};
+use crate::clock::Clock;
+use crate::net::tls::ClientTls;
+use crate::net::{ReadBuffer, Socket};
+use crate::source::Source;
+
+/// However many clients are ready, peers get the loop back after about this long. Writing gets
+/// more because it costs more, and replies must not pile up behind requests.
+const READ_BUDGET: Duration = Duration::from_millis(1);
+const WRITE_BUDGET: Duration = Duration::from_millis(3);
+const WRITE_BYTES_MAX: usize = 256 << 10;
+const LOOKS_MAX: usize = 256;
+/// A connection that is being closed, and takes no bytes for this long, is reset.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Clients {
+    clock: Clock,
+    registry: Registry,
+    tls: Option<ClientTls>,
+    limit: usize,
+    clients: FxHashMap<ClientId, Client>,
+    reads: VecDeque<ClientId>,
+    writes: VecDeque<ClientId>,
+    looks: BinaryHeap<Reverse<(Duration, ClientId)>>,
+}
+
+struct Client {
+    socket: Socket,
+    delivery: Delivery,
+    /// Once the gateway has finished with it: when it last made progress.
+    closing: Option<Duration>,
+    in_reads: bool,
+    in_writes: bool,
+    in_looks: bool,
+}
+
+impl Clients {
+    pub fn new(clock: Clock, registry: Registry, tls: Option<ClientTls>, limit: usize) -> Clients {
+        let (clients, reads, writes, looks) = Default::default();
+        Clients { clock, registry, tls, limit, clients, reads, writes, looks }
+    }
+
+    pub fn set_tls(&mut self, tls: Option<ClientTls>) {
+        self.tls = tls;
+    }
+
+    pub fn has_work(&self) -> bool {
+        !(self.reads.is_empty() && self.writes.is_empty())
+    }
+
+    pub fn accept(
+        &mut self,
+        now: Duration,
+        gateway: &mut Gateway,
+        mut stream: TcpStream,
+        from: SocketAddr,
+    ) -> io::Result<()> {
+        if self.clients.len() >= self.limit {
+            // A TLS client is only closed: a handshake is more than a full node should spend.
+            if self.tls.is_none() {
+                stream.write_all(b"-ERR max number of clients reached\r\n")?;
+            }
+            return Ok(());
+        }
+        let tls = self.tls.as_ref().map(ClientTls::accept).transpose()?;
+        let mut socket = Socket::new(stream, tls)?;
+        let id = gateway.handle_connect(now, from);
+        if let Err(error) = socket.register(&self.registry, Source::Client(id).token()) {
+            gateway.handle_closed(now, id);
+            return Err(error);
+        }
+        let (delivery, closing, in_reads, in_writes, in_looks) = Default::default();
+        self.clients
+            .insert(id, Client { socket, delivery, closing, in_reads, in_writes, in_looks });
+        Ok(())
+    }
+
+    pub fn handle_ready(
+        &mut self,
+        now: Duration,
+        gateway: &mut Gateway,
+        id: ClientId,
+        event: &mio::event::Event,
+    ) {
+        let Some(client) = self.clients.get_mut(&id) else { return };
+        let was_writable = client.socket.is_writable();
+        client.socket.handle_event(event);
+        if client.socket.has_failed() {
+            return self.abort(now, gateway, id);
+        }
+        if client.socket.is_hung_up() {
+            client.delivery.hold_later_replies();
+        }
+        if client.socket.is_readable() && !mem::replace(&mut client.in_reads, true) {
+            self.reads.push_back(id);
+        }
+        if !was_writable && client.socket.is_writable() {
+            self.schedule_write(id);
+        }
+    }
+
+    pub fn schedule_read(&mut self, id: ClientId) {
+        if let Some(client) = self.clients.get_mut(&id)
+            && client.socket.is_readable()
+            && !mem::replace(&mut client.in_reads, true)
+        {
+            self.reads.push_back(id);
+        }
+    }
+
+    pub fn schedule_write(&mut self, id: ClientId) {
+        if let Some(client) = self.clients.get_mut(&id)
+            && !mem::replace(&mut client.in_writes, true)
+        {
+            self.writes.push_back(id);
+        }
+    }
+
+    fn schedule_look(&mut self, due: Duration, id: ClientId) {
+        if let Some(client) = self.clients.get_mut(&id)
+            && !mem::replace(&mut client.in_looks, true)
+        {
+            self.looks.push(Reverse((due, id)));
+        }
+    }
+
+    /// The output now ends with, or soon after, a pop's reply.
+    pub fn await_delivery(&mut self, now: Duration, gateway: &Gateway, id: ClientId) {
+        let Some(client) = self.clients.get_mut(&id) else { return };
+        client.delivery.await_up_to(client.socket.written() + gateway.output(id).len() as u64);
+        self.schedule_look(now + FIRST_LOOK, id);
+    }
+
+    /// Closes once the output is written and its delivery judged.
+    pub fn close(&mut self, now: Duration, id: ClientId) {
+        let Some(client) = self.clients.get_mut(&id) else { return };
+        client.closing.get_or_insert(now);
+        client.delivery.hold_later_replies();
+        self.schedule_read(id);
+        self.schedule_write(id);
+        self.schedule_look(now + RESET_WINDOW, id);
+    }
+
+    pub fn abort(&mut self, now: Duration, gateway: &mut Gateway, id: ClientId) {
+        if let Some(client) = self.clients.remove(&id) {
+            client.socket.abort();
+            gateway.handle_closed(now, id);
+        }
+    }
+
+    /// Reads once from each ready client, in order of arrival, until the budget is spent.
+    pub fn read(&mut self, gateway: &mut Gateway, buffer: &mut ReadBuffer) {
+        let mut started = None;
+        for _ in 0..self.reads.len() {
+            let Some(id) = self.reads.pop_front() else { break };
+            let read = self.read_one(gateway, buffer, id).unwrap_or_else(|_| {
+                let now = self.clock.mono();
+                self.abort(now, gateway, id);
+                now
+            });
+            if read - *started.get_or_insert(read) > READ_BUDGET {
+                break;
+            }
+        }
+    }
+
+    /// Returns the time.
+    fn read_one(
+        &mut self,
+        gateway: &mut Gateway,
+        buffer: &mut ReadBuffer,
+        id: ClientId,
+    ) -> io::Result<Duration> {
+        let Some(client) = self.clients.get_mut(&id) else { return Ok(self.clock.mono()) };
+        client.in_reads = false;
+        // Input after a close is read and dropped. Left unread, it would turn our close into a
+        // reset, which could cost the client its last replies.
+        let is_open = client.closing.is_none();
+        if is_open && !gateway.wants_input(id) {
+            let now = self.clock.mono();
+            // A client that left behind unread input cannot wait for us to get to it: its held
+            // writes or blocked pop would go on in its name.
+            if client.socket.is_hung_up() && gateway.is_waiting(id) {
+                gateway.handle_eof(now, id);
+            }
+            return Ok(now);
+        }
+        let input = client.socket.read(buffer)?;
+        let now = self.clock.mono();
+        if is_open && !input.is_empty() {
+            gateway.handle_input(now, id, input);
+        }
+        if is_open && client.socket.has_ended() {
+            client.delivery.hold_later_replies();
+            gateway.handle_eof(now, id);
+        }
+        let (is_readable, has_unflushed) =
+            (client.socket.is_readable(), client.socket.has_unflushed());
+        if is_readable {
+            self.schedule_read(id);
+        }
+        if has_unflushed {
+            self.schedule_write(id);
+        }
+        Ok(now)
+    }
+
+    /// Writes once to each client with output, until the budget is spent.
+    pub fn write(&mut self, now: Duration, gateway: &mut Gateway) {
+        for _ in 0..self.writes.len() {
+            let Some(id) = self.writes.pop_front() else { break };
+            if self.write_one(now, gateway, id).is_err() {
+                self.abort(now, gateway, id);
+            }
+            if !self.writes.is_empty() && self.clock.mono() - now > WRITE_BUDGET {
+                break;
+            }
+        }
+    }
+
+    fn write_one(&mut self, now: Duration, gateway: &mut Gateway, id: ClientId) -> io::Result<()> {
+        let Some(client) = self.clients.get_mut(&id) else { return Ok(()) };
+        client.in_writes = false;
+        let output = gateway.output(id);
+        let allowed = client.delivery.write_limit().saturating_sub(client.socket.written());
+        let ready = allowed.min(output.len() as u64) as usize;
+        let count = client.socket.write(&output[..ready.min(WRITE_BYTES_MAX)])?;
+        let is_drained = count == output.len() && !client.socket.has_unflushed();
+        if count > 0 {
+            gateway.handle_written(id, count);
+            client.closing = client.closing.and(Some(now));
+        }
+        if count < ready && client.socket.is_writable() && !client.socket.is_handshaking() {
+            self.schedule_write(id);
+        } else if is_drained && client.closing.is_some() && !client.delivery.is_pending() {
+            self.clients.remove(&id).expect("it was just found").socket.close();
+            gateway.handle_closed(now, id);
+        }
+        Ok(())
+    }
+
+    /// Takes the looks that were due at `polled`, when the poll last reported every reset.
+    pub fn look(&mut self, polled: Duration, gateway: &mut Gateway) {
+        for _ in 0..LOOKS_MAX {
+            let Some(&Reverse((due, id))) = self.looks.peek() else { break };
+            if due > polled {
+                break;
+            }
+            self.looks.pop();
+            let Some(client) = self.clients.get_mut(&id) else { continue };
+            client.in_looks = false;
+            let confirmed = client.delivery.look(|| client.socket.acknowledged().unwrap_or(0));
+            // The window starts at the sample, even if this process was paused just before it.
+            let now = self.clock.mono();
+            if let Some(bytes) = confirmed {
+                gateway.handle_delivered(now, id, bytes);
+                client.closing = client.closing.and(Some(now));
+            }
+            if client.closing.is_some_and(|since| now - since > CLOSE_TIMEOUT) {
+                self.abort(now, gateway, id);
+                continue;
+            }
+            let is_leaving = client.closing.is_some() || client.socket.is_hung_up();
+            if client.delivery.is_pending() || client.closing.is_some() {
+                self.schedule_look(now + RESET_WINDOW, id);
+            }
+            if is_leaving {
+                self.schedule_write(id);
+            }
+        }
+    }
+}

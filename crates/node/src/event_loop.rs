@@ -1,0 +1,407 @@
+//! The thread that serves. Each turn has three parts:
+//!
+//! 1. **Read** what is ready, peers first, a bounded amount from each socket.
+//! 2. **Advance** the gateway and the replicas. What they say to each other is passed unencoded,
+//!    so a read of a local key is answered within the turn.
+//! 3. **Write** once to each socket, peers first. Whatever a turn gathered goes out as one batch,
+//!    so the batches grow with the load and nothing waits on a timer to be batched.
+//!
+//! Input is stamped with a time taken after it was read. A read's freshness is judged from that
+//! stamp, and the process can be paused between any two instructions: an earlier stamp would let
+//! a request pass for older than it is, and be answered from older state.
+
+use std::io::{self, ErrorKind};
+use std::ops::ControlFlow;
+use std::sync::{Arc, RwLock, mpsc};
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use gateway::{Attempt, Gateway, ReplicaId};
+use mio::{Events, Poll};
+use order::Now;
+use rustc_hash::FxHashMap;
+use tracing::{debug, error, info, warn};
+use wire::Response;
+
+use crate::clients::Clients;
+use crate::clock::Clock;
+use crate::hosted::Hosted;
+use crate::links::mesh::Mesh;
+use crate::links::{self, End, LinkId, Links};
+use crate::net::hello::{Identity, Kind, Route};
+use crate::net::tls::ClientTls;
+use crate::net::{Listener, ReadBuffer};
+use crate::passwords::Passwords;
+use crate::source::Source;
+
+/// How often links are checked for their deadlines, and the longest sleep.
+const TICK: Duration = Duration::from_millis(50);
+/// A gap this long means that the process was paused, and the sockets may hold news.
+const PAUSE: Duration = Duration::from_millis(20);
+const ACCEPTS_MAX: usize = 32;
+const EXCHANGES_MAX: usize = 8;
+/// How long the gateway, and then the replicas, may take to leave.
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(4);
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "this node has retired: a newer process at another address has taken its place in shard \
+     {shard}. Do not start it again"
+)]
+pub struct Retired {
+    shard: usize,
+}
+
+/// What other threads ask of the loop.
+pub enum Command {
+    Leave,
+    Reload(Box<Identity>, Option<ClientTls>),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Phase {
+    Serving,
+    /// Finishing clients' commands, which needs the replicas. Each holds its deadline.
+    GatewayLeaving(Duration),
+    ReplicasLeaving(Duration),
+    /// Letting the last messages out.
+    Left(Duration),
+}
+
+pub struct EventLoop {
+    pub clock: Clock,
+    pub poll: Poll,
+    pub identity: Arc<Identity>,
+    /// The same, for the threads that dial transfers.
+    pub shared_identity: Arc<RwLock<Arc<Identity>>>,
+    pub commands: mpsc::Receiver<Command>,
+    pub client_listener: Listener,
+    pub peer_listener: Listener,
+    pub gateway: Gateway,
+    pub clients: Clients,
+    pub passwords: Passwords,
+    pub links: Links,
+    pub mesh: Mesh,
+    pub hosted: Vec<Hosted>,
+    /// The gateway's links to other nodes' replicas, up or being dialled.
+    pub replica_links: FxHashMap<ReplicaId, LinkId>,
+    pub phase: Phase,
+}
+
+impl EventLoop {
+    pub fn run(&mut self) -> Result<()> {
+        let mut events = Events::with_capacity(1024);
+        let mut buffer = ReadBuffer::default();
+        let (mut wake, mut next_tick) = (Duration::ZERO, Duration::ZERO);
+        loop {
+            let mut polled = self.wait(&mut events, wake.min(next_tick))?;
+            let mut now = self.read(polled, &mut buffer);
+            if now.mono - polled > PAUSE {
+                // No timer may fire on a silence that only our own pause made.
+                polled = self.wait(&mut events, Duration::ZERO)?;
+                now = self.read(polled, &mut buffer);
+            }
+            if polled >= next_tick {
+                next_tick = polled + TICK;
+                self.tick(now.mono);
+            }
+            let is_settled = self.advance(now)?;
+            self.write(now.mono);
+            self.clients.look(polled, &mut self.gateway);
+            if self.follow_leave()?.is_break() {
+                return Ok(());
+            }
+            // Writing can itself release a client's next commands, or end a connection.
+            let has_input = self.follow_gateway(self.clock.now());
+            let is_idle = is_settled && !has_input && !self.has_socket_work();
+            wake = if is_idle { self.next_wake() } else { Duration::ZERO };
+        }
+    }
+
+    fn has_socket_work(&self) -> bool {
+        let can_accept = self.client_listener.is_ready() || self.peer_listener.is_ready();
+        can_accept || self.links.has_work() || self.clients.has_work()
+    }
+
+    fn next_wake(&self) -> Duration {
+        let replicas = self.hosted.iter().map(|hosted| hosted.replica.next_wake());
+        replicas.fold(self.gateway.next_wake(), Duration::min)
+    }
+
+    /// Sleeps until `wake` or any event, and takes note of every event up to the time it returns.
+    fn wait(&mut self, events: &mut Events, mut wake: Duration) -> io::Result<Duration> {
+        let mut before = self.clock.mono();
+        loop {
+            let result = self.poll.poll(events, Some(wake.saturating_sub(before)));
+            let now = self.clock.mono();
+            let mut count = 0;
+            for event in events.iter() {
+                count += 1;
+                match Source::of(event.token()) {
+                    Source::Client(id) => {
+                        self.clients.handle_ready(now, &mut self.gateway, id, event)
+                    }
+                    Source::Link(id) => self.links.handle_ready(id, event),
+                    Source::ClientListener => self.client_listener.handle_ready(),
+                    Source::PeerListener => self.peer_listener.handle_ready(),
+                    Source::Wake => {}
+                }
+            }
+            match result {
+                Ok(()) if count < events.capacity() && now < wake.max(before) + PAUSE => {
+                    return Ok(now);
+                }
+                Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
+                _ => (wake, before) = (Duration::ZERO, self.clock.mono()),
+            }
+        }
+    }
+
+    /// Returns the time after the last read.
+    fn read(&mut self, polled: Duration, buffer: &mut ReadBuffer) -> Now {
+        self.accept();
+        if self.links.has_work() {
+            self.links.read(polled, buffer);
+            let now = self.clock.now();
+            while let Some(event) = self.links.poll_event() {
+                self.handle_link_event(now, event);
+            }
+        }
+        self.clients.read(&mut self.gateway, buffer);
+        let now = self.clock.now();
+        while let Ok(command) = self.commands.try_recv() {
+            self.handle_command(now, command);
+        }
+        while let Some((verdict, clients)) = self.passwords.poll() {
+            for client in clients {
+                self.gateway.handle_verdict(now.mono, client, verdict);
+            }
+        }
+        now
+    }
+
+    fn accept(&mut self) {
+        for _ in 0..ACCEPTS_MAX {
+            let Some((stream, from)) = self.peer_listener.accept() else { break };
+            if let Err(error) = self.links.accept(self.clock.mono(), stream) {
+                debug!(%from, %error, "lost a link as it opened");
+            }
+        }
+        for _ in 0..ACCEPTS_MAX {
+            let Some((stream, from)) = self.client_listener.accept() else { break };
+            if let Err(error) =
+                self.clients.accept(self.clock.mono(), &mut self.gateway, stream, from)
+            {
+                debug!(%from, %error, "lost a client as it connected");
+            }
+        }
+    }
+
+    fn tick(&mut self, now: Duration) {
+        self.links.tick(now);
+        self.mesh.tick(now, &mut self.links);
+        self.client_listener.retry();
+        self.peer_listener.retry();
+    }
+
+    /// Returns whether the gateway and the replicas have nothing more to say to each other.
+    fn advance(&mut self, now: Now) -> Result<bool> {
+        for hosted in &mut self.hosted {
+            hosted.collect(now)?;
+        }
+        let mut is_settled = false;
+        for exchange in 0..EXCHANGES_MAX {
+            self.gateway.advance(now.mono);
+            if !self.follow_gateway(now) && exchange > 0 {
+                is_settled = true;
+                break;
+            }
+            let mut has_answered = false;
+            for hosted in &mut self.hosted {
+                hosted.replica.advance(now);
+                let id = ReplicaId { shard: hosted.shard, lane: hosted.lane };
+                hosted.respond(now.mono, &mut self.links, |response| {
+                    has_answered = true;
+                    self.gateway.handle_response(now.mono, id, response);
+                });
+            }
+            if !has_answered && !self.follow_gateway(now) {
+                is_settled = true;
+                break;
+            }
+        }
+        for hosted in &mut self.hosted {
+            hosted.submit(now, &self.mesh, &mut self.links);
+        }
+        Ok(is_settled)
+    }
+
+    fn write(&mut self, now: Duration) {
+        self.links.write(now);
+        self.clients.write(now, &mut self.gateway);
+    }
+
+    /// Carries out all that the gateway asks. Returns whether a state machine got new input.
+    fn follow_gateway(&mut self, now: Now) -> bool {
+        let mut has_input = false;
+        loop {
+            while let Some(event) = self.gateway.poll_event() {
+                has_input |= self.handle_gateway_event(now, event);
+            }
+            while let Some(Attempt { client, from, user, password }) = self.gateway.poll_attempt() {
+                if let Some(verdict) = self.passwords.check(client, from, &user, &password) {
+                    self.gateway.handle_verdict(now.mono, client, verdict);
+                }
+            }
+            let Some((id, request)) = self.gateway.poll_request() else { return has_input };
+            if let Some(hosted) = local(&mut self.hosted, id) {
+                has_input = true;
+                if let Err(error) = hosted.handle_request(now, self.identity.me, request) {
+                    error!(shard = id.shard, "a replica refused its own node's gateway: {error}");
+                    hosted.detach(self.identity.me);
+                    self.gateway.handle_link_down(now.mono, id);
+                }
+            } else if let Some(&link) = self.replica_links.get(&id) {
+                self.links.send(now.mono, link, |out| request.encode(out));
+            }
+        }
+    }
+
+    fn handle_gateway_event(&mut self, now: Now, event: gateway::Event) -> bool {
+        use gateway::Event::*;
+        let has_input = matches!(event, Abort(_) | Dial(_) | HangUp(_));
+        match event {
+            Output(client) => self.clients.schedule_write(client),
+            Resume(client) => self.clients.schedule_read(client),
+            AwaitDelivery(client) => self.clients.await_delivery(now.mono, &self.gateway, client),
+            Close(client) => self.clients.close(now.mono, client),
+            Abort(client) => self.clients.abort(now.mono, &mut self.gateway, client),
+            Dial(id) => self.dial_replica(now, id),
+            HangUp(id) => self.hang_up(id),
+        }
+        has_input
+    }
+
+    fn dial_replica(&mut self, now: Now, id: ReplicaId) {
+        self.hang_up(id);
+        if let Some(hosted) = local(&mut self.hosted, id) {
+            hosted.attach(now, self.identity.me, None);
+            self.gateway.handle_link_up(now.mono, id);
+        } else {
+            let node = self.identity.config.hosts(id.shard)[id.lane];
+            let route = Route { kind: Kind::Gateway, shard: id.shard, node };
+            self.replica_links.insert(id, self.links.dial(now.mono, route));
+        }
+    }
+
+    fn hang_up(&mut self, id: ReplicaId) {
+        if let Some(link) = self.replica_links.remove(&id) {
+            self.links.close(link);
+        } else if let Some(hosted) = local(&mut self.hosted, id) {
+            hosted.detach(self.identity.me);
+        }
+    }
+
+    fn handle_link_event(&mut self, now: Now, event: links::Event) {
+        use links::Event::*;
+        let route = event.route();
+        let hosted = self.hosted.iter_mut().find(|hosted| hosted.shard == route.shard);
+        let is_gateway = route.kind == Kind::Gateway;
+        match (event, hosted) {
+            (Up(end), _) if is_gateway && end.dialled => {
+                self.gateway.handle_link_up(now.mono, self.replica_at(end));
+            }
+            (Down(end), _) if is_gateway && end.dialled => {
+                self.replica_links.remove(&self.replica_at(end));
+                self.gateway.handle_link_down(now.mono, self.replica_at(end));
+            }
+            (Frame(end, frame), _) if is_gateway && end.dialled => match Response::decode(frame) {
+                Ok(response) => {
+                    self.gateway.handle_response(now.mono, self.replica_at(end), response)
+                }
+                Err(error) => self.links.reject(now.mono, end, &error),
+            },
+            (_, None) => unreachable!("the hello admits only hosted shards"),
+            (Up(end), Some(hosted)) if is_gateway => {
+                if let Some(older) = hosted.attach(now, route.node, Some(end.id)) {
+                    self.links.close(older);
+                }
+            }
+            (Down(_), Some(hosted)) if is_gateway => {
+                hosted.detach(route.node);
+            }
+            (Up(end), _) => self.mesh.handle_up(now.mono, end, &mut self.links),
+            (Down(end), _) => self.mesh.handle_down(now.mono, end, &mut self.links),
+            (Frame(end, frame), Some(hosted)) => {
+                if let Err(error) = hosted.handle_frame(now, end, frame) {
+                    self.links.reject(now.mono, end, &error);
+                }
+            }
+            (Transfer(_, stream), Some(hosted)) => hosted.storage.acceptor().serve(stream),
+        }
+    }
+
+    fn replica_at(&self, end: End) -> ReplicaId {
+        let Route { shard, node, .. } = end.route;
+        let lane = self.identity.config.lane_of(shard, node).expect("the gateway dials only hosts");
+        ReplicaId { shard, lane }
+    }
+
+    fn handle_command(&mut self, now: Now, command: Command) {
+        match command {
+            Command::Leave if self.phase == Phase::Serving => {
+                info!("leaving: finishing the commands in flight");
+                self.client_listener.close();
+                self.gateway.leave(now.mono);
+                self.phase = Phase::GatewayLeaving(now.mono + LEAVE_TIMEOUT);
+            }
+            Command::Leave => {}
+            Command::Reload(identity, client_tls) => {
+                if let Err(error) = self.passwords.set_users(&identity.config.users) {
+                    return error!("the cluster file was not reloaded: {error:#}");
+                }
+                self.gateway.review_users(now.mono, &identity.config.users);
+                self.identity = Arc::from(identity);
+                *self.shared_identity.write().expect("no holder panics") = self.identity.clone();
+                self.links.set_identity(self.identity.clone());
+                self.clients.set_tls(client_tls);
+                info!("reloaded addresses, users and certificates");
+            }
+        }
+    }
+
+    fn follow_leave(&mut self) -> Result<ControlFlow<()>> {
+        if let Some(hosted) = self.hosted.iter().find(|hosted| hosted.replica.order().is_retired())
+        {
+            bail!(Retired { shard: hosted.shard });
+        }
+        if self.phase == Phase::Serving {
+            return Ok(ControlFlow::Continue(()));
+        }
+        let now = self.clock.now();
+        let is_over = |has_left: bool, deadline: Duration| {
+            if !has_left && now.mono > deadline {
+                warn!("leaving takes too long, so going on without waiting");
+            }
+            has_left || now.mono > deadline
+        };
+        let have_left = self.hosted.iter().all(|hosted| hosted.replica.has_left());
+        match self.phase {
+            Phase::GatewayLeaving(deadline) if is_over(self.gateway.has_left(), deadline) => {
+                info!("leaving: closing this node's lanes");
+                self.hosted.iter_mut().for_each(|hosted| hosted.replica.leave(now));
+                self.phase = Phase::ReplicasLeaving(now.mono + LEAVE_TIMEOUT);
+            }
+            Phase::ReplicasLeaving(deadline) if is_over(have_left, deadline) => {
+                self.phase = Phase::Left(now.mono + TICK);
+            }
+            Phase::Left(deadline) if now.mono > deadline => return Ok(ControlFlow::Break(())),
+            _ => {}
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+}
+
+fn local(hosted: &mut [Hosted], id: ReplicaId) -> Option<&mut Hosted> {
+    hosted.iter_mut().find(|hosted| (hosted.shard, hosted.lane) == (id.shard, id.lane))
+}

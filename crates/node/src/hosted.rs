@@ -1,0 +1,110 @@
+//! One replica on this node, with its storage and the links of the gateways that use it.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use order::Now;
+use replica::Replica;
+use rustc_hash::FxHashMap;
+use tracing::info;
+use wire::{Request, Response};
+
+use crate::links::mesh::Mesh;
+use crate::links::{End, LinkId, Links};
+use crate::net::hello::{Kind, Route};
+use crate::storage::Storage;
+
+pub struct Hosted {
+    pub shard: usize,
+    pub lane: usize,
+    pub replica: Replica,
+    pub storage: Storage,
+    /// The shard's nodes, by lane.
+    hosts: Vec<usize>,
+    /// What the replica calls the link of each node's gateway, this node's included.
+    gateways: FxHashMap<usize, replica::LinkId>,
+    /// The sockets behind those. This node's own gateway has none.
+    sockets: FxHashMap<replica::LinkId, LinkId>,
+    last_link: replica::LinkId,
+}
+
+impl Hosted {
+    pub fn new(
+        shard: usize,
+        hosts: &[usize],
+        lane: usize,
+        replica: Replica,
+        storage: Storage,
+    ) -> Self {
+        let (gateways, sockets, last_link) = Default::default();
+        Hosted { shard, lane, replica, storage, hosts: hosts.into(), gateways, sockets, last_link }
+    }
+
+    /// The gateway of `node` has a new link. Returns the socket of its older one, if any: a gateway
+    /// has one link at a time, so that one is dead even if no reset came.
+    pub fn attach(&mut self, now: Now, node: usize, socket: Option<LinkId>) -> Option<LinkId> {
+        let older = self.detach(node);
+        self.last_link += 1;
+        self.gateways.insert(node, self.last_link);
+        self.sockets.extend(socket.map(|socket| (self.last_link, socket)));
+        self.replica.handle_link_opened(now, self.last_link);
+        older
+    }
+
+    /// Returns the link's socket.
+    pub fn detach(&mut self, node: usize) -> Option<LinkId> {
+        let link = self.gateways.remove(&node)?;
+        self.replica.handle_link_closed(link);
+        self.sockets.remove(&link)
+    }
+
+    pub fn handle_request(&mut self, now: Now, node: usize, request: Request) -> Result<()> {
+        let Some(&link) = self.gateways.get(&node) else { return Ok(()) };
+        Ok(self.replica.handle_request(now, link, request)?)
+    }
+
+    pub fn handle_frame(&mut self, now: Now, end: End, frame: Bytes) -> Result<()> {
+        if end.route.kind == Kind::Gateway {
+            return self.handle_request(now, end.route.node, Request::decode(frame)?);
+        }
+        let lane = self.hosts.iter().position(|&node| node == end.route.node);
+        let lane = lane.expect("the hello admits only peers");
+        Ok(self.replica.order_mut().handle_message(now, lane, frame)?)
+    }
+
+    /// Takes in what the disk has finished.
+    pub fn collect(&mut self, now: Now) -> Result<()> {
+        let shard = self.shard;
+        let collected = self.storage.collect(now, &mut self.replica);
+        collected.with_context(|| format!("the disk of shard {shard} failed"))
+    }
+
+    /// Passes each response to its link, or to `local` if it is for this node's gateway.
+    pub fn respond(&mut self, now: Duration, links: &mut Links, mut local: impl FnMut(Response)) {
+        let local_link = self.gateways.get(&self.hosts[self.lane]).copied();
+        while let Some((link, response)) = self.replica.poll_response() {
+            if Some(link) == local_link {
+                local(response);
+            } else if let Some(&socket) = self.sockets.get(&link) {
+                links.send(now, socket, |out| response.encode(out));
+            }
+        }
+    }
+
+    /// Hands the turn's output to the disk, the peers and the log.
+    pub fn submit(&mut self, now: Now, mesh: &Mesh, links: &mut Links) {
+        self.storage.submit(now, &mut self.replica);
+        let order = self.replica.order_mut();
+        while let Some(message) = order.poll_message() {
+            let kind = if message.bulk { Kind::Bulk } else { Kind::Live };
+            let route = Route { kind, shard: self.shard, node: self.hosts[message.to] };
+            if let Some(link) = mesh.link(route) {
+                links.send(now.mono, link, |out| out.extend_from_slice(&message.bytes));
+            }
+        }
+        while let Some(event) = order.poll_event() {
+            info!(shard = self.shard, "{event}");
+        }
+    }
+}

@@ -1,0 +1,277 @@
+//! One connection to another node: its handshake, its frames and its deadlines.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use prost::Message;
+
+use crate::net::frame::{Decoder, FRAME_BYTES_MAX, Outbox};
+use crate::net::hello::{Answer, HELLO_BYTES_MAX, Identity, Kind, Route};
+use crate::net::{ReadBuffer, Socket};
+
+/// Reads and writes of one link in one turn: about 1 MiB each way, or a millisecond.
+const READS_MAX: usize = 16;
+const WRITE_BYTES_MAX: usize = 1 << 20;
+
+/// A link that is this far behind is dropped. One frame may exceed it.
+const QUEUE_BYTES_MAX: usize = 256 << 20;
+/// A replica reads no more of a gateway's requests while this much of its responses is queued.
+/// What was asked before then can still be far more, and dropping it would only get it asked again.
+const RESPONSE_BYTES_PAUSE: usize = 16 << 20;
+const RESPONSE_BYTES_MAX: usize = 2 << 30;
+
+/// A fresh attempt beats the kernel's growing pauses between SYNs.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A link whose socket takes nothing for this long is dropped, with its queue.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Why a link ended.
+pub enum Fault {
+    /// The network, or the other process: routine while a peer is down.
+    Lost(String),
+    /// The other end is not who or what it should be, and an operator must look.
+    Refused(String),
+}
+
+impl From<io::Error> for Fault {
+    fn from(error: io::Error) -> Fault {
+        match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+            Some(rustls::Error::InvalidMessage(_)) => {
+                Fault::Refused("it does not speak TLS; use one cluster file on all nodes".into())
+            }
+            Some(_) => Fault::Refused(format!("TLS failed: {error}")),
+            None => Fault::Lost(error.to_string()),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    AwaitingHello,
+    AwaitingAnswer,
+    /// Answered. After a pause or a cut, hellos arrive from diallers that gave up long ago, so a
+    /// link replaces an older one only when its dialler has spoken again.
+    AwaitingProof,
+    Up,
+}
+
+/// What a read turned up.
+pub enum Arrival {
+    Up,
+    Frame(Bytes),
+}
+
+pub struct Link {
+    pub socket: Socket,
+    /// None until an accepted link's hello has been admitted.
+    pub route: Option<Route>,
+    pub dialled: bool,
+    pub in_reads: bool,
+    pub in_writes: bool,
+    phase: Phase,
+    decoder: Decoder,
+    outbox: Outbox,
+    connected: bool,
+    opened: Duration,
+    last_heard: Duration,
+    /// When the socket last took bytes, or had none to take.
+    last_progress: Duration,
+}
+
+impl Link {
+    pub fn accepted(socket: Socket, now: Duration) -> Link {
+        Link {
+            socket,
+            route: None,
+            dialled: false,
+            in_reads: false,
+            in_writes: false,
+            phase: Phase::AwaitingHello,
+            decoder: Decoder::default(),
+            outbox: Outbox::default(),
+            connected: true,
+            opened: now,
+            last_heard: now,
+            last_progress: now,
+        }
+    }
+
+    pub fn dialled(socket: Socket, now: Duration, identity: &Identity, route: Route) -> Link {
+        let mut link = Link {
+            route: Some(route),
+            dialled: true,
+            phase: Phase::AwaitingAnswer,
+            connected: false,
+            ..Link::accepted(socket, now)
+        };
+        link.send_message(now, &identity.hello(route));
+        link
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.phase == Phase::Up
+    }
+
+    /// An admitted transfer link whose answer has gone out, and which now belongs to a thread.
+    pub fn is_ready_for_thread(&self) -> bool {
+        let is_transfer = self.route.is_some_and(|route| route.kind == Kind::Transfer);
+        is_transfer && self.phase == Phase::AwaitingProof && self.outbox.bytes() == 0
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.outbox.bytes()
+    }
+
+    pub fn wants_read(&self) -> bool {
+        let is_paused = self.carries_responses() && self.outbox.bytes() > RESPONSE_BYTES_PAUSE;
+        self.socket.is_readable() && !is_paused
+    }
+
+    pub fn is_overflowing(&self) -> bool {
+        let limit = if self.carries_responses() { RESPONSE_BYTES_MAX } else { QUEUE_BYTES_MAX };
+        self.outbox.bytes() > limit
+    }
+
+    fn carries_responses(&self) -> bool {
+        !self.dialled && self.route.is_some_and(|route| route.kind == Kind::Gateway)
+    }
+
+    pub fn wants_write(&self) -> bool {
+        let has_frames = self.outbox.bytes() > 0 && !self.socket.is_handshaking();
+        self.socket.is_writable() && (has_frames || self.socket.has_unflushed())
+    }
+
+    pub fn send(&mut self, now: Duration, fill: impl FnOnce(&mut Vec<u8>)) {
+        if self.outbox.bytes() == 0 {
+            self.last_progress = now;
+        }
+        self.outbox.push(fill);
+    }
+
+    fn send_message(&mut self, now: Duration, message: &impl Message) {
+        self.send(now, |out| out.extend(message.encode_to_vec()));
+    }
+
+    pub fn read(
+        &mut self,
+        now: Duration,
+        identity: &Identity,
+        buffer: &mut ReadBuffer,
+        mut arrive: impl FnMut(Route, Arrival),
+    ) -> Result<(), Fault> {
+        for _ in 0..READS_MAX {
+            if !self.wants_read() {
+                break;
+            }
+            let mut input = self.socket.read(buffer)?;
+            if !input.is_empty() {
+                self.last_heard = now;
+            }
+            while !input.is_empty() {
+                let is_greeting =
+                    matches!(self.phase, Phase::AwaitingHello | Phase::AwaitingAnswer);
+                let limit = if is_greeting { HELLO_BYTES_MAX } else { FRAME_BYTES_MAX };
+                let frame = self.decoder.next(&mut input, limit);
+                if let Some(frame) = frame.map_err(|error| Fault::Refused(error.to_string()))? {
+                    self.handle_frame(now, identity, frame, &mut arrive)?;
+                }
+            }
+        }
+        if self.socket.has_ended() {
+            return Err(Fault::Lost("the other end closed it".into()));
+        }
+        Ok(())
+    }
+
+    fn handle_frame(
+        &mut self,
+        now: Duration,
+        identity: &Identity,
+        frame: Bytes,
+        arrive: &mut impl FnMut(Route, Arrival),
+    ) -> Result<(), Fault> {
+        let Some(route) = self.route else { return self.handle_hello(now, identity, &frame) };
+        if route.kind == Kind::Transfer && !self.dialled {
+            return Err(Fault::Refused("it did not wait for the answer to its hello".into()));
+        }
+        if self.phase == Phase::AwaitingAnswer {
+            Answer::check(&frame).map_err(Fault::Refused)?;
+            self.send(now, |_| {});
+            self.phase = Phase::Up;
+            arrive(route, Arrival::Up);
+            return Ok(());
+        }
+        if self.phase == Phase::AwaitingProof {
+            self.phase = Phase::Up;
+            arrive(route, Arrival::Up);
+        }
+        if !frame.is_empty() {
+            arrive(route, Arrival::Frame(frame));
+        }
+        Ok(())
+    }
+
+    fn handle_hello(
+        &mut self,
+        now: Duration,
+        identity: &Identity,
+        frame: &[u8],
+    ) -> Result<(), Fault> {
+        let verdict = identity.admit(frame, self.socket.tls());
+        self.send_message(now, &Answer::new(verdict.clone().err()));
+        if verdict.is_err() {
+            let _ = self.write(now);
+        }
+        self.route = Some(verdict.map_err(Fault::Refused)?);
+        self.phase = Phase::AwaitingProof;
+        Ok(())
+    }
+
+    pub fn write(&mut self, now: Duration) -> Result<(), Fault> {
+        self.connected |= self.socket.is_writable();
+        let mut written = 0;
+        while self.wants_write() && written < WRITE_BYTES_MAX {
+            let count = self.socket.write(self.outbox.front())?;
+            self.outbox.consume(count);
+            written += count;
+        }
+        if written > 0 {
+            self.last_progress = now;
+        }
+        Ok(())
+    }
+
+    /// Sends a keep-alive if one is due, and fails if the link is past a deadline.
+    pub fn tick(&mut self, now: Duration, round_trip: Duration) -> Result<(), Fault> {
+        let lost = |why: &str| Err(Fault::Lost(why.into()));
+        let overdue = |since: Duration, limit: Duration, round_trips: u32| {
+            now.saturating_sub(since) > limit.max(round_trip * round_trips)
+        };
+        if !self.connected && overdue(self.opened, CONNECT_TIMEOUT, 2) {
+            return lost("no answer to the dial");
+        }
+        if !self.is_up() {
+            let is_late = overdue(self.opened, HANDSHAKE_TIMEOUT, 8);
+            return if is_late { lost("the handshake timed out") } else { Ok(()) };
+        }
+        if self.outbox.bytes() > 0 && overdue(self.last_progress, STALL_TIMEOUT, 0) {
+            return lost("the other end takes no bytes");
+        }
+        // After a cut, TCP would resume only at its next retransmission, up to minutes later, and
+        // then deliver everything stale first. Gateways watch their own links.
+        let silence_max = match self.route.map(|route| route.kind) {
+            Some(Kind::Live) => Duration::from_secs(1),
+            Some(Kind::Bulk) => Duration::from_secs(8),
+            _ => return Ok(()),
+        };
+        if overdue(self.last_heard, silence_max, 4) {
+            return lost("it went silent");
+        }
+        if self.outbox.bytes() == 0 && overdue(self.last_progress, silence_max / 4, 0) {
+            self.send(now, |_| {});
+        }
+        Ok(())
+    }
+}

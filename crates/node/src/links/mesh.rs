@@ -1,0 +1,102 @@
+//! Keeps a live and a bulk link up between each hosted replica and each of its peers.
+//!
+//! Both ends dial, and a link carries both directions. So a restarted node is back as soon as it
+//! can dial, and one at a new address is heard before the others have been told where it is. When
+//! two dials cross, both ends use the link that the lower node dialled, and the other is closed
+//! once nothing can be in flight on it.
+
+use std::time::Duration;
+
+use cluster::Config;
+use rustc_hash::FxHashMap;
+use tracing::info;
+
+use super::{End, LinkId, Links};
+use crate::net::hello::{Kind, Route};
+
+const REDIAL_AFTER: Duration = Duration::from_millis(100);
+const SPARE_LIFETIME: Duration = Duration::from_secs(2);
+
+pub struct Mesh {
+    me: usize,
+    names: Vec<String>,
+    pairs: FxHashMap<Route, Pair>,
+}
+
+#[derive(Default)]
+struct Pair {
+    dialling: Option<LinkId>,
+    dialled: Option<LinkId>,
+    accepted: Option<LinkId>,
+    changed: Option<Duration>,
+}
+
+impl Mesh {
+    pub fn new(config: &Config, me: usize) -> Mesh {
+        let mut pairs = FxHashMap::default();
+        for &shard in &config.nodes[me].shards {
+            for &node in config.hosts(shard).iter().filter(|&&node| node != me) {
+                for kind in [Kind::Live, Kind::Bulk] {
+                    pairs.insert(Route { kind, shard, node }, Pair::default());
+                }
+            }
+        }
+        Mesh { me, names: config.nodes.iter().map(|node| node.name.clone()).collect(), pairs }
+    }
+
+    pub fn link(&self, route: Route) -> Option<LinkId> {
+        let Pair { dialled, accepted, .. } = self.pairs[&route];
+        if self.me < route.node { dialled.or(accepted) } else { accepted.or(dialled) }
+    }
+
+    pub fn handle_up(&mut self, now: Duration, end: End, links: &mut Links) {
+        if end.route.kind == Kind::Live && self.link(end.route).is_none() {
+            info!(peer = self.names[end.route.node], shard = end.route.shard, "link up");
+        }
+        let pair = self.pair(end.route);
+        pair.changed = Some(now);
+        if end.dialled {
+            pair.dialled = pair.dialling.take();
+        } else if let Some(older) = pair.accepted.replace(end.id) {
+            links.close(older);
+        }
+    }
+
+    pub fn handle_down(&mut self, now: Duration, end: End, links: &mut Links) {
+        let was_up = self.link(end.route).is_some();
+        let pair = self.pair(end.route);
+        pair.changed = Some(now);
+        for slot in [&mut pair.dialling, &mut pair.dialled, &mut pair.accepted] {
+            slot.take_if(|id| *id == end.id);
+        }
+        // The bulk link shares the live one's fate, and is too quiet to notice as soon.
+        if end.route.kind == Kind::Live && was_up && self.link(end.route).is_none() {
+            let bulk = self.pair(Route { kind: Kind::Bulk, ..end.route });
+            for id in [bulk.dialled.take(), bulk.accepted.take()].into_iter().flatten() {
+                links.close(id);
+            }
+        }
+    }
+
+    pub fn tick(&mut self, now: Duration, links: &mut Links) {
+        for (&route, pair) in &mut self.pairs {
+            let settled_for = pair.changed.map_or(Duration::MAX, |changed| now - changed);
+            match (pair.dialling, pair.dialled, pair.accepted) {
+                (None, None, None) if settled_for >= REDIAL_AFTER => {
+                    pair.dialling = Some(links.dial(now, route));
+                }
+                (_, Some(spare), Some(_))
+                    if self.me > route.node && settled_for >= SPARE_LIFETIME =>
+                {
+                    links.close(spare);
+                    pair.dialled = None;
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn pair(&mut self, route: Route) -> &mut Pair {
+        self.pairs.get_mut(&route).expect("the hello admits only peers")
+    }
+}

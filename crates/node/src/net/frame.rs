@@ -1,0 +1,205 @@
+//! Frames on a link between nodes.
+//!
+//! ```text
+//! length: u32 | !length: u32 | CRC-32 of the body: u32 | body        (little-endian)
+//! ```
+//!
+//! The length is repeated because a damaged one would otherwise leave the link waiting for a body
+//! that never ends. An empty frame is a keep-alive.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+const HEADER_BYTES: usize = 12;
+/// The largest frame on an established link: a reply can hold a whole list.
+pub const FRAME_BYTES_MAX: usize = 1 << 30;
+/// Memory is taken as bytes arrive, and only this far ahead of them on a header's word.
+const RESERVE_BYTES_MAX: usize = 2 << 20;
+const CHUNK_BYTES: usize = 256 << 10;
+const IDLE_BYTES_MAX: usize = 8 << 10;
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum Error {
+    #[error("it speaks TLS, and this node has no certificates; use one cluster file on all nodes")]
+    Tls,
+    #[error("it sent something other than a Waybill frame")]
+    Header,
+    #[error("it sent a frame of {length} bytes, above the limit of {limit}")]
+    TooLarge { length: usize, limit: usize },
+    #[error("it sent a frame with a wrong checksum")]
+    Checksum,
+}
+
+/// Appends one frame, whose body `fill` appends.
+pub fn encode(out: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {
+    let start = out.len();
+    out.extend_from_slice(&[0; HEADER_BYTES]);
+    fill(out);
+    let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
+    // A length that does not fit is above the receiver's limit too.
+    let length = u32::try_from(body.len()).unwrap_or(u32::MAX);
+    header[..4].copy_from_slice(&length.to_le_bytes());
+    header[4..8].copy_from_slice(&(!length).to_le_bytes());
+    header[8..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
+}
+
+/// Reassembles frames. Each gets an allocation of its own, so a small envelope that is retained
+/// for a lagging peer pins no large buffer, and an idle link holds none.
+#[derive(Default)]
+pub struct Decoder {
+    header: [u8; HEADER_BYTES],
+    header_filled: usize,
+    body: Vec<u8>,
+}
+
+impl Decoder {
+    /// Consumes `input` up to the end of the next frame, and returns that frame if it is whole.
+    pub fn next(&mut self, input: &mut &[u8], limit: usize) -> Result<Option<Bytes>, Error> {
+        let part = take(input, HEADER_BYTES - self.header_filled);
+        self.header[self.header_filled..][..part.len()].copy_from_slice(part);
+        self.header_filled += part.len();
+        if self.header_filled < HEADER_BYTES {
+            return Ok(None);
+        }
+        let length = self.length(limit)?;
+        if self.body.is_empty() {
+            self.body.reserve_exact(length.min(RESERVE_BYTES_MAX));
+        }
+        self.body.extend_from_slice(take(input, length - self.body.len()));
+        if self.body.len() < length {
+            return Ok(None);
+        }
+        if crc32fast::hash(&self.body) != self.word(2) {
+            return Err(Error::Checksum);
+        }
+        self.header_filled = 0;
+        Ok(Some(std::mem::take(&mut self.body).into()))
+    }
+
+    fn length(&self, limit: usize) -> Result<usize, Error> {
+        if self.word(0) != !self.word(1) {
+            let is_tls = matches!(self.header, [0x15 | 0x16, 0x03, ..]);
+            return Err(if is_tls { Error::Tls } else { Error::Header });
+        }
+        let length = self.word(0) as usize;
+        if length > limit { Err(Error::TooLarge { length, limit }) } else { Ok(length) }
+    }
+
+    fn word(&self, index: usize) -> u32 {
+        u32::from_le_bytes(self.header.as_chunks().0[index])
+    }
+}
+
+fn take<'a>(input: &mut &'a [u8], most: usize) -> &'a [u8] {
+    let (taken, rest) = input.split_at(most.min(input.len()));
+    *input = rest;
+    taken
+}
+
+/// Frames waiting for a socket. They are kept in chunks, so that a long queue is never moved.
+#[derive(Default)]
+pub struct Outbox {
+    chunks: VecDeque<Vec<u8>>,
+    front_sent: usize,
+    bytes: usize,
+}
+
+impl Outbox {
+    pub fn push(&mut self, fill: impl FnOnce(&mut Vec<u8>)) {
+        if self.chunks.back().is_none_or(|chunk| chunk.len() >= CHUNK_BYTES) {
+            self.chunks.push_back(Vec::new());
+        }
+        let chunk = self.chunks.back_mut().expect("one was just added");
+        let before = chunk.len();
+        encode(chunk, fill);
+        self.bytes += chunk.len() - before;
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The next bytes to write.
+    pub fn front(&self) -> &[u8] {
+        let unsent = self.chunks.front().map_or(&[][..], |chunk| &chunk[self.front_sent..]);
+        &unsent[..unsent.len().min(2 * CHUNK_BYTES)]
+    }
+
+    pub fn consume(&mut self, count: usize) {
+        self.bytes -= count;
+        self.front_sent += count;
+        let Some(front) = self.chunks.front_mut() else { return };
+        if self.front_sent == front.len() {
+            self.front_sent = 0;
+            if self.bytes == 0 && front.capacity() <= IDLE_BYTES_MAX {
+                front.clear();
+            } else {
+                self.chunks.pop_front();
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arbtest::arbtest;
+
+    use super::*;
+
+    fn decode_all(wire: &[u8], step: usize, limit: usize) -> (Vec<Bytes>, Option<Error>) {
+        let (mut decoder, mut frames) = (Decoder::default(), Vec::new());
+        for mut piece in wire.chunks(step) {
+            while !piece.is_empty() {
+                match decoder.next(&mut piece, limit) {
+                    Ok(frame) => frames.extend(frame),
+                    Err(error) => return (frames, Some(error)),
+                }
+            }
+        }
+        (frames, None)
+    }
+
+    #[test]
+    fn frames_survive_any_split_of_writes_and_reads() {
+        arbtest(|random| {
+            let (mut outbox, mut wire, mut sent) = (Outbox::default(), Vec::new(), Vec::new());
+            while !random.is_empty() || outbox.bytes() > 0 {
+                if !random.is_empty() {
+                    let length = *random.choose(&[0, 1, 100, 9000, CHUNK_BYTES + 1])?;
+                    let body = vec![random.arbitrary::<u8>()?; length];
+                    outbox.push(|out| out.extend_from_slice(&body));
+                    sent.push(body);
+                }
+                let count = outbox.front().len().min(*random.choose(&[usize::MAX, 0, 5, 4000])?);
+                wire.extend_from_slice(&outbox.front()[..count]);
+                outbox.consume(count);
+            }
+            let (frames, error) = decode_all(&wire, 1 + wire.len() % 97, FRAME_BYTES_MAX);
+            assert_eq!(error, None);
+            assert!(frames == sent);
+            Ok(())
+        })
+        .size_max(200);
+    }
+
+    #[test]
+    fn every_flipped_bit_is_an_error_at_once() {
+        let mut wire = Vec::new();
+        encode(&mut wire, |out| out.extend_from_slice(b"an envelope"));
+        for bit in 0..wire.len() * 8 {
+            let mut damaged = wire.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            let (frames, error) = decode_all(&damaged, 5, FRAME_BYTES_MAX);
+            assert!(frames.is_empty() && error.is_some(), "bit {bit}");
+        }
+    }
+
+    #[test]
+    fn a_frame_above_the_limit_is_refused_by_its_header() {
+        let mut wire = Vec::new();
+        encode(&mut wire, |out| out.extend_from_slice(&[7; 101]));
+        let refusal = Error::TooLarge { length: 101, limit: 100 };
+        assert_eq!(decode_all(&wire[..HEADER_BYTES], 1, 100).1, Some(refusal));
+    }
+}

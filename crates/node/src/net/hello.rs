@@ -1,0 +1,179 @@
+//! The first frame each way on a link: who dials whom and for what, and whether it is welcome.
+//!
+//! Two nodes that disagree about placement would count votes of different shards together, so they
+//! must not exchange anything else. Addresses are left out of the comparison: a machine can be
+//! replaced, and the others told, one at a time.
+
+use cluster::Config;
+use prost::Message;
+use sha2::{Digest, Sha256};
+
+use super::tls;
+
+/// The newest and the oldest version of the protocols between nodes that this build speaks.
+const VERSION: u32 = 1;
+const VERSION_MIN: u32 = 1;
+/// All that a stranger can make us buffer.
+pub const HELLO_BYTES_MAX: usize = 1024;
+
+/// What a link carries. Each has connections of its own, so that none queues behind another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, prost::Enumeration)]
+pub enum Kind {
+    /// Envelopes, beats and seals between two replicas.
+    Live = 1,
+    /// Envelopes for a replica that is catching up.
+    Bulk = 2,
+    /// A gateway's requests to a replica, and the responses.
+    Gateway = 3,
+    /// Checkpoints and digests, served by a thread.
+    Transfer = 4,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Hello {
+    #[prost(uint32, tag = "1")]
+    pub version: u32,
+    #[prost(string, tag = "2")]
+    pub cluster: String,
+    #[prost(fixed64, tag = "3")]
+    pub placement: u64,
+    #[prost(string, tag = "4")]
+    pub from: String,
+    #[prost(string, tag = "5")]
+    pub to: String,
+    #[prost(enumeration = "Kind", tag = "6")]
+    pub kind: i32,
+    #[prost(uint32, tag = "7")]
+    pub shard: u32,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Answer {
+    /// Never zero, so that an answer is not taken for a keep-alive.
+    #[prost(uint32, tag = "1")]
+    pub version: u32,
+    #[prost(string, optional, tag = "2")]
+    pub refusal: Option<String>,
+}
+
+impl Answer {
+    pub fn new(refusal: Option<String>) -> Answer {
+        Answer { version: VERSION, refusal }
+    }
+
+    pub fn check(frame: &[u8]) -> Result<(), String> {
+        match Answer::decode(frame).map_err(|_| "it sent a malformed answer")?.refusal {
+            Some(refusal) => Err(format!("it refused us: {}", refusal.escape_debug())),
+            None => Ok(()),
+        }
+    }
+}
+
+/// The other end of a link, and the link's purpose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Route {
+    pub kind: Kind,
+    pub shard: usize,
+    pub node: usize,
+}
+
+/// One node's view of the cluster, from which it greets and judges others.
+pub struct Identity {
+    pub config: Config,
+    pub me: usize,
+    pub tls: Option<tls::PeerTls>,
+    placement: u64,
+}
+
+impl Identity {
+    pub fn new(config: Config, me: usize) -> anyhow::Result<Identity> {
+        let tls = tls::PeerTls::load(&config, me)?;
+        Ok(Identity { placement: placement(&config), config, me, tls })
+    }
+
+    pub fn hello(&self, route: Route) -> Hello {
+        Hello {
+            version: VERSION,
+            cluster: self.config.cluster.clone(),
+            placement: self.placement,
+            from: self.config.nodes[self.me].name.clone(),
+            to: self.config.nodes[route.node].name.clone(),
+            kind: route.kind.into(),
+            shard: route.shard as u32,
+        }
+    }
+
+    /// Judges a hello that came over `session`. The error says why not, for both nodes' logs.
+    pub fn admit(
+        &self,
+        frame: &[u8],
+        session: Option<&rustls::Connection>,
+    ) -> Result<Route, String> {
+        let hello = Hello::decode(frame).map_err(|_| "the hello is malformed")?;
+        let node = self.check_sender(&hello)?;
+        if self.tls.is_some() && !tls::is_certified(session, &self.config, node) {
+            return Err(format!("the certificate is not that of {}", hello.from));
+        }
+        let kind = Kind::try_from(hello.kind).map_err(|_| "this kind of link is unknown")?;
+        let shard = hello.shard as usize;
+        let hosts = |node: usize| self.config.nodes[node].shards.contains(&shard);
+        if !hosts(self.me) {
+            return Err(format!("{} does not host shard {shard}", hello.to));
+        }
+        if node == self.me && kind != Kind::Transfer {
+            return Err(format!("two processes are named {}", hello.from));
+        }
+        if matches!(kind, Kind::Live | Kind::Bulk) && !hosts(node) {
+            return Err(format!("{} is not a peer in shard {shard}", hello.from));
+        }
+        Ok(Route { kind, shard, node })
+    }
+
+    fn check_sender(&self, hello: &Hello) -> Result<usize, String> {
+        let (cluster, name) = (&self.config.cluster, &self.config.nodes[self.me].name);
+        if !(VERSION_MIN..=VERSION).contains(&hello.version) {
+            return Err(format!(
+                "{name} speaks versions {VERSION_MIN} to {VERSION} of the peer protocol, not {}; \
+                 upgrade the older node",
+                hello.version
+            ));
+        }
+        if hello.cluster != *cluster {
+            return Err(format!(
+                "{name} belongs to cluster {cluster}, not {}; check the peer addresses",
+                hello.cluster.escape_debug()
+            ));
+        }
+        if hello.placement != self.placement {
+            return Err(format!(
+                "the cluster files of {name} and {} differ in their nodes, the order of those, \
+                 or their shards; use one file on all nodes",
+                hello.from.escape_debug()
+            ));
+        }
+        if hello.to != *name {
+            let to = hello.to.escape_debug();
+            return Err(format!("this is {name}, not {to}; check the peer addresses"));
+        }
+        let unknown = |_| format!("no node is named {}", hello.from.escape_debug());
+        self.config.node_index(&hello.from).map_err(unknown)
+    }
+
+    /// Whether `other` could take this one's place in a running node.
+    pub fn has_same_placement(&self, other: &Identity) -> bool {
+        (self.placement, &self.config.cluster) == (other.placement, &other.config.cluster)
+    }
+}
+
+/// A digest of all that decides node indexes, lanes and slots.
+fn placement(config: &Config) -> u64 {
+    let mut digest = Sha256::new();
+    for node in &config.nodes {
+        digest.update(format!("{}\n", node.name));
+    }
+    for shard in 0..config.shard_count() {
+        config.hosts(shard).iter().for_each(|node| digest.update(format!("{node} ")));
+        digest.update("\n");
+    }
+    u64::from_le_bytes(digest.finalize().as_chunks().0[0])
+}

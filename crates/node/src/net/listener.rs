@@ -1,0 +1,60 @@
+//! A listening socket that remembers its readiness, and outlasts a shortage of files.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+
+use mio::net::{TcpListener, TcpStream};
+use mio::{Interest, Registry, Token};
+use socket2::{Domain, Socket, Type};
+use tracing::warn;
+
+pub struct Listener {
+    socket: Option<TcpListener>,
+    is_ready: bool,
+    /// Connections wait that could not be accepted, and they will raise no further event.
+    is_failing: bool,
+}
+
+impl Listener {
+    pub fn bind(address: SocketAddr, registry: &Registry, token: Token) -> io::Result<Listener> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_nonblocking(true)?;
+        socket.bind(&address.into())?;
+        // The kernel caps this. Thousands of workers may reconnect at the same moment.
+        socket.listen(i32::from(u16::MAX))?;
+        let mut socket = TcpListener::from_std(socket.into());
+        registry.register(&mut socket, token, Interest::READABLE)?;
+        Ok(Listener { socket: Some(socket), is_ready: false, is_failing: false })
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.is_ready
+    }
+
+    pub fn handle_ready(&mut self) {
+        self.is_ready = true;
+    }
+
+    /// To be called now and then.
+    pub fn retry(&mut self) {
+        self.is_ready |= self.is_failing;
+    }
+
+    pub fn accept(&mut self) -> Option<(TcpStream, SocketAddr)> {
+        if !std::mem::take(&mut self.is_ready) {
+            return None;
+        }
+        let result = self.socket.as_ref()?.accept();
+        let failure = result.as_ref().err().filter(|error| error.kind() != ErrorKind::WouldBlock);
+        if let Some(error) = failure.filter(|_| !self.is_failing) {
+            warn!(%error, "cannot accept connections");
+        }
+        (self.is_ready, self.is_failing) = (result.is_ok(), failure.is_some());
+        result.ok()
+    }
+
+    pub fn close(&mut self) {
+        self.socket = None;
+    }
+}

@@ -1,0 +1,15 @@
+//! Bytes on the network: sockets, TLS, frames and the hello. Nothing here knows the protocols
+//! that the bytes carry.
+
+pub mod frame;
+pub mod hello;
+mod listener;
+mod resolve;
+mod socket;
+mod stream;
+pub mod tls;
+
+pub(crate) use listener::Listener;
+pub(crate) use resolve::Resolver;
+pub(crate) use socket::{ReadBuffer, Socket};
+pub use stream::{Stream, dial_transfer};

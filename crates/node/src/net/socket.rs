@@ -1,0 +1,286 @@
+//! A non-blocking TCP socket, with or without TLS, that remembers its own readiness.
+//!
+//! The poll is edge-triggered, so the usual way to drain a socket is to read until it refuses.
+//! That doubles the read calls of a request-and-reply client. A read that did not fill the buffer
+//! has drained the socket just as surely, and later bytes raise a new edge, so we stop there.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use socket2::{SockRef, TcpKeepalive};
+
+use super::Stream;
+
+const READ_BYTES: usize = 64 << 10;
+/// Encrypted at a time, which bounds what a stalled socket holds inside TLS.
+const SEAL_BYTES: usize = 48 << 10;
+
+/// One for the whole loop, so that an idle connection holds no read buffer.
+pub struct ReadBuffer {
+    wire: Box<[u8]>,
+    plain: Vec<u8>,
+}
+
+impl Default for ReadBuffer {
+    fn default() -> Self {
+        ReadBuffer { wire: vec![0; READ_BYTES].into(), plain: Vec::new() }
+    }
+}
+
+pub struct Socket {
+    stream: TcpStream,
+    tls: Option<Box<Session>>,
+    readable: bool,
+    writable: bool,
+    /// A FIN or an error waits behind the data, and will raise no further edge.
+    hung_up: bool,
+    ended: bool,
+    failed: bool,
+    /// Bytes that the caller has written.
+    written: u64,
+}
+
+struct Session {
+    connection: rustls::Connection,
+    wire_written: u64,
+    /// The latest point at which the kernel had every record.
+    flushed: Mark,
+    /// An earlier such point, kept until it is acknowledged, for a socket that never goes idle.
+    awaited: Mark,
+    acknowledged: u64,
+}
+
+/// One place in the output, counted before and after encryption.
+#[derive(Clone, Copy, Default)]
+struct Mark {
+    plain: u64,
+    wire: u64,
+}
+
+impl Socket {
+    pub fn new(stream: TcpStream, tls: Option<rustls::Connection>) -> io::Result<Socket> {
+        stream.set_nodelay(true)?;
+        // Frees the connections of hosts that vanished.
+        let keepalive = TcpKeepalive::new()
+            .with_time(Duration::from_secs(60))
+            .with_interval(Duration::from_secs(20))
+            .with_retries(9);
+        SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
+        let tls = tls.map(|connection| {
+            let (flushed, awaited) = Default::default();
+            Box::new(Session { connection, wire_written: 0, flushed, awaited, acknowledged: 0 })
+        });
+        Ok(Socket {
+            stream,
+            tls,
+            readable: false,
+            writable: false,
+            hung_up: false,
+            ended: false,
+            failed: false,
+            written: 0,
+        })
+    }
+
+    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut self.stream, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    pub fn handle_event(&mut self, event: &Event) {
+        self.failed |= event.is_error();
+        self.hung_up |= event.is_read_closed() || event.is_error();
+        self.readable |= event.is_readable() || self.hung_up;
+        self.writable |= event.is_writable();
+    }
+
+    pub fn is_readable(&self) -> bool {
+        self.readable && !self.ended
+    }
+
+    /// Also tells that a dialled socket has connected.
+    pub fn is_writable(&self) -> bool {
+        self.writable
+    }
+
+    /// The other end has closed its side, whether or not we have read up to there.
+    pub fn is_hung_up(&self) -> bool {
+        self.hung_up
+    }
+
+    /// Everything that the other end will ever send has been read.
+    pub fn has_ended(&self) -> bool {
+        self.ended
+    }
+
+    /// The connection was reset, or timed out.
+    pub fn has_failed(&self) -> bool {
+        self.failed
+    }
+
+    pub fn written(&self) -> u64 {
+        self.written
+    }
+
+    pub fn peer_address(&self) -> io::Result<SocketAddr> {
+        self.stream.peer_addr()
+    }
+
+    pub fn tls(&self) -> Option<&rustls::Connection> {
+        self.tls.as_ref().map(|session| &session.connection)
+    }
+
+    /// Reads once. The result may be empty, and more may follow while [`Self::is_readable`].
+    pub fn read<'a>(&mut self, buffer: &'a mut ReadBuffer) -> io::Result<&'a [u8]> {
+        let count = match self.stream.read(&mut buffer.wire) {
+            Ok(count) => count,
+            Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(&[]),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                self.readable = false;
+                return Ok(&[]);
+            }
+            Err(error) => {
+                self.failed = true;
+                return Err(error);
+            }
+        };
+        self.ended = count == 0;
+        self.readable = count == buffer.wire.len() || self.hung_up;
+        let Some(session) = &mut self.tls else { return Ok(&buffer.wire[..count]) };
+        buffer.plain.clear();
+        match session.open(&buffer.wire[..count], &mut buffer.plain) {
+            Ok(ended) => self.ended |= ended,
+            Err(error) => {
+                // The alert tells the other end why, if it can still be sent.
+                let _ = self.flush();
+                return Err(error);
+            }
+        }
+        Ok(&buffer.plain)
+    }
+
+    /// Writes once, and returns how much was taken.
+    pub fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.flush()?;
+        if !self.writable || bytes.is_empty() {
+            return Ok(0);
+        }
+        let count = match &mut self.tls {
+            Some(session) if session.connection.is_handshaking() => 0,
+            Some(session) => {
+                session.connection.writer().write(&bytes[..bytes.len().min(SEAL_BYTES)])?
+            }
+            None => {
+                let result = self.stream.write(bytes);
+                self.judge_write(result)?
+            }
+        };
+        self.written += count as u64;
+        self.flush()?;
+        Ok(count)
+    }
+
+    /// TLS holds records that the kernel has not taken.
+    pub fn has_unflushed(&self) -> bool {
+        self.tls().is_some_and(|connection| connection.wants_write())
+    }
+
+    pub fn is_handshaking(&self) -> bool {
+        self.tls().is_some_and(|connection| connection.is_handshaking())
+    }
+
+    pub fn flush(&mut self) -> io::Result<()> {
+        while self.writable && self.has_unflushed() {
+            let session = self.tls.as_mut().expect("only TLS holds output");
+            let result = session.connection.write_tls(&mut self.stream);
+            session.wire_written += result.as_ref().map_or(0, |&count| count as u64);
+            self.judge_write(result)?;
+        }
+        if let Some(session) = &mut self.tls
+            && !session.connection.wants_write()
+        {
+            session.flushed = Mark { plain: self.written, wire: session.wire_written };
+        }
+        Ok(())
+    }
+
+    fn judge_write(&mut self, result: io::Result<usize>) -> io::Result<usize> {
+        match result {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            Err(_) => {
+                self.failed = true;
+                return result;
+            }
+            Ok(_) => return result,
+        }
+        Ok(0)
+    }
+
+    /// How many of the written bytes the other host's kernel has acknowledged, at least.
+    pub fn acknowledged(&mut self) -> io::Result<u64> {
+        let unacknowledged = unacknowledged_bytes(&self.stream)?;
+        let Some(session) = &mut self.tls else {
+            return Ok(self.written.saturating_sub(unacknowledged));
+        };
+        // Part of a record is of no use to the client, so only whole flushes count.
+        let wire = session.wire_written.saturating_sub(unacknowledged);
+        for mark in [session.awaited, session.flushed] {
+            if mark.wire <= wire {
+                session.acknowledged = mark.plain;
+                session.awaited = session.flushed;
+            }
+        }
+        Ok(session.acknowledged)
+    }
+
+    /// Closes after what the kernel holds has been sent.
+    pub fn close(mut self) {
+        if let Some(session) = &mut self.tls {
+            session.connection.send_close_notify();
+            let _ = self.flush();
+        }
+    }
+
+    /// Closes with a reset, so that the kernel sends none of the stale bytes that it holds.
+    pub fn abort(self) {
+        let _ = SockRef::from(&self.stream).set_linger(Some(Duration::ZERO));
+    }
+
+    /// Takes the socket off the loop, for a thread of its own.
+    pub fn into_blocking(mut self, registry: &Registry) -> io::Result<Stream> {
+        registry.deregister(&mut self.stream)?;
+        Stream::new(self.stream.into(), self.tls.map(|session| session.connection))
+    }
+}
+
+impl Session {
+    /// Decrypts all that it can, so that no input hides from the poll. True at the end of input.
+    fn open(&mut self, mut wire: &[u8], plain: &mut Vec<u8>) -> io::Result<bool> {
+        while !wire.is_empty() {
+            self.connection.read_tls(&mut wire)?;
+            let state = self.connection.process_new_packets().map_err(io::Error::other)?;
+            let start = plain.len();
+            plain.resize(start + state.plaintext_bytes_to_read(), 0);
+            self.connection.reader().read_exact(&mut plain[start..])?;
+            if state.peer_has_closed() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+#[allow(unsafe_code, reason = "no safe wrapper offers this ioctl")]
+fn unacknowledged_bytes(stream: &TcpStream) -> io::Result<u64> {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the descriptor is open, and SIOCOUTQ (the same request as TIOCOUTQ) writes one int.
+    if unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ, &mut bytes) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    u64::try_from(bytes).map_err(io::Error::other)
+}

@@ -1,0 +1,89 @@
+//! A blocking link, for work that has a thread to itself: transfers and backups.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use prost::Message;
+use rustls::Connection;
+
+use super::frame::{self, Decoder};
+use super::hello::{Answer, HELLO_BYTES_MAX, Identity, Kind, Route};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const IO_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Stream {
+    socket: TcpStream,
+    tls: Option<Connection>,
+}
+
+/// Opens a transfer link to `node`'s replica of `shard`, in the name of `identity`.
+pub fn dial_transfer(identity: &Identity, node: usize, shard: usize) -> io::Result<Stream> {
+    let address = identity.config.dial_address(identity.me, node).resolve()?;
+    let socket = TcpStream::connect_timeout(&address, CONNECT_TIMEOUT)?;
+    let tls = identity.tls.as_ref().map(|tls| tls.dial(&identity.config, node)).transpose()?;
+    let mut stream = Stream::new(socket, tls)?;
+
+    let hello = identity.hello(Route { kind: Kind::Transfer, shard, node });
+    stream.write_frame(&hello.encode_to_vec())?;
+    let mut decoder = Decoder::default();
+    loop {
+        // A byte at a time, so as to take nothing that follows the answer.
+        let mut byte = [0];
+        stream.read_exact(&mut byte)?;
+        let frame = decoder.next(&mut &byte[..], HELLO_BYTES_MAX).map_err(io::Error::other)?;
+        if let Some(frame) = frame {
+            Answer::check(&frame).map_err(|why| io::Error::new(ErrorKind::InvalidData, why))?;
+            return Ok(stream);
+        }
+    }
+}
+
+impl Stream {
+    pub(super) fn new(socket: TcpStream, tls: Option<Connection>) -> io::Result<Stream> {
+        socket.set_nonblocking(false)?;
+        socket.set_nodelay(true)?;
+        socket.set_read_timeout(Some(IO_TIMEOUT))?;
+        socket.set_write_timeout(Some(IO_TIMEOUT))?;
+        Ok(Stream { socket, tls })
+    }
+
+    fn write_frame(&mut self, body: &[u8]) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        frame::encode(&mut bytes, |out| out.extend_from_slice(body));
+        self.write_all(&bytes)?;
+        self.flush()
+    }
+
+    fn with<T>(&mut self, action: impl FnOnce(&mut dyn Duplex) -> T) -> T {
+        match &mut self.tls {
+            None => action(&mut self.socket),
+            Some(Connection::Client(tls)) => {
+                action(&mut rustls::Stream::new(tls, &mut self.socket))
+            }
+            Some(Connection::Server(tls)) => {
+                action(&mut rustls::Stream::new(tls, &mut self.socket))
+            }
+        }
+    }
+}
+
+trait Duplex: Read + Write {}
+impl<T: Read + Write> Duplex for T {}
+
+impl Read for Stream {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.with(|stream| stream.read(buffer))
+    }
+}
+
+impl Write for Stream {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.with(|stream| stream.write(bytes))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.with(|stream| stream.flush())
+    }
+}

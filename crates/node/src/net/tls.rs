@@ -1,0 +1,133 @@
+//! TLS for clients, and mutual TLS between nodes.
+//!
+//! Each node's certificate carries the name `NODE.CLUSTER.waybill`. The dialler demands the name
+//! of the node that it meant to reach, and the other end demands the name that the hello claims.
+//! So a certificate of another cluster is useless even if one authority signed both, and one node
+//! cannot vote as another.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use cluster::Config;
+use rustls::client::verify_server_name;
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::version::TLS13;
+use rustls::{
+    ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection,
+};
+
+type Chain = Vec<CertificateDer<'static>>;
+
+pub struct PeerTls {
+    dialling: Arc<ClientConfig>,
+    accepting: Arc<ServerConfig>,
+}
+
+pub struct ClientTls(Arc<ServerConfig>);
+
+impl PeerTls {
+    pub fn load(config: &Config, me: usize) -> Result<Option<PeerTls>> {
+        let Some(folder) = &config.security.certificates else { return Ok(None) };
+        let name = &config.nodes[me].name;
+        let mut roots = RootCertStore::empty();
+        for certificate in read_chain(&folder.join("ca.pem"))? {
+            roots.add(certificate).context("ca.pem holds no usable authority")?;
+        }
+        let roots = Arc::new(roots);
+        let (chain, key) = read_pair(folder, name)?;
+        ensure!(
+            names(&chain[0], config, me),
+            "{name}.pem in {} is not for {}; issue one with `waybill certify`",
+            folder.display(),
+            config.certified_name(me)
+        );
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider()).build()?;
+        let mut accepting = ServerConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(chain.clone(), key.clone_key())
+            .with_context(|| format!("{name}.key does not fit {name}.pem"))?;
+        // No resumption: every link proves itself against the certificates of the moment.
+        accepting.send_tls13_tickets = 0;
+        let dialling = ClientConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(chain, key)?;
+        Ok(Some(PeerTls { dialling: Arc::new(dialling), accepting: Arc::new(accepting) }))
+    }
+
+    pub fn dial(&self, config: &Config, node: usize) -> io::Result<Connection> {
+        let name = ServerName::try_from(config.certified_name(node)).map_err(io::Error::other)?;
+        Ok(ClientConnection::new(self.dialling.clone(), name).map_err(io::Error::other)?.into())
+    }
+
+    pub fn accept(&self) -> io::Result<Connection> {
+        Ok(ServerConnection::new(self.accepting.clone()).map_err(io::Error::other)?.into())
+    }
+}
+
+impl ClientTls {
+    /// Clients see `NODE.client.pem` if there is one, such as from a public authority, and
+    /// otherwise the node's own certificate.
+    pub fn load(config: &Config, me: usize) -> Result<Option<ClientTls>> {
+        let security = &config.security;
+        let Some(folder) = security.certificates.as_ref().filter(|_| security.client_tls) else {
+            return Ok(None);
+        };
+        let name = &config.nodes[me].name;
+        let has_own = folder.join(format!("{name}.client.pem")).exists();
+        let stem = if has_own { format!("{name}.client") } else { name.clone() };
+        let (chain, key) = read_pair(folder, &stem)?;
+        let server = ServerConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(chain, key)
+            .with_context(|| format!("{stem}.key does not fit {stem}.pem"))?;
+        Ok(Some(ClientTls(Arc::new(server))))
+    }
+
+    pub fn accept(&self) -> io::Result<Connection> {
+        Ok(ServerConnection::new(self.0.clone()).map_err(io::Error::other)?.into())
+    }
+}
+
+/// Whether the other end of `session` proved to be `node`.
+pub fn is_certified(session: Option<&Connection>, config: &Config, node: usize) -> bool {
+    let certificate = session.and_then(|session| session.peer_certificates()?.first());
+    certificate.is_some_and(|certificate| names(certificate, config, node))
+}
+
+fn names(certificate: &CertificateDer, config: &Config, node: usize) -> bool {
+    let name = ServerName::try_from(config.certified_name(node));
+    match (ParsedCertificate::try_from(certificate), name) {
+        (Ok(certificate), Ok(name)) => verify_server_name(&certificate, &name).is_ok(),
+        _ => false,
+    }
+}
+
+#[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds in seconds")]
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(ring::default_provider())
+}
+
+fn read_pair(folder: &Path, stem: &str) -> Result<(Chain, PrivateKeyDer<'static>)> {
+    let chain = read_chain(&folder.join(format!("{stem}.pem")))?;
+    let path = folder.join(format!("{stem}.key"));
+    let key = PrivateKeyDer::from_pem_file(&path)
+        .with_context(|| format!("cannot read the private key {}", path.display()))?;
+    Ok((chain, key))
+}
+
+fn read_chain(path: &Path) -> Result<Chain> {
+    let chain: Chain = CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read the certificate {}", path.display()))?;
+    ensure!(!chain.is_empty(), "{} holds no certificate", path.display());
+    Ok(chain)
+}

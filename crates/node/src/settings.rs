@@ -1,0 +1,29 @@
+//! From the cluster file to the settings of each state machine.
+
+use cluster::{Config, slots_of};
+
+pub fn gateway(config: &Config, me: usize) -> gateway::Config {
+    let mut gateway = gateway::Config::new(me, config.nodes[me].name.clone(), config.routes(me));
+    gateway.limits.max_bulk_bytes = config.limits.max_value;
+    gateway.limits.max_request_bytes = config.limits.max_request;
+    gateway.requires_login = !config.users.is_empty();
+    gateway
+}
+
+pub fn replica(config: &Config, shard: usize, lane: usize) -> replica::Config {
+    let mut replica = replica::Config::new(lane, slots_of(shard, config.shard_count()));
+    replica.max_memory = config.limits.max_memory;
+    replica
+}
+
+pub fn order(config: &Config, shard: usize, lane: usize) -> order::Config {
+    let hosts = config.hosts(shard);
+    let mut order = order::Config::new(lane, hosts.len(), rand::random());
+    order.address = crc32fast::hash(config.nodes[hosts[lane]].peer.as_str().as_bytes()).into();
+    if let Some(interval) = config.tuning.beat_interval {
+        (order.idle_beat, order.active_beat) = (interval, order.active_beat.min(interval));
+    }
+    order.patience = config.tuning.suspect_after.unwrap_or(order.patience);
+    order.retained_bytes = config.tuning.retain_for_peers.unwrap_or(order.retained_bytes);
+    order
+}

@@ -1,0 +1,193 @@
+//! From a cluster file to the first turn of the loop, and the signals that come after.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, RwLock, mpsc};
+use std::{process, thread};
+
+use anyhow::{Context, Result, ensure};
+use cluster::{Address, Config};
+use gateway::Gateway;
+use mio::{Poll, Waker};
+use replica::Replica;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use tracing::{error, info, warn};
+
+use crate::clients::Clients;
+use crate::clock::Clock;
+use crate::event_loop::{Command, EventLoop, Phase};
+use crate::hosted::Hosted;
+use crate::links::mesh::Mesh;
+use crate::links::{Links, STRANGERS_MAX};
+use crate::net::hello::Identity;
+use crate::net::tls::ClientTls;
+use crate::net::{Listener, dial_transfer};
+use crate::passwords::Passwords;
+use crate::settings;
+use crate::source::Source;
+use crate::storage::{DataFolder, Hooks, Storage};
+
+type Wake = Arc<dyn Fn() + Send + Sync>;
+
+/// Runs the node until it has left on SIGTERM, or cannot go on.
+pub fn run(path: &Path, name: &str) -> Result<()> {
+    // First, so that a SIGHUP during recovery does not kill the process.
+    let signals = Signals::new([SIGHUP])?;
+    let (identity, client_tls) = load(path, name)?;
+    let identity = Arc::new(identity);
+    let Identity { config, me, .. } = &*identity;
+    let node = &config.nodes[*me];
+    let (client_address, peer_address) = listen_addresses(config, *me)?;
+    let client_limit = fit_clients_to_files(config, *me)?;
+    let folder = DataFolder::open(config, name)?;
+
+    let (clock, poll) = (Clock::start(), Poll::new()?);
+    let waker = Waker::new(poll.registry(), Source::Wake.token())?;
+    let wake: Wake = Arc::new(move || waker.wake().expect("the poll outlives every thread"));
+    let passwords = Passwords::new(&config.users, wake.clone())?;
+    let shared_identity = Arc::new(RwLock::new(identity.clone()));
+    let hooks = storage_hooks(clock, wake.clone(), shared_identity.clone());
+    let hosted = node.shards.iter().map(|&shard| recover(&identity, &folder, shard, hooks.clone()));
+    let hosted = hosted.collect::<Result<_>>()?;
+
+    // Only now: during a long recovery a refused connection sends everyone elsewhere at once.
+    let listen = |address: SocketAddr, source: Source| {
+        Listener::bind(address, poll.registry(), source.token())
+            .with_context(|| format!("cannot listen on {address}"))
+    };
+    let mut event_loop = EventLoop {
+        client_listener: listen(client_address, Source::ClientListener)?,
+        peer_listener: listen(peer_address, Source::PeerListener)?,
+        commands: watch_signals(signals, path.into(), identity.clone(), wake)?,
+        gateway: Gateway::new(settings::gateway(config, *me), rand::random()),
+        clients: Clients::new(clock, poll.registry().try_clone()?, client_tls, client_limit),
+        links: Links::new(identity.clone(), poll.registry().try_clone()?),
+        mesh: Mesh::new(config, *me),
+        identity: identity.clone(),
+        replica_links: Default::default(),
+        phase: Phase::Serving,
+        clock,
+        poll,
+        shared_identity,
+        passwords,
+        hosted,
+    };
+    let (cluster, shards, tls) = (&config.cluster, &node.shards, identity.tls.is_some());
+    info!(name, cluster, ?shards, %client_address, %peer_address, tls, "listening");
+    let outcome = event_loop.run();
+    // Freeing gigabytes key by key would only delay the exit. The folder stays locked until then,
+    // since the storage threads still run.
+    std::mem::forget((event_loop, folder));
+    outcome.inspect(|()| info!("left"))
+}
+
+fn load(path: &Path, name: &str) -> Result<(Identity, Option<ClientTls>)> {
+    let config = Config::load(path)?;
+    let me = config.node_index(name)?;
+    let client_tls = ClientTls::load(&config, me)?;
+    Ok((Identity::new(config, me)?, client_tls))
+}
+
+/// The client and peer addresses, if it is safe to listen on them.
+fn listen_addresses(config: &Config, me: usize) -> Result<(SocketAddr, SocketAddr)> {
+    let resolve =
+        |address: &Address| address.resolve().with_context(|| format!("cannot resolve {address}"));
+    let (client, peer) = (resolve(&config.nodes[me].client)?, resolve(&config.nodes[me].peer)?);
+    let is_trusting = config.security.trust_everyone_on_the_network;
+    let otherwise = "or set trust_everyone_on_the_network = true under [security]";
+    ensure!(
+        is_trusting || client.ip().is_loopback() || !config.users.is_empty(),
+        "anyone who can reach {client} could read and change all data; add a [[user]], {otherwise}"
+    );
+    ensure!(
+        is_trusting || peer.ip().is_loopback() || config.security.certificates.is_some(),
+        "anyone who can reach {peer} could pose as a node; set `certificates` under [security] \
+         (`waybill init` makes them), {otherwise}"
+    );
+    Ok((client, peer))
+}
+
+/// Raises the file limit, and returns how many clients fit beside all that the node itself needs.
+fn fit_clients_to_files(config: &Config, me: usize) -> Result<usize> {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let raised = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).is_ok();
+    let files = if raised { maximum } else { current }.map_or(usize::MAX, |files| files as usize);
+
+    let outgoing: usize = (0..config.shard_count()).map(|shard| config.hosts(shard).len()).sum();
+    let for_each_replica = config.nodes.len() + 64;
+    let reserve = 64 + STRANGERS_MAX + outgoing + config.nodes[me].shards.len() * for_each_replica;
+    ensure!(files > reserve, "this process may open {files} files, and needs over {reserve}");
+    let limit = config.limits.max_clients.min(files - reserve);
+    if limit < config.limits.max_clients {
+        warn!(files, "the open-file limit leaves room for only {limit} clients");
+    }
+    Ok(limit)
+}
+
+fn storage_hooks(clock: Clock, wake: Wake, identity: Arc<RwLock<Arc<Identity>>>) -> Hooks {
+    Hooks {
+        now: Arc::new(move || clock.now()),
+        wake,
+        dial: Arc::new(move |shard, lane| {
+            let identity = identity.read().expect("no holder panics").clone();
+            Ok(Box::new(dial_transfer(&identity, identity.config.hosts(shard)[lane], shard)?))
+        }),
+    }
+}
+
+fn recover(identity: &Identity, folder: &DataFolder, shard: usize, hooks: Hooks) -> Result<Hosted> {
+    let Identity { config, me, .. } = identity;
+    let lane = config.lane_of(shard, *me).expect("the node hosts this shard");
+    let (storage, order, saved) =
+        Storage::open(folder, shard, settings::order(config, shard, lane), hooks)?;
+    let replica = Replica::new(settings::replica(config, shard, lane), order, saved);
+    Ok(Hosted::new(shard, config.hosts(shard), lane, replica, storage))
+}
+
+/// SIGTERM and SIGINT leave, and a second one exits at once. SIGHUP reloads the cluster file.
+fn watch_signals(
+    mut signals: Signals,
+    path: PathBuf,
+    running: Arc<Identity>,
+    wake: Wake,
+) -> io::Result<mpsc::Receiver<Command>> {
+    signals.add_signal(SIGTERM)?;
+    signals.add_signal(SIGINT)?;
+    let (sender, commands) = mpsc::channel();
+    thread::Builder::new().name("signals".into()).spawn(move || {
+        let mut is_leaving = false;
+        for signal in signals.forever() {
+            let command = match signal {
+                SIGHUP => reload(&path, &running),
+                _ if is_leaving => process::exit(128 + signal),
+                _ => Ok(Command::Leave),
+            };
+            is_leaving |= signal != SIGHUP;
+            match command {
+                Ok(command) => drop(sender.send(command)),
+                Err(error) => error!("the cluster file was not reloaded: {error:#}"),
+            }
+            wake();
+        }
+    })?;
+    Ok(commands)
+}
+
+fn reload(path: &Path, running: &Identity) -> Result<Command> {
+    let before = &running.config.nodes[running.me];
+    let (identity, client_tls) = load(path, &before.name)?;
+    let (old, new) = (&running.config, &identity.config);
+    ensure!(running.has_same_placement(&identity), "its nodes or shards differ from those in use");
+    ensure!(new.nodes[identity.me] == *before, "this node's own table changed; restart it instead");
+    ensure!(
+        new.security == old.security && new.users.is_empty() == old.users.is_empty(),
+        "turning TLS or passwords on or off takes a restart"
+    );
+    if (&new.limits, &new.tuning, &new.storage) != (&old.limits, &old.tuning, &old.storage) {
+        warn!("changed limits, tuning and storage settings take effect at the next start");
+    }
+    Ok(Command::Reload(Box::new(identity), client_tls))
+}

@@ -1,0 +1,119 @@
+//! `waybill init`, `certify` and `hash-password`: the files that a real cluster starts from.
+
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use node::init::{self, Login, Plan};
+
+#[derive(clap::Args)]
+pub struct Init {
+    /// The folder to write cluster.toml and certs/ into
+    #[arg(long, value_name = "DIR")]
+    dir: PathBuf,
+    /// The cluster's name. A random suffix is added, so that no two clusters share an id
+    #[arg(long, value_name = "NAME", default_value = "waybill")]
+    cluster: String,
+    /// A region and its hosts, once for each region. A host that is named twice gets two nodes
+    #[arg(long, value_name = "NAME=HOST,HOST,...", required = true, value_parser = region)]
+    region: Vec<(String, Vec<String>)>,
+    /// By default one for each host of the largest region. It cannot be changed later
+    #[arg(long, value_name = "N")]
+    shards: Option<usize>,
+    /// The round trip between two regions, from which nodes know their nearest neighbours
+    #[arg(long, value_name = "A,B=MS", value_parser = round_trip)]
+    rtt: Vec<(String, String, u32)>,
+    /// The client port. The next two are for other nodes and for HTTP
+    #[arg(long, default_value_t = 6379)]
+    port: u16,
+    /// Each node keeps its data in a folder of its own name under this one
+    #[arg(long, value_name = "DIR", default_value = "/var/lib/waybill")]
+    data: PathBuf,
+    /// Another name by which clients reach the nodes, such as a balancer's
+    #[arg(long, value_name = "HOST")]
+    client_name: Vec<String>,
+}
+
+#[derive(clap::Args)]
+pub struct Certify {
+    /// The cluster file, whose certificate folder must hold ca.key
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    #[arg(long, value_name = "NODE")]
+    name: String,
+    /// Another name by which clients reach the node, such as a balancer's
+    #[arg(long, value_name = "HOST")]
+    client_name: Vec<String>,
+}
+
+#[derive(clap::Args)]
+pub struct Form {
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    #[arg(long, value_name = "NODE")]
+    name: String,
+}
+
+impl Form {
+    pub fn run(self) -> Result<()> {
+        node::storage::form(&cluster::Config::load(&self.config)?, &self.name)
+    }
+}
+
+fn region(text: &str) -> Result<(String, Vec<String>)> {
+    let (name, hosts) = text.split_once('=').context("write it as eu=10.1.0.5,10.1.0.6")?;
+    Ok((name.into(), hosts.split(',').map(String::from).collect()))
+}
+
+fn round_trip(text: &str) -> Result<(String, String, u32)> {
+    let parts = text.split_once('=').and_then(|(pair, ms)| Some((pair.split_once(',')?, ms)));
+    let ((from, to), ms) = parts.context("write it as us-east,eu=80")?;
+    Ok((from.into(), to.into(), ms.parse()?))
+}
+
+impl Init {
+    pub fn run(self) -> Result<()> {
+        let plan = Plan {
+            cluster: self.cluster,
+            regions: self.region,
+            shards: self.shards,
+            round_trips: self.rtt,
+            port: self.port,
+            data: self.data,
+            client_names: self.client_name,
+        };
+        let (config, logins) = init::write(&plan, &self.dir)?;
+        let (nodes, shards, dir) = (config.nodes.len(), config.shard_count(), self.dir.display());
+        println!("Wrote {dir}/cluster.toml and {dir}/certs/: {nodes} nodes, {shards} shard(s).");
+        println!("\nThese passwords are stored nowhere, so keep them now:");
+        for Login { name, role, password } in logins {
+            println!("  {name:<8}{role:<12}{password}");
+        }
+        println!("\nGive each host cluster.toml, certs/ca.pem, and its own NODE.pem and NODE.key.");
+        println!("Keep certs/ca.key off the hosts. Then on each, for example on the first:");
+        let name = &config.nodes[0].name;
+        println!("  waybill form --config cluster.toml --name {name}    # once, for a new cluster");
+        println!("  waybill node --config cluster.toml --name {name}");
+        Ok(())
+    }
+}
+
+impl Certify {
+    pub fn run(self) -> Result<()> {
+        let config = cluster::Config::load(&self.config)?;
+        node::certificates::issue(&config, config.node_index(&self.name)?, &self.client_name)?;
+        println!("Wrote {0}.pem and {0}.key.", self.name);
+        Ok(())
+    }
+}
+
+/// The password comes on standard input, so that it shows in no process list or shell history.
+pub fn hash_password() -> Result<()> {
+    let password = match io::stdin().is_terminal() {
+        true => rpassword::prompt_password("Password: ")?,
+        false => io::stdin().lines().next().transpose()?.unwrap_or_default(),
+    };
+    ensure!(!password.is_empty(), "the password is empty");
+    println!("{}", node::hash_password(password.as_bytes())?);
+    Ok(())
+}

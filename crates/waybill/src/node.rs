@@ -1,0 +1,53 @@
+//! `waybill node`: one process of a cluster.
+
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::ValueEnum;
+use tracing::Level;
+
+/// Tells a supervisor that starting the node again would do harm.
+const RETIRED: u8 = 3;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster file. SIGHUP reloads its addresses, users and certificates
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Which of the file's nodes this is
+    #[arg(long, value_name = "NODE")]
+    name: String,
+    /// error, warn, info or debug
+    #[arg(long, value_name = "LEVEL", default_value = "info")]
+    log_level: Level,
+    #[arg(long, value_name = "FORMAT", default_value = "text")]
+    log_format: Format,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Format {
+    Text,
+    Json,
+}
+
+impl Args {
+    pub fn run(self) -> ExitCode {
+        let (writer, _flush_on_exit) =
+            tracing_appender::non_blocking::NonBlockingBuilder::default()
+                // A full disk or a stuck pipe must cost log lines, never beats.
+                .lossy(true)
+                .buffered_lines_limit(4096)
+                .thread_name("log")
+                .finish(io::stderr());
+        let log = tracing_subscriber::fmt().with_writer(writer).with_target(false);
+        let log = log.with_max_level(self.log_level).with_ansi(io::stderr().is_terminal());
+        match self.log_format {
+            Format::Text => log.init(),
+            Format::Json => log.json().flatten_event(true).init(),
+        }
+        let Err(error) = node::run(&self.config, &self.name) else { return ExitCode::SUCCESS };
+        tracing::error!("{error:#}");
+        if error.is::<node::Retired>() { RETIRED.into() } else { ExitCode::FAILURE }
+    }
+}
