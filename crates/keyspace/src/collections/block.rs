@@ -8,8 +8,9 @@ use super::framing::{self, LONG, long_length, prefix_size};
 use std::ops::Range;
 use triomphe::Arc;
 
-/// With its reference count, a full block is exactly one size class of the allocator.
-pub const BLOCK_BYTES: usize = if cfg!(test) { 600 } else { (16 << 10) - 8 };
+/// With its reference count, a full block is exactly one size class of the allocator. Twice this
+/// would be a "large" allocation, which jemalloc pads with a whole page.
+pub const BLOCK_BYTES: usize = if cfg!(test) { 600 } else { (8 << 10) - 8 };
 
 #[derive(Clone)]
 pub struct Block {

@@ -1,7 +1,7 @@
 //! A list: items packed in blocks, and blocks gathered in groups.
 //!
 //! Packing saves an allocation for each item. Grouping bounds what the first write after a
-//! snapshot copies: the row of groups and one group, a few hundred pointers each for 2 GB of items.
+//! snapshot copies: the row of groups and one group, about a thousand pointers for 2 GB of items.
 
 use super::End;
 use super::block::{BLOCK_BYTES, Block, framed_size};
@@ -52,7 +52,10 @@ impl List {
     #[inline]
     pub fn push(&mut self, end: End, item: &[u8]) {
         if !self.edge(end).is_some_and(|at| self.block_mut(at).try_push(end, item)) {
-            self.push_block(end, Block::new(item, BLOCK_BYTES.min(self.size / 2), end));
+            // A short list gets a short block, and a large item one of its own.
+            let roomy = item.len() < BLOCK_BYTES / 4;
+            let capacity = if roomy { BLOCK_BYTES.min(self.size / 2) } else { 0 };
+            self.push_block(end, Block::new(item, capacity, end));
         }
         self.len += 1;
         self.size += framed_size(item);
@@ -207,13 +210,13 @@ impl List {
     }
 
     fn push_block(&mut self, end: End, block: Block) {
-        let Some(at) = self.edge(end) else { return self.groups.push([block].into()) };
+        let Some(at) = self.edge(end) else { return self.groups.push(group_of(block)) };
         self.block_mut(at).shrink();
         let past = usize::from(end == End::Right);
         if self.groups[at.group].len() < GROUP_BLOCKS_MAX {
             self.groups[at.group].insert(at.block + past, block);
         } else {
-            self.groups.insert(at.group + past, [block].into());
+            self.groups.insert(at.group + past, group_of(block));
         }
     }
 
@@ -240,6 +243,13 @@ impl List {
             self.groups.insert(at.group + 1, upper);
         }
     }
+}
+
+/// With no spare room, since most lists never need a second block.
+fn group_of(block: Block) -> EcoVec<Block> {
+    let mut group = EcoVec::with_capacity(1);
+    group.push(block);
+    group
 }
 
 #[cfg(test)]
