@@ -7,6 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use resp::Reply;
 
+use crate::tls::{Authority, Transport};
+
 const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Credentials for a server that asks for them.
@@ -18,6 +20,9 @@ pub struct Login {
     /// The password to log in with
     #[arg(long, env = "WAYBILL_PASSWORD", hide_env_values = true)]
     pub password: Option<String>,
+    /// Speak TLS, and trust this authority
+    #[arg(long, value_name = "FILE", value_parser = |path: &str| Authority::load(path.as_ref()))]
+    pub cacert: Option<Authority>,
 }
 
 impl Login {
@@ -28,7 +33,7 @@ impl Login {
 }
 
 pub struct Client {
-    socket: TcpStream,
+    socket: Transport<TcpStream>,
     input: Vec<u8>,
     parsed: usize,
     output: Vec<u8>,
@@ -43,6 +48,7 @@ impl Client {
         let socket = TcpStream::connect_timeout(&addr, TIMEOUT)
             .with_context(|| format!("cannot connect to {addr}"))?;
         socket.set_nodelay(true)?;
+        let socket = Transport::new(socket, addr, login.cacert.as_ref())?;
         let mut client = Client { socket, input: Vec::new(), parsed: 0, output: Vec::new() };
         client.set_timeout(TIMEOUT)?;
         if let Some(auth) = login.command()
@@ -54,8 +60,8 @@ impl Client {
     }
 
     pub fn set_timeout(&mut self, timeout: Duration) -> Result<()> {
-        self.socket.set_read_timeout(Some(timeout))?;
-        Ok(self.socket.set_write_timeout(Some(timeout))?)
+        self.socket.socket.set_read_timeout(Some(timeout))?;
+        Ok(self.socket.socket.set_write_timeout(Some(timeout))?)
     }
 
     /// Sends one command and waits for its reply. An error reply is a reply, not an `Err`.
@@ -71,6 +77,7 @@ impl Client {
 
     pub fn flush(&mut self) -> Result<()> {
         self.socket.write_all(&self.output)?;
+        self.socket.flush()?;
         self.output.clear();
         Ok(())
     }

@@ -4,7 +4,7 @@
 //! - [`proxy`] is the wide-area network between those regions.
 //! - [`bench`] puts load on any Redis-protocol server, and checks every answer.
 //!
-//! Nothing here links the server: nodes are child processes, reached through their sockets.
+//! Nodes are child processes, reached only through their sockets.
 
 pub mod bench;
 mod client;
@@ -12,6 +12,8 @@ pub mod local;
 mod nodes;
 pub mod proxy;
 pub mod system;
+mod tls;
 
 pub use client::{Client, Login};
 pub use nodes::{Node, read_nodes};
+pub use tls::Authority;

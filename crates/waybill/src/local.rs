@@ -62,6 +62,9 @@ pub struct Up {
     /// Return once every node takes writes, and leave the cluster running
     #[arg(long)]
     detach: bool,
+    /// Use TLS between nodes and for clients, under a new authority in DIR/certs
+    #[arg(long, conflicts_with = "redis")]
+    tls: bool,
     /// A line to add to the cluster file, such as 'limits.max_memory = "1 GiB"'; may be repeated
     #[arg(long, value_name = "LINE")]
     set: Vec<String>,
@@ -98,8 +101,10 @@ impl Up {
         let cluster = Cluster::up(&options)?;
         let count = REGIONS.len() * cluster.shards();
         println!("{count} nodes take writes, after {:.1?}.", began.elapsed());
+        let tls = format!(" --tls --cacert {}", cluster.authority_path().display());
+        let tls = if options.tls { &tls } else { "" };
         for region in REGIONS {
-            println!("  {region:8} redis-cli -p {}", cluster.addr(region)?.port());
+            println!("  {region:8} redis-cli -p {}{tls}", cluster.addr(region)?.port());
         }
         if options.server == Server::Waybill {
             println!("Live page: http://{}", cluster.http_addr("all")?);
@@ -135,6 +140,7 @@ impl Up {
             rtt: self.rtt,
             jitter_ms: self.jitter,
             settings,
+            tls: self.tls,
             login: self.login,
             detach: self.detach,
             interrupt: Interrupt::on_signals()?,

@@ -8,6 +8,7 @@ use mio::net::TcpStream;
 use resp::Reply;
 
 use super::tally::Micros;
+use crate::tls::{Authority, Transport};
 
 /// Beyond these a connection counts as stuck, and further requests as unsent.
 const OUTPUT_BYTES_MAX: usize = 32 << 20;
@@ -18,6 +19,7 @@ const REFUSALS: [&str; 6] = ["TRYAGAIN", "OOM", "LOADING", "READONLY", "NOREPLIC
 /// Where a connection goes, and what it says first.
 pub(super) struct Endpoint {
     pub addr: SocketAddr,
+    pub authority: Option<Authority>,
     pub region: usize,
     pub greeting: Vec<Vec<String>>,
 }
@@ -55,7 +57,7 @@ enum Awaited<Op> {
 
 pub(super) struct Connection<Op> {
     pub endpoint: Endpoint,
-    socket: Option<TcpStream>,
+    socket: Option<Transport<TcpStream>>,
     greetings_left: usize,
     output: Vec<u8>,
     written: usize,
@@ -109,7 +111,7 @@ impl<Op> Connection<Op> {
         !self.output.is_empty()
     }
 
-    pub fn open(&mut self, socket: TcpStream) {
+    pub fn open(&mut self, socket: Transport<TcpStream>) {
         self.socket = Some(socket);
         self.greetings_left = self.endpoint.greeting.len();
         for command in &self.endpoint.greeting {
@@ -163,6 +165,7 @@ impl<Op> Connection<Op> {
                 Err(error) => return Err(error),
             }
         }
+        socket.flush()?;
         if 2 * self.written >= self.output.len() {
             self.output.drain(..std::mem::take(&mut self.written));
         }
@@ -184,6 +187,7 @@ impl<Op> Connection<Op> {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 Err(error) => return Err(error),
             };
+            let is_drained = count < buffer.len() && !hung_up && socket.is_plain();
             let mut held = std::mem::take(&mut self.input);
             if held.is_empty() {
                 let parsed = self.parse(&buffer[..count], answers)?;
@@ -193,7 +197,7 @@ impl<Op> Connection<Op> {
                 let parsed = self.parse(&held, answers)?;
                 self.input = if parsed == 0 { held } else { held[parsed..].to_vec() };
             }
-            if count < buffer.len() && !hung_up {
+            if is_drained {
                 break;
             }
         }

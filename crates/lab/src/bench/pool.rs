@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 use super::connection::{Answer, Connection, Endpoint, Failure, Kind, Request};
 use super::jobs::{Account, Job};
 use super::tally::{Class, Latencies, Micros, SECOND, Tally};
+use crate::tls::Transport;
 
 const REDIAL_MS: std::ops::Range<u64> = 250..750;
 const NOTES_MAX: usize = 5;
@@ -83,7 +84,8 @@ impl<Op> Pool<Op> {
                     Token(index),
                     Interest::READABLE | Interest::WRITABLE,
                 )?;
-                Ok(socket)
+                let Endpoint { addr, authority, .. } = &self.connections[index].endpoint;
+                Transport::new(socket, *addr, authority.as_ref())
             });
         match dialled {
             Ok(socket) => self.connections[index].open(socket),

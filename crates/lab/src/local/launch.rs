@@ -28,6 +28,7 @@ pub(super) fn plan(dir: &Path, options: &Options) -> Result<State> {
         rtt: options.rtt,
         jitter_ms: options.jitter_ms,
         settings: options.settings.clone(),
+        tls: options.tls,
     };
     let Layout { shards, port, .. } = layout;
     ensure!((1..=1000).contains(&shards), "a local cluster has 1 to 1000 shards");
@@ -83,6 +84,7 @@ impl Cluster {
         raise_file_limit();
         let outcome = self.start_helpers(&mut state, options).and_then(|()| {
             self.prepare_nodes(&mut state)?;
+            self.trust_authority()?;
             state.nodes.values().for_each(|node| node.signal(Signal::CONT));
             self.select("all")?
                 .into_iter()
@@ -128,7 +130,15 @@ impl Cluster {
     fn prepare_nodes(&self, state: &mut State) -> Result<()> {
         if self.layout.server == Server::Waybill {
             state::replace(&self.config_path(), &self.layout.cluster_file(&state.id)?)?;
-            cluster::Config::load(&self.config_path())?;
+            let config = cluster::Config::load(&self.config_path())?;
+            if self.layout.tls {
+                if !state.formed && self.authority_path().exists() {
+                    fs::remove_file(self.authority_path())?;
+                }
+                if !self.authority_path().exists() {
+                    node::certificates::create(&config, &[])?;
+                }
+            }
             let founders = if state.formed { Vec::new() } else { self.select("all")? };
             for batch in founders.chunks(32) {
                 self.interrupt.check()?;

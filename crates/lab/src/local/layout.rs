@@ -30,6 +30,8 @@ pub(super) struct Layout {
     pub rtt: RoundTrips,
     pub jitter_ms: u32,
     pub settings: String,
+    #[serde(default)]
+    pub tls: bool,
 }
 
 /// How many consecutive ports a local cluster of this many shards takes.
@@ -112,7 +114,11 @@ impl Layout {
 
     pub fn cluster_file(&self, id: &str) -> Result<String, std::fmt::Error> {
         let mut file = String::from("# Written anew by each `waybill local up`.\n");
-        writeln!(file, "cluster = \"{id}\"\n{}", self.settings)?;
+        writeln!(file, "cluster = \"{id}\"")?;
+        if self.tls {
+            writeln!(file, "security.certificates = \"certs\"\nsecurity.client_tls = true")?;
+        }
+        writeln!(file, "{}", self.settings)?;
         for node in 0..self.node_count() {
             let name = self.name(node);
             writeln!(file, "\n[[node]]\nname = \"{name}\"")?;
@@ -156,7 +162,15 @@ mod tests {
 
     fn layout(shards: usize) -> Layout {
         let (rtt, settings) = (RoundTrips::default(), "limits.max_clients = 9".into());
-        Layout { server: Server::Waybill, shards, port: 7000, rtt, jitter_ms: 0, settings }
+        Layout {
+            server: Server::Waybill,
+            shards,
+            port: 7000,
+            rtt,
+            jitter_ms: 0,
+            tls: false,
+            settings,
+        }
     }
 
     #[test]

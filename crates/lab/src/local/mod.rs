@@ -9,6 +9,7 @@
 //! nodes.json      names, regions, client addresses and process ids
 //! cluster.toml    the cluster file
 //! local.json      the options, processes and faults in force
+//! certs/          with TLS, the authority and the nodes' certificates
 //! data/NODE/      a node's disk
 //! logs/NAME.log   a node's or a proxy's output
 //! ```
@@ -39,7 +40,7 @@ use self::layout::Layout;
 use self::process::Process;
 use self::state::State;
 use crate::system::Interrupt;
-use crate::{Client, Login, Node};
+use crate::{Authority, Client, Login, Node};
 
 const DEFAULT_PORT: u16 = 7000;
 /// How long a node gets to leave in good order before it is killed.
@@ -62,6 +63,8 @@ pub struct Options {
     pub jitter_ms: u32,
     /// More lines for the cluster file, such as `limits.max_memory = "1 GiB"`, or for `redis.conf`.
     pub settings: String,
+    /// Mutual TLS between nodes, and TLS for clients, under a new authority.
+    pub tls: bool,
     /// For the readiness probe, if the settings define users.
     pub login: Login,
     /// Whether the cluster outlives this process. If not, it ends when the [`Cluster`] is dropped
@@ -82,6 +85,7 @@ impl Options {
             rtt: RoundTrips::default(),
             jitter_ms: 0,
             settings: String::new(),
+            tls: false,
             login: Login::default(),
             detach: false,
             interrupt: Interrupt::default(),
@@ -126,7 +130,22 @@ impl Cluster {
     pub fn open(dir: &Path) -> Result<Cluster> {
         let layout = State::require(dir)?.layout;
         let (login, interrupt) = Default::default();
-        Ok(Cluster { dir: dir.canonicalize()?, layout, login, interrupt, keeper: None })
+        let mut cluster =
+            Cluster { dir: dir.canonicalize()?, layout, login, interrupt, keeper: None };
+        cluster.trust_authority()?;
+        Ok(cluster)
+    }
+
+    fn trust_authority(&mut self) -> Result<()> {
+        if self.layout.tls && self.authority_path().exists() {
+            self.login.cacert = Some(Authority::load(&self.authority_path())?);
+        }
+        Ok(())
+    }
+
+    /// What clients must trust, if the cluster speaks TLS.
+    pub fn authority_path(&self) -> PathBuf {
+        self.dir.join("certs/ca.pem")
     }
 
     /// Stops every process, and keeps the data.

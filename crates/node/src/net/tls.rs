@@ -112,7 +112,7 @@ fn names(certificate: &CertificateDer, config: &Config, node: usize) -> bool {
 }
 
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds in seconds")]
-fn provider() -> Arc<CryptoProvider> {
+pub fn provider() -> Arc<CryptoProvider> {
     Arc::new(ring::default_provider())
 }
 

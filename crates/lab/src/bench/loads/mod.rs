@@ -84,7 +84,12 @@ impl Setting<'_> {
             greeting.push(words(&["WB.HOLD", &(seconds * 1000).to_string()]));
         }
         let region = self.regions.iter().position(|region| *region == node.region);
-        Endpoint { addr: node.addr, region: region.expect("a region of the nodes"), greeting }
+        Endpoint {
+            authority: plan.login.cacert.clone(),
+            addr: node.addr,
+            region: region.expect("a region of the nodes"),
+            greeting,
+        }
     }
 
     /// The endpoints of a thread's workers, followed by those of its producers.
