@@ -76,6 +76,9 @@ pub struct Tuning {
     /// The silence after which a lane is suspected.
     #[serde(with = "humantime_serde")]
     pub suspect_after: Option<Duration>,
+    /// How long a command must take to be recorded in `SLOWLOG`.
+    #[serde(with = "humantime_serde")]
+    pub slow_after: Option<Duration>,
     /// Bytes of applied envelopes that a replica keeps for a peer that is behind. A peer that is
     /// further behind copies the changed slots instead.
     #[serde(deserialize_with = "some_size")]

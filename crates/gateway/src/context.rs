@@ -6,6 +6,8 @@ use std::time::Duration;
 use wire::Request;
 
 use crate::floor::{Clock, Pools};
+use crate::local::info::NodeInfo;
+use crate::local::slowlog::SlowLog;
 use crate::shard::Shard;
 use crate::{Attempt, ClientId, Config, Event, ReplicaId, Stats};
 
@@ -29,6 +31,8 @@ pub struct Context {
     pub pools: Pools,
     pub clock: Clock,
     pub stats: Stats,
+    pub node_info: NodeInfo,
+    pub slow_log: SlowLog,
     pub is_leaving: bool,
     /// Clients to serve in the next `advance`.
     pub awake: Vec<ClientId>,
@@ -51,6 +55,8 @@ impl Context {
             pools: Pools::default(),
             clock: Clock::default(),
             stats: Stats::default(),
+            node_info: NodeInfo::new(),
+            slow_log: SlowLog::default(),
             is_leaving: false,
             awake: Vec::new(),
             want_round: Vec::new(),

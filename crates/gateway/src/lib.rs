@@ -27,6 +27,8 @@ use wire::{Request, Response};
 
 use client::Client;
 use context::Context;
+pub use local::catalog::{Description, catalog};
+pub use local::info::NodeInfo;
 pub use local::login::{Attempt, Verdict};
 use round::Rounds;
 use shard::Completion;
@@ -59,6 +61,11 @@ pub struct Config {
     pub max_held_bytes: usize,
     /// Bytes of replies that one client may leave unread before it is disconnected.
     pub max_output_bytes: usize,
+    /// A command that takes this long to answer goes in `SLOWLOG`.
+    pub slow_after: Duration,
+    /// Limits that the node and the replicas enforce. They are here for `CONFIG GET`.
+    pub max_clients: usize,
+    pub max_memory: usize,
 }
 
 impl Config {
@@ -72,6 +79,9 @@ impl Config {
             max_queued_bytes: 256 << 20,
             max_held_bytes: 2 << 30,
             max_output_bytes: 256 << 20,
+            slow_after: Duration::from_millis(500),
+            max_clients: 0,
+            max_memory: 0,
         }
     }
 }
@@ -139,6 +149,7 @@ impl Gateway {
     pub fn handle_connect(&mut self, now: Duration, peer: SocketAddr) -> ClientId {
         self.context.now = now;
         self.context.stats.connections += 1;
+        self.context.stats.clients += 1;
         let id = self.context.stats.connections;
         let mut client = Box::new(Client::new(id, peer, &mut self.context));
         client.wake(&mut self.context);
@@ -280,7 +291,12 @@ impl Gateway {
     }
 
     pub fn stats(&self) -> Stats {
-        Stats { clients: self.clients.len(), ..self.context.stats }
+        self.context.stats
+    }
+
+    /// Replaces the fields that `INFO` shows beside the gateway's own.
+    pub fn set_node_info(&mut self, info: NodeInfo) {
+        self.context.node_info = info;
     }
 
     fn with_client(
@@ -338,9 +354,19 @@ impl Gateway {
         for id in std::mem::take(&mut self.context.awake) {
             let Some(client) = self.clients.get_mut(&id) else { continue };
             client.serve(&mut self.context);
-            if client.is_finished() {
+            if let Some(args) = client.survey.take() {
+                self.survey(id, &args);
+            } else if client.is_finished() {
                 self.clients.remove(&id).expect("just served").release(&mut self.context);
             }
         }
+    }
+
+    fn survey(&mut self, id: ClientId, args: &[bytes::Bytes]) {
+        let mut client = self.clients.remove(&id).expect("just served");
+        let (Ok(reply) | Err(reply)) =
+            local::client_command::survey(&mut client, args, &mut self.clients, &mut self.context);
+        client.answer(reply, &mut self.context);
+        self.clients.insert(id, client);
     }
 }

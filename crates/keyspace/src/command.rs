@@ -84,6 +84,25 @@ pub enum KeySpec {
     },
 }
 
+impl KeySpec {
+    #[inline]
+    pub fn keys(self, args: &[Bytes]) -> SmallVec<[&Bytes; 2]> {
+        let (span, step) = match self {
+            KeySpec::None => (0..0, 1),
+            KeySpec::Range { first, last: last @ 0.., step } => (first..last as usize + 1, step),
+            KeySpec::Range { first, last, step } => {
+                (first..(args.len() + 1).saturating_add_signed(last), step)
+            }
+            KeySpec::Counted { at } => {
+                let count = args.get(at).and_then(|count| resp::parse_integer(count));
+                let count = count.and_then(|count| usize::try_from(count).ok()).unwrap_or(0);
+                (at + 1..count.saturating_add(at + 1), 1)
+            }
+        };
+        args.get(span).unwrap_or_default().iter().step_by(step).collect()
+    }
+}
+
 /// How the replies to the parts of a split command become one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Merge {
@@ -140,19 +159,7 @@ impl Command {
     /// shard, and gets its error there.
     #[inline]
     pub fn keys<'a>(&self, args: &'a [Bytes]) -> SmallVec<[&'a Bytes; 2]> {
-        let (span, step) = match self.key_spec {
-            KeySpec::None => (0..0, 1),
-            KeySpec::Range { first, last: last @ 0.., step } => (first..last as usize + 1, step),
-            KeySpec::Range { first, last, step } => {
-                (first..(args.len() + 1).saturating_add_signed(last), step)
-            }
-            KeySpec::Counted { at } => {
-                let count = args.get(at).and_then(|count| resp::parse_integer(count));
-                let count = count.and_then(|count| usize::try_from(count).ok()).unwrap_or(0);
-                (at + 1..count.saturating_add(at + 1), 1)
-            }
-        };
-        args.get(span).unwrap_or_default().iter().step_by(step).collect()
+        self.key_spec.keys(args)
     }
 
     /// How long a blocking command waits, or the error that it gets instead. `None` is for ever.

@@ -6,6 +6,9 @@ pub fn gateway(config: &Config, me: usize) -> gateway::Config {
     let mut gateway = gateway::Config::new(me, config.nodes[me].name.clone(), config.routes(me));
     gateway.limits.max_bulk_bytes = config.limits.max_value;
     gateway.limits.max_request_bytes = config.limits.max_request;
+    (gateway.max_clients, gateway.max_memory) =
+        (config.limits.max_clients, config.limits.max_memory);
+    gateway.slow_after = config.tuning.slow_after.unwrap_or(gateway.slow_after);
     gateway.requires_login = !config.users.is_empty();
     gateway
 }

@@ -7,6 +7,7 @@ use super::Client;
 use super::entry::{Entry, Path, State};
 use crate::Event;
 use crate::context::Context;
+use crate::local::slowlog;
 
 impl Client {
     /// True if the queue has changed in a way that may let more be parsed or sent.
@@ -78,10 +79,14 @@ impl Client {
             self.raise_floor(time, context);
         }
         self.record_watches(&mut entry);
+        self.record_if_slow(&mut entry, context);
         match (take_verdict(&mut entry), &entry.parts[..]) {
             (Some(reply), _) => self.output.push_reply(&reply, entry.protocol, context),
             (None, [part]) => {
                 let reply = part.reply.as_deref().unwrap_or_default();
+                let whole =
+                    entry.extras.as_ref().and_then(|it| it.kept.splice(reply, entry.protocol));
+                let reply = whole.as_deref().unwrap_or(reply);
                 self.output.push(reply, part.receipt.map(|receipt| (part.shard, receipt)), context);
             }
             (None, _) => self.output.push_reply(&merge(&entry), entry.protocol, context),
@@ -90,6 +95,17 @@ impl Client {
             context.outputs.events.push_back(Event::Abort(self.id));
             self.stop_parsing();
             self.disconnect(context);
+        }
+    }
+
+    fn record_if_slow(&self, entry: &mut Entry, context: &mut Context) {
+        let took = context.now.saturating_sub(entry.began);
+        if took >= context.config.slow_after
+            && !entry.is_held
+            && entry.blocking().is_none()
+            && let Some(part) = entry.parts.first()
+        {
+            slowlog::record(self, &part.op, took, context);
         }
     }
 

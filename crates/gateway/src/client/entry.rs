@@ -8,6 +8,7 @@ use resp::{Protocol, Reply};
 use smallvec::SmallVec;
 use wire::{OpId, ReceiptId, Time};
 
+use crate::local::Kept;
 use crate::plan::{Plan, Slots, Step};
 
 /// Stands for an entry's claim where a part's position is expected.
@@ -103,6 +104,8 @@ pub struct Extras {
     pub blocking: Option<Blocking>,
     /// The keys of a `WATCH`, one for each part.
     pub watched: Vec<Bytes>,
+    /// What an `EXEC` adds to its shard's replies.
+    pub kept: Kept,
 }
 
 pub struct Blocking {

@@ -65,6 +65,10 @@ pub struct Client {
     is_paused: bool,
     /// A command that waits for the queue to empty before it is looked at.
     deferred: Option<Args>,
+    /// A command that waits for the gateway to run it among the other clients.
+    pub survey: Option<Args>,
+    /// Of the parsing budget, since [`Client::serve`] was called.
+    turn_spent: usize,
 
     queue: VecDeque<Entry>,
     queue_bytes: usize,
@@ -106,6 +110,8 @@ impl Client {
             is_parsing_blocked: false,
             is_paused: false,
             deferred: None,
+            survey: None,
+            turn_spent: 0,
             queue: VecDeque::new(),
             queue_bytes: 0,
             head: 0,
@@ -138,8 +144,24 @@ impl Client {
 
     /// Whether its input may go unread for long, behind a blocking pop or held writes.
     pub fn is_waiting(&mut self) -> bool {
-        let is_blocked = self.queue.back_mut().is_some_and(|last| last.blocking().is_some());
-        self.life == Life::Open && (is_blocked || !self.settings.hold.is_zero())
+        self.life == Life::Open && (self.is_blocked() || !self.settings.hold.is_zero())
+    }
+
+    pub fn is_blocked(&mut self) -> bool {
+        self.queue.back_mut().is_some_and(|last| last.blocking().is_some())
+    }
+
+    /// Makes its blocking pop time out now, if it has one.
+    pub fn unblock(&mut self, context: &mut Context) -> bool {
+        self.hurry_blocking_pop(context.now);
+        self.expire(context);
+        self.wake(context);
+        self.is_blocked()
+    }
+
+    /// Bytes of unparsed input, and unanswered commands.
+    pub fn backlog(&self) -> (usize, usize) {
+        (self.input.len(), self.queue.len())
     }
 
     pub fn end_input(&mut self, context: &mut Context) {
@@ -159,13 +181,11 @@ impl Client {
         self.end_input(context);
     }
 
-    /// The node is stopping.
+    /// The node is stopping, or the connection is no longer welcome.
     pub fn dismiss(&mut self, context: &mut Context) {
         self.stop_parsing();
         self.settings.hold = Duration::ZERO;
-        self.hurry_blocking_pop(context.now);
-        self.expire(context);
-        self.wake(context);
+        self.unblock(context);
     }
 
     /// Closes the connection once what is queued has been answered.
@@ -185,7 +205,7 @@ impl Client {
 
     /// Moves every command as far as it can go.
     pub fn serve(&mut self, context: &mut Context) {
-        self.is_awake = false;
+        (self.is_awake, self.turn_spent) = (false, 0);
         self.emit(context);
         loop {
             self.parse(context);
@@ -203,7 +223,7 @@ impl Client {
         self.review_cut(context.now);
         self.schedule_timeouts(context);
         login::watch_stranger(self, context);
-        if self.queue.is_empty() && !self.login.is_checking {
+        if self.queue.is_empty() && !self.login.is_checking && !self.is_parsing_blocked {
             self.rest(context);
         }
     }
@@ -213,6 +233,7 @@ impl Client {
     }
 
     pub fn release(self, context: &mut Context) {
+        context.stats.clients -= 1;
         context.pools.leave(self.pool);
         context.shards.iter_mut().for_each(|shard| shard.forget(self.id));
         if let Some(due) = self.timer {

@@ -10,13 +10,15 @@ use crate::local::{self, Action};
 /// Unanswered commands of one connection, unless it holds its writes.
 const QUEUE_BYTES: usize = 32 << 20;
 
-/// Commands parsed at a time, so that one client's backlog cannot hold up the node.
+/// Commands parsed in one turn, so that one client's backlog cannot hold up the node.
 const PARSE_BUDGET: usize = 4096;
+const REPLY_BYTES_PER_COMMAND: usize = 64;
 
 impl Client {
     pub(super) fn parse(&mut self, context: &mut Context) {
         self.is_parsing_blocked = false;
-        for _ in 0..PARSE_BUDGET {
+        while self.turn_spent < PARSE_BUDGET && self.survey.is_none() {
+            self.turn_spent += 1;
             if self.life >= Life::Draining {
                 return;
             }
@@ -33,6 +35,13 @@ impl Client {
                         Entry::planned(plan, self.settings.protocol, context.now),
                         context,
                     );
+                }
+                Action::Survey(args) => self.survey = Some(args),
+                Action::Exec(plan, kept) => {
+                    let mut entry = Entry::planned(plan, self.settings.protocol, context.now);
+                    entry.bytes += kept.weight();
+                    entry.extras_mut().kept = kept;
+                    self.enqueue(entry, context);
                 }
                 Action::Watch(plan, keys) => {
                     let mut entry = Entry::planned(plan, self.settings.protocol, context.now);
@@ -69,7 +78,13 @@ impl Client {
         }
     }
 
-    fn answer(&mut self, reply: Reply, context: &mut Context) {
+    /// Counts a reply made here against the turn's budget: `COMMAND` costs far more than `PING`.
+    pub fn spend_turn(&mut self, reply: &Reply) {
+        self.turn_spent += reply.weight() / REPLY_BYTES_PER_COMMAND;
+    }
+
+    pub fn answer(&mut self, reply: Reply, context: &mut Context) {
+        self.spend_turn(&reply);
         self.enqueue(Entry::answered(reply, self.settings.protocol, context.now), context);
     }
 

@@ -6,14 +6,12 @@ use bytes::Bytes;
 use resp::Reply;
 use wire::SESSION_LIFE;
 
-use super::{Action, Consistency, Handled, is, planner};
+use super::{Action, Consistency, Handled, NO_CLOCK, is, planner};
 use crate::client::Client;
 use crate::context::Context;
 
 /// A held write must be answered while its shard still remembers the session.
 const MAX_HOLD: Duration = SESSION_LIFE.checked_div(2).unwrap();
-
-const NO_CLOCK: &str = "TRYAGAIN this node has not reached any replica yet";
 
 pub fn readonly(client: &mut Client, _: &[Bytes], _: &mut Context) -> Handled {
     choose(client, Consistency::ReadOnly)

@@ -3,7 +3,10 @@
 use bytes::Bytes;
 use resp::{Protocol, Reply};
 
-use super::{Handled, is, login, quote, wrong_arity};
+use super::client_command::check_name;
+use super::info::REDIS_VERSION;
+use super::login::{self, Login};
+use super::{Handled, Settings, Transaction, integer, is, quote, wrong_arity};
 use crate::client::Client;
 use crate::context::Context;
 
@@ -20,11 +23,18 @@ pub fn echo(_: &mut Client, args: &[Bytes], _: &mut Context) -> Handled {
 }
 
 pub fn select(_: &mut Client, args: &[Bytes], _: &mut Context) -> Handled {
-    match resp::parse_integer(&args[1]) {
-        Some(0) => Ok(Reply::OK.into()),
-        Some(_) => Err(Reply::error("ERR DB index is out of range")),
-        None => Err(Reply::error("ERR value is not an integer or out of range")),
+    match integer(&args[1])? {
+        0 => Ok(Reply::OK.into()),
+        _ => Err(Reply::error("ERR DB index is out of range")),
     }
+}
+
+pub fn reset(client: &mut Client, _: &[Bytes], context: &mut Context) -> Handled {
+    client.set_name(b"", context);
+    client.settings = Settings::default();
+    client.transaction = Transaction::default();
+    client.login = Login::new(context);
+    Ok(Reply::simple("RESET").into())
 }
 
 pub fn quit(client: &mut Client, _: &[Bytes], _: &mut Context) -> Handled {
@@ -33,11 +43,14 @@ pub fn quit(client: &mut Client, _: &[Bytes], _: &mut Context) -> Handled {
 }
 
 pub fn hello(client: &mut Client, args: &[Bytes], context: &mut Context) -> Handled {
-    let protocol = match args.get(1).map(|version| &version[..]) {
+    let protocol = match args.get(1).map(|version| resp::parse_integer(version)) {
         None => client.settings.protocol,
-        Some(b"2") => Protocol::Resp2,
-        Some(b"3") => Protocol::Resp3,
-        Some(_) => return Err(Reply::error("NOPROTO unsupported protocol version")),
+        Some(Some(2)) => Protocol::Resp2,
+        Some(Some(3)) => Protocol::Resp3,
+        Some(Some(_)) => return Err(Reply::error("NOPROTO unsupported protocol version")),
+        Some(None) => {
+            return Err(Reply::error("ERR Protocol version is not an integer or out of range"));
+        }
     };
     let (mut options, mut credentials, mut name) = (args.get(2..).unwrap_or_default(), None, None);
     loop {
@@ -47,7 +60,8 @@ pub fn hello(client: &mut Client, args: &[Bytes], context: &mut Context) -> Hand
                 (credentials, options) = (Some((user, password)), rest);
             }
             [option, value, rest @ ..] if is(option, "setname") => {
-                (name, options) = (Some(value), rest)
+                check_name(value)?;
+                (name, options) = (Some(value), rest);
             }
             [option, ..] => {
                 let text = format!("ERR Syntax error in HELLO option '{}'", quote(option));
@@ -67,7 +81,7 @@ pub fn hello(client: &mut Client, args: &[Bytes], context: &mut Context) -> Hand
     client.settings.protocol = protocol;
     let fields = [
         ("server", Reply::bulk("redis")),
-        ("version", Reply::bulk("7.0.0")),
+        ("version", Reply::bulk(REDIS_VERSION)),
         ("proto", Reply::Integer(if protocol == Protocol::Resp3 { 3 } else { 2 })),
         ("id", Reply::Integer(client.id as i64)),
         ("mode", Reply::bulk("standalone")),
@@ -75,15 +89,4 @@ pub fn hello(client: &mut Client, args: &[Bytes], context: &mut Context) -> Hand
         ("modules", Reply::Array(Vec::new())),
     ];
     Ok(Reply::Map(fields.map(|(name, value)| (Reply::bulk(name), value)).into()).into())
-}
-
-pub fn client(client: &mut Client, args: &[Bytes], context: &mut Context) -> Handled {
-    match &args[1..] {
-        [verb, name] if is(verb, "setname") => {
-            client.set_name(name, context);
-            Ok(Reply::OK.into())
-        }
-        [verb] if is(verb, "id") => Ok(Reply::Integer(client.id as i64).into()),
-        _ => Err(Reply::error(format!("ERR unknown subcommand '{}'", quote(&args[1])))),
-    }
 }

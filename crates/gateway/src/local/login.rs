@@ -83,7 +83,7 @@ pub fn authorize(client: &Client, args: &[Bytes], is_write: bool) -> Result<(), 
     };
     let is_for_admins = is_any(&args[0], &["flushall", "flushdb", "slowlog"])
         || is(&args[0], "client")
-            && args.get(1).is_some_and(|verb| is_any(verb, &["list", "kill"]));
+            && args.get(1).is_some_and(|verb| is_any(verb, &["list", "kill", "unblock"]));
     let is_for_writers = is_write || is_any(&args[0], &["wb.once", "wb.hold"]);
     if is_for_admins || is_for_writers && role < Role::ReadWrite {
         let name = quote(&args[0]).to_lowercase();

@@ -1,8 +1,13 @@
 //! Decides what a command means, and runs those that concern only its connection or this node.
 
+pub mod catalog;
 mod causality;
+pub mod client_command;
 mod connection;
+pub mod info;
 pub mod login;
+pub mod slowlog;
+mod table;
 mod transaction;
 
 use std::time::Duration;
@@ -13,7 +18,13 @@ use resp::{Args, Protocol, Reply};
 use crate::client::Client;
 use crate::context::Context;
 use crate::plan::{Checked, Plan, Planner};
-pub use transaction::Transaction;
+use table::{COMMANDS, InMulti, LocalCommand};
+pub use transaction::{Kept, Transaction};
+
+const QUOTE_BYTES: usize = 128;
+
+const SYNTAX: &str = "ERR syntax error";
+const NO_CLOCK: &str = "TRYAGAIN this node has not reached any replica yet";
 
 pub enum Action {
     Reply(Reply),
@@ -22,6 +33,10 @@ pub enum Action {
     Watch(Plan, Vec<Bytes>),
     /// Ask again once every earlier command has been answered.
     Defer(Args),
+    /// Send a transaction, and put these replies among its own.
+    Exec(Plan, Kept),
+    /// Have the gateway run [`client_command::survey`], which needs the other clients.
+    Survey(Args),
 }
 
 impl From<Reply> for Action {
@@ -47,6 +62,8 @@ pub struct Settings {
     pub protocol: Protocol,
     pub name: Bytes,
     pub user: Bytes,
+    pub library: String,
+    pub library_version: String,
     pub consistency: Consistency,
     /// How long its writes may wait out an outage.
     pub hold: Duration,
@@ -54,55 +71,6 @@ pub struct Settings {
 
 /// An `Err` is a reply like any other, so that `?` can return one.
 type Handled = Result<Action, Reply>;
-
-#[derive(Clone, Copy, PartialEq)]
-enum When {
-    /// It neither reads nor changes anything that a command in flight does.
-    AtOnce,
-    /// After every earlier command has been answered.
-    InTurn,
-    /// At once, even between `MULTI` and `EXEC`.
-    Always,
-}
-
-struct LocalCommand {
-    name: &'static str,
-    /// As in Redis: the number of words, or minus the least number.
-    arity: i32,
-    when: When,
-    run: fn(&mut Client, &[Bytes], &mut Context) -> Handled,
-}
-
-const fn command(
-    name: &'static str,
-    arity: i32,
-    when: When,
-    run: fn(&mut Client, &[Bytes], &mut Context) -> Handled,
-) -> LocalCommand {
-    LocalCommand { name, arity, when, run }
-}
-
-const COMMANDS: &[LocalCommand] = &[
-    command("ping", -1, When::AtOnce, connection::ping),
-    command("echo", 2, When::AtOnce, connection::echo),
-    command("select", 2, When::AtOnce, connection::select),
-    command("auth", -2, When::InTurn, login::auth),
-    command("hello", -1, When::InTurn, connection::hello),
-    command("client", -2, When::InTurn, connection::client),
-    command("quit", -1, When::Always, connection::quit),
-    command("multi", 1, When::Always, transaction::multi),
-    command("exec", 1, When::Always, transaction::exec),
-    command("discard", 1, When::Always, transaction::discard),
-    command("watch", -2, When::Always, transaction::watch),
-    command("unwatch", 1, When::AtOnce, transaction::unwatch),
-    command("readonly", 1, When::InTurn, causality::readonly),
-    command("readwrite", 1, When::InTurn, causality::readwrite),
-    command("wb.reads", 2, When::InTurn, causality::reads),
-    command("wb.token", 1, When::InTurn, causality::token),
-    command("wb.after", 2, When::InTurn, causality::after),
-    command("wb.hold", 2, When::InTurn, causality::hold),
-    command("wb.once", -3, When::AtOnce, causality::once),
-];
 
 /// `is_in_turn` says that every earlier command of the connection has been answered.
 pub fn interpret(
@@ -130,14 +98,28 @@ pub fn interpret(
         None => find(&args),
     };
     match command {
-        Err(reply) => client.transaction.spoil(reply).into(),
-        Ok(command) if is_queueing && command.when != When::Always => {
-            let text = format!("ERR '{}' is not supported inside MULTI", command.name);
-            client.transaction.spoil(Reply::error(text)).into()
+        Err(reply) => refuse(client, &args, reply).into(),
+        Ok(command) if is_queueing && command.in_multi != InMulti::Runs => {
+            transaction::queue_local(client, command, &args, context).into()
         }
-        Ok(command) if command.when == When::InTurn && !is_in_turn => Action::Defer(args),
+        Ok(command) if command.is_in_turn && !is_in_turn => Action::Defer(args),
         Ok(command) => (command.run)(client, &args, context).unwrap_or_else(Action::Reply),
     }
+}
+
+/// Answers a command that is unknown, or has the wrong number of arguments.
+fn refuse(client: &mut Client, args: &[Bytes], error: Reply) -> Reply {
+    if is(&args[0], "post") || is(&args[0], "host:") {
+        // A web page can make a browser send HTTP here, with commands in the body.
+        client.stop_parsing();
+    } else if is(&args[0], "exec") {
+        client.transaction = Transaction::default();
+        return Reply::error(
+            "EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' \
+             command",
+        );
+    }
+    client.transaction.spoil(error)
 }
 
 fn planner(client: &Client, context: &Context) -> Planner {
@@ -145,16 +127,48 @@ fn planner(client: &Client, context: &Context) -> Planner {
 }
 
 fn find(args: &[Bytes]) -> Result<&'static LocalCommand, Reply> {
-    let Some(command) = COMMANDS.iter().find(|command| is(&args[0], command.name)) else {
-        return Err(Reply::error(format!("ERR unknown command '{}'", quote(&args[0]))));
-    };
-    let count = args.len() as i64;
-    let arity = i64::from(command.arity);
-    if count == arity || arity < 0 && count >= -arity {
-        Ok(command)
-    } else {
-        Err(wrong_arity(command.name))
+    let command = COMMANDS.iter().find(|command| is(&args[0], command.description.name));
+    let command = command.ok_or_else(|| unknown(args))?;
+    let catalog::Description { name, arity, .. } = command.description;
+    if fits_arity(arity, args) { Ok(command) } else { Err(wrong_arity(name)) }
+}
+
+fn fits_arity(arity: i32, args: &[Bytes]) -> bool {
+    let wanted = arity.unsigned_abs() as usize;
+    args.len() == wanted || arity < 0 && args.len() > wanted
+}
+
+/// In Redis's words, which clients look for to learn what a server lacks.
+fn unknown(args: &[Bytes]) -> Reply {
+    let mut shown = String::new();
+    for arg in &args[1..] {
+        let Some(room @ 1..) = QUOTE_BYTES.checked_sub(shown.len()) else { break };
+        shown += &format!("'{}' ", quote(&arg[..arg.len().min(room)]));
     }
+    let name = quote(&args[0]);
+    Reply::error(format!("ERR unknown command '{name}', with args beginning with: {shown}"))
+}
+
+/// The error for a subcommand that fits none of `verbs`, which are lines of its command's help.
+fn misused(args: &[Bytes], verbs: &[&str]) -> Reply {
+    let (name, verb) = (quote(&args[0]), quote(&args[1]));
+    if verbs
+        .iter()
+        .filter_map(|line| line.split(' ').next())
+        .chain(["help"])
+        .any(|it| is(&args[1], it))
+    {
+        return wrong_arity(&format!("{name}|{verb}").to_lowercase());
+    }
+    Reply::error(format!("ERR unknown subcommand '{verb}'. Try {} HELP.", name.to_uppercase()))
+}
+
+fn help(name: &str, verbs: &[&str]) -> Reply {
+    Reply::Array(verbs.iter().map(|verb| Reply::Simple(format!("{name} {verb}").into())).collect())
+}
+
+fn integer(word: &[u8]) -> Result<i64, Reply> {
+    resp::parse_integer(word).ok_or(Reply::error("ERR value is not an integer or out of range"))
 }
 
 fn wrong_arity(name: &str) -> Reply {
@@ -167,5 +181,5 @@ fn is(word: &[u8], name: &str) -> bool {
 
 /// A client's word, cut short, for an error message.
 fn quote(word: &[u8]) -> String {
-    String::from_utf8_lossy(&word[..word.len().min(128)]).into_owned()
+    String::from_utf8_lossy(&word[..word.len().min(QUOTE_BYTES)]).into_owned()
 }

@@ -1,9 +1,10 @@
 //! `MULTI` gathers commands on the gateway, and `EXEC` sends them as one op.
 
 use bytes::Bytes;
-use resp::{Args, Limits, Reply};
+use resp::{Args, Limits, Protocol, Reply};
 use wire::Watch;
 
+use super::table::{InMulti, LocalCommand};
 use super::{Action, Handled, planner};
 use crate::client::Client;
 use crate::context::Context;
@@ -23,8 +24,40 @@ pub struct Transaction {
 #[derive(Default)]
 struct Queued {
     commands: Vec<(Checked, Args)>,
+    kept: Kept,
     bytes: usize,
     has_error: bool,
+}
+
+/// The replies to a transaction's commands that needed no shard, each with its place in the whole.
+#[derive(Default)]
+pub struct Kept(Vec<(usize, Reply)>);
+
+impl Kept {
+    /// Puts these among the shard's `replies`, which are already encoded. `None` if there is nothing
+    /// to put, or if the transaction did not run.
+    pub fn splice(&self, replies: &[u8], protocol: Protocol) -> Option<Vec<u8>> {
+        let header = replies.strip_prefix(b"*").filter(|_| !self.0.is_empty())?;
+        let digits = header.iter().position(|byte| *byte == b'\r')?;
+        let count = usize::try_from(resp::parse_integer(&header[..digits])?).ok()?;
+        let mut rest = header.get(digits + 2..)?;
+        let mut whole = format!("*{}\r\n", count + self.0.len()).into_bytes();
+        let mut written = 0;
+        for (place, reply) in &self.0 {
+            for _ in written..*place {
+                let (_, length) = Reply::decode(rest).ok()??;
+                whole.extend_from_slice(rest.split_off(..length)?);
+            }
+            reply.encode(protocol, &mut whole);
+            written = place + 1;
+        }
+        whole.extend_from_slice(rest);
+        Some(whole)
+    }
+
+    pub fn weight(&self) -> usize {
+        self.0.iter().map(|(_, reply)| reply.weight()).sum()
+    }
 }
 
 impl Transaction {
@@ -32,13 +65,23 @@ impl Transaction {
         self.queued.is_some()
     }
 
+    /// The number of commands in the open transaction.
+    pub fn queued(&self) -> Option<usize> {
+        self.queued.as_ref().map(|queued| queued.commands.len() + queued.kept.0.len())
+    }
+
     pub fn queue(&mut self, checked: Checked, args: Args, limits: Limits) -> Reply {
+        let bytes = args.iter().map(|arg| arg.len() + size_of::<Bytes>()).sum();
+        self.add(bytes, limits, |queued| queued.commands.push((checked, args)))
+    }
+
+    fn add(&mut self, bytes: usize, limits: Limits, add: impl FnOnce(&mut Queued)) -> Reply {
         let queued = self.queued.as_mut().expect("the transaction is open");
-        queued.bytes += args.iter().map(|arg| arg.len() + size_of::<Bytes>()).sum::<usize>();
+        queued.bytes += bytes;
         if queued.bytes > limits.max_request_bytes {
             return self.spoil(Reply::error("ERR the transaction is too large"));
         }
-        queued.commands.push((checked, args));
+        add(queued);
         Reply::simple("QUEUED")
     }
 
@@ -49,6 +92,28 @@ impl Transaction {
         }
         error
     }
+}
+
+/// Takes one of the gateway's own commands into the open transaction.
+pub fn queue_local(
+    client: &mut Client,
+    command: &LocalCommand,
+    args: &[Bytes],
+    context: &mut Context,
+) -> Reply {
+    if command.in_multi == InMulti::Refused {
+        let text = format!("ERR '{}' is not supported inside MULTI", command.description.name);
+        return client.transaction.spoil(Reply::error(text));
+    }
+    let (Ok(Action::Reply(reply)) | Err(reply)) = (command.run)(client, args, context) else {
+        unreachable!("a command that can be queued answers at once")
+    };
+    let place = client.transaction.queued().expect("the transaction is open");
+    client.spend_turn(&reply);
+    let bytes = reply.weight() + size_of::<Reply>();
+    client
+        .transaction
+        .add(bytes, context.config.limits, |queued| queued.kept.0.push((place, reply)))
 }
 
 pub fn multi(client: &mut Client, _: &[Bytes], _: &mut Context) -> Handled {
@@ -69,16 +134,18 @@ pub fn exec(client: &mut Client, _: &[Bytes], context: &mut Context) -> Handled 
         return Ok(Reply::NilArray.into());
     }
     if queued.commands.is_empty() && watches.is_empty() {
-        return Ok(Reply::Array(Vec::new()).into());
+        return Ok(Reply::Array(queued.kept.0.into_iter().map(|(_, reply)| reply).collect()).into());
     }
-    planner(client, context).transaction(watches, queued.commands).map(Action::Send)
+    let plan = planner(client, context).transaction(watches, queued.commands)?;
+    Ok(Action::Exec(plan, queued.kept))
 }
 
-pub fn discard(client: &mut Client, args: &[Bytes], context: &mut Context) -> Handled {
+pub fn discard(client: &mut Client, _: &[Bytes], _: &mut Context) -> Handled {
     if !client.transaction.is_open() {
         return Err(Reply::error("ERR DISCARD without MULTI"));
     }
-    unwatch(client, args, context)
+    client.transaction = Transaction::default();
+    Ok(Reply::OK.into())
 }
 
 pub fn watch(client: &mut Client, args: &[Bytes], context: &mut Context) -> Handled {
@@ -98,6 +165,9 @@ pub fn watch(client: &mut Client, args: &[Bytes], context: &mut Context) -> Hand
 }
 
 pub fn unwatch(client: &mut Client, _: &[Bytes], _: &mut Context) -> Handled {
-    client.transaction = Transaction::default();
+    // Inside a transaction it comes too late to matter: `EXEC` checks the watches first.
+    if !client.transaction.is_open() {
+        client.transaction = Transaction::default();
+    }
     Ok(Reply::OK.into())
 }
