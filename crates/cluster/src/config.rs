@@ -82,6 +82,10 @@ pub struct Node {
     pub data: PathBuf,
     /// The shards of which it hosts a replica.
     pub shards: Vec<usize>,
+    /// Raised when another machine takes this node's place. One that comes back with a lower
+    /// number in its own file is told to retire.
+    #[serde(default)]
+    pub generation: u32,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -44,13 +44,8 @@ const EXCHANGES_MAX: usize = 8;
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "this node has retired: a newer process at another address has taken its place in shard \
-     {shard}. Do not start it again"
-)]
-pub struct Retired {
-    shard: usize,
-}
+#[error("this node has retired: another machine has taken its place. Do not start it again")]
+pub struct Retired;
 
 /// What other threads ask of the loop.
 pub enum Command {
@@ -371,9 +366,9 @@ impl EventLoop {
     }
 
     fn follow_leave(&mut self) -> Result<ControlFlow<()>> {
-        if let Some(hosted) = self.hosted.iter().find(|hosted| hosted.replica.order().is_retired())
-        {
-            bail!(Retired { shard: hosted.shard });
+        let is_retired = |hosted: &Hosted| hosted.replica.order().is_retired();
+        if self.links.is_replaced() || self.hosted.iter().any(is_retired) {
+            bail!(Retired);
         }
         if self.phase == Phase::Serving {
             return Ok(ControlFlow::Continue(()));

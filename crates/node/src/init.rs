@@ -78,6 +78,8 @@ fn render_nodes(plan: &Plan, text: &mut String) -> Result<()> {
     ensure!(shards >= hosts_max, "some hosts would get no shard; use {hosts_max} shards or more");
     let mut placed: Vec<(&str, &str)> = Vec::new();
     for (region, hosts) in regions {
+        let is_repeated = placed.iter().any(|(other, _)| other == region);
+        ensure!(!is_repeated, "region {region} is named twice; list all its hosts at once");
         ensure!(!hosts.is_empty(), "region {region} has no hosts");
         for (index, host) in hosts.iter().enumerate() {
             if let Some((other, _)) = placed.iter().find(|(r, h)| h == host && r != region) {

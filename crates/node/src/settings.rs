@@ -22,7 +22,9 @@ pub fn replica(config: &Config, shard: usize, lane: usize) -> replica::Config {
 pub fn order(config: &Config, shard: usize, lane: usize) -> order::Config {
     let hosts = config.hosts(shard);
     let mut order = order::Config::new(lane, hosts.len(), rand::random());
-    order.address = crc32fast::hash(config.nodes[hosts[lane]].peer.as_str().as_bytes()).into();
+    let node = &config.nodes[hosts[lane]];
+    let address = crc32fast::hash(node.peer.as_str().as_bytes());
+    order.address = u64::from(node.generation) << 32 | u64::from(address);
     if let Some(interval) = config.tuning.beat_interval {
         (order.idle_beat, order.active_beat) = (interval, order.active_beat.min(interval));
     }

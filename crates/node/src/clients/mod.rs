@@ -215,7 +215,7 @@ impl Clients {
         if is_readable {
             self.schedule_read(id);
         }
-        if has_unflushed {
+        if has_unflushed || !is_open {
             self.schedule_write(id);
         }
         Ok(now)
@@ -241,7 +241,8 @@ impl Clients {
         let allowed = client.delivery.write_limit().saturating_sub(client.socket.written());
         let ready = allowed.min(output.len() as u64) as usize;
         let count = client.socket.write(&output[..ready.min(WRITE_BYTES_MAX)])?;
-        let is_drained = count == output.len() && !client.socket.has_unflushed();
+        let is_drained =
+            count == output.len() && !client.socket.has_unflushed() && !client.socket.is_readable();
         if count > 0 {
             gateway.handle_written(id, count);
             client.closing = client.closing.and(Some(now));

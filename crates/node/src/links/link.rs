@@ -33,6 +33,8 @@ pub enum Fault {
     Lost(String),
     /// The other end is not who or what it should be, and an operator must look.
     Refused(String),
+    /// The other end says that another machine has taken this node's place.
+    Replaced,
 }
 
 impl From<io::Error> for Fault {
@@ -197,7 +199,9 @@ impl Link {
             return Err(Fault::Refused("it did not wait for the answer to its hello".into()));
         }
         if self.phase == Phase::AwaitingAnswer {
-            Answer::check(&frame).map_err(Fault::Refused)?;
+            Answer::check(&frame).map_err(|refusal| {
+                if refusal.is_replaced { Fault::Replaced } else { Fault::Refused(refusal.why) }
+            })?;
             self.send(now, |_| {});
             self.phase = Phase::Up;
             arrive(route, Arrival::Up);
@@ -224,7 +228,7 @@ impl Link {
         if verdict.is_err() {
             let _ = self.write(now);
         }
-        self.route = Some(verdict.map_err(Fault::Refused)?);
+        self.route = Some(verdict.map_err(|refusal| Fault::Refused(refusal.why))?);
         self.phase = Phase::AwaitingProof;
         Ok(())
     }

@@ -73,6 +73,7 @@ pub struct Links {
     events: VecDeque<Event>,
     /// When each complaint was last logged: a refused node dials several times a second.
     complaints: HashMap<String, Duration>,
+    is_replaced: bool,
 }
 
 impl Links {
@@ -89,6 +90,7 @@ impl Links {
             writes: Vec::new(),
             events: VecDeque::new(),
             complaints: HashMap::new(),
+            is_replaced: false,
         }
     }
 
@@ -198,6 +200,11 @@ impl Links {
         }
     }
 
+    /// A peer has said that another machine has taken this node's place.
+    pub fn is_replaced(&self) -> bool {
+        self.is_replaced
+    }
+
     pub fn has_work(&self) -> bool {
         !(self.reads.is_empty() && self.writes.is_empty() && self.events.is_empty())
     }
@@ -292,6 +299,7 @@ impl Links {
             None => link.socket.peer_address().map_or("?".into(), |from| from.ip().to_string()),
         };
         match fault {
+            Fault::Replaced => self.is_replaced = true,
             Fault::Refused(why) => {
                 self.complain(now, peer, &why);
                 // A reset could overtake the answer that says why.

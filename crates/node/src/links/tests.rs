@@ -245,7 +245,7 @@ fn a_hello_must_fit_the_placement() {
         (Hello { shard: 1, ..good.clone() }, "does not host shard 1"),
         (Hello { kind: 77, ..good.clone() }, "unknown"),
     ] {
-        assert_has(&judge(hello).unwrap_err(), why);
+        assert_has(&judge(hello).unwrap_err().why, why);
     }
 }
 

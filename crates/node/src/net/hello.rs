@@ -45,6 +45,8 @@ pub struct Hello {
     pub kind: i32,
     #[prost(uint32, tag = "7")]
     pub shard: u32,
+    #[prost(uint32, tag = "8")]
+    pub generation: u32,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -52,20 +54,39 @@ pub struct Answer {
     /// Never zero, so that an answer is not taken for a keep-alive.
     #[prost(uint32, tag = "1")]
     pub version: u32,
-    #[prost(string, optional, tag = "2")]
-    pub refusal: Option<String>,
+    #[prost(message, optional, tag = "2")]
+    pub refusal: Option<Refusal>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Refusal {
+    /// For the logs of both nodes.
+    #[prost(string, tag = "1")]
+    pub why: String,
+    /// Another machine has taken the dialler's place.
+    #[prost(bool, tag = "2")]
+    pub is_replaced: bool,
+}
+
+impl<T: AsRef<str>> From<T> for Refusal {
+    fn from(why: T) -> Refusal {
+        Refusal { why: why.as_ref().into(), is_replaced: false }
+    }
 }
 
 impl Answer {
-    pub fn new(refusal: Option<String>) -> Answer {
+    pub fn new(refusal: Option<Refusal>) -> Answer {
         Answer { version: VERSION, refusal }
     }
 
-    pub fn check(frame: &[u8]) -> Result<(), String> {
-        match Answer::decode(frame).map_err(|_| "it sent a malformed answer")?.refusal {
-            Some(refusal) => Err(format!("it refused us: {}", refusal.escape_debug())),
-            None => Ok(()),
-        }
+    pub fn check(frame: &[u8]) -> Result<(), Refusal> {
+        let answer = Answer::decode(frame).map_err(|_| "it sent a malformed answer")?;
+        answer.refusal.map_or(Ok(()), |refusal| {
+            Err(Refusal {
+                why: format!("it refused us: {}", refusal.why.escape_debug()),
+                ..refusal
+            })
+        })
     }
 }
 
@@ -100,31 +121,37 @@ impl Identity {
             to: self.config.nodes[route.node].name.clone(),
             kind: route.kind.into(),
             shard: route.shard as u32,
+            generation: self.config.nodes[self.me].generation,
         }
     }
 
-    /// Judges a hello that came over `session`. The error says why not, for both nodes' logs.
+    /// Judges a hello that came over `session`.
     pub fn admit(
         &self,
         frame: &[u8],
         session: Option<&rustls::Connection>,
-    ) -> Result<Route, String> {
+    ) -> Result<Route, Refusal> {
         let hello = Hello::decode(frame).map_err(|_| "the hello is malformed")?;
         let node = self.check_sender(&hello)?;
         if self.tls.is_some() && !tls::is_certified(session, &self.config, node) {
-            return Err(format!("the certificate is not that of {}", hello.from));
+            return Err(format!("the certificate is not that of {}", hello.from).into());
+        }
+        if hello.generation < self.config.nodes[node].generation {
+            let why =
+                format!("{} has been replaced by a machine of a later generation", hello.from);
+            return Err(Refusal { why, is_replaced: true });
         }
         let kind = Kind::try_from(hello.kind).map_err(|_| "this kind of link is unknown")?;
         let shard = hello.shard as usize;
         let hosts = |node: usize| self.config.nodes[node].shards.contains(&shard);
         if !hosts(self.me) {
-            return Err(format!("{} does not host shard {shard}", hello.to));
+            return Err(format!("{} does not host shard {shard}", hello.to).into());
         }
         if node == self.me && kind != Kind::Transfer {
-            return Err(format!("two processes are named {}", hello.from));
+            return Err(format!("two processes are named {}", hello.from).into());
         }
         if matches!(kind, Kind::Live | Kind::Bulk) && !hosts(node) {
-            return Err(format!("{} is not a peer in shard {shard}", hello.from));
+            return Err(format!("{} is not a peer in shard {shard}", hello.from).into());
         }
         Ok(Route { kind, shard, node })
     }

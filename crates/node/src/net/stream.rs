@@ -1,6 +1,6 @@
 //! A blocking link, for work that has a thread to itself: transfers and backups.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
@@ -34,7 +34,7 @@ pub fn dial_transfer(identity: &Identity, node: usize, shard: usize) -> io::Resu
         stream.read_exact(&mut byte)?;
         let frame = decoder.next(&mut &byte[..], HELLO_BYTES_MAX).map_err(io::Error::other)?;
         if let Some(frame) = frame {
-            Answer::check(&frame).map_err(|why| io::Error::new(ErrorKind::InvalidData, why))?;
+            Answer::check(&frame).map_err(|refusal| io::Error::other(refusal.why))?;
             return Ok(stream);
         }
     }

@@ -1,0 +1,261 @@
+//! A cluster set up as docs/operations.md says: `init`, `form` and `node`, with TLS and passwords.
+
+mod common;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::thread;
+
+use common::{WAYBILL, call, eventually};
+use lab::local::free_ports;
+use lab::{Authority, Client, Login};
+use resp::Reply;
+use tempfile::TempDir;
+
+/// One host, and so one node, in each of the regions a, b, c and d.
+struct Site {
+    folder: TempDir,
+    port: u16,
+    passwords: BTreeMap<String, String>,
+    processes: BTreeMap<String, Child>,
+}
+
+impl Site {
+    fn init(regions: usize) -> Site {
+        let (folder, port) = (TempDir::new().unwrap(), free_ports(1).unwrap());
+        let mut site =
+            Site { folder, port, passwords: BTreeMap::new(), processes: BTreeMap::new() };
+        let hosts = ["a=127.0.0.2", "b=127.0.0.3", "c=127.0.0.4", "d=127.0.0.5"];
+        let regions = hosts[..regions].join(" --region ");
+        let printed =
+            site.run(&format!("init --dir . --data data --port {port} --region {regions}"));
+        for line in printed.unwrap().lines() {
+            if let [user, _role, password] = line.split_whitespace().collect::<Vec<_>>()[..] {
+                site.passwords.insert(user.into(), password.into());
+            }
+        }
+        site
+    }
+
+    fn found(regions: usize) -> Site {
+        let mut site = Site::init(regions);
+        for name in &["a-0", "b-0", "c-0", "d-0"][..regions] {
+            site.run(&format!("form --config cluster.toml --name {name}")).unwrap();
+            site.start(name, "cluster.toml", name);
+        }
+        site
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    fn command(&self, words: &str) -> Command {
+        let mut command = Command::new(WAYBILL);
+        command.args(words.split(' ')).current_dir(self.folder.path());
+        command
+    }
+
+    fn run(&self, words: &str) -> Result<String, String> {
+        let output = self.command(words).output().unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        if output.status.success() { Ok(text) } else { Err(text) }
+    }
+
+    fn start(&mut self, label: &str, file: &str, name: &str) {
+        let log = File::create(self.path(&format!("{label}.log"))).unwrap();
+        let mut command =
+            self.command(&format!("node --config {file} --name {name} --log-level debug"));
+        self.processes.insert(label.into(), command.stderr(log).spawn().unwrap());
+    }
+
+    fn signal(&self, label: &str, signal: rustix::process::Signal) {
+        let pid = rustix::process::Pid::from_child(&self.processes[label]);
+        rustix::process::kill_process(pid, signal).unwrap();
+    }
+
+    fn reload(&self, label: &str, expected: &str) {
+        let count = self.log(label).matches(expected).count();
+        self.signal(label, rustix::process::Signal::HUP);
+        eventually(expected, || (self.log(label).matches(expected).count() > count).then_some(()));
+    }
+
+    fn exit_code(&mut self, label: &str) -> Option<i32> {
+        let child = self.processes.get_mut(label).unwrap();
+        eventually("an exit", || child.try_wait().unwrap()).code()
+    }
+
+    fn log(&self, label: &str) -> String {
+        fs::read_to_string(self.path(&format!("{label}.log"))).unwrap()
+    }
+
+    fn edit(&self, change: impl FnOnce(String) -> String) {
+        let path = self.path("cluster.toml");
+        fs::write(&path, change(fs::read_to_string(&path).unwrap())).unwrap();
+    }
+
+    fn address(&self, host: u8) -> SocketAddr {
+        ([127, 0, 0, host], self.port).into()
+    }
+
+    fn connect(&self, host: u8, user: Option<&str>) -> Client {
+        let login = Login {
+            user: user.map(String::from),
+            password: user.map(|user| self.passwords[user].clone()),
+            cacert: Some(Authority::load(&self.path("certs/ca.pem")).unwrap()),
+        };
+        eventually("a connection", || Client::connect_as(self.address(host), &login).ok())
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        for (label, mut child) in std::mem::take(&mut self.processes) {
+            let _ = child.kill().and_then(|()| child.wait());
+            if thread::panicking() {
+                let log = self.log(&label);
+                let lines: Vec<_> = log.lines().filter(|line| !line.contains("DEBUG")).collect();
+                eprintln!("--- {label}\n{}", lines.join("\n"));
+            }
+        }
+    }
+}
+
+#[track_caller]
+fn assert_error(reply: Reply, code: &str) {
+    assert!(matches!(&reply, Reply::Error(error) if error.starts_with(code)), "{reply:?}");
+}
+
+/// For a write that may be sent again, whatever became of it.
+fn set(client: &mut Client, key: &str) {
+    eventually("a write", || (call(client, &format!("SET {key} 1")) == Reply::OK).then_some(()));
+}
+
+#[test]
+fn init_gives_each_region_one_replica_of_each_shard() {
+    let site = Site::init(1);
+    site.run("init --dir x --region a=h1,h2,h2 --region b=h3,::1 --shards 7 --rtt a,b=80").unwrap();
+    let config = cluster::Config::load(&site.path("x/cluster.toml")).unwrap();
+    assert_eq!(config.shard_count(), 7);
+    for shard in 0..7 {
+        let regions = config.hosts(shard).iter().map(|&node| &config.nodes[node].region);
+        assert!(regions.eq(["a", "b"]));
+    }
+    for (words, advice) in [
+        ("--dir x --region a=h1", "already exists"),
+        ("--dir y --region a=h1 --region b=h1", "a host is in one region"),
+        ("--dir y --region a=h1 --region a=h2", "named twice"),
+        ("--dir y --region a=h1,h2 --shards 1", "use 2 shards or more"),
+        ("--dir y --region a=h1 --rtt a,z=5", "no node is in region"),
+    ] {
+        let error = site.run(&format!("init {words}")).unwrap_err();
+        assert!(error.contains(advice), "{error}");
+    }
+}
+
+#[test]
+fn a_node_refuses_to_start_unsafely_and_says_how_to_fix_it() {
+    let site = Site::init(1);
+    let good = fs::read_to_string(site.path("cluster.toml")).unwrap();
+    // The address is reserved for documentation, so no test can listen on it.
+    let open = "cluster = \"c\"\n[[node]]\nname = \"a-0\"\nregion = \"a\"\ndata = \"open\"\n\
+                shards = [0]\nclient = \"127.0.0.1:1\"\npeer = \"127.0.0.1:2\"\n";
+    let wide = |port: u8| open.replace(&format!("127.0.0.1:{port}"), "192.0.2.1:9");
+    let _taken = TcpListener::bind(site.address(2)).unwrap();
+    for (file, advice) in [
+        (wide(1), "add a [[user]]"),
+        (wide(2), "set `certificates`"),
+        (wide(1) + "[security]\ntrust_everyone_on_the_network = true", "listen on 192.0.2.1"),
+        (good.replace("\"certs\"", "\"gone\""), "cannot read the certificate"),
+        (good.replace("cluster = \"", "cluster = \"x"), "waybill certify"),
+        (good.replace("$v=19$", "$?"), "waybill hash-password"),
+        (good.replace("client_tls", "client_tsl"), "line 6"),
+        (good, "cannot listen on 127.0.0.2"),
+    ] {
+        site.edit(|_| file);
+        let error = site.run("node --config cluster.toml --name a-0").unwrap_err();
+        assert!(error.contains(advice), "{error}");
+    }
+}
+
+#[test]
+fn clients_need_tls_and_a_password_and_stay_within_their_role() {
+    let site = Site::found(4);
+    let mut stranger = site.connect(2, None);
+    assert_error(call(&mut stranger, "GET k"), "NOAUTH");
+    assert_error(call(&mut stranger, "AUTH app guess"), "WRONGPASS");
+    assert!(Client::connect(site.address(2)).unwrap().call(&["PING"]).is_err());
+
+    let (mut app, mut admin) = (site.connect(2, Some("app")), site.connect(3, Some("admin")));
+    let mut viewer = site.connect(4, Some("viewer"));
+    set(&mut app, "ready");
+    set(&mut admin, "ready");
+    assert_eq!(call(&mut app, "RPUSH q first second"), Reply::Integer(2));
+    assert_error(call(&mut viewer, "LPOP q"), "NOPERM");
+    assert_error(call(&mut app, "FLUSHALL"), "NOPERM");
+    assert_eq!(call(&mut site.connect(4, Some("viewer")), "LLEN q"), Reply::Integer(2));
+
+    assert_eq!(call(&mut app, "WB.ONCE id LPOP q"), Reply::bulk("first"));
+    assert_eq!(call(&mut admin, "WB.ONCE id LPOP q"), Reply::bulk("second"));
+    assert_eq!(call(&mut site.connect(5, Some("app")), "WB.ONCE id LPOP q"), Reply::bulk("first"));
+
+    let asked = ["INFO everything", "CONFIG GET *", "CLIENT LIST", "SLOWLOG GET"];
+    let told = format!("{:?}", asked.map(|command| call(&mut admin, command))) + &site.log("a-0");
+    let secrets = site.passwords.values().map(String::as_str);
+    for secret in secrets.chain(["guess", "$argon2", "PRIVATE KEY"]) {
+        assert!(!told.contains(secret), "{told}");
+    }
+}
+
+#[test]
+fn a_reload_changes_users_and_keeps_the_old_settings_if_it_is_wrong() {
+    let mut site = Site::found(1);
+    let (mut app, mut viewer) = (site.connect(2, Some("app")), site.connect(2, Some("viewer")));
+
+    site.edit(|file| file.replace("shards = [0]", "shards = [0, 1]"));
+    site.reload("a-0", "not reloaded: its nodes or shards differ");
+
+    let mut hasher = site.command("hash-password");
+    let mut hasher = hasher.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    hasher.stdin.take().unwrap().write_all(b"fresh\n").unwrap();
+    let hash = String::from_utf8(hasher.wait_with_output().unwrap().stdout).unwrap();
+    let user = format!("[[user]]\nname = 'new'\nrole = 'admin'\npassword_hash = '{}'", hash.trim());
+    site.edit(|file| file.replace("[0, 1]", "[0]").replace("\"viewer\"", "\"other\"") + &user);
+    site.reload("a-0", "reloaded addresses");
+
+    site.passwords.insert("new".into(), "fresh".into());
+    set(&mut site.connect(2, Some("new")), "k");
+    set(&mut app, "k");
+    assert!(viewer.call(&["PING"]).is_err());
+}
+
+#[test]
+fn a_machine_is_replaced_without_a_restart_of_the_others_and_the_old_one_retires() {
+    let mut site = Site::found(4);
+    let mut client = site.connect(2, Some("app"));
+    set(&mut site.connect(5, Some("app")), "before");
+
+    fs::copy(site.path("cluster.toml"), site.path("old.toml")).unwrap();
+    site.edit(|file| {
+        file.replace("127.0.0.5", "127.0.0.6").replace("data/d-0", "data/new") + "generation = 1\n"
+    });
+    site.run("certify --config cluster.toml --name d-0").unwrap();
+    ["a-0", "b-0", "c-0"].iter().for_each(|name| site.reload(name, "reloaded addresses"));
+    site.start("new", "cluster.toml", "d-0");
+    assert_eq!(site.exit_code("d-0"), Some(3));
+    assert!(site.log("d-0").contains("has retired"));
+    assert_eq!(call(&mut site.connect(6, Some("app")), "GET before"), Reply::bulk("1"));
+
+    // A reboot must not let the old machine take its place back.
+    site.start("rebooted", "old.toml", "d-0");
+    assert_eq!(site.exit_code("rebooted"), Some(3));
+
+    // Now no write commits without the new machine's vote.
+    site.signal("b-0", rustix::process::Signal::TERM);
+    assert_eq!(site.exit_code("b-0"), Some(0));
+    set(&mut client, "after");
+}
