@@ -31,12 +31,16 @@ pub(crate) struct Progress {
 impl Order {
     /// The next envelope of the order, once it is final.
     pub fn poll_commit(&mut self) -> Option<Envelope> {
-        let next = self.next_unapplied().filter(|next| self.is_final(next))?.lane;
-        let envelope = self.lanes[next].apply_next()?.clone();
-        self.progress.last_time = envelope.time;
-        self.progress.applied_count += 1;
-        self.raise_applied_time();
-        Some(envelope)
+        loop {
+            let next = self.next_unapplied().filter(|next| self.is_final(next))?.lane;
+            let envelope = self.lanes[next].apply_next()?.clone();
+            self.progress.last_time = envelope.time;
+            self.raise_applied_time();
+            if !envelope.filler {
+                self.progress.applied_count += 1;
+                return Some(envelope);
+            }
+        }
     }
 
     /// The time up to which every envelope that will ever commit is already held here.
@@ -52,7 +56,7 @@ impl Order {
     /// The envelopes held but not yet applied, with `above < time <= up_to`, lane by lane.
     /// A seal may yet make some of them void.
     pub fn unapplied(&self, above: Time, up_to: Time) -> impl Iterator<Item = &Envelope> {
-        self.lanes.iter().flat_map(move |lane| lane.unapplied(above, up_to))
+        self.lanes.iter().flat_map(move |lane| lane.unapplied(above, up_to)).filter(|it| !it.filler)
     }
 
     /// Whether this replica has started and is not far behind the majority, as last heard.

@@ -53,6 +53,7 @@ pub struct Envelope {
     pub ops: Bytes,
     /// Encoded once by its author; these same bytes are sent, relayed and logged everywhere.
     pub(crate) record: Bytes,
+    pub(crate) filler: bool,
 }
 
 impl Envelope {
@@ -73,11 +74,11 @@ impl Envelope {
         record: Bytes,
         replicas: usize,
     ) -> Result<Envelope, Error> {
-        let EnvelopeRecord { lane, position, time, ops, .. } = fields;
+        let EnvelopeRecord { lane, position, time, ops, filler, .. } = fields;
         ensure((lane as usize) < replicas && time < MAX_NUMBER, "envelope")?;
         ensure(position.is_sane() && position.seq > 0, "envelope position")?;
         let Position { term, seq } = position;
-        Ok(Envelope { lane: lane as usize, term, seq, time, ops, record })
+        Ok(Envelope { lane: lane as usize, term, seq, time, ops, record, filler })
     }
 
     /// Its place in its lane.

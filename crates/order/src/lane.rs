@@ -24,6 +24,7 @@ pub(crate) struct Lane {
     /// What is known of each term from `kept.term` on. A term with nothing to say is absent.
     terms: BTreeMap<u64, TermRecord>,
     pub kept: Position,
+    /// The last envelope applied.
     pub cursor: Position,
     pub head: Position,
     applied: VecDeque<Envelope>,
@@ -87,13 +88,18 @@ impl Lane {
         position <= self.head || (position.term == self.head.term && self.is_closed())
     }
 
+    /// Whether the first `count` envelopes of a term are held.
+    pub fn holds_term(&self, term: u64, count: u64) -> bool {
+        count == 0 || self.holds(Position::new(term, count))
+    }
+
     /// Whether the head's term is fenced and undecided, so that it may not be acknowledged.
     pub fn is_fenced(&self) -> bool {
         let term = self.terms.get(&self.head.term);
         term.is_some_and(|term| term.fence.is_some() && term.seal.is_none())
     }
 
-    /// The records that restore everything known about the terms that are not fully applied.
+    /// The records that restore everything known about the terms from the cursor on.
     pub fn live_terms(&self) -> impl Iterator<Item = TermRecord> {
         let known = self.terms.range(self.cursor.term..self.top).map(|(_, &term)| term);
         known.chain([self.term(self.top)])
@@ -129,7 +135,7 @@ impl Lane {
         Ok(true)
     }
 
-    /// Drops what a seal made void, and steps the head and the cursor over finished terms.
+    /// Drops what a seal made void, and steps the head over finished terms.
     fn settle(&mut self) {
         while let Some(seal) = self.seal(self.head.term) {
             let end = Position::new(self.head.term, seal);
@@ -141,15 +147,6 @@ impl Lane {
                 break;
             }
             (self.head, self.head_time) = (Position::new(end.term + 1, 0), 0);
-        }
-        self.settle_cursor();
-    }
-
-    fn settle_cursor(&mut self) {
-        while self.cursor.term < self.head.term
-            && self.seal(self.cursor.term) == Some(self.cursor.seq)
-        {
-            self.cursor = Position::new(self.cursor.term + 1, 0);
         }
     }
 
@@ -214,7 +211,6 @@ impl Lane {
         self.applied_bytes += envelope.weight();
         self.cursor = envelope.position();
         self.applied.push_back(envelope);
-        self.settle_cursor();
         self.applied.back()
     }
 

@@ -87,7 +87,11 @@ impl Order {
             order.clock.raise(order.clock.ceiling);
         }
         order.disk.durable = order.summarize();
-        order.begin_boot();
+        if order.member == Some(Member { address: Some(order.config.address), retired: true }) {
+            order.retire();
+        } else {
+            order.begin_boot();
+        }
         Ok(order)
     }
 
@@ -144,11 +148,8 @@ impl Order {
                 ensure(ceiling < MAX_NUMBER, "ceiling")?;
                 self.clock.ceiling = self.clock.ceiling.max(ceiling);
             }
-            Record::Applied(cut) => self.replay_cut(&cut)?,
-            Record::Member(member) => {
-                let address = member.address.or(self.member.and_then(|known| known.address));
-                self.member = Some(Member { address });
-            }
+            Record::Member(member) if member.address.is_some() => self.member = Some(member),
+            Record::Member(founder) => _ = self.member.get_or_insert(founder),
         }
         Ok(())
     }

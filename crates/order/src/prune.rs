@@ -24,6 +24,7 @@ const PIN_LINGERS: Duration = Duration::from_secs(20);
 /// An applied position in the order.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Cut {
+    /// The last envelope applied in each lane.
     #[prost(message, repeated, tag = "1")]
     positions: Vec<Position>,
     #[prost(fixed64, tag = "2")]
@@ -54,14 +55,10 @@ impl Cut {
     /// Reads what [`Cut::encode`] wrote.
     pub fn decode(bytes: Bytes) -> Result<Cut, Error> {
         let cut: Cut = record::decode(bytes)?;
-        cut.check()?;
+        ensure((1..=MAX_REPLICAS).contains(&cut.lanes()), "cut")?;
+        ensure(cut.positions.iter().all(|position| position.is_sane()), "cut")?;
+        ensure(cut.applied_time.max(cut.last_time).max(cut.count) < MAX_NUMBER, "cut")?;
         Ok(cut)
-    }
-
-    fn check(&self) -> Result<(), Error> {
-        ensure((1..=MAX_REPLICAS).contains(&self.lanes()), "cut")?;
-        ensure(self.positions.iter().all(|position| position.is_sane()), "cut")?;
-        ensure(self.applied_time.max(self.last_time).max(self.count) < MAX_NUMBER, "cut")
     }
 
     pub(crate) fn lanes(&self) -> usize {
@@ -104,7 +101,6 @@ impl Order {
     pub fn restate(&self) -> Vec<Bytes> {
         let boots = Record::Boots(Boots { boots: self.boots.clone() });
         let mut records = vec![boots.to_bytes(), Record::Ceiling(self.clock.ceiling).to_bytes()];
-        records.push(Record::Applied(self.cut()).to_bytes());
         for lane in &self.lanes {
             records.extend(lane.live_terms().map(|term| Record::Term(term).to_bytes()));
             records.extend(lane.after(lane.cursor).map(|envelope| envelope.record.clone()));
@@ -113,19 +109,23 @@ impl Order {
         records
     }
 
+    /// Whether `cut` includes envelopes that have not been applied here.
+    pub fn is_behind(&self, cut: &Cut) -> bool {
+        // Cuts are prefixes of one sequence, so one that is ahead in any lane is behind in none.
+        let mut lanes = cut.positions.iter().zip(&self.lanes);
+        cut.lanes() == self.lanes.len() && lanes.any(|(&position, lane)| position > lane.cursor)
+    }
+
     /// Jumps to a peer's checkpoint, which must already be durable here.
     /// Returns false, having done nothing, if this replica is already as far.
     pub fn install(&mut self, now: Now, cut: Cut) -> bool {
         self.set_now(now);
-        let mut lanes = cut.positions.iter().zip(&self.lanes);
-        let is_ahead = cut.lanes() == self.lanes.len()
-            && cut.count >= self.progress.applied_count
-            && cut.applied_time >= self.progress.applied_time
-            && lanes.any(|(&position, lane)| position > lane.cursor);
+        let is_ahead = self.is_behind(&cut);
         if is_ahead {
             self.skip_to(&cut);
             self.fetches.reset();
-            self.log(Record::Applied(self.cut()));
+            // Any write will do, to bring the new positions into what beats may say.
+            self.log(Record::Ceiling(self.clock.ceiling));
             self.counters.installs += 1;
             self.emit(Event::Installed { time: cut.applied_time });
             self.wake_now();
@@ -148,19 +148,9 @@ impl Order {
         self.clock.raise(cut.applied_time.max(cut.last_time));
         let progress = &mut self.progress;
         progress.horizon = progress.horizon.max(cut.applied_time);
-        (progress.applied_time, progress.last_time) = (cut.applied_time, cut.last_time);
+        progress.applied_time = progress.applied_time.max(cut.applied_time);
+        progress.last_time = cut.last_time;
         progress.applied_count = cut.count;
-    }
-
-    pub(crate) fn replay_cut(&mut self, cut: &Cut) -> Result<(), Error> {
-        cut.check()?;
-        // Otherwise the checkpoint is an older one, and does not hold what would be skipped.
-        if cut.count <= self.progress.applied_count {
-            for (lane, &position) in self.lanes.iter_mut().zip(&cut.positions) {
-                lane.skip_to(position);
-            }
-        }
-        Ok(())
     }
 
     pub(crate) fn prune(&mut self) {

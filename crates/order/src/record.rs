@@ -8,7 +8,6 @@ use std::fmt;
 use bytes::{Buf, Bytes};
 
 use crate::envelope::Position;
-use crate::prune::Cut;
 use crate::{Error, MAX_NUMBER, Time, ensure};
 
 const VERSION: u8 = 1;
@@ -33,7 +32,7 @@ pub(crate) fn decode<M: prost::Message + Default>(mut bytes: Bytes) -> Result<M,
 /// Only a log with this record, or with a finished start, answers other starters. Empty disks
 /// therefore never form a cluster by themselves.
 pub fn founding_record() -> Bytes {
-    Record::Member(Member { address: None }).to_bytes()
+    Record::Member(Member::default()).to_bytes()
 }
 
 /// One life of a replica's process.
@@ -123,6 +122,9 @@ pub(crate) struct EnvelopeRecord {
     pub seen: Vec<Position>,
     #[prost(bytes = "bytes", tag = "5")]
     pub ops: Bytes,
+    /// Written by the order itself, and never shown to its caller.
+    #[prost(bool, tag = "6")]
+    pub filler: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -137,6 +139,9 @@ pub(crate) struct Member {
     /// Where it last finished a start.
     #[prost(uint64, optional, tag = "1")]
     pub address: Option<u64>,
+    /// It has heard, at that address, that another machine has taken its place.
+    #[prost(bool, tag = "2")]
+    pub retired: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Oneof)]
@@ -151,15 +156,11 @@ pub(crate) enum Record {
     Ceiling(Time),
     #[prost(message, tag = "5")]
     Member(Member),
-    /// How far this replica had applied. A peer's later checkpoint can stop short of it in a lane
-    /// whose last terms were empty, and the records that follow would then hang over a gap.
-    #[prost(message, tag = "6")]
-    Applied(Cut),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Entry {
-    #[prost(oneof = "Record", tags = "1, 2, 3, 4, 5, 6")]
+    #[prost(oneof = "Record", tags = "1, 2, 3, 4, 5")]
     record: Option<Record>,
 }
 

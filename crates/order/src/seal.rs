@@ -235,7 +235,7 @@ impl Order {
         let Some(proposal) = self.sealing(lane, term).offered else { return };
         let known = self.lanes[lane].term(term);
         let outdated = self.lanes[lane].is_decided(term) || known.fence > Some(proposal.ballot);
-        let held = proposal.seq == 0 || self.lanes[lane].holds(Position::new(term, proposal.seq));
+        let held = self.lanes[lane].holds_term(term, proposal.seq);
         if outdated {
             self.sealing(lane, term).offered = None;
         } else if held || !self.config.keeps(Rule::HoldBeforeAccept) {

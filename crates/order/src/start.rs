@@ -16,7 +16,7 @@ use crate::envelope::Position;
 use crate::message::{Answer, Body, Hello, Message, Stock};
 use crate::order::Order;
 use crate::peer::Word;
-use crate::record::{Boot, Boots, Member, Record};
+use crate::record::{Boot, Boots, Member, Record, TermRecord};
 use crate::seal::Sealings;
 use crate::status::Event;
 use crate::watch::Watch;
@@ -42,6 +42,9 @@ pub(crate) struct Asking {
     round: u64,
     next_hello: Duration,
     witnesses: [Option<Witness>; MAX_REPLICAS],
+    /// Seals that peers have accepted. I take one over only with its envelopes: otherwise it could
+    /// outlive every copy of them, and all later ballots would propose an end that no one can hold.
+    accepts: Vec<TermRecord>,
 }
 
 /// One boot of a peer that has answered.
@@ -107,13 +110,25 @@ impl Order {
         let settled_here =
             self.member.is_some_and(|member| member.address.is_none_or(|it| it == address));
         if settled_here && boots[me].address != address {
-            self.life = Life::Retired;
-            self.tenure.abandon();
-            self.emit(Event::Retired);
+            self.retire();
         } else {
             self.boots[me] = boots[me];
             self.begin_boot();
         }
+    }
+
+    /// Stops for good: this disk is now an old one, and must not witness another replica's start.
+    pub(crate) fn retire(&mut self) {
+        self.life = Life::Retired;
+        self.tenure.abandon();
+        self.log_member(true);
+        self.emit(Event::Retired);
+    }
+
+    fn log_member(&mut self, retired: bool) {
+        let member = Member { address: Some(self.config.address), retired };
+        self.member = Some(member);
+        self.log(Record::Member(member));
     }
 
     fn forget_votes_of(&mut self, peer: usize) {
@@ -156,7 +171,7 @@ impl Order {
         let mut held = [Position::default(); MAX_REPLICAS];
         if self.config.keeps(Rule::StartMerge) {
             self.clock.raise(answer.clock);
-            answer.terms.iter().try_for_each(|&term| self.learn(term))?;
+            answer.terms.iter().try_for_each(|&term| self.merge(term))?;
             for (held, stock) in held.iter_mut().zip(&answer.stocks) {
                 *held = stock.held;
             }
@@ -177,6 +192,16 @@ impl Order {
         }
         witness.answered = witness.answered.max(answer.round);
         Ok(())
+    }
+
+    fn merge(&mut self, term: TermRecord) -> Result<(), Error> {
+        if let Life::Asking(asking) = &mut self.life
+            && term.accepted.is_some()
+            && !asking.accepts.contains(&term)
+        {
+            asking.accepts.push(term);
+        }
+        self.learn(TermRecord { accepted: None, ..term })
     }
 
     pub(crate) fn advance_start(&mut self) {
@@ -225,11 +250,16 @@ impl Order {
     }
 
     fn flush_start(&mut self) {
-        self.life = Life::Flushing;
+        if let Life::Asking(asking) = std::mem::replace(&mut self.life, Life::Flushing) {
+            for term in asking.accepts {
+                let lane = &self.lanes[term.lane as usize];
+                if term.accepted.is_some_and(|accepted| lane.holds_term(term.term, accepted.seq)) {
+                    self.learn_own(TermRecord { seal: None, ..term });
+                }
+            }
+        }
         self.renew_ceiling();
-        let member = Member { address: Some(self.config.address) };
-        self.member = Some(member);
-        self.log(Record::Member(member));
+        self.log_member(false);
         self.after_sync(Deferred::FinishStart(self.boot()));
     }
 

@@ -19,6 +19,9 @@ use crate::{MAX_NUMBER, Now, Rule, Time};
 const STEADY_AFTER: Duration = Duration::from_secs(10);
 const BACKOFF_MIN: Duration = Duration::from_millis(500);
 const BACKOFF_MAX: Duration = Duration::from_secs(8);
+/// Seals are dropped only behind an applied envelope, so a lane that has had this many terms with
+/// nothing to say writes an empty one.
+const EMPTY_TERMS_MAX: u64 = 3;
 /// A replica that cannot leave politely in this time leaves anyway.
 const LEAVE_WITHIN: Duration = Duration::from_secs(3);
 
@@ -88,6 +91,14 @@ impl Order {
         self.set_now(now);
         assert!(self.open_term().is_some(), "append to a lane that is not open");
         assert!(time > self.tenure.promised, "append at a time already promised");
+        let written = self.write(time, ops, false);
+        if written {
+            self.wake_now();
+        }
+        written
+    }
+
+    fn write(&mut self, time: Time, ops: Bytes, filler: bool) -> bool {
         self.clock.raise(time.min(MAX_NUMBER / 2));
         if time > self.sendable() || self.is_disk_behind() {
             self.renew_ceiling();
@@ -100,13 +111,13 @@ impl Order {
             time,
             seen: self.disk.durable.lanes[..replicas].iter().map(|lane| lane.seen()).collect(),
             ops,
+            filler,
         });
         self.tenure.promised = time;
         self.beats.note_envelope(self.now.mono, time);
         self.beats.unsent.push(envelope.record.clone());
         self.counters.appended += 1;
         self.hold(envelope);
-        self.wake_now();
         true
     }
 
@@ -205,6 +216,9 @@ impl Order {
             self.tenure.running = Some(Running { open: true, ..running });
             self.tenure.promised = self.tenure.promised.max(self.clock.latest);
             self.emit(Event::Opened { term: running.term });
+            if running.term > self.lanes[me].cursor.term + EMPTY_TERMS_MAX {
+                self.write(self.tenure.promised + 1, Bytes::new(), true);
+            }
         }
     }
 }

@@ -122,12 +122,12 @@ impl Worker {
     /// Captures the replica's own snapshot, or `fetched` in its place. Also says whether the
     /// snapshot is ahead of the replica: an older one lacks envelopes that the order has dropped.
     fn capture(&self, fetched: Option<Snapshot>) -> anyhow::Result<(Capture, bool)> {
-        let (snapshot, applied, restated, position) = self.host.remote.call(|turn| {
+        let (snapshot, is_ahead, restated, position) = self.host.remote.call(|turn| {
             let snapshot = fetched.unwrap_or_else(|| turn.replica.snapshot());
             let order = turn.replica.order();
-            (snapshot, order.applied_time(), order.restate(), turn.storage.log.position())
+            let is_ahead = order.is_behind(&snapshot.cut);
+            (snapshot, is_ahead, order.restate(), turn.storage.log.position())
         })?;
-        let is_ahead = snapshot.cut.time() > applied;
         let log_position = position.recv().context("the log has stopped")?;
         Ok((Capture { snapshot, restated, log_position }, is_ahead))
     }

@@ -28,6 +28,12 @@ const TRIPWIRES: [MessageKind; 8] = {
     [Envelopes, Prepare, Fenced, Fenced, Accept, Accepted, Answer, Chunk]
 };
 
+const EXCHANGES: [(MessageKind, MessageKind); 6] = {
+    use MessageKind::*;
+    let seal = (Fenced, Accepted);
+    [seal, seal, (Prepare, Accept), (Accept, Accepted), (Envelopes, Envelopes), (Hello, Answer)]
+};
+
 /// What a seed does not choose for itself.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
@@ -85,6 +91,7 @@ struct Climate {
     leave: f64,
     checkpoint: f64,
     tripwire: f64,
+    ambush: f64,
     picky_link: f64,
     late_delivery: f64,
     clocks: Clocks,
@@ -119,12 +126,13 @@ impl Climate {
             crash: dice.pick(&[0.0, 0.3, 0.6, 0.9]),
             blackout: dice.pick(&[0.0, 0.05, 0.3]),
             bad_disk: dice.pick(&[0.0, 0.4, 1.0]),
-            hung_disk: dice.pick(&[0.0, 0.05, 0.3]),
+            hung_disk: dice.pick(&[0.0, 0.1, 0.4]),
             stay_down: dice.pick(&[0.0, 0.0, 0.5]),
             pause: dice.pick(&[0.0, 0.0, 0.1]),
             leave: dice.pick(&[0.0, 0.0, 0.1]),
             checkpoint: dice.pick(&[0.0, 0.02, 0.1]),
             tripwire: dice.pick(&[0.0, 0.3, 0.7]),
+            ambush: dice.pick(&[0.0, 0.0, 0.2, 0.7]),
             picky_link: dice.pick(&[0.0, 0.0, 0.1, 0.4]),
             late_delivery: dice.pick(&[0.1, 0.5, 1.0]),
             clocks: dice.pick(&[Clocks::Right, one_wrong, Clocks::Wild]),
@@ -143,7 +151,7 @@ fn draw_config(dice: &mut Dice, options: Options) -> Config {
         idle_beat: beat,
         patience: dice.millis(&[60, 60, 200, 1000]),
         relay_promises: dice.chance(0.7),
-        ceiling_lead: dice.millis(&[100, 100, 400]),
+        ceiling_lead: dice.millis(&[100, 300]),
         retained_bytes: dice.pick(&[0, 2000, 1 << 20]),
         unsynced_bytes: dice.pick(&[1000, 1 << 20, 1 << 20]),
         fetch_window_bytes: dice.pick(&[200, 1 << 20]),
@@ -184,8 +192,11 @@ impl Adversary {
         }
         for _ in 0..self.climate.scenes {
             self.set_scene()?;
-            self.let_clients_work()?;
-            self.strike();
+            if self.dice.chance(self.climate.ambush) {
+                self.play_ambush()?;
+            } else {
+                self.play_scene()?;
+            }
         }
         self.demand_recovery()?;
         self.check_lasting_promises()
@@ -196,7 +207,7 @@ impl Adversary {
     }
 
     fn set_scene(&mut self) -> Result<(), Violation> {
-        self.draw_links();
+        self.draw_links(None);
         let Climate { stay_down, pause, hung_disk, .. } = self.climate;
         for machine in 0..self.world.machines.len() {
             if !self.dice.chance(stay_down) {
@@ -218,9 +229,10 @@ impl Adversary {
         Ok(())
     }
 
-    fn draw_links(&mut self) {
+    fn draw_links(&mut self, isolated: Option<usize>) {
         let (one, other) = (self.dice.below(self.lanes), self.dice.below(self.lanes));
         let (shape, side, kinds) = (self.dice.below(9), self.dice.bits(), self.dice.bits() as u16);
+        let (one, shape) = isolated.map_or((one, shape), |lane| (lane, 1));
         for from in 0..self.lanes {
             for to in (0..self.lanes).filter(|&to| to != from) {
                 let cut = match shape {
@@ -242,17 +254,27 @@ impl Adversary {
         }
     }
 
-    fn let_clients_work(&mut self) -> Result<(), Violation> {
-        let end = self.world.now + self.dice.up_to(self.climate.scene_length);
-        let armed = self.dice.chance(self.climate.tripwire);
-        self.world.tripwire = if armed { Link::bit(self.dice.pick(&TRIPWIRES)) } else { 0 };
+    /// Runs for `span`, or until a message of this kind is sent. Returns who sent it.
+    fn let_clients_work(
+        &mut self,
+        span: Duration,
+        tripwire: Option<MessageKind>,
+    ) -> Result<Option<usize>, Violation> {
+        let end = self.world.now + span;
+        self.world.tripwire = tripwire.map_or(0, Link::bit);
         while self.world.now < end && self.world.tripped.is_none() {
             let machine = self.any_machine();
             self.act_as_client(machine)?;
             self.world.run_for(self.dice.up_to(Duration::from_millis(20)))?;
         }
         self.world.tripwire = 0;
-        if let Some(sender) = self.world.tripped.take() {
+        Ok(self.world.tripped.take())
+    }
+
+    fn play_scene(&mut self) -> Result<(), Violation> {
+        let span = self.dice.up_to(self.climate.scene_length);
+        let tripwire = self.dice.chance(self.climate.tripwire).then(|| self.dice.pick(&TRIPWIRES));
+        if let Some(sender) = self.let_clients_work(span, tripwire)? {
             // Perhaps let the message land, and its answers leave, before the blow.
             let moments = self.dice.pick(&[0, 0, 1, 2, 3]);
             self.world.run_for(self.climate.weather.delay * moments)?;
@@ -260,7 +282,29 @@ impl Adversary {
                 self.crash(sender);
             }
         }
+        self.strike();
         Ok(())
+    }
+
+    /// Hangs some disks as an exchange begins. Once a replica has acted on what it heard, those
+    /// machines lose power, and the others carry on without the one that knew.
+    fn play_ambush(&mut self) -> Result<(), Violation> {
+        let ((opening, sequel), span) = (self.dice.pick(&EXCHANGES), self.climate.scene_length);
+        if self.let_clients_work(span, Some(opening))?.is_none() {
+            return Ok(());
+        }
+        for machine in &mut self.world.machines {
+            machine.disk_hung = self.dice.chance(0.6);
+        }
+        let Some(witness) = self.let_clients_work(span, Some(sequel))? else { return Ok(()) };
+        for machine in 0..self.world.machines.len() {
+            if std::mem::take(&mut self.world.machines[machine].disk_hung) {
+                self.crash(machine);
+                self.world.power_on(machine)?;
+            }
+        }
+        self.draw_links(Some(self.world.machines[witness].lane));
+        self.let_clients_work(span + self.world.config.ceiling_lead, None).map(drop)
     }
 
     fn act_as_client(&mut self, machine: usize) -> Result<(), Violation> {
@@ -316,11 +360,12 @@ impl Adversary {
         }
     }
 
-    /// A shard tolerates one bad disk at a time, and a lone replica none.
+    /// A shard tolerates one bad disk at a time, and a lone replica none. A replaced machine that
+    /// can still run is such a disk.
     fn may_lose_disk(&self, index: usize) -> bool {
         let machines = &self.world.machines;
         let others_sound = machines.iter().enumerate().all(|(i, it)| i == index || !it.rebuilding);
-        let has_twin = machines.iter().any(|it| it.replaced && it.lane == machines[index].lane);
+        let has_twin = machines.iter().any(|it| it.replaced);
         self.world.copies_promised() > 1 && others_sound && !has_twin
     }
 

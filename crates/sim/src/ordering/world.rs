@@ -144,11 +144,8 @@ impl World {
         let now = machine.clocks(self.now);
         let Some(process) = &mut machine.process else { return };
         process.loading = false;
-        let installed = process.order.install(now, cut.clone());
-        if installed {
+        if process.order.install(now, cut.clone()) {
             process.applied = cut.count() as usize;
-        }
-        if installed || cut.count() as usize > machine.disk.checkpointed() {
             (machine.disk.checkpoint, process.checkpoint) = (Some(cut), None);
         }
     }
