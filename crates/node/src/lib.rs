@@ -16,6 +16,7 @@
 //! net          sockets, TLS, frames and the hello
 //! ```
 
+pub mod backup;
 pub mod certificates;
 mod clients;
 mod clock;

@@ -46,20 +46,6 @@ pub struct Certify {
     client_name: Vec<String>,
 }
 
-#[derive(clap::Args)]
-pub struct Form {
-    #[arg(long, value_name = "FILE")]
-    config: PathBuf,
-    #[arg(long, value_name = "NODE")]
-    name: String,
-}
-
-impl Form {
-    pub fn run(self) -> Result<()> {
-        node::storage::form(&cluster::Config::load(&self.config)?, &self.name)
-    }
-}
-
 fn region(text: &str) -> Result<(String, Vec<String>)> {
     let (name, hosts) = text.split_once('=').context("write it as eu=10.1.0.5,10.1.0.6")?;
     Ok((name.into(), hosts.split(',').map(String::from).collect()))

@@ -2,6 +2,7 @@
 //! done in the crates below.
 
 mod bench;
+mod data;
 mod demo;
 mod init;
 mod local;
@@ -29,8 +30,8 @@ enum Command {
     Node(node::Args),
     /// Write a cluster file, certificates and first passwords for a list of regions and hosts
     Init(init::Init),
-    /// Mark an empty data folder as that of a founding member
-    Form(init::Form),
+    #[command(flatten)]
+    Data(data::Command),
     /// Issue a new certificate for one node
     Certify(init::Certify),
     /// Read a password, and print a hash of it for the cluster file
@@ -55,7 +56,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Bench(command) => return command.run(),
         Command::Node(node) => return Ok(node.run()),
         Command::Init(init) => init.run()?,
-        Command::Form(form) => form.run()?,
+        Command::Data(command) => command.run()?,
         Command::Certify(certify) => certify.run()?,
         Command::HashPassword => init::hash_password()?,
         Command::Local(command) => command.run()?,

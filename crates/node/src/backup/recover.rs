@@ -1,0 +1,47 @@
+//! Turns what one stopped survivor holds into a backup of its shard.
+//!
+//! A shard that has lost its majority for good cannot know what it had acknowledged, so it never
+//! goes on by itself. Going on regardless is founding the shard anew, and uses the same path.
+
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use cluster::Config;
+use order::{Now, Time};
+use replica::{Replica, Salvaged};
+
+use super::{FORMAT, Header, write_file, write_folder};
+use crate::storage::{DataFolder, restart};
+
+pub struct Recovery {
+    pub keys: usize,
+    /// For each of the shard's nodes, the time up to which the survivor has its writes.
+    pub last_heard: Vec<(String, Time)>,
+}
+
+/// Writes the new folder `to`. The survivor's own data stays as it is.
+pub fn recover(config: &Config, name: &str, shard: usize, to: &Path) -> Result<Recovery> {
+    let folder = DataFolder::open(config, name)?;
+    let lane = (shard < config.shard_count())
+        .then(|| config.lane_of(shard, config.node_index(name).ok()?));
+    let lane = lane.flatten().with_context(|| format!("{name} does not host shard {shard}"))?;
+    let (hosts, slots) = (config.hosts(shard), folder.slots(shard));
+    let wall = SystemTime::UNIX_EPOCH.elapsed()?.as_nanos() as Time;
+    let now = || Now { mono: Duration::ZERO, wall };
+    let restarted = restart::read(&folder, shard, order::Config::new(lane, hosts.len(), 0), &now)?;
+    let replica = Replica::new(replica::Config::new(lane, slots), restarted.order, restarted.state);
+    let time = replica.order().clock(now());
+    let Salvaged { snapshot, last_heard } = replica.salvage(hosts.len());
+    ensure!(last_heard.iter().any(|&time| time > 0), "{folder} holds nothing of shard {shard}");
+
+    let shards = config.shard_count() as u64;
+    let header = Header { format: FORMAT, shard: shard as u64, shards, time };
+    let mut pieces = replica::transfer::pieces(&snapshot, &[]);
+    write_folder(to, |to| write_file(to, header, || pieces.next().context("no end")))?;
+    let names = hosts.iter().map(|&node| config.nodes[node].name.clone());
+    Ok(Recovery {
+        keys: snapshot.keyspace.key_count(),
+        last_heard: names.zip(last_heard).collect(),
+    })
+}

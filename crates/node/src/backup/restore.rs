@@ -1,0 +1,92 @@
+//! Makes a stopped node a founding member of a cluster that begins with a backup's state.
+
+use std::fs::File;
+use std::io::BufReader;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use cluster::Config;
+use order::Time;
+use replica::Snapshot;
+use replica::checkpoint::{Capture, Recovered};
+use replica::transfer::Receiver;
+use store::Disk;
+
+use super::{FORMAT, Header, file_of};
+use crate::storage::DataFolder;
+use crate::transfer::message;
+
+pub struct Restored {
+    pub shard: usize,
+    pub time: Time,
+    pub keys: usize,
+    /// Where the files went that the shard had before.
+    pub set_aside: Option<PathBuf>,
+}
+
+/// Restores `only` that shard, or all that the node hosts. Only with `replace` may they have data.
+pub fn restore(
+    config: &Config,
+    name: &str,
+    from: &Path,
+    only: Option<usize>,
+    replace: bool,
+) -> Result<Vec<Restored>> {
+    let folder = DataFolder::open(config, name)?;
+    let shards = only.map_or(folder.shards().to_vec(), |shard| vec![shard]);
+    let mut staged = Vec::new();
+    for shard in shards {
+        ensure!(folder.shards().contains(&shard), "{name} does not host shard {shard}");
+        let has_data = !folder.files.shard(shard)?.list()?.is_empty();
+        ensure!(
+            replace || !has_data,
+            "{folder} already holds shard {shard}; use an empty folder, or add --replace to set \
+             that data aside"
+        );
+        let path = file_of(from, shard);
+        let (time, snapshot) = read(&folder, shard, &path)
+            .with_context(|| format!("cannot restore from {}", path.display()))?;
+        let keys = snapshot.keyspace.key_count();
+        stage(&folder, shard, time, snapshot)?;
+        staged.push((Restored { shard, time, keys, set_aside: None }, has_data));
+    }
+    // Nothing is replaced until every file has proved sound.
+    let adopt = |(restored, has_data): (Restored, bool)| {
+        let set_aside = has_data.then(|| folder.files.set_aside(restored.shard)).transpose()?;
+        folder.files.adopt_staged(restored.shard)?;
+        Ok(Restored { set_aside, ..restored })
+    };
+    staged.into_iter().map(adopt).collect()
+}
+
+fn read(folder: &DataFolder, shard: usize, path: &Path) -> Result<(Time, Snapshot)> {
+    let mut input = BufReader::with_capacity(1 << 20, File::open(path)?);
+    let header: Header = message::read(&mut input)?;
+    let shards = folder.config().shard_count();
+    ensure!(
+        header.format == FORMAT,
+        "it has format {}, and this release reads {FORMAT}",
+        header.format
+    );
+    ensure!(
+        (header.shard, header.shards) == (shard as u64, shards as u64),
+        "it holds shard {} of {}, not shard {shard} of {shards}; the new cluster needs the same \
+         number of shards",
+        header.shard,
+        header.shards
+    );
+    let mut receiver = Receiver::empty(folder.slots(shard));
+    loop {
+        if let Some(snapshot) = receiver.add(message::read_piece(&mut input)?)? {
+            return Ok((header.time, snapshot));
+        }
+    }
+}
+
+fn stage(folder: &DataFolder, shard: usize, time: Time, snapshot: Snapshot) -> Result<()> {
+    let (cut, restated) = order::founding_at(time, folder.config().hosts(shard).len())?;
+    let Recovered { log, mut checkpointer, .. } = folder.read(shard, folder.files.stage(shard)?)?;
+    let snapshot = Snapshot { cut, ..snapshot };
+    checkpointer.save(Capture { snapshot, restated, log_position: log.end() }, |_| {})?;
+    Ok(())
+}

@@ -1,0 +1,125 @@
+//! The subcommands that found, save and salvage data: `form`, `backup`, `restore` and `recover`.
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use cluster::Config;
+use node::backup;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a node's empty folder a founding member of a new cluster
+    Form(Node),
+    /// Save a running cluster, with all shards at one point in the order of writes
+    ///
+    /// Run it on a node's machine: it uses that node's certificate and its nearest replicas.
+    Backup {
+        #[command(flatten)]
+        node: Node,
+        /// A new folder for the backup
+        #[arg(long, value_name = "FOLDER")]
+        to: PathBuf,
+    },
+    /// Fill a stopped node's folder from a backup, in place of `form`; run it for every node
+    Restore {
+        #[command(flatten)]
+        node: Node,
+        /// The folder that `backup` or `recover` wrote
+        #[arg(long, value_name = "FOLDER")]
+        from: PathBuf,
+        /// Only this one of the node's shards
+        #[arg(long)]
+        shard: Option<usize>,
+        /// Set aside the data that the node has now
+        #[arg(long)]
+        replace: bool,
+    },
+    /// Save what a stopped survivor holds of a shard that has lost its majority for good
+    ///
+    /// This changes nothing. It says what may be lost, and how to go on with `restore`.
+    Recover {
+        #[command(flatten)]
+        node: Node,
+        #[arg(long)]
+        shard: usize,
+        /// A new folder for the shard's state
+        #[arg(long, value_name = "FOLDER")]
+        to: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Node {
+    /// The cluster file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Which of the file's nodes this is
+    #[arg(long, value_name = "NODE")]
+    name: String,
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Command::Form(Node { config, name }) => {
+                node::storage::form(&Config::load(&config)?, &name)?;
+                println!("{name} is a founding member. Start it with `waybill node`.");
+            }
+            Command::Backup { node: Node { config, name }, to } => {
+                let backup::Backup { time, bytes } =
+                    backup::take(&Config::load(&config)?, &name, &to)?;
+                println!(
+                    "Saved the cluster as of {} in {} ({bytes} bytes).",
+                    date(time),
+                    to.display()
+                );
+            }
+            Command::Restore { node: Node { config, name }, from, shard, replace } => {
+                let restored =
+                    backup::restore(&Config::load(&config)?, &name, &from, shard, replace)?;
+                restored.iter().for_each(print_restored);
+                println!("Start the nodes once all replicas are restored from this same folder.");
+            }
+            Command::Recover { node: Node { config, name }, shard, to } => {
+                let recovery = backup::recover(&Config::load(&config)?, &name, shard, &to)?;
+                println!("Saved {} keys of shard {shard} in {}.\n", recovery.keys, to.display());
+                print_losses(&name, shard, &recovery);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn print_restored(restored: &backup::Restored) {
+    let backup::Restored { shard, time, keys, set_aside } = restored;
+    println!("Restored shard {shard}: {keys} keys, going on from {}.", date(*time));
+    if let Some(path) = set_aside {
+        println!("Its earlier files are in {}.", path.display());
+    }
+}
+
+fn print_losses(name: &str, shard: usize, recovery: &backup::Recovery) {
+    println!("WHAT MAY BE LOST: acknowledged writes that never reached {name}. Those were taken");
+    for (node, time) in &recovery.last_heard {
+        println!("  by {node} after {}", date(*time));
+    }
+    println!(
+        "
+If any were:
+  - pushed jobs are gone, and jobs that were already popped will be handed out again;
+  - writes just after them are applied without them, and may come out differently;
+  - other shards keep what was written there in consequence.
+Writes that were under way, and never answered, may now take effect.
+
+If there is another survivor, recover it too, and use the one with the later times. Then:
+  1. Make sure that no replica of shard {shard} runs, and that the lost ones never will.
+  2. On every node of the shard, new machines included, run
+       waybill restore --config FILE --name NODE --shard {shard} --from FOLDER --replace
+  3. Start those nodes."
+    );
+}
+
+fn date(time: u64) -> impl std::fmt::Display {
+    humantime::format_rfc3339_millis(SystemTime::UNIX_EPOCH + Duration::from_nanos(time))
+}

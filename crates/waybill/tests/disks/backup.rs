@@ -1,0 +1,110 @@
+//! Backups, clusters restored from them, and a shard recovered from its last survivor.
+
+use std::fs;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use lab::local::{REGIONS, key_in_shard};
+use resp::Reply;
+
+use crate::common::{TestCluster, call, eventually};
+use crate::rig::*;
+
+fn restore(cluster: &TestCluster, node: &str, from: &Path, rest: &str) -> std::process::Command {
+    waybill("restore", &cluster.config_path(), node, &format!("--from {} {rest}", from.display()))
+}
+
+fn number(reply: Reply) -> i64 {
+    let Reply::Bulk(digits) = reply else { panic!("{reply:?}") };
+    resp::parse_integer(&digits).unwrap()
+}
+
+#[test]
+fn a_backup_under_load_is_one_point_of_the_order_and_founds_a_new_cluster() {
+    let (old, done) = (start(3, ""), AtomicBool::new(false));
+    let counters = [0, 1, 2].map(|shard| key_in_shard("counter", shard, 3));
+    let saved = old.dir().join("saved");
+    fill(&old, "eu", 0..1000);
+    std::thread::scope(|scope| {
+        let mut client = old.client("ap");
+        let (counters, done) = (&counters, &done);
+        scope.spawn(move || {
+            for (round, key) in counters.iter().cycle().enumerate() {
+                let set = format!("SET {key} {}", round / 3);
+                eventually(&set, || (call(&mut client, &set) == Reply::OK).then_some(()));
+                if done.load(Ordering::Relaxed) {
+                    return;
+                }
+            }
+        });
+        let to = format!("--to {}", saved.display());
+        let output = waybill("backup", &old.config_path(), "eu-0", &to).output();
+        done.store(true, Ordering::Relaxed);
+        assert!(output.as_ref().unwrap().status.success(), "{output:?}");
+    });
+    old.kill("all").unwrap();
+
+    let new = start(3, "");
+    new.kill("all").unwrap();
+    is_refused(restore(&new, "eu-0", &saved, ""), "already holds shard 0");
+    new.wipe("all").unwrap();
+    for node in new.nodes().unwrap() {
+        succeeds(restore(&new, &node.name, &saved, ""));
+    }
+    new.start("all").unwrap();
+    new.wait_ready("all").unwrap();
+    let mut client = new.client("us-west");
+    assert_has(&mut client, 0..1000);
+    let [a, b, c] = counters.map(|key| number(call(&mut client, &format!("GET {key}"))));
+    assert!(a >= b && b >= c && c >= a - 1, "the cluster was never at {a}, {b}, {c}");
+
+    let file = saved.join("shard-0.backup");
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[50_000] ^= 1;
+    fs::write(&file, bytes).unwrap();
+    new.kill("eu-0").unwrap();
+    is_refused(restore(&new, "eu-0", &saved, "--replace"), "cannot restore from");
+    assert!(!new.data_dir("eu-0").join("shard-0.set-aside").exists());
+}
+
+/// ap was cut off before the others were lost, so the recovery really does lose a write. One of the
+/// lost disks then turns up again, and must follow the recovered shard rather than its own past.
+#[test]
+fn a_shard_that_lost_its_majority_goes_on_from_a_survivor_only_when_told_to() {
+    let cluster = start(2, SMALL);
+    let lost_key = key_in_shard("lost", 0, 2);
+    fill(&cluster, "ap", 0..2000);
+    cluster.cut("ap", None).unwrap();
+    assert_eq!(call(&mut cluster.client("eu"), &format!("SET {lost_key} 1")), Reply::OK);
+    let (old_disk, saved) = (cluster.dir().join("old"), cluster.dir().join("saved"));
+    let lost = ["us-east-0", "us-west-0", "eu-0"];
+    fill(&cluster, "eu", 0..2000);
+    lost.iter().for_each(|node| cluster.kill(node).unwrap());
+    copy_folder(&cluster.data_dir("eu-0"), &old_disk);
+    for node in lost {
+        cluster.wipe(node).unwrap();
+        cluster.start(node).unwrap();
+    }
+    cluster.heal().unwrap();
+    assert!(cluster.client("ap").call(&["DEL", &lost_key]).unwrap().is_error());
+
+    let nodes = REGIONS.map(|region| format!("{region}-0"));
+    nodes.iter().for_each(|node| cluster.kill(node).unwrap());
+    let rest = format!("--shard 0 --to {}", saved.display());
+    let said = succeeds(waybill("recover", &cluster.config_path(), "ap-0", &rest));
+    assert!(said.contains("WHAT MAY BE LOST") && said.contains("by eu-0 after 20"));
+    for node in nodes.iter().filter(|node| *node != "eu-0") {
+        succeeds(restore(&cluster, node, &saved, "--shard 0 --replace"));
+        cluster.start(node).unwrap();
+    }
+    // Through a gateway that ran all along.
+    fill(&cluster, "us-east-1", 2000..2200);
+    assert_has(&mut cluster.client("us-west-1"), 0..2200);
+
+    copy_folder(&old_disk, &cluster.data_dir("eu-0"));
+    cluster.start("eu-0").unwrap();
+    eventually("eu-0 to open its lane", || {
+        log(&cluster, "eu-0").rsplit("listening").next().unwrap().contains("opened").then_some(())
+    });
+    assert_eq!(call(&mut cluster.client("eu-0"), &format!("GET {lost_key}")), Reply::Nil);
+}

@@ -1,0 +1,142 @@
+//! Replicas that are too far behind for the log: empty, old, cut off, or on a new machine.
+
+use std::fs;
+use std::process::Command;
+
+use lab::Client;
+use lab::local::{REGIONS, free_ports};
+use resp::Reply;
+
+use crate::common::{TestCluster, call, eventually};
+use crate::rig::*;
+
+/// The number after `field=` on the node's last line that reports an installed state.
+fn last_transfer(cluster: &TestCluster, node: &str, field: &str) -> usize {
+    let log = log(cluster, node);
+    let line = log.lines().rfind(|line| line.contains(INSTALLED)).unwrap();
+    line.split(' ')
+        .find_map(|word| word.strip_prefix(field)?.strip_prefix('=')?.parse().ok())
+        .unwrap()
+}
+
+#[test]
+fn every_disk_is_wiped_in_turn_and_nothing_is_lost() {
+    let cluster = start(1, SMALL);
+    for (round, region) in REGIONS.into_iter().enumerate() {
+        fill(&cluster, region, round * 500..(round + 1) * 500);
+        cluster.kill(region).unwrap();
+        cluster.wipe(region).unwrap();
+        cluster.start(region).unwrap();
+        await_log(&cluster, &format!("{region}-0"), INSTALLED);
+        assert_holds_alone(&cluster, region, 0..(round + 1) * 500);
+    }
+}
+
+#[test]
+fn an_old_disk_never_answers_from_the_past() {
+    let cluster = start(1, SMALL);
+    let (data, old) = (cluster.data_dir("eu-0"), cluster.dir().join("old"));
+    call(&mut cluster.client("eu"), "RPUSH jobs first second");
+    fill(&cluster, "eu", 0..1000);
+    cluster.kill("eu").unwrap();
+    copy_folder(&data, &old);
+    cluster.start("eu").unwrap();
+    assert_eq!(call(&mut cluster.client("eu"), "LPOP jobs"), Reply::bulk("first"));
+    fill(&cluster, "eu", 1000..2000);
+    cluster.kill("eu").unwrap();
+    copy_folder(&old, &data);
+    cluster.start("eu").unwrap();
+    assert_eq!(call(&mut cluster.client("eu"), "LINDEX jobs 0"), Reply::bulk("second"));
+    assert_holds_alone(&cluster, "eu", 0..2000);
+}
+
+#[test]
+fn catching_up_costs_by_the_data_changed() {
+    let cluster = start(1, SMALL);
+    fill(&cluster, "ap", 0..5000);
+    assert_has(&mut cluster.client("ap"), 4999..5000);
+    cluster.cut("ap", None).unwrap();
+    (0..50).for_each(|_| fill(&cluster, "eu", 5000..5100));
+    let installs = log(&cluster, "ap-0").matches(INSTALLED).count();
+    cluster.heal().unwrap();
+    eventually("a transfer", || {
+        (log(&cluster, "ap-0").matches(INSTALLED).count() > installs).then_some(())
+    });
+    assert!(last_transfer(&cluster, "ap-0", "bytes") < 200_000, "5 MB were held, and 5 MB missed");
+    cluster.kill("ap").unwrap();
+    cluster.start("ap").unwrap();
+    assert_holds_alone(&cluster, "ap", 0..5100);
+}
+
+/// Wipes eu, and returns the node that it is copying from, part-way through 4 slow MB.
+fn begin_slow_transfer() -> (TestCluster, String) {
+    let cluster = start(1, &format!("{SMALL}storage.transfer_rate = '1 MiB'"));
+    fill(&cluster, "eu", 0..4000);
+    cluster.kill("eu").unwrap();
+    cluster.wipe("eu").unwrap();
+    cluster.start("eu").unwrap();
+    await_log(&cluster, "eu-0", "still copying");
+    let log = log(&cluster, "eu-0");
+    let line = log.lines().rfind(|line| line.contains("still copying")).unwrap();
+    let source = line.split("from=\"").nth(1).unwrap().split('"').next().unwrap().to_owned();
+    (cluster, source)
+}
+
+#[test]
+fn a_transfer_whose_source_dies_goes_on_from_another() {
+    let (cluster, source) = begin_slow_transfer();
+    cluster.kill(&source).unwrap();
+    await_log(&cluster, "eu-0", INSTALLED);
+    assert!(last_transfer(&cluster, "eu-0", "bytes") < 4_000_000, "it started over");
+    fill(&cluster, "eu", 4000..4100);
+    assert_holds_alone(&cluster, "eu", 0..4100);
+}
+
+#[test]
+fn a_receiver_that_dies_midway_starts_again() {
+    let (cluster, _) = begin_slow_transfer();
+    cluster.kill("eu").unwrap();
+    cluster.start("eu").unwrap();
+    fill(&cluster, "ap", 4000..4200);
+    assert_holds_alone(&cluster, "eu", 0..4200);
+}
+
+#[test]
+fn two_lost_disks_of_four_are_rebuilt_from_the_other_two() {
+    let cluster = start(1, SMALL);
+    fill(&cluster, "eu", 0..1000);
+    for region in ["eu", "ap"] {
+        cluster.kill(region).unwrap();
+        cluster.wipe(region).unwrap();
+    }
+    cluster.start("all").unwrap();
+    assert_holds_alone(&cluster, "eu", 0..1000);
+}
+
+#[test]
+fn a_replacement_takes_over_and_the_replaced_process_retires() {
+    let cluster = start(1, SMALL);
+    fill(&cluster, "eu", 0..1000);
+    let (path, port) = (cluster.config_path(), free_ports(1).unwrap());
+    let mut text = fs::read_to_string(&path).unwrap().replace("data/eu-0", "data/new");
+    let peers = REGIONS.map(|region| (cluster.peer_addr(region, "eu").unwrap(), port + 1));
+    let others =
+        [(cluster.addr("eu").unwrap(), port), (cluster.http_addr("eu").unwrap(), port + 2)];
+    for (old, new) in peers.into_iter().chain(others) {
+        text = text.replace(&old.to_string(), &format!("127.0.0.1:{new}"));
+    }
+    fs::write(&path, text).unwrap();
+    for node in cluster.nodes().unwrap().iter().filter(|node| node.region != "eu") {
+        let pid = node.pid.unwrap().to_string();
+        assert!(Command::new("sh").args(["-c", "kill -HUP $0", &pid]).status().unwrap().success());
+    }
+    let _replacement = Process::spawn(waybill("node", &path, "eu-0", ""));
+    fill(&cluster, "ap", 1000..1500);
+    eventually("the old process to end", || cluster.connect("eu").is_err().then_some(()));
+
+    // From here on, no write commits without the replacement.
+    cluster.kill("ap").unwrap();
+    fill(&cluster, "us-east", 1500..1600);
+    let mut client = Client::connect(([127, 0, 0, 1], port).into()).unwrap();
+    assert_has(&mut client, 0..1600);
+}

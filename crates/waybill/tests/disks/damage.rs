@@ -1,0 +1,126 @@
+//! Files that are torn, changed, out of room, or someone else's.
+
+use std::fs;
+use std::process::Command;
+
+use lab::Client;
+use lab::local::free_ports;
+
+use crate::common::{WAYBILL, call, eventually};
+use crate::rig::*;
+
+#[test]
+fn all_nodes_come_back_from_their_checkpoints_with_a_short_log() {
+    let cluster = start(1, SMALL);
+    fill(&cluster, "eu", 0..5000);
+    let data = cluster.data_dir("ap-0");
+    let log_bytes = || files(&data, "log").into_iter().flat_map(fs::metadata).map(|it| it.len());
+    eventually("the log to be cut", || (log_bytes().sum::<u64>() < 1 << 20).then_some(()));
+    cluster.kill("all").unwrap();
+    cluster.start("all").unwrap();
+    assert_holds_alone(&cluster, "ap", 0..5000);
+}
+
+#[test]
+fn a_torn_log_tail_is_dropped_and_fetched_again() {
+    let cluster = start(1, "");
+    fill(&cluster, "eu", 0..500);
+    cluster.kill("eu").unwrap();
+    let segment = files(&cluster.data_dir("eu-0"), "log").pop().unwrap();
+    let mut bytes = fs::read(&segment).unwrap();
+    bytes.truncate(bytes.windows(10).rposition(|window| window == b"000000400,").unwrap());
+    fs::write(&segment, bytes).unwrap();
+    cluster.start("eu").unwrap();
+    assert_holds_alone(&cluster, "eu", 0..500);
+    assert!(log(&cluster, "eu-0").contains("dropped the end of the log"));
+    assert!(!cluster.data_dir("eu-0").join("shard-0.set-aside").exists());
+}
+
+fn assert_repairs_damage_in(prefix: &str, settings: &str) {
+    let cluster = start(1, settings);
+    fill(&cluster, "eu", 0..2000);
+    let data = cluster.data_dir("eu-0");
+    eventually("the files", || (!files(&data, prefix).is_empty()).then_some(()));
+    cluster.stop("eu").unwrap();
+    assert!(damage_value(&files(&data, prefix), 7) > 0);
+    cluster.start("eu").unwrap();
+    assert_holds_alone(&cluster, "eu", 0..2000);
+    assert!(log(&cluster, "eu-0").contains("is damaged"));
+    assert!(data.join("shard-0.set-aside").exists());
+}
+
+#[test]
+fn a_flipped_bit_in_the_log_is_repaired_from_peers() {
+    assert_repairs_damage_in("log", "");
+}
+
+#[test]
+fn a_flipped_bit_in_a_checkpoint_is_repaired_from_peers() {
+    assert_repairs_damage_in("pack", SMALL);
+}
+
+#[test]
+fn a_node_without_room_stops_and_returns_when_there_is_some() {
+    let cluster = start(1, "");
+    cluster.kill("ap").unwrap();
+    // A limit on file size fails a write part-way as a full disk does, and needs no privileges.
+    let mut limited = Command::new("sh");
+    limited.args(["-c", r#"trap "" XFSZ; ulimit -f 2048; exec "$@""#, "sh", WAYBILL, "node"]);
+    limited.args(["--name", "ap-0", "--config"]).arg(cluster.config_path());
+    let limited = Process::spawn(limited);
+    eventually("the node", || cluster.connect("ap").ok());
+    call(&mut cluster.client("ap"), "SET ready 1");
+    fill(&cluster, "eu", 0..3000);
+    limited.assert_fails_with("the disk is full");
+    cluster.start("ap").unwrap();
+    assert_holds_alone(&cluster, "ap", 0..3000);
+    assert!(!log(&cluster, "ap-0").contains("is damaged"));
+}
+
+#[test]
+fn a_lone_replica_refuses_to_start_on_damage_and_leaves_its_files_alone() {
+    let (folder, port) = (tempfile::tempdir().unwrap(), free_ports(1).unwrap());
+    let (config, data) = (folder.path().join("cluster.toml"), folder.path().join("data"));
+    let addresses = format!("client = '127.0.0.1:{port}'\npeer = '127.0.0.1:{}'", port + 1);
+    let node = "name = 'one'\nregion = 'here'\ndata = 'data'\nshards = [0]";
+    fs::write(&config, format!("cluster = 'lone'\n[[node]]\n{node}\n{addresses}")).unwrap();
+    succeeds(waybill("form", &config, "one", ""));
+    let run = || {
+        let process = Process::spawn(waybill("node", &config, "one", ""));
+        (process, eventually("the node", || Client::connect(([127, 0, 0, 1], port).into()).ok()))
+    };
+    let (process, mut client) = run();
+    call(&mut client, &format!("SET key:7 {}", "000000007,".repeat(100)));
+    drop(process);
+
+    let segment = files(&data, "log").pop().unwrap();
+    let sound = fs::read(&segment).unwrap();
+    assert_eq!(damage_value(&files(&data, "log"), 7), 1);
+    let damaged = fs::read(&segment).unwrap();
+    is_refused(waybill("node", &config, "one", ""), "only replica");
+    assert!(fs::read(&segment).unwrap() == damaged);
+
+    fs::write(&segment, sound).unwrap();
+    assert_has(&mut run().1, 7..8);
+}
+
+#[test]
+fn a_folder_that_is_in_use_or_someone_elses_or_newer_is_refused() {
+    let cluster = start(1, "");
+    let config = cluster.config_path();
+    is_refused(waybill("node", &config, "eu-0", ""), "in use by another process");
+    cluster.kill("all").unwrap();
+    is_refused(waybill("form", &config, "eu-0", ""), "has been used");
+
+    let (text, other) = (fs::read_to_string(&config).unwrap(), cluster.dir().join("other.toml"));
+    fs::write(&other, text.replace("cluster = \"", "cluster = \"other-")).unwrap();
+    is_refused(waybill("node", &other, "eu-0", ""), "belongs to cluster");
+    copy_folder(&cluster.data_dir("eu-0"), &cluster.data_dir("ap-0"));
+    is_refused(waybill("node", &config, "ap-0", ""), "belongs to node \"eu-0\"");
+
+    let identity = cluster.data_dir("eu-0").join("identity");
+    let mut newer = [&b"WBID"[..], &2u32.to_le_bytes()].concat();
+    newer.extend(crc32fast::hash(&newer).to_le_bytes());
+    fs::write(identity, newer).unwrap();
+    is_refused(waybill("node", &config, "eu-0", ""), "has format 2");
+}

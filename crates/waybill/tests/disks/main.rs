@@ -1,0 +1,8 @@
+//! Real processes whose disks are lost, old, torn, damaged, full, saved and restored.
+
+mod backup;
+mod catch_up;
+#[path = "../common/mod.rs"]
+mod common;
+mod damage;
+mod rig;

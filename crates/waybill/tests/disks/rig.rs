@@ -1,0 +1,151 @@
+//! A cluster with a small log, data whose every byte is known, and ways to get at its files.
+
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+
+use lab::Client;
+use resp::Reply;
+
+use crate::common::{TestCluster, WAYBILL, call, eventually};
+
+/// Checkpoints come every few hundred keys, and a replica that misses as many needs a transfer.
+pub const SMALL: &str = r#"
+storage.log_size = "1 MiB"
+storage.digest_interval = "1s"
+tuning.retain_for_peers = "128 KiB"
+"#;
+
+pub const INSTALLED: &str = "installed a peer's state";
+
+pub fn start(shards: usize, settings: &str) -> TestCluster {
+    TestCluster::start_with(shards, |options| options.settings = settings.into())
+}
+
+fn value(key: usize) -> String {
+    format!("{key:09},").repeat(100)
+}
+
+/// Writes 1 KB under each of `keys`, and returns once all are acknowledged.
+pub fn fill(cluster: &TestCluster, target: &str, keys: Range<usize>) {
+    let mut client = cluster.client(target);
+    for batch in Vec::from_iter(keys).chunks(200) {
+        eventually("a batch of writes", || {
+            batch
+                .iter()
+                .for_each(|&key| client.queue(&["SET", &format!("key:{key}"), &value(key)]));
+            let replies: Vec<Reply> = batch.iter().map(|_| client.receive().unwrap()).collect();
+            replies.iter().all(|reply| *reply == Reply::OK).then_some(())
+        });
+    }
+}
+
+pub fn assert_has(client: &mut Client, keys: Range<usize>) {
+    call(client, "GET key:0");
+    for batch in Vec::from_iter(keys).chunks(200) {
+        batch.iter().for_each(|key| client.queue(&["GET", &format!("key:{key}")]));
+        for &key in batch {
+            assert_eq!(client.receive().unwrap(), Reply::bulk(value(key)), "key:{key}");
+        }
+    }
+}
+
+/// Checks a restarted node's own copy, by cutting its region off so that it can ask no one else.
+pub fn assert_holds_alone(cluster: &TestCluster, region: &str, keys: Range<usize>) {
+    let node = format!("{region}-0");
+    eventually("the node to open its lane", || {
+        log(cluster, &node).rsplit("listening").next().unwrap().contains("opened").then_some(())
+    });
+    assert_has(&mut cluster.client(region), keys.clone());
+    cluster.cut(region, None).unwrap();
+    let mut client = cluster.client(region);
+    call(&mut client, "READONLY");
+    assert_has(&mut client, keys);
+    cluster.heal().unwrap();
+    assert_replicas_agree(cluster);
+}
+
+pub fn assert_replicas_agree(cluster: &TestCluster) {
+    for node in cluster.nodes().unwrap() {
+        let log = log(cluster, &node.name);
+        assert!(!log.contains("REPLICAS DIFFER") && !log.contains("does not match the sender's"));
+    }
+}
+
+pub fn log(cluster: &TestCluster, node: &str) -> String {
+    fs::read_to_string(cluster.log_path(node)).unwrap()
+}
+
+pub fn await_log(cluster: &TestCluster, node: &str, text: &str) {
+    eventually(text, || log(cluster, node).contains(text).then_some(()));
+}
+
+/// The node's files of shard 0 whose names begin with `prefix`, oldest first.
+pub fn files(data: &Path, prefix: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(data.join("shard-0")).unwrap().map(Result::unwrap);
+    let wanted = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(prefix));
+    let mut paths: Vec<PathBuf> = wanted.map(|entry| entry.path()).collect();
+    paths.sort();
+    paths
+}
+
+/// Flips a bit inside each copy of one key's value, and says how many there were.
+pub fn damage_value(paths: &[PathBuf], key: usize) -> usize {
+    let value = value(key);
+    let damage = |path: &&PathBuf| {
+        let mut bytes = fs::read(path).unwrap();
+        let found = bytes.windows(value.len()).position(|window| window == value.as_bytes());
+        found.inspect(|at| bytes[at + 500] ^= 1).is_some() && fs::write(path, bytes).is_ok()
+    };
+    paths.iter().filter(damage).count()
+}
+
+pub fn copy_folder(from: &Path, to: &Path) {
+    let _ = fs::remove_dir_all(to);
+    assert!(Command::new("cp").arg("-R").args([from, to]).status().unwrap().success());
+}
+
+/// `waybill SUBCOMMAND --config CONFIG --name NAME REST`.
+pub fn waybill(subcommand: &str, config: &Path, name: &str, rest: &str) -> Command {
+    let mut command = Command::new(WAYBILL);
+    command
+        .args([subcommand, "--name", name, "--config"])
+        .arg(config)
+        .args(rest.split_whitespace());
+    command
+}
+
+/// Returns what the command printed.
+pub fn succeeds(mut command: Command) -> String {
+    let Output { status, stdout, stderr } = command.output().unwrap();
+    assert!(status.success(), "{}", String::from_utf8_lossy(&stderr));
+    String::from_utf8(stdout).unwrap()
+}
+
+pub fn is_refused(command: Command, reason: &str) {
+    Process::spawn(command).assert_fails_with(reason);
+}
+
+/// A process beside the cluster's own, which ends with the test.
+pub struct Process(Child);
+
+impl Process {
+    pub fn spawn(mut command: Command) -> Process {
+        Process(command.stderr(Stdio::piped()).spawn().unwrap())
+    }
+
+    pub fn assert_fails_with(mut self, reason: &str) {
+        let status = eventually("the process to end", || self.0.try_wait().unwrap());
+        let said = std::io::read_to_string(self.0.stderr.take().unwrap()).unwrap();
+        assert!(status.code().is_some_and(|code| code != 0), "{status}: {said}");
+        assert!(said.contains(reason), "expected \"{reason}\" in: {said}");
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}

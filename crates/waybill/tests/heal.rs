@@ -1,0 +1,200 @@
+//! A region is cut off under load, its clients pile up held writes, and then it is healed.
+//!
+//! CI runs this for seconds. The real ten minutes, with its latencies, is
+//!
+//!     cargo test --release --test heal -- --ignored --nocapture
+
+mod common;
+
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant, SystemTime};
+use std::{fs, thread};
+
+use common::{TestCluster, WAYBILL, call, eventually};
+use lab::Client;
+use lab::local::{REGIONS, RoundTrips};
+use resp::Reply;
+use serde_json::Value;
+
+const CUT_OFF: &str = "ap";
+
+struct Scale {
+    shards: usize,
+    rtt: RoundTrips,
+    settings: &'static str,
+    /// Options of `waybill bench mixed`.
+    load: &'static str,
+    /// Seconds before the cut, during it, and after it.
+    seconds: [u64; 3],
+    holders: usize,
+    writes_each: usize,
+}
+
+#[test]
+fn held_writes_apply_once_and_in_order_after_a_short_cut() {
+    let report = heal(Scale {
+        shards: 2,
+        rtt: RoundTrips::uniform(10),
+        settings: "tuning.retain_for_peers = '64 KiB'",
+        load: "--rate 1000 --keys 2000 --connections 40 --hot-queue 400 --workers 40",
+        seconds: [1, 6, 3],
+        holders: 10,
+        writes_each: 3000,
+    });
+    let during = &report["phases"][1]["latency"];
+    assert!(during["pop"]["eu"]["ok"].as_u64().unwrap() > 0, "pops went on elsewhere");
+    assert!(during["read"][CUT_OFF]["ok"].as_u64().unwrap() > 0, "reads went on in the region");
+}
+
+#[test]
+#[ignore = "a measurement that takes 13 minutes"]
+fn three_million_held_writes_after_ten_minutes() {
+    let cut_seconds = std::env::var("CUT_SECONDS").map_or(600, |text| text.parse().unwrap());
+    heal(Scale {
+        shards: 4,
+        rtt: RoundTrips::default(),
+        settings: "",
+        load: "--rate 50000 --keys 100000 --connections 1000 --hot-queue 5000 --workers 2000",
+        seconds: [30, cut_seconds, 60],
+        holders: 200,
+        writes_each: 15_000,
+    });
+}
+
+/// Returns the load's report, having checked every answer.
+fn heal(scale: Scale) -> Value {
+    let cluster = TestCluster::start_with(scale.shards, |options| {
+        (options.rtt, options.settings) = (scale.rtt, scale.settings.into());
+    });
+    let bench = |options: &str| {
+        let mut command = Command::new(WAYBILL);
+        command
+            .args(["bench", "mixed", "--quiet", "--nodes"])
+            .arg(cluster.dir().join("nodes.json"));
+        command.args(scale.load.split(' ')).args(options.split(' '));
+        command
+    };
+    assert!(bench("--preload only").status().unwrap().success());
+    let mut holders: Vec<_> = (0..scale.holders).map(|id| Holder::connect(&cluster, id)).collect();
+
+    let [before, cut, after] = scale.seconds;
+    let load = bench(&format!("--preload no --json --duration {}", before + cut + after))
+        .args(["--fault", &format!("{before}:cut {CUT_OFF}")])
+        .args(["--fault", &format!("{}:heal", before + cut)])
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let load = thread::spawn(|| load.wait_with_output().unwrap());
+    let mut probe = cluster.client(CUT_OFF);
+    eventually("a write to be refused", || {
+        probe.call(&["DEL", "probe"]).unwrap().is_error().then_some(())
+    });
+    pile_up(
+        &mut holders,
+        scale.writes_each,
+        Duration::from_secs(cut) * 9 / 10 - Duration::from_secs(3),
+    );
+    thread::scope(|scope| {
+        for holder in &mut holders {
+            scope.spawn(|| holder.check_replies());
+        }
+    });
+    let applied_at = SystemTime::now();
+
+    let output = load.join().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    print_report(&cluster, &report, applied_at);
+    assert!(output.status.success(), "{} {}", report["jobs"], report["wrong_examples"]);
+    let mut elsewhere = cluster.client("eu");
+    holders.iter().for_each(|holder| holder.check_state(&mut elsewhere));
+    for node in cluster.nodes().unwrap() {
+        let log = fs::read_to_string(cluster.log_path(&node.name)).unwrap();
+        assert!(!log.contains("REPLICAS DIFFER") && !log.contains("does not match the sender's"));
+    }
+    report
+}
+
+fn pile_up(holders: &mut [Holder], writes_each: usize, within: Duration) {
+    let (began, rounds) = (Instant::now(), writes_each / 20);
+    for round in 0..rounds {
+        thread::sleep((within * round as u32 / rounds as u32).saturating_sub(began.elapsed()));
+        holders.iter_mut().for_each(|holder| holder.send(5));
+    }
+}
+
+/// A connection whose every reply is known in advance, if each write runs once and in order.
+/// It sends rounds of two pushes, a pop, and an increment of a key in some other slot.
+struct Holder {
+    client: Client,
+    list: String,
+    counter: String,
+    rounds: i64,
+}
+
+impl Holder {
+    fn connect(cluster: &TestCluster, id: usize) -> Holder {
+        let mut client = cluster.client(&format!("{CUT_OFF}-{}", id % cluster.shards()));
+        client.set_timeout(Duration::from_secs(900)).unwrap();
+        assert_eq!(call(&mut client, "WB.HOLD 1500000"), Reply::OK);
+        Holder { client, list: format!("held:{id}"), counter: format!("count:{id}"), rounds: 0 }
+    }
+
+    fn job(number: i64) -> String {
+        format!("{number:0100}")
+    }
+
+    fn send(&mut self, rounds: i64) {
+        for round in self.rounds..self.rounds + rounds {
+            self.client.queue(&["RPUSH", &self.list, &Holder::job(2 * round)]);
+            self.client.queue(&["RPUSH", &self.list, &Holder::job(2 * round + 1)]);
+            self.client.queue(&["LPOP", &self.list]);
+            self.client.queue(&["INCR", &self.counter]);
+        }
+        self.rounds += rounds;
+        self.client.flush().unwrap();
+    }
+
+    fn check_replies(&mut self) {
+        for round in 0..self.rounds {
+            let [first, second] = [1, 2].map(|more| Reply::Integer(round + more));
+            for expected in [first.clone(), second, Reply::bulk(Holder::job(round)), first] {
+                assert_eq!(
+                    self.client.receive().unwrap(),
+                    expected,
+                    "{} in round {round}",
+                    self.list
+                );
+            }
+        }
+    }
+
+    fn check_state(&self, client: &mut Client) {
+        assert_eq!(call(client, &format!("LLEN {}", self.list)), Reply::Integer(self.rounds));
+        let count = call(client, &format!("GET {}", self.counter));
+        assert_eq!(count, Reply::bulk(self.rounds.to_string()));
+    }
+}
+
+fn print_report(cluster: &TestCluster, report: &Value, applied_at: SystemTime) {
+    for phase in report["phases"].as_array().unwrap() {
+        println!("after {}, seconds {}", phase["after"], phase["seconds"]);
+        for (class, region) in
+            ["pop", "read"].iter().flat_map(|class| REGIONS.map(|it| (class, it)))
+        {
+            let mut row = phase["latency"][class][region].as_object().cloned().unwrap_or_default();
+            row.retain(|name, value| *value != 0 && !["ok", "p999_ms"].contains(&name.as_str()));
+            println!("  {class:4} {region:7} {}", Value::Object(row));
+        }
+    }
+    println!("jobs {}\ngenerator {}", report["jobs"], report["generator"]);
+    println!(
+        "the last held write was answered at {}",
+        humantime::format_rfc3339_millis(applied_at)
+    );
+    for shard in 0..cluster.shards() {
+        let log = fs::read_to_string(cluster.log_path(&format!("{CUT_OFF}-{shard}"))).unwrap();
+        let story =
+            log.lines().filter(|line| line.contains("peer's state") || line.contains("opened"));
+        story.for_each(|line| println!("{line}"));
+    }
+}
