@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use crate::envelope::Position;
 use crate::order::Order;
-use crate::record::{self, Boots, Record, TermRecord};
+use crate::record::{self, Boot, Boots, Record, TermRecord};
 use crate::status::Event;
 use crate::{Error, MAX_NUMBER, MAX_REPLICAS, Now, Time, ensure};
 
@@ -68,14 +68,16 @@ impl Cut {
 
 /// The cut and the records with which a shard is founded on an existing state, at `time`.
 ///
-/// Terms and the count leap to numbers that only so much real time could have used up. A replica
-/// from before the founding is thus simply far behind, and replaces its state with a checkpoint.
+/// Terms, boots and the count leap to numbers that only so much real time could have used up. So a
+/// disk from before the founding overrules nothing, and its replica retires as one that was replaced.
 pub fn founding_at(time: Time, replicas: usize) -> Result<(Cut, Vec<Bytes>), Error> {
     let end = Position::new(time / 1_000_000, 0);
     let positions = vec![end; replicas];
     let cut = Cut { positions, applied_time: time, last_time: time, count: time / 1000 };
-    let seals = (0..replicas).map(|lane| Record::Term(TermRecord::sealed(lane, end)).to_bytes());
-    Ok((Cut::decode(cut.encode())?, seals.chain([record::founding_record()]).collect()))
+    let boots = vec![Boot { number: time / 1000, ..Boot::default() }; replicas];
+    let seals = (0..replicas).map(|lane| Record::Term(TermRecord::sealed(lane, end)));
+    let records = seals.chain([Record::Boots(Boots { boots })]).map(|record| record.to_bytes());
+    Ok((Cut::decode(cut.encode())?, records.chain([record::founding_record()]).collect()))
 }
 
 #[derive(Default)]

@@ -68,7 +68,7 @@ fn a_backup_under_load_is_one_point_of_the_order_and_founds_a_new_cluster() {
 }
 
 /// ap was cut off before the others were lost, so the recovery really does lose a write. One of the
-/// lost disks then turns up again, and must follow the recovered shard rather than its own past.
+/// lost disks then turns up again, and must not bring its own past into the recovered shard.
 #[test]
 fn a_shard_that_lost_its_majority_goes_on_from_a_survivor_only_when_told_to() {
     let cluster = start(2, SMALL);
@@ -85,8 +85,13 @@ fn a_shard_that_lost_its_majority_goes_on_from_a_survivor_only_when_told_to() {
         cluster.wipe(node).unwrap();
         cluster.start(node).unwrap();
     }
+    // With its sockets, or the heal would deliver what the others sent it before they died.
+    cluster.kill("ap-0").unwrap();
     cluster.heal().unwrap();
-    assert!(cluster.client("ap").call(&["DEL", &lost_key]).unwrap().is_error());
+    cluster.start("ap-0").unwrap();
+    assert!(
+        cluster.client("ap-1").call(&["DEL", &key_in_shard("other", 0, 2)]).unwrap().is_error()
+    );
 
     let nodes = REGIONS.map(|region| format!("{region}-0"));
     nodes.iter().for_each(|node| cluster.kill(node).unwrap());
@@ -102,9 +107,9 @@ fn a_shard_that_lost_its_majority_goes_on_from_a_survivor_only_when_told_to() {
     assert_has(&mut cluster.client("us-west-1"), 0..2200);
 
     copy_folder(&old_disk, &cluster.data_dir("eu-0"));
+    is_refused(waybill("node", &cluster.config_path(), "eu-0", ""), "retired");
+    cluster.wipe("eu-0").unwrap();
     cluster.start("eu-0").unwrap();
-    eventually("eu-0 to open its lane", || {
-        log(&cluster, "eu-0").rsplit("listening").next().unwrap().contains("opened").then_some(())
-    });
+    assert_holds_alone(&cluster, "eu", 0..2200);
     assert_eq!(call(&mut cluster.client("eu-0"), &format!("GET {lost_key}")), Reply::Nil);
 }

@@ -56,6 +56,8 @@ fn catching_up_costs_by_the_data_changed() {
     fill(&cluster, "ap", 0..5000);
     assert_has(&mut cluster.client("ap"), 4999..5000);
     cluster.cut("ap", None).unwrap();
+    // Or the writes would wait in the open connections, and arrive by themselves after the heal.
+    await_log(&cluster, "eu-0", "link down peer=\"ap-0\"");
     (0..50).for_each(|_| fill(&cluster, "eu", 5000..5100));
     let installs = log(&cluster, "ap-0").matches(INSTALLED).count();
     cluster.heal().unwrap();

@@ -2,9 +2,11 @@
 
 use std::fs;
 use std::process::Command;
+use std::sync::Arc;
 
 use lab::Client;
 use lab::local::free_ports;
+use store::{Options, RealDisk};
 
 use crate::common::{WAYBILL, call, eventually};
 use crate::rig::*;
@@ -57,6 +59,38 @@ fn a_flipped_bit_in_the_log_is_repaired_from_peers() {
 #[test]
 fn a_flipped_bit_in_a_checkpoint_is_repaired_from_peers() {
     assert_repairs_damage_in("pack", SMALL);
+}
+
+/// As bad memory might: the value changes before its checksum is made.
+#[test]
+fn a_difference_that_no_checksum_shows_is_reported_and_not_copied_onto() {
+    let cluster =
+        start(1, "storage.digest_interval = '200ms'\ntuning.retain_for_peers = '128 KiB'");
+    fill(&cluster, "eu", 0..100);
+    cluster.stop("eu").unwrap();
+    let path = cluster.data_dir("eu-0").join("shard-0");
+    let open = || store::open(Arc::new(RealDisk::new(&path).unwrap()), Options::new(1 << 30, 1));
+    let mut records = open().unwrap().records;
+    for record in &mut records {
+        let mut bytes = record.to_vec();
+        if let Some(at) = bytes.windows(10).position(|window| window == b"000000007,") {
+            bytes[at] = b'x';
+        }
+        *record = bytes.into();
+    }
+    fs::remove_dir_all(&path).unwrap();
+    open().unwrap().log.append(&records).unwrap();
+    cluster.start("eu").unwrap();
+    await_log(&cluster, "eu-0", "REPLICAS DIFFER");
+    await_log(&cluster, "ap-0", "REPLICAS DIFFER");
+
+    cluster.cut("eu", None).unwrap();
+    await_log(&cluster, "ap-0", "it went silent");
+    fill(&cluster, "ap", 100..1000);
+    cluster.heal().unwrap();
+    await_log(&cluster, "eu-0", "will copy everything afresh");
+    await_log(&cluster, "eu-0", INSTALLED);
+    assert_has(&mut cluster.client("eu"), 0..1000);
 }
 
 #[test]
