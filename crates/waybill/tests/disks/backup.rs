@@ -83,12 +83,12 @@ fn a_shard_that_lost_its_majority_goes_on_from_a_survivor_only_when_told_to() {
     copy_folder(&cluster.data_dir("eu-0"), &old_disk);
     for node in lost {
         cluster.wipe(node).unwrap();
-        cluster.start(node).unwrap();
+        start_again(&cluster, node);
     }
     // With its sockets, or the heal would deliver what the others sent it before they died.
     cluster.kill("ap-0").unwrap();
     cluster.heal().unwrap();
-    cluster.start("ap-0").unwrap();
+    start_again(&cluster, "ap-0");
     assert!(
         cluster.client("ap-1").call(&["DEL", &key_in_shard("other", 0, 2)]).unwrap().is_error()
     );
@@ -100,7 +100,7 @@ fn a_shard_that_lost_its_majority_goes_on_from_a_survivor_only_when_told_to() {
     assert!(said.contains("WHAT MAY BE LOST") && said.contains("by eu-0 after 20"));
     for node in nodes.iter().filter(|node| *node != "eu-0") {
         succeeds(restore(&cluster, node, &saved, "--shard 0 --replace"));
-        cluster.start(node).unwrap();
+        start_again(&cluster, node);
     }
     // Through a gateway that ran all along.
     fill(&cluster, "us-east-1", 2000..2200);
@@ -109,7 +109,7 @@ fn a_shard_that_lost_its_majority_goes_on_from_a_survivor_only_when_told_to() {
     copy_folder(&old_disk, &cluster.data_dir("eu-0"));
     is_refused(waybill("node", &cluster.config_path(), "eu-0", ""), "retired");
     cluster.wipe("eu-0").unwrap();
-    cluster.start("eu-0").unwrap();
+    start_again(&cluster, "eu-0");
     assert_holds_alone(&cluster, "eu", 0..2200);
     assert_eq!(call(&mut cluster.client("eu-0"), &format!("GET {lost_key}")), Reply::Nil);
 }

@@ -26,7 +26,7 @@ fn every_disk_is_wiped_in_turn_and_nothing_is_lost() {
         fill(&cluster, region, round * 500..(round + 1) * 500);
         cluster.kill(region).unwrap();
         cluster.wipe(region).unwrap();
-        cluster.start(region).unwrap();
+        start_again(&cluster, region);
         await_log(&cluster, &format!("{region}-0"), INSTALLED);
         assert_holds_alone(&cluster, region, 0..(round + 1) * 500);
     }
@@ -40,12 +40,12 @@ fn an_old_disk_never_answers_from_the_past() {
     fill(&cluster, "eu", 0..1000);
     cluster.kill("eu").unwrap();
     copy_folder(&data, &old);
-    cluster.start("eu").unwrap();
+    start_again(&cluster, "eu");
     assert_eq!(call(&mut cluster.client("eu"), "LPOP jobs"), Reply::bulk("first"));
     fill(&cluster, "eu", 1000..2000);
     cluster.kill("eu").unwrap();
     copy_folder(&old, &data);
-    cluster.start("eu").unwrap();
+    start_again(&cluster, "eu");
     assert_eq!(call(&mut cluster.client("eu"), "LINDEX jobs 0"), Reply::bulk("second"));
     assert_holds_alone(&cluster, "eu", 0..2000);
 }
@@ -66,7 +66,7 @@ fn catching_up_costs_by_the_data_changed() {
     });
     assert!(last_transfer(&cluster, "ap-0", "bytes") < 200_000, "5 MB were held, and 5 MB missed");
     cluster.kill("ap").unwrap();
-    cluster.start("ap").unwrap();
+    start_again(&cluster, "ap");
     assert_holds_alone(&cluster, "ap", 0..5100);
 }
 
@@ -76,7 +76,7 @@ fn begin_slow_transfer() -> (TestCluster, String) {
     fill(&cluster, "eu", 0..4000);
     cluster.kill("eu").unwrap();
     cluster.wipe("eu").unwrap();
-    cluster.start("eu").unwrap();
+    start_again(&cluster, "eu");
     await_log(&cluster, "eu-0", "still copying");
     let log = log(&cluster, "eu-0");
     let line = log.lines().rfind(|line| line.contains("still copying")).unwrap();
@@ -98,7 +98,7 @@ fn a_transfer_whose_source_dies_goes_on_from_another() {
 fn a_receiver_that_dies_midway_starts_again() {
     let (cluster, _) = begin_slow_transfer();
     cluster.kill("eu").unwrap();
-    cluster.start("eu").unwrap();
+    start_again(&cluster, "eu");
     fill(&cluster, "ap", 4000..4200);
     assert_holds_alone(&cluster, "eu", 0..4200);
 }
@@ -111,7 +111,7 @@ fn two_lost_disks_of_four_are_rebuilt_from_the_other_two() {
         cluster.kill(region).unwrap();
         cluster.wipe(region).unwrap();
     }
-    cluster.start("all").unwrap();
+    start_again(&cluster, "all");
     assert_holds_alone(&cluster, "eu", 0..1000);
 }
 

@@ -19,7 +19,7 @@ fn all_nodes_come_back_from_their_checkpoints_with_a_short_log() {
     let log_bytes = || files(&data, "log").into_iter().flat_map(fs::metadata).map(|it| it.len());
     eventually("the log to be cut", || (log_bytes().sum::<u64>() < 1 << 20).then_some(()));
     cluster.kill("all").unwrap();
-    cluster.start("all").unwrap();
+    start_again(&cluster, "all");
     assert_holds_alone(&cluster, "ap", 0..5000);
 }
 
@@ -32,7 +32,7 @@ fn a_torn_log_tail_is_dropped_and_fetched_again() {
     let mut bytes = fs::read(&segment).unwrap();
     bytes.truncate(bytes.windows(10).rposition(|window| window == b"000000400,").unwrap());
     fs::write(&segment, bytes).unwrap();
-    cluster.start("eu").unwrap();
+    start_again(&cluster, "eu");
     assert_holds_alone(&cluster, "eu", 0..500);
     assert!(log(&cluster, "eu-0").contains("dropped the end of the log"));
     assert!(!cluster.data_dir("eu-0").join("shard-0.set-aside").exists());
@@ -45,7 +45,7 @@ fn assert_repairs_damage_in(prefix: &str, settings: &str) {
     eventually("the files", || (!files(&data, prefix).is_empty()).then_some(()));
     cluster.stop("eu").unwrap();
     assert!(damage_value(&files(&data, prefix), 7) > 0);
-    cluster.start("eu").unwrap();
+    start_again(&cluster, "eu");
     assert_holds_alone(&cluster, "eu", 0..2000);
     assert!(log(&cluster, "eu-0").contains("is damaged"));
     assert!(data.join("shard-0.set-aside").exists());
@@ -80,7 +80,7 @@ fn a_difference_that_no_checksum_shows_is_reported_and_not_copied_onto() {
     }
     fs::remove_dir_all(&path).unwrap();
     open().unwrap().log.append(&records).unwrap();
-    cluster.start("eu").unwrap();
+    start_again(&cluster, "eu");
     await_log(&cluster, "eu-0", "REPLICAS DIFFER");
     await_log(&cluster, "ap-0", "REPLICAS DIFFER");
 
@@ -106,7 +106,7 @@ fn a_node_without_room_stops_and_returns_when_there_is_some() {
     call(&mut cluster.client("ap"), "SET ready 1");
     fill(&cluster, "eu", 0..3000);
     limited.assert_fails_with("the disk is full");
-    cluster.start("ap").unwrap();
+    start_again(&cluster, "ap");
     assert_holds_alone(&cluster, "ap", 0..3000);
     assert!(!log(&cluster, "ap-0").contains("is damaged"));
 }

@@ -23,6 +23,19 @@ pub fn start(shards: usize, settings: &str) -> TestCluster {
     TestCluster::start_with(shards, |options| options.settings = settings.into())
 }
 
+/// Returns once the log shows the new start, so that no line of an earlier one can pass for it.
+pub fn start_again(cluster: &TestCluster, target: &str) {
+    let starts = |node: &str| log(cluster, node).matches("listening").count();
+    let mut stopped = cluster.nodes().unwrap();
+    stopped
+        .retain(|node| node.pid.is_none() && ["all", &node.region, &node.name].contains(&target));
+    let before: Vec<usize> = stopped.iter().map(|node| starts(&node.name)).collect();
+    cluster.start(target).unwrap();
+    for (node, before) in stopped.iter().zip(before) {
+        eventually("the node to start", || (starts(&node.name) > before).then_some(()));
+    }
+}
+
 fn value(key: usize) -> String {
     format!("{key:09},").repeat(100)
 }
