@@ -4,10 +4,12 @@
 //! `3n` proxy ports (one for each node and each other region), and one to control each proxy.
 
 use std::fmt::Write;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::sync::Mutex;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
+use socket2::{Domain, Socket, Type};
 
 use super::network::{LINKS, REGIONS, RoundTrips};
 use crate::proxy::Route;
@@ -39,19 +41,39 @@ pub fn port_count(shards: usize) -> usize {
     6 * REGIONS.len() * shards + LINKS.len()
 }
 
-/// The first of enough consecutive free ports, drawn at random from below the ephemeral range so
-/// that clusters which start side by side are unlikely to meet.
+/// The first of enough consecutive free ports, from below the ephemeral range.
+///
+/// No other call, in any process, picks them while this process lives: tests start clusters side by
+/// side, and a port that is free now may be one that a neighbour is about to use. The claim is a UDP
+/// socket on every `CLAIM_STEP`th port, which does not stand in the way of TCP.
 pub fn free_ports(shards: usize) -> Result<u16> {
+    const CLAIM_STEP: usize = 32;
+    static CLAIMS: Mutex<Vec<UdpSocket>> = Mutex::new(Vec::new());
     let count = port_count(shards);
     ensure!(count < 10_000, "{shards} shards take too many ports to pick them at random");
-    let candidates = (0..200).map(|_| rand::random_range(20_000..32_768 - count as u16));
-    let mut free = candidates.filter(|&first| first_busy(first, count).is_none());
-    free.next().context("found no range of free ports")
+    for _ in 0..500 {
+        let first = rand::random_range(20_000..32_768 - count) / CLAIM_STEP * CLAIM_STEP;
+        let claim = |port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port as u16));
+        let claims: Result<Vec<_>, _> =
+            (first..first + count).step_by(CLAIM_STEP).map(claim).collect();
+        if let Ok(claims) = claims
+            && first_busy(first as u16, count).is_none()
+        {
+            CLAIMS.lock().expect("nothing panics under this lock").extend(claims);
+            return Ok(first as u16);
+        }
+    }
+    bail!("found no range of {count} free ports")
 }
 
 pub(super) fn first_busy(first: u16, count: usize) -> Option<u16> {
-    let mut ports = (first..=u16::MAX).take(count);
-    ports.find(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_err())
+    // Binds without listening, so that the probe itself never keeps anyone from the port.
+    let probe = |port: u16| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into())
+    };
+    (first..=u16::MAX).take(count).find(|&port| probe(port).is_err())
 }
 
 impl Layout {
