@@ -286,8 +286,12 @@ impl Gateway {
 
     /// Every client is gone, and the shards know what became of their pops.
     pub fn has_left(&self) -> bool {
-        let Context { is_leaving, shards, .. } = &self.context;
-        *is_leaving && self.clients.is_empty() && shards.iter().all(|shard| shard.is_settled())
+        self.context.is_leaving && self.is_idle()
+    }
+
+    /// It has no clients, and nothing outstanding at any shard.
+    pub fn is_idle(&self) -> bool {
+        self.clients.is_empty() && self.context.shards.iter().all(|shard| shard.is_settled())
     }
 
     pub fn stats(&self) -> Stats {

@@ -36,7 +36,7 @@ use moments::Moments;
 use reads::Reads;
 pub use salvage::Salvaged;
 use state::State;
-pub use state::Tables;
+pub use state::{Step, StepKind, Tables};
 
 /// Chosen by the caller: each link gets a higher one than the links opened before it.
 pub type LinkId = u64;
@@ -78,6 +78,10 @@ pub struct Stats {
     pub expiring_keys: usize,
     pub used_bytes: usize,
     pub sessions: usize,
+    /// Outcomes that their gateways have not acknowledged.
+    pub uncollected: usize,
+    /// Popped items whose delivery may yet be confirmed.
+    pub unconfirmed: usize,
     pub waiters: usize,
     pub unclaimed: usize,
     pub once_ids: usize,
@@ -249,6 +253,11 @@ impl Replica {
             reads_answered: self.reads.answered(),
             ..self.state.stats()
         }
+    }
+
+    /// The ops applied since the last call. None are recorded until the first.
+    pub fn take_trail(&mut self) -> Vec<Step> {
+        self.state.trail.replace(Vec::new()).unwrap_or_default()
     }
 
     fn apply_commits(&mut self, now: Now) {

@@ -4,17 +4,19 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use waybill_sim::ordering;
+use waybill_sim::{ordering, system};
 
 /// Waybill's deterministic simulators
 #[derive(Parser)]
 enum Command {
+    Cluster(system::command::Faults),
     Order(ordering::command::Faults),
     Latency(ordering::command::Latency),
 }
 
 fn main() -> ExitCode {
     match Command::parse() {
+        Command::Cluster(command) => command.run(),
         Command::Order(command) => command.run(),
         Command::Latency(command) => command.run(),
     }

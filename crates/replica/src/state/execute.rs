@@ -8,7 +8,7 @@ use resp::{Args, Protocol, Reply};
 use smallvec::SmallVec;
 use wire::{Cancel, LedgerCommand, Once, Op, Outcome, Watch};
 
-use super::State;
+use super::{State, StepKind};
 use super::session::{OutcomesBuilder, Receipt};
 use super::waiters::Waiter;
 
@@ -88,7 +88,7 @@ impl State {
     }
 
     /// Adds exactly one outcome.
-    pub(super) fn run_op(&mut self, session: u64, encoded: Bytes, out: &mut OutcomesBuilder) {
+    pub(super) fn run_op(&mut self, session: u64, encoded: &Bytes, out: &mut OutcomesBuilder) {
         let mark = out.mark();
         let (op, protocol) = match Op::decode(encoded.clone()) {
             Ok(decoded) => decoded,
@@ -105,7 +105,7 @@ impl State {
             Op::Stamp(_) => Reply::error("ERR not a write"),
         };
         if !self.effects.blocked_on.is_empty() {
-            self.park(session, &encoded, &op, out);
+            self.park(session, encoded, &op, out);
             return;
         }
         let once = if let Op::Once(once, _) = &op { Some(&once.id) } else { None };
@@ -130,7 +130,7 @@ impl State {
             {
                 self.tables.waiters.remove(waiter.session, waiter.id);
                 let mut out = OutcomesBuilder::new(waiter.id, 1);
-                self.run_op(waiter.session, waiter.op.clone(), &mut out);
+                self.run_op(waiter.session, &waiter.op, &mut out);
                 self.post(waiter.session, out);
             }
             served += 1;
@@ -144,6 +144,8 @@ impl State {
             if let (Op::Once(once, _), true) = (&op, cancel.timed_out) {
                 self.remember(session, once, &Reply::NilArray);
             }
+            let kind = if cancel.timed_out { StepKind::TimedOut } else { StepKind::Withdrawn };
+            self.note(&waiter.op, || kind);
             self.end_wait(&waiter, cancel.timed_out.then_some((Reply::NilArray, protocol)));
         }
     }

@@ -7,6 +7,7 @@ mod ledger;
 mod once;
 mod session;
 mod tables;
+mod trail;
 mod waiters;
 
 use std::collections::btree_map::Entry;
@@ -22,6 +23,7 @@ use wire::{Batch, OpId, Outcome, Response, SESSION_LIFE, WAITER_LEASE, span};
 pub use execute::Footprint;
 use session::{Admission, OutcomesBuilder, Session};
 pub use tables::Tables;
+pub use trail::{Step, StepKind};
 
 use crate::Stats;
 
@@ -57,6 +59,8 @@ pub struct State {
     /// Sessions with new outcomes. Like the count below, it is not replicated.
     notified: Vec<u64>,
     pub ops_applied: u64,
+    /// Kept only on request.
+    pub trail: Option<Vec<Step>>,
 }
 
 impl State {
@@ -69,6 +73,7 @@ impl State {
             memory_limit: usize::MAX,
             notified: Vec::new(),
             ops_applied: 0,
+            trail: None,
         }
     }
 
@@ -118,6 +123,8 @@ impl State {
             expiring_keys: self.keyspace.expiring_count(),
             used_bytes: self.used_bytes(),
             sessions: self.tables.sessions.len(),
+            uncollected: self.tables.sessions.values().map(|it| it.outbox.len()).sum(),
+            unconfirmed: self.tables.sessions.values().map(Session::unconfirmed).sum(),
             waiters: self.tables.waiters.len(),
             unclaimed: self.tables.ledger.len(),
             once_ids: self.tables.once.len(),
@@ -168,7 +175,9 @@ impl State {
             if op.is_empty() || is_stalled {
                 outcomes.push_silent(Outcome::Void);
             } else {
-                self.run_op(session, op, &mut outcomes);
+                let start = outcomes.replies.len();
+                self.run_op(session, &op, &mut outcomes);
+                self.note(&op, || StepKind::Ran(outcomes.replies[start..].to_vec().into()));
                 self.serve_waiters();
             }
             if outcomes.is_large() {

@@ -201,6 +201,10 @@ impl Session {
         !self.receipts.is_empty()
     }
 
+    pub fn unconfirmed(&self) -> usize {
+        self.overdue.len() + self.receipts.iter().map(|it| it.items.len()).sum::<usize>()
+    }
+
     pub fn next_overdue(&self) -> Time {
         self.receipts.front().map_or(Time::MAX, |oldest| oldest.time + span(CONFIRM_WITHIN))
     }

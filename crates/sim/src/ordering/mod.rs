@@ -7,7 +7,7 @@
 pub mod adversary;
 pub mod command;
 mod controls;
-mod dice;
+pub mod dice;
 mod disk;
 mod judge;
 pub mod latency;
@@ -15,6 +15,6 @@ mod machine;
 mod network;
 mod world;
 
-pub use judge::Violation;
+pub use judge::{Violation, require};
 pub use network::Link;
 pub use world::World;

@@ -1,0 +1,214 @@
+//! Draws a cluster, a workload and a schedule of faults from one seed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use store::SimulatedDisk;
+
+use super::judge::{self, Tally};
+use super::workload::Workload;
+use super::{Crash, Plan, Verdict, World, promise};
+use crate::ordering::Violation;
+use crate::ordering::dice::Dice;
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Weather {
+    /// No fault, so no error either.
+    Calm,
+    /// Nodes leave politely one at a time and come back, which must fail nothing.
+    Rolling,
+    Stormy,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Crash,
+    CrashRegion,
+    CrashAll,
+    EmptyDisk,
+    OldDisk,
+    Leave,
+    Pause,
+    Stutter,
+    CutRegion,
+    CutNode,
+    CutLink,
+    ResetLinks,
+    Lag,
+    Skew,
+}
+
+/// What is to happen later.
+enum Sequel {
+    Start(usize),
+    Mend(usize, usize),
+    EndLag(usize),
+    SwapDisks(usize, BTreeMap<usize, SimulatedDisk>),
+}
+
+struct Adversary {
+    dice: Dice,
+    /// The kinds that this run uses. With all at once, the subtle ones would never get a chance.
+    faults: Vec<Fault>,
+    gap: Duration,
+    next_fault: Duration,
+    sequels: Vec<(Duration, Sequel)>,
+}
+
+/// Runs one seed up to its judgement.
+pub fn play(seed: u64, weather: Option<Weather>, is_traced: bool) -> Verdict<World> {
+    use Weather::*;
+    let mut dice = Dice::new(seed);
+    let drawn = dice.pick(&[Calm, Rolling, Stormy, Stormy, Stormy, Stormy, Stormy, Stormy]);
+    let (weather, mut plan) = (weather.unwrap_or(drawn), Plan::draw(&mut dice));
+    match weather {
+        Stormy if dice.chance(0.06) => plan.max_memory = dice.pick(&[2 << 10, 16 << 10]),
+        Stormy if dice.chance(0.04) => plan.max_queued_bytes = 8 << 10,
+        Rolling => plan.regions = plan.regions.max(4),
+        _ => {}
+    }
+    let mut world = World::new(plan, dice.bits());
+    if is_traced {
+        println!("{weather:?} {:?}", world.plan());
+        world.trace();
+    }
+    world.history.has_faults = weather == Stormy;
+    if weather != Stormy || dice.chance(0.9) {
+        world.wait_until_whole()?;
+    }
+    let mut workload = Workload::new(&world, weather == Stormy, Dice::new(dice.bits()));
+    let mut adversary = Adversary::new(Dice::new(dice.bits()));
+    let end = world.now() + dice.millis(&[3000, 6000, 12_000]);
+    while world.now() < end {
+        workload.poll(&mut world);
+        match weather {
+            Calm => {}
+            Rolling => adversary.roll(&mut world)?,
+            Stormy => adversary.attack(&mut world),
+        }
+        world.run_for(dice.up_to(Duration::from_millis(3)))?;
+        if dice.chance(0.02) {
+            world.compare_states()?;
+        }
+    }
+    world.wind_down()?;
+    Ok(world)
+}
+
+pub fn run(seed: u64, weather: Option<Weather>, is_traced: bool) -> Verdict<Tally> {
+    let verdict = std::panic::catch_unwind(|| judge::judge(&play(seed, weather, is_traced)?));
+    verdict.unwrap_or_else(|_| Err(Violation { promise: "no panics", detail: "see above".into() }))
+}
+
+impl Adversary {
+    fn new(mut dice: Dice) -> Adversary {
+        use Fault::*;
+        let all = [
+            Crash, Crash, CrashRegion, CrashAll, EmptyDisk, OldDisk, Leave, Pause, Stutter,
+            Stutter, CutRegion, CutNode, CutLink, CutLink, ResetLinks, Lag, Skew,
+        ];
+        let faults = (0..dice.pick(&[1, 2, 4, 8])).map(|_| dice.pick(&all)).collect();
+        let gap = dice.millis(&[300, 1000, 3000]);
+        Adversary { dice, faults, gap, next_fault: Duration::ZERO, sequels: Vec::new() }
+    }
+
+    fn roll(&mut self, world: &mut World) -> Verdict {
+        if let Some(&(node, since)) = world.history.leaves.last() {
+            let is_back = world.is_up(node) && self.next_fault > since;
+            if !world.is_up(node) && self.dice.chance(0.01) {
+                world.start(node);
+                self.next_fault = world.now();
+            }
+            let is_stuck = world.is_up(node) && world.now() > since + Duration::from_secs(4);
+            promise!("leaving", is_back || !is_stuck || self.next_fault > since, "n{node} stays");
+        }
+        if world.is_whole() && self.dice.chance(0.005) {
+            world.leave(self.dice.below(world.plan().nodes()));
+        }
+        Ok(())
+    }
+
+    fn attack(&mut self, world: &mut World) {
+        let now = world.now();
+        let due: Vec<_> = self.sequels.extract_if(.., |(at, _)| *at <= now).collect();
+        for (_, sequel) in due {
+            match sequel {
+                Sequel::Start(node) => world.start(node),
+                Sequel::Mend(from, to) => world.mend(from, to),
+                Sequel::EndLag(node) => world.lag(node, Duration::ZERO),
+                Sequel::SwapDisks(node, disks) => {
+                    world.swap_disks(node, Some(disks));
+                    self.sequels.push((now + self.dice.millis(&[0, 300]), Sequel::Start(node)));
+                }
+            }
+        }
+        if now >= self.next_fault {
+            let fault = self.dice.pick(&self.faults);
+            if !self.next_fault.is_zero() {
+                self.strike(fault, world);
+            }
+            let gap = if matches!(fault, Fault::Stutter) { self.gap / 10 } else { self.gap };
+            self.next_fault = now + self.dice.up_to(gap);
+        }
+    }
+
+    fn strike(&mut self, fault: Fault, world: &mut World) {
+        let plan = world.plan().clone();
+        let nodes = 0..plan.nodes();
+        let (node, other) = (self.dice.below(plan.nodes()), self.dice.below(plan.nodes()));
+        let longest = self.dice.millis(&[50, 300, 1000, 2500, 7000]);
+        let length = self.dice.up_to(longest);
+        let is_hit = |it: usize| match fault {
+            Fault::CrashAll => true,
+            Fault::CrashRegion | Fault::CutRegion => plan.region(it) == plan.region(node),
+            _ => it == node,
+        };
+        let mut sequels = Vec::new();
+        match fault {
+            Fault::Crash | Fault::CrashRegion | Fault::CrashAll => {
+                let crash = self.dice.pick(&[Crash::Kill, Crash::PowerLoss]);
+                for node in nodes.filter(|&it| is_hit(it)) {
+                    world.crash(node, crash);
+                    sequels.push(Sequel::Start(node));
+                }
+            }
+            Fault::EmptyDisk => {
+                world.swap_disks(node, None);
+                sequels.push(Sequel::Start(node));
+            }
+            Fault::OldDisk => sequels.push(Sequel::SwapDisks(node, world.copy_disks(node))),
+            Fault::Leave => {
+                world.leave(node);
+                self.sequels.push((world.now() + length + longest, Sequel::Start(node)));
+            }
+            Fault::Pause => world.pause(node, self.dice.below(12), length),
+            Fault::Stutter => world.pause(node, self.dice.below(12), length / 16),
+            Fault::CutRegion | Fault::CutNode | Fault::CutLink => {
+                let ways = self.dice.pick(&[[true, true], [true, true], [true, false], [false, true]]);
+                let is_across = |it: usize| match fault {
+                    Fault::CutLink => it == other && it != node,
+                    _ => !is_hit(it),
+                };
+                for inside in nodes.clone().filter(|&it| is_hit(it)) {
+                    for outside in nodes.clone().filter(|&it| is_across(it)) {
+                        let pairs = [(inside, outside), (outside, inside)].into_iter().zip(ways);
+                        for ((from, to), _) in pairs.filter(|(_, is_cut)| *is_cut) {
+                            world.cut(from, to);
+                            sequels.push(Sequel::Mend(from, to));
+                        }
+                    }
+                }
+            }
+            Fault::ResetLinks => world.reset_links(node, self.dice.below(plan.shards)),
+            Fault::Lag => {
+                world.lag(node, self.dice.millis(&[20, 80, 200, 600]));
+                sequels.push(Sequel::EndLag(node));
+            }
+            Fault::Skew => {
+                let size = self.dice.pick(&[0, 30, 400, 5000, 86_400_000]);
+                world.skew(node, size * self.dice.pick(&[1, -1]));
+            }
+        }
+        self.sequels.extend(sequels.into_iter().map(|sequel| (world.now() + length, sequel)));
+    }
+}

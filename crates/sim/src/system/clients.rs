@@ -1,0 +1,164 @@
+//! The clients' end of their connections: calls go out as bytes, and replies into the history.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use resp::Reply;
+
+use super::World;
+use super::history::{Ask, Call, CallId, Connection, ConnectionId, Pool, PoolId, Reads};
+use super::network::{Event, ProcessId};
+use super::node::Input;
+use super::sockets::Up;
+
+/// One way, between a client and its node.
+pub const DELAY: Duration = Duration::from_micros(200);
+
+/// How long bytes must go without a reset to count as delivered.
+const CONFIRM_AFTER: Duration = Duration::from_millis(200);
+
+/// From a node to a client.
+pub enum Down {
+    Bytes(Vec<u8>),
+    Closed,
+}
+
+pub struct ClientEnd {
+    server: ProcessId,
+    last_arrival: Duration,
+    input: Vec<u8>,
+    received: u64,
+    /// Each unanswered call, with the number of replies still to come for it.
+    expected: VecDeque<(CallId, usize)>,
+    is_reading: bool,
+}
+
+impl World {
+    /// Begins a pool of connections, for a client that may have had an earlier one.
+    pub fn new_pool(&mut self, node: usize, follows: Option<PoolId>) -> PoolId {
+        let pools = &mut self.history.pools;
+        let address = follows.map_or(pools.len() as u32, |earlier| pools[earlier].address);
+        pools.push(Pool { node, address, follows, opened: self.net.now });
+        pools.len() - 1
+    }
+
+    pub fn connect(&mut self, pool: PoolId, reads: Reads, hold: Duration) -> ConnectionId {
+        let (Pool { node, address, .. }, now) = (self.history.pools[pool], self.net.now);
+        let id = self.clients.len();
+        self.net.trace(|| format!("c{id} connects to n{node} in pool {pool}"));
+        let connection = Connection { pool, reads, hold, opened: now, ended: None, is_torn: false };
+        self.history.connections.push(connection);
+        self.clients.push(ClientEnd {
+            server: ProcessId { node, boot: self.net.boots[node] },
+            last_arrival: now,
+            input: Vec::new(),
+            received: 0,
+            expected: VecDeque::new(),
+            is_reading: true,
+        });
+        let address = SocketAddr::from((address.to_be_bytes(), id as u16));
+        self.send_up(id, Up::Connect(address), Duration::ZERO);
+        let settings = [
+            self.net.dice.chance(0.3).then(|| "HELLO 3".into()),
+            (reads == Reads::ReadOnly).then(|| "READONLY".into()),
+            (reads == Reads::Linearizable).then(|| "WB.READS LINEARIZABLE".into()),
+            (!hold.is_zero()).then(|| format!("WB.HOLD {}", hold.as_millis())),
+        ];
+        self.send(id, settings.into_iter().flatten().map(Ask::Setting).collect());
+        id
+    }
+
+    /// Sends one pipeline, in pieces of random size.
+    pub fn send(&mut self, connection: ConnectionId, asks: Vec<Ask>) -> std::ops::Range<CallId> {
+        let (pipeline, mut bytes) = (self.history.calls.len(), Vec::new());
+        for ask in asks {
+            let (id, commands) = (self.history.calls.len(), ask.commands());
+            self.net.trace(|| format!("c{connection} sends #{id} {}", commands.join("; ")));
+            for command in &commands {
+                resp::encode_command(&command.split(' ').collect::<Vec<_>>(), &mut bytes);
+            }
+            self.clients[connection].expected.push_back((id, commands.len()));
+            let sent = self.net.now;
+            self.history.calls.push(Call { connection, pipeline, ask, sent, answer: None });
+        }
+        for _ in 0..self.net.dice.pick(&[0, 0, 1, 3]).min(bytes.len()) {
+            let length = self.net.dice.below(bytes.len());
+            let gap = self.net.dice.up_to(Duration::from_micros(1500));
+            self.send_up(connection, Up::Bytes(bytes.drain(..length).collect()), gap);
+        }
+        self.send_up(connection, Up::Bytes(bytes), Duration::ZERO);
+        pipeline..self.history.calls.len()
+    }
+
+    /// Closes the socket, with a reset or with a FIN. Whatever arrives later is lost.
+    pub fn hang_up(&mut self, connection: ConnectionId, resets: bool) {
+        if self.is_open(connection) {
+            self.net.trace(|| format!("c{connection} hangs up, reset: {resets}"));
+            self.send_up(connection, if resets { Up::Reset } else { Up::Fin }, Duration::ZERO);
+            self.end(connection);
+            self.history.connections[connection].is_torn |= resets;
+        }
+    }
+
+    pub fn is_open(&self, connection: ConnectionId) -> bool {
+        self.clients[connection].is_reading
+    }
+
+    pub fn unanswered(&self, connection: ConnectionId) -> usize {
+        self.clients[connection].expected.len()
+    }
+
+    pub(super) fn handle_down(&mut self, connection: ConnectionId, down: Down) {
+        match (down, self.is_open(connection)) {
+            (Down::Bytes(bytes), true) => self.receive(connection, &bytes),
+            (Down::Bytes(_), false) => {
+                self.history.connections[connection].is_torn = true;
+                self.send_up(connection, Up::Reset, Duration::ZERO);
+            }
+            (Down::Closed, true) => {
+                self.net.trace(|| format!("c{connection} is closed by its node"));
+                self.end(connection);
+            }
+            (Down::Closed, false) => {}
+        }
+    }
+
+    fn end(&mut self, id: ConnectionId) {
+        let connection = &mut self.history.connections[id];
+        connection.ended = Some(self.net.now);
+        connection.is_torn |= !self.clients[id].expected.is_empty();
+        self.clients[id].is_reading = false;
+    }
+
+    fn receive(&mut self, connection: ConnectionId, bytes: &[u8]) {
+        let (now, client) = (self.net.now, &mut self.clients[connection]);
+        client.input.extend_from_slice(bytes);
+        client.received += bytes.len() as u64;
+        let mut start = 0;
+        while let Some((reply, length)) =
+            Reply::decode(&client.input[start..]).expect("a node speaks RESP")
+        {
+            start += length;
+            let (id, left) = client.expected.front_mut().expect("no reply comes unasked");
+            *left -= 1;
+            if *left == 0 {
+                let answer = reply.into();
+                self.net.trace(|| format!("c{connection} gets #{id} {answer}"));
+                self.history.calls[*id].answer = Some((now, answer));
+                client.expected.pop_front();
+            }
+        }
+        client.input.drain(..start);
+        let delivered = Input::Socket(connection, Up::Delivered(client.received));
+        self.net.schedule(now + CONFIRM_AFTER, Event::Input(client.server, delivered));
+    }
+
+    /// `gap` is the least time until the next thing that the client sends.
+    fn send_up(&mut self, connection: ConnectionId, up: Up, gap: Duration) {
+        let client = &mut self.clients[connection];
+        let arrival = client.last_arrival.max(self.net.now + DELAY);
+        client.last_arrival = (arrival + gap).min(self.net.now + 25 * DELAY).max(arrival);
+        self.net.schedule(arrival, Event::Input(client.server, Input::Socket(connection, up)));
+    }
+}

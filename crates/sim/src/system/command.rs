@@ -1,0 +1,64 @@
+//! The command line of the cluster simulator.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Args;
+
+use super::adversary::{self, Weather};
+use super::judge::Tally;
+use crate::seeds::sweep;
+
+/// Attack a whole cluster with seeded faults, and judge what its clients saw
+#[derive(Args)]
+pub struct Faults {
+    /// The first seed
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// How many seeds to run
+    #[arg(long, default_value_t = 1000)]
+    seeds: u64,
+    /// Run this one seed, and print all that happens
+    #[arg(long, value_name = "SEED")]
+    replay: Option<u64>,
+    /// [default: each seed chooses]
+    #[arg(long, value_enum)]
+    weather: Option<Weather>,
+    /// Go on after a seed fails, and list them all
+    #[arg(long)]
+    keep_going: bool,
+    /// [default: one for each core]
+    #[arg(long)]
+    threads: Option<usize>,
+}
+
+impl Faults {
+    pub fn run(self) -> ExitCode {
+        let seeds = self.replay.map_or(self.from..self.from + self.seeds, |seed| seed..seed + 1);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let (began, mut total, mut broken) = (Instant::now(), Tally::default(), BTreeMap::new());
+        let run = |seed| match adversary::run(seed, self.weather, self.replay.is_some()) {
+            Err(violation) if self.keep_going => {
+                println!("seed {seed} breaks {violation}");
+                Ok(Err(violation.promise))
+            }
+            verdict => verdict.map(Ok),
+        };
+        let collect = |result| match result {
+            Ok(tally) => total += tally,
+            Err(promise) => *broken.entry(promise).or_insert(0) += 1,
+        };
+        match sweep(seeds, self.threads.unwrap_or(cores), run, collect) {
+            Ok(()) if broken.is_empty() => {
+                println!("clean in {:.0?}: {total:?}", began.elapsed());
+                return ExitCode::SUCCESS;
+            }
+            Ok(()) => println!("broken in {:.0?}: {broken:?}; the rest: {total:?}", began.elapsed()),
+            Err((seed, violation)) => {
+                println!("seed {seed} breaks {violation}\nsee why with --replay {seed}");
+            }
+        }
+        ExitCode::FAILURE
+    }
+}

@@ -1,0 +1,206 @@
+//! All that clients sent and got, in true time.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use order::Time;
+use replica::Step;
+use resp::Reply;
+
+pub type CallId = usize;
+pub type ConnectionId = usize;
+pub type PoolId = usize;
+
+/// One request. A command is its words with spaces between; no two writes are the same.
+#[derive(Clone, Debug)]
+pub enum Ask {
+    /// `GET`, `MGET`, or `LRANGE` of a whole list.
+    Read(String),
+    Write(String),
+    /// `guard` is a `GET` that followed a `WATCH` of its key.
+    Transaction { guard: Option<CallId>, commands: Vec<String> },
+    /// An id and a command. The same pair may be sent any number of times.
+    Once(String, String),
+    Watch(String),
+    Token,
+    /// A token, and the call that brought it.
+    After(String, CallId),
+    Unclaimed(String),
+    /// Concerns only the connection.
+    Setting(String),
+}
+
+impl Ask {
+    pub fn commands(&self) -> Vec<String> {
+        match self {
+            Ask::Read(command) | Ask::Write(command) | Ask::Setting(command) => {
+                vec![command.clone()]
+            }
+            Ask::Transaction { commands, .. } => {
+                [&["MULTI".into()], &commands[..], &["EXEC".into()]].concat()
+            }
+            Ask::Once(id, command) => vec![format!("WB.ONCE {id} {command}")],
+            Ask::Watch(key) => vec![format!("WATCH {key}")],
+            Ask::Token => vec!["WB.TOKEN".into()],
+            Ask::After(token, _) => vec![format!("WB.AFTER {token}")],
+            Ask::Unclaimed(key) => vec![format!("WB.UNCLAIMED {key}")],
+        }
+    }
+
+    /// The commands that go through a shard's log. Empty unless it is a write.
+    pub fn writes(&self) -> &[String] {
+        match self {
+            Ask::Write(command) | Ask::Once(_, command) => std::slice::from_ref(command),
+            Ask::Transaction { commands, .. } => commands,
+            _ => &[],
+        }
+    }
+
+    /// A key of the slot that a write changes.
+    pub fn key(&self) -> Option<&str> {
+        self.writes().first()?.split(' ').find(|word| word.starts_with('{'))
+    }
+
+    /// For a blocking pop, how long it asks to wait. Zero is for ever.
+    pub fn timeout(&self) -> Option<Duration> {
+        let command = self.writes().first().filter(|command| command.starts_with("BL"))?;
+        let seconds: f64 = command.rsplit(' ').next()?.parse().ok()?;
+        Some(Duration::from_millis((seconds * 1e3) as u64))
+    }
+}
+
+/// A reply, without the differences between RESP2 and RESP3.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Answer {
+    Nil,
+    Number(i64),
+    Text(String),
+    List(Vec<Answer>),
+    Error(String),
+}
+
+impl Answer {
+    /// The first word of an error.
+    pub fn code(&self) -> Option<&str> {
+        if let Answer::Error(text) = self { text.split(' ').next() } else { None }
+    }
+
+    pub fn items(&self) -> &[Answer] {
+        if let Answer::List(items) = self { items } else { &[] }
+    }
+}
+
+impl From<Reply> for Answer {
+    fn from(reply: Reply) -> Answer {
+        match reply {
+            Reply::Nil | Reply::NilArray => Answer::Nil,
+            Reply::Integer(number) => Answer::Number(number),
+            Reply::Simple(text) => Answer::Text(text.into()),
+            Reply::Bulk(bytes) => Answer::Text(String::from_utf8_lossy(&bytes).into()),
+            Reply::Array(items) => Answer::List(items.into_iter().map(Answer::from).collect()),
+            Reply::Error(text) => Answer::Error(text.into()),
+            _ => Answer::Text("...".into()),
+        }
+    }
+}
+
+impl fmt::Display for Answer {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Answer::Nil => write!(f, "nil"),
+            Answer::Number(number) => write!(f, "{number}"),
+            Answer::Text(text) if text.len() > 40 => write!(f, "..{}", &text[text.len() - 36..]),
+            Answer::Text(text) | Answer::Error(text) => write!(f, "{text}"),
+            Answer::List(items) => {
+                let items: Vec<String> = items.iter().map(Answer::to_string).collect();
+                write!(f, "[{}]", items.join(" "))
+            }
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Call {
+    pub connection: ConnectionId,
+    /// The first of the calls that were sent together with it.
+    pub pipeline: CallId,
+    pub ask: Ask,
+    pub sent: Duration,
+    pub answer: Option<(Duration, Answer)>,
+}
+
+impl Call {
+    /// Its answer, unless that is an error.
+    pub fn success(&self) -> Option<(Duration, &Answer)> {
+        self.answer.as_ref().filter(|(_, it)| it.code().is_none()).map(|(at, it)| (*at, it))
+    }
+
+    pub fn error_code(&self) -> Option<&str> {
+        self.answer.as_ref()?.1.code()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Reads {
+    Causal,
+    Linearizable,
+    ReadOnly,
+}
+
+#[derive(Clone, Copy)]
+pub struct Connection {
+    pub pool: PoolId,
+    pub reads: Reads,
+    pub hold: Duration,
+    pub opened: Duration,
+    pub ended: Option<Duration>,
+    /// It ended with a reset, or with calls unanswered.
+    pub is_torn: bool,
+}
+
+/// One client's connections to one node.
+#[derive(Clone, Copy)]
+pub struct Pool {
+    pub node: usize,
+    pub address: u32,
+    /// The pool that the client had before it reconnected.
+    pub follows: Option<PoolId>,
+    pub opened: Duration,
+}
+
+#[derive(Clone, Default)]
+pub struct History {
+    pub calls: Vec<Call>,
+    pub connections: Vec<Connection>,
+    pub pools: Vec<Pool>,
+    /// For each shard, the order in which its replicas say that they ran the writes.
+    pub trails: Vec<BTreeMap<Time, Vec<Step>>>,
+    /// Each node that stood still, from when to when.
+    pub pauses: Vec<(usize, Duration, Duration)>,
+    /// Each node that was asked to leave, and when.
+    pub leaves: Vec<(usize, Duration)>,
+    /// Something went wrong on purpose, so errors are allowed.
+    pub has_faults: bool,
+    /// Some wall clock was wrong.
+    pub has_skew: bool,
+    /// The calls from here on were made once all had come to rest.
+    pub audit: CallId,
+}
+
+impl History {
+    pub fn node_of(&self, call: &Call) -> usize {
+        self.pools[self.connections[call.connection].pool].node
+    }
+
+    pub fn describe(&self, id: CallId) -> String {
+        let call = &self.calls[id];
+        let answer = match &call.answer {
+            Some((at, answer)) => format!("{answer} at {at:.4?}"),
+            None => "no answer".into(),
+        };
+        let (connection, commands) = (call.connection, call.ask.commands().join("; "));
+        let (node, pool) = (self.node_of(call), self.connections[connection].pool);
+        format!("#{id} c{connection} p{pool} n{node} `{commands}` at {:.4?} -> {answer}", call.sent)
+    }
+}

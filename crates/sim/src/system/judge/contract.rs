@@ -1,0 +1,112 @@
+//! What errors mean, when they may come, and how long an answer may take.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use replica::StepKind;
+
+use super::model::Model;
+use crate::system::history::{Answer, Ask, Call, CallId};
+use crate::system::{History, Plan, Verdict, promise};
+
+const ANSWER_WITHIN: Duration = Duration::from_millis(2500);
+
+/// Bytes sent this long before an error arrived had reached the node before the error left it.
+const CROSSING: Duration = Duration::from_millis(12);
+
+pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
+    check_errors(history, model, plan)?;
+    check_holes(history, model)?;
+    check_waits(history)?;
+    let steps = || history.trails.iter().flat_map(|trail| trail.values().flatten());
+    let is_quiet = !history.has_faults && history.connections.iter().all(|it| !it.is_torn);
+    let withdrawn = steps().find(|step| is_quiet && step.kind == StepKind::Withdrawn);
+    promise!("waiters", withdrawn.is_none(), "one lost its place for no reason: {withdrawn:?}");
+    Ok(())
+}
+
+fn is_refusal(call: &Call) -> bool {
+    matches!(call.error_code(), Some("TRYAGAIN" | "OOM"))
+}
+
+fn check_errors(history: &History, model: &Model, plan: &Plan) -> Verdict {
+    for (id, call) in history.calls.iter().enumerate() {
+        let is_allowed = match call.error_code() {
+            None => true,
+            Some("OOM") => plan.max_memory < usize::MAX,
+            Some("TRYAGAIN") => history.has_faults || was_starting(history, call),
+            Some("UNKNOWN") => history.has_faults && !call.ask.writes().is_empty(),
+            Some(_) => history.has_skew && matches!(call.ask, Ask::After(..)),
+        };
+        promise!("no errors", is_allowed, "{}", history.describe(id));
+    }
+    for write in model.effects.keys() {
+        let is_refused = model.attempts[write].iter().all(|&it| is_refusal(&history.calls[it]));
+        promise!("refusals", !is_refused, "applied {}", history.describe(*write));
+    }
+    Ok(())
+}
+
+/// Whether the call went to a node that had only just come back.
+fn was_starting(history: &History, call: &Call) -> bool {
+    let node = history.node_of(call);
+    history.leaves.iter().any(|&(left, at)| left == node && at <= call.sent)
+}
+
+/// After a write that did not apply, no later one of its pipeline does in the same slot.
+fn check_holes(history: &History, model: &Model) -> Verdict {
+    let mut failed: HashMap<_, Vec<CallId>> = HashMap::new();
+    for (id, call) in history.calls.iter().enumerate() {
+        let Some(key) = call.ask.key() else { continue };
+        let failed = failed.entry((call.connection, cluster::slot_of(key.as_bytes()))).or_default();
+        if model.effect_of(id).is_none() {
+            failed.extend(call.success().is_none().then_some(id));
+            continue;
+        }
+        if !model.is_sole(id) {
+            continue;
+        }
+        let grows = call.ask.writes().iter().any(|it| it.starts_with("APPEND") || it.starts_with("RPUSH"));
+        for earlier_id in failed.drain(..) {
+            let earlier = &history.calls[earlier_id];
+            let told = earlier.answer.as_ref().map_or(Duration::MAX, |(at, _)| *at);
+            let is_pipelined = earlier.pipeline == call.pipeline || call.sent + CROSSING < told;
+            // An error that was never read may have been an OOM, or have left long before.
+            let is_unsure = earlier.answer.is_none() && earlier.pipeline != call.pipeline;
+            let may_pass = !grows && matches!(earlier.error_code(), Some("OOM") | None);
+            let (first, second) = (|| history.describe(earlier_id), || history.describe(id));
+            let is_fine = !is_pipelined || is_unsure || may_pass;
+            promise!("no holes", is_fine, "{} was skipped, but not {}", first(), second());
+        }
+    }
+    Ok(())
+}
+
+fn check_waits(history: &History) -> Verdict {
+    // Each connection's last call that holds up those behind it, and when that was answered.
+    let mut barriers = vec![Duration::ZERO; history.connections.len()];
+    for (id, call) in history.calls.iter().enumerate() {
+        let (connection, node) = (history.connections[call.connection], history.node_of(call));
+        let end = call.answer.as_ref().map(|(at, _)| *at).or(connection.ended).unwrap_or(call.sent);
+        let began = call.sent.max(barriers[call.connection]);
+        let timeout = call.ask.timeout();
+        if timeout.is_some() || call.ask.writes().is_empty() && !matches!(call.ask, Ask::Read(_)) {
+            barriers[call.connection] = end;
+        }
+        let pauses = history.pauses.iter().filter(|pause| pause.0 == node);
+        let paused: Duration =
+            pauses.map(|&(_, from, to)| to.min(end).saturating_sub(from.max(began))).sum();
+        let limit = ANSWER_WITHIN.max(connection.hold + ANSWER_WITHIN / 16) + paused;
+        let is_late = match timeout {
+            None => !call.ask.writes().is_empty() && end > began + limit,
+            Some(timeout) => !timeout.is_zero() && end > began + timeout + limit,
+        };
+        promise!("answer time", !is_late, "{}, taken up at {began:?}", history.describe(id));
+        let is_early = timeout.is_some_and(|it| it.is_zero() || end < call.sent + it)
+            && matches!(call.answer, Some((_, Answer::Nil)))
+            && !matches!(call.ask, Ask::Once(..))
+            && !history.leaves.iter().any(|&(left, _)| left == node);
+        promise!("waiters", !is_early, "timed out too soon: {}", history.describe(id));
+    }
+    Ok(())
+}

@@ -1,0 +1,56 @@
+//! Every popped item either reached its client or is in the ledger.
+//!
+//! That no item is popped twice or lost from its list follows from the model, which the final
+//! reads of every list must match.
+
+use std::collections::BTreeMap;
+
+use super::model::Model;
+use crate::system::history::Ask;
+use crate::system::{History, Verdict, promise};
+
+#[derive(Default)]
+struct Item {
+    /// A requeued item is popped again.
+    pops: usize,
+    /// Pops of which no client got the answer.
+    lost: usize,
+    /// Pops whose delivery no node can be blamed for doubting.
+    doubtful: usize,
+    /// Its entries in the final ledger, and those that clients removed.
+    entries: usize,
+    called_undelivered: usize,
+    last_pop: usize,
+}
+
+/// Returns the number of entries that the ledgers have had.
+pub fn check(history: &History, model: &Model) -> Verdict<u64> {
+    let mut items: BTreeMap<String, Item> = BTreeMap::new();
+    for (&write, effect) in &model.effects {
+        let calls = || model.attempts[&write].iter().map(|&call| &history.calls[call]);
+        for item in &effect.took {
+            let item = items.entry(item.clone()).or_default();
+            let is_torn = calls().any(|call| history.connections[call.connection].is_torn);
+            item.lost += usize::from(calls().all(|call| call.success().is_none()));
+            item.doubtful += usize::from(history.has_faults || is_torn);
+            (item.pops, item.last_pop) = (item.pops + 1, write);
+        }
+    }
+    let audit = history.calls[history.audit..].iter();
+    let listings = audit.filter(|it| matches!(it.ask, Ask::Unclaimed(_))).flat_map(|it| it.success());
+    for entry in listings.flat_map(|(_, listing)| listing.items()) {
+        let item = items.entry(entry.items()[1].to_string()).or_default();
+        item.entries += 1;
+        item.called_undelivered += usize::from(entry.items()[4].to_string() == "undelivered");
+    }
+    model.settled.iter().for_each(|item| items.entry(item.clone()).or_default().entries += 1);
+    for (name, item) in &items {
+        let Item { pops, lost, doubtful, entries, called_undelivered, last_pop } = *item;
+        let pop = || history.describe(last_pop);
+        promise!("accounting", entries >= lost, "{name} is nowhere, after {}", pop());
+        promise!("accounting", entries <= pops, "{name} is in the ledger twice, after {}", pop());
+        promise!("ledger", entries <= doubtful, "{name} is in doubt for no reason: {}", pop());
+        promise!("ledger", called_undelivered <= lost, "{name} was delivered: {}", pop());
+    }
+    Ok(items.values().map(|item| item.entries as u64).sum())
+}

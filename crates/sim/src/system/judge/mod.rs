@@ -1,0 +1,68 @@
+//! Holds a history against the promises.
+//!
+//! Finding a serial order that explains a history takes a search that explodes on queues. Checking
+//! one is easy. So the replicas are asked in which order they ran each shard's writes, and that
+//! claim is trusted for nothing: [`model`] runs the clients' own commands in that order on a few
+//! lines of Redis semantics, and every answer that a client got must come out. What remains is to
+//! fit the shards' orders and the reads into one ([`serial`]), to find every item ([`jobs`]), and
+//! to check the errors and the waits ([`contract`]).
+
+mod contract;
+mod jobs;
+mod model;
+mod serial;
+
+use std::ops::AddAssign;
+
+use super::{History, Plan, Verdict, World};
+use model::Model;
+
+/// What a run came across, so that a run which tests nothing can be told from one that passes.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Tally {
+    pub runs: u64,
+    pub calls: u64,
+    pub writes: u64,
+    pub refused: u64,
+    pub unknown: u64,
+    pub woken: u64,
+    pub repeats: u64,
+    pub unclaimed: u64,
+    pub transfers: u64,
+}
+
+impl AddAssign for Tally {
+    fn add_assign(&mut self, other: Tally) {
+        self.runs += other.runs;
+        self.calls += other.calls;
+        self.writes += other.writes;
+        self.refused += other.refused;
+        self.unknown += other.unknown;
+        self.woken += other.woken;
+        self.repeats += other.repeats;
+        self.unclaimed += other.unclaimed;
+        self.transfers += other.transfers;
+    }
+}
+
+pub fn judge(world: &World) -> Verdict<Tally> {
+    Ok(Tally { transfers: world.transfers, ..judge_history(&world.history, world.plan())? })
+}
+
+pub fn judge_history(history: &History, plan: &Plan) -> Verdict<Tally> {
+    let model = Model::replay(history)?;
+    contract::check(history, &model, plan)?;
+    serial::check(history, &model)?;
+    let count = |code| history.calls.iter().filter(|it| it.error_code() == Some(code)).count();
+    Ok(Tally {
+        runs: 1,
+        calls: history.calls.len() as u64,
+        writes: model.effects.len() as u64,
+        refused: (count("TRYAGAIN") + count("OOM")) as u64,
+        unknown: count("UNKNOWN") as u64,
+        woken: model.woken,
+        repeats: model.repeats,
+        unclaimed: jobs::check(history, &model)?,
+        transfers: 0,
+    })
+}

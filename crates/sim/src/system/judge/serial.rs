@@ -1,0 +1,274 @@
+//! One serial order for all shards: it exists if "must come before" has no cycle.
+//!
+//! A call must come before another if they touch one key in that order, if one connection sent
+//! them in that order, if one client had the answer to the first before it sent the second, or if
+//! a token leads from one to the other. A read comes after the write whose value it saw, and
+//! before the next.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::time::Duration;
+
+use super::model::{Model, WriteId, fingerprint};
+use crate::system::history::{Ask, CallId, Reads};
+use crate::system::{History, Verdict, promise};
+
+/// The first points are the calls. The rest stand for expiries, moments, and repeated writes.
+type Point = usize;
+
+struct Graph<'a> {
+    history: &'a History,
+    model: &'a Model,
+    edges: Vec<Vec<(Point, &'static str)>>,
+    /// The point at which each write took effect.
+    writes: HashMap<WriteId, Point>,
+    /// For each key, the point that made each version.
+    makers: BTreeMap<&'a str, Vec<Point>>,
+}
+
+/// A read of one key, which saw some version from `first` to `last`.
+struct Sighting<'a> {
+    call: CallId,
+    key: &'a str,
+    first: usize,
+    last: usize,
+}
+
+pub fn check(history: &History, model: &Model) -> Verdict {
+    let sightings = sightings(history, model)?;
+    check_freshness(history, model, &sightings)?;
+    check_real_time(history, model)?;
+    let edges = vec![Vec::new(); history.calls.len()];
+    let mut graph = Graph { history, model, edges, writes: HashMap::new(), makers: BTreeMap::new() };
+    graph.order_keys(&sightings);
+    graph.order_connections();
+    graph.order_pools();
+    let cycle = graph.find_cycle();
+    promise!("serial order", cycle.is_empty(), "each must come before the next:{cycle}");
+    Ok(())
+}
+
+fn sightings<'a>(history: &'a History, model: &Model) -> Verdict<Vec<Sighting<'a>>> {
+    let mut places: HashMap<(&str, u64), Vec<usize>> = HashMap::new();
+    for (key, versions) in &model.versions {
+        for (place, version) in versions.iter().enumerate() {
+            places.entry((key, version.fingerprint)).or_default().push(place);
+        }
+    }
+    // A value can recur, so take the earliest that the connection has not already passed.
+    let (mut all, mut passed) = (Vec::new(), HashMap::new());
+    for (id, call) in history.calls.iter().enumerate() {
+        let Some((_, answer)) = call.success() else { continue };
+        if let (Some(key), [command]) = (call.ask.key(), call.ask.writes())
+            && command.starts_with("SET")
+        {
+            passed.insert((call.connection, key), 1);
+        }
+        let Ask::Read(command) = &call.ask else { continue };
+        let values = if command.starts_with("MGET") { answer.items() } else { std::slice::from_ref(answer) };
+        let mut seen = Vec::new();
+        for (key, value) in command.split(' ').skip(1).zip(values) {
+            if !model.versions.contains_key(key) && fingerprint(value) == fingerprint(&super::super::history::Answer::Nil) {
+                continue;
+            }
+            let least = passed.get(&(call.connection, key)).copied().unwrap_or(0);
+            let places = places.get(&(key, fingerprint(value))).map_or(&[][..], Vec::as_slice);
+            promise!("answers", !places.is_empty(), "{key} never held {}", history.describe(id));
+            let last = places[places.len() - 1];
+            let first = places.iter().copied().find(|&place| place >= least).unwrap_or(last);
+            all.push(Sighting { call: id, key, first, last });
+            seen.push(((call.connection, key), first));
+        }
+        passed.extend(seen);
+    }
+    Ok(all)
+}
+
+/// A connection sees all that anyone had seen before it opened, and a linearizable read all that
+/// anyone had seen before it was sent.
+fn check_freshness(history: &History, model: &Model, sightings: &[Sighting]) -> Verdict {
+    let mut known: HashMap<&str, Vec<(Duration, usize, CallId)>> = HashMap::new();
+    let mut note = |key, place, call: CallId| {
+        if let Some((at, _)) = history.calls[call].success() {
+            known.entry(key).or_default().push((at, place, call));
+        }
+    };
+    for (key, versions) in &model.versions {
+        for (place, version) in versions.iter().enumerate() {
+            let calls = version.writer.iter().flat_map(|write| &model.attempts[write]);
+            calls.for_each(|&call| note(key.as_str(), place, call));
+        }
+    }
+    sightings.iter().for_each(|it| note(it.key, it.first, it.call));
+    for moments in known.values_mut() {
+        moments.sort();
+        moments.dedup_by(|later, earlier| later.1 <= earlier.1);
+    }
+    for sighting in sightings {
+        let call = &history.calls[sighting.call];
+        let connection = history.connections[call.connection];
+        let since = match connection.reads {
+            Reads::Causal => connection.opened,
+            Reads::Linearizable => call.sent,
+            Reads::ReadOnly => continue,
+        };
+        let moments = &known[sighting.key];
+        if let Some(&(_, place, by)) = moments[..moments.partition_point(|it| it.0 <= since)].last() {
+            let (read, by) = (|| history.describe(sighting.call), || history.describe(by));
+            promise!("fresh reads", sighting.last >= place, "{} misses {}", read(), by());
+        }
+    }
+    Ok(())
+}
+
+/// No write is ordered before one of its shard that was answered before it was sent.
+fn check_real_time(history: &History, model: &Model) -> Verdict {
+    let mut writes: Vec<_> = model.effects.iter().collect();
+    writes.sort_by_key(|(_, effect)| effect.position);
+    let mut last_sent: HashMap<usize, WriteId> = HashMap::new();
+    for (&write, effect) in writes {
+        // Calls are numbered in the order sent.
+        let earlier = last_sent.entry(effect.shard).or_insert(write);
+        *earlier = write.max(*earlier);
+        for &call in &model.attempts[&write] {
+            let answered = history.calls[call].success().map_or(Duration::MAX, |(at, _)| at);
+            let (first, second) = (|| history.describe(*earlier), || history.describe(call));
+            let is_fine = answered > history.calls[*earlier].sent;
+            promise!("linearizable writes", is_fine, "{} precedes {}", first(), second());
+        }
+    }
+    Ok(())
+}
+
+impl Graph<'_> {
+    fn new_point(&mut self) -> Point {
+        self.edges.push(Vec::new());
+        self.edges.len() - 1
+    }
+
+    fn add(&mut self, from: Option<Point>, to: Point, why: &'static str) {
+        if let Some(from) = from.filter(|&from| from != to) {
+            self.edges[from].push((to, why));
+        }
+    }
+
+    fn order_keys(&mut self, sightings: &[Sighting]) {
+        let model = self.model;
+        for &write in model.effects.keys() {
+            let point = if model.is_sole(write) { write } else { self.new_point() };
+            self.writes.insert(write, point);
+            model.attempts[&write].iter().for_each(|&call| self.add(Some(point), call, "a repeat"));
+        }
+        for (key, versions) in &model.versions {
+            let mut makers: Vec<Point> = Vec::new();
+            for version in versions {
+                let known = version.writer.and_then(|write| self.writes.get(&write).copied());
+                let maker = known.unwrap_or_else(|| self.new_point());
+                self.add(makers.last().copied(), maker, "the key's order");
+                makers.push(maker);
+            }
+            self.makers.insert(key, makers);
+        }
+        for &Sighting { call, key, first, last } in sightings {
+            let (seen, missed) = (self.makers[key][first], self.makers[key].get(last + 1).copied());
+            self.add(Some(seen), call, "it was seen by");
+            missed.into_iter().for_each(|missed| self.add(Some(call), missed, "it did not see"));
+        }
+    }
+
+    fn order_connections(&mut self) {
+        // The last call that succeeded, and the writes in doubt since.
+        let mut lasts = vec![(None, Vec::new()); self.history.connections.len()];
+        for (id, call) in self.history.calls.iter().enumerate() {
+            let (last, doubtful): &mut (Option<CallId>, Vec<CallId>) = &mut lasts[call.connection];
+            let is_applied = self.model.is_sole(id) && self.model.effect_of(id).is_some();
+            if is_applied {
+                // A write in doubt has no place among later reads, but among the writes sent with it.
+                doubtful.retain(|&earlier| self.history.calls[earlier].pipeline == call.pipeline);
+                self.add(doubtful.last().copied(), id, "the pipeline's order");
+            }
+            if call.success().is_some() {
+                self.add(last.replace(id), id, "the connection's order");
+            } else if is_applied {
+                self.add(*last, id, "the connection's order");
+                doubtful.push(id);
+            }
+            if let (Ask::After(_, token), Some(_)) = (&call.ask, call.success()) {
+                self.add(Some(*token), id, "its token");
+            }
+        }
+    }
+
+    /// Chains each pool's moments, so that its order takes a linear number of edges.
+    fn order_pools(&mut self) {
+        enum Moment {
+            Answered(CallId),
+            Opened(usize),
+            Sent(CallId),
+        }
+        let history = self.history;
+        let calls = || history.calls.iter().enumerate();
+        let answers = calls().filter_map(|(id, it)| Some((it.success()?.0, Moment::Answered(id))));
+        let pools = history.pools.iter().enumerate().map(|(id, it)| (it.opened, Moment::Opened(id)));
+        let sends = calls().map(|(id, call)| (call.sent, Moment::Sent(id)));
+        let mut moments: Vec<_> = answers.chain(pools).chain(sends).collect();
+        moments.sort_by_key(|(at, _)| *at);
+        let pool_of = |id: CallId| history.connections[history.calls[id].connection].pool;
+        let mut heads = vec![None; history.pools.len()];
+        for (_, moment) in moments {
+            match moment {
+                Moment::Answered(id) => {
+                    let head = self.new_point();
+                    self.add(heads[pool_of(id)].replace(head), head, "");
+                    self.add(Some(id), head, "the client's order");
+                }
+                Moment::Opened(pool) => {
+                    let mut connections = history.connections.iter().filter(|it| it.pool == pool);
+                    if !history.has_skew && connections.all(|it| it.reads != Reads::ReadOnly) {
+                        heads[pool] = history.pools[pool].follows.and_then(|it| heads[it]);
+                    }
+                }
+                Moment::Sent(id) => self.add(heads[pool_of(id)], id, ""),
+            }
+        }
+    }
+
+    /// A short cycle in words, or nothing.
+    fn find_cycle(&self) -> String {
+        let mut incoming = vec![0; self.edges.len()];
+        self.edges.iter().flatten().for_each(|&(to, _)| incoming[to] += 1);
+        let mut free: Vec<Point> = (0..incoming.len()).filter(|&it| incoming[it] == 0).collect();
+        while let Some(point) = free.pop() {
+            for &(to, _) in &self.edges[point] {
+                incoming[to] -= 1;
+                free.extend((incoming[to] == 0).then_some(to));
+            }
+        }
+        let stuck = (0..incoming.len()).filter(|&point| incoming[point] > 0);
+        let cycles = stuck.filter_map(|point| self.cycle_through(point)).take(30);
+        cycles.min_by_key(String::len).unwrap_or_default()
+    }
+
+    fn cycle_through(&self, start: Point) -> Option<String> {
+        let (mut came_from, mut frontier) = (HashMap::new(), VecDeque::from([start]));
+        while !came_from.contains_key(&start) {
+            let point = frontier.pop_front()?;
+            for &(to, why) in &self.edges[point] {
+                came_from.entry(to).or_insert_with(|| {
+                    frontier.push_back(to);
+                    (point, why)
+                });
+            }
+        }
+        let (mut lines, mut point) = (Vec::new(), start);
+        while lines.is_empty() || point != start {
+            let (from, why) = came_from[&point];
+            lines.push(match from < self.history.calls.len() {
+                true => format!("\n  {}   ({why})", self.history.describe(from)),
+                false if why.is_empty() => String::new(),
+                false => format!("\n  an expiry or a repeated write   ({why})"),
+            });
+            point = from;
+        }
+        Some(lines.into_iter().rev().collect())
+    }
+}

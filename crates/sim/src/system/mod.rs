@@ -1,0 +1,42 @@
+//! A whole cluster under a virtual clock: gateways, replicas, their disks, and Redis clients.
+//!
+//! A [`World`] runs the nodes and the network between them, and writes all that clients send and
+//! get into a [`History`]. The [`judge`] holds that against the promises. Worlds are driven by
+//! the [`adversary`], which draws a [`workload`] and faults from a seed, and by the scripts in
+//! `tests/cluster`.
+//!
+//! Only the event loop is a stand-in, in `node` and `storage`. Everything that it drives is the
+//! code that ships.
+
+pub mod adversary;
+mod clients;
+pub mod command;
+pub mod history;
+pub mod judge;
+mod network;
+mod node;
+pub mod plan;
+mod sockets;
+mod storage;
+mod wind_down;
+pub mod workload;
+mod world;
+
+pub use history::History;
+pub use node::Crash;
+pub use plan::Plan;
+pub use world::World;
+
+use crate::ordering::Violation;
+
+pub type Verdict<T = ()> = Result<T, Violation>;
+
+/// Returns a [`Violation`] of the named promise unless the condition holds.
+macro_rules! promise {
+    ($name:literal, $holds:expr, $($detail:tt)*) => {
+        if !$holds {
+            return Err($crate::ordering::Violation { promise: $name, detail: format!($($detail)*) });
+        }
+    };
+}
+use promise;

@@ -1,0 +1,172 @@
+//! Virtual time, and everything that is on its way somewhere.
+//!
+//! Replicas' messages are lost in a cut, as they are when a node dials again. A gateway's link is
+//! a TCP connection: it keeps its order, stalls in a cut, and goes on afterwards, even with bytes
+//! that were sent before one end gave up on it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use gateway::ReplicaId;
+
+use super::Plan;
+use super::clients::Down;
+use super::node::Input;
+use crate::ordering::dice::Dice;
+
+const RETRANSMIT: Duration = Duration::from_millis(120);
+
+/// One run of a node's program.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ProcessId {
+    pub node: usize,
+    pub boot: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum End {
+    Gateway,
+    Replica,
+}
+
+impl End {
+    pub fn other(self) -> End {
+        if self == End::Gateway { End::Replica } else { End::Gateway }
+    }
+}
+
+pub enum Frame {
+    Open,
+    Data(Bytes),
+    Close,
+}
+
+pub struct Link {
+    pub replica: ReplicaId,
+    /// These two are indexed by [`End`].
+    pub ends: [ProcessId; 2],
+    bound_for: [VecDeque<(Duration, Frame)>; 2],
+}
+
+pub enum Event {
+    Turn(ProcessId),
+    Input(ProcessId, Input),
+    Peer { from: usize, to: usize, shard: usize, bytes: Bytes },
+    Pump(usize, End),
+    ToClient(usize, Down),
+}
+
+pub struct Network {
+    pub now: Duration,
+    pub dice: Dice,
+    pub plan: Plan,
+    pub links: Vec<Link>,
+    /// For each pair of nodes, how many cuts stand between them in that direction.
+    pub cuts: Vec<Vec<u32>>,
+    /// Added to all that each node receives from its replicas' peers.
+    pub lags: Vec<Duration>,
+    /// The current boot of each node.
+    pub boots: Vec<u64>,
+    pub is_traced: bool,
+    last_arrivals: Vec<Vec<Duration>>,
+    agenda: BTreeMap<(Duration, u64), Event>,
+    scheduled: u64,
+}
+
+impl Network {
+    pub fn new(plan: Plan, dice: Dice) -> Network {
+        let nodes = plan.nodes();
+        Network {
+            now: Duration::ZERO,
+            dice,
+            plan,
+            links: Vec::new(),
+            cuts: vec![vec![0; nodes]; nodes],
+            lags: vec![Duration::ZERO; nodes],
+            boots: vec![0; nodes],
+            is_traced: false,
+            last_arrivals: vec![vec![Duration::ZERO; nodes]; nodes],
+            agenda: BTreeMap::new(),
+            scheduled: 0,
+        }
+    }
+
+    pub fn trace(&self, line: impl FnOnce() -> String) {
+        if self.is_traced {
+            println!("{:10.6} {}", self.now.as_secs_f64(), line());
+        }
+    }
+
+    pub fn schedule(&mut self, at: Duration, event: Event) {
+        self.scheduled += 1;
+        self.agenda.insert((at.max(self.now), self.scheduled), event);
+    }
+
+    /// Moves time to the next event, or to `limit` if none comes before.
+    pub fn next_event(&mut self, limit: Duration) -> Option<Event> {
+        let next = self.agenda.first_entry().filter(|next| next.key().0 <= limit);
+        self.now = next.as_ref().map_or(limit, |next| next.key().0);
+        next.map(|next| next.remove())
+    }
+
+    pub fn is_cut(&self, from: usize, to: usize) -> bool {
+        self.cuts[from][to] > 0
+    }
+
+    pub fn send_to_peer(&mut self, from: usize, to: usize, shard: usize, bytes: Bytes) {
+        let arrival = self.now + self.delay(from, to) + self.lags[to];
+        let last = &mut self.last_arrivals[from][to];
+        *last = arrival.max(*last);
+        let arrival = *last;
+        self.schedule(arrival, Event::Peer { from, to, shard, bytes });
+    }
+
+    pub fn dial(&mut self, gateway: ProcessId, replica: ReplicaId) -> usize {
+        let node = self.plan.host(replica.shard, replica.lane);
+        let ends = [gateway, ProcessId { node, boot: self.boots[node] }];
+        self.links.push(Link { replica, ends, bound_for: Default::default() });
+        let link = self.links.len() - 1;
+        self.send(link, End::Replica, Frame::Open);
+        link
+    }
+
+    pub fn send(&mut self, link: usize, to: End, frame: Frame) {
+        let (from_node, to_node) = self.route(link, to);
+        let arrival = self.now + self.delay(from_node, to_node);
+        let queue = &mut self.links[link].bound_for[to as usize];
+        queue.push_back((arrival, frame));
+        if queue.len() == 1 {
+            self.schedule(arrival, Event::Pump(link, to));
+        }
+    }
+
+    /// The frame that arrives now, unless the link is cut.
+    pub fn pump(&mut self, link: usize, to: End) -> Option<Frame> {
+        let (from_node, to_node) = self.route(link, to);
+        if self.is_cut(from_node, to_node) {
+            self.schedule(self.now + RETRANSMIT, Event::Pump(link, to));
+            return None;
+        }
+        let queue = &mut self.links[link].bound_for[to as usize];
+        let (_, frame) = queue.pop_front()?;
+        if let Some(&(arrival, _)) = queue.front() {
+            self.schedule(arrival, Event::Pump(link, to));
+        }
+        Some(frame)
+    }
+
+    fn route(&self, link: usize, to: End) -> (usize, usize) {
+        let ends = self.links[link].ends;
+        (ends[to.other() as usize].node, ends[to as usize].node)
+    }
+
+    fn delay(&mut self, from: usize, to: usize) -> Duration {
+        if from == to {
+            return Duration::ZERO;
+        }
+        let is_near = self.plan.region(from) == self.plan.region(to);
+        let jitter = if is_near { self.plan.jitter / 10 } else { self.plan.jitter };
+        self.plan.delay(from, to) + self.dice.up_to(jitter)
+    }
+}

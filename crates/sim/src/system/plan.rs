@@ -1,0 +1,98 @@
+//! The shape of a simulated cluster.
+
+use std::time::Duration;
+
+use crate::ordering::dice::Dice;
+
+/// Round trips between five regions, in milliseconds.
+const ROUND_TRIPS: [[u64; 5]; 5] = [
+    [0, 60, 80, 150, 120],
+    [60, 0, 140, 100, 150],
+    [80, 140, 0, 150, 130],
+    [150, 100, 150, 0, 110],
+    [120, 150, 130, 110, 0],
+];
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub shards: usize,
+    /// Each has one replica of every shard.
+    pub regions: usize,
+    /// One node in each region hosts all shards. Otherwise each replica has a node of its own.
+    pub is_packed: bool,
+    /// Scales the round trips between regions.
+    pub distance: f64,
+    pub jitter: Duration,
+    pub sync_time: Duration,
+    pub max_memory: usize,
+    pub max_queued_bytes: usize,
+    /// Applied envelopes kept for absent peers. When this is small they need state transfers.
+    pub retained_bytes: usize,
+    pub checkpoint_every: Duration,
+}
+
+impl Plan {
+    pub fn new(shards: usize, regions: usize) -> Plan {
+        Plan {
+            shards,
+            regions,
+            is_packed: false,
+            distance: 1.0,
+            jitter: Duration::ZERO,
+            sync_time: Duration::from_millis(1),
+            max_memory: usize::MAX,
+            max_queued_bytes: usize::MAX,
+            retained_bytes: 1 << 20,
+            checkpoint_every: Duration::from_secs(5),
+        }
+    }
+
+    pub fn draw(dice: &mut Dice) -> Plan {
+        Plan {
+            is_packed: dice.chance(0.4),
+            distance: dice.pick(&[1.0, 1.0, 1.0, 0.3, 0.02]),
+            jitter: dice.millis(&[0, 0, 1, 10]),
+            sync_time: dice.millis(&[0, 1, 1, 8]),
+            retained_bytes: dice.pick(&[2 << 10, 16 << 10, 1 << 20]),
+            checkpoint_every: dice.millis(&[1000, 3000, 20_000]),
+            ..Plan::new(dice.pick(&[1, 2, 2, 2, 3, 4]), dice.pick(&[1, 2, 3, 3, 3, 4, 4, 4, 5]))
+        }
+    }
+
+    pub fn nodes(&self) -> usize {
+        if self.is_packed { self.regions } else { self.regions * self.shards }
+    }
+
+    pub fn region(&self, node: usize) -> usize {
+        node % self.regions
+    }
+
+    /// The node of a replica. A replica's lane is its region.
+    pub fn host(&self, shard: usize, lane: usize) -> usize {
+        if self.is_packed { lane } else { shard * self.regions + lane }
+    }
+
+    pub fn shards_on(&self, node: usize) -> Vec<usize> {
+        (0..self.shards).filter(|&shard| self.host(shard, self.region(node)) == node).collect()
+    }
+
+    pub fn delay(&self, from: usize, to: usize) -> Duration {
+        let round_trip = Duration::from_millis(ROUND_TRIPS[self.region(from)][self.region(to)]);
+        round_trip.mul_f64(self.distance / 2.0) + Duration::from_micros(100)
+    }
+
+    pub fn nearest_lanes(&self, node: usize) -> Vec<usize> {
+        let mut lanes: Vec<usize> = (0..self.regions).collect();
+        lanes.sort_by_key(|&lane| ROUND_TRIPS[self.region(node)][lane]);
+        lanes
+    }
+
+    pub fn shard_of(&self, key: &str) -> usize {
+        cluster::shard_of(cluster::slot_of(key.as_bytes()), self.shards)
+    }
+
+    /// Hash tags, with their braces, whose slots are in `shard`.
+    pub fn tags(&self, shard: usize) -> impl Iterator<Item = String> {
+        (0..).map(|number| format!("{{{number}}}")).filter(move |tag| self.shard_of(tag) == shard)
+    }
+}

@@ -1,0 +1,173 @@
+//! One replica with its disk, and a stand-in for the threads that write to it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use order::{Now, Order, Write};
+use replica::checkpoint::{self, Capture, Checkpointer};
+use replica::transfer::{self, Receiver};
+use replica::{Replica, Snapshot};
+use store::{Log, Options, SimulatedDisk};
+
+use super::network::{Event, Network, ProcessId};
+use super::node::Input;
+use crate::ordering::dice::Dice;
+
+const DISK: &str = "a simulated disk fails only with its node";
+
+fn options() -> Options {
+    Options { zero_ahead_bytes: 0, ..Options::new(1 << 20, 7) }
+}
+
+pub fn founding_disk() -> SimulatedDisk {
+    let disk = SimulatedDisk::default();
+    let mut opened = store::open(Arc::new(disk.clone()), options()).expect(DISK);
+    opened.log.append(&[order::founding_record()]).expect(DISK);
+    disk
+}
+
+/// What a background thread has finished.
+pub enum Done {
+    Synced,
+    Saved,
+    /// With the peer's state, if it could be reached.
+    Fetched(Option<Box<Snapshot>>),
+}
+
+struct Saving {
+    capture: Capture,
+    /// The log position waits for the write that was under way.
+    awaits_sync: bool,
+    is_peers: bool,
+}
+
+pub struct Hosted {
+    pub shard: usize,
+    pub replica: Replica,
+    log: Log,
+    checkpointer: Checkpointer,
+    writing: Option<Write>,
+    saving: Option<Saving>,
+    is_fetching: bool,
+    /// What a broken transfer left.
+    partial: Option<Receiver>,
+    next_checkpoint: Duration,
+}
+
+impl Hosted {
+    pub fn open(shard: usize, node: usize, disk: &SimulatedDisk, now: Now, net: &mut Network) -> Self {
+        let (lane, slots) = (net.plan.region(node), cluster::slots_of(shard, net.plan.shards));
+        let found = checkpoint::open(Arc::new(disk.clone()), options(), slots.clone())
+            .expect("a crash leaves a disk readable");
+        let saved = found.cut.is_some().then(|| found.checkpointer.load().expect(DISK));
+        let config = order::Config {
+            retained_bytes: net.plan.retained_bytes,
+            ..order::Config::new(lane, net.plan.regions, net.dice.bits())
+        };
+        let order = Order::recover(config, found.cut, found.records, now).expect(DISK);
+        let max_memory = net.plan.max_memory;
+        let config = replica::Config { max_memory, ..replica::Config::new(lane, slots) };
+        let mut replica = Replica::new(config, order, saved);
+        replica.take_trail();
+        Hosted {
+            shard,
+            replica,
+            log: found.log,
+            checkpointer: found.checkpointer,
+            writing: None,
+            saving: None,
+            is_fetching: false,
+            partial: None,
+            next_checkpoint: net.dice.up_to(net.plan.checkpoint_every),
+        }
+    }
+
+    /// Starts whatever the replica needs. Returns the lane to fetch a state from, if any.
+    pub fn submit(&mut self, now: Now, me: ProcessId, net: &mut Network) -> Option<usize> {
+        if self.writing.is_none()
+            && let Some(write) = self.replica.order_mut().poll_write()
+        {
+            self.writing = Some(write);
+            let time = net.plan.sync_time + net.dice.up_to(net.plan.sync_time);
+            self.finish_in(time + Duration::from_micros(50), Done::Synced, me, net);
+        }
+        if self.saving.is_some() || self.is_fetching {
+            return None;
+        }
+        let source = self.replica.order().wants_checkpoint();
+        self.is_fetching = source.is_some();
+        if source.is_none() && now.mono >= self.next_checkpoint {
+            self.next_checkpoint = now.mono + net.plan.checkpoint_every;
+            self.begin_saving(self.replica.snapshot(), false, me, net);
+        }
+        source
+    }
+
+    pub fn collect(&mut self, now: Now, done: Done, me: ProcessId, net: &mut Network) {
+        match done {
+            Done::Synced => {
+                let write = self.writing.take().expect("one write at a time");
+                self.log.append(&write.records).expect(DISK);
+                self.replica.order_mut().handle_synced(now, write.id);
+                if let Some(saving) = self.saving.as_mut().filter(|saving| saving.awaits_sync) {
+                    (saving.capture.log_position, saving.awaits_sync) = (self.log.end(), false);
+                    self.finish_in(net.dice.millis(&[1, 30, 300]), Done::Saved, me, net);
+                }
+            }
+            Done::Saved => {
+                let Saving { capture, is_peers, .. } = self.saving.take().expect("it was begun");
+                let snapshot = capture.snapshot.clone();
+                self.checkpointer.save(capture, |_| {}).expect(DISK);
+                if is_peers {
+                    self.replica.install(now, snapshot);
+                }
+            }
+            Done::Fetched(source) => {
+                self.is_fetching = false;
+                let fetched = source.and_then(|source| self.receive(&source, &mut net.dice));
+                let applied = self.replica.order().applied_time();
+                if let Some(snapshot) = fetched.filter(|it| it.cut.time() > applied) {
+                    self.begin_saving(snapshot, true, me, net);
+                }
+            }
+        }
+    }
+
+    /// The power goes while the threads are part of the way through their work.
+    pub fn interrupt(mut self, disk: &SimulatedDisk, dice: &mut Dice) {
+        disk.fail_after(Some(dice.below(8) as u64));
+        if let Some(write) = self.writing {
+            let _ = self.log.append(&write.records);
+        }
+        if let Some(saving) = self.saving.filter(|saving| !saving.awaits_sync) {
+            let _ = self.checkpointer.save(saving.capture, |_| {});
+        }
+        disk.fail_after(None);
+    }
+
+    /// `None` if the stream breaks on the way.
+    fn receive(&mut self, source: &Snapshot, dice: &mut Dice) -> Option<Snapshot> {
+        let own = || Receiver::on_top_of(self.replica.snapshot());
+        let mut receiver = self.partial.take().unwrap_or_else(own);
+        let length = if dice.chance(0.2) { dice.below(200) } else { usize::MAX };
+        let pieces = transfer::pieces(source, receiver.since()).take(length);
+        let mut results = pieces.map(|piece| receiver.add(piece).expect("replicas' states agree"));
+        let snapshot = results.find_map(|result| result);
+        drop(results);
+        self.partial = snapshot.is_none().then_some(receiver);
+        snapshot
+    }
+
+    fn begin_saving(&mut self, snapshot: Snapshot, is_peers: bool, me: ProcessId, net: &mut Network) {
+        let restated = self.replica.order().restate();
+        let capture = Capture { snapshot, restated, log_position: self.log.end() };
+        self.saving = Some(Saving { capture, awaits_sync: self.writing.is_some(), is_peers });
+        if self.writing.is_none() {
+            self.finish_in(net.dice.millis(&[1, 30, 300]), Done::Saved, me, net);
+        }
+    }
+
+    fn finish_in(&self, time: Duration, done: Done, me: ProcessId, net: &mut Network) {
+        net.schedule(net.now + time, Event::Input(me, Input::Disk(self.shard, done)));
+    }
+}

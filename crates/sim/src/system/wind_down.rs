@@ -1,0 +1,104 @@
+//! The end of every run: heal, demand progress, look at all the data, and see everything drain.
+
+use std::time::Duration;
+
+use super::history::{Ask, Reads};
+use super::workload::{LISTS, SLOTS_PER_SHARD, STRINGS};
+use super::{Verdict, World, promise};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A lane that has flapped backs off for 8 s, and a transfer may come before that.
+const RECOVERY: Duration = Duration::from_secs(25);
+
+/// Longer than any table remembers anything.
+const LEAP_MILLIS: i64 = 3 * 86_400_000;
+
+impl World {
+    pub fn wait_until_whole(&mut self) -> Verdict {
+        let deadline = self.now() + RECOVERY;
+        while !self.is_whole() {
+            promise!("progress", self.now() < deadline, "some lane is still not open");
+            self.heal();
+            self.run_for(SECOND / 10)?;
+        }
+        Ok(())
+    }
+
+    pub fn wind_down(&mut self) -> Verdict {
+        self.wait_until_whole()?;
+        self.finish_calls()?;
+        // Dead gateways' waiters and receipts go when the order's clock says so.
+        self.nodes.iter_mut().for_each(|node| node.set_skew(LEAP_MILLIS * 1_000_000));
+        self.expect_drained(false)?;
+        self.audit()?;
+        self.compare_states()?;
+        self.expect_drained(true)
+    }
+
+    fn finish_calls(&mut self) -> Verdict {
+        let waits_for_ever = |world: &World, connection| {
+            let mut calls = world.history.calls.iter();
+            calls.any(|it| it.connection == connection && it.ask.timeout() == Some(Duration::ZERO))
+        };
+        for connection in 0..self.clients.len() {
+            if self.is_open(connection) && !waits_for_ever(self, connection) {
+                let is_done = |it: &World| !it.is_open(connection) || it.unanswered(connection) == 0;
+                let is_done = self.run_until(3 * RECOVERY, is_done)?;
+                promise!("progress", is_done, "c{connection} never gets its answers");
+            }
+            self.hang_up(connection, false);
+        }
+        let is_idle = |world: &World| {
+            let mut processes = world.nodes.iter().filter_map(|node| node.process.as_ref());
+            processes.all(|process| process.gateway.is_idle())
+        };
+        let is_idle = self.run_until(RECOVERY, is_idle)?;
+        promise!("bounds", is_idle, "a gateway with no clients still has work");
+        self.wait_until_whole()
+    }
+
+    /// Has every node write to every shard, then reads all lists, strings and ledgers.
+    fn audit(&mut self) -> Verdict {
+        self.wait_until_whole()?;
+        self.run_for(SECOND)?;
+        self.history.audit = self.history.calls.len();
+        let plan = self.plan().clone();
+        let tags = || (0..plan.shards).flat_map(|shard| plan.tags(shard).take(SLOTS_PER_SHARD));
+        let mut connections = Vec::new();
+        for node in 0..plan.nodes() {
+            let pool = self.new_pool(node, None);
+            connections.push(self.connect(pool, Reads::Causal, Duration::ZERO));
+            let pops = tags().map(|tag| Ask::Write(format!("LMPOP 1 {tag}audit{node} LEFT")));
+            self.send(connections[node], pops.collect());
+        }
+        for tag in tags() {
+            let strings = STRINGS.map(|name| Ask::Read(format!("GET {tag}{name}")));
+            let lists = LISTS.map(|name| Ask::Read(format!("LRANGE {tag}{name} 0 -1")));
+            let ledgers = LISTS.map(|name| Ask::Unclaimed(format!("{tag}{name}")));
+            let connection = self.net.dice.pick(&connections);
+            self.send(connection, [strings, lists, ledgers].concat());
+        }
+        self.run_until(10 * SECOND, |it| connections.iter().all(|&c| it.unanswered(c) == 0))?;
+        for id in self.history.audit..self.history.calls.len() {
+            let is_served = self.history.calls[id].success().is_some();
+            promise!("progress", is_served, "after the heal, {}", self.history.describe(id));
+        }
+        connections.into_iter().for_each(|connection| self.hang_up(connection, false));
+        Ok(())
+    }
+
+    /// `is_last` lets time leap again, past the audit's own sessions.
+    fn expect_drained(&mut self, is_last: bool) -> Verdict {
+        if is_last {
+            self.nodes.iter_mut().for_each(|node| node.set_skew(2 * LEAP_MILLIS * 1_000_000));
+        }
+        let leftover = |world: &World| {
+            let mut stats = world.replicas().map(|(_, replica)| replica.stats());
+            stats.find(|it| it.sessions + it.waiters + it.once_ids + it.waiting_reads > 0)
+        };
+        self.run_until(RECOVERY, |world| leftover(world).is_none())?;
+        promise!("bounds", leftover(self).is_none(), "a replica keeps {:?}", leftover(self));
+        self.compare_states()
+    }
+}

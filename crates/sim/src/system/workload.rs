@@ -1,0 +1,288 @@
+//! Applications that use a cluster in every way that it allows.
+//!
+//! Each slot has two strings that are only appended to, two lists of numbered items, and keys that
+//! are set once and expire. A value therefore says exactly which writes its reader saw.
+
+use std::time::Duration;
+
+use super::World;
+use super::history::{Answer, Ask, CallId, ConnectionId, PoolId, Reads};
+use crate::ordering::dice::Dice;
+
+pub const SLOTS_PER_SHARD: usize = 2;
+pub const STRINGS: [&str; 2] = ["a", "b"];
+pub const LISTS: [&str; 2] = ["q", "r"];
+
+#[derive(Clone, Copy, Debug)]
+enum Role {
+    /// Deep pipelines of everything.
+    Mixer,
+    Reader,
+    Worker,
+    Producer,
+    /// `WATCH`, read, write.
+    Watcher,
+    /// Empties the ledger.
+    Janitor,
+}
+
+struct Line {
+    connection: ConnectionId,
+    role: Role,
+    next_at: Duration,
+    /// It does not wait for answers before it sends more.
+    streams: bool,
+    last_call: Option<CallId>,
+}
+
+struct App {
+    pool: Option<PoolId>,
+    lines: Vec<Line>,
+    moves_at: Duration,
+    /// Its `WB.ONCE` calls that have not been seen to succeed.
+    onces: Vec<CallId>,
+}
+
+pub struct Workload {
+    dice: Dice,
+    apps: Vec<App>,
+    tags: Vec<String>,
+    /// Clients hang up in the middle of their calls.
+    is_rude: bool,
+    number: u64,
+    expiring: Vec<String>,
+    tokens: Vec<CallId>,
+}
+
+impl Workload {
+    pub fn new(world: &World, is_rude: bool, mut dice: Dice) -> Workload {
+        let (plan, slots) = (world.plan(), dice.pick(&[1, SLOTS_PER_SHARD]));
+        let tags = (0..plan.shards).flat_map(|shard| plan.tags(shard).take(slots)).collect();
+        let app = |_| App { pool: None, lines: Vec::new(), moves_at: world.now(), onces: vec![] };
+        let apps = (0..dice.pick(&[2, 4, 8])).map(app).collect();
+        Workload { dice, apps, tags, is_rude, number: 0, expiring: Vec::new(), tokens: Vec::new() }
+    }
+
+    /// Lets every application act on what it has heard.
+    pub fn poll(&mut self, world: &mut World) {
+        let mut apps = std::mem::take(&mut self.apps);
+        for app in &mut apps {
+            let is_broken = app.lines.iter().any(|line| !world.is_open(line.connection));
+            if is_broken || world.now() >= app.moves_at {
+                self.reconnect(app, is_broken, world);
+                continue;
+            }
+            for line in &mut app.lines {
+                let room = if line.streams { 60 } else { 0 };
+                if world.now() >= line.next_at && world.unanswered(line.connection) <= room {
+                    self.act(line, &mut app.onces, world);
+                }
+            }
+        }
+        self.apps = apps;
+    }
+
+    fn reconnect(&mut self, app: &mut App, is_broken: bool, world: &mut World) {
+        let is_busy = |line: &Line| {
+            world.is_open(line.connection) && world.unanswered(line.connection) > 0
+        };
+        if !self.is_rude && app.lines.iter().any(is_busy) {
+            return;
+        }
+        for line in app.lines.drain(..) {
+            world.hang_up(line.connection, self.is_rude && self.dice.chance(0.5));
+        }
+        if is_broken && self.dice.chance(0.5) {
+            app.moves_at = world.now() + self.dice.millis(&[20, 100]);
+            return;
+        }
+        let pool = world.new_pool(self.dice.below(world.plan().nodes()), app.pool);
+        app.pool = Some(pool);
+        app.moves_at = world.now() + self.dice.millis(&[300, 1000, 3000, 9000]);
+        let is_read_only = self.dice.chance(0.1);
+        for _ in 0..self.dice.pick(&[1, 2, 3]) {
+            use Role::*;
+            let usual = self.dice.pick(&[Reads::Causal, Reads::Causal, Reads::Linearizable]);
+            let reads = if is_read_only { Reads::ReadOnly } else { usual };
+            let hold = self.dice.millis(&[0, 0, 0, 0, 4000, 60_000]);
+            let roles = [Mixer, Mixer, Mixer, Reader, Reader, Worker, Worker, Producer];
+            let rare = self.dice.chance(0.15);
+            let role = if rare { self.dice.pick(&[Watcher, Janitor]) } else { self.dice.pick(&roles) };
+            app.lines.push(Line {
+                connection: world.connect(pool, reads, hold),
+                role,
+                next_at: world.now(),
+                streams: matches!(role, Mixer | Producer) && self.dice.chance(0.4),
+                last_call: None,
+            });
+        }
+    }
+
+    fn act(&mut self, line: &mut Line, onces: &mut Vec<CallId>, world: &mut World) {
+        let mut asks = self.take_token(world);
+        // A `WB.ONCE` is sent again when it has failed, and now and then for no reason.
+        onces.retain(|&id| {
+            let call = &world.history.calls[id];
+            let is_over = call.answer.is_some() || !world.is_open(call.connection);
+            if is_over && call.success().is_none() || self.dice.chance(0.02) && self.is_rude {
+                asks.push(call.ask.clone());
+            }
+            !is_over
+        });
+        let depth = self.dice.pick(&[1, 1, 2, 3, 6, 20]);
+        match line.role {
+            Role::Mixer => asks.extend((0..depth).map(|_| self.anything())),
+            Role::Reader => asks.extend((0..depth.min(6)).map(|_| self.read())),
+            Role::Producer => asks.extend((0..depth.min(3)).flat_map(|_| self.job())),
+            Role::Worker => {
+                let pop = self.blocking_pop();
+                asks.extend([self.maybe_once(pop), self.read()]);
+            }
+            Role::Watcher => asks = self.watch(line.last_call, asks, world),
+            Role::Janitor => asks.extend(self.tidy(line.last_call, world)),
+        }
+        let calls = world.send(line.connection, asks);
+        line.last_call = calls.clone().last();
+        for id in calls {
+            match world.history.calls[id].ask {
+                Ask::Once(..) => onces.push(id),
+                Ask::Token => self.tokens.push(id),
+                _ => {}
+            }
+        }
+        let longest = if line.streams { self.dice.millis(&[10, 200]) } else { self.dice.millis(&[2, 60]) };
+        line.next_at = world.now() + self.dice.up_to(longest);
+    }
+
+    /// Sometimes takes up the newest token of any application.
+    fn take_token(&mut self, world: &World) -> Vec<Ask> {
+        let token = |&id: &CallId| match world.history.calls[id].success() {
+            Some((_, Answer::Text(token))) => Some(Ask::After(token.clone(), id)),
+            _ => None,
+        };
+        let count = if self.dice.chance(0.1) { 8 } else { 0 };
+        self.tokens.iter().rev().take(count).find_map(token).into_iter().collect()
+    }
+
+    fn anything(&mut self) -> Ask {
+        let tag = self.tag();
+        let write = match self.dice.below(20) {
+            0..=5 => return self.read(),
+            6 if self.dice.chance(0.3) => return Ask::Token,
+            6 | 7 => return self.transaction(&tag, None),
+            8 => self.set_expiring(&tag),
+            9 | 10 => self.push(&tag),
+            11 | 12 => self.pop(&tag),
+            13 if self.dice.chance(0.1) => self.blocking_pop(),
+            _ => self.append(&tag),
+        };
+        self.maybe_once(write)
+    }
+
+    /// The main job: save something, then push an item that stands for it.
+    fn job(&mut self) -> [Ask; 2] {
+        let (first, second) = (self.tag(), self.tag());
+        [Ask::Write(self.append(&first)), Ask::Write(self.push(&second))]
+    }
+
+    fn read(&mut self) -> Ask {
+        Ask::Read(match self.dice.below(8) {
+            0 => format!("LRANGE {}{} 0 -1", self.tag(), self.dice.pick(&LISTS)),
+            1 | 2 => format!("MGET {} {} {}", self.string(), self.string(), self.string()),
+            _ => format!("GET {}", self.string()),
+        })
+    }
+
+    fn string(&mut self) -> String {
+        if !self.expiring.is_empty() && self.dice.chance(0.2) {
+            let back = self.dice.below(self.expiring.len().min(3));
+            return self.expiring[self.expiring.len() - 1 - back].clone();
+        }
+        format!("{}{}", self.tag(), self.dice.pick(&STRINGS))
+    }
+
+    fn append(&mut self, tag: &str) -> String {
+        format!("APPEND {tag}{} {},", self.dice.pick(&STRINGS), self.next_number())
+    }
+
+    fn set_expiring(&mut self, tag: &str) -> String {
+        let (number, life) = (self.next_number(), self.dice.pick(&[50, 200, 400, 900, 3_600_000]));
+        self.expiring.push(format!("{tag}e{number}"));
+        format!("SET {tag}e{number} {number} PX {life}")
+    }
+
+    fn push(&mut self, tag: &str) -> String {
+        format!("RPUSH {tag}q i{}", self.next_number())
+    }
+
+    /// The second key never exists. It only makes the command unlike any other.
+    fn pop(&mut self, tag: &str) -> String {
+        let (list, count) = (self.dice.pick(&LISTS), self.dice.pick(&[1, 1, 3]));
+        format!("LMPOP 2 {tag}{list} {tag}{} LEFT COUNT {count}", self.next_number())
+    }
+
+    fn blocking_pop(&mut self) -> String {
+        let (tag, number) = (self.tag(), self.next_number());
+        let timeout = self.dice.pick(&["0.020", "0.150", "0.600", "3.000"]);
+        match self.dice.below(6) {
+            0 | 1 => format!("BLMOVE {tag}q {tag}r LEFT RIGHT {timeout}{number:07}"),
+            2 => format!("BLPOP {tag}r {tag}q {tag}{number} {timeout}"),
+            3 if self.is_rude => format!("BLPOP {tag}q {tag}{number} 0"),
+            _ => format!("BLPOP {tag}q {tag}{number} {timeout}"),
+        }
+    }
+
+    fn maybe_once(&mut self, command: String) -> Ask {
+        if !self.dice.chance(0.12) {
+            return Ask::Write(command);
+        }
+        Ask::Once(format!("{}{}", self.tag(), self.next_number()), command)
+    }
+
+    fn transaction(&mut self, tag: &str, guard: Option<CallId>) -> Ask {
+        let mut commands = vec![self.append(tag)];
+        for _ in 0..self.dice.below(3) {
+            commands.push(match self.dice.below(4) {
+                0 => self.push(tag),
+                1 => self.pop(tag),
+                2 => format!("GET {tag}b"),
+                _ => self.append(tag),
+            });
+        }
+        Ask::Transaction { guard, commands }
+    }
+
+    fn watch(&mut self, last: Option<CallId>, mut asks: Vec<Ask>, world: &World) -> Vec<Ask> {
+        if let Some(Ask::Read(get)) = last.map(|id| &world.history.calls[id].ask) {
+            asks.push(self.transaction(&get["GET ".len()..get.len() - 1], last));
+        } else {
+            let key = format!("{}a", self.tag());
+            asks.extend([Ask::Watch(key.clone()), Ask::Read(format!("GET {key}"))]);
+        }
+        asks
+    }
+
+    fn tidy(&mut self, last: Option<CallId>, world: &World) -> Vec<Ask> {
+        let mut asks = Vec::new();
+        if let Some(call) = last.map(|id| &world.history.calls[id])
+            && let (Ask::Unclaimed(key), Some((_, listing))) = (&call.ask, call.success())
+        {
+            for entry in listing.items().iter().take(2) {
+                let verb = self.dice.pick(&["REQUEUE", "DROP"]);
+                let command = format!("WB.{verb} {key} {}", entry.items()[0]);
+                asks.push(Ask::Once(format!("{key}{}", self.next_number()), command));
+            }
+        }
+        asks.push(Ask::Unclaimed(format!("{}{}", self.tag(), self.dice.pick(&LISTS))));
+        asks
+    }
+
+    fn tag(&mut self) -> String {
+        self.tags[self.dice.below(self.tags.len())].clone()
+    }
+
+    fn next_number(&mut self) -> u64 {
+        self.number += 1;
+        self.number
+    }
+}

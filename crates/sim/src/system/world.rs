@@ -1,0 +1,287 @@
+//! The nodes and the network, and the controls by which things go wrong.
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
+
+use replica::Replica;
+use store::SimulatedDisk;
+
+use super::clients::{ClientEnd, Down};
+use super::network::{End, Event, Frame, Network, ProcessId};
+use super::node::{Crash, Input, Node, Phase, Process};
+use super::storage::Done;
+use super::{History, Plan, Verdict, promise, sockets};
+use crate::ordering::dice::Dice;
+
+/// The most time that a node takes to notice its input.
+const REACTION: Duration = Duration::from_micros(100);
+
+pub struct World {
+    pub history: History,
+    pub(super) net: Network,
+    pub(super) nodes: Vec<Node>,
+    pub(super) clients: Vec<ClientEnd>,
+    /// The state that each shard had after some number of envelopes, as first seen.
+    fingerprints: BTreeMap<(usize, u64), u64>,
+    pub transfers: u64,
+}
+
+impl World {
+    /// Starts every node. They take about a second to form the cluster.
+    pub fn new(plan: Plan, seed: u64) -> World {
+        let mut world = World {
+            history: History { trails: vec![BTreeMap::new(); plan.shards], ..History::default() },
+            nodes: (0..plan.nodes()).map(|node| Node::new(plan.shards_on(node))).collect(),
+            net: Network::new(plan, Dice::new(seed)),
+            clients: Vec::new(),
+            fingerprints: BTreeMap::new(),
+            transfers: 0,
+        };
+        (0..world.nodes.len()).for_each(|node| world.start(node));
+        world
+    }
+
+    pub fn now(&self) -> Duration {
+        self.net.now
+    }
+
+    pub fn plan(&self) -> &Plan {
+        &self.net.plan
+    }
+
+    /// Prints all that happens from now on.
+    pub fn trace(&mut self) {
+        self.net.is_traced = true;
+    }
+
+    pub fn run_for(&mut self, time: Duration) -> Verdict {
+        let limit = self.net.now + time;
+        while let Some(event) = self.net.next_event(limit) {
+            match event {
+                Event::Turn(id) => self.turn(id)?,
+                Event::Input(id, input) => self.deliver(id, input),
+                Event::Peer { from, to, shard, bytes } if !self.net.is_cut(from, to) => {
+                    let id = ProcessId { node: to, boot: self.net.boots[to] };
+                    self.deliver(id, Input::Peer { shard, lane: self.plan().region(from), bytes });
+                }
+                Event::Peer { .. } => {}
+                Event::Pump(link, to) => {
+                    if let Some(frame) = self.net.pump(link, to) {
+                        let id = self.net.links[link].ends[to as usize];
+                        self.deliver(id, Input::Link(link, to, frame));
+                    }
+                }
+                Event::ToClient(connection, down) => self.handle_down(connection, down),
+            }
+        }
+        Ok(())
+    }
+
+    /// False if it is still not so after `limit`.
+    pub fn run_until(&mut self, limit: Duration, is_so: impl Fn(&World) -> bool) -> Verdict<bool> {
+        let deadline = self.now() + limit;
+        while !is_so(self) && self.now() < deadline {
+            self.run_for(Duration::from_millis(1))?;
+        }
+        Ok(is_so(self))
+    }
+
+    pub fn replicas(&self) -> impl Iterator<Item = (usize, &Replica)> {
+        let processes = self.nodes.iter().filter_map(|node| node.process.as_ref());
+        processes.flat_map(|process| process.hosted.iter().map(|it| (it.shard, &it.replica)))
+    }
+
+    /// Every node is up, with every lane open.
+    pub fn is_whole(&self) -> bool {
+        let is_serving = |it: &Process| it.phase == Phase::Serving && it.paused_until <= self.now();
+        self.nodes.iter().all(|node| node.process.as_ref().is_some_and(is_serving))
+            && self.replicas().all(|(_, replica)| {
+                let order = replica.order();
+                order.open_term().is_some() && order.is_caught_up() && order.hears_majority()
+            })
+    }
+
+    pub fn is_up(&self, node: usize) -> bool {
+        self.nodes[node].process.is_some()
+    }
+
+    pub fn start(&mut self, node: usize) {
+        if !self.is_up(node) {
+            self.net.trace(|| format!("n{node} starts"));
+            self.nodes[node].launch(node, &mut self.net);
+        }
+    }
+
+    pub fn crash(&mut self, node: usize, crash: Crash) {
+        self.fault(|| format!("n{node} crashes: {crash:?}"));
+        self.nodes[node].crash(crash, &mut self.net);
+    }
+
+    /// The node stops by itself once it has handed everything over.
+    pub fn leave(&mut self, node: usize) {
+        self.net.trace(|| format!("n{node} leaves"));
+        self.history.leaves.push((node, self.net.now));
+        if let Some(process) = self.nodes[node].process.as_mut()
+            && process.phase == Phase::Serving
+            && process.paused_until <= self.net.now
+        {
+            process.phase = Phase::GatewayLeaving;
+            process.gateway.leave(process.clocks(&self.net).mono);
+            process.wake_at(self.net.now, &mut self.net);
+        }
+    }
+
+    /// Freezes the node after it has taken `steps` more steps.
+    pub fn pause(&mut self, node: usize, steps: usize, length: Duration) {
+        self.fault(|| format!("n{node} will pause for {length:?}"));
+        if let Some(process) = &mut self.nodes[node].process {
+            process.coming_pause = Some((steps, length));
+        }
+    }
+
+    /// Silently loses what one node sends to another. Cuts add up.
+    pub fn cut(&mut self, from: usize, to: usize) {
+        self.fault(|| format!("cut n{from} > n{to}"));
+        self.net.cuts[from][to] += 1;
+    }
+
+    pub fn mend(&mut self, from: usize, to: usize) {
+        self.net.trace(|| format!("mend n{from} > n{to}"));
+        self.net.cuts[from][to] = self.net.cuts[from][to].saturating_sub(1);
+    }
+
+    /// Resets both ends of the links between a gateway and its replicas.
+    pub fn reset_links(&mut self, node: usize, shard: usize) {
+        self.fault(|| format!("n{node} loses its links to shard {shard}"));
+        let gateway = ProcessId { node, boot: self.net.boots[node] };
+        for link in 0..self.net.links.len() {
+            let known = &self.net.links[link];
+            if known.ends[End::Gateway as usize] == gateway && known.replica.shard == shard {
+                for (end, id) in [End::Gateway, End::Replica].into_iter().zip(known.ends) {
+                    self.deliver(id, Input::Link(link, end, Frame::Close));
+                }
+            }
+        }
+    }
+
+    /// Delays all that the node's replicas hear from their peers.
+    pub fn lag(&mut self, node: usize, lag: Duration) {
+        self.fault(|| format!("n{node} lags by {lag:?}"));
+        self.net.lags[node] = lag;
+    }
+
+    pub fn skew(&mut self, node: usize, millis: i64) {
+        self.fault(|| format!("n{node}'s clock is off by {millis} ms"));
+        self.history.has_skew = true;
+        self.nodes[node].set_skew(millis * 1_000_000);
+    }
+
+    pub fn copy_disks(&self, node: usize) -> BTreeMap<usize, SimulatedDisk> {
+        self.nodes[node].disks.iter().map(|(&shard, disk)| (shard, disk.copy())).collect()
+    }
+
+    /// Crashes the node and gives it older disks, or empty ones, if its shards can bear that.
+    pub fn swap_disks(&mut self, node: usize, old: Option<BTreeMap<usize, SimulatedDisk>>) {
+        let shards = self.plan().shards_on(node);
+        let rebuilding = self.nodes.iter().flat_map(|node| &node.rebuilding);
+        if self.plan().regions == 1 || rebuilding.into_iter().any(|it| shards.contains(it)) {
+            return;
+        }
+        self.crash(node, Crash::PowerLoss);
+        self.fault(|| format!("n{node} gets other disks, old: {}", old.is_some()));
+        let empty = || shards.iter().map(|&shard| (shard, SimulatedDisk::default())).collect();
+        self.nodes[node].disks = old.unwrap_or_else(empty);
+        self.nodes[node].rebuilding.extend(shards);
+    }
+
+    /// Ends every cut and lag, and starts every node.
+    pub fn heal(&mut self) {
+        self.net.trace(|| "all is healed".into());
+        self.net.cuts.iter_mut().for_each(|row| row.fill(0));
+        self.net.lags.fill(Duration::ZERO);
+        (0..self.nodes.len()).for_each(|node| self.start(node));
+    }
+
+    /// Holds each replica's state against what any other had at the same position.
+    pub fn compare_states(&mut self) -> Verdict {
+        let states: Vec<_> = self.replicas().map(|(shard, it)| (shard, it.snapshot())).collect();
+        for (shard, snapshot) in states {
+            let (keyspace, mut hasher) = (&snapshot.keyspace, DefaultHasher::new());
+            for tag in self.plan().tags(shard).take(super::workload::SLOTS_PER_SHARD) {
+                keyspace.slot_digest(cluster::slot_of(tag.as_bytes())).hash(&mut hasher);
+            }
+            (keyspace.key_count(), keyspace.used_bytes()).hash(&mut hasher);
+            snapshot.tables.encode().hash(&mut hasher);
+            let count = snapshot.cut.count();
+            let first = *self.fingerprints.entry((shard, count)).or_insert(hasher.finish());
+            promise!("agreement", first == hasher.finish(), "shard {shard} at envelope {count}");
+        }
+        Ok(())
+    }
+
+    fn fault(&mut self, line: impl FnOnce() -> String) {
+        self.history.has_faults = true;
+        self.net.trace(|| format!("FAULT {}", line()));
+    }
+
+    fn deliver(&mut self, id: ProcessId, input: Input) {
+        let node = &mut self.nodes[id.node];
+        match (node.process.as_mut().filter(|process| process.id == id), input) {
+            (Some(process), input) => {
+                process.inbox.push_back(input);
+                process.wake_at(self.net.now + self.net.dice.up_to(REACTION), &mut self.net);
+            }
+            (None, Input::Link(link, end, Frame::Open | Frame::Data(_))) if node.has_power => {
+                self.net.send(link, end.other(), Frame::Close);
+            }
+            (None, Input::Socket(connection, _)) => {
+                sockets::send(connection, Down::Closed, &mut self.net);
+            }
+            (None, _) => {}
+        }
+    }
+
+    fn turn(&mut self, id: ProcessId) -> Verdict {
+        let (node, now) = (&mut self.nodes[id.node], self.net.now);
+        let is_due = |process: &&mut Process| process.id == id && process.next_turn == now;
+        let Some(process) = node.process.as_mut().filter(is_due) else { return Ok(()) };
+        process.turn(&mut self.net);
+        if process.paused_until > now {
+            self.history.pauses.push((id.node, now, process.paused_until));
+        }
+        for hosted in &mut process.hosted {
+            if hosted.replica.order().is_started() {
+                node.rebuilding.remove(&hosted.shard);
+            }
+            for steps in hosted.replica.take_trail().chunk_by(|a, b| a.stamp == b.stamp) {
+                let known = self.history.trails[hosted.shard].entry(steps[0].stamp);
+                let known = known.or_insert_with(|| steps.to_vec());
+                promise!("agreement", known == steps, "one ran {known:?} and another {steps:?}");
+            }
+        }
+        let fetches = std::mem::take(&mut process.fetches);
+        if process.phase == Phase::Left {
+            self.net.trace(|| format!("n{} has left", id.node));
+            node.crash(Crash::Kill, &mut self.net);
+        }
+        fetches.into_iter().for_each(|(shard, lane)| self.fetch(id, shard, lane));
+        Ok(())
+    }
+
+    fn fetch(&mut self, id: ProcessId, shard: usize, lane: usize) {
+        let (source, now) = (self.plan().host(shard, lane), self.net.now);
+        let is_cut = self.net.is_cut(id.node, source) || self.net.is_cut(source, id.node);
+        let process = self.nodes[source].process.as_mut();
+        let snapshot = process.filter(|it| !is_cut && it.paused_until <= now).map(|process| {
+            let replica = &mut process.replica(shard).replica;
+            let snapshot = replica.snapshot();
+            replica.order_mut().retain_from(Some(&snapshot.cut));
+            replica.order_mut().retain_from(None);
+            Box::new(snapshot)
+        });
+        self.transfers += u64::from(snapshot.is_some());
+        let time = 2 * self.plan().delay(source, id.node) + self.net.dice.millis(&[5, 50, 200]);
+        self.net.schedule(now + time, Event::Input(id, Input::Disk(shard, Done::Fetched(snapshot))));
+    }
+}
