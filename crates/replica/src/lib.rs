@@ -47,6 +47,9 @@ const APPLY_BUDGET: usize = 4096;
 /// How long a leaving replica waits for its gateways to move elsewhere.
 const DRAIN_LIMIT: Duration = Duration::from_secs(1);
 
+/// Gateways are told when the clock has gained or lost this much.
+const CLOCK_SURPRISE: Duration = Duration::from_millis(200);
+
 #[derive(Clone, Debug)]
 pub struct Config {
     /// This replica's lane.
@@ -107,6 +110,8 @@ pub struct Replica {
     moments: Moments,
     /// What the gateways have been told.
     status: Status,
+    /// How far the order's clock was ahead of the monotonic one at that time.
+    clock_lead: u64,
     phase: Phase,
     /// `advance` stopped with committed envelopes left to apply.
     has_backlog: bool,
@@ -125,6 +130,7 @@ impl Replica {
             links: Links::default(),
             moments: Moments::default(),
             status: Status::default(),
+            clock_lead: 0,
             phase: Phase::Running,
             has_backlog: false,
             next_chore_check: Duration::ZERO,
@@ -322,9 +328,12 @@ impl Replica {
             full: self.state.used_bytes() >= self.config.max_memory,
             ..Status::default()
         };
-        if status == self.status {
+        // Gateways reckon their deadlines from the clock that they last heard of.
+        let clock_lead = order.clock(now).saturating_sub(span(now.mono));
+        if status == self.status && clock_lead.abs_diff(self.clock_lead) < span(CLOCK_SURPRISE) {
             return;
         }
+        self.clock_lead = clock_lead;
         if status.term != self.status.term {
             self.intake.clear(&mut self.order);
         }

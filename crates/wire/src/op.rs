@@ -86,6 +86,11 @@ impl Op {
         out.into()
     }
 
+    /// Whether these bytes hold an [`Op::Once`], without decoding them.
+    pub fn is_once(encoded: &[u8]) -> bool {
+        encoded.first().is_some_and(|tag| tag & !RESP3 == ONCE)
+    }
+
     /// The strings in the result are slices of `input`.
     pub fn decode(mut input: Bytes) -> Result<(Op, Protocol), Malformed> {
         let input = &mut input;

@@ -277,6 +277,9 @@ impl Shard {
         if self.session.silent_for(now) > SESSION_LIFE * 3 / 4 {
             self.session.forget_waiters(completions);
         }
+        if let Some(route) = self.route {
+            self.session.forget_ancient(self.links[route].clock(now), completions);
+        }
         for position in 0..self.links.len() {
             let is_route = self.route == Some(position);
             let link = &mut self.links[position];

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use wire::{
-    Batch, Cancel, OpId, Outcome, Outcomes, ReceiptId, Request, Submit, Time, WAITER_LEASE, span,
+    Batch, Cancel, OpId, Outcome, Outcomes, ReceiptId, Request, SESSION_LIFE, Submit, Time,
+    WAITER_LEASE, span,
 };
 
 use super::deliveries::Deliveries;
@@ -43,6 +44,8 @@ pub struct Write<'a> {
 struct OpenBatch {
     seq: u64,
     owners: Vec<Owner>,
+    /// How many of its ops have had their first outcome.
+    answered: usize,
     slots: Vec<u32>,
     floor: Time,
     bytes: usize,
@@ -271,10 +274,28 @@ impl Session {
             && now >= oldest.sent + COPY_LIFE
             && !oldest.owners.iter().any(|&owner| is_awaited(owner))
         {
-            let seq = oldest.seq;
-            self.cancels.retain(|op, _| op.seq != seq || self.parked.contains_key(op));
-            self.close_oldest();
+            self.give_up_oldest();
         }
+    }
+
+    /// Gives up on batches from before a leap of the clocks. A shard that does not know the session
+    /// refuses them, since it may have applied and forgotten them.
+    pub fn forget_ancient(&mut self, clock: Time, done: &mut Vec<Completion>) {
+        while let Some(oldest) = self.open.front()
+            && clock.saturating_sub(oldest.born) >= span(SESSION_LIFE)
+        {
+            let unanswered = oldest.owners[oldest.answered..].iter();
+            done.extend(
+                unanswered.map(|&owner| Completion { owner, result: Completed::Forgotten }),
+            );
+            self.give_up_oldest();
+        }
+    }
+
+    fn give_up_oldest(&mut self) {
+        let seq = self.base();
+        self.cancels.retain(|op, _| op.seq != seq || self.parked.contains_key(op));
+        self.close_oldest();
     }
 
     pub fn forget_waiters(&mut self, done: &mut Vec<Completion>) {
@@ -285,9 +306,10 @@ impl Session {
 
     /// Outcomes come in order, so only the oldest batch can be the one.
     fn take_owner(&mut self, op: OpId) -> Option<Owner> {
-        let oldest = self.open.front().filter(|oldest| oldest.seq == op.seq)?;
+        let oldest = self.open.front_mut().filter(|oldest| oldest.seq == op.seq)?;
         let owner = *oldest.owners.get(op.index as usize)?;
-        if op.index as usize + 1 == oldest.owners.len() {
+        oldest.answered = op.index as usize + 1;
+        if oldest.answered == oldest.owners.len() {
             self.close_oldest();
         }
         Some(owner)

@@ -8,9 +8,9 @@ use resp::{Args, Protocol, Reply};
 use smallvec::SmallVec;
 use wire::{Cancel, LedgerCommand, Once, Op, Outcome, Watch};
 
-use super::{State, StepKind};
 use super::session::{OutcomesBuilder, Receipt};
 use super::waiters::Waiter;
+use super::{State, StepKind};
 
 /// Replies in one transaction beyond this are dropped, since every replica must hold them.
 const TRANSACTION_REPLY_BYTES: usize = 128 << 20;
@@ -119,6 +119,7 @@ impl State {
         }));
         reply.encode(protocol, &mut out.replies);
         out.push_reply(mark);
+        out.has_loose_ends |= once.is_some() && out.receipts.len() > mark.receipts;
     }
 
     /// Hands newly pushed items to whoever has waited longest. A woken move can wake others.
@@ -189,6 +190,7 @@ impl State {
             crosses_slots: keys.windows(2).any(|pair| slot_of(pair[0]) != slot_of(pair[1])),
         });
         out.push_silent(Outcome::Parked);
+        out.has_loose_ends = true;
     }
 
     fn run_command(&mut self, args: &[Bytes]) -> Reply {

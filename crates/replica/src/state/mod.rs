@@ -18,7 +18,7 @@ use bytes::Bytes;
 use keyspace::{Effects, Keyspace};
 use order::Time;
 use prost::Message;
-use wire::{Batch, OpId, Outcome, Response, SESSION_LIFE, WAITER_LEASE, span};
+use wire::{Batch, Op, OpId, Outcome, Response, SESSION_LIFE, WAITER_LEASE, span};
 
 pub use execute::Footprint;
 use session::{Admission, OutcomesBuilder, Session};
@@ -175,14 +175,21 @@ impl State {
             if op.is_empty() || is_stalled {
                 outcomes.push_silent(Outcome::Void);
             } else {
+                // The next steps may answer an op of this very batch again, or take its items over.
+                // The first answer must be in the outbox by then.
+                if outcomes.has_loose_ends && Op::is_once(&op) {
+                    uncollected = self.post(session, outcomes.split());
+                }
                 let start = outcomes.replies.len();
                 self.run_op(session, &op, &mut outcomes);
                 self.note(&op, || StepKind::Ran(outcomes.replies[start..].to_vec().into()));
+                if outcomes.has_loose_ends && !self.effects.ready.is_empty() {
+                    uncollected = self.post(session, outcomes.split());
+                }
                 self.serve_waiters();
             }
             if outcomes.is_large() {
-                let rest = OutcomesBuilder::new(outcomes.next_op(), 0);
-                uncollected = self.post(session, std::mem::replace(&mut outcomes, rest));
+                uncollected = self.post(session, outcomes.split());
             }
         }
         self.post(session, outcomes);
@@ -220,7 +227,7 @@ impl State {
                 silent.push(id);
                 return true;
             }
-            silence < span(SESSION_LIFE) || session.has_receipts()
+            silence < span(SESSION_LIFE) || session.has_receipts() || session.reprieve(time)
         });
         silent.into_iter().for_each(|session| self.dismiss_waiters(session));
     }

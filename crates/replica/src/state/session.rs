@@ -77,6 +77,9 @@ pub struct Counters {
     /// Ops were voided in outcomes up to this number, unasked.
     #[prost(uint64, tag = "5")]
     stalled_at: u64,
+    /// It has been silent for one [`wire::SESSION_LIFE`] already.
+    #[prost(bool, tag = "6")]
+    is_reprieved: bool,
 }
 
 #[derive(Clone)]
@@ -115,7 +118,7 @@ impl Session {
     }
 
     pub fn admit(&mut self, batch: &Batch, time: Time) -> Admission {
-        self.last_heard = time;
+        (self.last_heard, self.counters.is_reprieved) = (time, false);
         while let Some(sent) = self.outbox.pop_front_if(|sent| sent.number <= batch.received) {
             self.outbox_bytes -= sent.replies.len();
         }
@@ -139,13 +142,20 @@ impl Session {
         Admission::Next
     }
 
+    /// Gives a silent session a second life, once. The silence may be a mere leap of the clocks,
+    /// and its gateway in the middle of a batch.
+    pub fn reprieve(&mut self, time: Time) -> bool {
+        self.last_heard = time;
+        !std::mem::replace(&mut self.counters.is_reprieved, true)
+    }
+
     /// Takes no more ops until the gateway has seen everything posted so far.
     pub fn stall(&mut self) {
         self.counters.stalled_at = self.counters.last_number;
     }
 
     pub fn post(&mut self, built: OutcomesBuilder, time: Time) {
-        let OutcomesBuilder { first, codes, replies, receipts } = built;
+        let OutcomesBuilder { first, codes, replies, receipts, .. } = built;
         if codes.is_empty() {
             return;
         }
@@ -245,6 +255,8 @@ pub struct OutcomesBuilder {
     codes: Vec<u64>,
     pub replies: Vec<u8>,
     pub receipts: Vec<Receipt>,
+    /// One of its ops is parked, or popped under `WB.ONCE`.
+    pub has_loose_ends: bool,
 }
 
 /// Where an op's reply and receipts begin in an [`OutcomesBuilder`].
@@ -257,7 +269,13 @@ pub struct Mark {
 impl OutcomesBuilder {
     pub fn new(first: OpId, expected: usize) -> OutcomesBuilder {
         let codes = Vec::with_capacity(expected);
-        OutcomesBuilder { first, codes, replies: Vec::new(), receipts: Vec::new() }
+        let (replies, receipts) = (Vec::new(), Vec::new());
+        OutcomesBuilder { first, codes, replies, receipts, has_loose_ends: false }
+    }
+
+    /// Returns the outcomes so far, and goes on with the next op.
+    pub fn split(&mut self) -> OutcomesBuilder {
+        std::mem::replace(self, OutcomesBuilder::new(self.next_op(), 0))
     }
 
     pub fn next_op(&self) -> OpId {
