@@ -104,8 +104,23 @@ impl Adversary {
     fn new(mut dice: Dice) -> Adversary {
         use Fault::*;
         let all = [
-            Crash, Crash, CrashRegion, CrashAll, EmptyDisk, OldDisk, Leave, Pause, Stutter,
-            Stutter, CutRegion, CutNode, CutLink, CutLink, ResetLinks, Lag, Skew,
+            Crash,
+            Crash,
+            CrashRegion,
+            CrashAll,
+            EmptyDisk,
+            OldDisk,
+            Leave,
+            Pause,
+            Stutter,
+            Stutter,
+            CutRegion,
+            CutNode,
+            CutLink,
+            CutLink,
+            ResetLinks,
+            Lag,
+            Skew,
         ];
         let faults = (0..dice.pick(&[1, 2, 4, 8])).map(|_| dice.pick(&all)).collect();
         let gap = dice.millis(&[300, 1000, 3000]);
@@ -184,7 +199,8 @@ impl Adversary {
             Fault::Pause => world.pause(node, self.dice.below(12), length),
             Fault::Stutter => world.pause(node, self.dice.below(12), length / 16),
             Fault::CutRegion | Fault::CutNode | Fault::CutLink => {
-                let ways = self.dice.pick(&[[true, true], [true, true], [true, false], [false, true]]);
+                let ways =
+                    self.dice.pick(&[[true, true], [true, true], [true, false], [false, true]]);
                 let is_across = |it: usize| match fault {
                     Fault::CutLink => it == other && it != node,
                     _ => !is_hit(it),

@@ -54,7 +54,9 @@ impl Faults {
                 println!("clean in {:.0?}: {total:?}", began.elapsed());
                 return ExitCode::SUCCESS;
             }
-            Ok(()) => println!("broken in {:.0?}: {broken:?}; the rest: {total:?}", began.elapsed()),
+            Ok(()) => {
+                println!("broken in {:.0?}: {broken:?}; the rest: {total:?}", began.elapsed())
+            }
             Err((seed, violation)) => {
                 println!("seed {seed} breaks {violation}\nsee why with --replay {seed}");
             }

@@ -19,7 +19,10 @@ pub enum Ask {
     Read(String),
     Write(String),
     /// `guard` is a `GET` that followed a `WATCH` of its key.
-    Transaction { guard: Option<CallId>, commands: Vec<String> },
+    Transaction {
+        guard: Option<CallId>,
+        commands: Vec<String>,
+    },
     /// An id and a command. The same pair may be sent any number of times.
     Once(String, String),
     Watch(String),

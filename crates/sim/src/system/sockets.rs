@@ -43,7 +43,8 @@ impl Sockets {
         if let Up::Connect(address) = up {
             let client = gateway.handle_connect(now, address);
             let unread = VecDeque::new();
-            self.0.insert(connection, Socket { client, unread, closes_at: None, is_closing: false });
+            self.0
+                .insert(connection, Socket { client, unread, closes_at: None, is_closing: false });
         }
         let Some(socket) = self.0.get_mut(&connection) else { return };
         match up {

@@ -55,7 +55,13 @@ pub struct Hosted {
 }
 
 impl Hosted {
-    pub fn open(shard: usize, node: usize, disk: &SimulatedDisk, now: Now, net: &mut Network) -> Self {
+    pub fn open(
+        shard: usize,
+        node: usize,
+        disk: &SimulatedDisk,
+        now: Now,
+        net: &mut Network,
+    ) -> Self {
         let (lane, slots) = (net.plan.region(node), cluster::slots_of(shard, net.plan.shards));
         let found = checkpoint::open(Arc::new(disk.clone()), options(), slots.clone())
             .expect("a crash leaves a disk readable");
@@ -158,7 +164,13 @@ impl Hosted {
         snapshot
     }
 
-    fn begin_saving(&mut self, snapshot: Snapshot, is_peers: bool, me: ProcessId, net: &mut Network) {
+    fn begin_saving(
+        &mut self,
+        snapshot: Snapshot,
+        is_peers: bool,
+        me: ProcessId,
+        net: &mut Network,
+    ) {
         let restated = self.replica.order().restate();
         let capture = Capture { snapshot, restated, log_position: self.log.end() };
         self.saving = Some(Saving { capture, awaits_sync: self.writing.is_some(), is_peers });

@@ -12,7 +12,7 @@ const SECOND: Duration = Duration::from_secs(1);
 const RECOVERY: Duration = Duration::from_secs(25);
 
 /// Longer than any table remembers anything.
-const LEAP_MILLIS: i64 = 3 * 86_400_000;
+const LEAP: i64 = 3 * 86_400 * 1_000_000_000;
 
 impl World {
     pub fn wait_until_whole(&mut self) -> Verdict {
@@ -28,12 +28,10 @@ impl World {
     pub fn wind_down(&mut self) -> Verdict {
         self.wait_until_whole()?;
         self.finish_calls()?;
-        // Dead gateways' waiters and receipts go when the order's clock says so.
-        self.nodes.iter_mut().for_each(|node| node.set_skew(LEAP_MILLIS * 1_000_000));
-        self.expect_drained(false)?;
+        self.expect_drained()?;
         self.audit()?;
         self.compare_states()?;
-        self.expect_drained(true)
+        self.expect_drained()
     }
 
     fn finish_calls(&mut self) -> Verdict {
@@ -43,7 +41,8 @@ impl World {
         };
         for connection in 0..self.clients.len() {
             if self.is_open(connection) && !waits_for_ever(self, connection) {
-                let is_done = |it: &World| !it.is_open(connection) || it.unanswered(connection) == 0;
+                let is_done =
+                    |it: &World| !it.is_open(connection) || it.unanswered(connection) == 0;
                 let is_done = self.run_until(3 * RECOVERY, is_done)?;
                 promise!("progress", is_done, "c{connection} never gets its answers");
             }
@@ -88,17 +87,20 @@ impl World {
         Ok(())
     }
 
-    /// `is_last` lets time leap again, past the audit's own sessions.
-    fn expect_drained(&mut self, is_last: bool) -> Verdict {
-        if is_last {
-            self.nodes.iter_mut().for_each(|node| node.set_skew(2 * LEAP_MILLIS * 1_000_000));
-        }
+    /// Sessions and ids go when the order's clock says so, so all clocks leap ahead until they do.
+    fn expect_drained(&mut self) -> Verdict {
         let leftover = |world: &World| {
             let mut stats = world.replicas().map(|(_, replica)| replica.stats());
             stats.find(|it| it.sessions + it.waiters + it.once_ids + it.waiting_reads > 0)
         };
-        self.run_until(RECOVERY, |world| leftover(world).is_none())?;
+        for _ in 0..12 {
+            let skew = self.nodes.iter().map(|node| node.skew).max().unwrap_or(0).max(0) + LEAP;
+            self.nodes.iter_mut().for_each(|node| node.set_skew(skew));
+            if self.run_until(SECOND, |world| leftover(world).is_none())? {
+                return self.compare_states();
+            }
+        }
         promise!("bounds", leftover(self).is_none(), "a replica keeps {:?}", leftover(self));
-        self.compare_states()
+        Ok(())
     }
 }

@@ -83,9 +83,8 @@ impl Workload {
     }
 
     fn reconnect(&mut self, app: &mut App, is_broken: bool, world: &mut World) {
-        let is_busy = |line: &Line| {
-            world.is_open(line.connection) && world.unanswered(line.connection) > 0
-        };
+        let is_busy =
+            |line: &Line| world.is_open(line.connection) && world.unanswered(line.connection) > 0;
         if !self.is_rude && app.lines.iter().any(is_busy) {
             return;
         }
@@ -107,7 +106,8 @@ impl Workload {
             let hold = self.dice.millis(&[0, 0, 0, 0, 4000, 60_000]);
             let roles = [Mixer, Mixer, Mixer, Reader, Reader, Worker, Worker, Producer];
             let rare = self.dice.chance(0.15);
-            let role = if rare { self.dice.pick(&[Watcher, Janitor]) } else { self.dice.pick(&roles) };
+            let role =
+                if rare { self.dice.pick(&[Watcher, Janitor]) } else { self.dice.pick(&roles) };
             app.lines.push(Line {
                 connection: world.connect(pool, reads, hold),
                 role,
@@ -150,7 +150,8 @@ impl Workload {
                 _ => {}
             }
         }
-        let longest = if line.streams { self.dice.millis(&[10, 200]) } else { self.dice.millis(&[2, 60]) };
+        let longest =
+            if line.streams { self.dice.millis(&[10, 200]) } else { self.dice.millis(&[2, 60]) };
         line.next_at = world.now() + self.dice.up_to(longest);
     }
 

@@ -282,6 +282,7 @@ impl World {
         });
         self.transfers += u64::from(snapshot.is_some());
         let time = 2 * self.plan().delay(source, id.node) + self.net.dice.millis(&[5, 50, 200]);
-        self.net.schedule(now + time, Event::Input(id, Input::Disk(shard, Done::Fetched(snapshot))));
+        self.net
+            .schedule(now + time, Event::Input(id, Input::Disk(shard, Done::Fetched(snapshot))));
     }
 }

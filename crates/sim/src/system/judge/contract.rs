@@ -66,7 +66,8 @@ fn check_holes(history: &History, model: &Model) -> Verdict {
         if !model.is_sole(id) {
             continue;
         }
-        let grows = call.ask.writes().iter().any(|it| it.starts_with("APPEND") || it.starts_with("RPUSH"));
+        let grows =
+            call.ask.writes().iter().any(|it| it.starts_with("APPEND") || it.starts_with("RPUSH"));
         for earlier_id in failed.drain(..) {
             let earlier = &history.calls[earlier_id];
             let told = earlier.answer.as_ref().map_or(Duration::MAX, |(at, _)| *at);

@@ -37,7 +37,8 @@ pub fn check(history: &History, model: &Model) -> Verdict<u64> {
         }
     }
     let audit = history.calls[history.audit..].iter();
-    let listings = audit.filter(|it| matches!(it.ask, Ask::Unclaimed(_))).flat_map(|it| it.success());
+    let listings =
+        audit.filter(|it| matches!(it.ask, Ask::Unclaimed(_))).flat_map(|it| it.success());
     for entry in listings.flat_map(|(_, listing)| listing.items()) {
         let item = items.entry(entry.items()[1].to_string()).or_default();
         item.entries += 1;

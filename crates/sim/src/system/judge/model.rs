@@ -137,13 +137,19 @@ impl Model {
     }
 
     fn conclude(&mut self, write: WriteId, answer: Answer) {
-        let (shard, position, took) = (self.shard, self.effects.len(), std::mem::take(&mut self.took));
+        let (shard, position, took) =
+            (self.shard, self.effects.len(), std::mem::take(&mut self.took));
         self.effects.insert(write, Effect { shard, position, answer, took });
     }
 
     /// `None` if it blocks. The replica's `claimed` answer is believed only where the model cannot
     /// know better: that a `WATCH` aborted, or that the ledger held some entry.
-    fn run(&mut self, write: WriteId, history: &History, claimed: Option<&Answer>) -> Option<Answer> {
+    fn run(
+        &mut self,
+        write: WriteId,
+        history: &History,
+        claimed: Option<&Answer>,
+    ) -> Option<Answer> {
         let ask = &history.calls[write].ask;
         let words: Vec<&str> = ask.writes()[0].split(' ').collect();
         if let Ask::Transaction { guard, commands } = ask {
@@ -156,7 +162,8 @@ impl Model {
                     return Some(Answer::Text("an abort: the watched key has changed".into()));
                 }
             }
-            let each = commands.iter().map(|it| self.execute(write, &it.split(' ').collect::<Vec<_>>()));
+            let each =
+                commands.iter().map(|it| self.execute(write, &it.split(' ').collect::<Vec<_>>()));
             return each.collect::<Option<_>>().map(Answer::List);
         }
         let [verb @ ("WB.REQUEUE" | "WB.DROP"), key, id] = words[..] else {
@@ -241,7 +248,12 @@ impl Model {
             let Some((_, effect)) = self.effect_of(id) else {
                 // A transaction whose `WATCH` failed is aborted without being sent.
                 let is_guarded = matches!(call.ask, Ask::Transaction { guard: Some(_), .. });
-                promise!("durability", is_guarded && *answer == Answer::Nil, "lost {}", described());
+                promise!(
+                    "durability",
+                    is_guarded && *answer == Answer::Nil,
+                    "lost {}",
+                    described()
+                );
                 continue;
             };
             let expected = &effect.answer;
@@ -267,7 +279,8 @@ fn text(op: &Bytes) -> (String, Vec<String>) {
 
 /// The item that some client saw under this id in the key's ledger.
 fn listed_item(history: &History, key: &str, id: &str) -> String {
-    let listings = history.calls.iter().filter(|it| matches!(&it.ask, Ask::Unclaimed(k) if k == key));
+    let listings =
+        history.calls.iter().filter(|it| matches!(&it.ask, Ask::Unclaimed(k) if k == key));
     let mut entries = listings.filter_map(|call| call.success()).flat_map(|(_, it)| it.items());
     let entry = entries.find(|entry| entry.items()[0].to_string() == id);
     entry.expect("clients name only entries that they have seen").items()[1].to_string()

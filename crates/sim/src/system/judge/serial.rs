@@ -38,7 +38,8 @@ pub fn check(history: &History, model: &Model) -> Verdict {
     check_freshness(history, model, &sightings)?;
     check_real_time(history, model)?;
     let edges = vec![Vec::new(); history.calls.len()];
-    let mut graph = Graph { history, model, edges, writes: HashMap::new(), makers: BTreeMap::new() };
+    let mut graph =
+        Graph { history, model, edges, writes: HashMap::new(), makers: BTreeMap::new() };
     graph.order_keys(&sightings);
     graph.order_connections();
     graph.order_pools();
@@ -64,10 +65,13 @@ fn sightings<'a>(history: &'a History, model: &Model) -> Verdict<Vec<Sighting<'a
             passed.insert((call.connection, key), 1);
         }
         let Ask::Read(command) = &call.ask else { continue };
-        let values = if command.starts_with("MGET") { answer.items() } else { std::slice::from_ref(answer) };
+        let values =
+            if command.starts_with("MGET") { answer.items() } else { std::slice::from_ref(answer) };
         let mut seen = Vec::new();
         for (key, value) in command.split(' ').skip(1).zip(values) {
-            if !model.versions.contains_key(key) && fingerprint(value) == fingerprint(&super::super::history::Answer::Nil) {
+            if !model.versions.contains_key(key)
+                && fingerprint(value) == fingerprint(&super::super::history::Answer::Nil)
+            {
                 continue;
             }
             let least = passed.get(&(call.connection, key)).copied().unwrap_or(0);
@@ -112,7 +116,8 @@ fn check_freshness(history: &History, model: &Model, sightings: &[Sighting]) -> 
             Reads::ReadOnly => continue,
         };
         let moments = &known[sighting.key];
-        if let Some(&(_, place, by)) = moments[..moments.partition_point(|it| it.0 <= since)].last() {
+        if let Some(&(_, place, by)) = moments[..moments.partition_point(|it| it.0 <= since)].last()
+        {
             let (read, by) = (|| history.describe(sighting.call), || history.describe(by));
             promise!("fresh reads", sighting.last >= place, "{} misses {}", read(), by());
         }
@@ -208,7 +213,8 @@ impl Graph<'_> {
         let history = self.history;
         let calls = || history.calls.iter().enumerate();
         let answers = calls().filter_map(|(id, it)| Some((it.success()?.0, Moment::Answered(id))));
-        let pools = history.pools.iter().enumerate().map(|(id, it)| (it.opened, Moment::Opened(id)));
+        let pools =
+            history.pools.iter().enumerate().map(|(id, it)| (it.opened, Moment::Opened(id)));
         let sends = calls().map(|(id, call)| (call.sent, Moment::Sent(id)));
         let mut moments: Vec<_> = answers.chain(pools).chain(sends).collect();
         moments.sort_by_key(|(at, _)| *at);
