@@ -1,5 +1,6 @@
 //! `waybill local`.
 
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
@@ -99,22 +100,11 @@ impl Up {
         let began = Instant::now();
         let options = self.options()?;
         let cluster = Cluster::up(&options)?;
-        let count = REGIONS.len() * cluster.shards();
-        println!("{count} nodes take writes, after {:.1?}.", began.elapsed());
-        let tls = format!(" --tls --cacert {}", cluster.authority_path().display());
-        let tls = if options.tls { &tls } else { "" };
-        for region in REGIONS {
-            println!("  {region:8} redis-cli -p {}{tls}", cluster.addr(region)?.port());
-        }
-        if options.server == Server::Waybill {
-            println!("Live page: http://{}", cluster.http_addr("all")?);
-        }
-        println!("All nodes: {}", options.dir.join("nodes.json").display());
+        // A script may have read all that it wanted, and closed the pipe.
+        let _ = io::stdout().write_all(welcome(&cluster, &options, began.elapsed())?.as_bytes());
         if options.detach {
-            println!("To stop:   waybill local down --dir {}", options.dir.display());
             return Ok(());
         }
-        println!("To stop:   Ctrl-C");
         while !options.interrupt.is_raised() {
             thread::sleep(Duration::from_millis(250));
             if !cluster.refresh()? {
@@ -146,4 +136,20 @@ impl Up {
             interrupt: Interrupt::on_signals()?,
         })
     }
+}
+
+fn welcome(cluster: &Cluster, options: &Options, took: Duration) -> Result<String> {
+    let count = REGIONS.len() * cluster.shards();
+    let mut text = format!("{count} nodes take writes, after {took:.1?}.\n");
+    let tls = format!(" --tls --cacert {}", cluster.authority_path().display());
+    let tls = if options.tls { &tls } else { "" };
+    for region in REGIONS {
+        text += &format!("  {region:8} redis-cli -p {}{tls}\n", cluster.addr(region)?.port());
+    }
+    if options.server == Server::Waybill {
+        text += &format!("Live page: http://{}\n", cluster.http_addr("all")?);
+    }
+    text += &format!("All nodes: {}\n", options.dir.join("nodes.json").display());
+    let down = format!("waybill local down --dir {}", options.dir.display());
+    Ok(text + &format!("To stop:   {}\n", if options.detach { &down } else { "Ctrl-C" }))
 }

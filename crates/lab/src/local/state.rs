@@ -76,6 +76,9 @@ pub(super) fn lock(dir: &Path) -> Result<File> {
 
 /// Writes a file such that a reader sees all of the old one or all of the new one.
 pub(super) fn replace(path: &Path, text: &str) -> Result<()> {
+    if fs::read(path).is_ok_and(|old| old == text.as_bytes()) {
+        return Ok(());
+    }
     let draft = path.with_extension("draft");
     let outcome = fs::write(&draft, text).and_then(|()| fs::rename(&draft, path));
     outcome.with_context(|| format!("cannot write {}", path.display()))
