@@ -83,7 +83,7 @@ pub struct Stats {
     pub sessions: usize,
     /// Outcomes that their gateways have not acknowledged.
     pub uncollected: usize,
-    /// Popped items whose delivery may yet be confirmed.
+    /// Batches of pops, and overdue items, whose delivery may yet be confirmed.
     pub unconfirmed: usize,
     pub waiters: usize,
     pub unclaimed: usize,

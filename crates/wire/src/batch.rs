@@ -4,6 +4,7 @@ use bytes::Bytes;
 use prost::Message;
 
 use crate::Time;
+use crate::op::{get_string, put_string};
 
 /// Stands in [`Batch::slots`] for an op that may change any key.
 pub const WHOLE_SHARD: u32 = u32::MAX;
@@ -37,9 +38,10 @@ pub struct Batch {
     /// The gateway has every [`Outcomes`] up to this number.
     #[prost(uint64, tag = "9")]
     pub received: u64,
-    /// Encoded [`crate::Op`]s. An empty one is a blank: it keeps its place and does nothing.
-    #[prost(bytes = "bytes", repeated, tag = "10")]
-    pub ops: Vec<Bytes>,
+    /// Written by [`push_op`] and read by [`split_ops`]. They stay one string until they are
+    /// applied, so that passing a batch on costs nothing for each op.
+    #[prost(bytes = "bytes", tag = "10")]
+    pub ops: Bytes,
     /// The slots that the ops may change, so that reads of other slots need not wait for them.
     #[prost(uint32, repeated, tag = "11")]
     pub slots: Vec<u32>,
@@ -47,6 +49,16 @@ pub struct Batch {
     pub settlement: Option<Settlement>,
     #[prost(message, repeated, tag = "13")]
     pub cancels: Vec<Cancel>,
+}
+
+/// Appends an encoded [`crate::Op`]. An empty one is a blank: it keeps its place and does nothing.
+pub fn push_op(ops: &mut Vec<u8>, op: &[u8]) {
+    put_string(op, ops);
+}
+
+/// Ends early if `ops` is malformed.
+pub fn split_ops(mut ops: Bytes) -> impl Iterator<Item = Bytes> {
+    std::iter::from_fn(move || if ops.is_empty() { None } else { get_string(&mut ops).ok() }).fuse()
 }
 
 /// An op's name within its session.

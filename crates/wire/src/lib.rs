@@ -15,7 +15,8 @@ mod message;
 mod op;
 
 pub use batch::{
-    Batch, Cancel, Doubt, OpId, Outcome, Outcomes, ReceiptId, Settlement, WHOLE_SHARD,
+    Batch, Cancel, Doubt, OpId, Outcome, Outcomes, ReceiptId, Settlement, WHOLE_SHARD, push_op,
+    split_ops,
 };
 pub use ledger::LedgerCommand;
 pub use message::{Answer, Attach, Read, Request, Reservation, Reserve, Response, Status, Submit};

@@ -92,6 +92,7 @@ impl Op {
     }
 
     /// The strings in the result are slices of `input`.
+    #[inline]
     pub fn decode(mut input: Bytes) -> Result<(Op, Protocol), Malformed> {
         let input = &mut input;
         let tag = input.try_get_u8().map_err(|_| Malformed::Content("an empty op"))?;
@@ -130,7 +131,7 @@ fn length_bytes(length: usize) -> usize {
     encoded_len_varint(length as u64)
 }
 
-fn put_string(string: &[u8], out: &mut Vec<u8>) {
+pub(crate) fn put_string(string: &[u8], out: &mut Vec<u8>) {
     encode_varint(string.len() as u64, out);
     out.extend_from_slice(string);
 }
@@ -141,17 +142,26 @@ fn put_args(args: &[Bytes], out: &mut Vec<u8>) {
 }
 
 /// A count of bytes or of items. Each item takes at least a byte, so one bound serves both.
+#[inline]
 fn get_length(input: &mut Bytes) -> Result<usize, Malformed> {
-    match usize::try_from(decode_varint(input)?) {
+    let (length, width) = match input[..] {
+        [low @ ..0x80, ..] => (u64::from(low), 1),
+        [low, high @ ..0x80, ..] => (u64::from(low & 0x7f) | u64::from(high) << 7, 2),
+        _ => (decode_varint(input)?, 0),
+    };
+    input.advance(width);
+    match usize::try_from(length) {
         Ok(length) if length <= input.len() => Ok(length),
         _ => Err(Malformed::Content("a length beyond the end of its op")),
     }
 }
 
-fn get_string(input: &mut Bytes) -> Result<Bytes, Malformed> {
+#[inline]
+pub(crate) fn get_string(input: &mut Bytes) -> Result<Bytes, Malformed> {
     get_length(input).map(|length| input.split_to(length))
 }
 
+#[inline]
 fn get_args(input: &mut Bytes) -> Result<Args, Malformed> {
     let mut args = Args::new();
     for _ in 0..get_length(input)? {

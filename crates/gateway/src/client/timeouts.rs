@@ -32,7 +32,10 @@ impl Client {
     pub(super) fn expire(&mut self, context: &mut Context) {
         let (now, patience) = (context.now, self.patience());
         self.cancel_if_due(context);
-        for number in self.head..self.tail() {
+        // What has been sent has longer. In a deep pipeline that is most of the queue, so skip it.
+        let sent = self.queue.range(..(self.cursor - self.head) as usize);
+        let overdue = sent.take_while(|entry| now >= entry.began + patience).count() as u64;
+        for number in (self.head..self.head + overdue).chain(self.cursor..self.tail()) {
             let entry = &mut self.queue[(number - self.head) as usize];
             let waited = now.saturating_sub(entry.began);
             if waited + COPY_LIFE < patience {
@@ -42,7 +45,6 @@ impl Client {
             let failure = match entry.state {
                 State::Done => continue,
                 State::Parked if is_waiting => continue,
-                State::Logged | State::Parked | State::Reading if waited < patience => continue,
                 _ if !entry.is_write() => Failure::Unreadable,
                 State::Logged | State::Parked => Failure::Unknown,
                 State::Unsent | State::Void | State::Reading => Failure::Unavailable,

@@ -7,6 +7,7 @@ mod deliveries;
 mod link;
 mod reads;
 mod session;
+mod window;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -278,7 +279,7 @@ impl Shard {
             self.session.forget_waiters(completions);
         }
         if let Some(route) = self.route {
-            self.session.forget_ancient(self.links[route].clock(now), completions);
+            self.session.forget_ancient(now, self.links[route].clock(now), completions);
         }
         for position in 0..self.links.len() {
             let is_route = self.route == Some(position);
@@ -329,6 +330,7 @@ impl Shard {
         }
         if let Some(old) = self.route.replace(best).filter(|&old| old != best) {
             self.links[old].send(Request::Detach(()), outputs);
+            self.session.window.forget_path();
         }
         if let Reservation::Held(link) = self.reservation {
             self.reservation = Reservation::Spoilt(link);
@@ -380,6 +382,7 @@ impl Shard {
         self.links[link].disconnected(now);
         if self.route == Some(link) {
             (self.route, self.is_open) = (None, false);
+            self.session.window.forget_path();
         }
     }
 

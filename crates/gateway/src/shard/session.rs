@@ -7,11 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use wire::{
     Batch, Cancel, OpId, Outcome, Outcomes, ReceiptId, Request, SESSION_LIFE, Submit, Time,
-    WAITER_LEASE, span,
+    WAITER_LEASE, push_op, span,
 };
 
 use super::deliveries::Deliveries;
 use super::link::Link;
+use super::window::Window;
 use super::{Completed, Completion, Owner};
 use crate::context::Outputs;
 
@@ -21,8 +22,7 @@ pub const COPY_LIFE: Duration = Duration::from_millis(900);
 
 const BATCH_BYTES: usize = 256 << 10;
 
-/// Unanswered bytes above which writes wait. An op counts for more than its length: it is work.
-const WINDOW_BYTES: usize = 24 << 20;
+/// An op counts for this much more than its length: it is work.
 const OP_BYTES: usize = 128;
 
 const SETTLE_EVERY: Duration = Duration::from_millis(250);
@@ -35,7 +35,7 @@ const ACKNOWLEDGE_BYTES: usize = 1 << 20;
 
 pub struct Write<'a> {
     pub owner: Owner,
-    pub op: &'a Bytes,
+    pub op: &'a [u8],
     pub slots: &'a [u32],
     pub floor: Time,
 }
@@ -50,7 +50,9 @@ struct OpenBatch {
     floor: Time,
     bytes: usize,
     born: Time,
+    /// Of the first copy.
     sent: Duration,
+    attempt: u64,
 }
 
 pub struct Session {
@@ -58,12 +60,12 @@ pub struct Session {
     node: Bytes,
     /// The batch being gathered, and its ops.
     next: OpenBatch,
-    next_ops: Vec<Bytes>,
+    next_ops: Vec<u8>,
     /// Set while the batches being gathered belong to a run.
     pub run_time: Option<Time>,
     /// Sent and not fully answered, with consecutive seqs.
     open: VecDeque<OpenBatch>,
-    open_bytes: usize,
+    pub window: Window,
     parked: BTreeMap<OpId, Owner>,
     /// Repeated until the op's last outcome comes, each with whether it timed out.
     cancels: BTreeMap<OpId, bool>,
@@ -89,7 +91,7 @@ impl Session {
             next_ops: Vec::new(),
             run_time: None,
             open: VecDeque::new(),
-            open_bytes: 0,
+            window: Window::default(),
             parked: BTreeMap::new(),
             cancels: BTreeMap::new(),
             new_cancels: Vec::new(),
@@ -115,7 +117,7 @@ impl Session {
     }
 
     pub fn has_room(&self) -> bool {
-        self.open_bytes < WINDOW_BYTES
+        self.window.has_room(self.next.bytes)
     }
 
     pub fn is_batch_full(&self) -> bool {
@@ -150,7 +152,7 @@ impl Session {
         }
         next.floor = next.floor.max(write.floor);
         next.bytes += write.op.len() + OP_BYTES;
-        self.next_ops.push(write.op.clone());
+        push_op(&mut self.next_ops, write.op);
         OpId { seq: next.seq, index: next.owners.len() as u32 - 1 }
     }
 
@@ -179,8 +181,8 @@ impl Session {
         batch.slots.dedup();
         // A later copy takes whatever time it gets, but must not fall below what came before it.
         batch.floor = batch.floor.max(self.run_time.unwrap_or(0));
-        (batch.born, batch.sent) = (link.clock(now), now);
-        self.open_bytes += batch.bytes;
+        (batch.born, batch.sent, batch.attempt) = (link.clock(now), now, self.attempt);
+        self.window.open(batch.bytes);
         self.open.push_back(batch);
         let ops = std::mem::take(&mut self.next_ops);
         let submit = Submit { at: self.run_time, ..self.copy(now, self.open.len() - 1, ops, link) };
@@ -199,8 +201,10 @@ impl Session {
         self.attempt += 1;
         self.attempt_began_at_serial = self.serial;
         for position in 0..self.open.len() {
-            let owners = self.open[position].owners.iter();
-            let ops = owners.map(|&owner| op_for(owner).unwrap_or_default()).collect();
+            let mut ops = Vec::new();
+            for &owner in &self.open[position].owners {
+                push_op(&mut ops, &op_for(owner).unwrap_or_default());
+            }
             let submit = self.copy(now, position, ops, link);
             link.send(Request::Submit(submit), outputs);
         }
@@ -244,7 +248,7 @@ impl Session {
         self.received = outcomes.number;
         self.unacknowledged_bytes += outcomes.replies.len() + OP_BYTES;
         for (position, (op, outcome, reply)) in (0..).zip(outcomes.iter()) {
-            let owner = self.parked.remove(&op).or_else(|| self.take_owner(op));
+            let owner = self.parked.remove(&op).or_else(|| self.take_owner(now, op));
             let receipt = ReceiptId { number: outcomes.number, position };
             let time = outcomes.time;
             let result = match outcome {
@@ -274,13 +278,13 @@ impl Session {
             && now >= oldest.sent + COPY_LIFE
             && !oldest.owners.iter().any(|&owner| is_awaited(owner))
         {
-            self.give_up_oldest();
+            self.give_up_oldest(now);
         }
     }
 
     /// Gives up on batches from before a leap of the clocks. A shard that does not know the session
     /// refuses them, since it may have applied and forgotten them.
-    pub fn forget_ancient(&mut self, clock: Time, done: &mut Vec<Completion>) {
+    pub fn forget_ancient(&mut self, now: Duration, clock: Time, done: &mut Vec<Completion>) {
         while let Some(oldest) = self.open.front()
             && clock.saturating_sub(oldest.born) >= span(SESSION_LIFE)
         {
@@ -288,14 +292,14 @@ impl Session {
             done.extend(
                 unanswered.map(|&owner| Completion { owner, result: Completed::Forgotten }),
             );
-            self.give_up_oldest();
+            self.give_up_oldest(now);
         }
     }
 
-    fn give_up_oldest(&mut self) {
+    fn give_up_oldest(&mut self, now: Duration) {
         let seq = self.base();
         self.cancels.retain(|op, _| op.seq != seq || self.parked.contains_key(op));
-        self.close_oldest();
+        self.close_oldest(now);
     }
 
     pub fn forget_waiters(&mut self, done: &mut Vec<Completion>) {
@@ -305,26 +309,27 @@ impl Session {
     }
 
     /// Outcomes come in order, so only the oldest batch can be the one.
-    fn take_owner(&mut self, op: OpId) -> Option<Owner> {
+    fn take_owner(&mut self, now: Duration, op: OpId) -> Option<Owner> {
         let oldest = self.open.front_mut().filter(|oldest| oldest.seq == op.seq)?;
         let owner = *oldest.owners.get(op.index as usize)?;
         oldest.answered = op.index as usize + 1;
         if oldest.answered == oldest.owners.len() {
-            self.close_oldest();
+            self.close_oldest(now);
         }
         Some(owner)
     }
 
-    fn close_oldest(&mut self) {
-        self.open_bytes -= self.open.pop_front().map_or(0, |oldest| oldest.bytes);
+    fn close_oldest(&mut self, now: Duration) {
+        let oldest = self.open.pop_front().expect("the caller found it");
+        self.window.close(oldest.bytes, oldest.sent, now, oldest.attempt == self.attempt);
     }
 
-    fn copy(&mut self, now: Duration, position: usize, ops: Vec<Bytes>, link: &Link) -> Submit {
+    fn copy(&mut self, now: Duration, position: usize, ops: Vec<u8>, link: &Link) -> Submit {
         let settle = self.deliveries.has_news() && now >= self.last_settlement + SETTLE_EVERY;
         let header = self.header(now, settle, link);
         let OpenBatch { seq, born, floor, ref slots, .. } = self.open[position];
         let deadline = header.deadline.max(floor.saturating_add(span(COPY_LIFE)));
-        let batch = Batch { seq, born, deadline, ops, slots: slots.clone(), ..header };
+        let batch = Batch { seq, born, deadline, ops: ops.into(), slots: slots.clone(), ..header };
         Submit { batch, floor, at: None }
     }
 

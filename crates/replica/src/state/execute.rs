@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cluster::slot_of;
-use keyspace::{Access, Command, Reading, Scope};
+use keyspace::{Access, Command, Reading, Scope, Taken};
 use order::Time;
 use resp::{Args, Protocol, Reply};
 use smallvec::SmallVec;
@@ -109,17 +109,13 @@ impl State {
             return;
         }
         let once = if let Op::Once(once, _) = &op { Some(&once.id) } else { None };
-        let position = out.position();
-        out.receipts.extend(self.effects.taken.drain(..).map(|taken| Receipt {
-            position,
-            key: taken.key,
-            item: taken.item,
-            once: once.cloned().unwrap_or_default(),
-            repeated: false,
-        }));
+        for Taken { key, item } in self.effects.taken.drain(..) {
+            let once = once.cloned().unwrap_or_default();
+            out.add_receipt(Receipt { position: 0, key, item, once, repeated: false });
+        }
         reply.encode(protocol, &mut out.replies);
         out.push_reply(mark);
-        out.has_loose_ends |= once.is_some() && out.receipts.len() > mark.receipts;
+        out.has_loose_ends |= once.is_some() && out.mark().receipts > mark.receipts;
     }
 
     /// Hands newly pushed items to whoever has waited longest. A woken move can wake others.
@@ -130,7 +126,7 @@ impl State {
                 && self.keyspace.has_list(&key, self.tables.stamp)
             {
                 self.tables.waiters.remove(waiter.session, waiter.id);
-                let mut out = OutcomesBuilder::new(waiter.id, 1);
+                let mut out = OutcomesBuilder::new(waiter.id);
                 self.run_op(waiter.session, &waiter.op, &mut out);
                 self.post(waiter.session, out);
             }
@@ -159,7 +155,7 @@ impl State {
     }
 
     fn end_wait(&mut self, waiter: &Waiter, reply: Option<(Reply, Protocol)>) {
-        let mut out = OutcomesBuilder::new(waiter.id, 1);
+        let mut out = OutcomesBuilder::new(waiter.id);
         let mark = out.mark();
         match reply {
             Some((reply, protocol)) => {
@@ -264,9 +260,9 @@ impl State {
                 if let Some(earlier) = self.tables.sessions.get_mut(&record.session) {
                     receipts.extend(earlier.withdraw(&once.id, record.time));
                 }
-                let position = out.position();
-                let repeat = |receipt| Receipt { position, repeated: true, ..receipt };
-                out.receipts.extend(receipts.into_iter().map(repeat));
+                for receipt in receipts {
+                    out.add_receipt(Receipt { repeated: true, ..receipt });
+                }
                 self.tables.once.record(once, record.reply.clone(), session, time);
                 let stored = Reply::decode(&record.reply).ok().flatten();
                 return stored.expect("a stored reply is whole").0;

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use keyspace::{Effects, Keyspace};
 use order::Time;
 use prost::Message;
-use wire::{Batch, Op, OpId, Outcome, Response, SESSION_LIFE, WAITER_LEASE, span};
+use wire::{Batch, Op, OpId, Outcome, Response, SESSION_LIFE, WAITER_LEASE, span, split_ops};
 
 pub use execute::Footprint;
 use session::{Admission, OutcomesBuilder, Session};
@@ -114,7 +114,7 @@ impl State {
     }
 
     pub fn used_bytes(&self) -> usize {
-        self.keyspace.used_bytes() + self.tables.ledger.bytes() + self.tables.once.bytes()
+        self.keyspace.used_bytes() + self.tables.bytes()
     }
 
     pub fn stats(&self) -> Stats {
@@ -164,14 +164,15 @@ impl State {
         verdict
     }
 
-    fn run_ops(&mut self, session: u64, seq: u64, ops: Vec<Bytes>) {
-        self.ops_applied += ops.len() as u64;
-        let mut outcomes = OutcomesBuilder::new(OpId { seq, index: 0 }, ops.len());
+    fn run_ops(&mut self, session: u64, seq: u64, ops: Bytes) {
+        let mut outcomes = OutcomesBuilder::new(OpId { seq, index: 0 });
         let mut uncollected = self.tables.sessions[&session].outbox_bytes;
+        let keyspace_limit = self.memory_limit.saturating_sub(self.tables.bytes());
         let mut is_stalled = false;
-        for op in ops {
+        for op in split_ops(ops) {
+            self.ops_applied += 1;
             is_stalled |= uncollected > OUTBOX_BYTES
-                || self.used_bytes() > self.memory_limit && execute::grows(&op);
+                || self.keyspace.used_bytes() > keyspace_limit && execute::grows(&op);
             if op.is_empty() || is_stalled {
                 outcomes.push_silent(Outcome::Void);
             } else {

@@ -46,8 +46,29 @@ pub struct Receipts {
     pub number: u64,
     #[prost(fixed64, tag = "2")]
     pub time: Time,
-    #[prost(message, repeated, tag = "3")]
-    pub items: Vec<Receipt>,
+    /// Encoded end to end. Nearly all are dropped unread, and one string is far cheaper to keep
+    /// and to free than two for each pop.
+    #[prost(bytes = "bytes", tag = "3")]
+    packed: Bytes,
+}
+
+impl Receipts {
+    fn iter(&self) -> impl Iterator<Item = Receipt> + use<> {
+        let mut packed = self.packed.clone();
+        std::iter::from_fn(move || Receipt::decode_length_delimited(&mut packed).ok())
+    }
+
+    fn retain(&mut self, keep: impl FnMut(&Receipt) -> bool) {
+        let mut packed = Vec::new();
+        self.iter().filter(keep).for_each(|receipt| receipt.pack(&mut packed));
+        self.packed = packed.into();
+    }
+}
+
+impl Receipt {
+    fn pack(&self, packed: &mut Vec<u8>) {
+        self.encode_length_delimited(packed).expect("a Vec grows");
+    }
 }
 
 /// An item that went to the ledger only because its gateway was slow. It may yet be confirmed.
@@ -90,7 +111,7 @@ pub struct Session {
     pub outbox: VecDeque<Arc<Outcomes>>,
     pub outbox_bytes: usize,
     /// Oldest first.
-    pub receipts: VecDeque<Arc<Receipts>>,
+    pub receipts: VecDeque<Receipts>,
     pub overdue: Arc<Vec<Overdue>>,
 }
 
@@ -165,7 +186,7 @@ impl Session {
         let replies = replies.into();
         self.outbox.push_back(Arc::new(Outcomes { number, first, time, codes, replies }));
         if !receipts.is_empty() {
-            self.receipts.push_back(Arc::new(Receipts { number, time, items: receipts }));
+            self.receipts.push_back(Receipts { number, time, packed: receipts.into() });
         }
     }
 
@@ -193,17 +214,17 @@ impl Session {
         let named: BTreeSet<u64> =
             undecided.iter().chain(doubts.keys()).map(|id| id.number).collect();
         self.receipts.retain_mut(|receipts| {
-            let Receipts { number, time, .. } = **receipts;
+            let Receipts { number, time, .. } = *receipts;
             if !named.contains(&number) {
                 return number > settlement.through;
             }
-            Arc::make_mut(receipts).items.retain(|receipt| {
+            receipts.retain(|receipt| {
                 let id = ReceiptId { number, position: receipt.position };
                 let Some(&undelivered) = doubts.get(&id) else { return is_open(&id) };
                 ledger.add(Unclaimed::new(receipt, time, &self.node, undelivered));
                 false
             });
-            !receipts.items.is_empty()
+            !receipts.packed.is_empty()
         });
     }
 
@@ -212,7 +233,7 @@ impl Session {
     }
 
     pub fn unconfirmed(&self) -> usize {
-        self.overdue.len() + self.receipts.iter().map(|it| it.items.len()).sum::<usize>()
+        self.overdue.len() + self.receipts.len()
     }
 
     pub fn next_overdue(&self) -> Time {
@@ -223,8 +244,8 @@ impl Session {
         let stop_at = self.overdue.len() + OVERDUE_BUDGET;
         while self.next_overdue() <= time && self.overdue.len() < stop_at {
             let receipts = self.receipts.pop_front().expect("one is overdue");
-            for receipt in &receipts.items {
-                let unclaimed = Unclaimed::new(receipt, receipts.time, &self.node, false);
+            for receipt in receipts.iter() {
+                let unclaimed = Unclaimed::new(&receipt, receipts.time, &self.node, false);
                 let id = ReceiptId { number: receipts.number, position: receipt.position };
                 let key = unclaimed.key.clone();
                 let (entry, repeated) = (ledger.add(unclaimed), receipt.repeated);
@@ -243,7 +264,8 @@ impl Session {
         let start = self.receipts.partition_point(|receipts| receipts.time < time);
         let mut withdrawn = Vec::new();
         for receipts in self.receipts.range_mut(start..).take_while(|each| each.time == time) {
-            withdrawn.extend(Arc::make_mut(receipts).items.extract_if(.., |r| r.once == once));
+            withdrawn.extend(receipts.iter().filter(|receipt| receipt.once == once));
+            receipts.retain(|receipt| receipt.once != once);
         }
         withdrawn
     }
@@ -254,7 +276,7 @@ pub struct OutcomesBuilder {
     first: OpId,
     codes: Vec<u64>,
     pub replies: Vec<u8>,
-    pub receipts: Vec<Receipt>,
+    receipts: Vec<u8>,
     /// One of its ops is parked, or popped under `WB.ONCE`.
     pub has_loose_ends: bool,
 }
@@ -267,22 +289,27 @@ pub struct Mark {
 }
 
 impl OutcomesBuilder {
-    pub fn new(first: OpId, expected: usize) -> OutcomesBuilder {
-        let codes = Vec::with_capacity(expected);
+    pub fn new(first: OpId) -> OutcomesBuilder {
+        let codes = Vec::new();
         let (replies, receipts) = (Vec::new(), Vec::new());
         OutcomesBuilder { first, codes, replies, receipts, has_loose_ends: false }
     }
 
     /// Returns the outcomes so far, and goes on with the next op.
     pub fn split(&mut self) -> OutcomesBuilder {
-        std::mem::replace(self, OutcomesBuilder::new(self.next_op(), 0))
+        std::mem::replace(self, OutcomesBuilder::new(self.next_op()))
     }
 
     pub fn next_op(&self) -> OpId {
         OpId { seq: self.first.seq, index: self.first.index + self.position() }
     }
 
-    pub fn position(&self) -> u32 {
+    /// Adds a receipt to the op in progress.
+    pub fn add_receipt(&mut self, receipt: Receipt) {
+        Receipt { position: self.position(), ..receipt }.pack(&mut self.receipts);
+    }
+
+    fn position(&self) -> u32 {
         self.codes.len() as u32
     }
 

@@ -72,7 +72,7 @@ impl Tables {
             last_heard: session.last_heard,
             counters: session.counters,
             outbox: session.outbox.iter().map(|each| Outcomes::clone(each)).collect(),
-            receipts: session.receipts.iter().map(|each| Receipts::clone(each)).collect(),
+            receipts: session.receipts.clone().into(),
             overdue: session.overdue.to_vec(),
         });
         let saved = SavedTables {
@@ -100,7 +100,7 @@ impl Tables {
                 counters: session.counters,
                 outbox_bytes: session.outbox.iter().map(|each| each.replies.len()).sum(),
                 outbox: session.outbox.into_iter().map(Arc::new).collect(),
-                receipts: session.receipts.into_iter().map(Arc::new).collect(),
+                receipts: session.receipts.into(),
                 overdue: Arc::new(session.overdue),
             };
             tables.sessions.insert(session.id, restored);
@@ -117,6 +117,11 @@ impl Tables {
         tables.ledger.last_id = saved.last_ledger_id;
         saved.once.into_iter().for_each(|record| tables.once.restore(record));
         Ok(tables)
+    }
+
+    /// Of the parts that clients can make grow.
+    pub(super) fn bytes(&self) -> usize {
+        self.ledger.bytes() + self.once.bytes()
     }
 
     pub(crate) fn outcomes_after(
