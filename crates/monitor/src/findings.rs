@@ -1,0 +1,334 @@
+//! What is wrong, worst first. Each kind of trouble is one finding however many nodes have it, so a
+//! lost region of sixty nodes takes as many lines as a lost node.
+
+use std::collections::BTreeMap;
+
+use cluster::Config;
+use serde::Serialize;
+
+use crate::clocks::Clocks;
+use crate::overview::{Answer, describe_healing};
+use crate::report::{Activity, Phase, Report};
+use crate::shard::{Member, Shard, State};
+use crate::words;
+
+const DETAILS_MAX: usize = 3;
+const NEARLY_FULL: f64 = 0.85;
+/// Skew is reported from this share of what is tolerated, but never below the noise.
+const SKEW_SHARE: f64 = 0.25;
+const SKEW_NOISE_MS: f64 = 10.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Severity {
+    Healthy,
+    /// Every promise holds and every shard works, but something needs time or a person.
+    Warning,
+    Critical,
+}
+
+/// In the order shown: what is critical, then causes before their effects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Kind {
+    DigestMismatch,
+    NoMajority,
+    Stalled,
+    MemoryFull,
+    DiskFull,
+    ClocksApart,
+    Unreachable,
+    CutOff,
+    Starting,
+    Leaving,
+    Behind,
+    OneFailureFromStopping,
+    LaneClosed,
+    LinkDown,
+    NoReport,
+    MemoryNearlyFull,
+    ClocksDrifting,
+    Errors,
+    Unclaimed,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Finding {
+    pub kind: Kind,
+    pub severity: Severity,
+    pub title: String,
+    /// Who has it and why, the worst few.
+    pub details: Vec<String>,
+    pub advice: &'static str,
+    /// All who have it.
+    pub nodes: Vec<String>,
+    pub shards: Vec<usize>,
+}
+
+impl Kind {
+    fn severity(self) -> Severity {
+        if self <= Kind::ClocksApart { Severity::Critical } else { Severity::Warning }
+    }
+
+    /// A title, to be followed by how many nodes or shards have it, and what to know or do.
+    #[rustfmt::skip]
+    fn texts(self) -> (&'static str, &'static str) {
+        match self {
+            Kind::DigestMismatch => ("State differs from a peer's on",
+                "Keep the disks and logs for a bug report, then rebuild the odd one out from an empty disk."),
+            Kind::NoMajority => ("No majority in",
+                "Writes are refused. Bring replicas back; if they are gone for good, see `waybill recover`."),
+            Kind::Stalled => ("Nothing is being committed in",
+                "A majority is in touch but not keeping up. Look at the nodes' disks, CPU and logs."),
+            Kind::MemoryFull => ("Memory is full in",
+                "Writes that add data get OOM. Pop or delete, or raise limits.max_memory."),
+            Kind::DiskFull => ("No room for a checkpoint on",
+                "The log keeps growing, and the node stops when it cannot. Free some disk."),
+            Kind::ClocksApart => ("Clocks are too far apart on",
+                "A client that reconnects with no token may see writes to two shards reordered. Fix NTP."),
+            Kind::Unreachable => ("No answer from",
+                "Other replicas serve in their place. Start them, or replace their machines."),
+            Kind::CutOff => ("Out of touch with a majority:",
+                "Open connections keep reading there; writes are refused or held. Check the network."),
+            Kind::Starting => ("Starting:",
+                "A replica neither votes nor serves until enough peers have answered it."),
+            Kind::Leaving => ("Leaving:", "Told to stop, and finishing the commands in flight."),
+            Kind::Behind => ("Behind the majority:",
+                "Each reopens its lane once caught up. If one does not gain, look at its CPU and disk."),
+            Kind::OneFailureFromStopping => ("One failure from stopping:",
+                "Do not stop another of their replicas."),
+            Kind::LaneClosed => ("Lane closed on",
+                "Writes detour through another region. A lane that keeps failing waits longer to reopen."),
+            Kind::LinkDown => ("A link is down in", "A third replica relays, which costs latency."),
+            Kind::NoReport => ("No report from",
+                "Their peers hear them, so only their HTTP ports are out of reach from here."),
+            Kind::MemoryNearlyFull => ("Memory is nearly full in",
+                "Nothing is evicted: at the limit, writes that add data get OOM."),
+            Kind::ClocksDrifting => ("Clocks are drifting on", "No promise is at risk yet. Fix NTP."),
+            Kind::Errors => ("Clients are getting errors from",
+                "TRYAGAIN and OOM are safe to send again; UNKNOWN only under WB.ONCE."),
+            Kind::Unclaimed => ("Unclaimed jobs in",
+                "Their pops may not have reached a worker. See WB.UNCLAIMED, then WB.REQUEUE or WB.DROP."),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Subject {
+    Node(usize),
+    Shard(usize),
+}
+
+struct Case {
+    subject: Subject,
+    detail: String,
+    /// The heaviest cases of a kind are the ones shown.
+    weight: f64,
+}
+
+struct Examiner<'a> {
+    config: &'a Config,
+    cases: BTreeMap<Kind, Vec<Case>>,
+}
+
+pub fn examine(
+    config: &Config,
+    answers: &[Answer],
+    shards: &[Shard],
+    clocks: &Clocks,
+) -> Vec<Finding> {
+    let mut examiner = Examiner { config, cases: BTreeMap::new() };
+    for shard in shards {
+        examiner.quorum(shard);
+        examiner.data(shard);
+        examiner.links(shard);
+        for member in &shard.members {
+            examiner.member(shard, member, &answers[member.node]);
+            examiner.disk(member);
+        }
+    }
+    for (node, answer) in answers.iter().enumerate() {
+        answer.iter().for_each(|reached| examiner.errors(node, &reached.report));
+    }
+    examiner.clocks(clocks);
+    examiner.cases.into_iter().map(|(kind, cases)| gather(config, kind, cases)).collect()
+}
+
+impl Examiner<'_> {
+    fn note(&mut self, kind: Kind, subject: Subject, weight: f64, detail: impl Into<String>) {
+        self.cases.entry(kind).or_default().push(Case { subject, detail: detail.into(), weight });
+    }
+
+    fn quorum(&mut self, shard: &Shard) {
+        let (count, majority) = (shard.members.len(), shard.majority());
+        let kind = match shard.spare() {
+            None if shard.has_majority() => Kind::Stalled,
+            None => Kind::NoMajority,
+            Some(0) if shard.sound() < count => Kind::OneFailureFromStopping,
+            Some(_) => return,
+        };
+        // Those that are left are cut off as an effect, if too few run to make a majority.
+        let running = shard.members.iter().filter(|it| it.state <= State::CutOff);
+        let too_few = running.filter(|it| it.state != State::Starting).count() < majority;
+        let is_cause = |member: &Member| {
+            !member.state.is_sound() && !(too_few && member.state == State::CutOff)
+        };
+        let causes = shard.explain(self.config, is_cause);
+        let detail = format!("{causes}, and it takes {majority} of {count}");
+        self.note(kind, Subject::Shard(shard.index), 0.0, detail);
+    }
+
+    fn data(&mut self, shard: &Shard) {
+        let Some(data) = shard.freshest().map(|replica| replica.data) else { return };
+        let subject = Subject::Shard(shard.index);
+        let share = data.used_bytes as f64 / data.max_bytes.max(1) as f64;
+        if share >= NEARLY_FULL {
+            let kind = if share >= 1.0 { Kind::MemoryFull } else { Kind::MemoryNearlyFull };
+            let detail = format!("{:.0}% of {}", share * 100.0, words::bytes(data.max_bytes));
+            self.note(kind, subject, share, detail);
+        }
+        if data.unclaimed > 0 {
+            let detail = words::counted(data.unclaimed as usize, "job");
+            self.note(Kind::Unclaimed, subject, data.unclaimed as f64, detail);
+        }
+    }
+
+    fn links(&mut self, shard: &Shard) {
+        for (a, b) in shard.pairs() {
+            if a.state.is_sound() && b.state.is_sound() && a.is_linked_to(b) == Some(false) {
+                let [a, b] = [a, b].map(|member| &self.config.nodes[member.node].region);
+                let detail = format!("between {a} and {b}");
+                self.note(Kind::LinkDown, Subject::Shard(shard.index), 0.0, detail);
+            }
+        }
+    }
+
+    fn member(&mut self, shard: &Shard, member: &Member, answer: &Answer) {
+        let silence = match answer {
+            Err(why) => why,
+            Ok(reached) if reached.report.activity == Activity::Stalled => "the process is stalled",
+            Ok(reached) if reached.report.activity == Activity::Recovering => "reading the disk",
+            Ok(_) => "does not host the shard that the cluster file says",
+        };
+        let (kind, detail) = match (member.state, member.replica) {
+            (State::Open, _) => return,
+            (State::Down, Some(replica)) if replica.phase == Phase::Retired => {
+                (Kind::Unreachable, "replaced by another machine".into())
+            }
+            (State::Down, _) => (Kind::Unreachable, silence.into()),
+            (State::Unseen, _) => (Kind::NoReport, silence.into()),
+            (State::Starting, None) => (Kind::Starting, silence.into()),
+            (State::Starting, Some(_)) => (Kind::Starting, "waiting for peers to answer".into()),
+            (State::Leaving, _) => (Kind::Leaving, "draining".into()),
+            (State::Closed, _) => (Kind::LaneClosed, "up to date, waiting to reopen".into()),
+            (State::CutOff, _) => (Kind::CutOff, self.describe_hearing(shard, member)),
+            (State::Healing, replica) => {
+                (Kind::Behind, replica.map(describe_healing).unwrap_or_default())
+            }
+        };
+        let lag = member.replica.filter(|_| kind == Kind::Behind).map(|replica| replica.lag_ms);
+        let weight = lag.map_or(0.0, |lag| lag.unwrap_or(f64::MAX));
+        self.note(kind, Subject::Node(member.node), weight, detail);
+    }
+
+    fn describe_hearing(&self, shard: &Shard, member: &Member) -> String {
+        let is_heard = |peer: &&Member| member.replica.is_some_and(|it| it.hears(peer.lane));
+        let heard = shard.members.iter().filter(is_heard);
+        let heard: Vec<&str> = heard.map(|peer| &self.config.nodes[peer.node].region[..]).collect();
+        match heard.len() {
+            0 => "hears no peer".into(),
+            count if count + 1 < shard.majority() => format!("hears only {}", heard.join(", ")),
+            _ => format!("hears {}, but too few of them answer", heard.join(", ")),
+        }
+    }
+
+    fn disk(&mut self, member: &Member) {
+        let Some(disk) = member.replica.map(|replica| &replica.disk) else { return };
+        let subject = Subject::Node(member.node);
+        if disk.digest_mismatches > 0 {
+            let detail = format!("{} of {} checks", disk.digest_mismatches, disk.digest_checks);
+            self.note(Kind::DigestMismatch, subject, disk.digest_mismatches as f64, detail);
+        }
+        if disk.is_full {
+            let detail = format!("{} of log", words::bytes(disk.log_bytes));
+            self.note(Kind::DiskFull, subject, disk.log_bytes as f64, detail);
+        }
+    }
+
+    fn errors(&mut self, node: usize, report: &Report) {
+        let detail = match (report.recent.refused, report.recent.unknown) {
+            (0, 0) => return,
+            (_, 0) => "TRYAGAIN or OOM",
+            _ => "UNKNOWN",
+        };
+        self.note(Kind::Errors, Subject::Node(node), 0.0, detail);
+    }
+
+    fn clocks(&mut self, clocks: &Clocks) {
+        let tolerated = clocks.tolerated_ms.unwrap_or_default();
+        if clocks.skew_ms < (tolerated * SKEW_SHARE).max(SKEW_NOISE_MS) {
+            return;
+        }
+        let is_harmful = self.config.shard_count() > 1 && clocks.skew_ms >= tolerated;
+        let kind = if is_harmful { Kind::ClocksApart } else { Kind::ClocksDrifting };
+        for (node, &offset) in clocks.offsets_ms.iter().enumerate() {
+            // Of two clocks this far apart, one at least is half as far from any third.
+            if offset.abs() >= clocks.skew_ms * 0.4 {
+                let side = if offset > 0.0 { "ahead of" } else { "behind" };
+                let detail = format!("{} {side} most nodes", words::span(offset.abs()));
+                self.note(kind, Subject::Node(node), offset.abs(), detail);
+            }
+        }
+    }
+}
+
+/// Cases with the same detail share a line.
+fn gather(config: &Config, kind: Kind, mut cases: Vec<Case>) -> Finding {
+    cases.sort_by(|a, b| b.weight.total_cmp(&a.weight));
+    let mut lines: Vec<(f64, &str, Vec<Subject>)> = Vec::new();
+    for Case { subject, detail, weight } in &cases {
+        match lines.iter_mut().find(|line| line.1 == detail) {
+            Some((_, _, subjects)) => subjects.push(*subject),
+            None => lines.push((*weight, detail, vec![*subject])),
+        }
+    }
+    lines.sort_by(|a, b| b.0.total_cmp(&a.0).then(b.2.len().cmp(&a.2.len())));
+    let name = |subjects: &[Subject]| match split(subjects) {
+        (nodes, shards) if shards.is_empty() => words::nodes(config, &nodes),
+        (_, shards) => words::shards(&shards),
+    };
+    let shown = if lines.len() > DETAILS_MAX { DETAILS_MAX - 1 } else { lines.len() };
+    let mut details: Vec<String> =
+        lines[..shown].iter().map(|(_, detail, who)| format!("{}: {detail}", name(who))).collect();
+    let rest: Vec<Subject> = lines[shown..].iter().flat_map(|line| line.2.clone()).collect();
+    details.extend((!rest.is_empty()).then(|| format!("also {}", name(&rest))));
+
+    let (nodes, shards) = split(&Vec::from_iter(cases.iter().map(|case| case.subject)));
+    let noun = if shards.is_empty() { "node" } else { "shard" };
+    let (title, advice) = kind.texts();
+    Finding {
+        kind,
+        severity: kind.severity(),
+        title: format!("{title} {}", words::counted(nodes.len() + shards.len(), noun)),
+        details,
+        advice,
+        nodes: nodes.iter().map(|&node| config.nodes[node].name.clone()).collect(),
+        shards,
+    }
+}
+
+/// The nodes and the shards, each once and in order.
+fn split(subjects: &[Subject]) -> (Vec<usize>, Vec<usize>) {
+    let (mut nodes, mut shards) = (Vec::new(), Vec::new());
+    for subject in subjects {
+        match *subject {
+            Subject::Node(node) => nodes.push(node),
+            Subject::Shard(shard) => shards.push(shard),
+        }
+    }
+    for list in [&mut nodes, &mut shards] {
+        list.sort_unstable();
+        list.dedup();
+    }
+    (nodes, shards)
+}

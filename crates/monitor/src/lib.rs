@@ -1,0 +1,34 @@
+//! What an operator sees, as pure functions: no clock, socket or disk.
+//!
+//! Each node describes only itself, in a [`Report`]. Nothing gathers reports in the background and
+//! no node keeps a picture of the cluster. Whoever wants one, `waybill status` or the node that
+//! serves the live page, asks every node and passes the answers to [`Overview::new`].
+//!
+//! ```text
+//! report, traffic     what one node says
+//! metrics, info       that report, for Prometheus and for INFO
+//! shard               the state of each replica, from its own word and its peers'
+//! clocks              how far apart the clocks provably are
+//! overview            regions, links and shards, side by side
+//! findings            what is wrong, worst first
+//! stop                whether some nodes can be stopped now
+//! screen              the overview as text
+//! ```
+
+mod clocks;
+mod findings;
+pub mod info;
+pub mod metrics;
+mod overview;
+pub mod report;
+mod screen;
+mod shard;
+mod stop;
+pub mod traffic;
+mod words;
+
+pub use findings::{Finding, Kind, Severity};
+pub use overview::{Answer, Overview, Reached};
+pub use report::Report;
+pub use shard::State;
+pub use stop::StopVerdict;

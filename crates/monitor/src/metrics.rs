@@ -1,0 +1,169 @@
+//! A report as Prometheus metrics. Every series carries its cluster, node and region.
+
+use std::fmt;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType::{self, Counter, Gauge, Histogram};
+use prometheus_client::registry::Registry;
+
+use crate::report::{Activity, Peer, Phase, Replica, Report};
+use crate::traffic::Latencies;
+
+pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// In microseconds. Closest where commits between continents fall.
+const BOUNDS: [u64; 22] = [
+    100, 250, 500, 1_000, 3_000, 5_000, 10_000, 25_000, 50_000, 75_000, 100_000, 125_000, 150_000,
+    175_000, 200_000, 250_000, 350_000, 600_000, 1_000_000, 2_500_000, 10_000_000, 60_000_000,
+];
+
+/// A name, a type, what it means, and where its value is. One that is NaN is left out.
+type Metric<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
+
+#[rustfmt::skip]
+const OF_PROCESS: &[Metric<Report>] = &[
+    ("ready", Gauge, "Whether /ready says yes", |it| flag(it.readiness(true).is_ok())),
+    ("stalled", Gauge, "Whether the serving thread failed to answer", |it| flag(it.activity == Activity::Stalled)),
+    ("uptime_seconds", Gauge, "Since the process began", |it| it.uptime_s),
+    ("allocated_bytes", Gauge, "Handed out by the allocator", |it| it.process.allocated_bytes as f64),
+    ("resident_bytes", Gauge, "Resident memory", |it| it.process.resident_bytes as f64),
+    ("cpu_seconds", Counter, "User and system time", |it| it.process.user_cpu_s + it.process.system_cpu_s),
+];
+
+#[rustfmt::skip]
+const OF_GATEWAY: &[Metric<Report>] = &[
+    ("clients", Gauge, "Open client connections", |it| it.gateway.clients as f64),
+    ("connections", Counter, "Client connections accepted", |it| it.gateway.connections as f64),
+    ("commands", Counter, "Commands received", |it| it.total.commands as f64),
+    ("refused", Counter, "Commands answered with TRYAGAIN or OOM", |it| it.total.refused as f64),
+    ("unknown", Counter, "Writes answered with UNKNOWN", |it| it.total.unknown as f64),
+    ("parked_pops", Counter, "Blocking pops answered after a wait", |it| it.total.parked_pops as f64),
+    ("resends", Counter, "Times that open batches were sent again", |it| it.gateway.resends as f64),
+    ("shards", Gauge, "Shards in the cluster", |it| it.gateway.shards as f64),
+    ("writable_shards", Gauge, "Shards to which this node has a path for writes", |it| it.gateway.writable_shards as f64),
+    ("queued_bytes", Gauge, "Unanswered commands", |it| it.gateway.queued_bytes as f64),
+    ("held_bytes", Gauge, "Unanswered commands under WB.HOLD", |it| it.gateway.held_bytes as f64),
+    ("output_bytes", Gauge, "Replies that clients have not read", |it| it.gateway.output_bytes as f64),
+];
+
+#[rustfmt::skip]
+const OF_REPLICA: &[Metric<Replica>] = &[
+    ("replica_started", Gauge, "Whether it votes", |it| flag(it.phase != Phase::Starting)),
+    ("replica_hears_majority", Gauge, "Whether it is in touch with a majority", |it| flag(it.hears_majority)),
+    ("replica_lag_seconds", Gauge, "How far what it has applied trails its clock", |it| seconds(it.lag_ms)),
+    ("replica_healed_ratio", Gauge, "How much of what it missed it has made up", Replica::healed),
+    ("lane_open", Gauge, "Whether its own lane takes writes", |it| flag(it.is_open() && it.hears_majority)),
+    ("lane_term", Gauge, "Its own lane's term, which rises at each reopening", |it| it.lanes[it.lane].term as f64),
+    ("shard_lanes_open", Gauge, "Open lanes, as it sees them", |it| it.lanes.iter().filter(|lane| lane.is_open).count() as f64),
+    ("shard_majority", Gauge, "Replicas that the shard needs", |it| (it.lanes.len() / 2 + 1) as f64),
+    ("suspicions", Counter, "Lanes that it suspected", |it| it.ordering.suspicions as f64),
+    ("seals", Counter, "Seals that it learned, of any lane", |it| it.ordering.seals as f64),
+    ("envelopes", Counter, "Envelopes written in its lane", |it| it.ordering.envelopes as f64),
+    ("peer_sent_bytes", Counter, "Ordering messages sent", |it| it.ordering.bytes_sent as f64),
+    ("relayed", Counter, "Messages passed on around a broken link", |it| it.ordering.relayed as f64),
+    ("retained_bytes", Gauge, "Envelopes kept for peers that lack them", |it| it.ordering.retained_bytes as f64),
+    ("unapplied_bytes", Gauge, "Envelopes not yet applied", |it| it.ordering.unapplied_bytes as f64),
+    ("ops_applied", Counter, "Operations applied, from all lanes", |it| it.data.ops_applied as f64),
+    ("keys", Gauge, "Keys in the shard", |it| it.data.keys as f64),
+    ("data_bytes", Gauge, "What counts against limits.max_memory", |it| it.data.used_bytes as f64),
+    ("data_limit_bytes", Gauge, "limits.max_memory", |it| it.data.max_bytes as f64),
+    ("causal_metadata_bytes", Gauge, "Stamps of keys and slots, and lane positions", |it| it.data.causal_bytes() as f64),
+    ("unclaimed", Gauge, "Popped items whose delivery is in doubt", |it| it.data.unclaimed as f64),
+    ("waiters", Gauge, "Blocked pops, from all regions", |it| it.data.waiters as f64),
+    ("once_ids", Gauge, "WB.ONCE ids remembered", |it| it.data.once_ids as f64),
+    ("log_bytes", Gauge, "What a restart would replay", |it| it.disk.log_bytes as f64),
+    ("log_syncs", Counter, "Syncs of the log", |it| it.disk.syncs as f64),
+    ("log_sync_seconds", Counter, "Time spent in those syncs", |it| it.disk.sync_s),
+    ("checkpoints", Counter, "Checkpoints written", |it| it.disk.checkpoints as f64),
+    ("checkpoint_bytes", Gauge, "The size of the checkpoint", |it| it.disk.checkpoint_bytes as f64),
+    ("disk_full", Gauge, "Whether the last checkpoint found no room", |it| flag(it.disk.is_full)),
+    ("disk_repairs", Gauge, "Whether this start found its files damaged", |it| it.disk.repairs as f64),
+    ("transfers", Counter, "Copies of a peer's state installed", |it| it.disk.transfers as f64),
+    ("digest_checks", Counter, "Comparisons of its state with a peer's", |it| it.disk.digest_checks as f64),
+    ("digest_mismatches", Counter, "Comparisons that found a difference", |it| it.disk.digest_mismatches as f64),
+];
+
+#[rustfmt::skip]
+const OF_PEER: &[Metric<Peer>] = &[
+    ("peer_link_up", Gauge, "Whether the direct link works", |it| flag(it.is_linked)),
+    ("peer_heard", Gauge, "Whether it is heard by any path", |it| flag(it.is_heard())),
+    ("peer_round_trip_seconds", Gauge, "The shortest recent round trip", |it| seconds(it.round_trip_ms)),
+    ("peer_clock_offset_seconds", Gauge, "Its clock minus ours; delay makes this low", |it| seconds(it.clock_offset_ms.filter(|_| it.is_heard()))),
+];
+
+fn flag(value: bool) -> f64 {
+    value.into()
+}
+
+fn seconds(ms: Option<f64>) -> f64 {
+    ms.map_or(f64::NAN, |ms| ms / 1000.0)
+}
+
+pub fn encode(report: Report) -> String {
+    let labels = [("cluster", &report.cluster), ("node", &report.node), ("region", &report.region)];
+    let labels = labels.map(|(name, value)| (name.into(), value.clone().into()));
+    let mut registry = Registry::with_prefix_and_labels("waybill", labels.into_iter());
+    registry.register_collector(Box::new(report));
+    let mut output = String::new();
+    text::encode(&mut output, &registry).expect("a string takes every write");
+    output
+}
+
+type Labels = Vec<(&'static str, String)>;
+
+impl Collector for Report {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let node = [(Labels::new(), self)];
+        encode_table(&mut encoder, OF_PROCESS, &node)?;
+        if matches!(self.activity, Activity::Recovering | Activity::Stalled) {
+            // Counters that are not known must be absent: a zero would read as a reset.
+            return Ok(());
+        }
+        encode_table(&mut encoder, OF_GATEWAY, &node)?;
+
+        let help = "From a command's arrival to its reply, for those that did not fail";
+        let mut family = encoder.encode_descriptor("latency_seconds", help, None, Histogram)?;
+        let total = &self.total;
+        for (kind, all) in [("pop", &total.pops), ("write", &total.writes), ("read", &total.reads)] {
+            encode_histogram(family.encode_family(&[("kind", kind)])?, all)?;
+        }
+
+        let shard = |replica: &Replica| ("shard", replica.shard.to_string());
+        let replicas = self.replicas.iter().map(|replica| (vec![shard(replica)], replica));
+        encode_table(&mut encoder, OF_REPLICA, &Vec::from_iter(replicas))?;
+        let peers = self.replicas.iter().flat_map(|replica| {
+            replica.peers.iter().map(move |it| (vec![shard(replica), ("peer", it.node.clone())], it))
+        });
+        encode_table(&mut encoder, OF_PEER, &Vec::from_iter(peers))
+    }
+}
+
+fn encode_table<T>(
+    encoder: &mut DescriptorEncoder,
+    table: &[Metric<T>],
+    sources: &[(Labels, &T)],
+) -> fmt::Result {
+    for &(name, kind, help, value_of) in table {
+        let mut family = encoder.encode_descriptor(name, help, None, kind)?;
+        for (labels, source) in sources {
+            let (mut series, value) = (family.encode_family(labels)?, value_of(source));
+            match kind {
+                _ if value.is_nan() => {}
+                Counter => series.encode_counter::<NoLabelSet, _, f64>(&value, None)?,
+                _ => series.encode_gauge(&value)?,
+            }
+        }
+    }
+    Ok(())
+}
+
+fn encode_histogram(mut series: MetricEncoder, latencies: &Latencies) -> fmt::Result {
+    let bounds = BOUNDS.iter().map(|&bound| bound as f64 / 1e6).chain([f64::MAX]);
+    let mut buckets: Vec<(f64, u64)> = bounds.map(|bound| (bound, 0)).collect();
+    for (fine, count) in &latencies.buckets {
+        buckets[BOUNDS.partition_point(|bound| bound < fine)].1 += count;
+    }
+    let sum = latencies.sum_us as f64 / 1e6;
+    series.encode_histogram::<NoLabelSet>(sum, latencies.count, &buckets, None)
+}

@@ -1,0 +1,217 @@
+//! The cluster at one glance: the JSON of `waybill status --json` and of the live page.
+
+use std::collections::BTreeMap;
+
+use cluster::Config;
+use serde::Serialize;
+
+use crate::clocks::Clocks;
+use crate::findings::{self, Finding, Severity};
+use crate::report::{Replica, Report};
+use crate::shard::{Member, Shard, State};
+use crate::traffic::{Latencies, Traffic};
+use crate::words;
+
+/// What came of asking one node: its report, or why there is none.
+pub type Answer = Result<Reached, String>;
+
+#[derive(Clone, Debug)]
+pub struct Reached {
+    pub report: Report,
+    /// The observer's wall clock around the request, in Unix milliseconds.
+    pub sent_ms: f64,
+    pub received_ms: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Overview {
+    pub cluster: String,
+    /// Of the worst finding.
+    pub health: Severity,
+    pub findings: Vec<Finding>,
+    pub nodes: usize,
+    pub nodes_answering: usize,
+    pub keys: u64,
+    /// Of one copy of the data.
+    pub used_bytes: u64,
+    pub unclaimed: u64,
+    pub clocks: Clocks,
+    pub regions: Vec<Region>,
+    pub links: Vec<Link>,
+    pub shards: Vec<ShardSummary>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Region {
+    pub name: String,
+    pub nodes: usize,
+    pub nodes_answering: usize,
+    pub lanes: usize,
+    pub lanes_open: usize,
+    pub clients: u64,
+    pub held_bytes: u64,
+    pub commands_per_s: f64,
+    pub pops_per_s: f64,
+    pub errors_per_s: f64,
+    pub pop_p50_ms: Option<f64>,
+    pub pop_p99_ms: Option<f64>,
+    pub write_p99_ms: Option<f64>,
+    pub read_p99_ms: Option<f64>,
+}
+
+/// All pairs of replicas that join two regions.
+#[derive(Debug, Serialize)]
+pub struct Link {
+    pub regions: [String; 2],
+    pub pairs: usize,
+    pub pairs_up: usize,
+    /// The median.
+    pub round_trip_ms: Option<f64>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ShardSummary {
+    pub shard: usize,
+    /// How many more replicas it can lose. `None` if it has stopped.
+    pub spare: Option<usize>,
+    pub keys: u64,
+    pub used_bytes: u64,
+    pub lanes: Vec<LaneSummary>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct LaneSummary {
+    pub node: String,
+    pub region: String,
+    pub state: State,
+    pub term: Option<u64>,
+    pub lag_ms: Option<f64>,
+    /// While it heals, how far it has come, from 0 to 1, and what it is doing.
+    pub healed: Option<f64>,
+    pub healing: Option<String>,
+}
+
+impl Overview {
+    /// `answers` is by node.
+    pub fn new(config: &Config, answers: &[Answer]) -> Overview {
+        let shards: Vec<Shard> =
+            (0..config.shard_count()).map(|shard| Shard::new(config, shard, answers)).collect();
+        let clocks = Clocks::new(answers, &shards);
+        let findings = findings::examine(config, answers, &shards, &clocks);
+        let data = || shards.iter().filter_map(Shard::freshest).map(|replica| replica.data);
+        let regions = config.regions().into_iter();
+        Overview {
+            cluster: config.cluster.clone(),
+            health: findings.first().map_or(Severity::Healthy, |worst| worst.severity),
+            nodes: answers.len(),
+            nodes_answering: answers.iter().flatten().count(),
+            keys: data().map(|data| data.keys).sum(),
+            used_bytes: data().map(|data| data.used_bytes).sum(),
+            unclaimed: data().map(|data| data.unclaimed).sum(),
+            regions: regions.map(|name| region(config, name, answers, &shards)).collect(),
+            links: links(config, &shards),
+            shards: shards.iter().map(|shard| summarise(config, shard)).collect(),
+            findings,
+            clocks,
+        }
+    }
+}
+
+fn region(config: &Config, name: &str, answers: &[Answer], shards: &[Shard]) -> Region {
+    let is_here = |node: usize| config.nodes[node].region == name;
+    let answers = || (0..answers.len()).filter(|&node| is_here(node)).map(|node| &answers[node]);
+    let reports = || answers().flatten().map(|reached| &reached.report);
+    let lanes = || shards.iter().flat_map(|shard| &shard.members).filter(|it| is_here(it.node));
+    let rate = |count: fn(&Traffic) -> u64| {
+        reports().fold(0.0, |sum, it| sum + it.recent.per_second(count(&it.recent)))
+    };
+    let merged = |pick: fn(&Traffic) -> &Latencies| {
+        let mut all = Latencies::default();
+        reports().for_each(|report| all.add(pick(&report.recent)));
+        all
+    };
+    let pops = merged(|traffic| &traffic.pops);
+    Region {
+        name: name.into(),
+        nodes: answers().count(),
+        nodes_answering: reports().count(),
+        lanes: lanes().count(),
+        lanes_open: lanes().filter(|member| member.state <= State::Unseen).count(),
+        clients: reports().map(|report| report.gateway.clients).sum(),
+        held_bytes: reports().map(|report| report.gateway.held_bytes).sum(),
+        commands_per_s: rate(|traffic| traffic.commands),
+        pops_per_s: rate(|traffic| traffic.pops.count + traffic.parked_pops),
+        errors_per_s: rate(|traffic| traffic.refused + traffic.unknown),
+        pop_p50_ms: pops.quantile_ms(0.5),
+        pop_p99_ms: pops.quantile_ms(0.99),
+        write_p99_ms: merged(|traffic| &traffic.writes).quantile_ms(0.99),
+        read_p99_ms: merged(|traffic| &traffic.reads).quantile_ms(0.99),
+    }
+}
+
+fn links(config: &Config, shards: &[Shard]) -> Vec<Link> {
+    let regions = config.regions();
+    let region_of = |member: &Member| {
+        let name = &config.nodes[member.node].region;
+        regions.iter().position(|region| region == name).expect("every region is listed")
+    };
+    let mut tallies: BTreeMap<[usize; 2], (usize, usize, Vec<f64>)> = BTreeMap::new();
+    for (a, b) in shards.iter().flat_map(Shard::pairs) {
+        let mut ends = [region_of(a), region_of(b)];
+        ends.sort_unstable();
+        let (pairs, pairs_up, trips) = tallies.entry(ends).or_default();
+        *pairs += 1;
+        if a.is_linked_to(b) == Some(true) {
+            *pairs_up += 1;
+            trips.extend(a.views_of_link(b).filter_map(|peer| peer.round_trip_ms));
+        }
+    }
+    let between_regions = tallies.into_iter().filter(|([a, b], _)| a != b);
+    let link = |(ends, (pairs, pairs_up, mut trips)): ([usize; 2], (_, _, Vec<f64>))| {
+        trips.sort_by(f64::total_cmp);
+        let round_trip_ms = trips.get(trips.len() / 2).copied();
+        Link { regions: ends.map(|end| regions[end].into()), pairs, pairs_up, round_trip_ms }
+    };
+    between_regions.map(link).collect()
+}
+
+fn summarise(config: &Config, shard: &Shard) -> ShardSummary {
+    let lane = |member: &Member| {
+        let healing = member.replica.filter(|_| member.state == State::Healing);
+        let witness = member.replica.or(shard.freshest());
+        LaneSummary {
+            node: config.nodes[member.node].name.clone(),
+            region: config.nodes[member.node].region.clone(),
+            state: member.state,
+            term: witness.and_then(|it| it.lanes.get(member.lane)).map(|lane| lane.term),
+            lag_ms: member.replica.and_then(|replica| replica.lag_ms),
+            healed: healing.map(Replica::healed),
+            healing: healing.map(describe_healing),
+        }
+    };
+    let data = shard.freshest().map(|replica| replica.data).unwrap_or_default();
+    ShardSummary {
+        shard: shard.index,
+        spare: shard.spare(),
+        keys: data.keys,
+        used_bytes: data.used_bytes,
+        lanes: shard.members.iter().map(lane).collect(),
+    }
+}
+
+pub fn describe_healing(replica: &Replica) -> String {
+    match (&replica.disk.transfer, replica.lag_ms) {
+        (Some(copy), _) => format!(
+            "copying from {}, {} of {} slots, {} so far",
+            copy.from,
+            copy.slots_done,
+            copy.slots_total,
+            words::bytes(copy.bytes)
+        ),
+        (None, Some(lag)) if replica.peak_lag_ms > lag => {
+            format!("{} behind, down from {}", words::span(lag), words::span(replica.peak_lag_ms))
+        }
+        (None, Some(lag)) => format!("{} behind", words::span(lag)),
+        (None, None) => "has no data yet".into(),
+    }
+}

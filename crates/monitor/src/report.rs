@@ -1,0 +1,245 @@
+//! What one node says about itself. It holds no key, value or secret.
+//!
+//! These types are the JSON of `GET /report`. A missing field takes its default, so that nodes of
+//! neighbouring versions can read each other during an upgrade.
+
+use serde::{Deserialize, Serialize};
+
+use crate::traffic::Traffic;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Report {
+    pub cluster: String,
+    pub node: String,
+    pub region: String,
+    pub version: String,
+    pub activity: Activity,
+    pub uptime_s: f64,
+    /// The wall clock when the request came, and when the answer left, in Unix milliseconds.
+    pub asked_ms: f64,
+    pub answered_ms: f64,
+    pub process: Process,
+    pub gateway: Gateway,
+    /// Since the process began.
+    pub total: Traffic,
+    /// In the last few seconds.
+    pub recent: Traffic,
+    /// Empty while it is recovering or stalled.
+    pub replicas: Vec<Replica>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Activity {
+    /// Reading its disk.
+    Recovering,
+    #[default]
+    Serving,
+    Leaving,
+    /// The thread that serves did not answer the thread that reports.
+    Stalled,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Process {
+    /// What the allocator has handed out.
+    pub allocated_bytes: u64,
+    /// What the kernel counts.
+    pub resident_bytes: u64,
+    pub user_cpu_s: f64,
+    pub system_cpu_s: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Gateway {
+    pub clients: u64,
+    pub connections: u64,
+    pub shards: u64,
+    /// Shards in which it is connected to a replica that answers reads.
+    pub readable_shards: u64,
+    /// Shards in which it is connected to a replica that takes writes.
+    pub writable_shards: u64,
+    pub resends: u64,
+    pub queued_bytes: u64,
+    /// Of commands under `WB.HOLD`.
+    pub held_bytes: u64,
+    pub output_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Replica {
+    pub shard: usize,
+    pub lane: usize,
+    pub phase: Phase,
+    pub boot: u64,
+    pub hears_majority: bool,
+    /// How far what it has applied trails its clock. `None` while it has applied nothing.
+    pub lag_ms: Option<f64>,
+    /// The highest lag since it was last up to date: what healing progress is measured from.
+    pub peak_lag_ms: f64,
+    pub lanes: Vec<Lane>,
+    pub peers: Vec<Peer>,
+    pub data: Data,
+    pub ordering: Ordering,
+    pub disk: Disk,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Phase {
+    Starting,
+    CatchingUp,
+    #[default]
+    Running,
+    Leaving,
+    Retired,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Lane {
+    pub term: u64,
+    pub is_open: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Peer {
+    pub lane: usize,
+    pub node: String,
+    /// Whether their own link works. If not, it may still be heard through a third replica.
+    pub is_linked: bool,
+    /// Since it was last heard by any path. `None` if it never was.
+    pub silence_ms: Option<f64>,
+    pub round_trip_ms: Option<f64>,
+    /// Its wall clock minus this node's. A late message makes this low.
+    pub clock_offset_ms: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Data {
+    pub keys: u64,
+    pub expiring_keys: u64,
+    pub used_bytes: u64,
+    pub max_bytes: u64,
+    /// The causal metadata of one key.
+    pub stamp_bytes: u64,
+    /// The causal metadata that does not depend on the keys: for each slot, and for each lane.
+    pub fixed_causal_bytes: u64,
+    pub unclaimed: u64,
+    pub waiters: u64,
+    pub sessions: u64,
+    pub once_ids: u64,
+    pub ops_applied: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Ordering {
+    pub envelopes: u64,
+    pub bytes_sent: u64,
+    pub relayed: u64,
+    pub suspicions: u64,
+    pub seals: u64,
+    pub retained_bytes: u64,
+    pub unapplied_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Disk {
+    pub log_bytes: u64,
+    pub syncs: u64,
+    pub sync_s: f64,
+    pub checkpoints: u64,
+    pub checkpoint_bytes: u64,
+    pub is_full: bool,
+    pub transfer: Option<Transfer>,
+    pub transfers: u64,
+    pub repairs: u64,
+    pub digest_checks: u64,
+    pub digest_mismatches: u64,
+}
+
+/// A peer's state, on its way here.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Transfer {
+    pub from: String,
+    pub slots_done: u32,
+    pub slots_total: u32,
+    pub bytes: u64,
+}
+
+/// A replica that trails by more than this is behind. A healthy one trails by about a round trip.
+pub const LAG_MAX_MS: f64 = 2000.0;
+
+impl Report {
+    /// Whether a balancer should send clients here, and if not, why.
+    ///
+    /// It does not ask for every shard: one that has lost its majority is as dead through any other
+    /// node, and would empty the balancer's whole pool.
+    pub fn readiness(&self, for_writes: bool) -> Result<(), String> {
+        let Gateway { shards, readable_shards, writable_shards, .. } = self.gateway;
+        let (verb, usable) =
+            if for_writes { ("write", writable_shards) } else { ("read", readable_shards) };
+        match self.activity {
+            Activity::Recovering => Err("reading its disk".into()),
+            Activity::Leaving => Err("leaving".into()),
+            Activity::Stalled => Err("stalled".into()),
+            Activity::Serving if usable * 2 < shards => {
+                Err(format!("can {verb} {usable} of {shards} shards"))
+            }
+            Activity::Serving => Ok(()),
+        }
+    }
+
+    pub fn replica(&self, shard: usize) -> Option<&Replica> {
+        self.replicas.iter().find(|replica| replica.shard == shard)
+    }
+}
+
+impl Replica {
+    pub fn is_open(&self) -> bool {
+        self.lanes.get(self.lane).is_some_and(|lane| lane.is_open)
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.lag_ms.is_none_or(|lag| lag > LAG_MAX_MS)
+    }
+
+    pub fn peer(&self, lane: usize) -> Option<&Peer> {
+        self.peers.iter().find(|peer| peer.lane == lane)
+    }
+
+    pub fn hears(&self, lane: usize) -> bool {
+        self.peer(lane).is_some_and(Peer::is_heard)
+    }
+
+    /// How much of what it missed it has made up, from 0 to 1.
+    pub fn healed(&self) -> f64 {
+        match (&self.disk.transfer, self.lag_ms) {
+            (Some(copy), _) => f64::from(copy.slots_done) / f64::from(copy.slots_total.max(1)),
+            (None, Some(lag)) if self.is_behind() => 1.0 - lag / self.peak_lag_ms.max(lag),
+            (None, Some(_)) => 1.0,
+            (None, None) => 0.0,
+        }
+    }
+}
+
+impl Peer {
+    pub fn is_heard(&self) -> bool {
+        self.silence_ms.is_some_and(|silence| silence < 500.0)
+    }
+}
+
+impl Data {
+    pub fn causal_bytes(&self) -> u64 {
+        self.keys * self.stamp_bytes + self.fixed_causal_bytes
+    }
+}

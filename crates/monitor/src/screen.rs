@@ -1,0 +1,183 @@
+//! The overview as one screen of text: what is wrong, then regions, links and lanes.
+
+use std::fmt::{self, Write};
+
+use crate::findings::Severity;
+use crate::overview::{Overview, ShardSummary};
+use crate::shard::State;
+use crate::words::{bytes, count, counted, span};
+
+const SHARDS_IN_A_ROW: usize = 60;
+
+const RED: &str = "1;31";
+const GREEN: &str = "32";
+const YELLOW: &str = "1;33";
+const BLUE: &str = "1;36";
+const BOLD: &str = "1";
+const DIM: &str = "2";
+
+struct Screen<'a> {
+    overview: &'a Overview,
+    is_coloured: bool,
+    /// Of the column of region names.
+    margin: usize,
+    text: String,
+}
+
+impl Overview {
+    pub fn screen(&self, is_coloured: bool) -> String {
+        let margin = self.regions.iter().map(|region| region.name.len()).fold(7, usize::max) + 2;
+        let mut screen = Screen { overview: self, is_coloured, margin, text: String::new() };
+        screen.draw().expect("a string takes every write");
+        screen.text
+    }
+}
+
+impl Screen<'_> {
+    fn draw(&mut self) -> fmt::Result {
+        self.headline()?;
+        self.findings()?;
+        self.regions()?;
+        self.links()?;
+        self.lanes()
+    }
+
+    fn paint(&self, style: &str, text: impl fmt::Display) -> String {
+        if self.is_coloured { format!("\x1b[{style}m{text}\x1b[0m") } else { text.to_string() }
+    }
+
+    fn label(&self, severity: Severity) -> String {
+        match severity {
+            Severity::Healthy => self.paint(GREEN, "HEALTHY "),
+            Severity::Warning => self.paint(YELLOW, "WARNING "),
+            Severity::Critical => self.paint(RED, "CRITICAL"),
+        }
+    }
+
+    fn headline(&mut self) -> fmt::Result {
+        let Overview { cluster, nodes, nodes_answering, shards, .. } = self.overview;
+        let running = shards.iter().filter(|shard| shard.spare.is_some()).count();
+        writeln!(
+            self.text,
+            "{}  {cluster}: {running} of {} writable, {nodes_answering} of {} up, {} keys, {}",
+            self.label(self.overview.health),
+            counted(shards.len(), "shard"),
+            counted(*nodes, "node"),
+            count(self.overview.keys as f64),
+            bytes(self.overview.used_bytes),
+        )
+    }
+
+    fn findings(&mut self) -> fmt::Result {
+        let findings = &self.overview.findings;
+        if !findings.is_empty() {
+            writeln!(self.text)?;
+        }
+        for (position, finding) in findings.iter().enumerate() {
+            let (label, title) = (self.label(finding.severity), self.paint(BOLD, &finding.title));
+            writeln!(self.text, "{label}  {title}")?;
+            // A bad day must not push its own cause off the screen.
+            let is_leading = position < 4;
+            for detail in finding.details.iter().take(if is_leading { usize::MAX } else { 1 }) {
+                writeln!(self.text, "{:10}{detail}", "")?;
+            }
+            if is_leading {
+                writeln!(self.text, "{:10}{}", "", self.paint(DIM, finding.advice))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn regions(&mut self) -> fmt::Result {
+        let margin = self.margin;
+        let row = |name: &str, cells: [&str; 9]| {
+            format!("{name:margin$}{}", cells.map(|cell| format!("{cell:>9}")).join(" "))
+        };
+        let heads =
+            ["lanes", "clients", "ops/s", "errors/s", "pops/s", "pop p50", "pop p99", "write p99", "read p99"];
+        writeln!(self.text, "\n{}", self.paint(DIM, row("region", heads)))?;
+        for region in &self.overview.regions {
+            let time = |ms: Option<f64>| ms.map_or("-".into(), span);
+            let cells = [
+                format!("{}/{}", region.lanes_open, region.lanes),
+                count(region.clients as f64),
+                count(region.commands_per_s),
+                count(region.errors_per_s),
+                count(region.pops_per_s),
+                time(region.pop_p50_ms),
+                time(region.pop_p99_ms),
+                time(region.write_p99_ms),
+                time(region.read_p99_ms),
+            ];
+            writeln!(self.text, "{}", row(&region.name, cells.each_ref().map(String::as_str)))?;
+        }
+        Ok(())
+    }
+
+    fn links(&mut self) -> fmt::Result {
+        let Overview { links, regions, clocks, .. } = self.overview;
+        let margin = self.margin;
+        writeln!(self.text)?;
+        for (row, links) in links.chunks(3).enumerate() {
+            let cells = links.iter().map(|link| {
+                let [a, b] = &link.regions;
+                let state = match (link.pairs - link.pairs_up, link.round_trip_ms) {
+                    (_, None) => self.paint(RED, "down"),
+                    (0, Some(ms)) => span(ms),
+                    (down, Some(ms)) => format!("{} ({down} down)", span(ms)),
+                };
+                format!("{a}:{b} {state}")
+            });
+            let head = self.paint(DIM, format!("{:margin$}", if row == 0 { "links" } else { "" }));
+            writeln!(self.text, "{head}{}", cells.collect::<Vec<_>>().join(",  "))?;
+        }
+        if let Some(tolerated) = clocks.tolerated_ms {
+            let head = self.paint(DIM, format!("{:margin$}", "clocks"));
+            let (skew, tolerated) = (span(clocks.skew_ms), span(tolerated));
+            writeln!(self.text, "{head}skew {skew}, of {tolerated} tolerated")?;
+        }
+        for region in regions.iter().filter(|region| region.held_bytes > 0) {
+            let head = self.paint(DIM, format!("{:margin$}", "held"));
+            writeln!(self.text, "{head}{} under WB.HOLD in {}", bytes(region.held_bytes), region.name)?;
+        }
+        Ok(())
+    }
+
+    /// One character for each replica, in groups of ten shards.
+    fn lanes(&mut self) -> fmt::Result {
+        let margin = self.margin;
+        for shards in self.overview.shards.chunks(SHARDS_IN_A_ROW) {
+            let ruler: String = shards.chunks(10).map(|ten| format!("{:<11}", ten[0].shard)).collect();
+            let ruler = self.paint(DIM, format!("{:margin$}{}", "shard", ruler.trim_end()));
+            writeln!(self.text, "\n{ruler}")?;
+            for region in &self.overview.regions {
+                let cell = |shard: &ShardSummary| {
+                    let here = shard.lanes.iter().filter(|lane| lane.region == region.name);
+                    here.map(|lane| lane.state).max().map_or(" ".into(), |it| self.symbol(it))
+                };
+                let tens: Vec<String> =
+                    shards.chunks(10).map(|ten| ten.iter().map(cell).collect()).collect();
+                writeln!(self.text, "{:margin$}{}", region.name, tens.join(" "))?;
+            }
+        }
+        let lanes = self.overview.shards.iter().flat_map(|shard| &shard.lanes);
+        let states = std::collections::BTreeSet::from_iter(lanes.map(|lane| lane.state));
+        let key: Vec<String> =
+            states.iter().map(|&it| format!("{} {}", self.symbol(it), it.words())).collect();
+        writeln!(self.text, "{:margin$}({})", "", key.join(",  "))
+    }
+
+    fn symbol(&self, state: State) -> String {
+        let (style, symbol) = match state {
+            State::Open => (GREEN, 'o'),
+            State::Unseen => (YELLOW, '?'),
+            State::Closed => (YELLOW, '-'),
+            State::Leaving => (YELLOW, 'L'),
+            State::Healing => (BLUE, 'B'),
+            State::Starting => (BLUE, 'S'),
+            State::CutOff => (RED, '!'),
+            State::Down => (RED, 'X'),
+        };
+        self.paint(style, symbol)
+    }
+}

@@ -1,0 +1,175 @@
+//! The state of each replica of a shard, from its own word and its peers'.
+//!
+//! Neither is enough alone. A cut-off replica still believes its lane open, and a node whose HTTP
+//! port is out of the observer's reach may be voting perfectly well.
+
+use cluster::Config;
+use serde::Serialize;
+
+use crate::overview::Answer;
+use crate::report::{Activity, Peer, Phase, Replica};
+
+/// A shard in which no replica has applied anything this recent has stopped.
+const STALL_MS: f64 = 5000.0;
+
+/// From best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum State {
+    Open,
+    /// It gave no report, but its peers hear it.
+    Unseen,
+    /// It votes and reads, and its writes go through another lane.
+    Closed,
+    Leaving,
+    /// Behind the majority, and in touch with it.
+    Healing,
+    Starting,
+    /// It runs, but is not in touch with a majority.
+    CutOff,
+    Down,
+}
+
+impl State {
+    /// Whether a majority can count on it for the next commit.
+    pub fn is_sound(self) -> bool {
+        self <= State::Closed
+    }
+
+    pub fn words(self) -> &'static str {
+        match self {
+            State::Open => "open",
+            State::Unseen => "giving no report",
+            State::Closed => "closed",
+            State::Leaving => "leaving",
+            State::Healing => "behind",
+            State::Starting => "starting",
+            State::CutOff => "cut off",
+            State::Down => "down",
+        }
+    }
+}
+
+pub struct Member<'a> {
+    pub node: usize,
+    pub lane: usize,
+    pub state: State,
+    pub replica: Option<&'a Replica>,
+}
+
+impl<'a> Member<'a> {
+    /// What each end that reported says of the other.
+    pub fn views_of_link(&self, other: &Member<'a>) -> impl Iterator<Item = &'a Peer> + use<'a> {
+        let view = |from: &Member<'a>, to: &Member| from.replica?.peer(to.lane);
+        view(self, other).into_iter().chain(view(other, self))
+    }
+
+    /// `None` if neither end reported.
+    pub fn is_linked_to(&self, other: &Member<'a>) -> Option<bool> {
+        self.views_of_link(other).map(|peer| peer.is_linked).min()
+    }
+}
+
+pub struct Shard<'a> {
+    pub index: usize,
+    /// By lane.
+    pub members: Vec<Member<'a>>,
+}
+
+impl<'a> Shard<'a> {
+    /// `answers` is by node.
+    pub fn new(config: &Config, index: usize, answers: &'a [Answer]) -> Shard<'a> {
+        let hosts = config.hosts(index);
+        let report = |node: usize| answers[node].as_ref().ok().map(|reached| &reached.report);
+        let replica = |node: usize| report(node).and_then(|report| report.replica(index));
+        let witnesses: Vec<&Replica> = hosts.iter().filter_map(|&node| replica(node)).collect();
+        let member = |(lane, &node): (usize, &usize)| {
+            let state = match (report(node).map(|report| report.activity), replica(node)) {
+                (Some(Activity::Recovering), _) => State::Starting,
+                (Some(Activity::Leaving), _) => State::Leaving,
+                (_, Some(replica)) => by_its_own_word(replica),
+                (_, None) => by_hearsay(lane, &witnesses),
+            };
+            Member { node, lane, state, replica: replica(node) }
+        };
+        Shard { index, members: hosts.iter().enumerate().map(member).collect() }
+    }
+
+    pub fn replicas(&self) -> impl Iterator<Item = &'a Replica> {
+        self.members.iter().filter_map(|member| member.replica)
+    }
+
+    /// Every two members, once.
+    pub fn pairs(&self) -> impl Iterator<Item = (&Member<'a>, &Member<'a>)> {
+        self.members.iter().flat_map(|a| self.members[a.lane + 1..].iter().map(move |b| (a, b)))
+    }
+
+    /// The replica that has applied the most, to speak for the shard's data.
+    pub fn freshest(&self) -> Option<&'a Replica> {
+        let lag = |replica: &Replica| replica.lag_ms.unwrap_or(f64::MAX);
+        self.replicas().min_by(|a, b| lag(a).total_cmp(&lag(b)))
+    }
+
+    pub fn majority(&self) -> usize {
+        self.members.len() / 2 + 1
+    }
+
+    pub fn sound(&self) -> usize {
+        self.members.iter().filter(|member| member.state.is_sound()).count()
+    }
+
+    pub fn has_majority(&self) -> bool {
+        self.replicas().any(|replica| replica.hears_majority) || self.sound() >= self.majority()
+    }
+
+    /// Whether it commits nothing although a majority is in touch.
+    pub fn is_stalled(&self) -> bool {
+        let is_stale = |replica: &Replica| replica.lag_ms.is_none_or(|lag| lag > STALL_MS);
+        self.has_majority() && self.sound() == 0 && self.replicas().all(is_stale)
+    }
+
+    /// How many more replicas it can lose and go on. `None` if it has stopped.
+    pub fn spare(&self) -> Option<usize> {
+        let is_running = self.has_majority() && !self.is_stalled();
+        is_running.then(|| self.sound().saturating_sub(self.majority()))
+    }
+
+    /// "eu is down, ap is starting", for the members that `is_amiss` picks. It names regions, so
+    /// that sixty shards with one cause give one sentence.
+    pub fn explain(&self, config: &Config, is_amiss: impl Fn(&Member) -> bool) -> String {
+        let mut amiss: Vec<&Member> = self.members.iter().filter(|it| is_amiss(it)).collect();
+        amiss.sort_by_key(|member| std::cmp::Reverse(member.state));
+        let clauses = amiss.chunk_by(|a, b| a.state == b.state).map(|alike| {
+            let regions: Vec<&str> =
+                alike.iter().map(|member| &config.nodes[member.node].region[..]).collect();
+            match regions.split_last().expect("no chunk is empty") {
+                (only, []) => format!("{only} is {}", alike[0].state.words()),
+                (last, rest) => {
+                    format!("{} and {last} are {}", rest.join(", "), alike[0].state.words())
+                }
+            }
+        });
+        clauses.collect::<Vec<_>>().join("; ")
+    }
+}
+
+fn by_its_own_word(replica: &Replica) -> State {
+    match replica.phase {
+        Phase::Retired => State::Down,
+        Phase::Leaving => State::Leaving,
+        Phase::Starting if replica.disk.transfer.is_some() => State::Healing,
+        Phase::Starting => State::Starting,
+        _ if !replica.hears_majority => State::CutOff,
+        Phase::CatchingUp => State::Healing,
+        Phase::Running if replica.is_behind() => State::Healing,
+        Phase::Running if replica.is_open() => State::Open,
+        Phase::Running => State::Closed,
+    }
+}
+
+/// Only an open lane shows from outside that its owner is up to date.
+fn by_hearsay(lane: usize, witnesses: &[&Replica]) -> State {
+    let is_open = |witness: &Replica| witness.lanes.get(lane).is_some_and(|lane| lane.is_open);
+    let vouches = |it: &&Replica| it.hears_majority && it.hears(lane) && is_open(it);
+    if witnesses.iter().any(vouches) { State::Unseen } else { State::Down }
+}

@@ -1,0 +1,72 @@
+//! Whether some nodes can be stopped now, with every shard going on.
+//!
+//! It is a reading, not a lock: two operators who ask at once can both be told yes.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use cluster::Config;
+use serde::Serialize;
+
+use crate::overview::Answer;
+use crate::shard::{Member, Shard, State};
+use crate::words;
+
+#[derive(Debug, Serialize)]
+pub struct StopVerdict {
+    pub safe: bool,
+    pub nodes: String,
+    /// Why not.
+    pub reasons: Vec<String>,
+}
+
+impl StopVerdict {
+    /// The nodes whose answers the verdict depends on.
+    pub fn witnesses(config: &Config, stopping: &[usize]) -> Vec<usize> {
+        let shards = (0..config.shard_count()).map(|shard| config.hosts(shard));
+        let touched = shards.filter(|hosts| hosts.iter().any(|host| stopping.contains(host)));
+        touched.flatten().copied().collect()
+    }
+
+    /// `answers` is by node.
+    pub fn new(config: &Config, answers: &[Answer], stopping: &[usize]) -> StopVerdict {
+        let mut shards_by_reason: BTreeMap<String, Vec<usize>> = BTreeMap::new();
+        for index in 0..config.shard_count() {
+            if config.hosts(index).iter().any(|host| stopping.contains(host))
+                && let Some(reason) = objection(config, &Shard::new(config, index, answers), stopping)
+            {
+                shards_by_reason.entry(reason).or_default().push(index);
+            }
+        }
+        let reasons: Vec<String> = shards_by_reason
+            .iter()
+            .map(|(reason, shards)| format!("{}: {reason}", words::shards(shards)))
+            .collect();
+        StopVerdict { safe: reasons.is_empty(), nodes: words::nodes(config, stopping), reasons }
+    }
+}
+
+/// A majority must remain that is up to date, has its lanes open, and needs no relay from the nodes
+/// that stop. Each must say so itself: for this question hearsay will not do.
+fn objection(config: &Config, shard: &Shard, stopping: &[usize]) -> Option<String> {
+    let stays = |member: &Member| !stopping.contains(&member.node);
+    let fit: Vec<&Member> =
+        shard.members.iter().filter(|it| stays(it) && it.state == State::Open).collect();
+    let majority = shard.majority();
+    if fit.len() < majority {
+        let amiss = shard.explain(config, |member| stays(member) && member.state != State::Open);
+        let because = if amiss.is_empty() { amiss } else { format!(" ({amiss})") };
+        let left = words::counted(fit.len(), "replica");
+        return Some(format!("{left} would be left, and it takes {majority}{because}"));
+    }
+    let links_of = |a: &Member| fit.iter().filter(|b| a.is_linked_to(b) == Some(true)).count();
+    let has_hub = fit.iter().any(|member| links_of(member) + 1 >= majority);
+    (!has_hub).then(|| "the replicas that would be left cannot reach each other".into())
+}
+
+impl fmt::Display for StopVerdict {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(f, "{} to stop {}.", if self.safe { "Safe" } else { "NOT safe" }, self.nodes)?;
+        self.reasons.iter().try_for_each(|reason| writeln!(f, "  {reason}"))
+    }
+}
