@@ -6,6 +6,7 @@ use std::time::Duration;
 use wire::Request;
 
 use crate::floor::{Clock, Pools};
+use crate::latency::Latencies;
 use crate::local::info::NodeInfo;
 use crate::local::slowlog::SlowLog;
 use crate::shard::Shard;
@@ -31,6 +32,7 @@ pub struct Context {
     pub pools: Pools,
     pub clock: Clock,
     pub stats: Stats,
+    pub latencies: Latencies,
     pub node_info: NodeInfo,
     pub slow_log: SlowLog,
     pub is_leaving: bool,
@@ -55,6 +57,7 @@ impl Context {
             pools: Pools::default(),
             clock: Clock::default(),
             stats: Stats::default(),
+            latencies: Latencies::default(),
             node_info: NodeInfo::new(),
             slow_log: SlowLog::default(),
             is_leaving: false,

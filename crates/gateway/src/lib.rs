@@ -14,6 +14,7 @@
 mod client;
 mod context;
 mod floor;
+mod latency;
 mod local;
 mod plan;
 mod round;
@@ -27,6 +28,7 @@ use wire::{Request, Response};
 
 use client::Client;
 use context::Context;
+pub use latency::{Histogram, Latencies};
 pub use local::catalog::{Description, catalog};
 pub use local::info::NodeInfo;
 pub use local::login::{Attempt, Verdict};
@@ -121,6 +123,13 @@ pub struct Stats {
     pub queued_bytes: usize,
     pub held_bytes: usize,
     pub output_bytes: usize,
+}
+
+/// In how many shards the gateway is connected to a replica that it can use.
+#[derive(Clone, Copy, Debug)]
+pub struct Reach {
+    pub readable: usize,
+    pub writable: usize,
 }
 
 pub struct Gateway {
@@ -301,6 +310,18 @@ impl Gateway {
     /// Replaces the fields that `INFO` shows beside the gateway's own.
     pub fn set_node_info(&mut self, info: NodeInfo) {
         self.context.node_info = info;
+    }
+
+    pub fn latencies(&self) -> &Latencies {
+        &self.context.latencies
+    }
+
+    pub fn reach(&self) -> Reach {
+        let shards = || self.context.shards.iter();
+        Reach {
+            readable: shards().filter(|shard| shard.can_read()).count(),
+            writable: shards().filter(|shard| shard.can_write()).count(),
+        }
     }
 
     fn with_client(

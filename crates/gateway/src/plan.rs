@@ -39,6 +39,8 @@ pub struct Traits {
     /// That it may change. Empty for a read.
     pub slots: Slots,
     pub grows: bool,
+    /// It takes items off a list.
+    pub pops: bool,
     /// For a blocking pop, its timeout.
     pub blocks: Option<Option<Duration>>,
 }
@@ -158,7 +160,7 @@ impl Planner {
         let grows = commands.iter().any(|(checked, _)| checked.grows());
         let commands = commands.into_iter().map(|(_, args)| args).collect();
         let op = Op::Transaction { watches, commands };
-        Ok(self.single(shard, op, Traits { slots, grows, blocks: None }))
+        Ok(self.single(shard, op, Traits { slots, grows, ..Traits::default() }))
     }
 
     /// `WATCH`: one step for each key, in order.
@@ -175,13 +177,15 @@ impl Planner {
         let blocks = checked.command.filter(|command| command.blocking);
         let blocks = blocks.map(|command| command.timeout(args)).transpose()?;
         let (grows, can_split) = (checked.grows(), matches!(checked.scope(), Scope::EachKey(_)));
+        let pops = checked.command.is_some_and(is_pop);
         let Checked { mut slots, is_write, .. } = checked;
         let shard = if can_split { self.shard(slots[0]) } else { self.confine(&mut slots)? };
         if blocks.is_some() && slots.len() > 1 {
             // While it waits, a push to one of its slots can change another.
             slots.push(WHOLE_SHARD);
         }
-        Ok((shard, Traits { slots: if is_write { slots } else { Slots::new() }, grows, blocks }))
+        let slots = if is_write { slots } else { Slots::new() };
+        Ok((shard, Traits { slots, grows, pops, blocks }))
     }
 
     /// The one shard in which these slots can change atomically. Leaves at least one, each once.
@@ -215,6 +219,10 @@ impl Planner {
     fn is_in_one_shard(&self, slots: &[u32]) -> bool {
         slots.windows(2).all(|pair| self.shard(pair[0]) == self.shard(pair[1]))
     }
+}
+
+fn is_pop(command: &Command) -> bool {
+    command.blocking || matches!(command.name, "lpop" | "rpop" | "lmpop" | "lmove" | "rpoplpush")
 }
 
 fn digest(args: &[Bytes]) -> Bytes {

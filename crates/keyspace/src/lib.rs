@@ -34,3 +34,6 @@ pub use command::{Access, Command, Group, KeySpec, Merge, Scope, commands, looku
 pub use commands::{cursor_slot, glob_matches};
 pub use keyspace::Keyspace;
 pub use slot::Slot;
+
+/// All the causal metadata that a key has: the order time of its last change.
+pub const STAMP_BYTES: usize = size_of::<u64>();

@@ -171,7 +171,7 @@ impl Examiner<'_> {
         let running = shard.members.iter().filter(|it| it.state <= State::CutOff);
         let too_few = running.filter(|it| it.state != State::Starting).count() < majority;
         let is_cause = |member: &Member| {
-            !member.state.is_sound() && !(too_few && member.state == State::CutOff)
+            if member.state == State::CutOff { !too_few } else { !member.state.is_sound() }
         };
         let causes = shard.explain(self.config, is_cause);
         let detail = format!("{causes}, and it takes {majority} of {count}");

@@ -14,19 +14,23 @@ macro_rules! fields {
     };
 }
 
-pub fn sections(report: &Report) -> Sections {
+pub fn sections(report: &Report, client_port: &str) -> Sections {
     let sum = |value: fn(&Replica) -> u64| report.replicas.iter().map(value).sum::<u64>();
     let process = report.process;
     let (keys, max_bytes) = (sum(|it| it.data.keys), sum(|it| it.data.max_bytes));
     let waste = process.resident_bytes as f64 / process.allocated_bytes.max(1) as f64;
-    let server = fields! { "region": report.region, "process_id": std::process::id() };
+    let server = fields! {
+        "region": report.region,
+        "process_id": std::process::id(),
+        "tcp_port": client_port,
+        "uptime_in_seconds": report.uptime_s as u64,
+    };
     let memory = fields! {
         "used_memory": process.allocated_bytes,
         "used_memory_human": words::bytes(process.allocated_bytes).replace(' ', ""),
         "used_memory_rss": process.resident_bytes,
         "used_memory_dataset": sum(|it| it.data.used_bytes),
         "maxmemory": max_bytes,
-        "maxmemory_policy": "noeviction",
         "mem_fragmentation_ratio": format!("{waste:.2}"),
         "mem_allocator": "jemalloc",
         "causal_metadata_bytes_per_key": report.replicas.first().map_or(0, |it| it.data.stamp_bytes),
@@ -39,7 +43,6 @@ pub fn sections(report: &Report) -> Sections {
         "once_ids": sum(|it| it.data.once_ids),
     };
     let persistence = fields! {
-        "loading": 0,
         "log_bytes": sum(|it| it.disk.log_bytes),
         "log_syncs": sum(|it| it.disk.syncs),
         "checkpoints": sum(|it| it.disk.checkpoints),
@@ -48,8 +51,6 @@ pub fn sections(report: &Report) -> Sections {
         "disk_repairs": sum(|it| it.disk.repairs),
     };
     let mut replication = fields! {
-        "role": "master",
-        "connected_slaves": 0,
         "writable_shards": report.gateway.writable_shards,
         "unclaimed": sum(|it| it.data.unclaimed),
         "seals": sum(|it| it.ordering.seals),
@@ -62,8 +63,7 @@ pub fn sections(report: &Report) -> Sections {
         "used_cpu_sys": format!("{:.6}", process.system_cpu_s),
         "used_cpu_user": format!("{:.6}", process.user_cpu_s),
     };
-    let mut keyspace =
-        fields! { "db0": format!("keys={keys},expires={}", sum(|it| it.data.expiring_keys)) };
+    let mut keyspace = fields! { "db0": format!("keys={keys},expires={},avg_ttl=0", sum(|it| it.data.expiring_keys)) };
     keyspace.retain(|_| keys > 0);
     vec![
         ("Server", server),

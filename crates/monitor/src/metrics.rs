@@ -125,7 +125,8 @@ impl Collector for Report {
         let help = "From a command's arrival to its reply, for those that did not fail";
         let mut family = encoder.encode_descriptor("latency_seconds", help, None, Histogram)?;
         let total = &self.total;
-        for (kind, all) in [("pop", &total.pops), ("write", &total.writes), ("read", &total.reads)] {
+        for (kind, all) in [("pop", &total.pops), ("write", &total.writes), ("read", &total.reads)]
+        {
             encode_histogram(family.encode_family(&[("kind", kind)])?, all)?;
         }
 
@@ -133,7 +134,10 @@ impl Collector for Report {
         let replicas = self.replicas.iter().map(|replica| (vec![shard(replica)], replica));
         encode_table(&mut encoder, OF_REPLICA, &Vec::from_iter(replicas))?;
         let peers = self.replicas.iter().flat_map(|replica| {
-            replica.peers.iter().map(move |it| (vec![shard(replica), ("peer", it.node.clone())], it))
+            replica
+                .peers
+                .iter()
+                .map(move |it| (vec![shard(replica), ("peer", it.node.clone())], it))
         });
         encode_table(&mut encoder, OF_PEER, &Vec::from_iter(peers))
     }

@@ -93,8 +93,17 @@ impl Screen<'_> {
         let row = |name: &str, cells: [&str; 9]| {
             format!("{name:margin$}{}", cells.map(|cell| format!("{cell:>9}")).join(" "))
         };
-        let heads =
-            ["lanes", "clients", "ops/s", "errors/s", "pops/s", "pop p50", "pop p99", "write p99", "read p99"];
+        let heads = [
+            "lanes",
+            "clients",
+            "ops/s",
+            "errors/s",
+            "pops/s",
+            "pop p50",
+            "pop p99",
+            "write p99",
+            "read p99",
+        ];
         writeln!(self.text, "\n{}", self.paint(DIM, row("region", heads)))?;
         for region in &self.overview.regions {
             let time = |ms: Option<f64>| ms.map_or("-".into(), span);
@@ -138,7 +147,12 @@ impl Screen<'_> {
         }
         for region in regions.iter().filter(|region| region.held_bytes > 0) {
             let head = self.paint(DIM, format!("{:margin$}", "held"));
-            writeln!(self.text, "{head}{} under WB.HOLD in {}", bytes(region.held_bytes), region.name)?;
+            writeln!(
+                self.text,
+                "{head}{} under WB.HOLD in {}",
+                bytes(region.held_bytes),
+                region.name
+            )?;
         }
         Ok(())
     }
@@ -147,7 +161,8 @@ impl Screen<'_> {
     fn lanes(&mut self) -> fmt::Result {
         let margin = self.margin;
         for shards in self.overview.shards.chunks(SHARDS_IN_A_ROW) {
-            let ruler: String = shards.chunks(10).map(|ten| format!("{:<11}", ten[0].shard)).collect();
+            let ruler: String =
+                shards.chunks(10).map(|ten| format!("{:<11}", ten[0].shard)).collect();
             let ruler = self.paint(DIM, format!("{:margin$}{}", "shard", ruler.trim_end()));
             writeln!(self.text, "\n{ruler}")?;
             for region in &self.overview.regions {

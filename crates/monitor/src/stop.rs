@@ -33,7 +33,8 @@ impl StopVerdict {
         let mut shards_by_reason: BTreeMap<String, Vec<usize>> = BTreeMap::new();
         for index in 0..config.shard_count() {
             if config.hosts(index).iter().any(|host| stopping.contains(host))
-                && let Some(reason) = objection(config, &Shard::new(config, index, answers), stopping)
+                && let Some(reason) =
+                    objection(config, &Shard::new(config, index, answers), stopping)
             {
                 shards_by_reason.entry(reason).or_default().push(index);
             }

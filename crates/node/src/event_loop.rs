@@ -26,6 +26,7 @@ use wire::Response;
 use crate::clients::Clients;
 use crate::clock::Clock;
 use crate::hosted::Hosted;
+use crate::http::{Parts, Probe};
 use crate::links::mesh::Mesh;
 use crate::links::{self, End, LinkId, Links};
 use crate::net::hello::{Identity, Kind, Route};
@@ -81,6 +82,7 @@ pub struct EventLoop {
     /// The gateway's links to other nodes' replicas, up or being dialled.
     pub replica_links: FxHashMap<ReplicaId, LinkId>,
     pub phase: Phase,
+    pub probe: Probe,
 }
 
 impl EventLoop {
@@ -96,12 +98,16 @@ impl EventLoop {
                 polled = self.wait(&mut events, Duration::ZERO)?;
                 now = self.read(polled, &mut buffer);
             }
-            if polled >= next_tick {
+            let is_tick = polled >= next_tick;
+            if is_tick {
                 next_tick = polled + TICK;
                 self.tick(now.mono);
             }
             let is_settled = self.advance(now)?;
             self.write(now.mono);
+            if is_tick {
+                self.report(now);
+            }
             self.clients.look(polled, &mut self.gateway);
             if self.follow_leave()?.is_break() {
                 return Ok(());
@@ -197,6 +203,12 @@ impl EventLoop {
         self.mesh.tick(now, &mut self.links);
         self.client_listener.retry();
         self.peer_listener.retry();
+    }
+
+    fn report(&mut self, now: Now) {
+        let Self { identity, gateway, hosted, mesh, .. } = self;
+        let is_leaving = self.phase != Phase::Serving;
+        self.probe.tick(now, Parts { config: &identity.config, gateway, hosted, mesh, is_leaving });
     }
 
     /// Returns whether the gateway and the replicas have nothing more to say to each other.

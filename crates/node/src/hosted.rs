@@ -4,16 +4,17 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use cluster::Config;
 use order::Now;
 use replica::Replica;
 use rustc_hash::FxHashMap;
-use tracing::info;
 use wire::{Request, Response};
 
 use crate::links::mesh::Mesh;
 use crate::links::{End, LinkId, Links};
 use crate::net::hello::{Kind, Route};
 use crate::storage::Storage;
+use crate::story::Story;
 
 pub struct Hosted {
     pub shard: usize,
@@ -27,18 +28,20 @@ pub struct Hosted {
     /// The sockets behind those. This node's own gateway has none.
     sockets: FxHashMap<replica::LinkId, LinkId>,
     last_link: replica::LinkId,
+    story: Story,
 }
 
 impl Hosted {
     pub fn new(
+        config: &Config,
         shard: usize,
-        hosts: &[usize],
         lane: usize,
         replica: Replica,
         storage: Storage,
     ) -> Self {
         let (gateways, sockets, last_link) = Default::default();
-        Hosted { shard, lane, replica, storage, hosts: hosts.into(), gateways, sockets, last_link }
+        let (hosts, story) = (config.hosts(shard).into(), Story::new(config, shard, lane));
+        Hosted { shard, lane, replica, storage, hosts, gateways, sockets, last_link, story }
     }
 
     /// The gateway of `node` has a new link. Returns the socket of its older one, if any: a gateway
@@ -103,8 +106,6 @@ impl Hosted {
                 links.send(now.mono, link, |out| out.extend_from_slice(&message.bytes));
             }
         }
-        while let Some(event) = order.poll_event() {
-            info!(shard = self.shard, "{event}");
-        }
+        self.story.follow(now.mono, order);
     }
 }

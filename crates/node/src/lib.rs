@@ -13,6 +13,8 @@
 //! hosted       one replica, with its storage and the gateways that use it
 //! storage      a replica's log and checkpoints
 //! transfer     checkpoints between replicas
+//! story        a replica's seals and rejoins, as log lines
+//! http         reports, metrics, health and the live page
 //! net          sockets, TLS, frames and the hello
 //! ```
 
@@ -22,6 +24,7 @@ mod clients;
 mod clock;
 mod event_loop;
 mod hosted;
+pub mod http;
 pub mod init;
 mod links;
 pub mod net;
@@ -30,6 +33,7 @@ mod settings;
 mod source;
 mod start;
 pub mod storage;
+mod story;
 mod transfer;
 
 pub use event_loop::Retired;

@@ -20,6 +20,7 @@ use crate::clients::Clients;
 use crate::clock::Clock;
 use crate::event_loop::{Command, EventLoop, Phase};
 use crate::hosted::Hosted;
+use crate::http;
 use crate::links::mesh::Mesh;
 use crate::links::{Links, STRANGERS_MAX};
 use crate::net::hello::Identity;
@@ -49,6 +50,8 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     let wake: Wake = Arc::new(move || waker.wake().expect("the poll outlives every thread"));
     let passwords = Passwords::new(&config.users, wake.clone())?;
     let shared_identity = Arc::new(RwLock::new(identity.clone()));
+    // Before recovery, so that a node that reads gigabytes is not taken for dead.
+    let probe = http::start(shared_identity.clone(), clock)?;
     let hooks = storage_hooks(clock, wake.clone(), shared_identity.clone());
     let hosted = node.shards.iter().map(|&shard| recover(&identity, &folder, shard, hooks.clone()));
     let hosted = hosted.collect::<Result<_>>()?;
@@ -74,6 +77,7 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
         shared_identity,
         passwords,
         hosted,
+        probe,
     };
     let (cluster, shards, tls) = (&config.cluster, &node.shards, identity.tls.is_some());
     info!(name, cluster, ?shards, %client_address, %peer_address, tls, "listening");
@@ -118,7 +122,8 @@ fn fit_clients_to_files(config: &Config, me: usize) -> Result<usize> {
 
     let outgoing: usize = (0..config.shard_count()).map(|shard| config.hosts(shard).len()).sum();
     let for_each_replica = config.nodes.len() + 64;
-    let reserve = 64 + STRANGERS_MAX + outgoing + config.nodes[me].shards.len() * for_each_replica;
+    let for_the_node = 64 + STRANGERS_MAX + outgoing + http::files_needed(config);
+    let reserve = for_the_node + config.nodes[me].shards.len() * for_each_replica;
     ensure!(files > reserve, "this process may open {files} files, and needs over {reserve}");
     let limit = config.limits.max_clients.min(files - reserve);
     if limit < config.limits.max_clients {
@@ -144,7 +149,7 @@ fn recover(identity: &Identity, folder: &DataFolder, shard: usize, hooks: Hooks)
     let (storage, order, saved) =
         Storage::open(folder, shard, settings::order(config, shard, lane), hooks)?;
     let replica = Replica::new(settings::replica(config, shard, lane), order, saved);
-    Ok(Hosted::new(shard, config.hosts(shard), lane, replica, storage))
+    Ok(Hosted::new(config, shard, lane, replica, storage))
 }
 
 /// SIGTERM and SIGINT leave, and a second one exits at once. SIGHUP reloads the cluster file.

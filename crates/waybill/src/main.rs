@@ -7,6 +7,7 @@ mod demo;
 mod init;
 mod local;
 mod node;
+mod status;
 
 use std::process::ExitCode;
 
@@ -28,6 +29,8 @@ enum Command {
     Demo(demo::Command),
     /// Run one node of a cluster
     Node(node::Args),
+    /// Say what is wrong with a cluster, or whether a node can be stopped
+    Status(status::Args),
     /// Write a cluster file, certificates and first passwords for a list of regions and hosts
     Init(init::Init),
     #[command(flatten)]
@@ -55,6 +58,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Demo(command) => return command.run(),
         Command::Bench(command) => return command.run(),
         Command::Node(node) => return Ok(node.run()),
+        Command::Status(status) => return Ok(status.run()),
         Command::Init(init) => init.run()?,
         Command::Data(command) => command.run()?,
         Command::Certify(certify) => certify.run()?,

@@ -5,6 +5,7 @@ use resp::Reply;
 use super::Client;
 use super::entry::{CLAIM, Failure, Path, State};
 use crate::context::Context;
+use crate::latency::Kind;
 use crate::shard::{Completed, Completion, Owner};
 
 impl Client {
@@ -34,7 +35,7 @@ impl Client {
             }
             Completed::Void => part.reply = None,
             Completed::Parked(_) => {
-                entry.state = State::Parked;
+                (entry.state, entry.kind) = (State::Parked, Kind::ParkedPop);
                 return;
             }
             Completed::Unanswerable => return self.fail(number, Failure::Unreadable, context),

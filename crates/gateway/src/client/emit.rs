@@ -78,6 +78,9 @@ impl Client {
         if let Some(time) = entry.parts.iter().map(|part| part.stamp).max() {
             self.raise_floor(time, context);
         }
+        if entry.failure.is_none() {
+            context.latencies.record(entry.kind, context.now.saturating_sub(entry.began));
+        }
         self.record_watches(&mut entry);
         self.record_if_slow(&mut entry, context);
         match (take_verdict(&mut entry), &entry.parts[..]) {

@@ -8,6 +8,7 @@ use resp::{Protocol, Reply};
 use smallvec::SmallVec;
 use wire::{OpId, ReceiptId, Time};
 
+use crate::latency::Kind;
 use crate::local::Kept;
 use crate::plan::{Plan, Slots, Step};
 
@@ -126,6 +127,8 @@ pub struct Entry {
     /// That it may change. Empty for a read.
     pub slots: Slots,
     pub grows: bool,
+    /// Where its latency is counted.
+    pub kind: Kind,
     pub protocol: Protocol,
     /// Its timeouts run from here.
     pub began: Duration,
@@ -152,6 +155,11 @@ impl Entry {
         entry.bytes += (steps.len() - 1) * size_of::<Part>();
         entry.parts = steps.into_iter().map(Part::from).collect();
         (entry.merge, entry.slots, entry.grows) = (merge, traits.slots, traits.grows);
+        entry.kind = match (traits.pops, entry.is_write()) {
+            (true, _) => Kind::Pop,
+            (_, true) => Kind::Write,
+            _ => Kind::Read,
+        };
         if claim.is_some() {
             entry.extras_mut().claim = claim;
         }
@@ -171,6 +179,7 @@ impl Entry {
             pending: 0,
             slots: Slots::new(),
             grows: false,
+            kind: Kind::Local,
             protocol,
             began: now,
             failure: None,

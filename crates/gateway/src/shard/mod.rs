@@ -353,6 +353,14 @@ impl Shard {
         !self.blocked.is_empty() || !self.reads.is_empty() || !self.is_settled()
     }
 
+    pub fn can_read(&self) -> bool {
+        self.links.iter().any(Link::takes_reads)
+    }
+
+    pub fn can_write(&self) -> bool {
+        self.links.iter().any(Link::takes_writes)
+    }
+
     pub fn is_settled(&self) -> bool {
         self.session.is_settled()
     }

@@ -21,7 +21,7 @@ enum Form {
     Boxed(Arc<Object>),
 }
 
-const FLAGS_AT: usize = 8;
+const FLAGS_AT: usize = crate::STAMP_BYTES;
 const HAS_EXPIRY: u8 = 1;
 const IS_HASH: u8 = 2;
 

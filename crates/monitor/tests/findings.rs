@@ -1,0 +1,265 @@
+//! Made-up reports from 240 nodes, for troubles that are hard to stage with real processes.
+
+use cluster::Config;
+use waybill_monitor::report::{Activity, Data, Lane, Peer, Phase, Replica, Transfer};
+use waybill_monitor::{Answer, Kind, Overview, Reached, Report, Severity, StopVerdict};
+
+const REGIONS: [&str; 4] = ["us-east", "us-west", "eu", "ap"];
+const SHARDS: usize = 60;
+const ROUND_TRIPS: [[f64; 4]; 4] =
+    [[0., 60., 80., 150.], [60., 0., 140., 100.], [80., 140., 0., 150.], [150., 100., 150., 0.]];
+
+/// As seen by an observer in us-east. A node is a region's index and a shard.
+struct Fleet {
+    config: Config,
+    answers: Vec<Answer>,
+}
+
+fn index(region: usize, shard: usize) -> usize {
+    region * SHARDS + shard
+}
+
+fn healthy(region: usize, shard: usize) -> Answer {
+    let peer = |lane: usize| Peer {
+        lane,
+        is_linked: true,
+        silence_ms: Some(5.0),
+        round_trip_ms: Some(ROUND_TRIPS[region][lane]),
+        clock_offset_ms: Some(0.0),
+        ..Peer::default()
+    };
+    let replica = Replica {
+        shard,
+        lane: region,
+        hears_majority: true,
+        lag_ms: Some(100.0),
+        lanes: vec![Lane { term: 1, is_open: true }; 4],
+        peers: (0..4).filter(|&lane| lane != region).map(peer).collect(),
+        data: Data { keys: 10, used_bytes: 500, max_bytes: 1000, ..Data::default() },
+        ..Replica::default()
+    };
+    let trip = ROUND_TRIPS[0][region] + 1.0;
+    let (asked_ms, answered_ms) = (trip / 2.0, trip / 2.0);
+    let report = Report { asked_ms, answered_ms, replicas: vec![replica], ..Report::default() };
+    Ok(Reached { report, sent_ms: 0.0, received_ms: trip })
+}
+
+impl Fleet {
+    fn new() -> Fleet {
+        let (mut file, mut answers) = ("cluster = 'fleet'\n".to_owned(), Vec::new());
+        for (region, name) in REGIONS.iter().enumerate() {
+            for shard in 0..SHARDS {
+                let node = format!("{name}-{shard}");
+                file += &format!("[[node]]\nname = '{node}'\nregion = '{name}'\ndata = 'd'\n");
+                file += &format!("client = '{node}:1'\npeer = '{node}:2'\nshards = [{shard}]\n");
+                answers.push(healthy(region, shard));
+            }
+        }
+        Fleet { config: Config::parse(&file).unwrap(), answers }
+    }
+
+    fn report(&mut self, region: usize, shard: usize) -> &mut Report {
+        &mut self.answers[index(region, shard)].as_mut().unwrap().report
+    }
+
+    fn replica(&mut self, region: usize, shard: usize) -> &mut Replica {
+        &mut self.report(region, shard).replicas[0]
+    }
+
+    fn peer(&mut self, region: usize, shard: usize, lane: usize) -> &mut Peer {
+        self.replica(region, shard).peers.iter_mut().find(|peer| peer.lane == lane).unwrap()
+    }
+
+    fn kill(&mut self, region: usize, shard: usize) {
+        self.answers[index(region, shard)] = Err("connection refused".into());
+        let alive: Vec<_> = (0..4).filter(|&it| self.answers[index(it, shard)].is_ok()).collect();
+        for &other in &alive {
+            let peer = self.peer(other, shard, region);
+            (peer.is_linked, peer.silence_ms) = (false, Some(9000.0));
+            self.replica(other, shard).hears_majority = alive.len() >= 3;
+        }
+    }
+
+    /// Moves the clocks of these regions' nodes in one shard.
+    fn skew(&mut self, regions: &[usize], shard: usize, ms: f64) {
+        for &region in regions {
+            let report = self.report(region, shard);
+            (report.asked_ms, report.answered_ms) = (report.asked_ms + ms, report.answered_ms + ms);
+            for other in (0..4).filter(|other| !regions.contains(other)) {
+                self.peer(other, shard, region).clock_offset_ms = Some(ms);
+                self.peer(region, shard, other).clock_offset_ms = Some(-ms);
+            }
+        }
+    }
+
+    fn overview(&self) -> Overview {
+        Overview::new(&self.config, &self.answers)
+    }
+
+    #[track_caller]
+    fn expect(&self, expected: &[(Kind, &str)]) {
+        let findings = self.overview().findings;
+        let found: Vec<_> = findings.iter().map(|it| (it.kind, it.details.join(" | "))).collect();
+        assert_eq!(Vec::from_iter(found.iter().map(|(kind, text)| (*kind, &text[..]))), expected);
+    }
+
+    fn objections(&self, stopping: &[usize]) -> Vec<String> {
+        StopVerdict::new(&self.config, &self.answers, stopping).reasons
+    }
+}
+
+#[test]
+fn a_healthy_fleet_has_no_findings_and_counts_each_key_once() {
+    let overview = Fleet::new().overview();
+    assert_eq!((overview.health, overview.findings.len()), (Severity::Healthy, 0));
+    assert_eq!((overview.keys, overview.clocks.tolerated_ms), (600, Some(80.0)));
+}
+
+#[test]
+fn a_lost_region_is_two_lines_and_a_second_loss_comes_first() {
+    let mut fleet = Fleet::new();
+    (0..SHARDS).for_each(|shard| fleet.kill(3, shard));
+    fleet.expect(&[
+        (Kind::Unreachable, "all of ap: connection refused"),
+        (Kind::OneFailureFromStopping, "shards 0-59: ap is down, and it takes 3 of 4"),
+    ]);
+    fleet.kill(2, 7);
+    fleet.expect(&[
+        (Kind::NoMajority, "shard 7: eu and ap are down, and it takes 3 of 4"),
+        (Kind::Unreachable, "eu-7, all of ap: connection refused"),
+        (Kind::CutOff, "us-east-7: hears only us-west | us-west-7: hears only us-east"),
+        (Kind::OneFailureFromStopping, "shards 0-6, 8-59: ap is down, and it takes 3 of 4"),
+    ]);
+    assert_eq!(fleet.overview().health, Severity::Critical);
+}
+
+#[test]
+fn a_closed_http_port_is_not_a_dead_node_but_is_no_ground_to_stop_another() {
+    let mut fleet = Fleet::new();
+    fleet.answers[index(2, 5)] = Err("silent".into());
+    fleet.expect(&[(Kind::NoReport, "eu-5: silent")]);
+    assert_eq!(fleet.objections(&[index(0, 5)]).len(), 1);
+}
+
+#[test]
+fn a_stalled_loop_is_a_node_down_although_its_port_answers() {
+    let mut fleet = Fleet::new();
+    fleet.kill(1, 0);
+    fleet.answers[index(1, 0)] = healthy(1, 0);
+    let report = fleet.report(1, 0);
+    (report.activity, report.replicas) = (Activity::Stalled, Vec::new());
+    assert_eq!(fleet.overview().findings[0].details, ["us-west-0: the process is stalled"]);
+}
+
+#[test]
+fn skew_is_found_in_a_far_region_and_between_whole_shards() {
+    // 30 ms hides inside the observer's 150 ms round trip to ap.
+    let mut fleet = Fleet::new();
+    fleet.skew(&[3], 9, -30.0);
+    fleet.expect(&[(Kind::ClocksDrifting, "ap-9: 30 ms behind most nodes")]);
+
+    // No beat can show this: the shard's four clocks agree with each other.
+    let mut fleet = Fleet::new();
+    fleet.skew(&[0, 1, 2, 3], 4, 90.5);
+    let who = "us-east-4, us-west-4, eu-4, ap-4: 90 ms ahead of most nodes";
+    fleet.expect(&[(Kind::ClocksApart, who)]);
+}
+
+#[test]
+fn delay_is_not_taken_for_skew() {
+    let mut fleet = Fleet::new();
+    fleet.peer(0, 3, 2).clock_offset_ms = Some(-400.0);
+    fleet.peer(1, 3, 3).clock_offset_ms = Some(300.0);
+    fleet.peer(3, 3, 1).clock_offset_ms = Some(300.0);
+    fleet.answers[index(0, 8)].as_mut().unwrap().received_ms = 900.0;
+    fleet.expect(&[]);
+}
+
+#[test]
+fn healing_is_measured_by_slots_or_by_lag() {
+    let mut fleet = Fleet::new();
+    let replica = fleet.replica(3, 0);
+    (replica.lag_ms, replica.peak_lag_ms) = (Some(15_000.0), 60_000.0);
+    let replica = fleet.replica(3, 1);
+    (replica.phase, replica.lag_ms) = (Phase::CatchingUp, None);
+    let from = "eu-1".into();
+    replica.disk.transfer = Some(Transfer { from, slots_done: 10, slots_total: 100, bytes: 0 });
+    let shards = fleet.overview().shards;
+    assert_eq!([0, 1, 2].map(|it| shards[it].lanes[3].healed), [Some(0.75), Some(0.1), None]);
+    assert_eq!([0, 1, 2].map(|it| shards[it].spare), [Some(0), Some(0), Some(1)]);
+}
+
+#[test]
+fn a_shard_that_talks_but_commits_nothing_has_stopped() {
+    let mut fleet = Fleet::new();
+    (0..4).for_each(|region| fleet.replica(region, 2).lag_ms = Some(20_000.0));
+    assert_eq!(fleet.overview().findings[0].kind, Kind::Stalled);
+    assert_eq!(fleet.overview().shards[2].spare, None);
+}
+
+#[test]
+fn stopping_needs_a_majority_that_is_fit_and_connected() {
+    let mut fleet = Fleet::new();
+    assert_eq!(fleet.objections(&Vec::from_iter(0..SHARDS)), [""; 0]);
+    assert_eq!(
+        fleet.objections(&[index(0, 1), index(1, 1), index(1, 2)]),
+        ["shard 1: 2 replicas would be left, and it takes 3"]
+    );
+    fleet.replica(2, 1).lanes[2].is_open = false;
+    assert_eq!(
+        fleet.objections(&[index(0, 1)]),
+        ["shard 1: 2 replicas would be left, and it takes 3 (eu is closed)"]
+    );
+    // ap hears the others only through us-east.
+    fleet.peer(3, 6, 1).is_linked = false;
+    assert_eq!(fleet.objections(&[index(0, 6)]), [""; 0]);
+    fleet.peer(3, 6, 2).is_linked = false;
+    assert_eq!(fleet.objections(&[index(0, 6)]).len(), 1);
+}
+
+#[test]
+fn a_very_bad_day_still_fits_a_screen() {
+    let mut fleet = Fleet::new();
+    for shard in 0..SHARDS {
+        fleet.replica(2, shard).lag_ms = Some(3000.0 + 500.0 * shard as f64);
+        fleet.replica(0, shard).data.unclaimed = shard as u64;
+        fleet.replica(0, shard).data.used_bytes = 950 + shard as u64;
+    }
+    fleet.replica(1, 3).disk.digest_mismatches = 1;
+    fleet.replica(1, 4).disk.is_full = true;
+    (0..SHARDS).step_by(2).for_each(|shard| fleet.kill(3, shard));
+    (0..SHARDS).step_by(10).for_each(|shard| fleet.kill(1, shard));
+    let overview = fleet.overview();
+    use Kind::*;
+    assert_eq!(
+        Vec::from_iter(overview.findings.iter().map(|finding| finding.kind)),
+        [
+            DigestMismatch,
+            NoMajority,
+            MemoryFull,
+            DiskFull,
+            Unreachable,
+            CutOff,
+            Behind,
+            OneFailureFromStopping,
+            MemoryNearlyFull,
+            Unclaimed
+        ]
+    );
+    let screen = overview.screen(false);
+    assert!(screen.lines().count() <= 50, "{screen}");
+    assert!(screen.lines().all(|line| line.len() <= 110), "{screen}");
+}
+
+#[test]
+fn one_dead_shard_does_not_take_a_node_out_of_its_balancer() {
+    let mut report = Report::default();
+    (report.gateway.shards, report.gateway.readable_shards) = (60, 60);
+    report.gateway.writable_shards = 59;
+    assert_eq!(report.readiness(true), Ok(()));
+    report.gateway.writable_shards = 0;
+    assert_eq!(report.readiness(true), Err("can write 0 of 60 shards".into()));
+    assert_eq!(report.readiness(false), Ok(()));
+    report.activity = Activity::Leaving;
+    assert!(report.readiness(false).is_err());
+}

@@ -1,0 +1,64 @@
+//! The HTTP port: reports, metrics, health and the live page. It changes nothing.
+//!
+//! All of it runs on a thread of its own, which shares no state machine with the event loop. To
+//! learn anything it raises a flag, and the loop copies out its counters at its next tick. So a
+//! flood of requests costs the loop one copy a tick, and a loop that is stuck shows as such.
+//!
+//! ```text
+//! probe        the loop's side: copies the counters
+//! reporter     completes that copy with rates and the allocator's figures
+//! server       the endpoints
+//! survey       asks other nodes for their reports
+//! page/        the live page
+//! ```
+
+mod probe;
+mod reporter;
+mod server;
+mod survey;
+
+use std::sync::{Arc, RwLock};
+use std::thread;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result};
+use cluster::Config;
+use tokio::runtime::{Builder, Runtime};
+use tracing::info;
+
+use crate::clock::Clock;
+use crate::net::hello::Identity;
+pub(crate) use probe::{Parts, Probe};
+use reporter::Reporter;
+use server::Server;
+pub use survey::{SURVEY_TIMEOUT, survey};
+
+/// The most files that this module holds open.
+pub(crate) fn files_needed(config: &Config) -> usize {
+    server::CONNECTIONS_MAX + 2 * config.nodes.len() + 8
+}
+
+/// Starts the thread. It runs even without an HTTP address, since `INFO` needs its reports.
+pub(crate) fn start(identity: Arc<RwLock<Arc<Identity>>>, clock: Clock) -> Result<Probe> {
+    let at_start = identity.read().expect("no holder panics").clone();
+    let runtime = runtime()?;
+    let (reporter, probe) = Reporter::new(&at_start, clock);
+    let reporter = Arc::new(reporter);
+    if let Some(address) = &at_start.config.nodes[at_start.me].http {
+        let listener = runtime.block_on(tokio::net::TcpListener::bind(address.resolve()?));
+        let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
+        runtime.spawn(Server::new(identity, reporter.clone()).run(listener));
+        info!("metrics, health and the live page are at http://{address}");
+    }
+    thread::Builder::new().name("http".into()).spawn(move || runtime.block_on(reporter.run()))?;
+    Ok(probe)
+}
+
+fn runtime() -> std::io::Result<Runtime> {
+    // The blocking threads only look names up.
+    Builder::new_current_thread().enable_all().max_blocking_threads(16).build()
+}
+
+fn wall_ms() -> f64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64() * 1000.0
+}

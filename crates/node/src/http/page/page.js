@@ -1,0 +1,244 @@
+// Draws GET /cluster once a second. The node judges; this only draws, and remembers three minutes.
+
+const INTERVAL_MS = 1000;
+const HISTORY_MS = 180_000;
+const SHARDS_IN_A_ROW = 64;
+const HEALING_ROWS = 4;
+const STATES = {
+  'open': ['', 'open'],
+  'closed': ['–', 'closed'],
+  'healing': ['↑', 'healing'],
+  'starting': ['S', 'starting'],
+  'leaving': ['L', 'leaving'],
+  'unseen': ['?', 'no report'],
+  'cut-off': ['!', 'cut off'],
+  'down': ['×', 'down'],
+};
+
+const history = [];
+
+// Text from the cluster only ever becomes text nodes and attribute values.
+function build(element, { style = {}, ...attributes }, children) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  for (const [name, value] of Object.entries(style)) element.style.setProperty(name, value);
+  element.append(...children.flat(2));
+  return element;
+}
+const html = (tag, attributes, ...children) => build(document.createElement(tag), attributes, children);
+const svg = (tag, attributes, ...children) =>
+  build(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);
+const byId = id => document.getElementById(id);
+const fill = (id, ...children) => byId(id).replaceChildren(...children.flat(2));
+
+const sum = (items, value) => items.reduce((total, item) => total + value(item), 0);
+const compact = new Intl.NumberFormat('en', { notation: 'compact', maximumSignificantDigits: 3 });
+const count = number => compact.format(Math.round(number));
+const percent = share => `${Math.floor(share * 100)}%`;
+const toneOf = regionIndex => `r${regionIndex % 6}`;
+
+function span(ms) {
+  if (ms === null) return '–';
+  if (ms < 0.1) return '<0.1 ms';
+  return ms < 1000 ? `${ms.toFixed(ms < 10 ? 1 : 0)} ms` : `${(ms / 1000).toFixed(1)} s`;
+}
+
+function bytes(size) {
+  const power = Math.min(4, Math.floor(Math.log2(Math.max(size, 1)) / 10));
+  return `${(size / 1024 ** power).toFixed(power ? 1 : 0)} ${['B', 'KiB', 'MiB', 'GiB', 'TiB'][power]}`;
+}
+
+function drawHeader(cluster) {
+  const writable = cluster.shards.filter(shard => shard.spare !== null).length;
+  const verdict = { healthy: 'Healthy', warning: 'Serving, with warnings', critical: 'Critical' };
+  showHealth(cluster.health, verdict[cluster.health]);
+  fill('cluster', cluster.cluster);
+  fill('totals', Object.entries({
+    'shards writable': `${writable} / ${cluster.shards.length}`,
+    'nodes up': `${cluster.nodes_answering} / ${cluster.nodes}`,
+    'commands/s': count(sum(cluster.regions, region => region.commands_per_s)),
+    'keys': count(cluster.keys),
+    'data': bytes(cluster.used_bytes),
+    'unclaimed': count(cluster.unclaimed),
+  }).map(([name, value]) => html('div', {}, html('dd', {}, value), html('dt', {}, name))));
+}
+
+function showHealth(tone, text) {
+  byId('health').className = `pill ${tone}`;
+  fill('health', text);
+  document.title = `${text} · Waybill`;
+}
+
+function drawMap({ regions, links, shards, clocks }) {
+  // On an ellipse, turned so that four regions sit in the corners.
+  const reach = regions.length === 1 ? 0 : regions.length === 4 ? Math.SQRT2 : 1;
+  const places = new Map(regions.map((region, index) => {
+    const angle = 2 * Math.PI * (index - 0.5) / regions.length;
+    return [region.name, [210 + 144 * reach * Math.sin(angle), 145 - 108 * reach * Math.cos(angle)]];
+  }));
+  const lines = [], tags = [];
+  for (const link of links) {
+    const [[x1, y1], [x2, y2]] = link.regions.map(name => places.get(name));
+    const down = link.pairs - link.pairs_up;
+    const tone = down === 0 ? 'healthy' : link.pairs_up === 0 ? 'critical' : 'warning';
+    const text = link.pairs_up === 0 ? 'down' : span(link.round_trip_ms) + (down ? ` · ${down} down` : '');
+    // Links through the middle would otherwise all put their labels there.
+    const along = Math.hypot((x1 + x2) / 2 - 210, (y1 + y2) / 2 - 145) < 1 ? 0.33 : 0.5;
+    const [x, y, width] = [x1 + (x2 - x1) * along, y1 + (y2 - y1) * along, 12 + 6.4 * text.length];
+    lines.push(svg('line', { class: `link ${tone}`, x1, y1, x2, y2 }));
+    tags.push(
+      svg('rect', { class: 'tag', x: x - width / 2, y: y - 9, width, height: 18, rx: 9 }),
+      svg('text', { class: down ? `toned ${tone}` : '', x, y }, text));
+  }
+  const lanes = shards.flatMap(shard => shard.lanes);
+  const boxes = regions.map(region => {
+    const [x, y] = places.get(region.name);
+    const [tone, text] = regionState(region, lanes.filter(lane => lane.region === region.name));
+    return svg('g', { class: tone },
+      svg('rect', { class: 'region', x: x - 62, y: y - 27, width: 124, height: 54, rx: 10 }),
+      svg('text', { class: 'name', x, y: y - 9 }, region.name),
+      svg('text', { class: 'toned', x, y: y + 11 }, text));
+  });
+  fill('map', lines, tags, boxes);
+  fill('clocks', clocks.tolerated_ms === null ? '' : `clock skew ${span(clocks.skew_ms)}`);
+}
+
+function regionState(region, lanes) {
+  const open = `${region.lanes_open} / ${region.lanes} lanes open`;
+  if (region.lanes_open === region.lanes) return ['healthy', open];
+  if (lanes.every(lane => lane.state === lanes[0].state)) return [lanes[0].state, STATES[lanes[0].state][1]];
+  return [lanes.some(lane => lane.state === 'healing') ? 'healing' : 'warning', open];
+}
+
+/** A round step that cuts 0..top into at most five. */
+function stepFor(top) {
+  const power = 10 ** Math.floor(Math.log10(top / 5));
+  return [1, 2, 5, 10].map(digit => digit * power).find(step => step * 5 >= top);
+}
+
+/** One line for each region. A null leaves a gap. Stacked lines add up to the cluster's total. */
+function drawChart(id, field, format, isStacked) {
+  const [left, right, top, bottom] = [38, 416, 8, 232];
+  const now = history.at(-1);
+  const shown = Math.max(60_000, now.time - history[0].time);
+  const x = time => right - (right - left) * (now.time - time) / shown;
+  const height = (sample, index) => isStacked
+    ? sum(sample.regions.slice(0, index + 1), region => region[field])
+    : sample.regions[index][field];
+  const highest = Math.max(5, ...history.flatMap(sample => sample.regions.map((_, index) => height(sample, index))));
+  const step = stepFor(highest * 1.05);
+  const steps = Math.ceil(highest * 1.05 / step);
+  const y = value => bottom - (bottom - top) * value / (steps * step);
+
+  const scale = Array.from({ length: steps + 1 }, (_, line) => [
+    svg('line', { class: 'rule', x1: left, x2: right, y1: y(line * step), y2: y(line * step) }),
+    svg('text', { class: 'scale', x: left - 6, y: y(line * step) }, count(line * step))]);
+  const times = [];
+  for (let ago = 0; ago <= shown; ago += shown > 90_000 ? 30_000 : 15_000) {
+    times.push(svg('text', { class: ago ? '' : 'scale', x: x(now.time - ago), y: 251 }, ago ? `−${ago / 1000} s` : 'now'));
+  }
+  const troubles = history.slice(1).flatMap((sample, index) => sample.health === 'healthy' ? [] : [svg('rect', {
+    class: `trouble ${sample.health}`, x: x(history[index].time), y: bottom + 3, height: 4,
+    width: x(sample.time) - x(history[index].time) + 0.5,
+  })]);
+  const series = now.regions.map((_, index) => {
+    const point = (sample, of) => `${x(sample.time)},${y(height(sample, of))}`;
+    const line = history.map((sample, at) => {
+      if (height(sample, index) === null) return '';
+      return (at > 0 && height(history[at - 1], index) !== null ? 'L' : 'M') + point(sample, index) + 'h0';
+    }).join('');
+    const floor = () => history.map(sample => 'L' + point(sample, index - 1)).reverse().join('');
+    return svg('g', { class: toneOf(index) },
+      isStacked ? svg('path', { class: 'area', d: line + floor() }) : [],
+      svg('path', { class: 'series', d: line }));
+  });
+  fill(id, scale, times, troubles, series.reverse());
+  fill(`${id}-key`, now.regions.map((region, index) =>
+    html('li', {}, html('i', { class: `dot ${toneOf(index)}` }), region.name, html('b', {}, format(region[field])))));
+}
+
+function drawLanes({ regions, shards }) {
+  const isRoomy = shards.length <= 6;
+  const columns = Math.ceil(shards.length / Math.ceil(shards.length / SHARDS_IN_A_ROW));
+  const blocks = [];
+  for (let first = 0; first < shards.length; first += columns) {
+    const block = shards.slice(first, first + columns);
+    const heads = block.map(({ shard, spare }) => html('span', { class: spare === null ? 'quiet stopped' : 'quiet' },
+      isRoomy ? `shard ${shard}${spare === null ? ' has stopped' : ''}`
+        : columns <= 30 || shard % 5 === 0 ? shard : spare === null ? '•' : ''));
+    const rows = regions.map(region => [
+      html('span', {}, region.name),
+      block.map(shard => laneCell(shard, shard.lanes.find(lane => lane.region === region.name), isRoomy))]);
+    const style = { 'grid-template-columns': `72px repeat(${columns}, minmax(8px, 1fr))` };
+    blocks.push(html('div', { class: 'block', style }, html('span', {}), heads, rows));
+  }
+  fill('lanes', blocks);
+  const lanes = shards.flatMap(shard => shard.lanes);
+  fill('lanes-key', Object.entries(STATES).flatMap(([state, [mark, name]]) => {
+    const number = lanes.filter(lane => lane.state === state).length;
+    return number ? [html('li', {}, html('span', { class: `cell ${state}` }, mark), name, html('b', {}, number))] : [];
+  }));
+}
+
+function laneCell(shard, lane, isRoomy) {
+  if (!lane) return html('span', {});
+  const [mark, name] = STATES[lane.state];
+  const facts = [name];
+  if (lane.term !== null) facts.push(`term ${lane.term}`);
+  if (lane.lag_ms !== null) facts.push(`lag ${span(lane.lag_ms)}`);
+  const title = `${lane.node}: ${facts.join(', ')}\nshard ${shard.shard}: ${count(shard.keys)} keys, ${bytes(shard.used_bytes)}`;
+  const style = { '--done': percent(lane.healed ?? 0) };
+  return html('span', { class: `cell ${lane.state}`, title, style }, isRoomy ? facts.join(' · ') : mark);
+}
+
+function drawHealing({ shards }) {
+  const healing = shards.flatMap(shard => shard.lanes).filter(lane => lane.healed !== null);
+  byId('healing-section').hidden = healing.length === 0;
+  fill('healing-count', healing.length > HEALING_ROWS ? `the slowest ${HEALING_ROWS} of ${healing.length}` : '');
+  fill('healing', healing.sort((a, b) => a.healed - b.healed).slice(0, HEALING_ROWS).map(lane => [
+    html('span', {}, lane.node),
+    html('div', { class: 'bar', style: { '--done': percent(lane.healed) } }),
+    html('span', {}, percent(lane.healed)),
+    html('span', { class: 'quiet' }, lane.healing)]));
+}
+
+function drawFindings({ findings }) {
+  const items = findings.map(finding => html('li', { class: finding.severity },
+    html('b', {}, finding.title),
+    finding.details.map(detail => html('p', {}, detail)),
+    html('p', { class: 'quiet' }, finding.advice)));
+  fill('findings', items.length ? items : html('li', { class: 'healthy' }, 'Nothing. Every lane is open and up to date.'));
+}
+
+function drawClients({ regions }) {
+  const heads = ['region', 'clients', 'pops/s', 'pop p50', 'pop p99', 'write p99', 'read p99', 'errors/s', 'held'];
+  fill('regions',
+    html('tr', {}, heads.map(head => html('th', {}, head))),
+    regions.map((region, index) => html('tr', {},
+      html('td', {}, html('i', { class: `dot ${toneOf(index)}` }), ` ${region.name}`),
+      [region.clients, region.pops_per_s].map(number => html('td', {}, count(number))),
+      [region.pop_p50_ms, region.pop_p99_ms, region.write_p99_ms, region.read_p99_ms].map(ms => html('td', {}, span(ms))),
+      html('td', { class: region.errors_per_s ? 'critical' : '' }, count(Math.ceil(region.errors_per_s))),
+      html('td', {}, region.held_bytes ? bytes(region.held_bytes) : '–'))));
+}
+
+function draw(cluster) {
+  const time = performance.now();
+  history.push({ time, regions: cluster.regions, health: cluster.health });
+  const isOld = sample => time - sample.time > HISTORY_MS || sample.regions.length !== cluster.regions.length;
+  while (isOld(history[0])) history.shift();
+  [drawHeader, drawMap, drawLanes, drawHealing, drawFindings, drawClients].forEach(part => part(cluster));
+  drawChart('throughput', 'commands_per_s', count, true);
+  drawChart('latency', 'pop_p99_ms', span, false);
+}
+
+async function refresh() {
+  const began = performance.now();
+  const cluster = await fetch('cluster', { signal: AbortSignal.timeout(5000) })
+    .then(response => response.json()).catch(() => null);
+  setTimeout(refresh, INTERVAL_MS - (performance.now() - began));
+  document.body.classList.toggle('stale', !cluster);
+  if (cluster) draw(cluster);
+  else showHealth('critical', 'This node does not answer: open the page on another');
+}
+
+refresh();

@@ -1,0 +1,176 @@
+//! The event loop's side: copies its counters into a report when asked. Nothing here waits, or
+//! takes longer with more keys or clients.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use cluster::{Config, slots_of};
+use gateway::{Gateway, Histogram};
+use monitor::info::Sections;
+use monitor::report::{self, Activity, Report};
+use monitor::traffic::{Latencies, Traffic};
+use order::{LaneState, Now};
+use tokio::sync::watch;
+
+use crate::hosted::Hosted;
+use crate::links::mesh::Mesh;
+use crate::net::hello::{Kind, Route};
+use crate::storage;
+
+pub struct Probe {
+    pub(super) is_wanted: Arc<AtomicBool>,
+    pub(super) samples: watch::Sender<Option<Arc<Report>>>,
+    pub(super) info: watch::Receiver<Sections>,
+}
+
+pub struct Parts<'a> {
+    pub config: &'a Config,
+    pub gateway: &'a mut Gateway,
+    pub hosted: &'a [Hosted],
+    pub mesh: &'a Mesh,
+    pub is_leaving: bool,
+}
+
+impl Probe {
+    pub fn tick(&mut self, now: Now, parts: Parts) {
+        if self.info.has_changed().is_ok_and(|has_changed| has_changed) {
+            parts.gateway.set_node_info(self.info.borrow_and_update().clone());
+        }
+        if self.is_wanted.swap(false, Relaxed) {
+            self.samples.send_replace(Some(Arc::new(parts.sample(now))));
+        }
+    }
+}
+
+impl Parts<'_> {
+    fn sample(&self, now: Now) -> Report {
+        let (stats, reach) = (self.gateway.stats(), self.gateway.reach());
+        let latencies = self.gateway.latencies();
+        Report {
+            activity: if self.is_leaving { Activity::Leaving } else { Activity::Serving },
+            gateway: report::Gateway {
+                clients: stats.clients as u64,
+                connections: stats.connections,
+                shards: self.config.shard_count() as u64,
+                readable_shards: reach.readable as u64,
+                writable_shards: reach.writable as u64,
+                resends: stats.resends,
+                queued_bytes: stats.queued_bytes as u64,
+                held_bytes: stats.held_bytes as u64,
+                output_bytes: stats.output_bytes as u64,
+            },
+            total: Traffic {
+                seconds: now.mono.as_secs_f64(),
+                commands: stats.commands,
+                refused: stats.refused,
+                unknown: stats.unknown,
+                parked_pops: latencies.parked_pops,
+                pops: copy(&latencies.pops),
+                writes: copy(&latencies.writes),
+                reads: copy(&latencies.reads),
+            },
+            replicas: self.hosted.iter().map(|hosted| self.replica(now, hosted)).collect(),
+            ..Report::default()
+        }
+    }
+
+    fn replica(&self, now: Now, hosted: &Hosted) -> report::Replica {
+        let status = hosted.replica.order().status(now);
+        let lane = |lane: &order::LaneStatus| report::Lane {
+            term: lane.term,
+            is_open: lane.state == LaneState::Open,
+        };
+        report::Replica {
+            shard: hosted.shard,
+            lane: hosted.lane,
+            phase: match status.phase {
+                order::Phase::Starting => report::Phase::Starting,
+                order::Phase::CatchingUp => report::Phase::CatchingUp,
+                order::Phase::Running => report::Phase::Running,
+                order::Phase::Leaving => report::Phase::Leaving,
+                order::Phase::Retired => report::Phase::Retired,
+            },
+            boot: status.boot,
+            hears_majority: status.hears_majority,
+            lag_ms: (status.applied_time > 0).then(|| millis(status.lag)),
+            peak_lag_ms: 0.0,
+            lanes: status.lanes.iter().map(lane).collect(),
+            peers: status.peers.iter().map(|peer| self.peer(hosted.shard, peer)).collect(),
+            data: self.data(hosted),
+            ordering: report::Ordering {
+                envelopes: status.counters.appended,
+                bytes_sent: status.counters.bytes_sent,
+                relayed: status.counters.relayed,
+                suspicions: status.counters.suspicions,
+                seals: status.counters.seals,
+                retained_bytes: status.retained_bytes as u64,
+                unapplied_bytes: status.unapplied_bytes as u64,
+            },
+            disk: disk(hosted.storage.status()),
+        }
+    }
+
+    fn peer(&self, shard: usize, peer: &order::PeerStatus) -> report::Peer {
+        let node = self.config.hosts(shard)[peer.lane];
+        report::Peer {
+            lane: peer.lane,
+            node: self.config.nodes[node].name.clone(),
+            // The order gives up on a link after three beats, which is too nervous for a person.
+            is_linked: self.mesh.link(Route { kind: Kind::Live, shard, node }).is_some(),
+            silence_ms: peer.silence.map(millis),
+            round_trip_ms: peer.rtt.map(millis),
+            clock_offset_ms: peer.clock_offset.map(|nanos| nanos as f64 / 1e6),
+        }
+    }
+
+    fn data(&self, hosted: &Hosted) -> report::Data {
+        let stats = hosted.replica.stats();
+        let slots = slots_of(hosted.shard, self.config.shard_count()).len();
+        let cut = hosted.replica.order().cut().encode().len();
+        report::Data {
+            keys: stats.keys as u64,
+            expiring_keys: stats.expiring_keys as u64,
+            used_bytes: stats.used_bytes as u64,
+            max_bytes: self.config.limits.max_memory as u64,
+            stamp_bytes: keyspace::STAMP_BYTES as u64,
+            // A slot has the stamp of its last change, and one for all its absent keys.
+            fixed_causal_bytes: (2 * slots * keyspace::STAMP_BYTES + cut) as u64,
+            unclaimed: stats.unclaimed as u64,
+            waiters: stats.waiters as u64,
+            sessions: stats.sessions as u64,
+            once_ids: stats.once_ids as u64,
+            ops_applied: stats.ops_applied,
+        }
+    }
+}
+
+fn disk(status: storage::Status) -> report::Disk {
+    report::Disk {
+        log_bytes: status.log_bytes,
+        syncs: status.syncs,
+        sync_s: status.sync_micros as f64 / 1e6,
+        checkpoints: status.checkpoints,
+        checkpoint_bytes: status.checkpoint_bytes,
+        is_full: status.disk_full,
+        transfer: status.transfer.map(|progress| report::Transfer {
+            from: progress.from,
+            slots_done: progress.slots_done,
+            slots_total: progress.slots_total,
+            bytes: progress.bytes,
+        }),
+        transfers: status.transfers,
+        repairs: status.repairs,
+        digest_checks: status.digest_checks,
+        digest_mismatches: status.digest_mismatches,
+    }
+}
+
+fn copy(histogram: &Histogram) -> Latencies {
+    let buckets = std::collections::BTreeMap::from_iter(histogram.buckets());
+    Latencies { count: buckets.values().sum(), sum_us: histogram.sum_micros(), buckets }
+}
+
+fn millis(span: Duration) -> f64 {
+    span.as_micros() as f64 / 1000.0
+}

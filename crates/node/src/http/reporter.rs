@@ -1,0 +1,158 @@
+//! Completes the loop's sample with all that the loop need not spend time on: recent rates,
+//! healing progress, and the allocator's and the kernel's figures.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use monitor::info::{self, Sections};
+use monitor::report::{Activity, Process, Report};
+use monitor::traffic::Traffic;
+use rustix::param::{clock_ticks_per_second, page_size};
+use tikv_jemalloc_ctl::{epoch, stats};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::{Probe, wall_ms};
+use crate::clock::Clock;
+use crate::net::hello::Identity;
+
+/// How often `INFO` is refreshed, and a base for rates is kept.
+const INTERVAL: Duration = Duration::from_secs(1);
+/// Rates and percentiles reach back over this many of those bases.
+const BASES: usize = 2;
+/// A loop that takes longer to answer is reported as stalled.
+const STALL: Duration = Duration::from_secs(1);
+
+pub struct Reporter {
+    /// Only the names are filled in.
+    blank: Report,
+    client_port: String,
+    clock: Clock,
+    is_wanted: Arc<AtomicBool>,
+    /// `None` until the loop has begun.
+    samples: watch::Receiver<Option<Arc<Report>>>,
+    info: watch::Sender<Sections>,
+    past: Mutex<Past>,
+}
+
+#[derive(Default)]
+struct Past {
+    bases: VecDeque<Traffic>,
+    /// By shard.
+    peak_lags_ms: BTreeMap<usize, f64>,
+    process: Process,
+}
+
+impl Reporter {
+    pub fn new(identity: &Identity, clock: Clock) -> (Reporter, Probe) {
+        let node = &identity.config.nodes[identity.me];
+        let blank = Report {
+            cluster: identity.config.cluster.clone(),
+            node: node.name.clone(),
+            region: node.region.clone(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            ..Report::default()
+        };
+        let is_wanted = Arc::new(AtomicBool::new(true));
+        let (sample_sender, samples) = watch::channel(None);
+        let (info, info_receiver) = watch::channel(Sections::new());
+        let probe =
+            Probe { is_wanted: is_wanted.clone(), samples: sample_sender, info: info_receiver };
+        let client_port = node.client.as_str().rsplit(':').next().unwrap_or_default().into();
+        let past = Mutex::default();
+        (Reporter { blank, client_port, clock, is_wanted, samples, info, past }, probe)
+    }
+
+    pub async fn run(&self) {
+        loop {
+            let process = measure_process();
+            self.past().process = process;
+            let report = self.report().await;
+            if report.replicas.is_empty() {
+                // Go on as soon as the loop does.
+                let mut samples = self.samples.clone();
+                samples.mark_unchanged();
+                self.is_wanted.store(true, Relaxed);
+                if let Ok(Err(_)) = timeout(INTERVAL, samples.changed()).await {
+                    return;
+                }
+                continue;
+            }
+            self.info.send_replace(info::sections(&report, &self.client_port));
+            self.past().keep(report.total);
+            sleep(INTERVAL).await;
+        }
+    }
+
+    /// From a sample taken after this call began.
+    pub async fn report(&self) -> Report {
+        let asked_ms = wall_ms();
+        let mut report = match self.sample().await {
+            Ok(sample) => Report::clone(&sample),
+            Err(activity) => Report { activity, ..Report::default() },
+        };
+        self.past().complete(&mut report);
+        let Report { cluster, node, region, version, .. } = self.blank.clone();
+        let (uptime_s, answered_ms) = (self.clock.mono().as_secs_f64(), wall_ms());
+        Report { cluster, node, region, version, uptime_s, asked_ms, answered_ms, ..report }
+    }
+
+    async fn sample(&self) -> Result<Arc<Report>, Activity> {
+        let mut samples = self.samples.clone();
+        if samples.borrow_and_update().is_none() {
+            return Err(Activity::Recovering);
+        }
+        self.is_wanted.store(true, Relaxed);
+        match timeout(STALL, samples.changed()).await {
+            Ok(Ok(())) => samples.borrow().clone().ok_or(Activity::Recovering),
+            _ => Err(Activity::Stalled),
+        }
+    }
+
+    fn past(&self) -> std::sync::MutexGuard<'_, Past> {
+        self.past.lock().expect("no holder panics")
+    }
+}
+
+impl Past {
+    fn keep(&mut self, total: Traffic) {
+        self.bases.push_back(total);
+        if self.bases.len() > BASES {
+            self.bases.pop_front();
+        }
+    }
+
+    fn complete(&mut self, report: &mut Report) {
+        report.process = self.process;
+        if let Some(base) = self.bases.front().filter(|it| it.seconds < report.total.seconds) {
+            report.recent = report.total.since(base);
+        }
+        for replica in &mut report.replicas {
+            let lag = replica.lag_ms.unwrap_or_default();
+            let peak = self.peak_lags_ms.entry(replica.shard).or_default();
+            *peak = if replica.is_behind() { peak.max(lag) } else { lag };
+            replica.peak_lag_ms = *peak;
+        }
+    }
+}
+
+/// A figure that cannot be had is zero.
+fn measure_process() -> Process {
+    let allocated = epoch::advance().and_then(|_| stats::allocated::read());
+    let stat = fs::read_to_string("/proc/self/stat").unwrap_or_default();
+    // The fields are numbered as in proc(5). The second is a name, and may hold spaces.
+    let after_name = stat.rsplit(')').next().unwrap_or_default();
+    let field = |number: usize| -> u64 {
+        let text = after_name.split_whitespace().nth(number - 3);
+        text.and_then(|text| text.parse().ok()).unwrap_or_default()
+    };
+    Process {
+        allocated_bytes: allocated.unwrap_or_default() as u64,
+        resident_bytes: field(24) * page_size() as u64,
+        user_cpu_s: field(14) as f64 / clock_ticks_per_second() as f64,
+        system_cpu_s: field(15) as f64 / clock_ticks_per_second() as f64,
+    }
+}

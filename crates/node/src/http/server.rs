@@ -1,0 +1,167 @@
+//! The endpoints. Anyone may call them, so connections, their time and the surveys that they can
+//! set off are all bounded.
+
+use std::convert::Infallible;
+use std::sync::{Arc, RwLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Request, StatusCode};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use monitor::report::Activity;
+use monitor::{Overview, StopVerdict, metrics};
+use serde::Serialize;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Mutex, Semaphore};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::reporter::Reporter;
+use super::survey::{SURVEY_TIMEOUT, ask_all};
+use crate::net::hello::Identity;
+
+pub const CONNECTIONS_MAX: usize = 64;
+const REQUEST_BYTES_MAX: usize = 16 << 10;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// However many pages are open, this node surveys the cluster no more often.
+const OVERVIEW_LIFE: Duration = Duration::from_millis(500);
+
+const TEXT: &str = "text/plain; charset=utf-8";
+const JSON: &str = "application/json";
+
+type Response = hyper::Response<Full<Bytes>>;
+
+pub struct Server {
+    identity: Arc<RwLock<Arc<Identity>>>,
+    reporter: Arc<Reporter>,
+    /// The last one, and when it was finished. Locked during a survey.
+    overview: Mutex<Option<(Instant, Bytes)>>,
+    /// The same, but good only for requests that came before its survey began.
+    verdict: Mutex<Option<(Instant, Response)>>,
+}
+
+impl Server {
+    pub fn new(identity: Arc<RwLock<Arc<Identity>>>, reporter: Arc<Reporter>) -> Arc<Server> {
+        Arc::new(Server {
+            identity,
+            reporter,
+            overview: Mutex::default(),
+            verdict: Mutex::default(),
+        })
+    }
+
+    pub async fn run(self: Arc<Self>, listener: TcpListener) {
+        let permits = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+        loop {
+            let permit = permits.clone().acquire_owned().await.expect("it is never closed");
+            let Ok((stream, _)) = listener.accept().await else {
+                sleep(Duration::from_millis(100)).await;
+                continue;
+            };
+            let server = self.clone();
+            tokio::spawn(async move {
+                server.serve(stream).await;
+                drop(permit);
+            });
+        }
+    }
+
+    /// One request a connection, so that an idle browser holds none.
+    async fn serve(&self, stream: TcpStream) {
+        let service = service_fn(|request: Request<_>| async move {
+            Ok::<_, Infallible>(self.route(request.method(), request.uri().path()).await)
+        });
+        let connection = http1::Builder::new()
+            .keep_alive(false)
+            .half_close(true)
+            .max_buf_size(REQUEST_BYTES_MAX)
+            .timer(TokioTimer::new())
+            .header_read_timeout(REQUEST_TIMEOUT)
+            .serve_connection(TokioIo::new(stream), service);
+        // A caller that is slow, rude or gone is no news.
+        let _ = timeout(CONNECTION_TIMEOUT, connection).await;
+    }
+
+    async fn route(&self, method: &Method, path: &str) -> Response {
+        if method != Method::GET && method != Method::HEAD {
+            return respond(StatusCode::METHOD_NOT_ALLOWED, TEXT, "this port changes nothing\n");
+        }
+        let found = |kind, body: Bytes| respond(StatusCode::OK, kind, body);
+        match path {
+            "/" => found("text/html; charset=utf-8", include_str!("page/index.html").into()),
+            "/page.css" => found("text/css", include_str!("page/page.css").into()),
+            "/page.js" => found("text/javascript", include_str!("page/page.js").into()),
+            "/cluster" => found(JSON, self.overview().await),
+            "/report" => {
+                let mut report = self.reporter.report().await;
+                report.total.drop_buckets();
+                found(JSON, json(&report))
+            }
+            "/metrics" => {
+                found(metrics::CONTENT_TYPE, metrics::encode(self.reporter.report().await).into())
+            }
+            "/health" => match self.reporter.report().await.activity {
+                Activity::Stalled => yes_or_no(Err("stalled".into())),
+                _ => yes_or_no(Ok(())),
+            },
+            "/ready" => yes_or_no(self.reporter.report().await.readiness(true)),
+            "/ready/reads" => yes_or_no(self.reporter.report().await.readiness(false)),
+            "/can-stop" => self.can_stop().await,
+            _ => respond(StatusCode::NOT_FOUND, TEXT, "no such page\n"),
+        }
+    }
+
+    async fn overview(&self) -> Bytes {
+        let asked = Instant::now();
+        let mut last = self.overview.lock().await;
+        if let Some((_, body)) = last.as_ref().filter(|(at, _)| asked < *at + OVERVIEW_LIFE) {
+            return body.clone();
+        }
+        let config = &self.identity().config;
+        let answers = ask_all(config, &Vec::from_iter(0..config.nodes.len()), SURVEY_TIMEOUT).await;
+        last.insert((Instant::now(), json(&Overview::new(config, &answers)))).1.clone()
+    }
+
+    async fn can_stop(&self) -> Response {
+        let asked = Instant::now();
+        let mut last = self.verdict.lock().await;
+        if let Some((_, response)) = last.as_ref().filter(|(began, _)| asked < *began) {
+            return response.clone();
+        }
+        let (began, identity) = (Instant::now(), self.identity());
+        let (config, me) = (&identity.config, [identity.me]);
+        let answers = ask_all(config, &StopVerdict::witnesses(config, &me), SURVEY_TIMEOUT).await;
+        let verdict = StopVerdict::new(config, &answers, &me);
+        let status = if verdict.safe { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+        last.insert((began, respond(status, TEXT, verdict.to_string()))).1.clone()
+    }
+
+    fn identity(&self) -> Arc<Identity> {
+        self.identity.read().expect("no holder panics").clone()
+    }
+}
+
+fn yes_or_no(outcome: Result<(), String>) -> Response {
+    match outcome {
+        Ok(()) => respond(StatusCode::OK, TEXT, "ok\n"),
+        Err(why) => respond(StatusCode::SERVICE_UNAVAILABLE, TEXT, why + "\n"),
+    }
+}
+
+fn json(value: &impl Serialize) -> Bytes {
+    serde_json::to_vec(value).expect("reports are plain data").into()
+}
+
+fn respond(status: StatusCode, kind: &str, body: impl Into<Bytes>) -> Response {
+    hyper::Response::builder()
+        .status(status)
+        .header("content-type", kind)
+        .header("cache-control", "no-store")
+        .header("x-content-type-options", "nosniff")
+        .header("content-security-policy", "default-src 'self'; img-src data:")
+        .body(Full::new(body.into()))
+        .expect("the headers are valid")
+}

@@ -1,0 +1,87 @@
+//! Asks nodes for their reports, all at once.
+
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
+use cluster::{Address, Config};
+use http_body_util::{BodyExt, Empty, Limited};
+use hyper::Request;
+use hyper::client::conn::http1;
+use hyper_util::rt::TokioIo;
+use monitor::{Answer, Reached};
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+
+use super::wall_ms;
+
+/// Two round trips to the far side of the world, and the second for which a stalled node waits.
+pub const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
+const REPORT_BYTES_MAX: usize = 4 << 20;
+
+/// Blocks until each of `nodes` has answered or `timeout` has passed. The result is by node.
+pub fn survey(config: &Config, nodes: &[usize], timeout: Duration) -> io::Result<Vec<Answer>> {
+    let runtime = super::runtime()?;
+    let answers = runtime.block_on(ask_all(config, nodes, timeout));
+    // A name look-up may still hang.
+    runtime.shutdown_background();
+    Ok(answers)
+}
+
+pub(super) async fn ask_all(config: &Config, nodes: &[usize], timeout: Duration) -> Vec<Answer> {
+    let mut answers = vec![Err("not asked".to_owned()); config.nodes.len()];
+    let mut requests = JoinSet::new();
+    for (index, node) in config.nodes.iter().enumerate().filter(|(it, _)| nodes.contains(it)) {
+        match node.http.clone() {
+            None => answers[index] = Err("no `http` address in the cluster file".into()),
+            Some(address) => {
+                requests.spawn(async move {
+                    (index, tokio::time::timeout(timeout, ask(address)).await)
+                });
+            }
+        }
+    }
+    for (index, outcome) in requests.join_all().await {
+        let name = &config.nodes[index].name;
+        answers[index] = match outcome {
+            Err(_) => Err(format!("silent for {timeout:?}")),
+            Ok(Err(error)) => Err(describe(&error)),
+            Ok(Ok(Reached { report, .. })) if report.cluster != config.cluster => {
+                Err("a node of another cluster has the address".into())
+            }
+            Ok(Ok(Reached { report, .. })) if report.node != *name => {
+                Err("another node has the address".into())
+            }
+            Ok(Ok(reached)) => Ok(reached),
+        };
+    }
+    answers
+}
+
+async fn ask(address: Address) -> Result<Reached> {
+    let stream = TcpStream::connect(address.as_str()).await?;
+    let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+    let request = Request::get("/report").header("host", address.as_str());
+    let request = request.body(Empty::<Bytes>::new())?;
+    let exchange = async move {
+        let sent_ms = wall_ms();
+        let response = sender.send_request(request).await?;
+        let received_ms = wall_ms();
+        ensure!(response.status().is_success(), "answered {}", response.status());
+        let body = Limited::new(response.into_body(), REPORT_BYTES_MAX).collect().await;
+        let body = body.map_err(|error| anyhow!(error))?.to_bytes();
+        let report = serde_json::from_slice(&body).context("answered, but not with a report")?;
+        Ok(Reached { report, sent_ms, received_ms })
+    };
+    // The connection's own error reaches the exchange too.
+    tokio::join!(exchange, connection).0
+}
+
+/// Without the address or the error number, so that nodes with one trouble share one line.
+fn describe(error: &anyhow::Error) -> String {
+    match error.downcast_ref::<io::Error>().map(io::Error::kind) {
+        Some(ErrorKind::ConnectionRefused) => "connection refused".into(),
+        _ => error.to_string(),
+    }
+}

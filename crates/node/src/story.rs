@@ -1,0 +1,120 @@
+//! A replica's turns of fate as log lines. `event` is a stable name to search for; the message
+//! says what it means for clients.
+
+use std::time::Duration;
+
+use cluster::Config;
+use order::{Event, Order, Suspicion};
+use tracing::{info, warn};
+
+pub struct Story {
+    shard: usize,
+    lane: usize,
+    /// The shard's nodes, by lane.
+    names: Vec<String>,
+    /// Since when it has lacked each, if it does.
+    without_majority: Option<Duration>,
+    behind: Option<Duration>,
+    /// For each lane, when it was suspected here, until its seal is known.
+    suspected: Vec<Option<Duration>>,
+}
+
+impl Story {
+    pub fn new(config: &Config, shard: usize, lane: usize) -> Story {
+        let hosts = config.hosts(shard);
+        Story {
+            shard,
+            lane,
+            names: hosts.iter().map(|&node| config.nodes[node].name.clone()).collect(),
+            without_majority: Some(Duration::ZERO),
+            behind: Some(Duration::ZERO),
+            suspected: vec![None; hosts.len()],
+        }
+    }
+
+    pub fn follow(&mut self, now: Duration, order: &mut Order) {
+        let shard = self.shard;
+        while let Some(event) = order.poll_event() {
+            self.tell(now, event);
+        }
+        match track(&mut self.without_majority, now, order.hears_majority()) {
+            Some(Change::Lost) => {
+                warn!(
+                    event = "majority_lost",
+                    shard, "out of touch with a majority: no writes here"
+                );
+            }
+            Some(Change::Regained { after_ms }) => {
+                info!(event = "majority_heard", shard, after_ms, "in touch with a majority");
+            }
+            None => {}
+        }
+        match track(&mut self.behind, now, order.is_caught_up()) {
+            Some(Change::Lost) => warn!(event = "fell_behind", shard, "behind the majority"),
+            Some(Change::Regained { after_ms }) => {
+                info!(event = "caught_up", shard, after_ms, "caught up with the majority");
+            }
+            None => {}
+        }
+    }
+
+    fn tell(&mut self, now: Duration, event: Event) {
+        let shard = self.shard;
+        match event {
+            Event::Suspected { lane, term, suspicion } => {
+                self.suspected[lane].get_or_insert(now);
+                let why = match suspicion {
+                    Suspicion::Silent => "has gone silent",
+                    Suspicion::Trailing => "trails the majority",
+                    Suspicion::Incomplete => "writes envelopes that do not arrive",
+                };
+                let owner = &self.names[lane][..];
+                warn!(event = "suspected", shard, owner, term, "{owner} {why}: sealing its lane");
+            }
+            Event::Sealed { lane, end } => {
+                let (owner, term, seq) = (&self.names[lane][..], end.term, end.seq);
+                let after_ms = self.suspected[lane].take().map(|since| millis(now - since));
+                let meaning = if lane == self.lane {
+                    "this node's lane is sealed: its writes go through other lanes"
+                } else {
+                    &format!("{owner}'s lane is sealed: commits no longer wait for it")
+                };
+                info!(event = "sealed", shard, owner, term, seq, after_ms, "{meaning}");
+            }
+            Event::Knocked { term } => {
+                info!(event = "knocked", shard, term, "asking peers to open this node's lane");
+            }
+            Event::Opened { term } => {
+                info!(event = "opened", shard, term, "this node's lane is open and takes writes");
+            }
+            Event::Starting { boot } => info!(event = "starting", shard, boot, "{event}"),
+            Event::Started { boot } => info!(event = "started", shard, boot, "{event}"),
+            Event::NeedsCheckpoint => info!(event = "needs_checkpoint", shard, "{event}"),
+            Event::Installed { .. } => info!(event = "installed", shard, "{event}"),
+            Event::Retired => warn!(event = "retired", shard, "{event}"),
+        }
+    }
+}
+
+enum Change {
+    Lost,
+    Regained { after_ms: u64 },
+}
+
+fn track(lacked_since: &mut Option<Duration>, now: Duration, has_it: bool) -> Option<Change> {
+    match (*lacked_since, has_it) {
+        (None, false) => {
+            *lacked_since = Some(now);
+            Some(Change::Lost)
+        }
+        (Some(since), true) => {
+            *lacked_since = None;
+            Some(Change::Regained { after_ms: millis(now - since) })
+        }
+        _ => None,
+    }
+}
+
+fn millis(span: Duration) -> u64 {
+    span.as_millis() as u64
+}

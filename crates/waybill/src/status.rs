@@ -1,0 +1,106 @@
+//! `waybill status`: what is wrong with a cluster, and whether a node can be stopped.
+
+use std::env;
+use std::io::{self, IsTerminal, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use cluster::Config;
+use monitor::{Overview, Severity, StopVerdict};
+use node::http::{SURVEY_TIMEOUT, survey};
+
+/// The codes are those of monitoring plug-ins.
+const CANNOT_TELL: u8 = 3;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Exits with 0 if healthy, 1 on warnings, 2 if something is critical, and 3 \
+    if it cannot tell. With --can-stop, exits with 0 only if that is safe."
+)]
+pub struct Args {
+    /// The cluster file. Every node's HTTP port is asked
+    #[arg(long, value_name = "FILE", required_unless_present = "dir", conflicts_with = "dir")]
+    config: Option<PathBuf>,
+    /// The folder of a local cluster
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Only say whether these nodes or regions can all be stopped now, with every shard going on
+    #[arg(long, value_name = "NODE-OR-REGION", num_args = 1..)]
+    can_stop: Vec<String>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    /// How long to wait for a node
+    #[arg(long, value_name = "MS", default_value_t = SURVEY_TIMEOUT.as_millis() as u64)]
+    timeout: u64,
+}
+
+impl Args {
+    pub fn run(self) -> ExitCode {
+        match self.ask() {
+            Ok((text, code)) => {
+                // A reader that has seen enough changes no verdict.
+                let _ = io::stdout().write_all(text.as_bytes());
+                code.into()
+            }
+            Err(error) => {
+                eprintln!("error: {error:#}");
+                CANNOT_TELL.into()
+            }
+        }
+    }
+
+    fn ask(&self) -> Result<(String, u8)> {
+        let path = match &self.dir {
+            Some(dir) => lab::local::Cluster::open(dir)?.config_path(),
+            None => self.config.clone().expect("one of the two is required"),
+        };
+        let (config, timeout) = (Config::load(&path)?, Duration::from_millis(self.timeout));
+        ensure!(
+            config.nodes.iter().any(|node| node.http.is_some()),
+            "no node has an `http` address in {}, so none can be asked",
+            path.display()
+        );
+        // One socket for each node.
+        lab::system::raise_file_limit();
+
+        if !self.can_stop.is_empty() {
+            let stopping = select(&config, &self.can_stop)?;
+            let answers = survey(&config, &StopVerdict::witnesses(&config, &stopping), timeout)?;
+            let verdict = StopVerdict::new(&config, &answers, &stopping);
+            let text = if self.json { json(&verdict)? } else { verdict.to_string() };
+            return Ok((text, u8::from(!verdict.safe)));
+        }
+        let answers = survey(&config, &Vec::from_iter(0..config.nodes.len()), timeout)?;
+        let overview = Overview::new(&config, &answers);
+        let is_coloured = io::stdout().is_terminal() && env::var_os("NO_COLOR").is_none();
+        let text = if self.json { json(&overview)? } else { overview.screen(is_coloured) };
+        let code = match overview.health {
+            Severity::Healthy => 0,
+            Severity::Warning => 1,
+            Severity::Critical => 2,
+        };
+        Ok((text, code))
+    }
+}
+
+fn json(value: &impl serde::Serialize) -> Result<String> {
+    Ok(serde_json::to_string_pretty(value)? + "\n")
+}
+
+fn select(config: &Config, targets: &[String]) -> Result<Vec<usize>> {
+    let mut selected = Vec::new();
+    for target in targets {
+        let before = selected.len();
+        let nodes = config.nodes.iter().enumerate();
+        selected.extend(
+            nodes
+                .filter(|(_, it)| it.name == *target || it.region == *target)
+                .map(|(index, _)| index),
+        );
+        ensure!(selected.len() > before, "the cluster file has no node or region \"{target}\"");
+    }
+    Ok(selected)
+}
