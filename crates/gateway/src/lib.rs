@@ -125,7 +125,7 @@ pub struct Stats {
     pub output_bytes: usize,
 }
 
-/// In how many shards the gateway is connected to a replica that it can use.
+/// In how many shards the nearest replica can be used.
 #[derive(Clone, Copy, Debug)]
 pub struct Reach {
     pub readable: usize,

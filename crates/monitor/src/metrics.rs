@@ -41,7 +41,7 @@ const OF_GATEWAY: &[Metric<Report>] = &[
     ("parked_pops", Counter, "Blocking pops answered after a wait", |it| it.total.parked_pops as f64),
     ("resends", Counter, "Times that open batches were sent again", |it| it.gateway.resends as f64),
     ("shards", Gauge, "Shards in the cluster", |it| it.gateway.shards as f64),
-    ("writable_shards", Gauge, "Shards to which this node has a path for writes", |it| it.gateway.writable_shards as f64),
+    ("writable_shards", Gauge, "Shards whose nearest replica takes writes", |it| it.gateway.writable_shards as f64),
     ("queued_bytes", Gauge, "Unanswered commands", |it| it.gateway.queued_bytes as f64),
     ("held_bytes", Gauge, "Unanswered commands under WB.HOLD", |it| it.gateway.held_bytes as f64),
     ("output_bytes", Gauge, "Replies that clients have not read", |it| it.gateway.output_bytes as f64),

@@ -58,9 +58,9 @@ pub struct Gateway {
     pub clients: u64,
     pub connections: u64,
     pub shards: u64,
-    /// Shards in which it is connected to a replica that answers reads.
+    /// Shards whose nearest replica answers reads.
     pub readable_shards: u64,
-    /// Shards in which it is connected to a replica that takes writes.
+    /// Shards whose nearest replica takes writes.
     pub writable_shards: u64,
     pub resends: u64,
     pub queued_bytes: u64,

@@ -106,6 +106,6 @@ impl Hosted {
                 links.send(now.mono, link, |out| out.extend_from_slice(&message.bytes));
             }
         }
-        self.story.follow(now.mono, order);
+        self.story.follow(now, order);
     }
 }

@@ -4,8 +4,11 @@
 use std::time::Duration;
 
 use cluster::Config;
-use order::{Event, Order, Suspicion};
+use order::{Event, LaneState, Now, Order, Suspicion};
 use tracing::{info, warn};
+
+/// For the changes that the order raises no event for.
+const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Story {
     shard: usize,
@@ -17,6 +20,9 @@ pub struct Story {
     behind: Option<Duration>,
     /// For each lane, when it was suspected here, until its seal is known.
     suspected: Vec<Option<Duration>>,
+    /// For each peer's lane, since when it is known to be closed.
+    sealed: Vec<Option<Duration>>,
+    next_look: Duration,
 }
 
 impl Story {
@@ -29,14 +35,38 @@ impl Story {
             without_majority: Some(Duration::ZERO),
             behind: Some(Duration::ZERO),
             suspected: vec![None; hosts.len()],
+            sealed: vec![None; hosts.len()],
+            next_look: Duration::ZERO,
         }
     }
 
-    pub fn follow(&mut self, now: Duration, order: &mut Order) {
-        let shard = self.shard;
+    pub fn follow(&mut self, now: Now, order: &mut Order) {
         while let Some(event) = order.poll_event() {
-            self.tell(now, event);
+            self.tell(now.mono, event);
+            self.next_look = now.mono;
         }
+        if now.mono >= self.next_look {
+            self.next_look = now.mono + LOOK_INTERVAL;
+            self.look_at_self(now.mono, order);
+            self.look_at_sealed_lanes(now, order);
+        }
+    }
+
+    fn look_at_sealed_lanes(&mut self, now: Now, order: &Order) {
+        if self.sealed.iter().all(Option::is_none) {
+            return;
+        }
+        for (lane, status) in order.status(now).lanes.iter().enumerate() {
+            if let Some(since) = self.sealed[lane].take_if(|_| status.state == LaneState::Open) {
+                let (shard, owner, term) = (self.shard, &self.names[lane][..], status.term);
+                let after_ms = millis(now.mono - since);
+                info!(event = "rejoined", shard, owner, term, after_ms, "{owner} has a lane again");
+            }
+        }
+    }
+
+    fn look_at_self(&mut self, now: Duration, order: &Order) {
+        let shard = self.shard;
         match track(&mut self.without_majority, now, order.hears_majority()) {
             Some(Change::Lost) => {
                 warn!(
@@ -77,6 +107,7 @@ impl Story {
                 let meaning = if lane == self.lane {
                     "this node's lane is sealed: its writes go through other lanes"
                 } else {
+                    self.sealed[lane].get_or_insert(now);
                     &format!("{owner}'s lane is sealed: commits no longer wait for it")
                 };
                 info!(event = "sealed", shard, owner, term, seq, after_ms, "{meaning}");

@@ -353,12 +353,13 @@ impl Shard {
         !self.blocked.is_empty() || !self.reads.is_empty() || !self.is_settled()
     }
 
+    /// Only of the nearest replica: an idle link to a far one does not notice a cut.
     pub fn can_read(&self) -> bool {
-        self.links.iter().any(Link::takes_reads)
+        self.links[0].takes_reads()
     }
 
     pub fn can_write(&self) -> bool {
-        self.links.iter().any(Link::takes_writes)
+        self.links[0].takes_writes()
     }
 
     pub fn is_settled(&self) -> bool {

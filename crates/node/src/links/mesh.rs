@@ -51,7 +51,8 @@ impl Mesh {
 
     pub fn handle_up(&mut self, now: Duration, end: End, links: &mut Links) {
         if end.route.kind == Kind::Live && self.link(end.route).is_none() {
-            info!(peer = self.names[end.route.node], shard = end.route.shard, "link up");
+            let (peer, shard) = (&self.names[end.route.node], end.route.shard);
+            info!(peer, shard, event = "link_up", "link up");
         }
         let pair = self.pair(end.route);
         pair.changed = Some(now);

@@ -306,8 +306,13 @@ impl Links {
                 link.socket.close();
             }
             Fault::Lost(why) => {
-                match link.route.filter(|route| link.is_up() && route.kind != Kind::Gateway) {
-                    Some(Route { kind, shard, .. }) => info!(peer, shard, ?kind, why, "link down"),
+                // The end of a spare, left over from two dials that crossed, is no news.
+                let is_last =
+                    || !self.links.values().any(|it| it.is_up() && it.route == link.route);
+                match link.route.filter(|it| link.is_up() && it.kind == Kind::Live && is_last()) {
+                    Some(Route { shard, .. }) => {
+                        info!(peer, shard, why, event = "link_down", "link down")
+                    }
                     None => debug!(peer, why, "link down"),
                 }
                 link.socket.abort();

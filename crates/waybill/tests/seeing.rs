@@ -1,0 +1,215 @@
+//! What an operator sees of a real cluster: `waybill status`, the HTTP port, `INFO` and the logs.
+
+mod common;
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::process::Command;
+use std::{fs, thread};
+
+use common::{TestCluster, WAYBILL, call, eventually, text};
+use lab::local::key_in_shard;
+use resp::Reply;
+use serde_json::Value;
+
+fn status(cluster: &TestCluster, words: &[&str]) -> (i32, String) {
+    let mut command = Command::new(WAYBILL);
+    let output = command.args(["status", "--dir"]).arg(cluster.dir()).args(words).output().unwrap();
+    (output.status.code().unwrap(), String::from_utf8(output.stdout).unwrap())
+}
+
+/// Waits until the screen has this exit code and all these phrases.
+fn await_status(cluster: &TestCluster, code: i32, phrases: &[&str]) {
+    let mut last = (0, String::new());
+    eventually(&format!("exit code {code} and {phrases:?}"), || {
+        let now = status(cluster, &[]);
+        if now != last {
+            println!("{}", now.1);
+        }
+        last = now;
+        (last.0 == code && phrases.iter().all(|phrase| last.1.contains(phrase))).then_some(())
+    });
+}
+
+fn request(cluster: &TestCluster, node: &str, request: &[u8]) -> (u16, String) {
+    let mut stream = TcpStream::connect(cluster.http_addr(node).unwrap()).unwrap();
+    let mut response = String::new();
+    // A node that refuses a request may hang up before all of it is sent.
+    let _ = stream.write_all(request);
+    let _ = stream.read_to_string(&mut response);
+    let (head, body) = response.split_once("\r\n\r\n").unwrap_or(("HTTP/1.1 000", ""));
+    (head[9..12].parse().unwrap(), body.into())
+}
+
+fn get(cluster: &TestCluster, node: &str, path: &str) -> (u16, String) {
+    request(cluster, node, format!("GET {path} HTTP/1.1\r\nhost: test\r\n\r\n").as_bytes())
+}
+
+fn await_code(cluster: &TestCluster, node: &str, path: &str, code: u16) {
+    eventually(&format!("{code} from {path}"), || {
+        (get(cluster, node, path).0 == code).then_some(())
+    });
+}
+
+/// The value of the series with this name whose labels end so.
+fn metric(metrics: &str, name: &str, labels: &str) -> f64 {
+    let (start, end) = (format!("waybill_{name}{{"), format!("{labels}}} "));
+    let mut lines = metrics.lines().filter(|line| line.starts_with(&start));
+    let value = lines.find_map(|line| Some(line.split_once(&end)?.1));
+    value.unwrap_or_else(|| panic!("no {name} with {labels} in\n{metrics}")).parse().unwrap()
+}
+
+/// Waits until the node's log has lines with these words, in this order.
+fn await_story(cluster: &TestCluster, node: &str, story: &[&str]) {
+    eventually(&format!("{story:?} in the log of {node}"), || {
+        let log = fs::read_to_string(cluster.log_path(node)).unwrap();
+        let mut lines = log.lines();
+        story.iter().all(|words| lines.any(|line| line.contains(words))).then_some(())
+    });
+}
+
+#[test]
+fn a_cut_and_its_heal_show_everywhere() {
+    let cluster = TestCluster::start(2);
+    await_status(&cluster, 0, &["HEALTHY", "2 of 2 shards writable, 8 of 8 nodes up"]);
+    await_code(&cluster, "ap-0", "/ready", 200);
+    await_code(&cluster, "eu-0", "/can-stop", 200);
+
+    cluster.cut("ap", None).unwrap();
+    let phrases = ["all of ap: hears no peer", "shards 0-1: ap is cut off", "eu:ap down"];
+    await_status(&cluster, 1, &phrases);
+    await_code(&cluster, "ap-0", "/ready", 503);
+    for (node, path) in [("ap-0", "/ready/reads"), ("ap-0", "/health"), ("eu-0", "/ready")] {
+        await_code(&cluster, node, path, 200);
+    }
+    assert_eq!(get(&cluster, "eu-0", "/can-stop").0, 503);
+    let (code, verdict) = status(&cluster, &["--can-stop", "eu-1"]);
+    assert!(code == 1 && verdict.starts_with("NOT safe to stop eu-1"), "{verdict}");
+    let overview: Value = serde_json::from_str(&get(&cluster, "eu-1", "/cluster").1).unwrap();
+    assert_eq!(overview["shards"][1]["lanes"][3]["state"], "cut-off");
+    assert_eq!(metric(&get(&cluster, "ap-1", "/metrics").1, "lane_open", r#"shard="1""#), 0.0);
+
+    cluster.heal().unwrap();
+    await_status(&cluster, 0, &["HEALTHY"]);
+    eventually("leave to stop eu", || {
+        (status(&cluster, &["--can-stop", "eu"]).0 == 0).then_some(())
+    });
+    assert_eq!(status(&cluster, &["--can-stop", "eu", "ap-1"]).0, 1);
+    let own = ["majority_lost", r#""sealed" shard=0 owner="ap-0""#, "knocked", r#""opened""#];
+    await_story(&cluster, "ap-0", &own);
+    await_story(&cluster, "eu-0", &["ap-0's lane is sealed", "ap-0 has a lane again"]);
+
+    cluster.cut("us-east", Some("eu")).unwrap();
+    await_status(&cluster, 1, &["shards 0-1: between us-east and eu"]);
+}
+
+#[test]
+fn a_lost_majority_is_critical_and_says_why() {
+    let cluster = TestCluster::start(1);
+    cluster.kill("eu").unwrap();
+    cluster.pause("ap").unwrap();
+    let why = "shard 0: eu and ap are down, and it takes 3 of 4";
+    await_status(&cluster, 2, &[why, "eu-0: connection refused", "ap-0: silent for"]);
+    let (code, json) = status(&cluster, &["--json"]);
+    let overview: Value = serde_json::from_str(&json).unwrap();
+    assert_eq!((code, &overview["findings"][0]["kind"]), (2, &"no-majority".into()));
+    assert_eq!(status(&cluster, &["--can-stop", "nowhere"]).0, 3);
+
+    cluster.resume("ap").unwrap();
+    cluster.wipe("eu").unwrap();
+    cluster.start("eu").unwrap();
+    await_status(&cluster, 0, &["HEALTHY"]);
+    await_story(&cluster, "eu-0", &["no data here", r#""started""#, "caught_up", r#""opened""#]);
+}
+
+#[test]
+fn full_memory_and_unclaimed_jobs_are_named() {
+    let cluster = TestCluster::start_with(1, |options| {
+        options.settings = "limits.max_memory = '1 MiB'".into()
+    });
+    let mut client = cluster.client("eu");
+    call(&mut client, "SETRANGE big 930000 x");
+    await_status(&cluster, 1, &["Memory is nearly full in 1 shard"]);
+    call(&mut client, "SETRANGE bigger 200000 x");
+    await_status(&cluster, 2, &["Memory is full in 1 shard"]);
+    call(&mut client, "DEL big bigger");
+
+    // A worker whose node is frozen when its job comes.
+    let mut worker = TcpStream::connect(cluster.addr("ap").unwrap()).unwrap();
+    eventually("an unclaimed job", || {
+        worker.write_all(b"BLPOP jobs 0\r\n").unwrap();
+        eventually("the worker to wait", || {
+            (metric(&get(&cluster, "eu", "/metrics").1, "waiters", "") > 0.0).then_some(())
+        });
+        cluster.pause("ap").unwrap();
+        call(&mut client, "RPUSH jobs one");
+        if call(&mut client, "DEL jobs") == Reply::Integer(0) {
+            return Some(());
+        }
+        // Its lease ran out first.
+        cluster.resume("ap").unwrap();
+        None
+    });
+    await_status(&cluster, 1, &["Unclaimed jobs in 1 shard", "shard 0: 1 job"]);
+}
+
+#[test]
+fn metrics_and_info_count_what_clients_did_and_show_none_of_it() {
+    let cluster = TestCluster::start(2);
+    let mut client = cluster.client("eu-0");
+    let list = key_in_shard("hush-key", 0, 2);
+    let count =
+        |metrics: &str, kind| metric(metrics, "latency_seconds_count", &format!("\"{kind}\""));
+    let before = get(&cluster, "eu-0", "/metrics").1;
+    call(&mut client, &format!("RPUSH {list} hush-1 hush-2 hush-3"));
+    for command in ["LPOP LIST", "BRPOP LIST 0", "LLEN LIST", "PING", "BLPOP hush-none 0.5"] {
+        call(&mut client, &command.replace("LIST", &list));
+    }
+    let after = get(&cluster, "eu-0", "/metrics").1;
+    let counted = ["write", "read"].map(|kind| count(&after, kind) - count(&before, kind));
+    assert_eq!(counted, [1.0, 1.0]);
+    assert_eq!(count(&after, "pop") + metric(&after, "parked_pops_total", ""), 3.0);
+    // No pop can beat the network.
+    assert_eq!(metric(&after, "latency_seconds_bucket", r#"le="0.005",kind="pop""#), 0.0);
+    assert!(metric(&after, "latency_seconds_bucket", r#"le="60.0",kind="pop""#) >= 2.0);
+
+    let info = eventually("INFO to show the key", || {
+        Some(text(&call(&mut client, "INFO"))).filter(|info| info.contains("db0:keys=1,"))
+    });
+    let field = |name: &str| -> u64 {
+        let value = info.lines().find_map(|line| line.strip_prefix(&format!("{name}:")));
+        value.unwrap().parse().unwrap()
+    };
+    assert_eq!(field("causal_metadata_bytes_per_key"), 8);
+    assert!(field("used_memory") > field("used_memory_dataset") && field("used_memory_rss") > 0);
+    for path in ["/", "/report", "/cluster", "/metrics", "/can-stop", "/page.js", "/page.css"] {
+        let body = get(&cluster, "eu-0", path).1;
+        assert!(!body.is_empty() && !body.contains("hush"), "{path}");
+    }
+
+    let alerts = include_str!("../../../deploy/alerts.yml");
+    let words = alerts.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
+    for name in words.filter(|word| word.starts_with("waybill_")) {
+        assert!(after.contains(&format!("\n{name}{{")), "an alert uses {name}, which is no metric");
+    }
+}
+
+#[test]
+fn the_port_changes_nothing_and_outlasts_rudeness() {
+    let cluster = TestCluster::start(1);
+    assert_eq!(request(&cluster, "eu", b"POST /can-stop HTTP/1.1\r\n\r\n").0, 405);
+    assert_eq!(get(&cluster, "eu", "/../cluster.toml").0, 404);
+    assert_eq!(request(&cluster, "eu", b"*1\r\n$4\r\nPING\r\n").0, 400);
+    assert_ne!(get(&cluster, "eu", &format!("/health?{}", "x".repeat(1 << 20))).0, 200);
+
+    let address = cluster.http_addr("eu").unwrap();
+    let idlers: Vec<_> = (0..100).map(|_| TcpStream::connect(address).unwrap()).collect();
+    thread::scope(|scope| {
+        for path in ["/cluster", "/can-stop", "/metrics", "/report"].repeat(25) {
+            scope.spawn(|| assert!(!get(&cluster, "eu", path).1.is_empty()));
+        }
+        assert_eq!(call(&mut cluster.client("eu"), "INCR served"), Reply::Integer(1));
+    });
+    await_code(&cluster, "eu", "/health", 200);
+    drop(idlers);
+}

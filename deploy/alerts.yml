@@ -1,0 +1,97 @@
+# Example Prometheus alerts. docs/monitoring.md says what to do about each, and `waybill status`
+# says why it is firing. Set the latency and clock thresholds from your own round trips.
+groups:
+  - name: waybill-critical
+    rules:
+      - alert: WaybillShardHasNoMajority
+        expr: max by (cluster, shard) (waybill_replica_hears_majority) == 0
+        for: 10s
+        labels: { severity: critical }
+        annotations: { summary: "Shard {{ $labels.shard }} refuses writes" }
+      - alert: WaybillShardIsNotCommitting
+        expr: min by (cluster, shard) (waybill_replica_lag_seconds) > 5
+        for: 10s
+        labels: { severity: critical }
+        annotations: { summary: "No replica of shard {{ $labels.shard }} is up to date" }
+      - alert: WaybillStatesDiffer
+        expr: waybill_digest_mismatches_total > 0
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.node }} and a peer disagree about shard {{ $labels.shard }}" }
+      - alert: WaybillMemoryFull
+        expr: max by (cluster, shard) (waybill_data_bytes / waybill_data_limit_bytes) >= 1
+        for: 10s
+        labels: { severity: critical }
+        annotations: { summary: "Shard {{ $labels.shard }} refuses writes that add data" }
+      - alert: WaybillDiskFull
+        expr: waybill_disk_full == 1
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.node }} has no room for a checkpoint" }
+
+  - name: waybill-warning
+    rules:
+      - alert: WaybillNodeDown
+        expr: up{job="waybill"} == 0 or waybill_stalled == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} does not answer" }
+      - alert: WaybillShardOneFailureFromStopping
+        expr: >
+          sum by (cluster, shard) (waybill_lane_open) == max by (cluster, shard) (waybill_shard_majority)
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "Shard {{ $labels.shard }} has no replica to spare" }
+      - alert: WaybillLaneClosed
+        expr: waybill_lane_open == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "The lane of {{ $labels.node }} takes no writes" }
+      - alert: WaybillLaneFlapping
+        expr: changes(waybill_lane_term[10m]) > 3
+        labels: { severity: warning }
+        annotations: { summary: "The lane of {{ $labels.node }} keeps being sealed" }
+      - alert: WaybillReplicaBehind
+        expr: waybill_replica_lag_seconds > 5 and waybill_replica_hears_majority == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.node }} is {{ $value | humanizeDuration }} behind" }
+      - alert: WaybillLinkDown
+        expr: waybill_peer_link_up == 0 and waybill_peer_heard == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.node }} hears {{ $labels.peer }} only through a relay" }
+      - alert: WaybillClockAhead
+        # Delay makes an offset low, so only a positive one is proof. A clock that is behind shows
+        # as all its peers being ahead. This sees one shard at a time; watch NTP as well.
+        expr: waybill_peer_clock_offset_seconds > 0.02
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.peer }} is {{ $value | humanizeDuration }} ahead of {{ $labels.node }}" }
+      - alert: WaybillMemoryNearlyFull
+        expr: max by (cluster, shard) (waybill_data_bytes / waybill_data_limit_bytes) > 0.85
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "Shard {{ $labels.shard }} is {{ $value | humanizePercentage }} full" }
+      - alert: WaybillUnclaimedJobs
+        expr: max by (cluster, shard) (waybill_unclaimed) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} jobs of shard {{ $labels.shard }} are in doubt" }
+      - alert: WaybillSlowPops
+        expr: >
+          histogram_quantile(0.99,
+            sum by (cluster, region, le) (rate(waybill_latency_seconds_bucket{kind="pop"}[1m]))) > 0.25
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "Pop p99 in {{ $labels.region }} is {{ $value | humanizeDuration }}" }
+      - alert: WaybillClientErrors
+        expr: >
+          sum by (cluster, region) (rate(waybill_refused_total[1m]) + rate(waybill_unknown_total[1m]))
+            / sum by (cluster, region) (rate(waybill_commands_total[1m])) > 0.01
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value | humanizePercentage }} of commands in {{ $labels.region }} fail" }
+      - alert: WaybillSlowDisk
+        expr: rate(waybill_log_sync_seconds_total[1m]) / rate(waybill_log_syncs_total[1m]) > 0.02
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "A sync on {{ $labels.node }} takes {{ $value | humanizeDuration }}" }
