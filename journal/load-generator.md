@@ -14,10 +14,10 @@ These choices were reasoned, not raced against each other.
 - **Account for jobs by id, in Roaring bitmaps.** Sets from several machines intersect to find a job that two
   of them popped, which counts could not show: one duplicate and one loss cancel out. A test plants exactly that pair.
 - **Sparse histograms of our own, not hdrhistogram.** A report on any stretch of any merged run needs a histogram
-  for each second, region and kind of request: 48,000 for half an hour of `mixed`. Dense ones of this precision
+  for each second, region and kind of request: 36,000 for half an hour of `mixed`. Dense ones of this precision
   take tens of kilobytes each. Ours is a map from rounded-up latency to count, in thirty lines.
-- **Time the generator too.** Its lag is charged to everything in a round, so it errs high. On a machine at a load
-  of 50 to 100 it rightly disowned every run, including one with a "read p99" of 300 ms.
+- **Time the generator too.** Its lag is charged to everything in a round, so it errs high. On a starved machine
+  it showed that a "read p99" of 300 ms came with 232 ms of the generator's own lag.
 
 Offering 500,000 pops and 500,000 pushes a second, 50 to a batch, kept the busiest of its five threads 22% busy.
 The Redis at the other end took only 169,000 pushes a second and answered most pops with nil, so that run
