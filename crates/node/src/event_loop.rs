@@ -318,7 +318,7 @@ impl EventLoop {
             (Up(end), _) if is_gateway && end.dialled => {
                 self.gateway.handle_link_up(now.mono, self.replica_at(end));
             }
-            (Down(end), _) if is_gateway && end.dialled => {
+            (Down(end, _), _) if is_gateway && end.dialled => {
                 self.replica_links.remove(&self.replica_at(end));
                 self.gateway.handle_link_down(now.mono, self.replica_at(end));
             }
@@ -334,11 +334,11 @@ impl EventLoop {
                     self.links.close(older);
                 }
             }
-            (Down(_), Some(hosted)) if is_gateway => {
+            (Down(..), Some(hosted)) if is_gateway => {
                 hosted.detach(route.node);
             }
             (Up(end), _) => self.mesh.handle_up(now.mono, end, &mut self.links),
-            (Down(end), _) => self.mesh.handle_down(now.mono, end, &mut self.links),
+            (Down(end, why), _) => self.mesh.handle_down(now.mono, end, &why, &mut self.links),
             (Frame(end, frame), Some(hosted)) => {
                 if let Err(error) = hosted.handle_frame(now, end, frame) {
                     self.links.reject(now.mono, end, &error);

@@ -63,15 +63,22 @@ impl Mesh {
         }
     }
 
-    pub fn handle_down(&mut self, now: Duration, end: End, links: &mut Links) {
+    pub fn handle_down(&mut self, now: Duration, end: End, why: &str, links: &mut Links) {
         let was_up = self.link(end.route).is_some();
         let pair = self.pair(end.route);
         pair.changed = Some(now);
         for slot in [&mut pair.dialling, &mut pair.dialled, &mut pair.accepted] {
             slot.take_if(|id| *id == end.id);
         }
-        // The bulk link shares the live one's fate, and is too quiet to notice as soon.
         if end.route.kind == Kind::Live && was_up && self.link(end.route).is_none() {
+            info!(
+                peer = self.names[end.route.node],
+                shard = end.route.shard,
+                why,
+                event = "link_down",
+                "link down"
+            );
+            // The bulk link shares the live one's fate, and is too quiet to notice as soon.
             let bulk = self.pair(Route { kind: Kind::Bulk, ..end.route });
             for id in [bulk.dialled.take(), bulk.accepted.take()].into_iter().flatten() {
                 links.close(id);

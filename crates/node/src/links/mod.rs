@@ -19,7 +19,7 @@ use bytes::Bytes;
 use mio::Registry;
 use mio::net::TcpStream;
 use rustc_hash::FxHashMap;
-use tracing::{debug, info, warn};
+use tracing::{debug, warn};
 
 use self::link::{Arrival, Fault, Link};
 use crate::net::hello::{Identity, Kind, Route};
@@ -46,14 +46,14 @@ pub enum Event {
     Up(End),
     Frame(End, Bytes),
     /// Ends each dial and each link that was up, unless [`Links::close`] ended it.
-    Down(End),
+    Down(End, String),
     Transfer(Route, Box<Stream>),
 }
 
 impl Event {
     pub fn route(&self) -> Route {
         match self {
-            Event::Up(end) | Event::Frame(end, _) | Event::Down(end) => end.route,
+            Event::Up(end) | Event::Frame(end, _) | Event::Down(end, _) => end.route,
             Event::Transfer(route, _) => *route,
         }
     }
@@ -129,13 +129,13 @@ impl Links {
             Some(address) => {
                 if let Err(error) = self.connect_to(now, end, address) {
                     debug!(%address, %error, "cannot dial");
-                    self.events.push_back(Event::Down(end));
+                    self.events.push_back(Event::Down(end, error.to_string()));
                 }
             }
             None if now - since < Duration::from_secs(2) => self.unresolved.push((end, since)),
             None => {
-                self.complain(now, name.to_string(), "its name does not resolve");
-                self.events.push_back(Event::Down(end));
+                self.complain(now, name.as_str(), "its name does not resolve");
+                self.events.push_back(Event::Down(end, "its name does not resolve".into()));
             }
         }
     }
@@ -160,7 +160,7 @@ impl Links {
         }
         self.unresolved.retain(|(end, _)| end.id != id);
         self.events.retain(|event| match event {
-            Event::Up(end) | Event::Frame(end, _) | Event::Down(end) => end.id != id,
+            Event::Up(end) | Event::Frame(end, _) | Event::Down(end, _) => end.id != id,
             Event::Transfer(..) => true,
         });
     }
@@ -168,9 +168,9 @@ impl Links {
     /// Drops a link over which something senseless came. Its last event is `Down`.
     pub fn reject(&mut self, now: Duration, end: End, why: &dyn std::fmt::Display) {
         let name = self.identity.config.nodes[end.route.node].name.clone();
-        self.complain(now, name, &why.to_string());
+        self.complain(now, &name, &why.to_string());
         self.close(end.id);
-        self.events.push_front(Event::Down(end));
+        self.events.push_front(Event::Down(end, why.to_string()));
     }
 
     /// Queues one frame, if the link still exists.
@@ -289,38 +289,34 @@ impl Links {
 
     fn fail(&mut self, now: Duration, id: LinkId, fault: Fault) {
         let Some(link) = self.links.remove(&id) else { return };
-        let peer = match link.route {
-            Some(route) => {
-                if link.dialled || link.is_up() {
-                    self.events.push_back(Event::Down(End { id, route, dialled: link.dialled }));
-                }
-                self.identity.config.nodes[route.node].name.clone()
-            }
+        let (route, dialled, was_up) = (link.route, link.dialled, link.is_up());
+        let peer = match route {
+            Some(route) => self.identity.config.nodes[route.node].name.clone(),
             None => link.socket.peer_address().map_or("?".into(), |from| from.ip().to_string()),
         };
-        match fault {
-            Fault::Replaced => self.is_replaced = true,
+        let why = match fault {
+            Fault::Replaced => {
+                self.is_replaced = true;
+                "this node has been replaced".into()
+            }
             Fault::Refused(why) => {
-                self.complain(now, peer, &why);
+                self.complain(now, &peer, &why);
                 // A reset could overtake the answer that says why.
                 link.socket.close();
+                why
             }
             Fault::Lost(why) => {
-                // The end of a spare, left over from two dials that crossed, is no news.
-                let is_last =
-                    || !self.links.values().any(|it| it.is_up() && it.route == link.route);
-                match link.route.filter(|it| link.is_up() && it.kind == Kind::Live && is_last()) {
-                    Some(Route { shard, .. }) => {
-                        info!(peer, shard, why, event = "link_down", "link down")
-                    }
-                    None => debug!(peer, why, "link down"),
-                }
+                debug!(peer, ?route, why, "lost a link");
                 link.socket.abort();
+                why
             }
+        };
+        if let Some(route) = route.filter(|_| dialled || was_up) {
+            self.events.push_back(Event::Down(End { id, route, dialled }, why));
         }
     }
 
-    fn complain(&mut self, now: Duration, peer: String, why: &str) {
+    fn complain(&mut self, now: Duration, peer: &str, why: &str) {
         self.complaints.retain(|_, at| now - *at < COMPLAINT_INTERVAL);
         let complaint = format!("no link with {peer}: {why}");
         if self.complaints.len() < COMPLAINTS_MAX && !self.complaints.contains_key(&complaint) {

@@ -113,7 +113,7 @@ impl Rig {
             self.a.links.dial(Duration::ZERO, Route { kind, shard: 0, node: B });
         }
         self.run_until(|rig| rig.a.events.len() == KINDS.len() && rig.b.links.links.is_empty());
-        assert!(self.a.events.iter().all(|event| matches!(event, Event::Down(_))));
+        assert!(self.a.events.iter().all(|event| matches!(event, Event::Down(..))));
         assert!(self.b.events.is_empty());
         format!("dialler: {}; acceptor: {}", self.a.complaints(), self.b.complaints())
     }
@@ -166,8 +166,8 @@ fn a_silent_link_is_dropped_and_an_idle_one_is_kept_alive() {
     rig.a.links.tick(Duration::from_millis(900));
     assert!(rig.a.links.links[&id].queued_bytes() > 0, "no keep-alive");
     rig.a.links.tick(Duration::from_millis(1100));
-    assert!(matches!(rig.a.links.poll_event(), Some(Event::Down(end)) if end.id == id));
-    rig.run_until(|rig| matches!(rig.b.events[..], [Event::Up(_), Event::Down(_)]));
+    assert!(matches!(rig.a.links.poll_event(), Some(Event::Down(end, _)) if end.id == id));
+    rig.run_until(|rig| matches!(rig.b.events[..], [Event::Up(_), Event::Down(..)]));
 }
 
 #[test]
@@ -178,7 +178,7 @@ fn a_link_that_takes_nothing_is_dropped_rather_than_queued_for_ever() {
     for _ in 0..300 {
         rig.a.links.send(Duration::ZERO, id, |out| out.extend_from_slice(&body));
     }
-    assert!(matches!(rig.a.links.poll_event(), Some(Event::Down(_))));
+    assert!(matches!(rig.a.links.poll_event(), Some(Event::Down(..))));
 }
 
 #[test]
