@@ -113,7 +113,7 @@ pub fn command(_: &mut Client, args: &[Bytes], _: &mut Context) -> Handled {
             Reply::Map(named(names)?.into_iter().flatten().map(docs).collect())
         }
         [verb, filter @ ..] if is(verb, "list") => list(filter)?,
-        [verb, command @ ..] if is(verb, "getkeys") && !command.is_empty() => keys_of(command)?,
+        [verb, command @ ..] if is(verb, "getkeys") && command.len() > 1 => keys_of(command)?,
         [verb] if is(verb, "help") => help("COMMAND", VERBS),
         _ => return Err(misused(args, VERBS)),
     };

@@ -29,13 +29,14 @@ impl<S: Read + Write> Connection<S> {
         }
         connection
     }
-}
 
-impl<S: Read + Write> Server for Connection<S> {
-    fn call(&mut self, args: &[Bytes]) -> Reply {
-        let mut request = Vec::new();
-        encode_command(args, &mut request);
-        self.stream.write_all(&request).unwrap();
+    pub fn send(&mut self, commands: &[impl AsRef<[Bytes]>]) {
+        let mut requests = Vec::new();
+        commands.iter().for_each(|args| encode_command(args.as_ref(), &mut requests));
+        self.stream.write_all(&requests).unwrap();
+    }
+
+    pub fn receive(&mut self) -> Reply {
         let mut buffer = [0; 1 << 14];
         loop {
             if let Some((reply, used)) = Reply::decode(&self.input).unwrap() {
@@ -44,9 +45,16 @@ impl<S: Read + Write> Server for Connection<S> {
             }
             match self.stream.read(&mut buffer) {
                 Ok(read @ 1..) => self.input.extend_from_slice(&buffer[..read]),
-                other => panic!("no reply to {args:?}: {other:?}"),
+                other => panic!("no reply: {other:?}"),
             }
         }
+    }
+}
+
+impl<S: Read + Write> Server for Connection<S> {
+    fn call(&mut self, args: &[Bytes]) -> Reply {
+        self.send(&[args]);
+        self.receive()
     }
 }
 
@@ -132,7 +140,7 @@ pub fn call_whole(server: &mut impl Server, args: &[Bytes]) -> Reply {
 
 /// Whether two replies agree, apart from what Redis itself leaves open: order, chance, the clock
 /// and the size of its own structures.
-pub fn agree(args: &[Bytes], theirs: &Reply, ours: &Reply) -> bool {
+fn agree(args: &[Bytes], theirs: &Reply, ours: &Reply) -> bool {
     match (name_of(args).as_str(), theirs, ours) {
         _ if theirs == ours => true,
         ("ttl" | "expiretime", Reply::Integer(a @ 0..), Reply::Integer(b @ 0..)) => {
@@ -165,16 +173,23 @@ pub fn same_shape(a: &Reply, b: &Reply) -> bool {
         (Reply::Array(a), Reply::Array(b)) => {
             a.len() == b.len() && a.iter().zip(b).all(|(a, b)| same_shape(a, b))
         }
+        (Reply::Map(a), Reply::Map(b)) => {
+            a.len() == b.len() && a.iter().zip(b).all(|(a, b)| a.0 == b.0 && same_shape(&a.1, &b.1))
+        }
         // We have only one of MEMORY's subcommands, and say so instead of pointing to HELP.
         (Reply::Error(a), Reply::Error(b)) => a.split(". Try").next() == b.split(". Try").next(),
         _ => a == b,
     }
 }
 
+pub fn assert_agree(args: &[Bytes], theirs: &Reply, ours: &Reply) {
+    assert!(agree(args, theirs, ours), "{args:?}\n  redis: {theirs:?}\n   ours: {ours:?}");
+}
+
 /// Sends a command to both, and panics if they disagree.
 pub fn compare(theirs: &mut impl Server, ours: &mut impl Server, args: &[Bytes]) -> Reply {
     let (expected, got) = (call_whole(theirs, args), call_whole(ours, args));
-    assert!(agree(args, &expected, &got), "{args:?}\n  redis: {expected:?}\n   ours: {got:?}");
+    assert_agree(args, &expected, &got);
     if name_of(args) == "set" && args.len() > 1 {
         // Redis counts a key that was set to expire in the past until something looks at it.
         theirs.call(&["exists".into(), args[1].clone()]);

@@ -1,0 +1,276 @@
+//! The same commands go to a real Redis and to a running cluster, and the replies must agree.
+//! The keyspace has its own, longer run of the data commands. This one adds the gateway: pipelines,
+//! transactions, real blocking, several shards, and the commands about the connection.
+
+mod common;
+#[path = "../../keyspace/tests/support/generate.rs"]
+mod generate;
+#[path = "../../keyspace/tests/support/redis.rs"]
+mod redis;
+
+use std::net::TcpStream;
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
+
+use ::keyspace::{self, Group, Scope};
+use bytes::Bytes;
+use common::TestCluster;
+use generate::Generator;
+use lab::local::{RoundTrips, key_in_shard};
+use rand::RngExt;
+use redis::{Connection, Redis, Server, name_of};
+use resp::{Protocol, Reply};
+
+type Script = Vec<Vec<Bytes>>;
+
+fn words(line: &str) -> Vec<Bytes> {
+    line.split(' ').map(|word| Bytes::from(word.to_string())).collect()
+}
+
+/// One connection to each server.
+struct Pair {
+    theirs: Connection<UnixStream>,
+    ours: Connection<TcpStream>,
+}
+
+impl Pair {
+    fn connect(redis: &Redis, cluster: &TestCluster, protocol: Protocol) -> Pair {
+        let socket = TcpStream::connect(cluster.addr("eu").unwrap()).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        Pair { theirs: redis.connect(protocol), ours: Connection::new(socket, protocol) }
+    }
+
+    /// Sends the script as one pipeline.
+    fn compare(&mut self, script: &[Vec<Bytes>]) {
+        self.theirs.send(script);
+        self.ours.send(script);
+        let mut queued = Vec::new();
+        for args in script {
+            match (self.theirs.receive(), self.ours.receive()) {
+                (Reply::Array(theirs), Reply::Array(ours)) if name_of(args) == "exec" => {
+                    assert_eq!((theirs.len(), ours.len()), (queued.len(), queued.len()));
+                    for ((args, theirs), ours) in queued.drain(..).zip(&theirs).zip(&ours) {
+                        redis::assert_agree(args, theirs, ours);
+                    }
+                }
+                (theirs, ours) => {
+                    redis::assert_agree(args, &theirs, &ours);
+                    match &theirs {
+                        Reply::Simple(text) if text == "QUEUED" => queued.push(&args[..]),
+                        Reply::Simple(_) if name_of(args) == "multi" => queued.clear(),
+                        _ => {}
+                    }
+                }
+            }
+        }
+    }
+
+    fn compare_lines(&mut self, lines: &str) {
+        self.compare(&lines.split([';', '\n']).map(|line| words(line.trim())).collect::<Script>());
+    }
+}
+
+/// Draws a command that a pipeline can carry, and follows it with what keeps Redis comparable.
+/// With `slot`, all its keys must be there. Otherwise they must only be together.
+fn draw(generator: &mut Generator, shards: usize, slot: Option<u16>) -> Script {
+    loop {
+        let (command, args) = generator.command();
+        // Redis checks a subcommand as it queues it, and we check our only one as it runs.
+        if command.name == "memory" && args.get(1..3).is_none_or(|it| it[0] != "USAGE") {
+            continue;
+        }
+        let slots: Vec<_> = command.keys(&args).iter().map(|key| cluster::slot_of(key)).collect();
+        let is_placed = match (slot, command.scope) {
+            _ if shards == 1 => true,
+            (Some(_), Scope::AllShards(_)) => false,
+            (Some(slot), _) => slots.iter().all(|it| *it == slot),
+            (None, Scope::EachKey(_)) => true,
+            (None, _) => slots.windows(2).all(|pair| pair[0] == pair[1]),
+        };
+        let waits_long = command.blocking
+            && slot.is_none()
+            && command.timeout(&args).is_ok_and(|it| it != Some(Duration::from_millis(10)));
+        if !is_placed
+            || waits_long
+            || command.name.ends_with("scan")
+            || !redis::is_safe_for_redis(&args)
+        {
+            continue;
+        }
+        let look = (command.name == "set" && args.len() > 1)
+            .then(|| vec!["exists".into(), args[1].clone()]);
+        return [args].into_iter().chain(look).collect();
+    }
+}
+
+fn compare_random_pipelines(pair: &mut Pair, shards: usize, seed: u64) {
+    let tags: Vec<_> = (0..shards).map(|shard| key_in_shard("t", shard, shards)).collect();
+    let prefixes = tags.iter().map(|tag| format!("{{{tag}}}")).chain([String::new()]);
+    let mut generators: Vec<_> =
+        (seed..).zip(prefixes).map(|(seed, it)| Generator::new(seed, &it, false)).collect();
+    let mut chooser = Generator::new(seed, "", false);
+    let local =
+        ["ping", "echo hi", "unwatch", "select 0", "select 5", "ping a b", "nosuch a", "multi"];
+    for _ in 0..40 {
+        let mut script = Script::new();
+        for _ in 0..chooser.rng.random_range(1..100) {
+            let which = chooser.rng.random_range(0..generators.len());
+            let Some(tag) = tags.get(which).filter(|_| chooser.rng.random_ratio(1, 10)) else {
+                script.extend(draw(&mut generators[which], shards, None));
+                continue;
+            };
+            script.push(words("multi"));
+            for _ in 0..chooser.rng.random_range(0..5) {
+                script.extend(draw(
+                    &mut generators[which],
+                    shards,
+                    Some(cluster::slot_of(tag.as_bytes())),
+                ));
+                script.extend(local.get(chooser.rng.random_range(0..20)).map(|line| words(line)));
+            }
+            script.push(words(if chooser.rng.random_ratio(1, 10) { "discard" } else { "exec" }));
+        }
+        pair.compare(&script);
+        for generator in &generators {
+            redis::compare_state(&mut pair.theirs, &mut pair.ours, &generator.keys());
+        }
+        let scan = format!("hscan {} 0 count 50", generators[0].key(Group::Hash));
+        for line in [&scan, "scan 0", "scan 0 type list match *1 count 3"] {
+            redis::compare(&mut pair.theirs, &mut pair.ours, &words(line));
+        }
+    }
+}
+
+/// A write by another connection must abort a transaction exactly when it does in Redis.
+fn compare_watches(watcher: &mut Pair, writer: &mut Pair, shards: usize, seed: u64) {
+    let mut generator = Generator::new(seed, "{w}", false);
+    for _ in 0..150 {
+        writer.compare_lines(
+            "del {w}s0 {w}l0 {w}h0; set {w}s0 1; rpush {w}l0 a b 1; hset {w}h0 f0 1",
+        );
+        watcher.compare_lines("watch {w}s0 {w}l0 {w}h0");
+        for _ in 0..3 {
+            writer.compare(
+                &[
+                    vec![words("multi")],
+                    draw(&mut generator, shards, Some(cluster::slot_of(b"w"))),
+                    vec![words("exec")],
+                ]
+                .concat(),
+            );
+        }
+        watcher.compare_lines("multi; llen {w}l0; exec");
+    }
+}
+
+fn compare_connection_commands(pair: &mut Pair) {
+    pair.compare_lines(
+        "ping; ping hello; ping a b; echo; echo a; select 0; select 1; select x; nosuch; nosuch a b
+        hello 4; hello x; hello 3 nosuch; hello 3 setname; auth x; auth default x; auth nobody x
+        client; client nosuch; client getname; client setname app; client getname; client id 1
+        client setname a\tb; client setname; client kill 1.2.3.4:5; client kill id 0
+        client kill id 99999; client kill type x; client list type pubsub; client list id x
+        client unblock 99999; client unblock x; config; config get; config nosuch
+        config get databases; config get nosuch; config get MAXMEMORY-P*; config get save save
+        command nosuch; command count 1; command info nosuch; command docs nosuch
+        command getkeys mset a 1 b 2; command getkeys blmpop 0 2 a b left; command getkeys ping; command getkeys ping a; command getkeys get a b
+        command getkeys get; command getkeys nosuch a; command getkeys lmpop 9 a left
+        command list filterby pattern hincrbyf*; command list x; info nosuch; time 1
+        slowlog get -2; slowlog get 0; slowlog reset; slowlog nosuch; scan x; hscan h x
+        exec; discard; multi; multi; watch k; discard; multi; exec; multi; get; exec; watch
+        multi; ping; exec 1; exec; watch k; set k 1; multi; ping; exec
+        watch k; set k 2; unwatch; multi; ping; get k; echo x; exec
+        watch k; set k 3; multi; unwatch; exec; watch k; pexpireat k 1; multi; exec
+        multi; set k 4; reset; exec; get k; client getname; lpop none 2",
+    );
+}
+
+fn compare_everything(shards: usize) {
+    let cluster = TestCluster::start_with(shards, |options| options.rtt = RoundTrips::uniform(0));
+    let redis = Redis::start();
+    let seed: u64 = std::env::var("WAYBILL_DIFFERENTIAL_SEED").map_or(0, |it| it.parse().unwrap());
+    for (seed, protocol) in [(100 * seed, Protocol::Resp2), (100 * seed + 50, Protocol::Resp3)] {
+        let mut pair = Pair::connect(&redis, &cluster, protocol);
+        compare_random_pipelines(&mut pair, shards, seed);
+        compare_watches(&mut pair, &mut Pair::connect(&redis, &cluster, protocol), shards, seed);
+        compare_connection_commands(&mut pair);
+        pair.compare_lines("flushall");
+    }
+}
+
+#[test]
+fn one_shard_agrees_with_redis() {
+    compare_everything(1);
+}
+
+#[test]
+fn three_shards_agree_with_redis() {
+    compare_everything(3);
+}
+
+#[test]
+fn tools_learn_what_they_need_about_the_server() {
+    let cluster = TestCluster::start(1);
+    let redis = Redis::start();
+    let Pair { mut theirs, mut ours } = Pair::connect(&redis, &cluster, Protocol::Resp3);
+    for line in ["hello", "time"] {
+        let (theirs, ours) = (theirs.call(&words(line)), ours.call(&words(line)));
+        assert!(redis::same_shape(&theirs, &ours), "{theirs:?}\n{ours:?}");
+    }
+    for command in keyspace::commands().iter().filter(|command| command.name != "memory") {
+        let [theirs, ours] = [
+            theirs.say(&["command", "info", command.name]),
+            ours.say(&["command", "info", command.name]),
+        ]
+        .map(|reply| {
+            let Reply::Array(rows) = reply else { panic!("{reply:?}") };
+            let [Reply::Array(row)] = &rows[..] else { panic!("{rows:?}") };
+            let Reply::Set(flags) = &row[2] else { panic!("{row:?}") };
+            let flags =
+                ["write", "readonly", "blocking"].map(|it| flags.contains(&Reply::simple(it)));
+            (row.len(), row[..2].to_vec(), flags, row[3..6].to_vec())
+        });
+        assert_eq!(theirs, ours);
+    }
+    let mut text_of = |line| match ours.call(&words(line)) {
+        Reply::Verbatim(text) => String::from_utf8(text.to_vec()).unwrap(),
+        other => format!("{other:?}"),
+    };
+    let info = text_of("info");
+    for field in [
+        "redis_version:7.",
+        "loading:0",
+        "role:master",
+        "cluster_enabled:0",
+        "maxmemory_policy:noeviction",
+    ] {
+        assert!(info.contains(&format!("\r\n{field}")), "{field} is not in {info}");
+    }
+    assert!(!text_of("info CLIENTS").contains("# Server"));
+    text_of("client setinfo lib-name tool");
+    assert!(text_of("client info").contains(" lib-name=tool "));
+
+    let mut worker = cluster.client("eu");
+    let Reply::Integer(id) = worker.call(&["client", "id"]).unwrap() else { panic!() };
+    worker.queue(&["blpop", "none", "0"]);
+    worker.flush().unwrap();
+    let list = format!("client list id {id}");
+    common::eventually("the worker blocks", || text_of(&list).contains("flags=b").then_some(()));
+    assert_eq!(ours.say(&["client", "unblock", &id.to_string()]), Reply::Integer(1));
+    assert_eq!(worker.receive().unwrap(), Reply::NilArray);
+    assert_eq!(ours.say(&["client", "kill", "id", &id.to_string()]), Reply::Integer(1));
+    assert!(worker.receive().is_err());
+}
+
+#[test]
+fn slow_commands_are_logged_but_not_blocking_pops() {
+    let cluster = TestCluster::start_with(1, |it| it.settings = "tuning.slow_after = '1ms'".into());
+    let mut client = cluster.client("ap");
+    for line in ["slowlog reset", &format!("set k {}", "v".repeat(130)), "blpop none 0.01"] {
+        common::call(&mut client, line);
+    }
+    let Reply::Array(records) = common::call(&mut client, "slowlog get 1") else { panic!() };
+    let [Reply::Array(record)] = &records[..] else { panic!("{records:?}") };
+    let value = format!("{}... (2 more bytes)", "v".repeat(128));
+    assert_eq!(record[3], Reply::Array(["set", "k", &value].map(Reply::bulk).into()));
+}
