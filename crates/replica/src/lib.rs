@@ -212,7 +212,7 @@ impl Replica {
     }
 
     pub fn next_wake(&self) -> Duration {
-        if self.has_backlog {
+        if self.has_backlog || self.reads.has_backlog() {
             return Duration::ZERO;
         }
         self.order.next_wake().min(self.intake.next_wake())

@@ -25,6 +25,10 @@ const RESUME_INTERVAL: Duration = Duration::from_micros(250);
 
 const MAX_WAITING: usize = 100_000;
 
+/// Bytes of replies made in one turn. A short pipeline can ask for gigabytes, and making them all
+/// at once would silence this replica's beats and keep every other client waiting.
+const TURN_BYTES: usize = 4 << 20;
+
 struct Pending {
     link: LinkId,
     id: u64,
@@ -39,6 +43,9 @@ struct Pending {
 #[derive(Default)]
 pub struct Reads {
     waiting: Vec<Pending>,
+    /// Put off by [`TURN_BYTES`]. They get what newer reads leave of each turn.
+    paced: VecDeque<Pending>,
+    turn_bytes: usize,
     unapplied: UnappliedWrites,
     next_resume: Duration,
     answered: u64,
@@ -61,32 +68,61 @@ impl Reads {
         let since = read.age.map(|age| now.mono.saturating_sub(Duration::from_nanos(age)));
         let Read { id, floor, .. } = read;
         let mut read = Pending { link, id, op, protocol, floor, since, arrived: now.mono };
-        let response = self.attempt(now, &mut read, order, state);
+        let has_turn = self.turn_bytes < TURN_BYTES;
+        let response = if has_turn { self.attempt(now, &mut read, order, state) } else { None };
         if response.is_none() {
-            if self.waiting.len() >= MAX_WAITING {
+            if self.waiting() >= MAX_WAITING {
                 return Ok(Some(Response::Unanswerable(id)));
             }
-            self.waiting.push(read);
+            if has_turn { self.waiting.push(read) } else { self.paced.push_back(read) }
         }
         Ok(response)
     }
 
     pub fn resume(&mut self, now: Now, order: &mut Order, state: &State, links: &mut Links) {
         self.unapplied.forget_through(order.applied_time());
+        self.resume_waiting(now, order, state, links);
+        while let Some(mut read) = self.paced.pop_front() {
+            if now.mono >= read.arrived + PATIENCE {
+                links.send(read.link, Response::Unanswerable(read.id));
+            } else if self.turn_bytes >= TURN_BYTES {
+                self.paced.push_front(read);
+                break;
+            } else if let Some(response) = self.attempt(now, &mut read, order, state) {
+                links.send(read.link, response);
+            } else {
+                self.waiting.push(read);
+            }
+        }
+        self.turn_bytes = 0;
+    }
+
+    /// Whether [`Reads::resume`] has more to do at once.
+    pub fn has_backlog(&self) -> bool {
+        !self.paced.is_empty()
+    }
+
+    fn resume_waiting(&mut self, now: Now, order: &mut Order, state: &State, links: &mut Links) {
         if self.waiting.is_empty() || self.waiting.len() > 64 && now.mono < self.next_resume {
             return;
         }
         self.next_resume = now.mono + RESUME_INTERVAL * (1 + self.waiting.len() as u32 / 512);
         let mut waiting = std::mem::take(&mut self.waiting);
+        let mut looked_at = 0;
         waiting.retain_mut(|read| {
+            if self.turn_bytes >= TURN_BYTES {
+                return true;
+            }
             let response = self.attempt(now, read, order, state);
+            looked_at += usize::from(response.is_none());
             response.map(|response| links.send(read.link, response)).is_none()
         });
+        self.paced.extend(waiting.drain(looked_at..));
         self.waiting = waiting;
     }
 
     pub fn waiting(&self) -> usize {
-        self.waiting.len()
+        self.waiting.len() + self.paced.len()
     }
 
     pub fn answered(&self) -> u64 {
@@ -111,6 +147,7 @@ impl Reads {
         let mut reply = Vec::with_capacity(reading.reply.weight());
         reading.reply.encode(read.protocol, &mut reply);
         self.answered += 1;
+        self.turn_bytes += reply.len();
         Some(Response::Answer(Answer {
             id: read.id,
             stamp: reading.stamp,

@@ -1,9 +1,10 @@
 //! Takes in what the shards say about a connection's commands.
 
+use keyspace::limits::REPLY_BYTES_MAX;
 use resp::Reply;
 
 use super::Client;
-use super::entry::{CLAIM, Failure, Path, State};
+use super::entry::{CLAIM, Entry, Failure, Path, State};
 use crate::context::Context;
 use crate::latency::Kind;
 use crate::shard::{Completed, Completion, Owner};
@@ -41,6 +42,14 @@ impl Client {
             Completed::Unanswerable => return self.fail(number, Failure::Unreadable, context),
             Completed::Forgotten => return self.fail(number, Failure::Unknown, context),
         }
+        let arrived = part.reply.as_ref().map_or(0, |reply| reply.len());
+        self.read_window.observe(arrived);
+        if self.is_too_much(number, arrived, context) {
+            self.at(number).parts.iter_mut().for_each(|part| part.reply = None);
+            self.fail(number, Failure::TooLarge, context);
+            return self.abandon_reads(context);
+        }
+        let entry = self.at(number);
         entry.pending -= 1;
         if entry.pending > 0 {
             return;
@@ -58,6 +67,41 @@ impl Client {
         if entry.path == Path::Log {
             self.in_flight.awaited -= 1;
             self.in_flight.is_broken |= !is_whole;
+        }
+    }
+
+    /// Whether a read must be refused for the replies that wait here to be written. Adding them up
+    /// takes a while, so it is done only when enough has `arrived` to matter.
+    fn is_too_much(&mut self, number: u64, arrived: usize, context: &Context) -> bool {
+        self.unweighed_bytes += arrived;
+        if self.unweighed_bytes < REPLY_BYTES_MAX / 8 || self.at(number).is_write() {
+            return false;
+        }
+        let sent = self.queue.iter().take((self.cursor - self.head) as usize);
+        let is_too_much = sent.map(Entry::reply_bytes).sum::<usize>()
+            > context.config.max_output_bytes
+            || self.at(number).reply_bytes() > REPLY_BYTES_MAX;
+        if !is_too_much {
+            self.unweighed_bytes = 0;
+        }
+        is_too_much
+    }
+
+    /// Ends the reads of a client that has gone: nobody would see their replies.
+    pub(super) fn drop_reads(&mut self, context: &mut Context) {
+        for entry in self.queue.iter_mut().filter(|entry| !entry.is_write()) {
+            if matches!(entry.state, State::Unsent | State::Reading) {
+                (entry.state, entry.failure) = (State::Done, Some(Failure::Unreadable));
+            }
+        }
+        self.abandon_reads(context);
+    }
+
+    /// Has the shards forget this connection's reads that have had some other answer.
+    fn abandon_reads(&self, context: &mut Context) {
+        if self.in_flight.reads > 0 {
+            let is_awaited = |owner: Owner| owner.client != self.id || self.awaits(owner);
+            context.shards.iter_mut().for_each(|shard| shard.abandon_reads(is_awaited));
         }
     }
 

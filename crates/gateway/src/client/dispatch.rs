@@ -19,8 +19,22 @@ use crate::context::Context;
 use crate::local::Consistency;
 use crate::shard::{COPY_LIFE, Owner, ReadRequest, Write};
 
-/// Reads of one connection that may be out at once.
-const READ_WINDOW: usize = 256;
+/// How many reads of one connection may be out at once. It opens as small replies come back, and
+/// closes on a large one, so that a pipeline of large values cannot flood a link that all share.
+pub struct ReadWindow(usize);
+
+impl ReadWindow {
+    pub const FIRST: ReadWindow = ReadWindow(16);
+    const READS: usize = 256;
+    const BYTES: usize = 8 << 20;
+
+    pub fn observe(&mut self, reply_bytes: usize) {
+        self.0 = (self.0 + 1).min(Self::READS);
+        if self.0 * reply_bytes > Self::BYTES {
+            self.0 = (Self::BYTES / reply_bytes).max(1);
+        }
+    }
+}
 
 /// How far ahead a connection looks for the shards of a run.
 const RUN_ENTRIES: usize = 4096;
@@ -142,7 +156,7 @@ impl Client {
     }
 
     fn try_read(&mut self, context: &mut Context) -> bool {
-        if self.in_flight.reads >= READ_WINDOW {
+        if self.in_flight.reads >= self.read_window.0 {
             return false;
         }
         self.in_flight.reads += 1;

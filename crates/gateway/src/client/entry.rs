@@ -47,6 +47,8 @@ pub enum Failure {
     Overtaken,
     BehindCut,
     Unreadable,
+    /// A read whose reply, or its connection's replies together, cannot be held.
+    TooLarge,
     Unknown,
 }
 
@@ -70,6 +72,7 @@ impl Failure {
                 "TRYAGAIN no replica in reach is known to have all that this connection may have \
                  seen; READONLY allows older data on a new connection"
             }
+            Failure::TooLarge => "ERR reply is too large, ask for less at a time",
             Failure::Unknown => {
                 "UNKNOWN the write was not confirmed in time and may or may not be applied; send \
                  it again only under WB.ONCE"
@@ -191,6 +194,10 @@ impl Entry {
 
     pub fn is_write(&self) -> bool {
         !self.slots.is_empty()
+    }
+
+    pub fn reply_bytes(&self) -> usize {
+        self.parts.iter().filter_map(|part| part.reply.as_ref()).map(Bytes::len).sum()
     }
 
     /// Whether nothing behind it may be parsed before it is answered.

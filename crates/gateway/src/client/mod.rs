@@ -23,7 +23,7 @@ use crate::local::login::{self, Login};
 use crate::local::{Settings, Transaction};
 use crate::{ClientId, Event};
 use cut::Cut;
-use dispatch::InFlight;
+use dispatch::{InFlight, ReadWindow};
 use entry::Entry;
 use output::Output;
 
@@ -72,6 +72,8 @@ pub struct Client {
 
     queue: VecDeque<Entry>,
     queue_bytes: usize,
+    /// Of replies that have come since those in the queue were last added up.
+    unweighed_bytes: usize,
     /// Entries are numbered from 0. These are the first in the queue, and the first unsent.
     head: u64,
     cursor: u64,
@@ -80,6 +82,7 @@ pub struct Client {
     /// Entries whose `WB.ONCE` claim is still to be sent.
     claims: VecDeque<u64>,
     in_flight: InFlight,
+    read_window: ReadWindow,
     cut: Option<Box<Cut>>,
 
     /// The highest time that this connection has written or read.
@@ -114,11 +117,13 @@ impl Client {
             turn_spent: 0,
             queue: VecDeque::new(),
             queue_bytes: 0,
+            unweighed_bytes: 0,
             head: 0,
             cursor: 0,
             writes_end: 0,
             claims: VecDeque::new(),
             in_flight: InFlight::default(),
+            read_window: ReadWindow::FIRST,
             cut: None,
             floor: 0,
             pool: context.pools.join(peer.ip(), &Bytes::new()),
@@ -178,6 +183,7 @@ impl Client {
 
     pub fn disconnect(&mut self, context: &mut Context) {
         self.output.discard(context);
+        self.drop_reads(context);
         self.end_input(context);
     }
 

@@ -150,6 +150,10 @@ impl Shard {
         self.blocked.remove(&client);
     }
 
+    pub fn abandon_reads(&mut self, is_awaited: impl Fn(Owner) -> bool) {
+        self.reads.abandon(is_awaited, &mut self.links);
+    }
+
     pub fn take_unblocked(&mut self, now: Duration) -> BTreeSet<ClientId> {
         if !self.blocked.is_empty() {
             self.last_demand = Some(now);
@@ -245,7 +249,7 @@ impl Shard {
             Response::Answer(answer) => {
                 completions.extend(self.reads.answer(answer, &mut self.links))
             }
-            Response::Unanswerable(id) => self.reads.refuse(now, id, &mut self.links),
+            Response::Unanswerable(id) => self.reads.refuse(now, id, position, &mut self.links),
             Response::Outcomes(outcomes) if outcomes.is_sound() => {
                 self.session.receive(now, &outcomes, completions);
             }

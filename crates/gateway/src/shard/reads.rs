@@ -1,5 +1,6 @@
 //! Reads that are on their way to one shard. They change nothing, so any replica may be asked.
 
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,6 +24,9 @@ pub struct ReadRequest {
 }
 
 struct Ticket {
+    /// The same for every replica that is asked, so that the first answer counts. A link can seem
+    /// silent only because the answer is large, and the next link would fare no better.
+    id: u64,
     request: ReadRequest,
     /// A bit for each link that could not answer it.
     refused_by: u8,
@@ -53,19 +57,31 @@ impl Reads {
         links: &mut [Link],
         outputs: &mut Outputs,
     ) {
-        self.send(now, (now, Ticket { request, refused_by: 0 }), links, outputs);
+        self.last_id += 1;
+        self.send(now, (now, Ticket { id: self.last_id, request, refused_by: 0 }), links, outputs);
     }
 
     pub fn answer(&mut self, answer: Answer, links: &mut [Link]) -> Option<Completion> {
         let Answer { id, reply, stamp, valid_until } = answer;
-        let (link, ticket) = self.sent.remove(&id)?;
-        links[link].reads -= 1;
+        let ticket = match self.sent.remove(&id) {
+            Some((link, ticket)) => {
+                links[link].reads -= 1;
+                ticket
+            }
+            None => {
+                let position = self.stranded.iter().position(|(_, ticket)| ticket.id == id)?;
+                self.stranded.swap_remove(position).1
+            }
+        };
         let result = Completed::Read { reply, stamp, valid_until };
         Some(Completion { owner: ticket.request.owner, result })
     }
 
-    pub fn refuse(&mut self, now: Duration, id: u64, links: &mut [Link]) {
-        if let Some((link, mut ticket)) = self.sent.remove(&id) {
+    pub fn refuse(&mut self, now: Duration, id: u64, link: usize, links: &mut [Link]) {
+        if let Entry::Occupied(sent) = self.sent.entry(id)
+            && sent.get().0 == link
+        {
+            let (_, mut ticket) = sent.remove();
             links[link].reads -= 1;
             ticket.refused_by |= 1 << link;
             self.stranded.push((now, ticket));
@@ -79,8 +95,18 @@ impl Reads {
         links[link].reads = 0;
     }
 
+    /// Gives up the reads that nobody wants any more, so that they are not asked again elsewhere.
+    pub fn abandon(&mut self, is_awaited: impl Fn(Owner) -> bool, links: &mut [Link]) {
+        self.stranded.retain(|(_, ticket)| is_awaited(ticket.request.owner));
+        for (_, (link, _)) in self.sent.extract_if(|_, (_, it)| !is_awaited(it.request.owner)) {
+            links[link].reads -= 1;
+        }
+    }
+
     pub fn retry(&mut self, now: Duration, links: &mut [Link], outputs: &mut Outputs) {
         if self.stranded.iter().any(|(_, ticket)| ticket.choose(links).is_some()) {
+            // Oldest first: a connection can use no answer before it has the earlier ones.
+            self.stranded.sort_unstable_by_key(|(_, ticket)| ticket.id);
             for stranded in std::mem::take(&mut self.stranded) {
                 self.send(now, stranded, links, outputs);
             }
@@ -109,14 +135,13 @@ impl Reads {
         let Some(link) = ticket.choose(links) else {
             return self.stranded.push((stranded_since, ticket));
         };
-        self.last_id += 1;
         let ReadRequest { op, floor, since, .. } = &ticket.request;
         // A duration, not a time, so that no two clocks need to agree.
         let age = since.map(|since| span(now.saturating_sub(since)));
-        let read = Read { id: self.last_id, floor: *floor, age, op: op.clone() };
+        let read = Read { id: ticket.id, floor: *floor, age, op: op.clone() };
         links[link].send(Request::Read(read), outputs);
         links[link].reads += 1;
-        self.sent.insert(self.last_id, (link, ticket));
+        self.sent.insert(ticket.id, (link, ticket));
     }
 }
 
