@@ -45,12 +45,17 @@ impl Client {
     }
 
     pub fn connect_as(addr: SocketAddr, login: &Login) -> Result<Client> {
-        let socket = TcpStream::connect_timeout(&addr, TIMEOUT)
+        Client::connect_within(addr, login, TIMEOUT)
+    }
+
+    /// `timeout` holds for the connection, and then for each read and write.
+    pub fn connect_within(addr: SocketAddr, login: &Login, timeout: Duration) -> Result<Client> {
+        let socket = TcpStream::connect_timeout(&addr, timeout)
             .with_context(|| format!("cannot connect to {addr}"))?;
         socket.set_nodelay(true)?;
         let socket = Transport::new(socket, addr, login.cacert.as_ref())?;
         let mut client = Client { socket, input: Vec::new(), parsed: 0, output: Vec::new() };
-        client.set_timeout(TIMEOUT)?;
+        client.set_timeout(timeout)?;
         if let Some(auth) = login.command()
             && let Reply::Error(error) = client.call(&auth)?
         {

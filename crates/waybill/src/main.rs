@@ -2,6 +2,7 @@
 //! done in the crates below.
 
 mod bench;
+mod check;
 mod data;
 mod demo;
 mod init;
@@ -44,6 +45,8 @@ enum Command {
     Local(local::Command),
     /// Put load on any Redis-protocol server, and check every answer
     Bench(Box<bench::Command>),
+    /// Record what clients send and get while a cluster fails, and judge it against each promise
+    Check(Box<check::Command>),
 }
 
 fn main() -> ExitCode {
@@ -57,6 +60,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Demo(command) => return command.run(),
         Command::Bench(command) => return command.run(),
+        Command::Check(command) => return command.run(),
         Command::Node(node) => return Ok(node.run()),
         Command::Status(status) => return Ok(status.run()),
         Command::Init(init) => init.run()?,

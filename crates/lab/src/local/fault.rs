@@ -173,9 +173,20 @@ impl Cluster {
     }
 
     pub fn heal(&self) -> Result<()> {
+        self.heal_except(&[])
+    }
+
+    /// Leaves exactly these cuts and slow links in force, with no healthy moment in between.
+    pub fn heal_except(&self, remaining: &[Fault]) -> Result<()> {
         self.change_network(|faults| {
             *faults = Faults::default();
-            Ok(())
+            remaining.iter().try_for_each(|fault| match fault {
+                Fault::Cut { region, other, one_way } => {
+                    faults.cut(region, other.as_deref(), *one_way)
+                }
+                Fault::Slow { region, other, how } => faults.impair(region, other.as_deref(), *how),
+                _ => anyhow::bail!("\"{fault}\" is not a fault of the network"),
+            })
         })
     }
 

@@ -183,6 +183,11 @@ impl Cluster {
         Ok(State::require(&self.dir)?.node_list())
     }
 
+    /// The program that runs the nodes.
+    pub fn node_program(&self) -> Result<PathBuf> {
+        Ok(State::require(&self.dir)?.program)
+    }
+
     pub fn shards(&self) -> usize {
         self.layout.shards
     }

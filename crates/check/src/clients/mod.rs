@@ -1,0 +1,127 @@
+//! The clients. Each is a thread with a [`Style`] of connecting and a kind of [`Work`], and records
+//! every command and reply. None of them judges anything.
+
+mod session;
+mod work;
+
+use std::net::SocketAddr;
+use std::sync::RwLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+
+use anyhow::{Result, ensure};
+use lab::{Login, Node};
+
+use self::session::{Session, Style};
+use self::work::Work;
+use crate::keys::Keys;
+use crate::record::{Entry, Header, Recorder};
+
+/// The clients that come in equal numbers. The count is odd, so each kind visits every region.
+const CAST: [(Style, Work); 21] = [
+    (Style::Steady, Work::Mix),
+    (Style::Steady, Work::Read),
+    (Style::Steady, Work::Produce),
+    (Style::Steady, Work::Consume),
+    (Style::Roaming, Work::Mix),
+    (Style::ReadOnly, Work::Read),
+    (Style::Steady, Work::Transact),
+    (Style::Roaming, Work::Once),
+    (Style::Linearizable, Work::Mix),
+    (Style::Pool, Work::Mix),
+    (Style::Token, Work::Mix),
+    (Style::Held, Work::Mix),
+    (Style::Roaming, Work::Read),
+    (Style::Roaming, Work::Consume),
+    (Style::Held, Work::Produce),
+    (Style::Pool, Work::Consume),
+    (Style::Token, Work::Read),
+    (Style::Held, Work::Consume),
+    (Style::Linearizable, Work::Read),
+    (Style::Roaming, Work::Transact),
+    (Style::Pool, Work::Read),
+];
+
+/// Where a node's clients connect. A Redis client may read from a replica instead.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Route {
+    pub writes: SocketAddr,
+    pub reads: SocketAddr,
+}
+
+pub struct Load<'a> {
+    pub recorder: &'a Recorder,
+    pub nodes: Vec<Node>,
+    pub routes: RwLock<Vec<Route>>,
+    pub keys: Keys,
+    pub login: Login,
+    pub clients: usize,
+    /// The region in which the clients are at home; all if `None`.
+    pub region: Option<String>,
+    pub seed: u64,
+    /// Whether the server has the `WB.` commands. If not, clients do as stock ones would.
+    pub is_waybill: bool,
+    /// Whether some clients hang up without waiting for their reply.
+    pub hang_ups: bool,
+    /// Whether some clients send a write again after it has been answered.
+    pub resends: bool,
+    pub knows_faults: bool,
+}
+
+/// What the threads of one load share.
+struct Stage<'a> {
+    load: &'a Load<'a>,
+    groups: Vec<String>,
+    /// Keeps this recorder's items and connection names apart from those of others.
+    name: String,
+    stop: AtomicBool,
+}
+
+impl Route {
+    pub fn direct(nodes: &[Node]) -> RwLock<Vec<Route>> {
+        RwLock::new(
+            nodes.iter().map(|node| Route { writes: node.addr, reads: node.addr }).collect(),
+        )
+    }
+}
+
+impl Load<'_> {
+    /// Runs the clients until `meanwhile` returns, and lets each finish its last pipeline.
+    pub fn run(&self, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
+        let homes = self.homes();
+        ensure!(!homes.is_empty(), "no node is in that region");
+        let nodes =
+            self.nodes.iter().map(|node| (node.name.clone(), node.region.clone())).collect();
+        let header = Header { keys: self.keys.clone(), nodes, knows_faults: self.knows_faults };
+        self.recorder.add(&Entry::Header(header));
+        let name = format!("{:07x}", rand::random::<u32>() >> 4);
+        let stage = &Stage { load: self, groups: self.keys.groups(), name, stop: false.into() };
+        let cast = (0..self.clients).map(|client| CAST[client % CAST.len()]);
+        let probes = (0..self.clients / 4).map(|_| (Style::Homebound, Work::Probe));
+        thread::scope(|scope| {
+            let spawned = cast.chain(probes).zip(0..).try_for_each(|((style, work), client)| {
+                let home = homes[client as usize % homes.len()];
+                let run = move || {
+                    let mut session = Session::new(stage, client, home, style);
+                    while !stage.stop.load(Ordering::Relaxed) {
+                        work.step(&mut session);
+                    }
+                };
+                thread::Builder::new().stack_size(256 << 10).spawn_scoped(scope, run).map(drop)
+            });
+            let outcome = spawned.map_err(Into::into).and_then(|()| meanwhile());
+            stage.stop.store(true, Ordering::Relaxed);
+            outcome
+        })
+    }
+
+    /// The nodes at which clients are at home, taking the regions in turn.
+    fn homes(&self) -> Vec<usize> {
+        let region = |node: usize| &self.nodes[node].region;
+        let mut homes: Vec<usize> = (0..self.nodes.len())
+            .filter(|&node| self.region.as_ref().is_none_or(|wanted| wanted == region(node)))
+            .collect();
+        homes.sort_by_cached_key(|&node| (0..node).filter(|&n| region(n) == region(node)).count());
+        homes
+    }
+}

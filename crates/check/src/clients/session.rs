@@ -1,0 +1,244 @@
+//! One client's connections: opening, changing and losing them, and recording what passes.
+
+use std::thread;
+use std::time::Duration;
+
+use lab::Client;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::{Route, Stage};
+use crate::keys;
+use crate::record::{Batch, Call, Entry, Got, Micros, Mode, SECOND, Tie};
+
+const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Longer than a node takes to refuse a write, and shorter than some pauses.
+const PATIENCE: Duration = Duration::from_secs(5);
+const HOLD: Duration = Duration::from_secs(40);
+/// How long a client that had to leave its home node stays away.
+const EXILE: Micros = 3 * SECOND;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Style {
+    /// One connection, to another node only while its own is down.
+    Steady,
+    /// One connection, never to another node.
+    Homebound,
+    /// Reconnects to any node every few pipelines, with no token.
+    Roaming,
+    /// Three connections with one name to one node, used at random.
+    Pool,
+    /// Three connections to any nodes, and a token that it carries from one to the next.
+    Token,
+    Linearizable,
+    /// Often opens a new connection, which says `READONLY`.
+    ReadOnly,
+    Held,
+}
+
+struct Connection {
+    node: usize,
+    route: Route,
+    opened: Micros,
+    writes: Client,
+    /// Only if the route sends reads elsewhere.
+    reads: Option<Client>,
+}
+
+pub(super) struct Session<'a> {
+    pub stage: &'a Stage<'a>,
+    pub random: ChaCha8Rng,
+    pub client: u32,
+    /// The first of the few shards that it uses, so that clients meet even in a large cluster.
+    pub first_shard: usize,
+    home: usize,
+    style: Style,
+    /// The first is in use. If one breaks, all are replaced.
+    connections: Vec<Connection>,
+    tie: Tie,
+    names: u64,
+}
+
+impl<'a> Session<'a> {
+    pub fn new(stage: &'a Stage<'a>, client: u32, home: usize, style: Style) -> Session<'a> {
+        let mut random = ChaCha8Rng::seed_from_u64(stage.load.seed);
+        random.set_stream(1 + u64::from(client));
+        let first_shard = random.random_range(0..stage.load.keys.shards);
+        let (connections, tie) = (Vec::new(), Tie::Fresh);
+        Session { stage, random, client, first_shard, home, style, connections, tie, names: 0 }
+    }
+
+    /// A name that no other client or recorder uses.
+    pub fn unique(&mut self) -> String {
+        self.names += 1;
+        format!("{}.{}.{}", self.stage.name, self.client, self.names)
+    }
+
+    pub fn one_in(&mut self, count: u32) -> bool {
+        self.random.random_ratio(1, count)
+    }
+
+    pub fn rest(&mut self, most_ms: u64) {
+        thread::sleep(Duration::from_micros(self.random.random_range(0..=most_ms * 1000)));
+    }
+
+    /// Sends a pipeline on whichever connection the client's style picks next.
+    pub fn send(&mut self, commands: Vec<String>) -> Vec<Got> {
+        self.choose_connection();
+        self.send_on_same(commands)
+    }
+
+    /// Sends a pipeline on the last one's connection. Nothing is sent if that has broken.
+    pub fn send_on_same(&mut self, commands: Vec<String>) -> Vec<Got> {
+        let replies = self.exchange(commands, true);
+        if replies.iter().any(|got| !got.is_answer()) {
+            self.rest(60);
+        }
+        replies
+    }
+
+    /// Sends a pipeline and hangs up at once, if this load allows that.
+    pub fn send_and_hang_up(&mut self, commands: Vec<String>) -> Vec<Got> {
+        self.choose_connection();
+        self.exchange(commands, !self.stage.load.hang_ups)
+    }
+
+    pub fn disconnect(&mut self) {
+        self.connections.clear();
+    }
+
+    fn choose_connection(&mut self) {
+        if self.wants_new_connections() {
+            self.disconnect();
+        }
+        if self.connections.len() > 1 {
+            self.switch();
+        }
+        if self.connections.is_empty() && self.connect().is_none() {
+            self.disconnect();
+            self.rest(100);
+        }
+    }
+
+    fn wants_new_connections(&mut self) -> bool {
+        let Some(&Connection { node, route, opened, .. }) = self.connections.first() else {
+            return false;
+        };
+        let load = self.stage.load;
+        let age = load.recorder.now() - opened;
+        let is_restless = match self.style {
+            Style::Roaming => self.one_in(4),
+            Style::ReadOnly => self.one_in(30),
+            Style::Token => age > 4 * EXILE,
+            _ => node != self.home && age > EXILE,
+        };
+        is_restless || route != load.routes.read().unwrap()[node]
+    }
+
+    fn switch(&mut self) {
+        let next = self.random.random_range(0..self.connections.len());
+        if self.style == Style::Pool || next == 0 {
+            return self.connections.swap(0, next);
+        }
+        let [Got::Text(token)] = &self.exchange(vec!["WB.TOKEN".into()], true)[..] else {
+            return;
+        };
+        self.connections.swap(0, next);
+        if !self.exchange(vec![format!("WB.AFTER {token}")], true)[0].is_answer() {
+            self.disconnect();
+        }
+    }
+
+    fn connect(&mut self) -> Option<()> {
+        let load = self.stage.load;
+        let forgets = self.style == Style::ReadOnly;
+        self.tie = self.tie.max(if forgets { Tie::Fresh } else { Tie::Reconnect });
+        let count = match self.style {
+            Style::Pool => 3,
+            Style::Token if load.is_waybill => 3,
+            _ => 1,
+        };
+        // A name of its own keeps other clients from raising its floor and hiding a stale read.
+        let mut name = self.unique();
+        for _ in 0..count {
+            let anywhere = self.random.random_range(0..load.nodes.len());
+            let connection = match (self.style, self.connections.first()) {
+                (Style::Pool, Some(first)) => self.dial(first.node),
+                (Style::Roaming | Style::Token, _) => self.dial(anywhere),
+                (Style::Homebound, _) => self.dial(self.home),
+                _ => self.dial(self.home).or_else(|| self.dial(anywhere)),
+            };
+            self.connections.insert(0, connection?);
+            if self.style == Style::Token {
+                name = self.unique();
+            }
+            let mut greeting = vec![format!("CLIENT SETNAME {name}")];
+            greeting.extend(match self.mode() {
+                _ if !load.is_waybill => None,
+                Mode::Causal => None,
+                Mode::Linearizable => Some("WB.READS LINEARIZABLE".into()),
+                Mode::ReadOnly => Some("READONLY".into()),
+                Mode::Held => Some(format!("WB.HOLD {}", HOLD.as_millis())),
+            });
+            self.exchange(greeting, true).iter().all(Got::is_answer).then_some(())?;
+        }
+        Some(())
+    }
+
+    fn dial(&self, node: usize) -> Option<Connection> {
+        let load = self.stage.load;
+        let (route, opened) = (load.routes.read().unwrap()[node], load.recorder.now());
+        let is_held = self.style == Style::Held && load.is_waybill;
+        let open = |addr| {
+            let mut client = Client::connect_within(addr, &load.login, DIAL_TIMEOUT).ok()?;
+            client.set_timeout(if is_held { HOLD + PATIENCE } else { PATIENCE }).ok()?;
+            Some(client)
+        };
+        let reads = if route.reads == route.writes { None } else { Some(open(route.reads)?) };
+        Some(Connection { node, route, opened, writes: open(route.writes)?, reads })
+    }
+
+    fn mode(&self) -> Mode {
+        match self.style {
+            Style::Linearizable => Mode::Linearizable,
+            Style::ReadOnly => Mode::ReadOnly,
+            Style::Held => Mode::Held,
+            _ => Mode::Causal,
+        }
+    }
+
+    fn exchange(&mut self, commands: Vec<String>, waits: bool) -> Vec<Got> {
+        let (load, mode) = (self.stage.load, self.mode());
+        let Some(connection) = self.connections.first_mut() else {
+            return vec![Got::Lost; commands.len()];
+        };
+        let is_read = |command: &String| {
+            ["GET ", "HGET ", "MGET ", "LLEN "].iter().any(|verb| command.starts_with(verb))
+        };
+        let socket = match &mut connection.reads {
+            Some(replica) if commands.iter().all(is_read) => replica,
+            _ => &mut connection.writes,
+        };
+        for command in &commands {
+            // A stock client that talks to Redis simply sends the command again.
+            let skipped = if !load.is_waybill && command.starts_with("WB.ONCE") { 2 } else { 0 };
+            socket.queue(&Vec::from_iter(command.split(' ').skip(skipped).map(keys::expand)));
+        }
+        let sent = load.recorder.now();
+        let mut is_open = socket.flush().is_ok() && waits;
+        let receive = |command| {
+            let reply = is_open.then(|| socket.receive().ok()).flatten();
+            is_open = reply.is_some();
+            Call(command, reply.map_or(Got::Lost, Got::from), load.recorder.now())
+        };
+        let calls: Vec<Call> = commands.into_iter().map(receive).collect();
+        let (node, opened) = (connection.node as u32, connection.opened);
+        if !is_open {
+            self.disconnect();
+        }
+        let replies = calls.iter().map(|call| call.1.clone()).collect();
+        let (client, tie) = (self.client, std::mem::take(&mut self.tie));
+        load.recorder.add(&Entry::Batch(Batch { client, node, tie, mode, opened, sent, calls }));
+        replies
+    }
+}

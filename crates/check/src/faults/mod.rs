@@ -1,0 +1,193 @@
+//! Injecting a [`Schedule`] of faults into a local cluster, all from outside its processes.
+//!
+//! Each fault is one function that breaks something, calls [`Act::hold`], and mends it. The faults
+//! of an episode run on threads of their own.
+
+mod disks;
+mod network;
+mod pressure;
+mod processes;
+mod schedule;
+mod shim;
+mod watch;
+
+use std::sync::Mutex;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use lab::local::{Cluster, Fault, REGIONS};
+use lab::system::Interrupt;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use self::schedule::{Episode, Strike};
+pub use self::schedule::{Kind, Schedule};
+use self::shim::Disk;
+pub use self::shim::Shim;
+use crate::clients::Load;
+use crate::record::{Entry, Window};
+
+const DAY: i64 = 24 * 3600;
+
+pub struct Injector<'a> {
+    cluster: &'a Cluster,
+    load: &'a Load<'a>,
+    shim: Option<&'a Shim>,
+    /// Held while processes are killed and started, so that none starts on a half-swapped disk.
+    hands: Mutex<()>,
+    /// The cuts and slow links in force, by the seed of the strike that made them.
+    network: Mutex<Vec<(u64, Fault)>>,
+    /// A node's name for each time that its files were damaged on purpose.
+    damaged: Mutex<Vec<String>>,
+}
+
+/// One fault in progress.
+struct Act<'a> {
+    injector: &'a Injector<'a>,
+    cluster: &'a Cluster,
+    strike: &'a Strike,
+    region: &'static str,
+    node: &'a str,
+    random: ChaCha8Rng,
+    window: Window,
+}
+
+impl<'a> Injector<'a> {
+    pub fn new(cluster: &'a Cluster, load: &'a Load<'a>, shim: Option<&'a Shim>) -> Injector<'a> {
+        let (hands, network, damaged) = Default::default();
+        Injector { cluster, load, shim, hands, network, damaged }
+    }
+
+    /// Plays episodes until `deadline`, or until the cluster fails to recover from one.
+    pub fn play(
+        &self,
+        schedule: Schedule,
+        deadline: Option<Instant>,
+        interrupt: &Interrupt,
+        announce: &dyn Fn(&str),
+    ) -> Result<()> {
+        for episode in schedule {
+            if interrupt.is_raised() || deadline.is_some_and(|deadline| Instant::now() > deadline) {
+                break;
+            }
+            let name =
+                |strike: &Strike| format!("{} {}", strike.kind.name(), REGIONS[strike.region]);
+            announce(&Vec::from_iter(episode.strikes.iter().map(name)).join(" + "));
+            self.play_episode(&episode)?;
+            if !self.roll_call()? {
+                break;
+            }
+            thread::sleep(episode.rest);
+        }
+        Ok(())
+    }
+
+    fn play_episode(&self, episode: &Episode) -> Result<()> {
+        thread::scope(|scope| {
+            let spawn = |strike| scope.spawn(move || self.perform(strike));
+            let acts: Vec<_> = episode.strikes.iter().map(spawn).collect();
+            acts.into_iter().try_for_each(|act| act.join().expect("a fault panicked"))
+        })
+    }
+
+    fn perform(&self, strike: &Strike) -> Result<()> {
+        thread::sleep(strike.delay);
+        let recorder = self.load.recorder;
+        let region = REGIONS[strike.region];
+        let node = &format!("{region}-{}", strike.shard);
+        let random = ChaCha8Rng::seed_from_u64(strike.seed);
+        let window =
+            Window { kind: strike.kind.name(), began: recorder.now(), ..Window::default() };
+        let mut act =
+            Act { injector: self, cluster: self.cluster, strike, region, node, random, window };
+        act.aim_at(node);
+        act.perform()?;
+        recorder.add(&Entry::Fault(Window { ended: recorder.now(), ..act.window }));
+        Ok(())
+    }
+
+    fn incident(&self, text: String) {
+        self.load.recorder.add(&Entry::Incident(text));
+    }
+}
+
+impl Act<'_> {
+    fn perform(&mut self) -> Result<()> {
+        let (node, region) = (self.node, self.region);
+        match self.strike.kind {
+            Kind::Kill => self.take_down(node, Cluster::kill),
+            Kind::KillRegion => self.take_down(region, Cluster::kill),
+            Kind::KillAll => self.take_down("all", Cluster::kill),
+            Kind::Stop => self.take_down(node, Cluster::stop),
+            Kind::Pause => self.pause(node),
+            Kind::PauseRegion => self.pause(region),
+            Kind::Restart => self.restart(),
+            Kind::SlowNode => self.slow_node(),
+            Kind::Replace => self.replace(),
+            Kind::ClockDayAhead => self.skew_clock(DAY),
+            Kind::ClockDayBehind => self.skew_clock(-DAY),
+            Kind::ClockSeconds => {
+                let seconds = self.random.random_range(2..=10);
+                let sign = if self.random.random() { 1 } else { -1 };
+                self.skew_clock(sign * seconds)
+            }
+            Kind::CutRegion => self.cut_region(),
+            Kind::CutLink => self.cut_link(),
+            Kind::CutOutbound => self.cut_outbound(),
+            Kind::CutInbound => self.cut_inbound(),
+            Kind::Split => self.split(),
+            Kind::Flap => self.flap(),
+            Kind::SlowLinks => self.slow_links(),
+            Kind::Failover => self.fail_over(),
+            Kind::SlowDisk => self.break_disk(Disk::Slow),
+            Kind::FullDisk => self.break_disk(Disk::Full),
+            Kind::FailingDisk => self.break_disk(Disk::Failing),
+            Kind::TornLog => self.cut_power(node),
+            Kind::PowerLoss => self.cut_power("all"),
+            Kind::FlippedBits => self.flip_bits(),
+            Kind::OldDisk => self.old_disk(),
+            Kind::EmptyDisk => self.empty_disk(),
+            Kind::MemoryLimit => self.fill_memory(),
+            Kind::Overload => self.overload(),
+            Kind::Starve => self.starve(),
+        }
+    }
+
+    /// Says in the record that the fault strikes a node, a region or `all`.
+    fn aim_at(&mut self, target: &str) {
+        let nodes = self.injector.load.nodes.iter();
+        let nodes = nodes.filter(|node| ["all", &node.name, &node.region].contains(&target));
+        self.window.nodes = nodes.map(|node| node.name.clone()).collect();
+        self.window.shard = (target == self.node).then_some(self.strike.shard);
+        self.window.target = target.to_owned();
+    }
+
+    /// The fault is in force: waits out its length.
+    fn hold(&mut self) {
+        self.hold_while(|act| thread::sleep(act.strike.length));
+    }
+
+    /// The fault is in force for as long as `action` runs.
+    fn hold_while<T>(&mut self, action: impl FnOnce(&mut Self) -> T) -> T {
+        self.window.from = self.injector.load.recorder.now();
+        let outcome = action(self);
+        self.window.until = self.injector.load.recorder.now();
+        outcome
+    }
+
+    /// The fault consists of doing `step` over and over.
+    fn repeat(&mut self, mut step: impl FnMut(&mut Self) -> Result<()>) -> Result<()> {
+        let end = Instant::now() + self.strike.length;
+        self.hold_while(|act| {
+            while Instant::now() < end {
+                step(act)?;
+            }
+            Ok(())
+        })
+    }
+
+    fn sleep(&mut self, ms: std::ops::Range<u64>) {
+        thread::sleep(Duration::from_millis(self.random.random_range(ms)));
+    }
+}

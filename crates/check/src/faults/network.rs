@@ -1,0 +1,116 @@
+//! Faults of the links between regions.
+
+use anyhow::{Result, ensure};
+use lab::local::{Fault, Impairment, REGIONS};
+use rand::RngExt;
+
+use super::Act;
+
+fn cut(region: &str, other: Option<&str>, one_way: bool) -> Fault {
+    Fault::Cut { region: region.to_owned(), other: other.map(str::to_owned), one_way }
+}
+
+impl Act<'_> {
+    /// Replaces this act's faults, and leaves those of others in force.
+    fn set_links(&self, faults: &[Fault]) -> Result<()> {
+        let mut all = self.injector.network.lock().unwrap();
+        all.retain(|(owner, _)| *owner != self.strike.seed);
+        all.extend(faults.iter().map(|fault| (self.strike.seed, fault.clone())));
+        self.cluster.heal_except(&Vec::from_iter(all.iter().map(|(_, fault)| fault.clone())))
+    }
+
+    fn hold_links(&mut self, faults: &[Fault]) -> Result<()> {
+        self.set_links(faults)?;
+        self.hold();
+        self.set_links(&[])
+    }
+
+    fn isolate(&mut self, faults: &[Fault]) -> Result<()> {
+        self.aim_at(self.region);
+        self.window.isolated = vec![self.region.to_owned()];
+        self.hold_links(faults)
+    }
+
+    /// A link's fault strikes no node: every pop counts as elsewhere.
+    fn aim_at_link(&mut self) -> &'static str {
+        let other = REGIONS[self.strike.other];
+        self.aim_at(&format!("{}/{other}", self.region));
+        other
+    }
+
+    pub(super) fn cut_region(&mut self) -> Result<()> {
+        self.isolate(&[cut(self.region, None, false)])
+    }
+
+    pub(super) fn cut_outbound(&mut self) -> Result<()> {
+        self.isolate(&[cut(self.region, None, true)])
+    }
+
+    pub(super) fn cut_inbound(&mut self) -> Result<()> {
+        let others = REGIONS.into_iter().filter(|&other| other != self.region);
+        self.isolate(&Vec::from_iter(others.map(|other| cut(other, Some(self.region), true))))
+    }
+
+    pub(super) fn cut_link(&mut self) -> Result<()> {
+        let (other, one_way) = (self.aim_at_link(), self.random.random_ratio(1, 3));
+        self.window.remark = if one_way { "one way" } else { "" }.into();
+        self.hold_links(&[cut(self.region, Some(other), one_way)])
+    }
+
+    pub(super) fn split(&mut self) -> Result<()> {
+        let side = [self.region, REGIONS[self.strike.other]];
+        self.aim_at("all");
+        self.window.target = side.join("+");
+        self.window.isolated = REGIONS.map(str::to_owned).into();
+        let others = REGIONS.into_iter().filter(|region| !side.contains(region));
+        let cuts = others.flat_map(|other| side.map(|region| cut(region, Some(other), false)));
+        self.hold_links(&Vec::from_iter(cuts))
+    }
+
+    pub(super) fn flap(&mut self) -> Result<()> {
+        self.aim_at(self.region);
+        let other = self.random.random::<bool>().then(|| self.aim_at_link());
+        self.repeat(|act| {
+            act.set_links(&[cut(act.region, other, false)])?;
+            act.sleep(50..500);
+            act.set_links(&[])?;
+            act.sleep(50..500);
+            Ok(())
+        })
+    }
+
+    pub(super) fn slow_links(&mut self) -> Result<()> {
+        self.aim_at(self.region);
+        let how = Impairment {
+            delay_ms: self.random.random_range(0..400),
+            jitter_ms: self.random.random_range(0..150),
+            loss_percent: self.random.random_range(0..3).into(),
+            bytes_per_second: None,
+        };
+        self.window.remark = format!(
+            "+{} ms, jitter {} ms, {}% loss",
+            how.delay_ms, how.jitter_ms, how.loss_percent
+        );
+        self.hold_links(&[Fault::Slow { region: self.region.to_owned(), other: None, how }])
+    }
+
+    /// What a region must do to go on writing to Redis while it cannot reach the primary.
+    pub(super) fn fail_over(&mut self) -> Result<()> {
+        let index = if self.strike.region == 0 { self.strike.other } else { self.strike.region };
+        let (region, routes) = (REGIONS[index], &self.injector.load.routes);
+        let replica = self.cluster.peer_addr(region, region)?;
+        let primary = self.cluster.peer_addr(region, REGIONS[0])?.port().to_string();
+        let follow = |whom: [&str; 2]| {
+            let reply = lab::Client::connect(replica)?.call(&["REPLICAOF", whom[0], whom[1]])?;
+            ensure!(!reply.is_error(), "REPLICAOF got {reply:?}");
+            Ok(())
+        };
+        self.region = region;
+        self.set_links(&[cut(region, None, false)])?;
+        follow(["NO", "ONE"])?;
+        let usual = std::mem::replace(&mut routes.write().unwrap()[index].writes, replica);
+        self.cut_region()?;
+        routes.write().unwrap()[index].writes = usual;
+        follow(["127.0.0.1", &primary])
+    }
+}

@@ -1,0 +1,216 @@
+//! Which faults strike where and when. A seed decides all of it.
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+#[derive(ValueEnum, Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    Kill,
+    KillRegion,
+    Pause,
+    PauseRegion,
+    /// Three kills and starts in quick succession
+    Restart,
+    /// SIGTERM
+    Stop,
+    /// A node that runs a quarter of the time
+    SlowNode,
+    CutRegion,
+    CutLink,
+    /// A region hears the others, but is not heard
+    CutOutbound,
+    /// A region is heard, but hears nothing
+    CutInbound,
+    /// Two regions against two
+    Split,
+    /// A link, or all of a region's, goes down and up a few times a second
+    Flap,
+    /// Delay, jitter and loss on a region's links
+    SlowLinks,
+    SlowDisk,
+    FullDisk,
+    /// Writes are dropped and syncs fail
+    FailingDisk,
+    /// One node loses power in the middle of a write
+    TornLog,
+    FlippedBits,
+    /// A node comes back with a copy of its disk from some seconds before
+    OldDisk,
+    EmptyDisk,
+    /// A node starts empty at a new address while the old process still runs
+    Replace,
+    /// A clock jumps ahead or back by 2 to 10 seconds
+    ClockSeconds,
+    ClockDayAhead,
+    ClockDayBehind,
+    KillAll,
+    /// All nodes lose power in the middle of their writes
+    PowerLoss,
+    /// One shard is filled until it refuses writes
+    MemoryLimit,
+    /// A region's nodes are sent writes as fast as their sockets take them
+    Overload,
+    /// All nodes share one core
+    Starve,
+    /// Redis only: a cut-off region promotes its replica, and demotes it after the heal
+    Failover,
+}
+
+impl Kind {
+    pub fn name(self) -> String {
+        self.to_possible_value().expect("no kind is hidden").get_name().to_owned()
+    }
+
+    pub fn for_waybill() -> Vec<Kind> {
+        Kind::value_variants().iter().copied().filter(|&kind| kind != Kind::Failover).collect()
+    }
+
+    pub fn needs_shim(self) -> bool {
+        use Kind::*;
+        matches!(self, SlowDisk | FullDisk | FailingDisk | TornLog | PowerLoss)
+            || self.skews_clock()
+    }
+
+    fn skews_clock(self) -> bool {
+        matches!(self, Kind::ClockSeconds | Kind::ClockDayAhead | Kind::ClockDayBehind)
+    }
+
+    /// The promises allow a shard one such disk at a time.
+    fn loses_disk(self) -> bool {
+        matches!(self, Kind::FlippedBits | Kind::OldDisk | Kind::EmptyDisk | Kind::Replace)
+    }
+
+    fn may_overlap(self, other: Kind) -> bool {
+        let both = |is: fn(Kind) -> bool| is(self) && is(other);
+        let is_pressure = |kind| matches!(kind, Kind::Overload | Kind::Starve | Kind::Failover);
+        !(both(Kind::loses_disk) || both(Kind::skews_clock) || both(is_pressure))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Strike {
+    pub kind: Kind,
+    pub region: usize,
+    /// Another region, for the faults that need two.
+    pub other: usize,
+    pub shard: usize,
+    /// From the start of its episode.
+    pub delay: Duration,
+    pub length: Duration,
+    /// For the fault's own details.
+    pub seed: u64,
+}
+
+/// Faults that overlap, each in a different region. All have ended before the next episode.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Episode {
+    pub strikes: Vec<Strike>,
+    pub rest: Duration,
+}
+
+pub struct Schedule {
+    random: ChaCha8Rng,
+    kinds: Vec<Kind>,
+    shards: usize,
+    /// Each kind in each region, dealt like cards, so that a short run meets most kinds.
+    deck: Vec<(Kind, usize)>,
+    is_tour: bool,
+}
+
+impl Schedule {
+    /// A tour is each kind in each region, one at a time. Any other schedule has no end, and most
+    /// of its faults overlap.
+    pub fn new(seed: u64, kinds: Vec<Kind>, shards: usize, is_tour: bool) -> Schedule {
+        let random = ChaCha8Rng::seed_from_u64(seed);
+        let mut schedule = Schedule { random, kinds, shards, deck: Vec::new(), is_tour };
+        schedule.shuffle();
+        schedule
+    }
+
+    fn shuffle(&mut self) {
+        let mut firsts: Vec<_> =
+            self.kinds.iter().map(|&kind| (kind, self.random.random_range(0..4))).collect();
+        for turn in 0..4 {
+            firsts.shuffle(&mut self.random);
+            self.deck.extend(firsts.iter().map(|&(kind, first)| (kind, (first + turn) % 4)));
+        }
+    }
+
+    fn strike(&mut self, kind: Kind, region: usize, shard: usize, delay_ms: u64) -> Strike {
+        // Short faults end while the cluster is still reacting; long ones outlast its timeouts.
+        let lengths = [100..1000, 3000..4500, 3000..4500, 5500..7500];
+        let length = if self.is_tour { 1 } else { self.random.random_range(0..lengths.len()) };
+        Strike {
+            kind,
+            region,
+            other: (region + self.random.random_range(1..4)) % 4,
+            shard,
+            delay: Duration::from_millis(delay_ms),
+            length: Duration::from_millis(self.random.random_range(lengths[length].clone())),
+            seed: self.random.random(),
+        }
+    }
+}
+
+impl Iterator for Schedule {
+    type Item = Episode;
+
+    fn next(&mut self) -> Option<Episode> {
+        if self.deck.is_empty() && !self.is_tour {
+            self.shuffle();
+        }
+        let (kind, region) = self.deck.pop()?;
+        // Faults meet only if they strike the same shard.
+        let shard = self.random.random_range(0..self.shards);
+        let mut strikes = vec![self.strike(kind, region, shard, 0)];
+        let extra = if self.is_tour { 0 } else { self.random.random_range(0..4) };
+        for _ in 0..extra {
+            let fits = |&(kind, region): &(Kind, usize)| {
+                strikes.iter().all(|other| other.region != region && other.kind.may_overlap(kind))
+            };
+            let Some(card) = self.deck.iter().rposition(fits) else { break };
+            let (kind, region) = self.deck.remove(card);
+            // Some land within the first one's seal, and some within its recovery.
+            let first = strikes[0].length.as_millis() as u64;
+            let delays = [0..400, 0..first, first..first + 800];
+            let delay = delays.choose(&mut self.random).unwrap().clone();
+            let delay = self.random.random_range(delay);
+            strikes.push(self.strike(kind, region, shard, delay));
+        }
+        let rest = if strikes.len() == 1 { 3000 } else { 2200 };
+        Some(Episode { strikes, rest: Duration::from_millis(rest) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tour_takes_each_fault_to_each_region_once() {
+        let tour = Schedule::new(1, Kind::for_waybill(), 3, true);
+        let strikes: Vec<Strike> = tour.flat_map(|episode| episode.strikes).collect();
+        for kind in Kind::for_waybill() {
+            let of_kind = strikes.iter().filter(|strike| strike.kind == kind);
+            let mut regions: Vec<usize> = of_kind.map(|strike| strike.region).collect();
+            regions.sort();
+            assert_eq!(regions, [0, 1, 2, 3]);
+        }
+    }
+
+    #[test]
+    fn a_seed_repeats_and_faults_overlap_with_at_most_one_lost_disk() {
+        let draw =
+            |seed| Vec::from_iter(Schedule::new(seed, Kind::for_waybill(), 3, false).take(500));
+        assert_eq!(draw(7), draw(7));
+        assert_ne!(draw(7), draw(8));
+        assert!(draw(7).iter().any(|episode| episode.strikes.len() == 4));
+        for episode in draw(7) {
+            assert!(episode.strikes.iter().filter(|strike| strike.kind.loses_disk()).count() <= 1);
+        }
+    }
+}

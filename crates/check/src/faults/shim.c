@@ -1,0 +1,102 @@
+/* Loaded into each node with LD_PRELOAD, to break its disk and its clock from outside.
+ *
+ * The file named by CHECK_CONTROL is mapped into memory, so the injector can change it while the
+ * node runs. The shim never reports a write as durable that is not. */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+enum { SOUND, SLOW, FULL, FAILING };
+enum { SECTOR = 512, FILES = 1 << 20 };
+
+/* As in shim.rs. */
+static volatile struct control {
+    int64_t disk, sync_delay_us, power_is_off, clock_offset_s, calls_struck;
+} idle, *control = &idle;
+
+static int (*real_clock_gettime)(clockid_t, struct timespec *);
+/* Once the power has gone, it stays gone for this process. */
+static volatile int has_lost_power;
+/* By descriptor: a write was dropped, which the next sync must report. */
+static volatile char has_dropped[FILES];
+
+__attribute__((constructor)) static void attach(void) {
+    real_clock_gettime = dlsym(RTLD_NEXT, "clock_gettime");
+    const char *path = getenv("CHECK_CONTROL");
+    int fd = path ? open(path, O_RDWR) : -1;
+    if (fd < 0) return;
+    void *mapped = mmap(0, sizeof idle, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+    if (mapped != MAP_FAILED) control = mapped;
+    close(fd);
+}
+
+static void strike(void) { __sync_fetch_and_add(&control->calls_struck, 1); }
+
+static int fail(int error) {
+    strike();
+    errno = error;
+    return -1;
+}
+
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    int result = real_clock_gettime ? real_clock_gettime(clock, now)
+                                    : syscall(SYS_clock_gettime, clock, now);
+    int64_t offset = control->clock_offset_s;
+    if (result == 0 && offset && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) {
+        strike();
+        now->tv_sec += offset;
+    }
+    return result;
+}
+
+/* Each sector reaches the disk or not, at random. */
+static ssize_t write_torn(int fd, const char *bytes, size_t count, off64_t offset) {
+    has_lost_power = 1;
+    strike();
+    for (size_t done = 0, part; done < count; done += part) {
+        struct timespec now;
+        clock_gettime(CLOCK_MONOTONIC, &now);
+        part = SECTOR - (offset + done) % SECTOR;
+        if (part > count - done) part = count - done;
+        if (__builtin_parityl(now.tv_nsec))
+            syscall(SYS_pwrite64, fd, bytes + done, part, offset + done);
+    }
+    return count;
+}
+
+ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t offset) {
+    struct stat file;
+    if (control->power_is_off || has_lost_power) return write_torn(fd, bytes, count, offset);
+    if (control->disk == FULL && fstat(fd, &file) == 0 && offset + (off64_t)count > file.st_size)
+        return fail(ENOSPC);
+    if (control->disk == FAILING && fd >= 0 && fd < FILES) {
+        has_dropped[fd] = 1;
+        return count;
+    }
+    return syscall(SYS_pwrite64, fd, bytes, count, offset);
+}
+
+static int sync_by(long call, int fd) {
+    while (has_lost_power) pause();
+    /* As on Linux, only the first sync reports the loss, and a second one would succeed. */
+    if (fd >= 0 && fd < FILES && has_dropped[fd]) {
+        has_dropped[fd] = 0;
+        return fail(EIO);
+    }
+    if (control->disk == SLOW) {
+        strike();
+        usleep(control->sync_delay_us);
+    }
+    return syscall(call, fd);
+}
+
+int fsync(int fd) { return sync_by(SYS_fsync, fd); }
+int fdatasync(int fd) { return sync_by(SYS_fdatasync, fd); }

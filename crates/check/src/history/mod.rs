@@ -1,0 +1,287 @@
+//! The record, boiled down to numbered operations, versions and items for the judge.
+
+mod interpret;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use rustc_hash::FxHashMap;
+
+use crate::keys::Keys;
+use crate::record::{self, Entry, Final, Got, Micros, Mode, SECOND, Tie, Window};
+
+/// An index into [`History::ops`].
+pub type OpId = usize;
+/// An index into [`History::keys`].
+pub type KeyId = usize;
+/// An index into [`History::items`].
+pub type ItemId = usize;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Outcome {
+    Done,
+    /// `TRYAGAIN`, or a transaction that `WATCH` called off.
+    Refused,
+    /// `OOM`.
+    Full,
+    /// `UNKNOWN`, or no reply.
+    Unknown,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    Read,
+    /// Raises counters, adds to a log, or both.
+    Raise,
+    Push,
+    Pop,
+    Move,
+    /// `LREM` of a moved item.
+    Finish,
+}
+
+/// A command, a whole transaction, or all the attempts under one `WB.ONCE` id.
+#[derive(Clone, Debug)]
+pub struct Op {
+    pub kind: Kind,
+    pub outcome: Outcome,
+    pub client: u32,
+    pub node: u32,
+    pub tie: Tie,
+    pub mode: Mode,
+    /// Its line in the record. With the client, that also names its pipeline.
+    pub line: u32,
+    pub opened: Micros,
+    pub sent: Micros,
+    pub answered: Micros,
+    pub verb: &'static str,
+    /// The first key that it names.
+    pub key: KeyId,
+    /// The version that it read or made of that key, or the number of items that it took.
+    pub value: u32,
+    /// The item that it pushed, logged or finished.
+    pub item: Option<u32>,
+    /// The most items that it may take.
+    pub most: u8,
+    pub is_alone: bool,
+    pub is_once: bool,
+    pub got_no_reply: bool,
+}
+
+/// An operation's read or write of one version of a counter or a log.
+#[derive(Clone, Copy, Debug)]
+pub struct Access {
+    pub op: OpId,
+    pub version: u32,
+    pub writes: bool,
+}
+
+#[derive(Default)]
+pub struct Key {
+    pub name: String,
+    pub slot: u16,
+    pub accesses: Vec<Access>,
+    /// Every operation that tried to raise it.
+    pub raises: Vec<OpId>,
+    pub end: Option<Final>,
+}
+
+#[derive(Default)]
+pub struct Item {
+    pub name: String,
+    pub added_by: Option<OpId>,
+    /// The list to which it was added.
+    pub key: KeyId,
+    pub finished_by: Option<OpId>,
+    /// The lists that hold it at the end, and its places in them.
+    pub listed: Vec<(KeyId, u32)>,
+    /// Its ledger entries at the end, and whether each says "undelivered".
+    pub unclaimed: Vec<bool>,
+}
+
+/// Things that are wrong on their face, found while reading.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Oddity {
+    /// A reply of the wrong shape, or an error that the contract does not allow.
+    Reply,
+    /// Twins that differ, or a transaction that ran although its watched key had changed.
+    Transaction,
+    Once,
+    Incident,
+}
+
+#[derive(Default)]
+pub struct History {
+    /// Each client's are in the order sent.
+    pub ops: Vec<Op>,
+    pub keys: Vec<Key>,
+    pub items: Vec<Item>,
+    /// Each item that a pop or a move returned; for each client in the order returned.
+    pub takes: Vec<(OpId, ItemId)>,
+    /// Names and regions.
+    pub nodes: Vec<(String, String)>,
+    pub layout: Option<Keys>,
+    pub knows_faults: bool,
+    pub faults: Vec<Window>,
+    pub notes: Vec<String>,
+    pub oddities: Vec<(Oddity, String)>,
+    pub clients: u32,
+    pub recorders: usize,
+    pub began: Micros,
+    pub ended: Micros,
+    /// How many of each were checked while reading.
+    pub twins_compared: usize,
+    pub watches_passed: usize,
+    pub once_repeats: usize,
+    pub final_reads: usize,
+    key_ids: FxHashMap<String, KeyId>,
+    item_ids: FxHashMap<String, ItemId>,
+    /// The current recorder's first client and first node.
+    offsets: (u32, u32),
+    memory: interpret::Memory,
+}
+
+impl Op {
+    pub fn is_done(&self) -> bool {
+        self.outcome == Outcome::Done
+    }
+
+    pub fn writes(&self) -> bool {
+        self.kind != Kind::Read
+    }
+
+    pub fn shares_pipeline_with(&self, other: &Op) -> bool {
+        (self.client, self.line) == (other.client, other.line)
+    }
+}
+
+impl History {
+    pub fn read(paths: &[PathBuf]) -> Result<History> {
+        let mut history = History::default();
+        for path in paths {
+            record::read(path, |entry, line| history.add(entry, line))?;
+        }
+        Ok(history)
+    }
+
+    pub fn add(&mut self, entry: Entry, line: u32) -> Result<()> {
+        match entry {
+            Entry::Header(header) => {
+                let layout = self.layout.get_or_insert_with(|| header.keys.clone());
+                ensure!(*layout == header.keys, "this record is of another run, {:?}", header.keys);
+                self.offsets = (self.clients, self.nodes.len() as u32);
+                self.nodes.extend(header.nodes);
+                self.knows_faults |= header.knows_faults;
+                self.recorders += 1;
+            }
+            Entry::Batch(mut batch) => {
+                batch.client += self.offsets.0;
+                batch.node += self.offsets.1;
+                self.nodes.get(batch.node as usize).context("no header lists this node")?;
+                self.clients = self.clients.max(batch.client + 1);
+                self.began = if self.ended == 0 { batch.sent } else { self.began.min(batch.sent) };
+                self.ended = self.ended.max(batch.calls.last().map_or(0, |call| call.2));
+                self.interpret(&batch, line)?;
+            }
+            Entry::Fault(window) => self.faults.push(window),
+            Entry::Final(end) => self.add_final(end),
+            Entry::Incident(text) => self.oddities.push((Oddity::Incident, text)),
+            Entry::Note(text) if !self.notes.contains(&text) => self.notes.push(text),
+            Entry::Note(_) => {}
+        }
+        Ok(())
+    }
+
+    fn add_final(&mut self, end: Final) {
+        let key = self.key_id(&end.key);
+        self.final_reads += 1;
+        if let Some(first) = &self.keys[key].end {
+            if (&first.got, &first.unclaimed) != (&end.got, &end.unclaimed) {
+                let text = format!("{} and {} disagree on {}", first.node, end.node, end.key);
+                self.oddities.push((Oddity::Incident, text));
+            }
+            return;
+        }
+        if let Got::List(items) = &end.got {
+            for (item, place) in items.iter().zip(0..) {
+                let item = self.item_id(if let Got::Text(name) = item { name } else { "?" });
+                self.items[item].listed.push((key, place));
+            }
+        }
+        for (name, is_undelivered) in &end.unclaimed {
+            let item = self.item_id(name);
+            self.items[item].unclaimed.push(*is_undelivered);
+        }
+        self.keys[key].end = Some(end);
+    }
+
+    fn key_id(&mut self, name: &str) -> KeyId {
+        if let Some(&id) = self.key_ids.get(name) {
+            return id;
+        }
+        let slot = cluster::slot_of(name.as_bytes());
+        self.keys.push(Key { name: name.to_owned(), slot, ..Key::default() });
+        self.key_ids.insert(name.to_owned(), self.keys.len() - 1);
+        self.keys.len() - 1
+    }
+
+    fn item_id(&mut self, name: &str) -> ItemId {
+        if let Some(&id) = self.item_ids.get(name) {
+            return id;
+        }
+        // A damaged value can be long.
+        self.items.push(Item { name: name.chars().take(60).collect(), ..Item::default() });
+        self.item_ids.insert(name.to_owned(), self.items.len() - 1);
+        self.items.len() - 1
+    }
+
+    pub fn shards(&self) -> usize {
+        self.layout.as_ref().map_or(1, |layout| layout.shards)
+    }
+
+    pub fn shard(&self, op: &Op) -> usize {
+        cluster::shard_of(self.keys[op.key].slot, self.shards())
+    }
+
+    pub fn node(&self, op: &Op) -> &String {
+        &self.nodes[op.node as usize].0
+    }
+
+    pub fn region(&self, op: &Op) -> &String {
+        &self.nodes[op.node as usize].1
+    }
+
+    pub fn regions(&self) -> Vec<&String> {
+        let mut regions = Vec::new();
+        for (_, region) in &self.nodes {
+            if !regions.contains(&region) {
+                regions.push(region);
+            }
+        }
+        regions
+    }
+
+    /// Seconds into the run.
+    pub fn seconds(&self, time: Micros) -> f64 {
+        (time as f64 - self.began as f64) / SECOND as f64
+    }
+
+    pub fn describe(&self, op: OpId) -> String {
+        let op = &self.ops[op];
+        let result = match op.outcome {
+            Outcome::Done => op.value.to_string(),
+            outcome => format!("{outcome:?}").to_lowercase(),
+        };
+        let once = if op.is_once { "WB.ONCE " } else { "" };
+        format!(
+            "[{once}{} {} -> {result}; client {} at {}, {:.3}-{:.3} s, line {}]",
+            op.verb,
+            self.keys[op.key].name,
+            op.client,
+            self.node(op),
+            self.seconds(op.sent),
+            self.seconds(op.answered),
+            op.line
+        )
+    }
+}

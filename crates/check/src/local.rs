@@ -1,0 +1,176 @@
+//! A whole check on one machine: start a cluster, load it, break it, and judge the record.
+
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use anyhow::{Result, ensure};
+use lab::local::{Cluster, Options, REGIONS, RoundTrips, Server, free_ports};
+use lab::system::Interrupt;
+
+use crate::clients::{Load, Route};
+use crate::faults::{Injector, Kind, Schedule, Shim};
+use crate::keys::Keys;
+use crate::record::{Entry, Recorder};
+use crate::remote::wait_until;
+use crate::settle::Survey;
+use crate::{Report, judge_files};
+
+/// Load before the first fault.
+const WARM_UP: Duration = Duration::from_secs(3);
+
+/// Where the clients of a Redis with three asynchronous replicas send their reads.
+#[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq)]
+pub enum Redis {
+    /// To the primary, and no write is sent twice. With no faults this breaks no promise
+    Primary,
+    /// To the replica in their own region, and writes are re-sent as stock clients do
+    Replicas,
+}
+
+#[derive(Clone)]
+pub struct Local {
+    /// An empty folder for the cluster, `record.jsonl`, `report.txt` and `timeline.svg`.
+    pub dir: PathBuf,
+    /// The `waybill` program.
+    pub program: PathBuf,
+    pub seed: u64,
+    pub shards: usize,
+    pub port: Option<u16>,
+    pub rtt: RoundTrips,
+    /// More lines for the cluster file.
+    pub settings: Vec<String>,
+    pub clients: usize,
+    /// No fault begins after this long.
+    pub duration: Duration,
+    /// `None`: all that apply.
+    pub faults: Option<Vec<Kind>>,
+    /// Each fault in each region, one at a time, however long that takes.
+    pub tour: bool,
+    pub redis: Option<Redis>,
+    pub interrupt: Interrupt,
+}
+
+impl Local {
+    /// Calls `announce` as each episode of faults begins.
+    pub fn run(&self, announce: &dyn Fn(&str)) -> Result<Report> {
+        fs::create_dir_all(&self.dir)?;
+        ensure!(fs::read_dir(&self.dir)?.next().is_none(), "{:?} is not empty", self.dir);
+        let record = self.dir.join("record.jsonl");
+        let recorder = Recorder::create(&record)?;
+        self.record(&recorder, announce)?;
+        recorder.finish()?;
+        let report = judge_files(&[record], 0, Some(&self.dir.join("timeline.svg")))?;
+        fs::write(self.dir.join("report.txt"), report.to_string())?;
+        Ok(report)
+    }
+
+    fn record(&self, recorder: &Recorder, announce: &dyn Fn(&str)) -> Result<()> {
+        let shards = if self.redis.is_some() { 1 } else { self.shards };
+        let (kinds, shim) = self.prepare_faults(recorder);
+        let cluster = Cluster::up(&self.cluster_options(shards, shim.as_ref())?)?;
+        let nodes = cluster.nodes()?;
+        let mut routes = Route::direct(&nodes);
+        if self.redis == Some(Redis::Replicas) {
+            for (route, region) in routes.get_mut().unwrap().iter_mut().zip(REGIONS) {
+                route.reads = cluster.peer_addr(region, region)?;
+            }
+        }
+        let is_waybill = self.redis.is_none();
+        let load = Load {
+            recorder,
+            nodes,
+            routes,
+            keys: Keys { run: "check".into(), shards },
+            login: Default::default(),
+            clients: self.clients,
+            region: None,
+            seed: self.seed,
+            is_waybill,
+            hang_ups: !kinds.is_empty(),
+            resends: self.redis != Some(Redis::Primary),
+            knows_faults: true,
+        };
+        let injector = Injector::new(&cluster, &load, shim.as_ref());
+        let deadline = (!self.tour).then(|| Instant::now() + self.duration);
+        load.run(|| {
+            thread::sleep(WARM_UP);
+            let schedule = Schedule::new(self.seed, kinds.clone(), shards, self.tour);
+            injector.play(schedule, deadline, &self.interrupt, announce)?;
+            if let Some(deadline) = deadline.filter(|_| kinds.is_empty()) {
+                wait_until(deadline, &self.interrupt);
+            }
+            Ok(())
+        })?;
+        announce("reading the final state");
+        let Load { nodes, keys, login, .. } = &load;
+        Survey { nodes, keys, login, is_waybill }.record(recorder);
+        injector.read_logs()
+    }
+
+    /// Leaves out the faults that this machine cannot make, and says so.
+    fn prepare_faults(&self, recorder: &Recorder) -> (Vec<Kind>, Option<Shim>) {
+        let usual =
+            || if self.redis.is_some() { vec![Kind::Failover] } else { Kind::for_waybill() };
+        let mut kinds = self.faults.clone().unwrap_or_else(usual);
+        let mut skip = |is_skipped: &dyn Fn(Kind) -> bool, why: String| {
+            let skipped: Vec<_> =
+                kinds.extract_if(.., |&mut kind| is_skipped(kind)).map(Kind::name).collect();
+            if !skipped.is_empty() {
+                recorder.add(&Entry::Note(format!("Skipped {}: {why}.", skipped.join(", "))));
+            }
+        };
+        if self.redis.is_some() {
+            let applies =
+                |kind| matches!(kind, Kind::Failover | Kind::Kill | Kind::Pause | Kind::CutRegion);
+            skip(&|kind| !applies(kind), "not made for Redis".into());
+            return (kinds, None);
+        }
+        skip(&|kind| kind == Kind::Failover, "Waybill has no primary".into());
+        if Command::new("taskset").arg("--version").output().is_err() {
+            skip(&|kind| kind == Kind::Starve, "there is no taskset".into());
+        }
+        let in_region = |region| (0..self.shards).map(move |shard| format!("{region}-{shard}"));
+        let nodes: Vec<String> = REGIONS.into_iter().flat_map(in_region).collect();
+        let shim = Shim::build(&self.dir.join("shim"), &self.program, &nodes);
+        if let Err(error) = &shim {
+            skip(&Kind::needs_shim, format!("cannot build the disk and clock shim: {error:#}"));
+        }
+        (kinds, shim.ok())
+    }
+
+    fn cluster_options(&self, shards: usize, shim: Option<&Shim>) -> Result<Options> {
+        let mut options = Options::new(self.dir.join("cluster"), &self.program);
+        options.shards = Some(shards);
+        options.port = Some(self.port.map_or_else(|| free_ports(shards), Ok)?);
+        options.rtt = self.rtt;
+        options.interrupt = self.interrupt.clone();
+        options.node_program = shim.map(Shim::launcher);
+        let mut settings = self.settings.clone();
+        if self.redis.is_some() {
+            options.server = Server::Redis;
+        } else {
+            let is_set = |name: &str| self.settings.iter().any(|line| line.contains(name));
+            let small = self.small_limits().into_iter().filter(|(name, _)| !is_set(name));
+            settings.extend(small.map(|(name, value)| format!("{name} = \"{value}\"")));
+        }
+        options.settings = settings.join("\n") + "\n";
+        Ok(options)
+    }
+
+    /// Limits so small that checkpoints, transfers and digests happen many times in one run. With
+    /// an odd seed a replica that was away catches up from a checkpoint, otherwise from the log.
+    fn small_limits(&self) -> [(&'static str, String); 4] {
+        let seconds = if self.tour { 1200 } else { self.duration.as_secs() };
+        [
+            ("limits.max_memory", format!("{} MiB", 24 + seconds * self.clients as u64 / 4000)),
+            ("storage.log_size", "16 MiB".into()),
+            ("storage.digest_interval", "2s".into()),
+            (
+                "tuning.retain_for_peers",
+                if self.seed % 2 == 1 { "256 KiB" } else { "32 MiB" }.into(),
+            ),
+        ]
+    }
+}

@@ -1,0 +1,215 @@
+//! The record of a run: one JSON [`Entry`] on each line, in words that a person can read.
+//!
+//! It holds commands and replies, not conclusions, so a record can be judged again by a later judge.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::path::Path;
+use std::sync::Mutex;
+use std::time::{Instant, SystemTime};
+
+use anyhow::{Context, Result};
+use resp::Reply;
+use serde::{Deserialize, Serialize};
+
+use crate::keys::{self, Keys};
+
+/// Microseconds since the Unix epoch.
+pub type Micros = u64;
+pub const MILLISECOND: Micros = 1000;
+pub const SECOND: Micros = 1000 * MILLISECOND;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Entry {
+    /// Opens one recorder's batches. Their client and node numbers are its own.
+    Header(Header),
+    Batch(Batch),
+    Fault(Window),
+    /// A key as one node showed it, once the clients and the faults had stopped.
+    Final(Final),
+    /// The cluster did not recover, or a node stopped by itself or reported damage.
+    Incident(String),
+    /// Something for the reader of the report, such as a fault that had to be skipped.
+    Note(String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Header {
+    pub keys: Keys,
+    /// Names and regions.
+    pub nodes: Vec<(String, String)>,
+    /// Whether the record lists every fault, so that one which lists none is of a calm run.
+    pub knows_faults: bool,
+}
+
+/// One pipeline on one connection.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Batch {
+    pub client: u32,
+    pub node: u32,
+    pub tie: Tie,
+    pub mode: Mode,
+    /// Just before the connection was dialled.
+    pub opened: Micros,
+    /// Just before the first byte was sent.
+    pub sent: Micros,
+    pub calls: Vec<Call>,
+}
+
+/// A command, its reply, and when the client had the reply or gave up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Call(pub String, pub Got, pub Micros);
+
+/// What ties a batch to its client's earlier ones, from the strongest to the weakest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Tie {
+    /// The same connection, the same pool, or a token.
+    #[default]
+    Same,
+    /// A connection that was opened after them, with no token.
+    Reconnect,
+    /// Nothing: a new `READONLY` connection gives up its past.
+    Fresh,
+}
+
+/// What the connection has asked for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mode {
+    #[default]
+    Causal,
+    Linearizable,
+    ReadOnly,
+    Held,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Got {
+    /// The connection broke, or the client stopped waiting.
+    Lost,
+    Nil,
+    Int(i64),
+    Text(String),
+    List(Vec<Got>),
+    Error(String),
+}
+
+impl From<Reply> for Got {
+    fn from(reply: Reply) -> Got {
+        match reply {
+            Reply::Nil | Reply::NilArray => Got::Nil,
+            Reply::Integer(number) => Got::Int(number),
+            Reply::Simple(text) => Got::Text(text.into_owned()),
+            Reply::Bulk(bytes) => Got::Text(keys::contract(&String::from_utf8_lossy(&bytes))),
+            Reply::Array(items) => Got::List(items.into_iter().map(Got::from).collect()),
+            Reply::Error(text) => Got::Error(text.into_owned()),
+            other => Got::Text(format!("{other:?}")),
+        }
+    }
+}
+
+impl Got {
+    pub fn is_answer(&self) -> bool {
+        !matches!(self, Got::Lost | Got::Error(_))
+    }
+
+    /// The value of a counter or the length of a list. One that does not exist is zero.
+    pub fn number(&self) -> Option<u32> {
+        match self {
+            Got::Nil => Some(0),
+            Got::Int(number) => u32::try_from(*number).ok(),
+            Got::Text(text) => text.parse().ok(),
+            _ => None,
+        }
+    }
+}
+
+/// A fault, and the time for which it was in force.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Window {
+    pub kind: String,
+    pub target: String,
+    /// Before the fault was injected.
+    pub began: Micros,
+    /// The fault was certainly in force from `from` to `until`.
+    pub from: Micros,
+    pub until: Micros,
+    /// Its nodes were back in service.
+    pub ended: Micros,
+    /// The nodes that it struck. All others are "elsewhere".
+    pub nodes: Vec<String>,
+    /// The one shard that it struck, if so.
+    pub shard: Option<usize>,
+    /// The regions that it kept from reaching a majority.
+    pub isolated: Vec<String>,
+    pub skews_clocks: bool,
+    /// What the injector saw meanwhile.
+    pub remark: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Final {
+    pub node: String,
+    pub key: String,
+    pub got: Got,
+    /// The key's unclaimed ledger: each item, and whether it is marked as certainly undelivered.
+    pub unclaimed: Vec<(String, bool)>,
+}
+
+/// Writes entries for many threads, and tells them the time.
+pub struct Recorder {
+    file: Mutex<(BufWriter<File>, std::io::Result<()>)>,
+    started: Instant,
+    started_wall: Micros,
+}
+
+impl Recorder {
+    pub fn create(path: &Path) -> Result<Recorder> {
+        let file = File::create(path).with_context(|| format!("cannot create {path:?}"))?;
+        let started_wall = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as Micros;
+        let file = Mutex::new((BufWriter::with_capacity(1 << 18, file), Ok(())));
+        Ok(Recorder { file, started: Instant::now(), started_wall })
+    }
+
+    /// The wall clock, read once and never stepped.
+    pub fn now(&self) -> Micros {
+        self.started_wall + self.started.elapsed().as_micros() as Micros
+    }
+
+    pub fn add(&self, entry: &Entry) {
+        let mut line = serde_json::to_vec(entry).expect("an entry is plain data");
+        line.push(b'\n');
+        let (file, outcome) = &mut *self.file.lock().unwrap();
+        if outcome.is_ok() {
+            *outcome = file.write_all(&line);
+        }
+    }
+
+    /// Fails if any entry could not be written: a record with holes must not be judged.
+    pub fn finish(self) -> Result<()> {
+        let (mut file, outcome) = self.file.into_inner().unwrap();
+        outcome.and_then(|()| file.flush()).context("cannot write the record")
+    }
+}
+
+/// Calls `take` with each entry and its line number.
+pub fn read(path: &Path, mut take: impl FnMut(Entry, u32) -> Result<()>) -> Result<()> {
+    let file = File::open(path).with_context(|| format!("cannot open {path:?}"))?;
+    for (line, number) in BufReader::with_capacity(1 << 20, file).lines().zip(1..) {
+        let outcome = serde_json::from_str(&line?).map_err(Into::into);
+        outcome
+            .and_then(|entry| take(entry, number))
+            .with_context(|| format!("{}, line {number}", path.display()))?;
+    }
+    Ok(())
+}
+
+/// The first entry of a file, if that is a header.
+pub fn read_header(path: &Path) -> Option<Header> {
+    let line = BufReader::new(File::open(path).ok()?).lines().next()?.ok()?;
+    if let Ok(Entry::Header(header)) = serde_json::from_str(&line) { Some(header) } else { None }
+}

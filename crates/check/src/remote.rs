@@ -1,0 +1,69 @@
+//! A check of a cluster that someone else runs and breaks.
+
+use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use lab::system::{Interrupt, raise_file_limit};
+use lab::{Login, Node};
+
+use crate::clients::{Load, Route};
+use crate::keys::Keys;
+use crate::record::Recorder;
+use crate::settle::Survey;
+
+pub struct Remote {
+    pub nodes: Vec<Node>,
+    /// The same for all recorders of one run.
+    pub keys: Keys,
+    pub login: Login,
+}
+
+impl Remote {
+    /// Runs `clients` clients that are at home in `region`, or in all.
+    pub fn record(
+        &self,
+        path: &Path,
+        clients: usize,
+        region: Option<String>,
+        duration: Duration,
+        interrupt: &Interrupt,
+    ) -> Result<()> {
+        raise_file_limit();
+        let recorder = Recorder::create(path)?;
+        let load = Load {
+            recorder: &recorder,
+            nodes: self.nodes.clone(),
+            routes: Route::direct(&self.nodes),
+            keys: self.keys.clone(),
+            login: self.login.clone(),
+            clients,
+            region,
+            seed: rand::random(),
+            is_waybill: true,
+            hang_ups: true,
+            resends: true,
+            knows_faults: false,
+        };
+        load.run(|| {
+            wait_until(Instant::now() + duration, interrupt);
+            Ok(())
+        })?;
+        recorder.finish()
+    }
+
+    /// Records the final state. Every recorder must have finished, and every fault have ended.
+    pub fn settle(&self, path: &Path) -> Result<()> {
+        let recorder = Recorder::create(path)?;
+        let Remote { nodes, keys, login } = self;
+        Survey { nodes, keys, login, is_waybill: true }.record(&recorder);
+        recorder.finish()
+    }
+}
+
+pub(crate) fn wait_until(deadline: Instant, interrupt: &Interrupt) {
+    while Instant::now() < deadline && !interrupt.is_raised() {
+        thread::sleep(Duration::from_millis(50));
+    }
+}

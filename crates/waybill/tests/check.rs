@@ -1,0 +1,101 @@
+//! `waybill check` on real processes: Waybill passes it, and Redis with asynchronous replicas fails.
+
+mod common;
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use check::judge::Promise::*;
+use check::judge::Status;
+use check::{Kind, Local, Redis, Report};
+use common::{TestCluster, WAYBILL};
+use lab::local::RoundTrips;
+use tempfile::TempDir;
+
+fn run(adjust: impl FnOnce(&mut Local)) -> Report {
+    let folder = TempDir::new().unwrap();
+    let mut check = Local {
+        dir: folder.path().into(),
+        program: WAYBILL.into(),
+        seed: 1,
+        shards: 2,
+        port: None,
+        rtt: RoundTrips::uniform(30),
+        settings: Vec::new(),
+        clients: 84,
+        duration: Duration::from_secs(5),
+        faults: None,
+        tour: false,
+        redis: None,
+        interrupt: Default::default(),
+    };
+    adjust(&mut check);
+    let report = check.run(&|episode| eprintln!("{episode}")).unwrap();
+    assert!(fs::read_to_string(folder.path().join("timeline.svg")).unwrap().contains("us-east"));
+    eprintln!("{report}");
+    report
+}
+
+#[test]
+fn waybill_keeps_every_promise_under_overlapping_faults() {
+    use Kind::*;
+    let report = run(|check| {
+        check.duration = Duration::from_secs(35);
+        check.faults = Some(vec![
+            Kill,
+            Pause,
+            Stop,
+            CutRegion,
+            Split,
+            EmptyDisk,
+            OldDisk,
+            PowerLoss,
+            ClockDayAhead,
+        ]);
+    });
+    assert!(report.passed);
+}
+
+#[test]
+fn redis_with_asynchronous_replicas_fails() {
+    let report = run(|check| {
+        (check.redis, check.duration) = (Some(Redis::Replicas), Duration::from_secs(12));
+    });
+    let broken = report.verdicts.with_status(Status::Broken);
+    let lost = [Saved, PoppedOnce, Accounted, Once, Minority, CutOffReads];
+    for promise in lost.into_iter().chain([Linearizable, SerialOrder, Session, Causal]) {
+        assert!(broken.contains(&promise), "{promise:?} held");
+    }
+}
+
+/// One thread that runs every command is the definition of a serial order.
+#[test]
+fn one_redis_with_no_faults_breaks_nothing() {
+    let report = run(|check| (check.redis, check.faults) = (Some(Redis::Primary), Some(vec![])));
+    assert_eq!(report.verdicts.with_status(Status::Broken), []);
+    assert!(report.pushes.popped > 0);
+}
+
+#[test]
+fn records_of_two_machines_are_judged_together() {
+    let cluster = TestCluster::start(1);
+    let check = |words: &str| {
+        let mut command = Command::new(WAYBILL);
+        command.arg("check").args(words.split(' ')).current_dir(cluster.dir());
+        command
+    };
+    let recorders = ["eu", "ap"].map(|region| {
+        let words = "record --nodes nodes.json --run apart --duration 6s --clients 42";
+        check(&format!("{words} --region {region} --out {region}.jsonl")).spawn().unwrap()
+    });
+    for mut recorder in recorders {
+        assert!(recorder.wait().unwrap().success());
+    }
+    assert!(check("judge --nodes nodes.json eu.jsonl ap.jsonl").status().unwrap().success());
+    assert!(check("judge eu.jsonl ap.jsonl apart.final").status().unwrap().success());
+    // One record alone holds pops of items that, for all it knows, nobody pushed.
+    let partial = check("judge eu.jsonl apart.final").output().unwrap();
+    assert!(String::from_utf8_lossy(&partial.stdout).contains("nobody pushed"));
+    assert!(!partial.status.success());
+}
