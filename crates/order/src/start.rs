@@ -38,7 +38,8 @@ pub(crate) enum Life {
 
 #[derive(Default)]
 pub(crate) struct Asking {
-    since: Duration,
+    /// When enough peers had first answered.
+    witnessed: Option<Duration>,
     round: u64,
     next_hello: Duration,
     witnesses: [Option<Witness>; MAX_REPLICAS],
@@ -81,7 +82,7 @@ impl Order {
         };
         self.boots[me] = Boot { number, nonce: self.rng.random(), address };
         self.log_boots();
-        self.life = Life::Asking(Box::new(Asking { since: self.now.mono, ..Asking::default() }));
+        self.life = Life::Asking(Box::default());
         for peer in &mut self.peers {
             peer.word = Word::default();
         }
@@ -206,7 +207,7 @@ impl Order {
 
     pub(crate) fn advance_start(&mut self) {
         let Life::Asking(asking) = &self.life else { return };
-        if self.is_witnessed(asking) && self.has_waited_out_clock(asking.since) {
+        if self.is_witnessed(asking) && self.has_waited_out_clock() {
             // No one knew of an earlier boot, but a founder may yet turn up with boot 1.
             return if self.boot().number == 0 { self.begin_boot() } else { self.flush_start() };
         }
@@ -241,7 +242,9 @@ impl Order {
 
     /// Starting above the old ceiling at once would drag the shard's clock ahead of the wall. So
     /// wait for the wall, unless it is far off or the shard's clock is ahead of it anyway.
-    fn has_waited_out_clock(&mut self, since: Duration) -> bool {
+    fn has_waited_out_clock(&mut self) -> bool {
+        let Life::Asking(asking) = &mut self.life else { return false };
+        let since = *asking.witnessed.get_or_insert(self.now.mono);
         let ahead = self.clock.latest.saturating_sub(self.wall(self.now));
         let near = ahead <= 3 * nanos(self.config.ceiling_lead);
         let ready_at = self.now.mono + Duration::from_nanos(ahead);
