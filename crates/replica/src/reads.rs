@@ -151,7 +151,9 @@ impl Reads {
         Some(Response::Answer(Answer {
             id: read.id,
             stamp: reading.stamp,
-            valid_until: current_through.min(reading.expires.saturating_sub(1)).max(reading.stamp),
+            // This can be below the stamp, when several lanes share a time. The gateway then asks
+            // again, since the next of their envelopes may belong to a run that it has seen part of.
+            valid_until: current_through.min(reading.expires.saturating_sub(1)),
             reply: reply.into(),
         }))
     }

@@ -72,7 +72,7 @@ pub struct Read {
 pub struct Answer {
     #[prost(uint64, tag = "1")]
     pub id: u64,
-    /// The reply holds at every time from `stamp` to `valid_until`.
+    /// The reply holds at every time from `stamp` to `valid_until`, which may be none.
     #[prost(fixed64, tag = "2")]
     pub stamp: Time,
     #[prost(fixed64, tag = "3")]
