@@ -31,6 +31,10 @@ impl Client {
             Completed::Read { reply, stamp, valid_until } => {
                 (part.reply, part.stamp, part.valid_until) = (Some(reply), stamp, valid_until);
             }
+            // A blocked `WB.ONCE` that another copy has replaced.
+            Completed::Applied { reply, .. } if reply.starts_with(b"-UNKNOWN") => {
+                return self.fail(number, Failure::Unknown, context);
+            }
             Completed::Applied { reply, time, receipt } => {
                 (part.reply, part.stamp, part.receipt) = (Some(reply), time, receipt);
             }

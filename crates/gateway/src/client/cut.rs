@@ -26,22 +26,29 @@ pub struct Cut {
     full: FxHashSet<u32>,
     /// The first entry that failed. Those before it are not affected.
     first: Option<u64>,
+    /// The last entry that failed, if only because another had.
+    last: u64,
     /// The last entry that failed for a reason of its own, when, and when the client was told.
     cause: u64,
     began: Duration,
     reported: Option<Duration>,
     /// Once the pipeline has ended, the first entry that is not affected.
     end: Option<u64>,
+    /// It has lasted as long as a cut may.
+    is_old: bool,
 }
 
 impl Cut {
     pub fn begin(&mut self, number: u64, now: Duration) {
         (self.cause, self.began) = (self.cause.max(number), now);
-        (self.reported, self.end) = (None, None);
+        (self.reported, self.end, self.is_old) = (None, None, false);
     }
 
     pub fn add(&mut self, number: u64, slots: &[u32], failure: Failure) {
         self.first = Some(self.first.map_or(number, |first| first.min(number)));
+        self.last = self.last.max(number);
+        // What arrives before this error has left must be refused in its turn.
+        self.end.take_if(|_| !self.is_old);
         if failure == Failure::Full { &mut self.full } else { &mut self.failed }.extend(slots);
     }
 
@@ -78,8 +85,8 @@ impl Client {
     pub(super) fn review_cut(&mut self, now: Duration) {
         let (has_paused, tail) = (self.has_paused(now), self.tail());
         let Some(cut) = self.cut.as_mut().filter(|cut| cut.cause < self.head) else { return };
-        let is_old = now >= *cut.reported.get_or_insert(now) + OUTLAST_ERROR_BY;
-        if has_paused || is_old && !self.is_parsing_blocked {
+        cut.is_old = now >= *cut.reported.get_or_insert(now) + OUTLAST_ERROR_BY;
+        if has_paused && cut.last < self.head || cut.is_old && !self.is_parsing_blocked {
             cut.end.get_or_insert(tail);
         }
         self.cut.take_if(|cut| cut.end.is_some_and(|end| end <= self.head));
