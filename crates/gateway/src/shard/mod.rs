@@ -26,6 +26,7 @@ pub use session::{COPY_LIFE, Write};
 /// Silence that prompts a ping. A read is answered at once, and a write after a commit.
 const QUIET_FOR_READS: Duration = Duration::from_millis(30);
 const QUIET_FOR_WRITES: Duration = Duration::from_millis(170);
+const QUIET_FOR_STATUS: Duration = Duration::from_millis(500);
 
 /// After this long without a replica to write through, writes are refused without waiting.
 const OUTAGE: Duration = Duration::from_millis(1400);
@@ -290,11 +291,14 @@ impl Shard {
             let link = &mut self.links[position];
             let quiet = if link.reads > 0 || is_route && self.reservation != Reservation::None {
                 Some(QUIET_FOR_READS)
+            } else if is_route && self.session.awaits_outcomes() {
+                Some(QUIET_FOR_WRITES)
             } else {
-                (is_route && self.session.awaits_outcomes()).then_some(QUIET_FOR_WRITES)
+                // Its next status is awaited, and will never come if its machine has lost power.
+                (link.status.term.is_none() || link.status.leaving).then_some(QUIET_FOR_STATUS)
             };
             let is_unused = position > 0
-                && quiet.is_none()
+                && link.reads == 0
                 && !is_route
                 && self.last_demand.is_none_or(|demand| now >= demand + KEEP_FOR);
             if link.watch(now, lost, quiet, outputs) || is_unused && link.is_up() {
