@@ -30,7 +30,16 @@ struct Round {
     /// Each shard's answer.
     reserved: BTreeMap<usize, Option<Time>>,
     clients: Vec<ClientId>,
+    /// The replicas' answers are ahead of their clocks by the lead. A run sent before that has
+    /// passed would drag their clocks into the future, and their shards would wait for the wall.
+    earliest: Duration,
     deadline: Duration,
+}
+
+impl Round {
+    fn is_answered(&self) -> bool {
+        self.reserved.values().all(Option::is_some)
+    }
 }
 
 pub struct Rounds {
@@ -46,7 +55,8 @@ impl Rounds {
     }
 
     pub fn next_wake(&self) -> Duration {
-        self.current.as_ref().map_or(Duration::MAX, |round| round.deadline)
+        let due = |round: &Round| if round.is_answered() { round.earliest } else { round.deadline };
+        self.current.as_ref().map_or(Duration::MAX, due)
     }
 
     /// The shards must have been flushed, so that their answers cover every write sent so far.
@@ -70,6 +80,7 @@ impl Rounds {
         self.current = Some(Round {
             reserved: shards.into_iter().map(|shard| (shard, None)).collect(),
             clients: waiting,
+            earliest: context.now + lead,
             deadline: context.now + lead + PATIENCE,
         });
     }
@@ -86,7 +97,7 @@ impl Rounds {
         let Some(round) = &self.current else { return };
         let is_void = context.now >= round.deadline
             || round.reserved.keys().any(|&shard| !context.shards[shard].holds_reservation());
-        if !is_void && round.reserved.values().any(Option::is_none) {
+        if !is_void && (!round.is_answered() || context.now < round.earliest) {
             return;
         }
         let round = self.current.take().expect("checked above");

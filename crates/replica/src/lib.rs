@@ -47,6 +47,9 @@ const APPLY_BUDGET: usize = 4096;
 /// How long a leaving replica waits for its gateways to move elsewhere.
 const DRAIN_LIMIT: Duration = Duration::from_secs(1);
 
+/// An order time that is further ahead than this comes from a wrong clock, and is not waited for.
+const COMMIT_WAIT: Duration = Duration::from_millis(500);
+
 /// Gateways are told when the clock has gained or lost this much.
 const CLOCK_SURPRISE: Duration = Duration::from_millis(200);
 
@@ -115,6 +118,8 @@ pub struct Replica {
     phase: Phase,
     /// `advance` stopped with committed envelopes left to apply.
     has_backlog: bool,
+    /// When to go on, if it stopped at an envelope from the future.
+    wall_catches_up: Duration,
     next_chore_check: Duration,
 }
 
@@ -133,6 +138,7 @@ impl Replica {
             clock_lead: 0,
             phase: Phase::Running,
             has_backlog: false,
+            wall_catches_up: Duration::MAX,
             next_chore_check: Duration::ZERO,
             config,
             order,
@@ -215,7 +221,7 @@ impl Replica {
         if self.has_backlog || self.reads.has_backlog() {
             return Duration::ZERO;
         }
-        self.order.next_wake().min(self.intake.next_wake())
+        self.order.next_wake().min(self.intake.next_wake()).min(self.wall_catches_up)
     }
 
     pub fn poll_response(&mut self) -> Option<(LinkId, Response)> {
@@ -268,9 +274,10 @@ impl Replica {
 
     fn apply_commits(&mut self, now: Now) {
         let stop_at = self.state.ops_applied + APPLY_BUDGET as u64;
-        self.has_backlog = false;
+        (self.has_backlog, self.wall_catches_up) = (false, Duration::MAX);
         self.settle_moments(true);
         while !self.has_backlog
+            && !self.waits_for_wall(now)
             && let Some(envelope) = self.order.poll_commit()
         {
             // Only the lane's owner passes verdicts on: the link that a batch came by leads there.
@@ -288,6 +295,17 @@ impl Replica {
         for session in self.state.take_notified() {
             self.links.send_outcomes(session, &self.state.tables);
         }
+    }
+
+    /// A run through a distant replica gets a time slightly in the future. If a client saw it
+    /// early and then reconnected, its next write could be ordered before what it had seen.
+    fn waits_for_wall(&mut self, now: Now) -> bool {
+        let ahead = self.order.applied_time().saturating_sub(self.order.wall(now));
+        let waits = (1..=span(COMMIT_WAIT)).contains(&ahead);
+        if waits {
+            self.wall_catches_up = now.mono + Duration::from_nanos(ahead);
+        }
+        waits
     }
 
     /// Expiry and leases move only with envelopes, so a quiet shard writes empty ones when needed.

@@ -48,7 +48,9 @@ pub struct Link {
     doubted_since: Option<Duration>,
     is_silent: bool,
     reserve_sent: Option<(u64, Duration)>,
+    /// On average.
     round_trip: Option<Duration>,
+    last_round_trip: Option<Duration>,
 }
 
 impl Link {
@@ -66,6 +68,7 @@ impl Link {
             is_silent: false,
             reserve_sent: None,
             round_trip: None,
+            last_round_trip: None,
         }
     }
 
@@ -95,7 +98,9 @@ impl Link {
     }
 
     pub fn lead(&self) -> Duration {
-        self.round_trip.filter(|&round_trip| round_trip > MOMENT).unwrap_or_default()
+        // A run waits for the whole lead, so one slow answer must not set it for long.
+        let lead = self.round_trip.min(self.last_round_trip);
+        lead.filter(|&lead| lead > MOMENT).unwrap_or_default()
     }
 
     pub fn dial(&mut self, now: Duration, is_urgent: bool, outputs: &mut Outputs) {
@@ -148,6 +153,7 @@ impl Link {
         };
         if let Some(asked) = asked {
             let sample = now.saturating_sub(asked).min(MAX_ROUND_TRIP);
+            self.last_round_trip = Some(sample);
             self.round_trip = Some(self.round_trip.map_or(sample, |old| (old * 3 + sample) / 4));
         }
         (self.quiet_since, self.doubted_since, self.is_silent, self.failures) =
