@@ -36,6 +36,8 @@ enum Fault {
     ResetLinks,
     Lag,
     Skew,
+    /// Order time then moves by single ticks, and lanes often share a time.
+    ClocksBack,
 }
 
 /// What is to happen later.
@@ -120,7 +122,9 @@ impl Adversary {
             CutLink,
             ResetLinks,
             Lag,
+            Lag,
             Skew,
+            ClocksBack,
         ];
         let faults = (0..dice.pick(&[1, 2, 4, 8])).map(|_| dice.pick(&all)).collect();
         let gap = dice.millis(&[300, 1000, 3000]);
@@ -220,8 +224,12 @@ impl Adversary {
                 world.lag(node, self.dice.millis(&[20, 80, 200, 600]));
                 sequels.push(Sequel::EndLag(node));
             }
+            Fault::ClocksBack => nodes.for_each(|node| world.skew(node, -20_000)),
             Fault::Skew => {
-                let size = self.dice.pick(&[0, 30, 400, 5000, 86_400_000]);
+                // If most clocks of a shard leapt by a day, its `WB.ONCE` ids would rightly expire.
+                let most =
+                    if plan.region(node) == 1 && plan.regions > 2 { 86_400_000 } else { 20_000 };
+                let size = self.dice.pick(&[0, 30, 400, 5000, most, most]);
                 world.skew(node, size * self.dice.pick(&[1, -1]));
             }
         }

@@ -140,7 +140,7 @@ impl Node {
     }
 }
 
-fn wall(now: Duration, skew: i64) -> Time {
+pub fn wall(now: Duration, skew: i64) -> Time {
     (EPOCH + now.as_nanos() as u64).saturating_add_signed(skew)
 }
 

@@ -61,6 +61,14 @@ impl Sockets {
 
     pub fn read(&mut self, now: Duration, gateway: &mut Gateway) {
         for socket in self.0.values_mut() {
+            let has_hung_up = socket.unread.back() == Some(&None);
+            if has_hung_up
+                && !gateway.wants_input(socket.client)
+                && gateway.is_waiting(socket.client)
+            {
+                gateway.handle_eof(now, socket.client);
+                socket.unread.clear();
+            }
             while gateway.wants_input(socket.client)
                 && let Some(bytes) = socket.unread.pop_front()
             {

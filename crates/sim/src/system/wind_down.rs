@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::history::{Ask, Reads};
+use super::history::{Ask, ConnectionId, Reads};
 use super::workload::{LISTS, SLOTS_PER_SHARD, STRINGS};
 use super::{Verdict, World, promise};
 
@@ -26,7 +26,10 @@ impl World {
     }
 
     pub fn wind_down(&mut self) -> Verdict {
+        self.heal();
         self.wait_until_whole()?;
+        // An idle link to a machine that lost power is found dead only when it is used.
+        self.write_everywhere("probe");
         self.finish_calls()?;
         self.expect_drained()?;
         self.audit()?;
@@ -57,21 +60,28 @@ impl World {
         self.wait_until_whole()
     }
 
+    /// Pops from an empty list in every shard, through a new connection to each node.
+    fn write_everywhere(&mut self, name: &str) -> Vec<ConnectionId> {
+        let plan = self.plan().clone();
+        let write = |node| {
+            let pool = self.new_pool(node, None);
+            let connection = self.connect(pool, Reads::Causal, Duration::ZERO);
+            let tags = (0..plan.shards).flat_map(|shard| plan.tags(shard).next());
+            let pops = tags.map(|tag| Ask::Write(format!("LMPOP 1 {tag}{name}{node} LEFT")));
+            self.send(connection, pops.collect());
+            connection
+        };
+        (0..plan.nodes()).map(write).collect()
+    }
+
     /// Has every node write to every shard, then reads all lists, strings and ledgers.
     fn audit(&mut self) -> Verdict {
         self.wait_until_whole()?;
         self.run_for(SECOND)?;
         self.history.audit = self.history.calls.len();
         let plan = self.plan().clone();
-        let tags = || (0..plan.shards).flat_map(|shard| plan.tags(shard).take(SLOTS_PER_SHARD));
-        let mut connections = Vec::new();
-        for node in 0..plan.nodes() {
-            let pool = self.new_pool(node, None);
-            connections.push(self.connect(pool, Reads::Causal, Duration::ZERO));
-            let pops = tags().map(|tag| Ask::Write(format!("LMPOP 1 {tag}audit{node} LEFT")));
-            self.send(connections[node], pops.collect());
-        }
-        for tag in tags() {
+        let connections = self.write_everywhere("audit");
+        for tag in (0..plan.shards).flat_map(|shard| plan.tags(shard).take(SLOTS_PER_SHARD)) {
             let strings = STRINGS.map(|name| Ask::Read(format!("GET {tag}{name}")));
             let lists = LISTS.map(|name| Ask::Read(format!("LRANGE {tag}{name} 0 -1")));
             let ledgers = LISTS.map(|name| Ask::Unclaimed(format!("{tag}{name}")));
@@ -96,6 +106,10 @@ impl World {
         for _ in 0..12 {
             let skew = self.nodes.iter().map(|node| node.skew).max().unwrap_or(0).max(0) + LEAP;
             self.nodes.iter_mut().for_each(|node| node.set_skew(skew));
+            let leapt = super::node::wall(self.now(), skew);
+            let has_leapt =
+                |it: &World| it.replicas().all(|(_, it)| it.order().applied_time() > leapt);
+            promise!("progress", self.run_until(RECOVERY, has_leapt)?, "order time stands still");
             if self.run_until(SECOND, |world| leftover(world).is_none())? {
                 return self.compare_states();
             }

@@ -124,10 +124,11 @@ impl Workload {
         onces.retain(|&id| {
             let call = &world.history.calls[id];
             let is_over = call.answer.is_some() || !world.is_open(call.connection);
-            if is_over && call.success().is_none() || self.dice.chance(0.02) && self.is_rude {
-                asks.push(call.ask.clone());
-            }
-            !is_over
+            let is_due =
+                is_over && call.success().is_none() || self.is_rude && self.dice.chance(0.02);
+            let is_sent = is_due && asks.len() < 3;
+            asks.extend(is_sent.then(|| call.ask.clone()));
+            !is_sent && (is_due || !is_over)
         });
         let depth = self.dice.pick(&[1, 1, 2, 3, 6, 20]);
         match line.role {

@@ -9,13 +9,16 @@ use store::SimulatedDisk;
 
 use super::clients::{ClientEnd, Down};
 use super::network::{End, Event, Frame, Network, ProcessId};
-use super::node::{Crash, Input, Node, Phase, Process};
+use super::node::{Crash, Input, Node, Phase, Process, wall};
 use super::storage::Done;
 use super::{History, Plan, Verdict, promise, sockets};
 use crate::ordering::dice::Dice;
 
 /// The most time that a node takes to notice its input.
 const REACTION: Duration = Duration::from_micros(100);
+
+/// Replicas know each other's clocks only this well.
+const MOST_LEAD: Duration = Duration::from_millis(10);
 
 pub struct World {
     pub history: History,
@@ -257,6 +260,16 @@ impl World {
             for steps in hosted.replica.take_trail().chunk_by(|a, b| a.stamp == b.stamp) {
                 let known = self.history.trails[hosted.shard].entry(steps[0].stamp);
                 let known = known.or_insert_with(|| steps.to_vec());
+                // A client that reconnects has only the wall clock to keep its place in the order.
+                let lead =
+                    Duration::from_nanos(steps[0].stamp.saturating_sub(wall(now, node.skew)));
+                let is_timely = self.history.has_skew || node.skew != 0 || lead < MOST_LEAD;
+                promise!(
+                    "clocks",
+                    is_timely,
+                    "n{} applied a write {lead:?} early at {now:?}",
+                    id.node
+                );
                 promise!("agreement", known == steps, "one ran {known:?} and another {steps:?}");
             }
         }

@@ -14,6 +14,8 @@ const ANSWER_WITHIN: Duration = Duration::from_millis(2500);
 /// Bytes sent this long before an error arrived had reached the node before the error left it.
 const CROSSING: Duration = Duration::from_millis(12);
 
+const CUT_LASTS: Duration = Duration::from_secs(1);
+
 pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     check_errors(history, model, plan)?;
     check_holes(history, model)?;
@@ -76,11 +78,25 @@ fn check_holes(history: &History, model: &Model) -> Verdict {
             let is_unsure = earlier.answer.is_none() && earlier.pipeline != call.pipeline;
             let may_pass = !grows && matches!(earlier.error_code(), Some("OOM") | None);
             let (first, second) = (|| history.describe(earlier_id), || history.describe(id));
-            let is_fine = !is_pipelined || is_unsure || may_pass;
+            let is_fine =
+                !is_pipelined || is_unsure || may_pass || has_lapsed(history, earlier_id, call);
             promise!("no holes", is_fine, "{} was skipped, but not {}", first(), second());
         }
     }
     Ok(())
+}
+
+/// A connection that never pauses is not refused for ever: a cut ends a second after its cause.
+fn has_lapsed(history: &History, refused: CallId, later: &Call) -> bool {
+    let error = |call: &Call| match &call.answer {
+        Some((at, Answer::Error(text))) if call.connection == later.connection => {
+            Some((*at, text.contains("an earlier write") || text.starts_with("OOM")))
+        }
+        _ => None,
+    };
+    let mut errors = history.calls[..refused].iter().filter_map(error);
+    error(&history.calls[refused]).is_some_and(|(_, is_consequence)| is_consequence)
+        && errors.any(|(at, _)| later.success().is_none_or(|(done, _)| done >= at + CUT_LASTS))
 }
 
 fn check_waits(history: &History) -> Verdict {
