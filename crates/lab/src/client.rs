@@ -1,6 +1,6 @@
 //! A small blocking Redis client, for set-up, probes and tests.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
@@ -99,7 +99,11 @@ impl Client {
             self.input.resize(held + held.max(16 << 10), 0);
             let read = self.socket.read(&mut self.input[held..]);
             self.input.truncate(held + read.as_ref().map_or(0, |&count| count));
-            ensure!(read.context("no reply")? > 0, "the server closed the connection");
+            match read {
+                // A read with a timeout is not restarted after a signal, such as a node's SIGCHLD.
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                read => ensure!(read.context("no reply")? > 0, "the server closed the connection"),
+            }
         }
     }
 }
