@@ -94,16 +94,16 @@ fn heal(scale: Scale) -> Value {
         scale.writes_each,
         Duration::from_secs(cut) * 9 / 10 - Duration::from_secs(3),
     );
-    thread::scope(|scope| {
-        for holder in &mut holders {
-            scope.spawn(|| holder.check_replies());
-        }
+    let wrong: Vec<String> = thread::scope(|scope| {
+        let checks = holders.iter_mut().map(|holder| scope.spawn(|| holder.first_wrong_reply()));
+        Vec::from_iter(checks).into_iter().filter_map(|check| check.join().unwrap()).collect()
     });
     let applied_at = SystemTime::now();
 
     let output = load.join().unwrap();
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
     print_report(&cluster, &report, applied_at);
+    assert!(wrong.is_empty(), "{wrong:#?}");
     assert!(output.status.success(), "{} {}", report["jobs"], report["wrong_examples"]);
     let mut elsewhere = cluster.client("eu");
     holders.iter().for_each(|holder| holder.check_state(&mut elsewhere));
@@ -154,18 +154,17 @@ impl Holder {
         self.client.flush().unwrap();
     }
 
-    fn check_replies(&mut self) {
+    fn first_wrong_reply(&mut self) -> Option<String> {
         for round in 0..self.rounds {
             let [first, second] = [1, 2].map(|more| Reply::Integer(round + more));
             for expected in [first.clone(), second, Reply::bulk(Holder::job(round)), first] {
-                assert_eq!(
-                    self.client.receive().unwrap(),
-                    expected,
-                    "{} in round {round}",
-                    self.list
-                );
+                let reply = self.client.receive().unwrap();
+                if reply != expected {
+                    return Some(format!("{} in round {round}: {reply:?}", self.list));
+                }
             }
         }
+        None
     }
 
     fn check_state(&self, client: &mut Client) {
@@ -193,8 +192,9 @@ fn print_report(cluster: &TestCluster, report: &Value, applied_at: SystemTime) {
     );
     for shard in 0..cluster.shards() {
         let log = fs::read_to_string(cluster.log_path(&format!("{CUT_OFF}-{shard}"))).unwrap();
-        let story =
-            log.lines().filter(|line| line.contains("peer's state") || line.contains("opened"));
+        let story = log.lines().filter(|line| {
+            line.contains("peer's state") || line.contains("opened") || line.contains("link up")
+        });
         story.for_each(|line| println!("{line}"));
     }
 }

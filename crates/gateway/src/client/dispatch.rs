@@ -39,6 +39,9 @@ impl ReadWindow {
 /// How far ahead a connection looks for the shards of a run.
 const RUN_ENTRIES: usize = 4096;
 
+/// How often held writes look whether the nearest replica has caught up.
+const HEALING_CHECK: Duration = Duration::from_millis(100);
+
 /// The entries that have been sent and not yet answered to the client. They are all reads outside
 /// the log, or all in the log.
 #[derive(Default)]
@@ -114,6 +117,9 @@ impl Client {
             if entry.claim().is_some() || needed().any(|shard| !context.shards[shard].is_ready()) {
                 break;
             }
+            if self.awaits_healing(entry, context) {
+                break;
+            }
             shards.extend(needed());
             joined += 1;
         }
@@ -178,6 +184,10 @@ impl Client {
             return true;
         }
         let entry = self.entry(self.cursor).expect("the caller found it");
+        if self.awaits_healing(entry, context) {
+            self.set_timer(context.now + HEALING_CHECK, context);
+            return false;
+        }
         let needs_run = self.in_flight.must_wait_for_time(entry);
         if entry.claim().is_some() || self.in_flight.is_resent && (needs_run || run.is_some()) {
             return false;
@@ -219,6 +229,13 @@ impl Client {
             }
         }
         failure.map(|failure| self.fail(self.cursor, failure, context)).is_some()
+    }
+
+    /// Writes that were held through an outage take no detour. A run that crosses regions just
+    /// after a heal often misses its reservation, and then they would have waited only to be refused.
+    fn awaits_healing(&self, entry: &Entry, context: &Context) -> bool {
+        context.now >= entry.began + ANSWER_WITHIN
+            && entry.parts.iter().any(|part| context.shards[part.shard].is_healing(context.now))
     }
 
     /// Writes that were held through an outage are paced.

@@ -31,6 +31,9 @@ const QUIET_FOR_STATUS: Duration = Duration::from_millis(500);
 /// After this long without a replica to write through, writes are refused without waiting.
 const OUTAGE: Duration = Duration::from_millis(1400);
 
+/// How long held writes wait for the nearest replica to catch up, once a farther one takes writes.
+const CATCH_UP: Duration = Duration::from_secs(30);
+
 /// How long after the last demand the farther replicas are still dialled, and still kept.
 const DIAL_FOR: Duration = Duration::from_secs(3);
 const KEEP_FOR: Duration = Duration::from_secs(30);
@@ -96,6 +99,8 @@ pub struct Shard {
     last_demand: Option<Duration>,
     /// Since when writes have been wanted and impossible.
     closed_since: Option<Duration>,
+    /// Since when writes have gone to a replica other than the nearest.
+    detoured_since: Option<Duration>,
     pub is_touched: bool,
 }
 
@@ -113,6 +118,7 @@ impl Shard {
             blocked: BTreeSet::new(),
             last_demand: None,
             closed_since: None,
+            detoured_since: None,
             is_touched: false,
         }
     }
@@ -139,6 +145,11 @@ impl Shard {
     /// Whether writes have been impossible for so long that waiting is pointless.
     pub fn is_out(&self, now: Duration) -> bool {
         self.closed_since.is_some_and(|since| now >= since + OUTAGE)
+    }
+
+    /// Whether writes take a detour only until the nearest replica, which is alive, has caught up.
+    pub fn is_healing(&self, now: Duration) -> bool {
+        self.links[0].is_up() && self.detoured_since.is_some_and(|since| now < since + CATCH_UP)
     }
 
     /// Notes that a write was wanted. The client, if any, is woken when there is news for it.
@@ -322,6 +333,8 @@ impl Shard {
         let open = || (0..self.links.len()).filter(|&link| self.links[link].takes_writes());
         let best = open().find(|&link| !self.links[link].status.leaving).or_else(|| open().next());
         let is_sound = !self.must_resend && open().any(|link| Some(link) == self.route);
+        let is_detour = best.is_some_and(|best| best > 0);
+        self.detoured_since = is_detour.then(|| self.detoured_since.unwrap_or(now));
         let Some(best) = best else {
             self.is_open = false;
             self.closed_since = self.is_wanted(now).then(|| self.closed_since.unwrap_or(now));
