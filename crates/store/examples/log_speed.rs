@@ -1,4 +1,4 @@
-//! Times the log on a real disk, with and without zeroing ahead, and beside a checkpoint.
+//! Times the log on a real disk, with and without zeroing ahead or spares, and beside a checkpoint.
 //!
 //!     cargo run --release -p waybill-store --example log_speed -- FOLDER
 
@@ -29,6 +29,7 @@ fn main() {
             );
         }
     }
+    compare_spares(Path::new(&parent), usual);
     for flush_bytes in [1 << 20, 4 << 20, 16 << 20, 64 << 20] {
         let (folder, done) = (folder(), AtomicBool::new(false));
         let options = Options { flush_bytes, ..usual };
@@ -41,6 +42,39 @@ fn main() {
         let label =
             format!("{:7} {:8} {:11} {flush_bytes:17}", 1, 16 << 10, usual.zero_ahead_bytes);
         report(&label, 16 << 10, times);
+    }
+}
+
+/// Four busy logs, each cut by a checkpoint every 256 MiB.
+fn compare_spares(path: &Path, usual: Options) {
+    let batch = 512 << 10;
+    let run = |path: std::path::PathBuf, options: Options| {
+        let Opened { mut log, mut checkpoints, .. } = open(&path, options);
+        let (records, mut times) = ([Bytes::from(vec![7; batch])], Vec::new());
+        let mut began = None::<Instant>;
+        for count in 1.. {
+            let start = Instant::now();
+            log.append(&records).unwrap();
+            times.extend(began.map(|_| start.elapsed()));
+            if count % 512 == 0 {
+                checkpoints.begin([]).unwrap().0.commit(Vec::new(), log.end()).unwrap();
+                began.get_or_insert_with(Instant::now);
+            }
+            if began.is_some_and(|began| began.elapsed() > RUN) {
+                break;
+            }
+        }
+        times
+    };
+    for spare_segments in [0, usual.spare_segments] {
+        let (folder, options) =
+            (tempfile::tempdir_in(path).unwrap(), Options { spare_segments, ..usual });
+        let times = thread::scope(|scope| {
+            let paths = ["a", "b", "c", "d"].map(|name| folder.path().join(name));
+            let threads = paths.map(|path| scope.spawn(move || run(path, options)));
+            threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+        });
+        report(&format!("{:7} {batch:8} {spare_segments:22} spares", 4), batch, times);
     }
 }
 

@@ -6,6 +6,7 @@
 //! ```text
 //! log-0000000000000000   segments, named for the log position at which they begin
 //! log-0000000004000123
+//! spare-0000000000000000 a replaced segment, waiting to be written over
 //! pack-0000000000000007  the checkpoint's parts, many to a file, never changed once written
 //! manifest               where each part lies, and the position from which the log is still needed
 //! ```
@@ -43,6 +44,8 @@ pub const FORMAT: u32 = 1;
 pub struct Options {
     /// A log segment is closed once it holds this much.
     pub segment_bytes: u64,
+    /// How many replaced segments are kept to be written over; 0 turns that off.
+    pub spare_segments: usize,
     /// How far a small append zeroes the file ahead of itself; 0 turns that off.
     pub zero_ahead_bytes: usize,
     /// A pack is closed at the first part boundary past this size.
@@ -61,6 +64,7 @@ impl Options {
         let segment_bytes = (log_bytes / 16).clamp(1, 16 << 20);
         Options {
             segment_bytes,
+            spare_segments: (log_bytes / 2 / segment_bytes) as usize,
             zero_ahead_bytes: (segment_bytes / 16).min(256 << 10) as usize,
             pack_bytes: (log_bytes / 16).clamp(1, 64 << 20),
             garbage_bytes: log_bytes / 16,

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use replica::Snapshot;
@@ -12,6 +12,9 @@ use tracing::{debug, error, info, warn};
 
 use super::{Host, Pacer};
 use crate::transfer::Fetcher;
+
+/// Quicker checkpoints can come several a second, and would drown the log.
+const WORTH_A_LINE: Duration = Duration::from_secs(1);
 
 pub(super) enum Job {
     Checkpoint,
@@ -142,7 +145,10 @@ impl Worker {
             }
         })?;
         let bytes = self.checkpointer.bytes();
-        debug!(written, bytes, log_freed, took = ?began.elapsed(), "wrote a checkpoint");
+        match began.elapsed() {
+            took if took >= WORTH_A_LINE => info!(written, bytes, ?took, "wrote a checkpoint"),
+            took => debug!(written, bytes, ?took, "wrote a checkpoint"),
+        }
         self.host.remote.post(move |turn| {
             let status = &mut turn.storage.status;
             status.log_bytes -= log_freed;

@@ -4,21 +4,27 @@
 //! any sound frame header proves that everything before it was synced. After each sync we also
 //! leave an empty frame, the **receipt**, where the next frame will go. It costs no sync, and lets
 //! recovery tell a flipped bit in the last batch from a torn one.
+//!
+//! Segments that a checkpoint has replaced become **spares**, and are written over. Their blocks and
+//! cached pages exist already, which makes a busy log about twice as fast. A frame is sound only at
+//! its own position, so the old ones in a spare cannot be taken for new.
 
 mod format;
 mod replay;
 
+use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use crate::disk::{Disk, File, list_numbered, numbered};
 use crate::{Error, Options, Result};
-use format::{FRAME_HEADER_BYTES, SEGMENT_HEADER_BYTES, Segment};
+use format::{FRAME_HEADER_BYTES, Segment};
 use replay::Tail;
 pub(crate) use replay::replay;
 
 const PREFIX: &str = "log";
+const SPARE_PREFIX: &str = "spare";
 
 /// The number of frame bytes appended since the log began.
 pub type Position = u64;
@@ -83,25 +89,15 @@ impl Log {
         Ok(log)
     }
 
-    /// Creates a segment. Its header is durable before any frame follows it.
+    /// Makes a segment. Its header is durable before any frame follows it.
     fn begin(disk: Arc<dyn Disk>, options: Options, start: Position) -> Result<Log> {
-        let segment = Segment { start, salt: options.salt };
+        let segment = Segment { start, salt: options.salt ^ start };
         let name = numbered(PREFIX, start);
-        let mut file = disk.create(&name).map_err(Error::io("create", &name))?;
-        file.write_at(0, &segment.header()).map_err(Error::io("write", &name))?;
-        file.sync().and_then(|()| disk.sync_folder()).map_err(Error::io("sync", &name))?;
-        let (file_bytes, buffer) = (SEGMENT_HEADER_BYTES as u64, Vec::new());
-        Ok(Log {
-            disk,
-            options,
-            segment,
-            name,
-            file,
-            file_bytes,
-            end: start,
-            buffer,
-            failed: false,
-        })
+        let spare = list_numbered(&*disk, SPARE_PREFIX)?.pop();
+        let (file, file_bytes) =
+            make_segment(&*disk, &name, segment, spare).map_err(Error::io("create", &name))?;
+        let (end, buffer) = (start, Vec::new());
+        Ok(Log { disk, options, segment, name, file, file_bytes, end, buffer, failed: false })
     }
 
     fn write_frame(&mut self, records: &[Bytes]) -> Result<()> {
@@ -127,13 +123,41 @@ impl Log {
     }
 }
 
-/// Removes the segments that lie wholly before `position`. Safe while another thread appends.
-pub(crate) fn remove_before(disk: &dyn Disk, position: Position) -> Result<()> {
+/// Returns the file and its size.
+fn make_segment(
+    disk: &dyn Disk,
+    name: &str,
+    segment: Segment,
+    spare: Option<u64>,
+) -> io::Result<(Box<dyn File>, u64)> {
+    let spare = spare.map(|number| numbered(SPARE_PREFIX, number));
+    let mut file = match &spare {
+        // Its old name must be gone for good, or a crash could leave the file with both.
+        Some(spare) => disk.sync_folder().and_then(|()| disk.open(spare))?,
+        None => disk.create(name)?,
+    };
+    file.write_at(0, &segment.header())?;
+    file.sync()?;
+    if let Some(spare) = &spare {
+        disk.rename(spare, name)?;
+    }
+    disk.sync_folder()?;
+    let size = file.size()?;
+    Ok((file, size))
+}
+
+/// Retires the segments that lie wholly before `position`. Safe while another thread appends.
+pub(crate) fn cut_before(disk: &dyn Disk, position: Position, most_spares: usize) -> Result<()> {
     let starts = list_numbered(disk, PREFIX)?;
     // Strictly before: a segment that begins right at `position` may still be in the making.
-    for pair in starts.windows(2).take_while(|pair| pair[1] < position) {
-        let name = numbered(PREFIX, pair[0]);
-        disk.remove(&name).map_err(Error::io("remove", &name))?;
+    let replaced = starts.windows(2).take_while(|pair| pair[1] < position).map(|pair| pair[0]);
+    for (spares, start) in (list_numbered(disk, SPARE_PREFIX)?.len()..).zip(replaced) {
+        let name = numbered(PREFIX, start);
+        let retired = match spares < most_spares {
+            true => disk.rename(&name, &numbered(SPARE_PREFIX, start)),
+            false => disk.remove(&name),
+        };
+        retired.map_err(Error::io("retire", &name))?;
     }
     Ok(())
 }

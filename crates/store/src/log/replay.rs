@@ -85,7 +85,7 @@ fn read_segment(
         let problem = format!("the frame at byte {offset} was synced, but fails its checksum");
         return Err(Error::damaged(name, problem));
     }
-    let torn = rest.iter().skip(FRAME_HEADER_BYTES).any(|&byte| byte != 0);
+    let torn = segment.frame_header(&file, end).is_some_and(|header| header.body_bytes > 0);
     let last_write = file.slice(segment.offset_of(last) as usize..offset);
     Ok(Tail { segment, end, last_write, torn })
 }
