@@ -21,16 +21,20 @@ use crate::system::raise_file_limit;
 pub(super) fn plan(dir: &Path, options: &Options) -> Result<State> {
     let old = State::load(dir)?;
     let old_layout = old.as_ref().map(|old| &old.layout);
+    let shards = options.shards.or(old_layout.map(|old| old.shards)).unwrap_or(1);
+    let port = match options.port {
+        Some(0) => super::free_ports(shards)?,
+        port => port.or(old_layout.map(|old| old.port)).unwrap_or(DEFAULT_PORT),
+    };
     let layout = Layout {
         server: options.server,
-        shards: options.shards.or(old_layout.map(|old| old.shards)).unwrap_or(1),
-        port: options.port.or(old_layout.map(|old| old.port)).unwrap_or(DEFAULT_PORT),
+        shards,
+        port,
         rtt: options.rtt,
         jitter_ms: options.jitter_ms,
         settings: options.settings.clone(),
         tls: options.tls,
     };
-    let Layout { shards, port, .. } = layout;
     ensure!((1..=1000).contains(&shards), "a local cluster has 1 to 1000 shards");
     ensure!(shards == 1 || layout.server == Server::Waybill, "Redis runs as one shard");
     let ports = port_count(shards);

@@ -56,7 +56,7 @@ pub struct Options {
     pub server: Server,
     /// `None`: as in the folder's last run, or 1.
     pub shards: Option<usize>,
-    /// The first port. `None`: as in the folder's last run, or 7000. See [`free_ports`].
+    /// The first port. `None`: as in the folder's last run, or 7000. Zero: any [`free_ports`].
     pub port: Option<u16>,
     pub rtt: RoundTrips,
     /// A random extra on each round trip, of up to this much.

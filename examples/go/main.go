@@ -1,0 +1,114 @@
+// A job queue on Waybill with go-redis. Usage: go run . HOST:PORT [HOST:PORT ...]
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+const (
+	jobCount = 40
+	// The {tag} keeps the lists in one slot, so that a job can move between them atomically.
+	tag   = "{jobs-go}"
+	ready = tag + ":ready"
+)
+
+func connect(address string) *redis.Client {
+	// By default go-redis sends a command again after a timeout or a dropped connection, which
+	// would push a job twice, or pop two and return one.
+	return redis.NewClient(&redis.Options{Addr: address, MaxRetries: -1, ReadTimeout: 5 * time.Second})
+}
+
+// retry sends a command until it is answered. Only for one that is harmless to repeat.
+func retry(client *redis.Client, command ...any) any {
+	deadline := time.Now().Add(time.Minute) // Well within the five minutes that WB.ONCE remembers.
+	for {
+		reply, err := client.Do(context.Background(), command...).Result()
+		if err == nil || errors.Is(err, redis.Nil) {
+			return reply
+		}
+		var fromServer redis.Error
+		passing := !errors.As(err, &fromServer) ||
+			strings.HasPrefix(err.Error(), "TRYAGAIN") || strings.HasPrefix(err.Error(), "UNKNOWN")
+		if !passing || time.Now().After(deadline) {
+			log.Fatalf("%v: %v", command, err)
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
+}
+
+// once runs a write exactly once. The tag in the id saves a commit for keys that share it.
+func once(client *redis.Client, command ...any) any {
+	return retry(client, append([]any{"WB.ONCE", tag + rand.Text()}, command...)...)
+}
+
+func produce(client *redis.Client) string {
+	job := "job:" + rand.Text()
+	once(client, "HSET", job, "state", "queued", "to", "someone@example.com")
+	once(client, "RPUSH", ready, job)
+	return job
+}
+
+func work(client *redis.Client, name int, stop *atomic.Bool) {
+	active := fmt.Sprint(tag, ":active:", name)
+	for !stop.Load() {
+		job := once(client, "BLMOVE", ready, active, "LEFT", "RIGHT", 1)
+		if job == nil {
+			continue
+		}
+		// The hash is in another shard and was written in another region, but it came before the
+		// push, so whoever has the job can see it.
+		if retry(client, "HGET", job, "to") != "someone@example.com" {
+			log.Fatalf("%v has no details", job)
+		}
+		once(client, "HINCRBY", job, "runs", 1) // The real work goes here.
+		once(client, "HSET", job, "state", "done")
+		once(client, "LREM", active, 1, job)
+	}
+}
+
+func main() {
+	addresses := os.Args[1:]
+	if len(addresses) == 0 {
+		log.Fatal("usage: go run . HOST:PORT [HOST:PORT ...]")
+	}
+	var stop atomic.Bool
+	var workers sync.WaitGroup
+	for name, address := range addresses {
+		workers.Add(1)
+		go func() {
+			defer workers.Done()
+			work(connect(address), name, &stop)
+		}()
+	}
+
+	producer, queued := connect(addresses[0]), make(chan string)
+	for range jobCount {
+		go func() { queued <- produce(producer) }()
+	}
+	jobs := make([]string, jobCount)
+	for i := range jobs {
+		jobs[i] = <-queued
+		for retry(producer, "HGET", jobs[i], "state") != "done" {
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
+	stop.Store(true)
+	workers.Wait()
+	for _, job := range jobs {
+		if runs := retry(producer, "HGET", job, "runs"); runs != "1" {
+			log.Fatalf("%s ran %v times", job, runs)
+		}
+	}
+	fmt.Printf("go-redis: %d jobs done, each once\n", len(jobs))
+}

@@ -1,0 +1,110 @@
+// A job queue on Waybill with Jedis. Usage: java -cp 'target/dependency/*' Jobs.java HOST:PORT...
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import redis.clients.jedis.CommandArguments;
+import redis.clients.jedis.DefaultJedisClientConfig;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.RedisClient;
+import redis.clients.jedis.exceptions.JedisConnectionException;
+import redis.clients.jedis.exceptions.JedisException;
+
+public class Jobs {
+  static final int JOBS = 40;
+  // The {tag} keeps the lists in one slot, so that a job can move between them atomically.
+  static final String TAG = "{jobs-java}";
+  static final String READY = TAG + ":ready";
+
+  static volatile boolean stop;
+
+  static RedisClient connect(String address) {
+    // Jedis never sends a command again by itself, but its default timeout of 2 s is shorter than
+    // the 2.5 s that Waybill may take to say that a write did not get through.
+    var config = DefaultJedisClientConfig.builder().socketTimeoutMillis(5000).build();
+    return RedisClient.builder().hostAndPort(HostAndPort.from(address)).clientConfig(config).build();
+  }
+
+  /** Sends a command until it is answered. Only for one that is harmless to repeat. */
+  static String retry(RedisClient client, String name, String... args) throws InterruptedException {
+    long deadline = System.currentTimeMillis() + 60_000; // Well within what WB.ONCE remembers.
+    while (true) {
+      try {
+        var command = new CommandArguments(() -> name.getBytes(StandardCharsets.UTF_8));
+        Object reply = client.executeCommand(command.addObjects((Object[]) args));
+        if (reply instanceof byte[] bytes) return new String(bytes, StandardCharsets.UTF_8);
+        return reply == null ? null : reply.toString();
+      } catch (JedisException error) {
+        boolean passing = error instanceof JedisConnectionException
+            || String.valueOf(error.getMessage()).matches("(TRYAGAIN|UNKNOWN).*");
+        if (!passing || System.currentTimeMillis() > deadline) throw error;
+        Thread.sleep(200);
+      }
+    }
+  }
+
+  /** Runs a write exactly once. The tag in the id saves a commit for keys that share it. */
+  static String once(RedisClient client, String... command) throws InterruptedException {
+    var args = new ArrayList<>(List.of(command));
+    args.add(0, TAG + UUID.randomUUID());
+    return retry(client, "WB.ONCE", args.toArray(String[]::new));
+  }
+
+  static String produce(RedisClient client) throws InterruptedException {
+    String job = "job:" + UUID.randomUUID();
+    once(client, "HSET", job, "state", "queued", "to", "someone@example.com");
+    once(client, "RPUSH", READY, job);
+    return job;
+  }
+
+  static Void work(String address, String name) throws InterruptedException {
+    String active = TAG + ":active:" + name;
+    try (var client = connect(address)) {
+      while (!stop) {
+        String job = once(client, "BLMOVE", READY, active, "LEFT", "RIGHT", "1");
+        if (job == null) continue;
+        // The hash is in another shard and was written in another region, but it came before the
+        // push, so whoever has the job can see it.
+        expect("someone@example.com", retry(client, "HGET", job, "to"));
+        once(client, "HINCRBY", job, "runs", "1"); // The real work goes here.
+        once(client, "HSET", job, "state", "done");
+        once(client, "LREM", active, "1", job);
+      }
+    }
+    return null;
+  }
+
+  static void expect(String wanted, String got) {
+    if (!wanted.equals(got)) throw new IllegalStateException("wanted " + wanted + ", got " + got);
+  }
+
+  public static void main(String[] addresses) throws Exception {
+    var threads = Executors.newCachedThreadPool();
+    var workers = new ArrayList<Future<Void>>();
+    for (String address : addresses) {
+      String name = String.valueOf(workers.size());
+      workers.add(threads.submit(() -> work(address, name)));
+    }
+    try (var producer = connect(addresses[0])) {
+      Callable<String> task = () -> produce(producer);
+      var jobs = threads.invokeAll(Collections.nCopies(JOBS, task));
+      for (var job : jobs) {
+        while (!"done".equals(retry(producer, "HGET", job.get(), "state"))) {
+          for (var worker : workers) if (worker.isDone()) worker.get();
+          Thread.sleep(50);
+        }
+      }
+      stop = true;
+      for (var worker : workers) worker.get();
+      for (var job : jobs) expect("1", retry(producer, "HGET", job.get(), "runs"));
+      System.out.println("Jedis: " + jobs.size() + " jobs done, each once");
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+}

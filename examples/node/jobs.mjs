@@ -1,0 +1,80 @@
+// A job queue on Waybill with ioredis. Usage: node jobs.mjs HOST:PORT [HOST:PORT ...]
+
+import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+import Redis from "ioredis";
+
+const JOBS = 40;
+// The {tag} keeps the lists in one slot, so that a job can move between them atomically.
+const TAG = "{jobs-node}";
+const READY = `${TAG}:ready`;
+
+function connect(address) {
+  return new Redis(`redis://${address}`, {
+    // By default ioredis sends unanswered commands again when it reconnects, which would push a
+    // job twice, or pop two and return one. The timeout fails those commands instead.
+    autoResendUnfulfilledCommands: false,
+    commandTimeout: 5000,
+  });
+}
+
+// Sends a command until it is answered. Only for one that is harmless to repeat.
+async function retry(client, ...command) {
+  const deadline = Date.now() + 60_000; // Well within the five minutes that WB.ONCE remembers.
+  for (;;) {
+    try {
+      return await client.call(...command);
+    } catch (error) {
+      const passing = error.name !== "ReplyError" || /^(TRYAGAIN|UNKNOWN)/.test(error.message);
+      if (!passing || Date.now() > deadline) throw error;
+      await sleep(200);
+    }
+  }
+}
+
+// Runs a write exactly once. The tag in the id saves a commit for keys that share it.
+const once = (client, ...command) => retry(client, "WB.ONCE", TAG + randomUUID(), ...command);
+
+async function produce(client) {
+  const job = `job:${randomUUID()}`;
+  await once(client, "HSET", job, "state", "queued", "to", "someone@example.com");
+  await once(client, "RPUSH", READY, job);
+  return job;
+}
+
+// Each worker has a connection of its own: ioredis puts all commands on one, and they would wait
+// behind the blocking pop.
+async function work(address, name, stop) {
+  const client = connect(address);
+  const active = `${TAG}:active:${name}`;
+  while (!stop.aborted) {
+    const job = await once(client, "BLMOVE", READY, active, "LEFT", "RIGHT", 1);
+    if (job === null) continue;
+    // The hash is in another shard and was written in another region, but it came before the
+    // push, so whoever has the job can see it.
+    assert.equal(await retry(client, "HGET", job, "to"), "someone@example.com");
+    await once(client, "HINCRBY", job, "runs", 1); // The real work goes here.
+    await once(client, "HSET", job, "state", "done");
+    await once(client, "LREM", active, 1, job);
+  }
+  await client.quit();
+}
+
+const addresses = process.argv.slice(2);
+assert(addresses.length > 0, "usage: node jobs.mjs HOST:PORT [HOST:PORT ...]");
+const stop = new AbortController();
+const workers = addresses.map((address, name) => work(address, name, stop.signal));
+
+// Replies come in order, so a read would wait for the writes ahead of it. A second connection
+// keeps reads fast, and still sees the first one's writes, since both go to the same node.
+const [writer, reader] = [connect(addresses[0]), connect(addresses[0])];
+const jobs = await Promise.all(Array.from({ length: JOBS }, () => produce(writer)));
+for (const job of jobs) {
+  while ((await retry(reader, "HGET", job, "state")) !== "done") await sleep(50);
+}
+stop.abort();
+await Promise.all(workers);
+for (const job of jobs) assert.equal(await retry(reader, "HGET", job, "runs"), "1");
+console.log(`ioredis: ${jobs.length} jobs done, each once`);
+await Promise.all([writer.quit(), reader.quit()]);

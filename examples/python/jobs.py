@@ -1,0 +1,89 @@
+"""A job queue on Waybill with redis-py. Usage: python jobs.py HOST:PORT [HOST:PORT ...]"""
+
+import sys
+import threading
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import redis
+from redis.backoff import NoBackoff
+from redis.retry import Retry
+
+JOBS = 40
+# The {tag} keeps the lists in one slot, so that a job can move between them atomically.
+TAG = "{jobs-python}"
+READY = f"{TAG}:ready"
+
+
+def connect(address):
+    host, port = address.rsplit(":", 1)
+    # By default redis-py sends a command again after a timeout or a dropped connection, which
+    # would push a job twice, or pop two and return one.
+    return redis.Redis(
+        host, int(port), decode_responses=True, socket_timeout=5, retry=Retry(NoBackoff(), 0)
+    )
+
+
+def retry(client, *command):
+    """Sends a command until it is answered. Only for one that is harmless to repeat."""
+    deadline = time.monotonic() + 60  # Well within the five minutes that WB.ONCE remembers.
+    while True:
+        try:
+            return client.execute_command(*command)
+        except redis.RedisError as error:
+            passing = isinstance(
+                error, (redis.ConnectionError, redis.TimeoutError, redis.exceptions.TryAgainError)
+            ) or str(error).startswith(("TRYAGAIN", "UNKNOWN"))
+            if not passing or time.monotonic() > deadline:
+                raise
+            time.sleep(0.2)
+
+
+def once(client, *command):
+    """Runs a write exactly once. The tag in the id saves a commit for keys that share it."""
+    return retry(client, "WB.ONCE", f"{TAG}{uuid.uuid4()}", *command)
+
+
+def produce(client):
+    job = f"job:{uuid.uuid4()}"
+    once(client, "HSET", job, "state", "queued", "to", "someone@example.com")
+    once(client, "RPUSH", READY, job)
+    return job
+
+
+def work(client, name, stop):
+    active = f"{TAG}:active:{name}"
+    while not stop.is_set():
+        job = once(client, "BLMOVE", READY, active, "LEFT", "RIGHT", 1)
+        if job is None:
+            continue
+        # The hash is in another shard and was written in another region, but it came before the
+        # push, so whoever has the job can see it.
+        assert retry(client, "HGETALL", job)["to"] == "someone@example.com"
+        once(client, "HINCRBY", job, "runs", 1)  # The real work goes here.
+        once(client, "HSET", job, "state", "done")
+        once(client, "LREM", active, 1, job)
+
+
+def main(addresses):
+    producer, stop = connect(addresses[0]), threading.Event()
+    with ThreadPoolExecutor(len(addresses) + JOBS) as pool:
+        workers = [pool.submit(work, connect(at), n, stop) for n, at in enumerate(addresses)]
+        try:
+            jobs = list(pool.map(produce, [producer] * JOBS))
+            for job in jobs:
+                while retry(producer, "HGET", job, "state") != "done":
+                    if any(worker.done() for worker in workers):
+                        raise RuntimeError("a worker failed")
+                    time.sleep(0.05)
+        finally:
+            stop.set()
+            for worker in workers:
+                worker.result()
+    assert all(retry(producer, "HGET", job, "runs") == "1" for job in jobs)
+    print(f"redis-py: {len(jobs)} jobs done, each once")
+
+
+if __name__ == "__main__":
+    main(sys.argv[1:] or sys.exit(__doc__))
