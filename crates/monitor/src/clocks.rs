@@ -55,7 +55,12 @@ impl Clocks {
         let known = || bounds.iter().flatten();
         let latest = known().map(|it| it.low).fold(f64::MIN, f64::max);
         let earliest = known().map(|it| it.high).fold(f64::MAX, f64::min);
-        let mut middles: Vec<f64> = known().map(|it| it.low.midpoint(it.high)).collect();
+        // The middle of wide bounds says more about the network than about the clock.
+        let mut tightest: Vec<&Bounds> = known().collect();
+        tightest.sort_by(|a, b| a.width().total_cmp(&b.width()));
+        let widest = tightest.get(tightest.len() / 2).map_or(0.0, |it| it.width() * 2.0);
+        tightest.retain(|it| it.width() <= widest);
+        let mut middles: Vec<f64> = tightest.iter().map(|it| it.low.midpoint(it.high)).collect();
         middles.sort_by(f64::total_cmp);
         let median = middles.get(middles.len() / 2).copied().unwrap_or_default();
         let trips = shards.iter().flat_map(|shard| {

@@ -161,21 +161,26 @@ impl Examiner<'_> {
 
     fn quorum(&mut self, shard: &Shard) {
         let (count, majority) = (shard.members.len(), shard.majority());
+        let subject = Subject::Shard(shard.index);
         let kind = match shard.spare() {
-            None if shard.has_majority() => Kind::Stalled,
+            None if shard.has_majority() => {
+                let lag = shard.freshest().and_then(|replica| replica.lag_ms);
+                let detail = lag.map_or("ever".into(), |lag| format!("for {}", words::span(lag)));
+                return self.note(Kind::Stalled, subject, lag.unwrap_or(f64::MAX), detail);
+            }
             None => Kind::NoMajority,
             Some(0) if shard.sound() < count => Kind::OneFailureFromStopping,
             Some(_) => return,
         };
-        // Those that are left are cut off as an effect, if too few run to make a majority.
-        let running = shard.members.iter().filter(|it| it.state <= State::CutOff);
-        let too_few = running.filter(|it| it.state != State::Starting).count() < majority;
-        let is_cause = |member: &Member| {
-            if member.state == State::CutOff { !too_few } else { !member.state.is_sound() }
-        };
+        // Without a majority every replica is cut off, but the largest group is only the victim.
+        let most_heard = shard.members.iter().map(Member::peers_heard).max().unwrap_or_default();
+        let is_victim = |it: &Member| it.state == State::CutOff && it.peers_heard() == most_heard;
+        let has_victims = kind == Kind::NoMajority
+            && shard.members.iter().filter(|member| is_victim(member)).count() < majority;
+        let is_cause = |it: &Member| !(it.state.is_sound() || has_victims && is_victim(it));
         let causes = shard.explain(self.config, is_cause);
         let detail = format!("{causes}, and it takes {majority} of {count}");
-        self.note(kind, Subject::Shard(shard.index), 0.0, detail);
+        self.note(kind, subject, 0.0, detail);
     }
 
     fn data(&mut self, shard: &Shard) {
@@ -212,6 +217,9 @@ impl Examiner<'_> {
         };
         let (kind, detail) = match (member.state, member.replica) {
             (State::Open, _) => return,
+            (State::Healing, Some(it)) if shard.is_stalled() && it.disk.transfer.is_none() => {
+                return;
+            }
             (State::Down, Some(replica)) if replica.phase == Phase::Retired => {
                 (Kind::Unreachable, "replaced by another machine".into())
             }

@@ -50,7 +50,8 @@ pub struct Region {
     pub lanes_open: usize,
     pub clients: u64,
     pub held_bytes: u64,
-    pub commands_per_s: f64,
+    /// Reads, writes and pops that did not fail.
+    pub ops_per_s: f64,
     pub pops_per_s: f64,
     pub errors_per_s: f64,
     pub pop_p50_ms: Option<f64>,
@@ -59,7 +60,7 @@ pub struct Region {
     pub read_p99_ms: Option<f64>,
 }
 
-/// All pairs of replicas that join two regions.
+/// All pairs of running replicas that join two regions.
 #[derive(Debug, Serialize)]
 pub struct Link {
     pub regions: [String; 2],
@@ -139,7 +140,7 @@ fn region(config: &Config, name: &str, answers: &[Answer], shards: &[Shard]) -> 
         lanes_open: lanes().filter(|member| member.state <= State::Unseen).count(),
         clients: reports().map(|report| report.gateway.clients).sum(),
         held_bytes: reports().map(|report| report.gateway.held_bytes).sum(),
-        commands_per_s: rate(|traffic| traffic.commands),
+        ops_per_s: rate(|it| it.reads.count + it.writes.count + it.pops.count + it.parked_pops),
         pops_per_s: rate(|traffic| traffic.pops.count + traffic.parked_pops),
         errors_per_s: rate(|traffic| traffic.refused + traffic.unknown),
         pop_p50_ms: pops.quantile_ms(0.5),
@@ -160,8 +161,9 @@ fn links(config: &Config, shards: &[Shard]) -> Vec<Link> {
         let mut ends = [region_of(a), region_of(b)];
         ends.sort_unstable();
         let (pairs, pairs_up, trips) = tallies.entry(ends).or_default();
-        *pairs += 1;
-        if a.is_linked_to(b) == Some(true) {
+        // A dead node is not a broken link, though a dead region cannot be told from one.
+        *pairs += usize::from(a.state != State::Down && b.state != State::Down);
+        if a.state.max(b.state) != State::Down && a.is_linked_to(b) == Some(true) {
             *pairs_up += 1;
             trips.extend(a.views_of_link(b).filter_map(|peer| peer.round_trip_ms));
         }

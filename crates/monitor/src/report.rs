@@ -116,7 +116,7 @@ pub struct Peer {
     /// Since it was last heard by any path. `None` if it never was.
     pub silence_ms: Option<f64>,
     pub round_trip_ms: Option<f64>,
-    /// Its wall clock minus this node's. A late message makes this low.
+    /// Its wall clock minus this node's. Delay makes this low, never high.
     pub clock_offset_ms: Option<f64>,
 }
 
@@ -210,7 +210,7 @@ impl Replica {
     }
 
     pub fn is_behind(&self) -> bool {
-        self.lag_ms.is_none_or(|lag| lag > LAG_MAX_MS)
+        self.phase == Phase::CatchingUp || self.lag_ms.is_none_or(|lag| lag > LAG_MAX_MS)
     }
 
     pub fn peer(&self, lane: usize) -> Option<&Peer> {
@@ -225,7 +225,7 @@ impl Replica {
     pub fn healed(&self) -> f64 {
         match (&self.disk.transfer, self.lag_ms) {
             (Some(copy), _) => f64::from(copy.slots_done) / f64::from(copy.slots_total.max(1)),
-            (None, Some(lag)) if self.is_behind() => 1.0 - lag / self.peak_lag_ms.max(lag),
+            (None, Some(lag)) if self.is_behind() => 1.0 - lag / self.peak_lag_ms.max(lag).max(1.0),
             (None, Some(_)) => 1.0,
             (None, None) => 0.0,
         }

@@ -110,7 +110,7 @@ impl Screen<'_> {
             let cells = [
                 format!("{}/{}", region.lanes_open, region.lanes),
                 count(region.clients as f64),
-                count(region.commands_per_s),
+                count(region.ops_per_s),
                 count(region.errors_per_s),
                 count(region.pops_per_s),
                 time(region.pop_p50_ms),

@@ -7,7 +7,7 @@ use cluster::Config;
 use serde::Serialize;
 
 use crate::overview::Answer;
-use crate::report::{Activity, Peer, Phase, Replica};
+use crate::report::{Activity, LAG_MAX_MS, Peer, Phase, Replica};
 
 /// A shard in which no replica has applied anything this recent has stopped.
 const STALL_MS: f64 = 5000.0;
@@ -58,6 +58,10 @@ pub struct Member<'a> {
 }
 
 impl<'a> Member<'a> {
+    pub fn peers_heard(&self) -> usize {
+        self.replica.map_or(0, |it| it.peers.iter().filter(|peer| peer.is_heard()).count())
+    }
+
     /// What each end that reported says of the other.
     pub fn views_of_link(&self, other: &Member<'a>) -> impl Iterator<Item = &'a Peer> + use<'a> {
         let view = |from: &Member<'a>, to: &Member| from.replica?.peer(to.lane);
@@ -83,11 +87,12 @@ impl<'a> Shard<'a> {
         let report = |node: usize| answers[node].as_ref().ok().map(|reached| &reached.report);
         let replica = |node: usize| report(node).and_then(|report| report.replica(index));
         let witnesses: Vec<&Replica> = hosts.iter().filter_map(|&node| replica(node)).collect();
+        let least_lag = witnesses.iter().filter_map(|it| it.lag_ms).fold(STALL_MS, f64::min);
         let member = |(lane, &node): (usize, &usize)| {
             let state = match (report(node).map(|report| report.activity), replica(node)) {
                 (Some(Activity::Recovering), _) => State::Starting,
                 (Some(Activity::Leaving), _) => State::Leaving,
-                (_, Some(replica)) => by_its_own_word(replica),
+                (_, Some(replica)) => by_its_own_word(replica, least_lag),
                 (_, None) => by_hearsay(lane, &witnesses),
             };
             Member { node, lane, state, replica: replica(node) }
@@ -125,7 +130,8 @@ impl<'a> Shard<'a> {
     /// Whether it commits nothing although a majority is in touch.
     pub fn is_stalled(&self) -> bool {
         let is_stale = |replica: &Replica| replica.lag_ms.is_none_or(|lag| lag > STALL_MS);
-        self.has_majority() && self.sound() == 0 && self.replicas().all(is_stale)
+        let is_all_known = self.members.iter().all(|member| member.state != State::Unseen);
+        self.has_majority() && is_all_known && self.replicas().all(is_stale)
     }
 
     /// How many more replicas it can lose and go on. `None` if it has stopped.
@@ -153,7 +159,8 @@ impl<'a> Shard<'a> {
     }
 }
 
-fn by_its_own_word(replica: &Replica) -> State {
+/// A replica is behind only compared with its peers: a slow shard is not four healing replicas.
+fn by_its_own_word(replica: &Replica, least_lag_ms: f64) -> State {
     match replica.phase {
         Phase::Retired => State::Down,
         Phase::Leaving => State::Leaving,
@@ -161,7 +168,9 @@ fn by_its_own_word(replica: &Replica) -> State {
         Phase::Starting => State::Starting,
         _ if !replica.hears_majority => State::CutOff,
         Phase::CatchingUp => State::Healing,
-        Phase::Running if replica.is_behind() => State::Healing,
+        Phase::Running if replica.lag_ms.is_none_or(|lag| lag > least_lag_ms + LAG_MAX_MS) => {
+            State::Healing
+        }
         Phase::Running if replica.is_open() => State::Open,
         Phase::Running => State::Closed,
     }

@@ -80,6 +80,15 @@ impl Fleet {
         }
     }
 
+    /// Leaves both ends without a majority.
+    fn cut(&mut self, a: usize, b: usize, shard: usize) {
+        for (from, to) in [(a, b), (b, a)] {
+            let peer = self.peer(from, shard, to);
+            (peer.is_linked, peer.silence_ms) = (false, Some(9000.0));
+            self.replica(from, shard).hears_majority = false;
+        }
+    }
+
     /// Moves the clocks of these regions' nodes in one shard.
     fn skew(&mut self, regions: &[usize], shard: usize, ms: f64) {
         for &region in regions {
@@ -131,6 +140,30 @@ fn a_lost_region_is_two_lines_and_a_second_loss_comes_first() {
         (Kind::OneFailureFromStopping, "shards 0-6, 8-59: ap is down, and it takes 3 of 4"),
     ]);
     assert_eq!(fleet.overview().health, Severity::Critical);
+}
+
+#[test]
+fn a_lost_majority_is_blamed_on_those_outside_the_largest_group() {
+    let mut fleet = Fleet::new();
+    fleet.kill(2, 7);
+    for other in [0, 1] {
+        fleet.cut(other, 3, 7);
+    }
+    let detail = |fleet: &Fleet| fleet.overview().findings[0].details.concat();
+    assert_eq!(detail(&fleet), "shard 7: eu is down; ap is cut off, and it takes 3 of 4");
+
+    let mut fleet = Fleet::new();
+    for (a, b) in [(0, 2), (0, 3), (1, 2), (1, 3)] {
+        fleet.cut(a, b, 7);
+    }
+    assert!(detail(&fleet).starts_with("shard 7: us-east, us-west, eu and ap are cut off"));
+}
+
+#[test]
+fn a_dead_node_is_not_a_broken_link() {
+    let mut fleet = Fleet::new();
+    fleet.kill(2, 7);
+    assert!(fleet.overview().links.iter().all(|link| link.pairs == link.pairs_up));
 }
 
 #[test]
@@ -192,8 +225,10 @@ fn healing_is_measured_by_slots_or_by_lag() {
 #[test]
 fn a_shard_that_talks_but_commits_nothing_has_stopped() {
     let mut fleet = Fleet::new();
+    (0..4).for_each(|region| fleet.replica(region, 2).lag_ms = Some(2500.0));
+    fleet.expect(&[]);
     (0..4).for_each(|region| fleet.replica(region, 2).lag_ms = Some(20_000.0));
-    assert_eq!(fleet.overview().findings[0].kind, Kind::Stalled);
+    fleet.expect(&[(Kind::Stalled, "shard 2: for 20.0 s")]);
     assert_eq!(fleet.overview().shards[2].spare, None);
 }
 

@@ -195,6 +195,28 @@ fn metrics_and_info_count_what_clients_did_and_show_none_of_it() {
 }
 
 #[test]
+#[ignore = "needs chromium, which is too large to install for every run"]
+fn a_browser_draws_the_page() {
+    let cluster = TestCluster::start(2);
+    cluster.cut("ap", None).unwrap();
+    await_status(&cluster, 1, &["all of ap: hears no peer", "eu:ap down"]);
+    let profile = tempfile::tempdir().unwrap();
+    let output = Command::new("chromium")
+        .args(["--headless", "--no-sandbox", "--disable-background-networking", "--dump-dom"])
+        .args([
+            "--virtual-time-budget=2500",
+            &format!("--user-data-dir={}", profile.path().display()),
+        ])
+        .arg(format!("http://{}", cluster.http_addr("eu").unwrap()))
+        .output();
+    let page = String::from_utf8(output.unwrap().stdout).unwrap();
+    let counts = [r#""cell cut-off" title"#, r#""link critical""#, r#"class="series""#];
+    assert_eq!(counts.map(|text| page.matches(text).count()), [2, 3, 8], "{page}");
+    assert!(page.contains("all of ap: hears no peer"), "{page}");
+    assert!(!["[object", "undefined", "NaN"].iter().any(|slip| page.contains(slip)), "{page}");
+}
+
+#[test]
 fn the_port_changes_nothing_and_outlasts_rudeness() {
     let cluster = TestCluster::start(1);
     assert_eq!(request(&cluster, "eu", b"POST /can-stop HTTP/1.1\r\n\r\n").0, 405);

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use monitor::info::{self, Sections};
-use monitor::report::{Activity, Process, Report};
+use monitor::report::{Activity, Peer, Process, Report};
 use monitor::traffic::Traffic;
 use rustix::param::{clock_ticks_per_second, page_size};
 use tikv_jemalloc_ctl::{epoch, stats};
@@ -23,6 +23,10 @@ use crate::net::hello::Identity;
 const INTERVAL: Duration = Duration::from_secs(1);
 /// Rates and percentiles reach back over this many of those bases.
 const BASES: usize = 2;
+/// Asking the allocator costs more than all the rest, so an idle node does it only this often.
+const IDLE_MEASURE: Duration = Duration::from_secs(10);
+/// How fast a link's shortest round trip is forgotten, in case its route has changed.
+const FLOOR_RISE_MS_PER_S: f64 = 0.05;
 /// A loop that takes longer to answer is reported as stalled.
 const STALL: Duration = Duration::from_secs(1);
 
@@ -43,6 +47,8 @@ struct Past {
     bases: VecDeque<Traffic>,
     /// By shard.
     peak_lags_ms: BTreeMap<usize, f64>,
+    /// By shard and lane, the shortest round trip seen, and when.
+    floors_ms: BTreeMap<(usize, usize), (f64, f64)>,
     process: Process,
 }
 
@@ -67,10 +73,16 @@ impl Reporter {
     }
 
     pub async fn run(&self) {
+        let (mut last_work, mut next_measure) = (None, Duration::ZERO);
         loop {
-            let process = measure_process();
-            self.past().process = process;
-            let report = self.report().await;
+            let mut report = self.report().await;
+            let applied: u64 = report.replicas.iter().map(|it| it.data.ops_applied).sum();
+            let work = Some(report.total.commands + applied);
+            if work != last_work || self.clock.mono() >= next_measure {
+                (last_work, next_measure) = (work, self.clock.mono() + IDLE_MEASURE);
+                report.process = measure_process();
+                self.past().process = report.process;
+            }
             if report.replicas.is_empty() {
                 // Go on as soon as the loop does.
                 let mut samples = self.samples.clone();
@@ -135,7 +147,20 @@ impl Past {
             let peak = self.peak_lags_ms.entry(replica.shard).or_default();
             *peak = if replica.is_behind() { peak.max(lag) } else { lag };
             replica.peak_lag_ms = *peak;
+            for peer in &mut replica.peers {
+                self.discount_queueing(replica.shard, peer, report.total.seconds);
+            }
         }
+    }
+
+    /// An offset assumes that a message took half the round trip. Whatever that has grown by may be
+    /// a queue in one direction only, which would pass for skew.
+    fn discount_queueing(&mut self, shard: usize, peer: &mut Peer, now_s: f64) {
+        let Some(trip) = peer.round_trip_ms else { return peer.clock_offset_ms = None };
+        let (floor, seen_s) = self.floors_ms.entry((shard, peer.lane)).or_insert((trip, now_s));
+        *floor = trip.min(*floor + (now_s - *seen_s).max(0.0) * FLOOR_RISE_MS_PER_S);
+        *seen_s = now_s;
+        peer.clock_offset_ms = peer.clock_offset_ms.map(|offset| offset - (trip - *floor) / 2.0);
     }
 }
 
@@ -154,5 +179,25 @@ fn measure_process() -> Process {
         resident_bytes: field(24) * page_size() as u64,
         user_cpu_s: field(14) as f64 / clock_ticks_per_second() as f64,
         system_cpu_s: field(15) as f64 / clock_ticks_per_second() as f64,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_queue_on_the_way_out_does_not_put_a_peer_ahead() {
+        let mut past = Past::default();
+        let mut offset = |now_s, round_trip_ms, measured_ms| {
+            let (round_trip_ms, clock_offset_ms) = (Some(round_trip_ms), Some(measured_ms));
+            let mut peer = Peer { round_trip_ms, clock_offset_ms, ..Peer::default() };
+            past.discount_queueing(0, &mut peer, now_s);
+            peer.clock_offset_ms.unwrap().round()
+        };
+        assert_eq!(offset(0.0, 60.0, 0.0), 0.0);
+        assert_eq!(offset(1.0, 140.0, 40.0), 0.0);
+        assert_eq!(offset(2.0, 60.0, 25.0), 25.0);
+        assert_eq!(offset(3600.0, 140.0, 25.0), 25.0, "a longer route is accepted in time");
     }
 }

@@ -15,24 +15,24 @@ const STATES = {
   'down': ['×', 'down'],
 };
 
-const history = [];
+const samples = [];
 
 // Text from the cluster only ever becomes text nodes and attribute values.
 function build(element, { style = {}, ...attributes }, children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
   for (const [name, value] of Object.entries(style)) element.style.setProperty(name, value);
-  element.append(...children.flat(2));
+  element.append(...children.flat(Infinity));
   return element;
 }
 const html = (tag, attributes, ...children) => build(document.createElement(tag), attributes, children);
 const svg = (tag, attributes, ...children) =>
   build(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);
 const byId = id => document.getElementById(id);
-const fill = (id, ...children) => byId(id).replaceChildren(...children.flat(2));
+const fill = (id, ...children) => byId(id).replaceChildren(...children.flat(Infinity));
 
 const sum = (items, value) => items.reduce((total, item) => total + value(item), 0);
 const compact = new Intl.NumberFormat('en', { notation: 'compact', maximumSignificantDigits: 3 });
-const count = number => compact.format(Math.round(number));
+const count = number => compact.format(Math.round(number)).replace('K', 'k');
 const percent = share => `${Math.floor(share * 100)}%`;
 const toneOf = regionIndex => `r${regionIndex % 6}`;
 
@@ -49,13 +49,12 @@ function bytes(size) {
 
 function drawHeader(cluster) {
   const writable = cluster.shards.filter(shard => shard.spare !== null).length;
-  const verdict = { healthy: 'Healthy', warning: 'Serving, with warnings', critical: 'Critical' };
-  showHealth(cluster.health, verdict[cluster.health]);
+  showHealth(cluster.health, cluster.findings[0]?.title ?? 'Healthy');
   fill('cluster', cluster.cluster);
   fill('totals', Object.entries({
     'shards writable': `${writable} / ${cluster.shards.length}`,
     'nodes up': `${cluster.nodes_answering} / ${cluster.nodes}`,
-    'commands/s': count(sum(cluster.regions, region => region.commands_per_s)),
+    'ops/s': count(sum(cluster.regions, region => region.ops_per_s)),
     'keys': count(cluster.keys),
     'data': bytes(cluster.used_bytes),
     'unclaimed': count(cluster.unclaimed),
@@ -79,15 +78,15 @@ function drawMap({ regions, links, shards, clocks }) {
   for (const link of links) {
     const [[x1, y1], [x2, y2]] = link.regions.map(name => places.get(name));
     const down = link.pairs - link.pairs_up;
-    const tone = down === 0 ? 'healthy' : link.pairs_up === 0 ? 'critical' : 'warning';
-    const text = link.pairs_up === 0 ? 'down' : span(link.round_trip_ms) + (down ? ` · ${down} down` : '');
+    const tone = link.pairs_up === 0 ? 'critical' : down ? 'warning' : 'healthy';
+    const text = link.pairs_up === 0 ? 'down' : down ? `${down} of ${link.pairs} down` : span(link.round_trip_ms);
     // Links through the middle would otherwise all put their labels there.
-    const along = Math.hypot((x1 + x2) / 2 - 210, (y1 + y2) / 2 - 145) < 1 ? 0.33 : 0.5;
+    const along = Math.hypot((x1 + x2) / 2 - 210, (y1 + y2) / 2 - 145) < 1 ? 0.3 : 0.5;
     const [x, y, width] = [x1 + (x2 - x1) * along, y1 + (y2 - y1) * along, 12 + 6.4 * text.length];
     lines.push(svg('line', { class: `link ${tone}`, x1, y1, x2, y2 }));
     tags.push(
       svg('rect', { class: 'tag', x: x - width / 2, y: y - 9, width, height: 18, rx: 9 }),
-      svg('text', { class: down ? `toned ${tone}` : '', x, y }, text));
+      svg('text', { class: tone === 'healthy' ? '' : `toned ${tone}`, x, y }, text));
   }
   const lanes = shards.flatMap(shard => shard.lanes);
   const boxes = regions.map(region => {
@@ -117,36 +116,40 @@ function stepFor(top) {
 
 /** One line for each region. A null leaves a gap. Stacked lines add up to the cluster's total. */
 function drawChart(id, field, format, isStacked) {
-  const [left, right, top, bottom] = [38, 416, 8, 232];
-  const now = history.at(-1);
-  const shown = Math.max(60_000, now.time - history[0].time);
+  const [left, right, top, bottom] = [38, 416, 8, 202];
+  const now = samples.at(-1);
+  const shown = Math.max(60_000, now.time - samples[0].time);
   const x = time => right - (right - left) * (now.time - time) / shown;
   const height = (sample, index) => isStacked
     ? sum(sample.regions.slice(0, index + 1), region => region[field])
     : sample.regions[index][field];
-  const highest = Math.max(5, ...history.flatMap(sample => sample.regions.map((_, index) => height(sample, index))));
+  const values = samples.flatMap(sample => sample.regions.map((_, index) => height(sample, index)))
+    .filter(value => value !== null).sort((a, b) => a - b);
+  // One wild latency must not flatten three minutes of the others, so it is drawn at the top edge.
+  const limit = isStacked ? Infinity : 5 * values[Math.floor(values.length * 0.9)];
+  const highest = values.length ? Math.max(5, Math.min(values.at(-1), limit)) : 5;
   const step = stepFor(highest * 1.05);
   const steps = Math.ceil(highest * 1.05 / step);
-  const y = value => bottom - (bottom - top) * value / (steps * step);
+  const y = value => bottom - (bottom - top) * Math.min(1, value / (steps * step));
 
   const scale = Array.from({ length: steps + 1 }, (_, line) => [
     svg('line', { class: 'rule', x1: left, x2: right, y1: y(line * step), y2: y(line * step) }),
     svg('text', { class: 'scale', x: left - 6, y: y(line * step) }, count(line * step))]);
   const times = [];
   for (let ago = 0; ago <= shown; ago += shown > 90_000 ? 30_000 : 15_000) {
-    times.push(svg('text', { class: ago ? '' : 'scale', x: x(now.time - ago), y: 251 }, ago ? `−${ago / 1000} s` : 'now'));
+    times.push(svg('text', { class: ago ? '' : 'scale', x: x(now.time - ago), y: 221 }, ago ? `−${ago / 1000} s` : 'now'));
   }
-  const troubles = history.slice(1).flatMap((sample, index) => sample.health === 'healthy' ? [] : [svg('rect', {
-    class: `trouble ${sample.health}`, x: x(history[index].time), y: bottom + 3, height: 4,
-    width: x(sample.time) - x(history[index].time) + 0.5,
+  const troubles = samples.slice(1).flatMap((sample, index) => sample.health === 'healthy' ? [] : [svg('rect', {
+    class: `trouble ${sample.health}`, x: x(samples[index].time), y: bottom + 3, height: 4,
+    width: x(sample.time) - x(samples[index].time) + 0.5,
   })]);
   const series = now.regions.map((_, index) => {
     const point = (sample, of) => `${x(sample.time)},${y(height(sample, of))}`;
-    const line = history.map((sample, at) => {
+    const line = samples.map((sample, at) => {
       if (height(sample, index) === null) return '';
-      return (at > 0 && height(history[at - 1], index) !== null ? 'L' : 'M') + point(sample, index) + 'h0';
+      return (at > 0 && height(samples[at - 1], index) !== null ? 'L' : 'M') + point(sample, index) + 'h0';
     }).join('');
-    const floor = () => history.map(sample => 'L' + point(sample, index - 1)).reverse().join('');
+    const floor = () => samples.map(sample => 'L' + point(sample, index - 1)).reverse().join('');
     return svg('g', { class: toneOf(index) },
       isStacked ? svg('path', { class: 'area', d: line + floor() }) : [],
       svg('path', { class: 'series', d: line }));
@@ -223,11 +226,11 @@ function drawClients({ regions }) {
 
 function draw(cluster) {
   const time = performance.now();
-  history.push({ time, regions: cluster.regions, health: cluster.health });
+  samples.push({ time, regions: cluster.regions, health: cluster.health });
   const isOld = sample => time - sample.time > HISTORY_MS || sample.regions.length !== cluster.regions.length;
-  while (isOld(history[0])) history.shift();
+  while (isOld(samples[0])) samples.shift();
   [drawHeader, drawMap, drawLanes, drawHealing, drawFindings, drawClients].forEach(part => part(cluster));
-  drawChart('throughput', 'commands_per_s', count, true);
+  drawChart('throughput', 'ops_per_s', count, true);
   drawChart('latency', 'pop_p99_ms', span, false);
 }
 
