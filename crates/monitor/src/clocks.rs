@@ -62,7 +62,9 @@ impl Clocks {
         tightest.retain(|it| it.width() <= widest);
         let mut middles: Vec<f64> = tightest.iter().map(|it| it.low.midpoint(it.high)).collect();
         middles.sort_by(f64::total_cmp);
-        let median = middles.get(middles.len() / 2).copied().unwrap_or_default();
+        // If half the clocks disagree with the other half, the observer's own breaks the tie.
+        let middle = |index: usize| middles.get(index / 2).copied().unwrap_or_default();
+        let median = 0f64.clamp(middle(middles.len().saturating_sub(1)), middle(middles.len()));
         let trips = shards.iter().flat_map(|shard| {
             shard.replicas().filter_map(|replica| majority_round_trip(replica, shard.majority()))
         });

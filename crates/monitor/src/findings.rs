@@ -283,7 +283,7 @@ impl Examiner<'_> {
             // Of two clocks this far apart, one at least is half as far from any third.
             if offset.abs() >= clocks.skew_ms * 0.4 {
                 let side = if offset > 0.0 { "ahead of" } else { "behind" };
-                let detail = format!("{} {side} most nodes", words::span(offset.abs()));
+                let detail = format!("{} {side} the rest", words::span(offset.abs()));
                 self.note(kind, Subject::Node(node), offset.abs(), detail);
             }
         }

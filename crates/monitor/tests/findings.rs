@@ -189,12 +189,12 @@ fn skew_is_found_in_a_far_region_and_between_whole_shards() {
     // 30 ms hides inside the observer's 150 ms round trip to ap.
     let mut fleet = Fleet::new();
     fleet.skew(&[3], 9, -30.0);
-    fleet.expect(&[(Kind::ClocksDrifting, "ap-9: 30 ms behind most nodes")]);
+    fleet.expect(&[(Kind::ClocksDrifting, "ap-9: 30 ms behind the rest")]);
 
     // No beat can show this: the shard's four clocks agree with each other.
     let mut fleet = Fleet::new();
     fleet.skew(&[0, 1, 2, 3], 4, 90.5);
-    let who = "us-east-4, us-west-4, eu-4, ap-4: 90 ms ahead of most nodes";
+    let who = "us-east-4, us-west-4, eu-4, ap-4: 90 ms ahead of the rest";
     fleet.expect(&[(Kind::ClocksApart, who)]);
 }
 
