@@ -235,7 +235,22 @@ fn a_reload_changes_users_and_keeps_the_old_settings_if_it_is_wrong() {
 
 #[test]
 fn a_machine_is_replaced_without_a_restart_of_the_others_and_the_old_one_retires() {
-    let mut site = Site::found(4);
+    replace_a_running_machine(Site::found(4));
+}
+
+/// Whoever starts last dials, and a node prefers the links that it dialled to a higher one.
+#[test]
+fn a_machine_is_replaced_while_the_others_hold_links_that_they_dialled_to_it() {
+    let mut site = Site::init(4);
+    for name in ["d-0", "c-0", "b-0", "a-0"] {
+        site.run(&format!("form --config cluster.toml --name {name}")).unwrap();
+        site.start(name, "cluster.toml", name);
+        eventually("a listener", || site.log(name).contains("listening").then_some(()));
+    }
+    replace_a_running_machine(site);
+}
+
+fn replace_a_running_machine(mut site: Site) {
     let mut client = site.connect(2, Some("app"));
     set(&mut site.connect(5, Some("app")), "before");
 

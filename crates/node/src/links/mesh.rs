@@ -89,13 +89,14 @@ impl Mesh {
     pub fn tick(&mut self, now: Duration, links: &mut Links) {
         for (&route, pair) in &mut self.pairs {
             let settled_for = pair.changed.map_or(Duration::MAX, |changed| now - changed);
+            // The higher node closes the spare. If it does not, the two links lead to different
+            // machines, and the one that dialled us may be a replacement that waits for an answer.
+            let lifetime = if self.me > route.node { SPARE_LIFETIME } else { 2 * SPARE_LIFETIME };
             match (pair.dialling, pair.dialled, pair.accepted) {
                 (None, None, None) if settled_for >= REDIAL_AFTER => {
                     pair.dialling = Some(links.dial(now, route));
                 }
-                (_, Some(spare), Some(_))
-                    if self.me > route.node && settled_for >= SPARE_LIFETIME =>
-                {
+                (_, Some(spare), Some(_)) if settled_for >= lifetime => {
                     links.close(spare);
                     pair.dialled = None;
                 }
