@@ -202,8 +202,8 @@ impl Order {
         }
         if message.sent > peer.word.newest || peer.word.newest == 0 {
             (peer.word.newest, peer.word.deaf_to) = (message.sent, message.deaf_to);
+            peer.record_wall(now, message.wall, message.sent);
             peer.heard = Some(now);
-            peer.record_wall(now, message.wall);
         }
     }
 

@@ -38,6 +38,19 @@ pub(crate) struct Word {
     pub echoed: Option<(Duration, Time)>,
 }
 
+/// A message that took this much longer than the last one has waited somewhere.
+const LATE: Duration = Duration::from_millis(30);
+/// Lateness that lasts this long is a slower route, and no backlog.
+const LATE_FOR_GOOD: Duration = Duration::from_secs(1);
+
+/// A peer's wall clock, with its monotonic clock then, and mine when that arrived.
+#[derive(Clone, Copy)]
+struct Reading {
+    wall: Time,
+    sent: u64,
+    arrived: Duration,
+}
+
 #[derive(Default)]
 pub(crate) struct Peer {
     pub word: Word,
@@ -49,8 +62,9 @@ pub(crate) struct Peer {
     pub ticked: Option<Duration>,
     /// The longest recent wait for that.
     pub gaps: Peak,
-    /// Its wall clock, and my monotonic clock when that arrived.
-    wall: Option<(Time, Duration)>,
+    wall: Option<Reading>,
+    /// Since when its messages have all been [`LATE`].
+    late_since: Option<Duration>,
     /// The shortest round trip of this window and of the one before.
     rtts: [Option<Duration>; 2],
     rtt_window: Duration,
@@ -72,13 +86,26 @@ impl Peer {
         self.measured_rtt().unwrap_or(RTT_UNKNOWN)
     }
 
-    pub fn record_wall(&mut self, now: Duration, wall: Time) {
-        self.wall = Some((wall.min(MAX_NUMBER / 2), now));
+    /// After a cut or a pause all peers' backlogs arrive at once. Taken as news, they would outvote
+    /// this replica's wall clock, and set it back by the length of the outage.
+    pub fn record_wall(&mut self, now: Duration, wall: Time, sent: u64) {
+        let wall = wall.min(MAX_NUMBER / 2);
+        let is_late = self.wall.is_some_and(|last| {
+            let passed = sent.wrapping_sub(last.sent);
+            let has_stepped = wall.wrapping_sub(last.wall).abs_diff(passed) > nanos(LATE);
+            !has_stepped && nanos(now.saturating_sub(last.arrived + LATE)) > passed
+        });
+        if !self.heard_within(now, LATE_FOR_GOOD / 2) {
+            self.late_since = None;
+        }
+        if !is_late || now >= *self.late_since.get_or_insert(now) + LATE_FOR_GOOD {
+            (self.wall, self.late_since) = (Some(Reading { wall, sent, arrived: now }), None);
+        }
     }
 
-    /// What its wall clock reads now. A delayed message makes this low, which is the safe side.
+    /// What its wall clock reads now.
     pub fn wall(&self, now: Duration) -> Option<Time> {
-        let (wall, arrived) = self.wall?;
+        let Reading { wall, arrived, .. } = self.wall?;
         let travel = self.measured_rtt().unwrap_or_default() / 2;
         Some(wall + nanos(now.saturating_sub(arrived) + travel))
     }
@@ -94,4 +121,28 @@ impl Peer {
 
 pub(crate) fn within(then: Option<Duration>, now: Duration, span: Duration) -> bool {
     then.is_some_and(|then| now.saturating_sub(then) <= span)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Takes times in ms, and returns what the peer's wall clock is then thought to read.
+    fn hear(peer: &mut Peer, now: u64, wall: u64, sent: u64) -> u64 {
+        let now = Duration::from_millis(now);
+        peer.record_wall(now, wall * 1_000_000, sent * 1_000_000);
+        peer.heard = Some(now);
+        peer.wall(now).unwrap() / 1_000_000
+    }
+
+    #[test]
+    fn a_backlog_does_not_set_a_clock_back_but_a_step_or_a_slower_route_does() {
+        let peer = &mut Peer::default();
+        assert_eq!(hear(peer, 0, 50_000, 0), 50_000);
+        assert_eq!(hear(peer, 4000, 50_005, 5), 54_000);
+        assert_eq!(hear(peer, 4010, 44_010, 4010), 44_010);
+        assert_eq!(hear(peer, 4500, 44_300, 4300), 44_500);
+        assert_eq!(hear(peer, 5000, 44_800, 4800), 45_000);
+        assert_eq!(hear(peer, 5500, 45_300, 5300), 45_300);
+    }
 }
