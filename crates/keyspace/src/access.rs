@@ -2,8 +2,9 @@
 //! a [`Writer`] hides them too, and stamps what changes. Commands deal with neither.
 
 use crate::collections::position_of;
-use crate::errors::OTHER_SHARD;
+use crate::errors::{COSTLY_PATTERN, OTHER_SHARD, REPLY_TOO_LARGE};
 use crate::keyspace::Keyspace;
+use crate::limits::REPLY_BYTES_MAX;
 use crate::value::{Entry, Label};
 use bytes::Bytes;
 use resp::Reply;
@@ -19,6 +20,9 @@ pub struct Effects {
     pub ready: Vec<Bytes>,
     /// The lists that a blocking command found empty.
     pub blocked_on: Vec<Bytes>,
+    /// Work that neither a request's size nor its reply's shows, in rough nanoseconds. It is the
+    /// same on every replica, so the caller can stop a run of costly commands at the same place.
+    pub strain: usize,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -35,6 +39,8 @@ pub struct Reading {
     pub stamp: u64,
     /// The first expiry that would change the answer, or `u64::MAX`.
     pub expires: u64,
+    /// As [`Effects::strain`].
+    pub strain: usize,
 }
 
 /// A key, hashed once.
@@ -56,6 +62,13 @@ impl<'a> Place<'a> {
     }
 }
 
+/// A command that ran into a limit may have worked all the way up to it.
+#[inline]
+pub(crate) fn strain_of_refusal(reply: &Reply) -> usize {
+    let is_refusal = reply.is_error() && [REPLY_TOO_LARGE, COSTLY_PATTERN].contains(reply);
+    if is_refusal { REPLY_BYTES_MAX } else { 0 }
+}
+
 fn unix_millis(time: u64) -> i64 {
     (time / 1_000_000) as i64
 }
@@ -63,6 +76,7 @@ fn unix_millis(time: u64) -> i64 {
 pub(crate) struct Reader<'a> {
     keyspace: &'a Keyspace,
     pub time: u64,
+    pub strain: usize,
     random: u64,
     stamp: u64,
     expires: u64,
@@ -70,11 +84,19 @@ pub(crate) struct Reader<'a> {
 
 impl<'a> Reader<'a> {
     pub fn new(keyspace: &'a Keyspace, time: u64, salt: u64) -> Self {
-        Reader { keyspace, time, random: time ^ salt.rotate_left(32), stamp: 0, expires: u64::MAX }
+        Reader {
+            keyspace,
+            time,
+            strain: 0,
+            random: time ^ salt.rotate_left(32),
+            stamp: 0,
+            expires: u64::MAX,
+        }
     }
 
     pub fn finish(self, reply: Reply) -> Reading {
-        Reading { reply, stamp: self.stamp, expires: self.expires }
+        let strain = self.strain + strain_of_refusal(&reply);
+        Reading { reply, stamp: self.stamp, expires: self.expires, strain }
     }
 
     pub fn now_millis(&self) -> i64 {
@@ -103,6 +125,7 @@ impl<'a> Reader<'a> {
     /// expired entries, and the number of keys that are alive.
     pub fn everything(&mut self) -> (&'a Keyspace, usize) {
         let mut alive = self.keyspace.key_count();
+        self.strain += 4 * self.keyspace.slots().len();
         self.stamp = self.stamp.max(self.keyspace.changed());
         for (_, slot) in self.keyspace.slots_ending_by(self.time) {
             let ended = slot.endings.keys.rank(self.time.saturating_add(1));
@@ -119,6 +142,7 @@ impl<'a> Reader<'a> {
     /// A random number below `bound`. Replicas must draw alike across versions, so this uses the
     /// fixed hash rather than a generator that a library might change.
     pub fn draw(&mut self, bound: usize) -> usize {
+        self.strain += 200;
         self.random = position_of(&self.random.to_le_bytes());
         ((u128::from(self.random) * bound as u128) >> 64) as usize
     }

@@ -25,6 +25,8 @@ pub struct Command {
     pub access: Access,
     /// May add data, and so is refused when memory is full.
     pub grows: bool,
+    /// A write that can add to [`crate::Effects::strain`] when it succeeds.
+    pub strains: bool,
     pub scope: Scope,
     pub blocking: bool,
     pub key_spec: KeySpec,

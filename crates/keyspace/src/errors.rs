@@ -16,6 +16,7 @@ pub const NOT_FINITE: Reply = error("ERR increment would produce NaN or Infinity
 pub const OVERFLOW: Reply = error("ERR increment or decrement would overflow");
 pub const NO_SUCH_KEY: Reply = error("ERR no such key");
 pub const REPLY_TOO_LARGE: Reply = error("ERR reply is too large, ask for less at a time");
+pub const COSTLY_PATTERN: Reply = error("ERR pattern is too costly to match");
 pub const OTHER_SHARD: Reply =
     error("CROSSSLOT Keys in request don't hash to the same slot; give them a common {tag}");
 

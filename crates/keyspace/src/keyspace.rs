@@ -1,6 +1,6 @@
 //! A range of slots, with running totals and the order in which they have keys to expire.
 
-use crate::access::{Effects, Reader, Reading, Writer};
+use crate::access::{self, Effects, Reader, Reading, Writer};
 use crate::collections::{Tree, position_of};
 use crate::command::{Command, Handler};
 use crate::slot::Slot;
@@ -53,11 +53,14 @@ impl Keyspace {
         effects: &mut Effects,
     ) -> Reply {
         let Handler::Write(write) = command.handler else {
-            return self.read(command, args, time).reply;
+            let reading = self.read(command, args, time);
+            effects.strain += reading.strain;
+            return reading.reply;
         };
         let mut writer = Writer::new(self, time, effects);
         let (Ok(reply) | Err(reply)) =
             command.check_arity(args).and_then(|()| write(&mut writer, args));
+        effects.strain += access::strain_of_refusal(&reply);
         reply
     }
 

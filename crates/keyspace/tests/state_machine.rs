@@ -91,6 +91,7 @@ fn only_named_keys_change_and_every_change_is_stamped() {
         let before: Vec<_> = keys.iter().map(|key| observe(&keyspace, key, time)).collect();
         let (command, args) = generator.command();
         let (reply, effects) = execute(&mut keyspace, &args, time);
+        assert!(effects.strain == 0 || command.access == Access::Read || command.strains);
         for ((key, seen), before) in keys.iter().zip(&mut seen).zip(before) {
             assert!(before.1 > seen.1 || before == *seen, "{key} expired without a new stamp");
             *seen = observe(&keyspace, key, time);

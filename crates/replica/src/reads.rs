@@ -25,7 +25,7 @@ const RESUME_INTERVAL: Duration = Duration::from_micros(250);
 
 const MAX_WAITING: usize = 100_000;
 
-/// Bytes of replies made in one turn. A short pipeline can ask for gigabytes, and making them all
+/// Bytes of replies made in one turn, with their strain counted as bytes. A short pipeline can ask for gigabytes, and making them all
 /// at once would silence this replica's beats and keep every other client waiting.
 const TURN_BYTES: usize = 4 << 20;
 
@@ -147,7 +147,7 @@ impl Reads {
         let mut reply = Vec::with_capacity(reading.reply.weight());
         reading.reply.encode(read.protocol, &mut reply);
         self.answered += 1;
-        self.turn_bytes += reply.len();
+        self.turn_bytes += reply.len() + reading.strain;
         Some(Response::Answer(Answer {
             id: read.id,
             stamp: reading.stamp,

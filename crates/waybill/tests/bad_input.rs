@@ -161,6 +161,31 @@ fn a_small_request_cannot_ask_for_gigabytes() {
 }
 
 #[test]
+fn a_transaction_cannot_keep_the_replicas_busy_for_minutes() {
+    let mut target = Target::start();
+    call(&mut target.bystander, "setrange {t}text 2000 x");
+    call(&mut target.bystander, "rpush {t}q job");
+    // On a slow machine the gateway stops waiting first. The state must still come out right.
+    let run = |commands: String| {
+        let answer = target.exchange(format!("multi\r\n{commands}exec\r\n").as_bytes(), true);
+        Some(answer).filter(|answer| !answer.contains("-UNKNOWN"))
+    };
+    let writes = "setrange {t}big 16000000 x\r\ndel {t}big\r\n".repeat(20_000);
+    let answer = run(format!("lpop {{t}}q\r\nset {{t}}undone 1\r\n{writes}"));
+    assert!(answer.is_none_or(|it| it.contains("-EXECABORT Transaction discarded because it")));
+    let reads = "lcs {t}text {t}text len\r\n".repeat(20_000);
+    let answer = run(format!("{reads}set {{t}}done 1\r\n"));
+    assert!(answer.is_none_or(|it| it.ends_with("takes too long to run\r\n+OK\r\n")));
+
+    let client = &mut target.bystander;
+    eventually("it is applied", || (call(client, "get {t}done") != Reply::Nil).then_some(()));
+    assert_eq!(call(client, "exists {t}undone {t}big"), Reply::Integer(0));
+    assert_eq!(text(&call(client, "lindex {t}q 0")), "job");
+    assert_eq!(call(client, "wb.unclaimed {t}q"), Reply::Array(Vec::new()));
+    target.assert_unharmed();
+}
+
+#[test]
 fn overflow_changes_nothing() {
     let mut target = Target::start();
     let client = &mut target.bystander;

@@ -106,10 +106,11 @@ impl List {
         if index == self.len { self.push(End::Right, item) } else { self.splice(index, 0, item) }
     }
 
-    /// Removes the first `limit` copies of `item` as seen from `end`, and counts them.
-    pub fn remove(&mut self, item: &[u8], end: End, limit: usize) -> usize {
+    /// Removes the first `limit` copies of `item` as seen from `end`. Returns their number, and
+    /// that of the items up to the last one, or of all if it had to look at all.
+    pub fn remove(&mut self, item: &[u8], end: End, limit: usize) -> (usize, usize) {
         let mut found: Vec<(Address, SmallVec<[Range<usize>; 1]>)> = Vec::new();
-        let mut removed = 0;
+        let (mut removed, mut passed) = (0, 0);
         let mut addresses = self.addresses();
         while removed < limit
             && let Some(at) =
@@ -123,8 +124,15 @@ impl List {
             } else {
                 0..excess
             });
+            removed += spans.len();
+            // Counted in items, not blocks: replicas agree on the one and not on the other.
+            let all = self.block(at).spans();
+            passed += match end {
+                _ if removed < limit => self.block(at).len(),
+                End::Left => all.take_while(|it| Some(&it.0) != spans.last()).count() + 1,
+                End::Right => all.skip_while(|it| it.0 != spans[0]).count(),
+            };
             if !spans.is_empty() {
-                removed += spans.len();
                 found.push((at, spans));
             }
         }
@@ -136,7 +144,7 @@ impl List {
         for (at, spans) in found {
             self.cut_out(at, &spans);
         }
-        removed
+        (removed, passed)
     }
 
     fn cut_out(&mut self, at: Address, spans: &[Range<usize>]) {
@@ -298,7 +306,12 @@ mod tests {
                     while copies.len() > limit {
                         copies.remove(copies.len() - 1 - edge(copies.len() - 1));
                     }
-                    assert_eq!(list.remove(&item, end, limit), copies.len());
+                    let passed = match end {
+                        _ if copies.len() < limit => len,
+                        End::Left => copies[limit - 1] + 1,
+                        End::Right => len - copies[0],
+                    };
+                    assert_eq!(list.remove(&item, end, limit), (copies.len(), passed));
                     copies.iter().rev().for_each(|i| drop(model.remove(*i)));
                 }
                 990 => {

@@ -37,6 +37,7 @@ pub fn incrbyfloat(db: &mut Writer, args: &[Bytes]) -> Outcome {
         None => (Some(Float::ZERO), None),
     };
     let (old, amount) = old.zip(Float::parse(&args[2])).ok_or(NOT_FLOAT)?;
+    db.effects.strain += old.strain() + amount.strain();
     let new = old.add(amount).ok_or(NOT_FINITE)?;
     db.put(place, Entry::of_string(db.label(place, expiry), new.as_bytes()));
     Ok(Reply::Bulk(new.into()))

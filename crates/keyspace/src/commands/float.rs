@@ -33,6 +33,11 @@ impl Float {
         self.0.is_finite()
     }
 
+    /// The rough nanoseconds that it takes to read and print: a huge number has thousands of digits.
+    pub fn strain(self) -> usize {
+        if self.0.is_finite_non_zero() { 100 * self.0.ilogb().unsigned_abs() as usize } else { 0 }
+    }
+
     /// The sum as text, unless it is not finite.
     pub fn add(self, other: Float) -> Option<String> {
         let sum = (self.0 + other.0).value;

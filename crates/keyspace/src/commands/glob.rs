@@ -3,7 +3,7 @@
 //! Only the latest `*` is ever retried, so a match costs at most the product of the two lengths,
 //! never exponential time. Even that can be a lot, so a command has a budget.
 
-use crate::errors::error;
+use crate::errors::COSTLY_PATTERN;
 use crate::limits::GLOB_STEPS_MAX;
 use resp::Reply;
 
@@ -13,6 +13,7 @@ const STEPS_PER_TEXT: usize = 512;
 pub struct Glob<'a> {
     pattern: &'a [u8],
     steps_left: usize,
+    budget: usize,
 }
 
 /// Whether `text` fits `pattern`. A match that would cost too much counts as none.
@@ -22,7 +23,12 @@ pub fn glob_matches(pattern: &[u8], text: &[u8]) -> bool {
 
 impl<'a> Glob<'a> {
     pub fn new(pattern: &'a [u8]) -> Self {
-        Glob { pattern, steps_left: GLOB_STEPS_MAX }
+        Glob { pattern, steps_left: GLOB_STEPS_MAX, budget: GLOB_STEPS_MAX }
+    }
+
+    /// The rough nanoseconds spent so far, with those of fetching each text.
+    pub fn strain(&self) -> usize {
+        (self.budget - GLOB_STEPS_MAX) / 8 + 4 * (self.budget - self.steps_left)
     }
 
     pub fn matches(&mut self, mut text: &[u8]) -> Result<bool, Reply> {
@@ -31,6 +37,7 @@ impl<'a> Glob<'a> {
             return Ok(matches!(pattern, b"" | b"*"));
         }
         self.steps_left += STEPS_PER_TEXT;
+        self.budget += STEPS_PER_TEXT;
         let mut retry = None;
         loop {
             let before = pattern.len();
@@ -49,7 +56,7 @@ impl<'a> Glob<'a> {
                 }
             };
             let left = self.steps_left.checked_sub(1.max(before - pattern.len()));
-            self.steps_left = left.ok_or(error("ERR pattern is too costly to match"))?;
+            self.steps_left = left.ok_or(COSTLY_PATTERN)?;
             if !fits {
                 let Some((after_star, [_, rest @ ..])) = retry else { return Ok(false) };
                 (pattern, text) = (after_star, rest);

@@ -123,7 +123,9 @@ pub fn hincrbyfloat(db: &mut Writer, args: &[Bytes]) -> Outcome {
         return Err(error("ERR value is NaN or Infinity"));
     }
     let old = current(db, place, &args[2])?.map_or(Some(Float::ZERO), Float::parse);
-    let new = old.ok_or(error("ERR hash value is not a float"))?.add(amount).ok_or(NOT_FINITE)?;
+    let old = old.ok_or(error("ERR hash value is not a float"))?;
+    db.effects.strain += old.strain() + amount.strain();
+    let new = old.add(amount).ok_or(NOT_FINITE)?;
     store(db, place, &[[&args[2][..], new.as_bytes()]])?;
     Ok(Reply::Bulk(new.into()))
 }

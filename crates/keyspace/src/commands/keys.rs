@@ -54,7 +54,11 @@ pub fn copy(db: &mut Writer, args: &[Bytes]) -> Outcome {
     if args[1] == args[2] {
         return Err(error("ERR source and destination objects are the same"));
     }
-    duplicate(db, db.place(&args[1])?, &args[2], replace).map(flag)
+    let source = db.place(&args[1])?;
+    // The string is shared for now, and the first edit of either key pays for the copy.
+    let string = db.get(source).and_then(|entry| entry.string().ok());
+    db.effects.strain += string.map_or(0, |string| string.as_slice().len());
+    duplicate(db, source, &args[2], replace).map(flag)
 }
 
 fn check_database(index: &[u8]) -> Result<(), Reply> {

@@ -33,6 +33,7 @@ pub fn lcs(db: &mut Reader, args: &[Bytes]) -> Outcome {
         return Err(error("ERR If you want both the length and indexes, please just use IDX."));
     }
     let runs = common_runs(first, second)?;
+    db.strain += 2 * (first.len() + 1) * (second.len() + 1);
     let length = count(runs.iter().map(|run| run.length).sum());
     if length_only {
         return Ok(length);

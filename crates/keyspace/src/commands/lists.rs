@@ -12,6 +12,14 @@ use bytes::Bytes;
 use resp::Reply;
 use std::ops::Range;
 
+/// The rough nanoseconds that it takes to look at one item.
+const ITEM_STRAIN: usize = 8;
+
+/// The same for finding an index, which passes whole blocks from the nearer end.
+fn seeking(list: &List, index: usize) -> usize {
+    index.min(list.len() - index) / 16
+}
+
 fn read<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Option<&'a List>, Reply> {
     db.get(key)?.map(Entry::list).transpose()
 }
@@ -67,6 +75,7 @@ pub fn llen(db: &mut Reader, args: &[Bytes]) -> Outcome {
 pub fn lindex(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let list = read(db, &args[1])?.ok_or(Reply::Nil)?;
     let index = resolve(integer(&args[2])?, list.len());
+    db.strain += index.map_or(0, |index| seeking(list, index));
     Ok(index.and_then(|index| list.iter_from(index).next()).map_or(Reply::Nil, Reply::bulk))
 }
 
@@ -74,6 +83,7 @@ pub fn lrange(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let (start, stop) = (integer(&args[2])?, integer(&args[3])?);
     let list = read(db, &args[1])?.ok_or(Reply::Array(Vec::new()))?;
     let range = resolve_range(start, stop, list.len());
+    db.strain += seeking(list, range.start);
     let items = || list.iter_from(range.start).take(range.len());
     check_reply(list, range.len(), items())?;
     Ok(Reply::Array(items().map(Reply::bulk).collect()))
@@ -117,6 +127,7 @@ pub fn lpos(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let unless_zero = |limit| if limit == 0 { usize::MAX } else { limit };
     let mut items = list.iter();
     let mut matches = (0..list.len().min(unless_zero(reach)))
+        .inspect(|_| db.strain += ITEM_STRAIN)
         .filter(|_| (if rank > 0 { items.next() } else { items.next_back() }) == Some(&args[2]))
         .skip(usize::try_from(rank.unsigned_abs() - 1).unwrap_or(usize::MAX))
         .map(|steps| count(if rank > 0 { steps } else { list.len() - 1 - steps }));
@@ -127,13 +138,16 @@ pub fn lpos(db: &mut Reader, args: &[Bytes]) -> Outcome {
 }
 
 pub fn lset(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    let mut strain = 0;
     let edited = db.edit(db.place(&args[1])?, |entry| {
         let list = entry.list_mut()?;
         let index =
             resolve(integer(&args[2])?, list.len()).ok_or(error("ERR index out of range"))?;
         list.set(index, &args[3]);
+        strain = seeking(list, index);
         Ok(Reply::OK)
     });
+    db.effects.strain += strain;
     edited?.ok_or(NO_SUCH_KEY)
 }
 
@@ -142,26 +156,29 @@ pub fn linsert(db: &mut Writer, args: &[Bytes]) -> Outcome {
     if !after && !is(&args[2], "before") {
         return Err(SYNTAX);
     }
+    let mut passed = 0;
     let len = db.edit(db.place(&args[1])?, |entry| {
         let list = entry.list_mut()?;
-        let pivot = list.iter().position(|item| item == args[3]).ok_or(Reply::Integer(-1))?;
-        list.insert(pivot + usize::from(after), &args[4]);
+        let pivot = list.iter().inspect(|_| passed += 1).position(|item| item == args[3]);
+        list.insert(pivot.ok_or(Reply::Integer(-1))? + usize::from(after), &args[4]);
         Ok(list.len())
-    })?;
-    Ok(count(len.unwrap_or(0)))
+    });
+    db.effects.strain += passed * ITEM_STRAIN;
+    Ok(count(len?.unwrap_or(0)))
 }
 
 pub fn lrem(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let wanted = integer(&args[2])?;
     let end = if wanted < 0 { End::Right } else { End::Left };
     let limit = usize::try_from(wanted.unsigned_abs()).ok().filter(|limit| *limit > 0);
+    let mut passed = 0;
     let removed = db.edit(db.place(&args[1])?, |entry| {
-        match entry.list_mut()?.remove(&args[3], end, limit.unwrap_or(usize::MAX)) {
-            0 => Err(count(0)),
-            removed => Ok(removed),
-        }
-    })?;
-    Ok(count(removed.unwrap_or(0)))
+        let removed;
+        (removed, passed) = entry.list_mut()?.remove(&args[3], end, limit.unwrap_or(usize::MAX));
+        if removed > 0 { Ok(removed) } else { Err(count(0)) }
+    });
+    db.effects.strain += passed * ITEM_STRAIN;
+    Ok(count(removed?.unwrap_or(0)))
 }
 
 pub fn ltrim(db: &mut Writer, args: &[Bytes]) -> Outcome {

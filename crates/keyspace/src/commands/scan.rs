@@ -99,7 +99,7 @@ pub fn scan(db: &mut Reader, args: &[Bytes]) -> Outcome {
     }
     let entries = entries_from(keyspace, slot, keyspace.slot(slot).entries.rank(position));
     let next_shard = (u64::from(keyspace.slots().end) % SLOTS as u64) << 32;
-    page(entries, count, next_shard, |entry, found| {
+    let reply = page(entries, count, next_shard, |entry, found| {
         if entry.label().is_alive(db.time)
             && type_name.is_none_or(|name| is(name, entry.type_name()))
             && glob.matches(entry.name())?
@@ -107,7 +107,9 @@ pub fn scan(db: &mut Reader, args: &[Bytes]) -> Outcome {
             found.push(Reply::bulk(entry.name()));
         }
         Ok(())
-    })
+    });
+    db.strain += glob.strain() + 64 * count.min(keyspace.key_count());
+    reply
 }
 
 pub fn hscan(db: &mut Reader, args: &[Bytes]) -> Outcome {
@@ -121,12 +123,14 @@ pub fn hscan(db: &mut Reader, args: &[Bytes]) -> Outcome {
         }
         Ok(())
     };
-    match hash.unwrap_or(Hash::EMPTY) {
+    let reply = match hash.unwrap_or(Hash::EMPTY) {
         Hash::Table(table) => {
             page(table.scan(position).map(|(at, f)| (at >> 32, f)), count, 0, visit)
         }
         packed => page(packed.iter().map(|field| (0, field)), count, 0, visit),
-    }
+    };
+    db.strain += glob.strain();
+    reply
 }
 
 pub fn keys(db: &mut Reader, args: &[Bytes]) -> Outcome {
@@ -139,6 +143,7 @@ pub fn keys(db: &mut Reader, args: &[Bytes]) -> Outcome {
             found.push(Reply::bulk(entry.name()));
         }
     }
+    db.strain += glob.strain();
     Ok(Reply::Array(found))
 }
 

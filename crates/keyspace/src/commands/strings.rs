@@ -52,10 +52,8 @@ pub fn getrange(db: &mut Reader, args: &[Bytes]) -> Outcome {
     if first > last || (start < 0 && start > end && end < 0) {
         return Ok(Reply::bulk(""));
     }
-    Ok(match value {
-        Blob::Packed(bytes) => Reply::bulk(&bytes[first as usize..=last as usize]),
-        Blob::Shared(bytes) => Reply::Bulk(bytes.slice(first as usize..=last as usize)),
-    })
+    // A copy: sharing a slice would make the next write copy the whole string.
+    Ok(Reply::bulk(&value.as_slice()[first as usize..=last as usize]))
 }
 
 /// What `SET` or `GETEX` is told to do with the key's expiry.
@@ -208,13 +206,14 @@ fn overwrite(db: &mut Writer, place: Place, offset: usize, part: &[u8]) -> Outco
     if db.get(place).is_none() {
         store(db, place, b"", None);
     }
-    let mut length = 0;
+    let (mut length, mut padding) = (0, 0);
     db.edit(place, |entry| {
         entry.edit_string(|value| {
-            length = value.len().max(end);
+            (length, padding) = (value.len().max(end), offset.saturating_sub(value.len()));
             value.resize(length, 0);
             value[offset..end].copy_from_slice(part);
         })
     })?;
+    db.effects.strain += padding;
     Ok(count(length))
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cluster::slot_of;
-use keyspace::{Access, Command, Reading, Scope, Taken};
+use keyspace::{Access, Command, Effects, Reading, Scope, Taken};
 use order::Time;
 use resp::{Args, Protocol, Reply};
 use smallvec::SmallVec;
@@ -18,6 +18,13 @@ const TRANSACTION_REPLY_BYTES: usize = 128 << 20;
 /// More than any transaction can carry, so only commands like `SETRANGE` can get this far.
 const TRANSACTION_GROWTH_BYTES: usize = 1 << 30;
 
+/// The strain and reply bytes of one transaction, about a quarter of a second. Past it the reads
+/// are skipped, or if there are many writes that strain, the whole transaction is undone.
+const TRANSACTION_STRAIN: usize = 256_000_000;
+const STRAINING_WRITES_TRUSTED: usize = 8;
+
+const TOO_COSTLY: &str = "EXECABORT Transaction discarded because it takes too long to run";
+const READ_SKIPPED: &str = "ERR the read was skipped, since its transaction takes too long to run";
 const REPLY_TOO_LARGE: &str = "ERR the command ran, but its transaction's replies are too large";
 const ONCE_MISMATCH: &str = "ERR this WB.ONCE id was already used with another command";
 const ONCE_REPEATED: &str = "UNKNOWN this WB.ONCE id was sent again, and that copy now waits";
@@ -46,10 +53,14 @@ fn command_grows(args: &[Bytes]) -> bool {
     keyspace::lookup(&args[0]).is_some_and(|command| command.grows)
 }
 
+fn is_read(args: &[Bytes]) -> bool {
+    keyspace::lookup(&args[0]).is_some_and(|command| command.access == Access::Read)
+}
+
 impl State {
     /// `salt` varies the answers of commands that pick at random.
     pub fn read(&self, op: &Op, time: Time, salt: u64) -> Reading {
-        let plain = |reply, stamp| Reading { reply, stamp, expires: Time::MAX };
+        let plain = |reply, stamp| Reading { reply, stamp, expires: Time::MAX, strain: 0 };
         let args = match op {
             Op::Command(args) => args,
             Op::Stamp(key) if self.owns(key) => {
@@ -226,22 +237,41 @@ impl State {
         if watches.iter().any(has_changed) {
             return Reply::NilArray;
         }
-        let memory_limit = self.memory_limit.saturating_add(TRANSACTION_GROWTH_BYTES);
-        let mut bytes = 0;
-        let replies = commands.iter().map(|args| {
-            if self.used_bytes() > memory_limit && command_grows(args) {
-                return Reply::error("OOM the transaction has grown far beyond 'maxmemory'");
+        // A snapshot makes every write after it copy something, so only a suspect gets one.
+        let is_straining = |args: &&Args| keyspace::lookup(&args[0]).is_some_and(|it| it.strains);
+        let is_suspect = commands.iter().filter(is_straining).count() > STRAINING_WRITES_TRUSTED;
+        let mut undo = is_suspect.then(|| (self.keyspace.clone(), self.tables.ledger.clone()));
+        let strain_limit = self.effects.strain + TRANSACTION_STRAIN;
+        let (mut replies, mut bytes) = (Vec::with_capacity(commands.len()), 0);
+        for args in commands {
+            let is_spent = self.effects.strain + bytes > strain_limit;
+            if is_spent && let Some(before) = undo.take() {
+                (self.keyspace, self.tables.ledger) = before;
+                self.effects = Effects { strain: self.effects.strain, ..Effects::default() };
+                return Reply::error(TOO_COSTLY);
             }
-            let taken = self.effects.taken.len();
-            let reply = self.run_command(args);
-            bytes += reply.weight();
-            // A pop's reply is always kept: it is no larger than the data that it removed.
-            let is_kept = bytes <= TRANSACTION_REPLY_BYTES || self.effects.taken.len() > taken;
-            if is_kept { reply } else { Reply::error(REPLY_TOO_LARGE) }
-        });
-        let reply = Reply::Array(replies.collect());
+            replies.push(if is_spent && is_read(args) {
+                Reply::error(READ_SKIPPED)
+            } else {
+                self.run_in_transaction(args, &mut bytes)
+            });
+        }
         self.effects.blocked_on.clear();
-        reply
+        Reply::Array(replies)
+    }
+
+    /// `bytes` counts the transaction's replies.
+    fn run_in_transaction(&mut self, args: &[Bytes], bytes: &mut usize) -> Reply {
+        let memory_limit = self.memory_limit.saturating_add(TRANSACTION_GROWTH_BYTES);
+        if self.used_bytes() > memory_limit && command_grows(args) {
+            return Reply::error("OOM the transaction has grown far beyond 'maxmemory'");
+        }
+        let taken = self.effects.taken.len();
+        let reply = self.run_command(args);
+        *bytes += reply.weight();
+        // A pop's reply is always kept: it is no larger than the data that it removed.
+        let is_kept = *bytes <= TRANSACTION_REPLY_BYTES || self.effects.taken.len() > taken;
+        if is_kept { reply } else { Reply::error(REPLY_TOO_LARGE) }
     }
 
     fn run_once(

@@ -37,6 +37,10 @@ const SWEEP_BUDGET: usize = 512;
 /// can ask for huge replies, and every replica has to keep them.
 const OUTBOX_BYTES: usize = 256 << 20;
 
+/// The strain, in rough nanoseconds, past which the rest of a batch is void and must be sent again.
+/// Every replica applies it at the same moment, so a long one would stop the whole shard.
+const BATCH_STRAIN: usize = 32_000_000;
+
 /// What an envelope carries.
 #[derive(Message)]
 pub struct Payload {
@@ -169,9 +173,11 @@ impl State {
         let mut uncollected = self.tables.sessions[&session].outbox_bytes;
         let keyspace_limit = self.memory_limit.saturating_sub(self.tables.bytes());
         let mut is_stalled = false;
+        self.effects.strain = 0;
         for op in split_ops(ops) {
             self.ops_applied += 1;
             is_stalled |= uncollected > OUTBOX_BYTES
+                || self.effects.strain > BATCH_STRAIN
                 || self.keyspace.used_bytes() > keyspace_limit && execute::grows(&op);
             if op.is_empty() || is_stalled {
                 outcomes.push_silent(Outcome::Void);
