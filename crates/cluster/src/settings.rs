@@ -73,6 +73,10 @@ pub struct Tuning {
     /// How often a replica with nothing to write beats.
     #[serde(with = "humantime_serde")]
     pub beat_interval: Option<Duration>,
+    /// The least time between two envelopes, and between two beats. More saves CPU, packets and
+    /// fsyncs on a busy shard, and adds about as much to each write.
+    #[serde(with = "humantime_serde")]
+    pub batch_interval: Option<Duration>,
     /// The silence after which a lane is suspected.
     #[serde(with = "humantime_serde")]
     pub suspect_after: Option<Duration>,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use resp::Reply;
+use rustls::pki_types::ServerName;
 
 use crate::tls::{Authority, Transport};
 
@@ -23,6 +24,9 @@ pub struct Login {
     /// Speak TLS, and trust this authority
     #[arg(long, value_name = "FILE", value_parser = |path: &str| Authority::load(path.as_ref()))]
     pub cacert: Option<Authority>,
+    /// The name to expect in certificates, as given to `init --client-name` [default: each node's IP address]
+    #[arg(long, value_name = "NAME", value_parser = |name: &str| ServerName::try_from(name.to_owned()))]
+    pub tls_name: Option<ServerName<'static>>,
 }
 
 impl Login {
@@ -53,7 +57,7 @@ impl Client {
         let socket = TcpStream::connect_timeout(&addr, timeout)
             .with_context(|| format!("cannot connect to {addr}"))?;
         socket.set_nodelay(true)?;
-        let socket = Transport::new(socket, addr, login.cacert.as_ref())?;
+        let socket = Transport::new(socket, addr, login)?;
         let mut client = Client { socket, input: Vec::new(), parsed: 0, output: Vec::new() };
         client.set_timeout(timeout)?;
         if let Some(auth) = login.command()

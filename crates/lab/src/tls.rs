@@ -1,4 +1,4 @@
-//! The client's side of TLS, for servers whose certificates name their IP addresses.
+//! The client's side of TLS.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
@@ -9,6 +9,8 @@ use anyhow::{Context, Result};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, ClientConnection, RootCertStore};
+
+use crate::Login;
 
 /// Whom to trust.
 #[derive(Clone, Debug)]
@@ -36,8 +38,10 @@ pub(crate) struct Transport<Socket> {
 }
 
 impl<Socket: Read + Write> Transport<Socket> {
-    pub fn new(socket: Socket, to: SocketAddr, authority: Option<&Authority>) -> io::Result<Self> {
-        let tls = authority.map(|trusted| ClientConnection::new(trusted.0.clone(), to.ip().into()));
+    pub fn new(socket: Socket, to: SocketAddr, login: &Login) -> io::Result<Self> {
+        let name = login.tls_name.clone().unwrap_or_else(|| to.ip().into());
+        let tls =
+            login.cacert.as_ref().map(|trusted| ClientConnection::new(trusted.0.clone(), name));
         Ok(Transport { socket, tls: tls.transpose().map_err(io::Error::other)?.map(Box::new) })
     }
 

@@ -42,7 +42,8 @@ impl Bounds {
 pub struct Clocks {
     /// Some two clocks differ by at least this much.
     pub skew_ms: f64,
-    /// The shortest round trip to a majority. No commit is faster, so less skew reorders nothing.
+    /// Half the shortest round trip to a majority. No replica applies a write sooner after its
+    /// time, so less skew reorders nothing.
     pub tolerated_ms: Option<f64>,
     /// By node, how far it is at least from the median clock.
     #[serde(skip)]
@@ -70,7 +71,7 @@ impl Clocks {
         });
         Clocks {
             skew_ms: (latest - earliest).max(0.0),
-            tolerated_ms: trips.min_by(f64::total_cmp),
+            tolerated_ms: trips.min_by(f64::total_cmp).map(|trip| trip / 2.0),
             offsets_ms: bounds.iter().map(|it| it.map_or(0.0, |it| it.beyond(median))).collect(),
         }
     }

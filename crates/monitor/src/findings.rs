@@ -15,7 +15,7 @@ use crate::words;
 const DETAILS_MAX: usize = 3;
 const NEARLY_FULL: f64 = 0.85;
 /// Skew is reported from this share of what is tolerated, but never below the noise.
-const SKEW_SHARE: f64 = 0.25;
+const SKEW_SHARE: f64 = 0.5;
 const SKEW_NOISE_MS: f64 = 10.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]

@@ -16,6 +16,7 @@ pub fn gateway(config: &Config, me: usize) -> gateway::Config {
 pub fn replica(config: &Config, shard: usize, lane: usize) -> replica::Config {
     let mut replica = replica::Config::new(lane, slots_of(shard, config.shard_count()));
     replica.max_memory = config.limits.max_memory;
+    replica.batch_interval = config.tuning.batch_interval.unwrap_or(replica.batch_interval);
     replica
 }
 
@@ -28,6 +29,7 @@ pub fn order(config: &Config, shard: usize, lane: usize) -> order::Config {
     if let Some(interval) = config.tuning.beat_interval {
         (order.idle_beat, order.active_beat) = (interval, order.active_beat.min(interval));
     }
+    order.beat_gap = config.tuning.batch_interval.unwrap_or(order.beat_gap);
     order.patience = config.tuning.suspect_after.unwrap_or(order.patience);
     order.retained_bytes = config.tuning.retain_for_peers.unwrap_or(order.retained_bytes);
     order

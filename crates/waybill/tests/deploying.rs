@@ -107,6 +107,7 @@ impl Site {
             user: user.map(String::from),
             password: user.map(|user| self.passwords[user].clone()),
             cacert: Some(Authority::load(&self.path("certs/ca.pem")).unwrap()),
+            tls_name: None,
         };
         eventually("a connection", || Client::connect_as(self.address(host), &login).ok())
     }

@@ -8,7 +8,8 @@ use mio::net::TcpStream;
 use resp::Reply;
 
 use super::tally::Micros;
-use crate::tls::{Authority, Transport};
+use crate::Login;
+use crate::tls::Transport;
 
 /// Beyond these a connection counts as stuck, and further requests as unsent.
 const OUTPUT_BYTES_MAX: usize = 32 << 20;
@@ -19,7 +20,7 @@ const REFUSALS: [&str; 6] = ["TRYAGAIN", "OOM", "LOADING", "READONLY", "NOREPLIC
 /// Where a connection goes, and what it says first.
 pub(super) struct Endpoint {
     pub addr: SocketAddr,
-    pub authority: Option<Authority>,
+    pub login: Login,
     pub region: usize,
     pub greeting: Vec<Vec<String>>,
 }

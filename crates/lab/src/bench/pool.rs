@@ -84,8 +84,8 @@ impl<Op> Pool<Op> {
                     Token(index),
                     Interest::READABLE | Interest::WRITABLE,
                 )?;
-                let Endpoint { addr, authority, .. } = &self.connections[index].endpoint;
-                Transport::new(socket, *addr, authority.as_ref())
+                let Endpoint { addr, login, .. } = &self.connections[index].endpoint;
+                Transport::new(socket, *addr, login)
             });
         match dialled {
             Ok(socket) => self.connections[index].open(socket),

@@ -85,7 +85,7 @@ impl Setting<'_> {
         }
         let region = self.regions.iter().position(|region| *region == node.region);
         Endpoint {
-            authority: plan.login.cacert.clone(),
+            login: plan.login.clone(),
             addr: node.addr,
             region: region.expect("a region of the nodes"),
             greeting,
