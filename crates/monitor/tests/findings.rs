@@ -121,7 +121,7 @@ impl Fleet {
 fn a_healthy_fleet_has_no_findings_and_counts_each_key_once() {
     let overview = Fleet::new().overview();
     assert_eq!((overview.health, overview.findings.len()), (Severity::Healthy, 0));
-    assert_eq!((overview.keys, overview.clocks.tolerated_ms), (600, Some(80.0)));
+    assert_eq!((overview.keys, overview.clocks.tolerated_ms), (600, Some(40.0)));
 }
 
 #[test]
