@@ -13,6 +13,8 @@ use crate::{Now, Time, nth_highest};
 /// Rounds older than this are merged into one, once applied.
 const ROUNDS_KEPT_FOR: Duration = Duration::from_secs(5);
 const ROUNDS_MAX: usize = 8192;
+/// Clients are turned away when the majority is lost, so it gets longer than a lane does.
+const SILENCE_SLACK: Duration = Duration::from_millis(100);
 /// How much later than a round trip the majority's echoes may come before it counts as lost.
 const ECHO_SLACK: Duration = Duration::from_millis(400);
 
@@ -49,10 +51,10 @@ impl Order {
     /// Whether a majority both reaches this replica and hears it. If not, stop appending.
     pub fn hears_majority(&self) -> bool {
         let now = self.now.mono;
-        let patience = self.shared_patience();
+        let silence = self.shared_patience() * 2 + SILENCE_SLACK;
         let in_touch = self.config.others().map(|peer| &self.peers[peer]).filter(|peer| {
-            let echo_due = peer.rtt() + patience * 2 + ECHO_SLACK;
-            peer.heard_within(now, patience * 2)
+            let echo_due = peer.rtt() + silence + ECHO_SLACK;
+            peer.heard_within(now, silence)
                 && peer.word.echoed.is_some_and(|(sent, _)| now <= sent + echo_due)
         });
         self.is_started() && 1 + in_touch.count() >= self.config.majority()

@@ -105,6 +105,7 @@ impl Order {
             seal: lane.seals_from(0).next_back(),
             promise: word.promise.filter(|_| self.config.relay_promises || index == self.config.me),
             echo: word.beat.map(echo),
+            rtt: self.rtt_between(self.config.me, index).map_or(0, |rtt| rtt.as_micros() as u32),
         }
     }
 
@@ -120,8 +121,8 @@ impl Order {
         }
         let word = &mut self.peers[author].word;
         if message.sent == word.newest {
-            for (stock, report) in word.stocks.iter_mut().zip(&beat.lanes) {
-                *stock = report.stock;
+            for (lane, report) in beat.lanes.iter().enumerate() {
+                (word.stocks[lane], word.rtts[lane]) = (report.stock, report.rtt);
             }
             word.knows_my_seal =
                 beat.lanes[me].seal.is_some_and(|it| it.term == self.lanes[me].top);

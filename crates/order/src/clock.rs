@@ -14,12 +14,17 @@ use crate::{MAX_NUMBER, MAX_REPLICAS, Now, Rule, Time, nanos};
 /// Peers' wall clocks are only estimated, so ours may differ by this much before it is overruled.
 const WALL_TOLERANCE: Duration = Duration::from_millis(5);
 
+/// Smaller differences in distance are not worth a head start.
+const REMOTE_BEYOND: Duration = Duration::from_millis(15);
+
 #[derive(Default)]
 pub(crate) struct Clock {
     /// At or above every time sent, received or observed.
     pub latest: Time,
     /// The highest ceiling logged, which may not be on disk yet.
     pub ceiling: Time,
+    /// How far ahead of the wall this replica stamps and promises.
+    head_start: Time,
 }
 
 impl Clock {
@@ -51,7 +56,7 @@ impl Order {
 
     /// A time at or above the wall clock, and every time sent, received or observed.
     pub fn clock(&self, now: Now) -> Time {
-        self.clock.latest.max(self.wall(now))
+        self.clock.latest.max(self.wall(now) + self.clock.head_start)
     }
 
     /// Raises the clock to `time`, and tells the peers soon so that the horizon gets there.
@@ -66,8 +71,19 @@ impl Order {
 
     /// Moves the clock on, and returns as much of it as may be sent.
     pub(crate) fn tick(&mut self) -> Time {
-        self.clock.latest = (self.clock.latest + 1).max(self.wall(self.now));
+        self.clock.head_start = nanos(self.remoteness().min(self.config.head_start));
+        self.clock.latest = (self.clock.latest + 1).max(self.clock(self.now));
         self.clock.latest.min(self.sendable())
+    }
+
+    /// How much farther this replica is from a majority than any other is.
+    ///
+    /// Its own writes take that long whatever it does. By stamping them that much ahead, it has
+    /// them saved before anyone else's writes come to wait for them.
+    fn remoteness(&self) -> Duration {
+        let others = self.config.others().filter_map(|peer| self.majority_rtt(peer)).max();
+        let both = self.majority_rtt(self.config.me).zip(others);
+        both.map_or(Duration::ZERO, |(mine, others)| mine.saturating_sub(others + REMOTE_BEYOND))
     }
 
     /// The highest time that may leave this replica.

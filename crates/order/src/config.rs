@@ -66,6 +66,10 @@ pub struct Config {
     pub trail_limit: Duration,
     /// Whether beats pass on the promises of other lanes.
     pub relay_promises: bool,
+    /// Whether every message is relayed by every replica, even on a healthy network.
+    pub relay_always: bool,
+    /// The most by which a replica far from the rest runs its clock ahead, to spare them the wait.
+    pub head_start: Duration,
     /// How long an envelope that a peer holds may be missing here before it is fetched.
     pub repair_after: Duration,
     /// How far ahead of the clock the ceiling is written. A restart waits this long at most.
@@ -95,9 +99,11 @@ impl Config {
             beat_gap: Duration::from_micros(500),
             active_beat: Duration::from_millis(10),
             idle_beat: Duration::from_millis(25),
-            patience: Duration::from_millis(100),
+            patience: Duration::from_millis(70),
             trail_limit: Duration::from_millis(150),
             relay_promises: true,
+            relay_always: false,
+            head_start: Duration::from_millis(400),
             repair_after: Duration::from_millis(30),
             ceiling_lead: Duration::from_secs(1),
             retained_bytes: 128 << 20,

@@ -3,14 +3,15 @@
 //! Every message says whom its author does not hear. While a peer says so, the others pass it the
 //! missing replica's messages, byte for byte. On a healthy network nothing is relayed.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use bytes::Bytes;
 
 use crate::message::{Body, Message};
 use crate::order::Order;
-use crate::peer::within;
-use crate::{nanos, record};
+use crate::peer::{RTT_MAX, within};
+use crate::{MAX_REPLICAS, nanos, nth_highest, record};
 
 /// A message for the peer of lane `to`.
 #[derive(Clone, Debug)]
@@ -91,7 +92,10 @@ impl Order {
         for peer in self.config.others().filter(|&peer| peer != author) {
             let wanted = match message.to {
                 Some(to) => to as usize == peer,
-                None => self.peers[peer].is_deaf_to(author) && self.is_present(peer),
+                None => {
+                    (self.config.relay_always || self.peers[peer].is_deaf_to(author))
+                        && self.is_present(peer)
+                }
             };
             if wanted {
                 self.counters.relayed += 1;
@@ -106,6 +110,33 @@ impl Order {
 
     pub(crate) fn is_present(&self, peer: usize) -> bool {
         self.peers[peer].heard_within(self.now.mono, PRESENCE + self.config.idle_beat * 2)
+    }
+
+    /// The round trip that replica `from` measures to `to`, if both are present.
+    pub(crate) fn rtt_between(&self, from: usize, to: usize) -> Option<Duration> {
+        if from == self.config.me {
+            return self.peers[to].measured_rtt().filter(|_| self.is_present(to));
+        }
+        let rtt = Duration::from_micros(self.peers[from].word.rtts[to].into());
+        (self.is_present(from) && !rtt.is_zero()).then_some(rtt.min(RTT_MAX))
+    }
+
+    /// How much later than directly a lane's promises come by the quickest third replica.
+    pub(crate) fn detour(&self, lane: usize) -> Duration {
+        let me = self.config.me;
+        let via = |third| Some(self.rtt_between(me, third)? + self.rtt_between(third, lane)?);
+        let quickest = self.config.others().filter_map(via).min().unwrap_or_default();
+        quickest.saturating_sub(self.peers[lane].rtt()) / 2
+    }
+
+    /// The round trip from a replica to its nearest majority.
+    pub(crate) fn majority_rtt(&self, from: usize) -> Option<Duration> {
+        let mut rtts = [None; MAX_REPLICAS];
+        for (to, rtt) in rtts.iter_mut().enumerate().take(self.config.replicas) {
+            *rtt = if to == from { Some(Duration::ZERO) } else { self.rtt_between(from, to) };
+        }
+        let nearness = rtts.into_iter().map(|rtt| rtt.map(Reverse));
+        Some(nth_highest(nearness, self.config.majority())?.0)
     }
 
     /// The round trip to the farthest peer that is present.

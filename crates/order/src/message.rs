@@ -85,6 +85,9 @@ pub(crate) struct LaneReport {
     pub promise: Option<Promise>,
     #[prost(message, optional, tag = "6")]
     pub echo: Option<Echo>,
+    /// The author's round trip to the owner in microseconds, or 0 if it does not hear it.
+    #[prost(uint32, tag = "7")]
+    pub rtt: u32,
 }
 
 impl LaneReport {

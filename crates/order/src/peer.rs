@@ -9,8 +9,8 @@ use crate::{MAX_NUMBER, MAX_REPLICAS, Time, nanos};
 
 /// Assumed until a round trip has been measured.
 const RTT_UNKNOWN: Duration = Duration::from_millis(100);
-const RTT_MAX: Duration = Duration::from_secs(1);
-const RTT_WINDOW: Duration = Duration::from_secs(3);
+pub(crate) const RTT_MAX: Duration = Duration::from_secs(1);
+const RTT_WINDOW: Duration = Duration::from_secs(1);
 
 /// Everything that counts only while the boot that said it is the latest known.
 #[derive(Default)]
@@ -27,6 +27,8 @@ pub(crate) struct Word {
     pub usable_promise: Option<Promise>,
     /// What it can serve of each lane.
     pub stocks: [Stock; MAX_REPLICAS],
+    /// Its round trip to each replica, as in its beats.
+    pub rtts: [u32; MAX_REPLICAS],
     /// Whether it knows the seal of my lane's highest term.
     pub knows_my_seal: bool,
     /// The send time of its newest message, on its own clock.

@@ -13,6 +13,7 @@ use crate::status::{Event, Suspicion};
 use crate::{MAX_REPLICAS, Time, nanos, nth_highest};
 
 const PEAK_FADES_IN: Duration = Duration::from_secs(10);
+const MISSED_BEATS: u32 = 4;
 const PATIENCE_MAX: Duration = Duration::from_secs(2);
 /// A longer stall of this process was a pause, and says nothing of how busy the machine is.
 const STALL_MAX: Duration = Duration::from_secs(1);
@@ -68,21 +69,21 @@ impl Watch {
 }
 
 impl Order {
-    /// The patience owed to every lane: more on a wide network, and much more when this machine
-    /// is starved or several peers stutter at once.
+    /// The patience owed to every lane: much more when this machine is starved, or several peers
+    /// stutter at once.
     pub(crate) fn shared_patience(&self) -> Duration {
         let now = self.now.mono;
         let stutter = nth_highest(self.peers.iter().map(|peer| peer.gaps.get(now)), 2);
         let trouble = (stutter.max(self.watch.stalls.get(now)) * 2).min(PATIENCE_MAX);
-        // Long enough for promises to come round by a third replica when one link stalls.
-        let detour = self.widest_rtt() * 3 / 5;
-        self.config.patience.max(self.beat_interval() * 3).max(detour).max(trouble)
+        self.config.patience.max(self.beat_interval() * MISSED_BEATS).max(trouble)
     }
 
     /// One peer's own stutter earns it only a little more, since everyone waits for it meanwhile.
     fn patience_for(&self, lane: usize, shared: Duration) -> Duration {
         let stutter = self.peers[lane].gaps.get(self.now.mono) * 2;
-        shared.max(stutter.min(self.config.patience * 2))
+        // Long enough for promises to come round by a third replica when one link stalls.
+        let detour = self.detour(lane) + self.beat_interval() * 3;
+        shared.max(detour).max(stutter.min(self.config.patience * 3))
     }
 
     pub(crate) fn advance_watch(&mut self) {

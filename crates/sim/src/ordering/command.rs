@@ -123,6 +123,10 @@ pub struct Latency {
     idle_beat: Option<f64>,
     #[arg(long)]
     no_relayed_promises: bool,
+    #[arg(long)]
+    relay_always: bool,
+    #[arg(long, value_name = "MS")]
+    head_start: Option<f64>,
     /// Envelopes a second from each region, up to 1000
     #[arg(long, default_value_t = 500.0)]
     rate: f64,
@@ -167,6 +171,8 @@ impl Latency {
             active_beat: or(self.active_beat, usual.active_beat),
             idle_beat: or(self.idle_beat, usual.idle_beat),
             relay_promises: !self.no_relayed_promises,
+            relay_always: self.relay_always,
+            head_start: or(self.head_start, usual.head_start),
             ..usual
         }
     }
@@ -175,6 +181,7 @@ impl Latency {
 fn experiments() -> Vec<(String, [[u64; 4]; 4], Trouble)> {
     let ms = Duration::from_millis;
     let doubled = DEFAULT_RTTS.map(|row| row.map(|rtt| rtt * 2));
+    let remote_ap = [[0, 60, 80, 300], [60, 0, 140, 300], [80, 140, 0, 300], [300, 300, 300, 0]];
     let mut all = vec![
         ("calm".into(), DEFAULT_RTTS, Trouble::None),
         ("calm, all 0".into(), [[0; 4]; 4], Trouble::None),
@@ -182,6 +189,7 @@ fn experiments() -> Vec<(String, [[u64; 4]; 4], Trouble)> {
         ("calm, all 150".into(), [[150; 4]; 4], Trouble::None),
         ("calm, doubled".into(), doubled, Trouble::None),
         ("rough: doubled, jitter 50".into(), doubled, Trouble::Jitter(ms(50))),
+        ("calm, ap 300 from all".into(), remote_ap, Trouble::None),
         ("doubled, kill ap".into(), doubled, Trouble::Kill(3)),
     ];
     let troubles = [
