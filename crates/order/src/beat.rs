@@ -15,6 +15,7 @@ use crate::{Error, Time, nanos};
 
 /// How long after its last envelope a shard still beats at the active rate.
 const ACTIVE_FOR: Duration = Duration::from_secs(1);
+const BEAT_GAP_MIN: Duration = Duration::from_micros(250);
 /// Envelopes are sent together up to this size.
 const BATCH_BYTES: usize = 1 << 20;
 /// A longer silence is an outage, and says nothing of how bumpy the network is.
@@ -47,6 +48,12 @@ impl Order {
         if active { self.config.active_beat } else { self.config.idle_beat }
     }
 
+    /// How long news may wait for more to join it: next to nothing beside a commit's round trip.
+    fn beat_gap(&self) -> Duration {
+        let round_trip = self.majority_rtt(self.config.me).unwrap_or_default();
+        (round_trip / 50).max(BEAT_GAP_MIN).min(self.config.beat_gap)
+    }
+
     /// Whether a beat now would vouch or promise further towards a time that is awaited.
     pub(crate) fn owes_time(&self) -> bool {
         let reachable = self.beats.awaited.min(self.sendable());
@@ -56,7 +63,7 @@ impl Order {
     pub(crate) fn advance_beats(&mut self) {
         // With records queued, the beat that acknowledges them will bring the time along.
         let urgent = self.beats.wanted || (self.owes_time() && !self.disk.has_records());
-        let pause = if urgent { self.config.beat_gap } else { self.beat_interval() };
+        let pause = if urgent { self.beat_gap() } else { self.beat_interval() };
         let due = self.beats.last_sent.map_or(Duration::ZERO, |last| last + pause);
         if !self.beats.unsent.is_empty() || self.is_due(due) {
             self.beat();

@@ -54,7 +54,7 @@ pub struct Config {
     pub address: u64,
     /// When an envelope counts as saved.
     pub commit_rule: CommitRule,
-    /// The least time between two beats that carry no envelope.
+    /// How long news may wait after the last beat. Less where a round trip is short.
     pub beat_gap: Duration,
     /// The most time between two beats while some lane has written recently.
     pub active_beat: Duration,
@@ -96,7 +96,7 @@ impl Config {
             seed,
             address: 0,
             commit_rule: CommitRule::default(),
-            beat_gap: Duration::from_micros(500),
+            beat_gap: Duration::from_millis(2),
             active_beat: Duration::from_millis(10),
             idle_beat: Duration::from_millis(25),
             patience: Duration::from_millis(70),

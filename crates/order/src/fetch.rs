@@ -41,6 +41,8 @@ struct Asked {
 #[derive(Default)]
 pub(crate) struct Fetches {
     gaps: [Gap; MAX_REPLICAS],
+    /// Whether each lane's owner was heard directly at the last look.
+    was_heard: [bool; MAX_REPLICAS],
     last_id: u64,
     stranded_since: Option<Duration>,
     /// What is left of each fetch that I am serving, and for whom. One for each peer and lane.
@@ -98,6 +100,7 @@ impl Order {
         let mut stranded = false;
         for lane in 0..self.config.replicas {
             self.hold_early(lane);
+            self.bridge_stall(lane);
             let ahead = self.config.others().filter(|&peer| self.is_ahead(peer, lane));
             match ahead.map(|peer| self.held_by(peer, lane)).max() {
                 None => self.fetches.gaps[lane] = Gap::default(),
@@ -114,6 +117,19 @@ impl Order {
             }
         }
         self.serve_fetches();
+    }
+
+    /// When an owner's link goes quiet, the others start to relay what it sends from then on. This
+    /// asks at once for what it sent in between, a round trip before their beats would show it.
+    fn bridge_stall(&mut self, lane: usize) {
+        let heard = self.hears_directly(lane);
+        let was_heard = std::mem::replace(&mut self.fetches.was_heard[lane], heard);
+        if was_heard && !heard && !self.lanes[lane].is_closed() {
+            let sources = self.nearest(|peer| peer != lane && self.hears_directly(peer));
+            if let Some(&source) = sources.first() {
+                self.ask(source, lane, Position::new(self.lanes[lane].top, u64::MAX));
+            }
+        }
     }
 
     fn close_gap(&mut self, lane: usize, furthest: Position) {
