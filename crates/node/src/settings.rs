@@ -1,6 +1,6 @@
 //! From the cluster file to the settings of each state machine.
 
-use cluster::{Config, slots_of};
+use cluster::{CommitRule, Config, slots_of};
 
 pub fn gateway(config: &Config, me: usize) -> gateway::Config {
     let mut gateway = gateway::Config::new(me, config.nodes[me].name.clone(), config.routes(me));
@@ -30,6 +30,11 @@ pub fn order(config: &Config, shard: usize, lane: usize) -> order::Config {
         (order.idle_beat, order.active_beat) = (interval, order.active_beat.min(interval));
     }
     order.beat_gap = config.tuning.batch_interval.unwrap_or(order.beat_gap);
+    order.commit_rule = match config.tuning.commit_rule {
+        CommitRule::SavedAtMajority => order::CommitRule::SavedAtMajority,
+        CommitRule::OrderedAtHalf => order::CommitRule::OrderedAtHalf,
+        CommitRule::SavedAtHalf => order::CommitRule::SavedAtHalf,
+    };
     order.patience = config.tuning.suspect_after.unwrap_or(order.patience);
     order.retained_bytes = config.tuning.retain_for_peers.unwrap_or(order.retained_bytes);
     order

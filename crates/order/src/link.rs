@@ -33,6 +33,8 @@ pub(crate) struct Packet {
 
 /// A peer that has been silent this long is not worth sending anything extra to.
 const PRESENCE: Duration = Duration::from_millis(500);
+/// A new process gives its links this long to come up before it calls any of them broken.
+const LISTEN_FIRST: Duration = Duration::from_millis(200);
 
 impl Order {
     /// The next message to send.
@@ -47,7 +49,8 @@ impl Order {
         envelopes: Vec<Bytes>,
     ) -> Packet {
         let bulk = matches!(body, Some(Body::Chunk(_)));
-        let unheard = self.config.others().filter(|&peer| !self.hears_directly(peer));
+        let has_listened = self.now.mono >= self.launched + LISTEN_FIRST;
+        let unheard = self.config.others().filter(|&it| has_listened && !self.hears_directly(it));
         let message = Message {
             author: self.config.me as u32,
             to: to.map(|to| to as u32),
@@ -105,7 +108,9 @@ impl Order {
     }
 
     pub(crate) fn hears_directly(&self, peer: usize) -> bool {
-        within(self.peers[peer].heard_directly, self.now.mono, self.beat_interval() * 3)
+        // On a starved machine every link seems to stall, and relaying would only add to the load.
+        let stalled_after = (self.beat_interval() * 3).max(self.watch.patience * 2 / 5);
+        within(self.peers[peer].heard_directly, self.now.mono, stalled_after)
     }
 
     pub(crate) fn is_present(&self, peer: usize) -> bool {

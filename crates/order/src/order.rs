@@ -34,6 +34,7 @@ const EVENTS_MAX: usize = 1024;
 pub struct Order {
     pub(crate) config: Config,
     pub(crate) now: Now,
+    pub(crate) launched: Duration,
     pub(crate) rng: ChaCha8Rng,
 
     // Kept on disk.
@@ -101,6 +102,7 @@ impl Order {
             rng: ChaCha8Rng::seed_from_u64(config.seed ^ now.wall.rotate_left(32)),
             config,
             now,
+            launched: now.mono,
             lanes: (0..replicas).map(Lane::new).collect(),
             boots: vec![Boot::default(); replicas],
             member: None,

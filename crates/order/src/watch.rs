@@ -57,6 +57,8 @@ pub(crate) struct Watch {
     last_advance: Option<Duration>,
     /// How late this process has been woken.
     stalls: Peak,
+    /// The shared patience at the last look.
+    pub patience: Duration,
 }
 
 impl Watch {
@@ -94,6 +96,7 @@ impl Order {
             self.watch.stalls.record(now, asleep.saturating_sub(self.beat_interval()));
         }
         let shared = self.shared_patience();
+        self.watch.patience = shared;
         if stall > shared / 2 || !self.majority_ticked_within(shared) {
             self.watch.forgive(now);
         }

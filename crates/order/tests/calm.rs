@@ -1,9 +1,11 @@
-//! Shards of every size on a perfect network. Faults are the simulator's business.
+//! Shards of every size on a perfect network, and damaged input. Other faults are the simulator's business.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use waybill_order::{Config, Envelope, Now, Order, founding_record};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use waybill_order::{Config, Cut, Envelope, Now, Order, founding_record};
 
 struct Shard {
     now: Now,
@@ -92,4 +94,67 @@ fn a_replica_leaves_with_its_lane_sealed() {
         assert!(shard.replicas[0].has_left(), "with {size} replicas");
         assert_eq!(shard.applied[0].len(), size);
     }
+}
+
+/// A shard that has started, written and sealed a lane, and so has sent most kinds of message.
+fn shard_with_a_past() -> Shard {
+    let mut shard = Shard::new(4, &[founding_record()]);
+    shard.run(30);
+    shard.write_everywhere();
+    shard.replicas[3].leave(shard.now);
+    shard.run(20);
+    shard
+}
+
+fn damage(bytes: &[u8], rng: &mut ChaCha8Rng) -> Bytes {
+    let mut bytes = bytes.to_vec();
+    for _ in 0..rng.random_range(1..4) {
+        let at = rng.random_range(0..bytes.len());
+        match rng.random_range(0..8) {
+            0 => bytes.truncate(at + 1),
+            1 => _ = bytes.splice(at..at, [0xff; 9]),
+            2..=4 => bytes[at] = rng.random_range(0..6),
+            _ => bytes[at] ^= 1 << rng.random_range(0..8),
+        }
+    }
+    bytes.into()
+}
+
+#[test]
+fn a_damaged_message_never_panics() {
+    let (mut rng, mut refused) = (ChaCha8Rng::seed_from_u64(1), 0);
+    for _ in 0..1000 {
+        let mut shard = shard_with_a_past();
+        for _ in 0..100 {
+            let (from, to, bytes) = &shard.messages[rng.random_range(0..shard.messages.len())];
+            let order = &mut shard.replicas[*to];
+            refused +=
+                order.handle_message(shard.now, *from, damage(bytes, &mut rng)).is_err() as u32;
+            shard.now.mono += Duration::from_millis(3);
+            order.advance(shard.now);
+            while order.poll_commit().is_some() {}
+            if let Some(write) = order.poll_write() {
+                order.handle_synced(shard.now, write.id);
+            }
+            order.status(shard.now);
+        }
+    }
+    assert!(refused > 10_000);
+}
+
+#[test]
+fn a_damaged_log_or_cut_never_panics() {
+    let (mut rng, mut refused) = (ChaCha8Rng::seed_from_u64(2), 0);
+    let shard = shard_with_a_past();
+    for _ in 0..20_000 {
+        let mut log = shard.records.clone();
+        let victim = rng.random_range(0..log.len());
+        log[victim] = damage(&log[victim], &mut rng);
+        let cut = Cut::decode(damage(&shard.replicas[0].cut().encode(), &mut rng)).ok();
+        match Order::recover(Config::new(0, 4, 0), cut, log, shard.now) {
+            Ok(mut order) => order.advance(shard.now),
+            Err(_) => refused += 1,
+        }
+    }
+    assert!(refused > 2000);
 }

@@ -205,6 +205,7 @@ fn experiments() -> Vec<(String, [[u64; 4]; 4], Trouble)> {
         ("rough: ap lags 100", Trouble::Lag(3, ms(100))),
         ("rough: ap lags 300", Trouble::Lag(3, ms(300))),
         ("rough: all starved 200", Trouble::Starved(ms(200))),
+        ("clock of us-west +5", Trouble::Skew(1, 5)),
         ("clock a day ahead", Trouble::Skew(3, 86_400_000)),
         ("clock a day behind", Trouble::Skew(3, -86_400_000)),
     ];

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use order::{Envelope, Time};
+use order::{Envelope, Position, Time};
 
 use super::disk::decode_op;
 use super::machine::{EPOCH, Machine, Process};
@@ -22,6 +22,8 @@ impl fmt::Display for Violation {
     }
 }
 
+impl std::error::Error for Violation {}
+
 pub fn require(
     holds: bool,
     promise: &'static str,
@@ -32,6 +34,7 @@ pub fn require(
 
 pub struct Op {
     pub lane: usize,
+    pub position: Position,
     pub time: Time,
     /// Its place in the order, once some replica has applied it.
     pub place: Option<usize>,
@@ -55,7 +58,8 @@ impl Judge {
     pub fn written(&mut self, envelope: &Envelope) -> Result<(), Violation> {
         let Envelope { lane, term, seq, time, .. } = *envelope;
         let (op, missed) = (self.ops.len(), time <= self.highest_horizon);
-        self.ops.push(Op { lane, time, place: None, acknowledged: false, missed });
+        let position = envelope.position();
+        self.ops.push(Op { lane, position, time, place: None, acknowledged: false, missed });
         self.by_time.insert((time, op));
         let is_new = self.names.insert((lane, term, seq), op).is_none();
         require(is_new, "agreement", || format!("two envelopes are named {}", name(envelope)))

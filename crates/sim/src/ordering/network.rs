@@ -24,7 +24,8 @@ pub struct Link {
     pub blocked: u16,
     /// Blocked messages are kept, to arrive much later, instead of being dropped.
     pub keeps_blocked: bool,
-    pub(super) busy_until: Duration,
+    /// When the last message sent in order arrives.
+    pub busy_until: Duration,
 }
 
 impl Link {

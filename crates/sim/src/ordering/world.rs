@@ -7,8 +7,8 @@ use bytes::Bytes;
 use order::{Config, Cut, Event, MessageKind, Order, Outgoing};
 
 use super::dice::Dice;
-use super::disk::Disk;
-use super::judge::{Judge, Violation, letter, millis, name, require};
+use super::disk::{Disk, decode_op};
+use super::judge::{Judge, Op, Violation, letter, millis, name, require};
 use super::machine::{Input, Machine, Process};
 use super::network::Link;
 
@@ -125,8 +125,12 @@ impl World {
                 if let Some((next, _)) = process.checkpoint.as_mut().filter(|it| write.id >= it.1) {
                     next.log.extend(write.records.iter().cloned());
                 }
-                machine.disk.log.extend(write.records);
+                machine.disk.log.extend(write.records.iter().cloned());
                 process.order.handle_synced(now, write.id);
+                for op in write.records.iter().filter_map(|record| decode_op(record)) {
+                    let Op { lane, position, .. } = self.judge.ops[op];
+                    self.note(index, || format!("has {}{position} on disk", letter(lane)));
+                }
             }
             Input::Checkpointed { .. } => {
                 if let Some((next, _)) = process.checkpoint.take() {

@@ -1,0 +1,18 @@
+//! The simulator can fail: with any one safety rule removed, some seed breaks a promise.
+
+use waybill_sim::ordering::adversary::{self, Options};
+use waybill_sim::ordering::command::RULES;
+use waybill_sim::seeds::sweep;
+
+#[test]
+fn each_removed_rule_is_caught() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(6);
+    for (name, rule) in RULES {
+        let intact = Options { replicas: Some(4), ..Options::default() };
+        let broken = Options { without: Some(rule), ..intact };
+        let verdict = sweep(0..50_000, threads, |seed| adversary::run(seed, broken).0, drop);
+        let Err((seed, violation)) = verdict else { panic!("no seed notices that {name} is gone") };
+        println!("without {name}, seed {seed} breaks {violation}");
+        assert_eq!(adversary::run(seed, intact).0.err(), None, "seed {seed} fails regardless");
+    }
+}

@@ -1,0 +1,93 @@
+//! The ordering protocol under seeded faults, and on the networks that it is meant for.
+//! All times here are virtual, so none depends on the machine.
+
+use std::time::Duration;
+
+use order::{CommitRule, Config};
+use waybill_sim::ordering::adversary::{self, Options, Tally};
+use waybill_sim::ordering::latency::{DEFAULT_RTTS, Experiment, Outcome, Trouble};
+use waybill_sim::seeds::sweep;
+
+fn attack(seeds: u64, options: Options) -> Tally {
+    let mut total = Tally::default();
+    let verdict = sweep(0..seeds, 2, |seed| adversary::run(seed, options).0, |it| total += it);
+    if let Err((seed, violation)) = verdict {
+        panic!("seed {seed} with {options:?} breaks {violation}");
+    }
+    total
+}
+
+#[test]
+fn promises_hold_under_seeded_faults() {
+    let total = attack(2000, Options::default());
+    let Tally { runs, commits, seals_learned, disks_lost, checkpoints_installed, .. } = total;
+    assert!(commits.min(seals_learned).min(total.barriers).min(disks_lost) > runs, "{total:?}");
+    assert!(checkpoints_installed > runs / 10, "{total:?}");
+}
+
+#[test]
+fn promises_hold_under_the_faster_commit_rules() {
+    for commit_rule in [CommitRule::OrderedAtHalf, CommitRule::SavedAtHalf] {
+        attack(300, Options { commit_rule, replicas: Some(4), ..Options::default() });
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let options = Options { trace: true, ..Options::default() };
+    for seed in 0..20 {
+        assert_eq!(adversary::run(seed, options), adversary::run(seed, options));
+    }
+}
+
+fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+fn experiment(trouble: Trouble) -> Experiment {
+    Experiment { length: ms(6000), load: 0.2, ..Experiment::new(Config::new(0, 4, 1), trouble) }
+}
+
+fn assert_p99_within(outcome: &Outcome, limits: [u64; 4]) {
+    let p99s = [0, 1, 2, 3].map(|region| outcome.percentile(region, 99.0).unwrap());
+    assert!(p99s.iter().zip(limits).all(|(&p99, limit)| p99 <= ms(limit)), "{p99s:?}");
+}
+
+#[test]
+fn latency_sits_on_the_floor_even_with_one_clock_a_day_off() {
+    for trouble in [Trouble::None, Trouble::Skew(3, 86_400_000), Trouble::Skew(0, -86_400_000)] {
+        assert_p99_within(&experiment(trouble).run().unwrap(), [118, 118, 148, 158]);
+    }
+}
+
+#[test]
+fn a_lost_region_holds_the_others_up_briefly() {
+    for region in 0..4 {
+        for trouble in [Trouble::Kill, Trouble::Cut, Trouble::HangDisk, Trouble::Restart] {
+            let outcome = experiment(trouble(region)).run().unwrap();
+            assert!(outcome.slowest() < ms(320), "{:?}: {:?}", trouble(region), outcome.slowest());
+        }
+        assert!(experiment(Trouble::Leave(region)).run().unwrap().slowest() < ms(160));
+    }
+}
+
+#[test]
+fn a_bad_link_seals_no_lane() {
+    for trouble in [Trouble::BrokenLink(0, 1), Trouble::BadLink(0, 1, 0.002)] {
+        let outcome = experiment(trouble).run().unwrap();
+        assert_eq!(outcome.seals, 0);
+        assert_p99_within(&outcome, [170; 4]);
+    }
+}
+
+#[test]
+fn a_wide_and_jittery_network_seals_no_lane() {
+    let rtts = DEFAULT_RTTS.map(|row| row.map(|rtt| rtt * 2));
+    assert_eq!(Experiment { rtts, ..experiment(Trouble::Jitter(ms(50))) }.run().unwrap().seals, 0);
+}
+
+#[test]
+fn a_starved_machine_sets_off_no_storm_of_seals() {
+    let starved = Experiment { length: ms(30_000), ..experiment(Trouble::Starved(ms(200))) };
+    assert!(starved.run().unwrap().seals <= 3);
+}
