@@ -47,7 +47,7 @@ pub struct Checkpointer {
 pub fn open(disk: Arc<dyn Disk>, options: Options, slots: Range<u16>) -> Result<Recovered> {
     let store::Opened { log, checkpoints, head, records, torn_tail } = store::open(disk, options)?;
     let mut head = head.into_iter().flatten();
-    let cut = head.next().map(Cut::decode).transpose().map_err(damaged)?;
+    let cut = head.next().map(Cut::decode).transpose().map_err(unintelligible)?;
     let saved_time = cut.as_ref().map_or(0, Cut::time);
     let checkpointer = Checkpointer { checkpoints, slots, saved_time };
     Ok(Recovered { log, checkpointer, cut, records: head.chain(records).collect(), torn_tail })
@@ -75,7 +75,7 @@ impl Checkpointer {
     pub fn load_slot(&self, keyspace: &Keyspace, slot: u16) -> Result<Slot> {
         let mut builder = SlotBuilder::new(keyspace, slot);
         self.checkpoints.read(slot.into(), |chunk| builder.add(chunk))?;
-        builder.finish().map_err(damaged)
+        builder.finish().map_err(unintelligible)
     }
 
     pub fn load_tables(&self) -> Result<Tables> {
@@ -84,7 +84,7 @@ impl Checkpointer {
             encoded.extend_from_slice(chunk);
             Ok::<_, Infallible>(())
         })?;
-        Tables::decode(encoded.into()).map_err(damaged)
+        Tables::decode(encoded.into()).map_err(unintelligible)
     }
 
     /// Writes the slots that changed since the last checkpoint, commits, and cuts the log. Calls
@@ -138,6 +138,6 @@ impl Checkpointer {
     }
 }
 
-fn damaged(problem: impl ToString) -> Error {
-    Error::damaged("the checkpoint", problem)
+fn unintelligible(problem: impl ToString) -> Error {
+    Error::unintelligible("the checkpoint", problem)
 }

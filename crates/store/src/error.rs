@@ -14,6 +14,9 @@ pub enum Error {
     /// The data is probably fine, so it must be left alone.
     #[error("{file} has format {found}, and this release reads format {FORMAT}: run a newer one")]
     Newer { file: String, found: u32 },
+    /// The checksums hold, so the disk is not to blame, and every replica may be in the same case.
+    #[error("{file} is intact, but this release cannot make sense of it: {problem}")]
+    Unintelligible { file: String, problem: String },
     #[error("cannot {action} {file}: {cause}")]
     Io { action: &'static str, file: String, cause: io::Error },
 }
@@ -21,6 +24,10 @@ pub enum Error {
 impl Error {
     pub fn damaged(file: impl Into<String>, problem: impl ToString) -> Error {
         Error::Damaged { file: file.into(), problem: problem.to_string() }
+    }
+
+    pub fn unintelligible(file: impl Into<String>, problem: impl ToString) -> Error {
+        Error::Unintelligible { file: file.into(), problem: problem.to_string() }
     }
 
     /// Whether making room on the disk would cure this.

@@ -94,6 +94,9 @@ impl Worker {
     }
 
     fn checkpoint(&mut self) -> anyhow::Result<()> {
+        if self.host.remote.call(|turn| turn.replica.order().is_caught_up())? {
+            self.fetcher.forget_partial();
+        }
         let (capture, _) = self.capture(None)?;
         self.save(capture)
     }

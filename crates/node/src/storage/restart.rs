@@ -76,7 +76,7 @@ pub(crate) fn read(
         info!(shard, checkpoint_bytes, log_bytes, took = ?began.elapsed(), "read the disk");
     }
     let order = Order::recover(config, cut, records, now())
-        .map_err(|problem| Error::damaged("the log", problem))?;
+        .map_err(|problem| Error::unintelligible("the log", problem))?;
     Ok(Restarted { log, checkpointer, order, state, repaired: false })
 }
 

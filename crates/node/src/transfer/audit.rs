@@ -8,6 +8,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use order::Time;
 use replica::Snapshot;
@@ -54,7 +55,7 @@ pub(crate) fn spawn_auditor(host: Host, recent: RecentDigests) -> io::Result<()>
     })
 }
 
-/// The state at the next round, or `None` if a transfer took the replica over it.
+/// The state at the next round, or `None` if the replica leapt over it or did not get there.
 fn await_round(host: &Host) -> anyhow::Result<Option<(Time, Snapshot)>> {
     let interval = interval(host);
     // Shards take their turns at different moments, in case they share a machine.
@@ -65,7 +66,9 @@ fn await_round(host: &Host) -> anyhow::Result<Option<(Time, Snapshot)>> {
         let time = if time - interval > clock { time - interval } else { time };
         (time, turn.storage.loans.snapshot_at(turn.replica, time))
     })?;
-    Ok(awaited.recv().ok().map(|snapshot| (time, snapshot)))
+    // A start with a wrong wall clock can pick a time that is a day away.
+    let patience = 3 * Duration::from_nanos(interval);
+    Ok(awaited.recv_timeout(patience).ok().map(|snapshot| (time, snapshot)))
 }
 
 /// Digests all runs of slots, or of a large shard this round's share.

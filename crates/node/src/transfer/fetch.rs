@@ -36,6 +36,11 @@ impl Fetcher {
         Fetcher { host, partial: None, is_whole: false }
     }
 
+    /// For when the log has done the job instead. What was left would pin ever older data.
+    pub fn forget_partial(&mut self) {
+        self.partial = None;
+    }
+
     pub fn fetch(&mut self, lane: usize) -> anyhow::Result<Fetched> {
         let from = self.host.names[lane].clone();
         info!(

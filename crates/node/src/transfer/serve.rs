@@ -141,5 +141,5 @@ fn await_hang_up(stream: &mut impl Read) {
     let began = Instant::now();
     let timed_out =
         |error: std::io::Error| matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::TimedOut);
-    while began.elapsed() < MOST_SAVING_TIME && stream.read(&mut [0]).is_err_and(timed_out) {}
+    while began.elapsed() < MOST_SAVING_TIME && stream.read_exact(&mut [0]).is_err_and(timed_out) {}
 }

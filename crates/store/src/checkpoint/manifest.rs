@@ -46,7 +46,7 @@ impl Manifest {
             file => file.map_err(Error::reading(NAME))?,
         };
         let body = sealed::unseal(MAGIC, NAME, file)?;
-        Manifest::decode(body).map(Some).map_err(|problem| Error::damaged(NAME, problem))
+        Manifest::decode(body).map(Some).map_err(|problem| Error::unintelligible(NAME, problem))
     }
 
     /// Replaces the manifest, and returns its size. The packs that it names must be synced.

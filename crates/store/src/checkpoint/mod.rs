@@ -58,7 +58,7 @@ impl Checkpoints {
         self.manifest.parts.keys().copied()
     }
 
-    /// Hands each chunk of `part` to `take`, once verified. An objection counts as damage.
+    /// Hands each chunk of `part` to `take`, once verified.
     pub fn read<E: ToString>(
         &self,
         part: PartId,
@@ -84,7 +84,7 @@ impl Checkpoints {
             if checksum != chunk_checksum(extent.pack, offset, &chunk) {
                 return Err(damaged("a chunk fails its checksum"));
             }
-            take(&chunk).map_err(|objection| damaged(&objection.to_string()))?;
+            take(&chunk).map_err(|objection| Error::unintelligible(&name, objection))?;
             offset = body + u64::from(length);
         }
         Ok(())

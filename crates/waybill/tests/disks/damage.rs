@@ -152,6 +152,11 @@ fn a_folder_that_is_in_use_or_someone_elses_or_newer_is_refused() {
     copy_folder(&cluster.data_dir("eu-0"), &cluster.data_dir("ap-0"));
     is_refused(waybill("node", &config, "ap-0", ""), "belongs to node \"eu-0\"");
 
+    let shard = cluster.data_dir("us-east-0").join("shard-0");
+    let opened = store::open(Arc::new(RealDisk::new(&shard).unwrap()), Options::new(1 << 30, 1));
+    opened.unwrap().log.append(&["a record of some later release".into()]).unwrap();
+    is_refused(waybill("node", &config, "us-east-0", ""), "is intact, but");
+
     let identity = cluster.data_dir("eu-0").join("identity");
     let mut newer = [&b"WBID"[..], &2u32.to_le_bytes()].concat();
     newer.extend(crc32fast::hash(&newer).to_le_bytes());
