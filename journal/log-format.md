@@ -23,6 +23,22 @@ that other builds were using too:
 Zeroing ahead stays (`zero_ahead_bytes = 0` is the other one). Batches of 512 KiB are never zeroed
 for, and ran at 390 to 490 MB/s.
 
+## Writing over old segments
+With four replicas of a hot shard on one disk, profiles showed the log threads mostly in the kernel,
+clearing fresh page-cache pages. A throwaway script tried the candidates with four writers of
+512 KiB, two runs each, on a busy machine:
+
+| | MB/s | CPU seconds a GB |
+|---|---|---|
+| New files | 570-720 | 0.74-0.84 |
+| New files, `O_DIRECT` | 610-650 | 0.47-0.49 |
+| Reused files | 1,130-1,140 | 0.45-0.48 |
+| Reused files, `O_DIRECT` | 860-1,200 | 0.27-0.32 |
+
+Reuse gives the throughput. `O_DIRECT` saves a little more CPU, but needs aligned, padded writes,
+turns the receipt below into real I/O, and fails on some file systems, so we did not build it. In
+the real log, `log_speed` shows 660-740 MB/s without spares and 900-1,300 with (three runs).
+
 ## Keeping a checkpoint out of the log's way
 The same program appends 16 KiB batches beside a checkpoint that writes as fast as it can:
 
