@@ -110,7 +110,7 @@ impl Order {
             stock: Stock { kept: lane.kept, held: durable.held },
             fenced: durable.fenced,
             seal: lane.seals_from(0).next_back(),
-            promise: word.promise.filter(|_| self.config.relay_promises || index == self.config.me),
+            promise: word.promise,
             echo: word.beat.map(echo),
             rtt: self.rtt_between(self.config.me, index).map_or(0, |rtt| rtt.as_micros() as u32),
         }

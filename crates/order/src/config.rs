@@ -64,10 +64,6 @@ pub struct Config {
     pub patience: Duration,
     /// How far a lane's promises may trail the majority's clocks, beyond a round trip.
     pub trail_limit: Duration,
-    /// Whether beats pass on the promises of other lanes.
-    pub relay_promises: bool,
-    /// Whether every message is relayed by every replica, even on a healthy network.
-    pub relay_always: bool,
     /// The most by which a replica far from the rest runs its clock ahead, to spare them the wait.
     pub head_start: Duration,
     /// How long an envelope that a peer holds may be missing here before it is fetched.
@@ -101,8 +97,6 @@ impl Config {
             idle_beat: Duration::from_millis(25),
             patience: Duration::from_millis(70),
             trail_limit: Duration::from_millis(150),
-            relay_promises: true,
-            relay_always: false,
             head_start: Duration::from_millis(400),
             repair_after: Duration::from_millis(30),
             ceiling_lead: Duration::from_secs(1),

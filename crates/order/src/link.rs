@@ -95,10 +95,7 @@ impl Order {
         for peer in self.config.others().filter(|&peer| peer != author) {
             let wanted = match message.to {
                 Some(to) => to as usize == peer,
-                None => {
-                    (self.config.relay_always || self.peers[peer].is_deaf_to(author))
-                        && self.is_present(peer)
-                }
+                None => self.peers[peer].is_deaf_to(author) && self.is_present(peer),
             };
             if wanted {
                 self.counters.relayed += 1;

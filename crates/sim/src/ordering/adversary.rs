@@ -150,7 +150,6 @@ fn draw_config(dice: &mut Dice, options: Options) -> Config {
         active_beat: beat,
         idle_beat: beat,
         patience: dice.millis(&[60, 60, 200, 1000]),
-        relay_promises: dice.chance(0.7),
         ceiling_lead: dice.millis(&[100, 300]),
         retained_bytes: dice.pick(&[0, 2000, 1 << 20]),
         unsynced_bytes: dice.pick(&[1000, 1 << 20, 1 << 20]),

@@ -121,10 +121,6 @@ pub struct Latency {
     active_beat: Option<f64>,
     #[arg(long, value_name = "MS")]
     idle_beat: Option<f64>,
-    #[arg(long)]
-    no_relayed_promises: bool,
-    #[arg(long)]
-    relay_always: bool,
     #[arg(long, value_name = "MS")]
     head_start: Option<f64>,
     /// Envelopes a second from each region, up to 1000
@@ -170,8 +166,6 @@ impl Latency {
             beat_gap: or(self.beat_gap, usual.beat_gap),
             active_beat: or(self.active_beat, usual.active_beat),
             idle_beat: or(self.idle_beat, usual.idle_beat),
-            relay_promises: !self.no_relayed_promises,
-            relay_always: self.relay_always,
             head_start: or(self.head_start, usual.head_start),
             ..usual
         }
