@@ -96,6 +96,8 @@ pub struct Tuning {
     /// The silence after which a lane is suspected.
     #[serde(with = "humantime_serde")]
     pub suspect_after: Option<Duration>,
+    /// Whether links to other nodes get a thread of their own. By default with 4 cores or more.
+    pub link_thread: Option<bool>,
     /// How long a command must take to be recorded in `SLOWLOG`.
     #[serde(with = "humantime_serde")]
     pub slow_after: Option<Duration>,

@@ -10,14 +10,13 @@
 //! stamp, and the process can be paused between any two instructions: an earlier stamp would let
 //! a request pass for older than it is, and be answered from older state.
 
-use std::io::{self, ErrorKind};
+use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::sync::{Arc, RwLock, mpsc};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use gateway::{Attempt, Gateway, ReplicaId};
-use mio::{Events, Poll};
 use order::Now;
 use rustc_hash::FxHashMap;
 use tracing::{debug, error, info, warn};
@@ -27,19 +26,13 @@ use crate::clients::Clients;
 use crate::clock::Clock;
 use crate::hosted::Hosted;
 use crate::http::{Parts, Probe};
-use crate::links::mesh::Mesh;
-use crate::links::{self, End, LinkId, Links};
+use crate::links::{self, End, Errand, LinkId, Links};
 use crate::net::hello::{Identity, Kind, Route};
 use crate::net::tls::ClientTls;
 use crate::net::{Listener, ReadBuffer};
 use crate::passwords::Passwords;
-use crate::source::Source;
+use crate::poller::{ACCEPTS_MAX, PAUSE, Poller, Source, TICK};
 
-/// How often links are checked for their deadlines, and the longest sleep.
-const TICK: Duration = Duration::from_millis(50);
-/// A gap this long means that the process was paused, and the sockets may hold news.
-const PAUSE: Duration = Duration::from_millis(20);
-const ACCEPTS_MAX: usize = 32;
 const EXCHANGES_MAX: usize = 8;
 /// How long the gateway, and then the replicas, may take to leave.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -66,18 +59,16 @@ pub enum Phase {
 
 pub struct EventLoop {
     pub clock: Clock,
-    pub poll: Poll,
+    pub poller: Poller,
     pub identity: Arc<Identity>,
     /// The same, for the threads that dial transfers.
     pub shared_identity: Arc<RwLock<Arc<Identity>>>,
     pub commands: mpsc::Receiver<Command>,
-    pub client_listener: Listener,
-    pub peer_listener: Listener,
+    pub listener: Listener,
     pub gateway: Gateway,
     pub clients: Clients,
     pub passwords: Passwords,
     pub links: Links,
-    pub mesh: Mesh,
     pub hosted: Vec<Hosted>,
     /// The gateway's links to other nodes' replicas, up or being dialled.
     pub replica_links: FxHashMap<ReplicaId, LinkId>,
@@ -87,25 +78,22 @@ pub struct EventLoop {
 
 impl EventLoop {
     pub fn run(&mut self) -> Result<()> {
-        let mut events = Events::with_capacity(1024);
-        let mut buffer = ReadBuffer::default();
+        let (mut buffer, mut events) = (ReadBuffer::default(), VecDeque::new());
         let (mut wake, mut next_tick) = (Duration::ZERO, Duration::ZERO);
         loop {
-            let mut polled = self.wait(&mut events, wake.min(next_tick))?;
-            let mut now = self.read(polled, &mut buffer);
+            let mut polled = self.wait(wake.min(next_tick));
+            let mut now = self.read(polled, &mut buffer, &mut events)?;
             if now.mono - polled > PAUSE {
                 // No timer may fire on a silence that only our own pause made.
-                polled = self.wait(&mut events, Duration::ZERO)?;
-                now = self.read(polled, &mut buffer);
-            }
-            let is_tick = polled >= next_tick;
-            if is_tick {
-                next_tick = polled + TICK;
-                self.tick(now.mono);
+                polled = self.wait(Duration::ZERO);
+                now = self.read(polled, &mut buffer, &mut events)?;
             }
             let is_settled = self.advance(now)?;
-            self.write(now.mono);
-            if is_tick {
+            self.links.write(polled, now.mono);
+            self.clients.write(now.mono, &mut self.gateway);
+            if polled >= next_tick {
+                next_tick = polled + TICK;
+                self.listener.retry();
                 self.report(now);
             }
             self.clients.look(polled, &mut self.gateway);
@@ -120,8 +108,7 @@ impl EventLoop {
     }
 
     fn has_socket_work(&self) -> bool {
-        let can_accept = self.client_listener.is_ready() || self.peer_listener.is_ready();
-        can_accept || self.links.has_work() || self.clients.has_work()
+        self.listener.is_ready() || self.links.has_work() || self.clients.has_work()
     }
 
     fn next_wake(&self) -> Duration {
@@ -129,45 +116,28 @@ impl EventLoop {
         replicas.fold(self.gateway.next_wake(), Duration::min)
     }
 
-    /// Sleeps until `wake` or any event, and takes note of every event up to the time it returns.
-    fn wait(&mut self, events: &mut Events, mut wake: Duration) -> io::Result<Duration> {
-        let mut before = self.clock.mono();
-        loop {
-            let result = self.poll.poll(events, Some(wake.saturating_sub(before)));
-            let now = self.clock.mono();
-            let mut count = 0;
-            for event in events.iter() {
-                count += 1;
-                match Source::of(event.token()) {
-                    Source::Client(id) => {
-                        self.clients.handle_ready(now, &mut self.gateway, id, event)
-                    }
-                    Source::Link(id) => self.links.handle_ready(id, event),
-                    Source::ClientListener => self.client_listener.handle_ready(),
-                    Source::PeerListener => self.peer_listener.handle_ready(),
-                    Source::Wake => {}
-                }
-            }
-            match result {
-                Ok(()) if count < events.capacity() && now < wake.max(before) + PAUSE => {
-                    return Ok(now);
-                }
-                Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
-                _ => (wake, before) = (Duration::ZERO, self.clock.mono()),
-            }
-        }
+    fn wait(&mut self, due: Duration) -> Duration {
+        self.poller.wait(due, |now, source, event| match source {
+            Source::Client(id) => self.clients.handle_ready(now, &mut self.gateway, id, event),
+            Source::ClientListener => self.listener.handle_ready(),
+            Source::Link(_) | Source::PeerListener => self.links.handle_ready(source, event),
+            Source::Wake => {}
+        })
     }
 
     /// Returns the time after the last read.
-    fn read(&mut self, polled: Duration, buffer: &mut ReadBuffer) -> Now {
-        self.accept();
-        if self.links.has_work() {
-            self.links.read(polled, buffer);
+    fn read(
+        &mut self,
+        polled: Duration,
+        buffer: &mut ReadBuffer,
+        events: &mut VecDeque<links::Event>,
+    ) -> Result<Now> {
+        self.links.read(polled, events);
+        if !events.is_empty() {
             let now = self.clock.now();
-            while let Some(event) = self.links.poll_event() {
-                self.handle_link_event(now, event);
-            }
+            events.drain(..).try_for_each(|event| self.handle_link_event(now, event))?;
         }
+        self.accept();
         self.clients.read(&mut self.gateway, buffer);
         let now = self.clock.now();
         while let Ok(command) = self.commands.try_recv() {
@@ -178,18 +148,12 @@ impl EventLoop {
                 self.gateway.handle_verdict(now.mono, client, verdict);
             }
         }
-        now
+        Ok(now)
     }
 
     fn accept(&mut self) {
         for _ in 0..ACCEPTS_MAX {
-            let Some((stream, from)) = self.peer_listener.accept() else { break };
-            if let Err(error) = self.links.accept(self.clock.mono(), stream) {
-                debug!(%from, %error, "lost a link as it opened");
-            }
-        }
-        for _ in 0..ACCEPTS_MAX {
-            let Some((stream, from)) = self.client_listener.accept() else { break };
+            let Some((stream, from)) = self.listener.accept() else { break };
             if let Err(error) =
                 self.clients.accept(self.clock.mono(), &mut self.gateway, stream, from)
             {
@@ -198,17 +162,11 @@ impl EventLoop {
         }
     }
 
-    fn tick(&mut self, now: Duration) {
-        self.links.tick(now);
-        self.mesh.tick(now, &mut self.links);
-        self.client_listener.retry();
-        self.peer_listener.retry();
-    }
-
     fn report(&mut self, now: Now) {
-        let Self { identity, gateway, hosted, mesh, .. } = self;
+        let Self { identity, gateway, hosted, links, .. } = self;
         let is_leaving = self.phase != Phase::Serving;
-        self.probe.tick(now, Parts { config: &identity.config, gateway, hosted, mesh, is_leaving });
+        self.probe
+            .tick(now, Parts { config: &identity.config, gateway, hosted, links, is_leaving });
     }
 
     /// Returns whether the gateway and the replicas have nothing more to say to each other.
@@ -238,14 +196,9 @@ impl EventLoop {
             }
         }
         for hosted in &mut self.hosted {
-            hosted.submit(now, &self.mesh, &mut self.links);
+            hosted.submit(now, &mut self.links);
         }
         Ok(is_settled)
-    }
-
-    fn write(&mut self, now: Duration) {
-        self.links.write(now);
-        self.clients.write(now, &mut self.gateway);
     }
 
     /// Carries out all that the gateway asks. Returns whether a state machine got new input.
@@ -284,13 +237,13 @@ impl EventLoop {
             Close(client) => self.clients.close(now.mono, client),
             Abort(client) => self.clients.abort(now.mono, &mut self.gateway, client),
             Dial(id) => self.dial_replica(now, id),
-            HangUp(id) => self.hang_up(id),
+            HangUp(id) => self.hang_up(now, id),
         }
         has_input
     }
 
     fn dial_replica(&mut self, now: Now, id: ReplicaId) {
-        self.hang_up(id);
+        self.hang_up(now, id);
         if let Some(hosted) = local(&mut self.hosted, id) {
             hosted.attach(now, self.identity.me, None);
             self.gateway.handle_link_up(now.mono, id);
@@ -301,64 +254,82 @@ impl EventLoop {
         }
     }
 
-    fn hang_up(&mut self, id: ReplicaId) {
+    fn hang_up(&mut self, now: Now, id: ReplicaId) {
         if let Some(link) = self.replica_links.remove(&id) {
-            self.links.close(link);
+            self.links.run(now.mono, Errand::Close(link));
         } else if let Some(hosted) = local(&mut self.hosted, id) {
             hosted.detach(self.identity.me);
         }
     }
 
-    fn handle_link_event(&mut self, now: Now, event: links::Event) {
+    fn handle_link_event(&mut self, now: Now, event: links::Event) -> Result<()> {
         use links::Event::*;
-        let route = event.route();
-        let hosted = self.hosted.iter_mut().find(|hosted| hosted.shard == route.shard);
-        let is_gateway = route.kind == Kind::Gateway;
-        match (event, hosted) {
-            (Up(end), _) if is_gateway && end.dialled => {
-                self.gateway.handle_link_up(now.mono, self.replica_at(end));
-            }
-            (Down(end, _), _) if is_gateway && end.dialled => {
-                self.replica_links.remove(&self.replica_at(end));
-                self.gateway.handle_link_down(now.mono, self.replica_at(end));
-            }
-            (Frame(end, frame), _) if is_gateway && end.dialled => match Response::decode(frame) {
-                Ok(response) => {
-                    self.gateway.handle_response(now.mono, self.replica_at(end), response)
-                }
-                Err(error) => self.links.reject(now.mono, end, &error),
-            },
-            (_, None) => unreachable!("the hello admits only hosted shards"),
-            (Up(end), Some(hosted)) if is_gateway => {
-                if let Some(older) = hosted.attach(now, route.node, Some(end.id)) {
-                    self.links.close(older);
+        match event {
+            Replaced => bail!(Retired),
+            Transfer(route, stream) => self.host_of(route).storage.acceptor().serve(stream),
+            Up(end) | Frame(end, _) | Down(end, _) if end.route.kind == Kind::Gateway => {
+                match end.dialled {
+                    true => self.hear_replica(now, end, event),
+                    false => self.hear_gateway(now, end, event),
                 }
             }
-            (Down(..), Some(hosted)) if is_gateway => {
-                hosted.detach(route.node);
-            }
-            (Up(end), _) => self.mesh.handle_up(now.mono, end, &mut self.links),
-            (Down(end, why), _) => self.mesh.handle_down(now.mono, end, &why, &mut self.links),
-            (Frame(end, frame), Some(hosted)) => {
-                if let Err(error) = hosted.handle_frame(now, end, frame) {
-                    self.links.reject(now.mono, end, &error);
+            Frame(end, frame) => {
+                if let Err(error) = self.host_of(end.route).handle_frame(now, end, frame) {
+                    self.links.run(now.mono, Errand::Reject(end, error.to_string()));
                 }
             }
-            (Transfer(_, stream), Some(hosted)) => hosted.storage.acceptor().serve(stream),
+            Up(_) | Down(..) => {}
         }
+        Ok(())
     }
 
-    fn replica_at(&self, end: End) -> ReplicaId {
+    /// An event on a link from this node's gateway to another node's replica.
+    fn hear_replica(&mut self, now: Now, end: End, event: links::Event) {
         let Route { shard, node, .. } = end.route;
         let lane = self.identity.config.lane_of(shard, node).expect("the gateway dials only hosts");
-        ReplicaId { shard, lane }
+        let id = ReplicaId { shard, lane };
+        if self.replica_links.get(&id) != Some(&end.id) {
+            return;
+        }
+        match event {
+            links::Event::Up(_) => return self.gateway.handle_link_up(now.mono, id),
+            links::Event::Frame(_, frame) => match Response::decode(frame) {
+                Ok(response) => return self.gateway.handle_response(now.mono, id, response),
+                Err(error) => self.links.run(now.mono, Errand::Reject(end, error.to_string())),
+            },
+            _ => {}
+        }
+        self.replica_links.remove(&id);
+        self.gateway.handle_link_down(now.mono, id);
+    }
+
+    /// An event on a link from another node's gateway to a replica here.
+    fn hear_gateway(&mut self, now: Now, end: End, event: links::Event) {
+        let (hosted, node) = (self.host_of(end.route), end.route.node);
+        let errand = match event {
+            links::Event::Up(_) => hosted.attach(now, node, Some(end.id)).map(Errand::Close),
+            _ if !hosted.is_attached(end) => None,
+            links::Event::Frame(_, frame) => {
+                hosted.handle_frame(now, end, frame).err().map(|error| {
+                    hosted.detach(node);
+                    Errand::Reject(end, error.to_string())
+                })
+            }
+            _ => hosted.detach(node).and(None),
+        };
+        errand.into_iter().for_each(|errand| self.links.run(now.mono, errand));
+    }
+
+    fn host_of(&mut self, route: Route) -> &mut Hosted {
+        let hosted = self.hosted.iter_mut().find(|hosted| hosted.shard == route.shard);
+        hosted.expect("the hello admits only hosted shards")
     }
 
     fn handle_command(&mut self, now: Now, command: Command) {
         match command {
             Command::Leave if self.phase == Phase::Serving => {
                 info!("leaving: finishing the commands in flight");
-                self.client_listener.close();
+                self.listener.close();
                 self.gateway.leave(now.mono);
                 self.phase = Phase::GatewayLeaving(now.mono + LEAVE_TIMEOUT);
             }
@@ -370,7 +341,7 @@ impl EventLoop {
                 self.gateway.review_users(now.mono, &identity.config.users);
                 self.identity = Arc::from(identity);
                 *self.shared_identity.write().expect("no holder panics") = self.identity.clone();
-                self.links.set_identity(self.identity.clone());
+                self.links.run(now.mono, Errand::Become(self.identity.clone()));
                 self.clients.set_tls(client_tls);
                 info!("reloaded addresses, users and certificates");
             }
@@ -378,8 +349,7 @@ impl EventLoop {
     }
 
     fn follow_leave(&mut self) -> Result<ControlFlow<()>> {
-        let is_retired = |hosted: &Hosted| hosted.replica.order().is_retired();
-        if self.links.is_replaced() || self.hosted.iter().any(is_retired) {
+        if self.hosted.iter().any(|hosted| hosted.replica.order().is_retired()) {
             bail!(Retired);
         }
         if self.phase == Phase::Serving {

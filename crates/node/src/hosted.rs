@@ -10,8 +10,7 @@ use replica::Replica;
 use rustc_hash::FxHashMap;
 use wire::{Request, Response};
 
-use crate::links::mesh::Mesh;
-use crate::links::{End, LinkId, Links};
+use crate::links::{End, Errand, LinkId, Links};
 use crate::net::hello::{Kind, Route};
 use crate::storage::Storage;
 use crate::story::Story;
@@ -62,6 +61,11 @@ impl Hosted {
         self.sockets.remove(&link)
     }
 
+    /// False for a link that has been closed or replaced.
+    pub fn is_attached(&self, end: End) -> bool {
+        self.gateways.get(&end.route.node).and_then(|link| self.sockets.get(link)) == Some(&end.id)
+    }
+
     pub fn handle_request(&mut self, now: Now, node: usize, request: Request) -> Result<()> {
         let Some(&link) = self.gateways.get(&node) else { return Ok(()) };
         Ok(self.replica.handle_request(now, link, request)?)
@@ -96,15 +100,13 @@ impl Hosted {
     }
 
     /// Hands the turn's output to the disk, the peers and the log.
-    pub fn submit(&mut self, now: Now, mesh: &Mesh, links: &mut Links) {
+    pub fn submit(&mut self, now: Now, links: &mut Links) {
         self.storage.submit(now, &mut self.replica);
         let order = self.replica.order_mut();
         while let Some(message) = order.poll_message() {
             let kind = if message.bulk { Kind::Bulk } else { Kind::Live };
             let route = Route { kind, shard: self.shard, node: self.hosts[message.to] };
-            if let Some(link) = mesh.link(route) {
-                links.send(now.mono, link, |out| out.extend_from_slice(&message.bytes));
-            }
+            links.run(now.mono, Errand::SendToPeer(route, message.bytes));
         }
         self.story.follow(now, order);
     }

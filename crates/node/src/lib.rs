@@ -1,9 +1,9 @@
 //! One Waybill process: the sockets, timers and files around a gateway and its replicas.
 //!
-//! One thread owns the gateway, every hosted replica and every socket (see `event_loop`), so a
+//! One thread owns the gateway, every hosted replica and every client (see `event_loop`), so a
 //! read of a local key crosses no thread and takes no lock. Whatever can block has a thread of its
 //! own and wakes the loop when it is done: fsyncs, checkpoints, transfers, password hashes and
-//! name look-ups.
+//! name look-ups. So may the links to other nodes, if there are cores to spare.
 //!
 //! ```text
 //! start        listeners, limits and recovery, up to the first turn
@@ -29,8 +29,8 @@ pub mod init;
 mod links;
 pub mod net;
 mod passwords;
+mod poller;
 mod settings;
-mod source;
 mod start;
 pub mod storage;
 mod story;
@@ -39,3 +39,6 @@ mod transfer;
 pub use event_loop::Retired;
 pub use passwords::hash_password;
 pub use start::run;
+
+/// Makes the loop take a turn.
+type Wake = std::sync::Arc<dyn Fn() + Send + Sync>;

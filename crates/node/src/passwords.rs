@@ -6,13 +6,15 @@
 
 use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 use std::{io, thread};
 
 use argon2::{Argon2, PasswordHash, PasswordHasher, PasswordVerifier};
 use cluster::{Role, User};
 use gateway::Verdict;
 use sha2::{Digest, Sha256};
+
+use crate::Wake;
 
 /// Different guesses that may wait for the thread: in all, and from one address, so that one
 /// guessing host cannot keep out a user's first login.
@@ -52,7 +54,7 @@ pub fn hash_password(password: &[u8]) -> anyhow::Result<String> {
 }
 
 impl Passwords {
-    pub fn new(users: &[User], wake: Arc<dyn Fn() + Send + Sync>) -> anyhow::Result<Passwords> {
+    pub fn new(users: &[User], wake: Wake) -> anyhow::Result<Passwords> {
         let (jobs, job_queue) = mpsc::channel();
         let (result_queue, results) = mpsc::channel();
         spawn_hasher(job_queue, result_queue, wake)?;
@@ -151,7 +153,7 @@ impl Passwords {
 fn spawn_hasher(
     jobs: mpsc::Receiver<Job>,
     results: mpsc::Sender<(Guess, bool)>,
-    wake: Arc<dyn Fn() + Send + Sync>,
+    wake: Wake,
 ) -> io::Result<()> {
     thread::Builder::new().name("passwords".into()).spawn(move || {
         for Job { guess, password, hash } in jobs {
@@ -166,6 +168,7 @@ fn spawn_hasher(
 #[cfg(test)]
 mod tests {
     use std::net::Ipv4Addr;
+    use std::sync::Arc;
 
     use super::*;
 

@@ -1,5 +1,7 @@
 //! From the cluster file to the settings of each state machine.
 
+use std::{env, thread};
+
 use cluster::{CommitRule, Config, slots_of};
 
 pub fn gateway(config: &Config, me: usize) -> gateway::Config {
@@ -11,6 +13,14 @@ pub fn gateway(config: &Config, me: usize) -> gateway::Config {
     gateway.slow_after = config.tuning.slow_after.unwrap_or(gateway.slow_after);
     gateway.requires_login = !config.users.is_empty();
     gateway
+}
+
+/// With fewer than four cores, the loop and the disk need them all. `WAYBILL_CORES` tells a node
+/// its share of a machine that it does not have to itself.
+pub fn link_thread(config: &Config) -> bool {
+    let share = env::var("WAYBILL_CORES").ok().and_then(|cores| cores.parse().ok());
+    let cores = share.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from));
+    config.tuning.link_thread.unwrap_or(cores >= 4)
 }
 
 pub fn replica(config: &Config, shard: usize, lane: usize) -> replica::Config {

@@ -9,29 +9,26 @@ use std::{process, thread};
 use anyhow::{Context, Result, ensure};
 use cluster::{Address, Config};
 use gateway::Gateway;
-use mio::{Poll, Waker};
 use replica::Replica;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tracing::{error, info, warn};
 
+use crate::Wake;
 use crate::clients::Clients;
 use crate::clock::Clock;
 use crate::event_loop::{Command, EventLoop, Phase};
 use crate::hosted::Hosted;
 use crate::http;
-use crate::links::mesh::Mesh;
 use crate::links::{Links, STRANGERS_MAX};
 use crate::net::hello::Identity;
 use crate::net::tls::ClientTls;
 use crate::net::{Listener, dial_transfer};
 use crate::passwords::Passwords;
+use crate::poller::{Poller, Source};
 use crate::settings;
-use crate::source::Source;
 use crate::storage::{DataFolder, Hooks, Storage};
-
-type Wake = Arc<dyn Fn() + Send + Sync>;
 
 /// Runs the node until it has left on SIGTERM, or cannot go on.
 pub fn run(path: &Path, name: &str) -> Result<()> {
@@ -45,8 +42,8 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     let client_limit = fit_clients_to_files(config, *me)?;
     let folder = DataFolder::open(config, name)?;
 
-    let (clock, poll) = (Clock::start(), Poll::new()?);
-    let waker = Waker::new(poll.registry(), Source::Wake.token())?;
+    let clock = Clock::start();
+    let (poller, waker) = Poller::new(clock)?;
     let wake: Wake = Arc::new(move || waker.wake().expect("the poll outlives every thread"));
     let passwords = Passwords::new(&config.users, wake.clone())?;
     let shared_identity = Arc::new(RwLock::new(identity.clone()));
@@ -57,30 +54,31 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     let hosted = hosted.collect::<Result<_>>()?;
 
     // Only now: during a long recovery a refused connection sends everyone elsewhere at once.
-    let listen = |address: SocketAddr, source: Source| {
-        Listener::bind(address, poll.registry(), source.token())
-            .with_context(|| format!("cannot listen on {address}"))
-    };
+    let registry = poller.registry();
+    let listener = Listener::bind(client_address, registry, Source::ClientListener.token())
+        .with_context(|| format!("cannot listen on {client_address}"))?;
+    let link_thread = settings::link_thread(config);
+    let links_in_loop = (!link_thread).then_some(registry);
+    let links = Links::start(clock, identity.clone(), peer_address, links_in_loop, wake.clone())
+        .with_context(|| format!("cannot listen on {peer_address}"))?;
     let mut event_loop = EventLoop {
-        client_listener: listen(client_address, Source::ClientListener)?,
-        peer_listener: listen(peer_address, Source::PeerListener)?,
         commands: watch_signals(signals, path.into(), identity.clone(), wake)?,
         gateway: Gateway::new(settings::gateway(config, *me), rand::random()),
-        clients: Clients::new(clock, poll.registry().try_clone()?, client_tls, client_limit),
-        links: Links::new(identity.clone(), poll.registry().try_clone()?),
-        mesh: Mesh::new(config, *me),
+        clients: Clients::new(clock, registry.try_clone()?, client_tls, client_limit),
+        listener,
+        links,
         identity: identity.clone(),
         replica_links: Default::default(),
         phase: Phase::Serving,
         clock,
-        poll,
+        poller,
         shared_identity,
         passwords,
         hosted,
         probe,
     };
     let (cluster, shards, tls) = (&config.cluster, &node.shards, identity.tls.is_some());
-    info!(name, cluster, ?shards, %client_address, %peer_address, tls, "listening");
+    info!(name, cluster, ?shards, %client_address, %peer_address, tls, link_thread, "listening");
     let outcome = event_loop.run();
     // Freeing gigabytes key by key would only delay the exit. The folder stays locked until then,
     // since the storage threads still run.

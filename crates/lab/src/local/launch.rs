@@ -15,7 +15,7 @@ use super::process::{self, Process};
 use super::state::{self, State};
 use super::{Cluster, DEFAULT_PORT, Options};
 use crate::proxy::{self, Link, Relay};
-use crate::system::raise_file_limit;
+use crate::system::{cores, raise_file_limit};
 
 /// The state that `up` should start from, given what the folder holds.
 pub(super) fn plan(dir: &Path, options: &Options) -> Result<State> {
@@ -203,6 +203,7 @@ impl Cluster {
                 command
             }
         };
+        command.env("WAYBILL_CORES", (cores() / self.layout.node_count()).to_string());
         command.envs(env.iter().copied()).stdin(Stdio::null());
         let (process, _) = Process::spawn(&mut command, &self.log_path(&name))?;
         state.nodes.insert(name, process);

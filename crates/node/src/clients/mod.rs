@@ -4,7 +4,7 @@ mod delivery;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
-use std::io::{self, Write};
+use std::io::{self, IoSlice, Write};
 use std::mem;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -18,7 +18,7 @@ use self::delivery::{Delivery, FIRST_LOOK, RESET_WINDOW};
 use crate::clock::Clock;
 use crate::net::tls::ClientTls;
 use crate::net::{ReadBuffer, Socket};
-use crate::source::Source;
+use crate::poller::Source;
 
 /// However many clients are ready, peers get the loop back after about this long. Writing gets
 /// more because it costs more, and replies must not pile up behind requests.
@@ -240,7 +240,7 @@ impl Clients {
         let output = gateway.output(id);
         let allowed = client.delivery.write_limit().saturating_sub(client.socket.written());
         let ready = allowed.min(output.len() as u64) as usize;
-        let count = client.socket.write(&output[..ready.min(WRITE_BYTES_MAX)])?;
+        let count = client.socket.write(&[IoSlice::new(&output[..ready.min(WRITE_BYTES_MAX)])])?;
         let is_drained =
             count == output.len() && !client.socket.has_unflushed() && !client.socket.is_readable();
         if count > 0 {

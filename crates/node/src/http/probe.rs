@@ -14,8 +14,7 @@ use order::{LaneState, Now};
 use tokio::sync::watch;
 
 use crate::hosted::Hosted;
-use crate::links::mesh::Mesh;
-use crate::net::hello::{Kind, Route};
+use crate::links::Links;
 use crate::storage;
 
 pub struct Probe {
@@ -28,7 +27,7 @@ pub struct Parts<'a> {
     pub config: &'a Config,
     pub gateway: &'a mut Gateway,
     pub hosted: &'a [Hosted],
-    pub mesh: &'a Mesh,
+    pub links: &'a Links,
     pub is_leaving: bool,
 }
 
@@ -117,7 +116,7 @@ impl Parts<'_> {
             lane: peer.lane,
             node: self.config.nodes[node].name.clone(),
             // The order gives up on a link after three beats, which is too nervous for a person.
-            is_linked: self.mesh.link(Route { kind: Kind::Live, shard, node }).is_some(),
+            is_linked: self.links.is_linked(shard, node),
             silence_ms: peer.silence.map(millis),
             round_trip_ms: peer.rtt.map(millis),
             clock_offset_ms: peer.clock_offset.map(|nanos| nanos as f64 / 1e6),

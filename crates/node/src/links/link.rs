@@ -145,15 +145,16 @@ impl Link {
         self.socket.is_writable() && (has_frames || self.socket.has_unflushed())
     }
 
-    pub fn send(&mut self, now: Duration, fill: impl FnOnce(&mut Vec<u8>)) {
+    /// For adding a frame.
+    pub fn outbox(&mut self, now: Duration) -> &mut Outbox {
         if self.outbox.bytes() == 0 {
             self.last_progress = now;
         }
-        self.outbox.push(fill);
+        &mut self.outbox
     }
 
     fn send_message(&mut self, now: Duration, message: &impl Message) {
-        self.send(now, |out| out.extend(message.encode_to_vec()));
+        self.outbox(now).push(|out| out.extend(message.encode_to_vec()));
     }
 
     pub fn read(
@@ -202,7 +203,7 @@ impl Link {
             Answer::check(&frame).map_err(|refusal| {
                 if refusal.is_replaced { Fault::Replaced } else { Fault::Refused(refusal.why) }
             })?;
-            self.send(now, |_| {});
+            self.outbox(now).push(|_| {});
             self.phase = Phase::Up;
             arrive(route, Arrival::Up);
             return Ok(());
@@ -237,7 +238,7 @@ impl Link {
         self.connected |= self.socket.is_writable();
         let mut written = 0;
         while self.wants_write() && written < WRITE_BYTES_MAX {
-            let count = self.socket.write(self.outbox.front())?;
+            let count = self.socket.write(&self.outbox.front())?;
             self.outbox.consume(count);
             written += count;
         }
@@ -274,7 +275,7 @@ impl Link {
             return lost("it went silent");
         }
         if self.outbox.bytes() == 0 && overdue(self.last_progress, silence_max / 4, 0) {
-            self.send(now, |_| {});
+            self.outbox(now).push(|_| {});
         }
         Ok(())
     }

@@ -1,9 +1,11 @@
 //! Keeps a live and a bulk link up between each hosted replica and each of its peers.
 //!
 //! Both ends dial, and a link carries both directions. So a restarted node is back as soon as it
-//! can dial, and one at a new address is heard before the others have been told where it is. When
-//! two dials cross, both ends use the link that the lower node dialled, and the other is closed
-//! once nothing can be in flight on it.
+//! can dial, and one at a new address is heard before the others have been told where it is.
+//!
+//! When two dials cross, the higher node soon closes its own. Until then live messages go over
+//! both links, because the two may also lead to two machines: a replacement, which cannot start
+//! unless it is answered, and the old one, which retires only if it hears of that.
 
 use std::time::Duration;
 
@@ -11,11 +13,12 @@ use cluster::Config;
 use rustc_hash::FxHashMap;
 use tracing::info;
 
-use super::{End, LinkId, Links};
+use super::table::Table;
+use super::{End, LinkId};
 use crate::net::hello::{Kind, Route};
 
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
-const SPARE_LIFETIME: Duration = Duration::from_secs(2);
+const SPARE_LIFETIME: Duration = Duration::from_millis(500);
 
 pub struct Mesh {
     me: usize,
@@ -44,13 +47,24 @@ impl Mesh {
         Mesh { me, names: config.nodes.iter().map(|node| node.name.clone()).collect(), pairs }
     }
 
-    pub fn link(&self, route: Route) -> Option<LinkId> {
+    /// Where to send.
+    pub fn links(&self, route: Route) -> impl Iterator<Item = LinkId> + use<> {
+        let Pair { dialled, accepted, .. } = self.pairs[&route];
+        let links =
+            if route.kind == Kind::Live { [dialled, accepted] } else { [self.link(route), None] };
+        links.into_iter().flatten()
+    }
+
+    /// The link that will last.
+    fn link(&self, route: Route) -> Option<LinkId> {
         let Pair { dialled, accepted, .. } = self.pairs[&route];
         if self.me < route.node { dialled.or(accepted) } else { accepted.or(dialled) }
     }
 
-    pub fn handle_up(&mut self, now: Duration, end: End, links: &mut Links) {
-        if end.route.kind == Kind::Live && self.link(end.route).is_none() {
+    /// Returns whether this is the first live link to that peer.
+    pub fn handle_up(&mut self, now: Duration, end: End, table: &mut Table) -> bool {
+        let is_first = end.route.kind == Kind::Live && self.link(end.route).is_none();
+        if is_first {
             let (peer, shard) = (&self.names[end.route.node], end.route.shard);
             info!(peer, shard, event = "link_up", "link up");
         }
@@ -59,18 +73,21 @@ impl Mesh {
         if end.dialled {
             pair.dialled = pair.dialling.take();
         } else if let Some(older) = pair.accepted.replace(end.id) {
-            links.close(older);
+            table.close(older);
         }
+        is_first
     }
 
-    pub fn handle_down(&mut self, now: Duration, end: End, why: &str, links: &mut Links) {
+    /// Returns whether that was the last live link to that peer.
+    pub fn handle_down(&mut self, now: Duration, end: End, why: &str, table: &mut Table) -> bool {
         let was_up = self.link(end.route).is_some();
         let pair = self.pair(end.route);
         pair.changed = Some(now);
         for slot in [&mut pair.dialling, &mut pair.dialled, &mut pair.accepted] {
             slot.take_if(|id| *id == end.id);
         }
-        if end.route.kind == Kind::Live && was_up && self.link(end.route).is_none() {
+        let was_last = end.route.kind == Kind::Live && was_up && self.link(end.route).is_none();
+        if was_last {
             info!(
                 peer = self.names[end.route.node],
                 shard = end.route.shard,
@@ -81,23 +98,26 @@ impl Mesh {
             // The bulk link shares the live one's fate, and is too quiet to notice as soon.
             let bulk = self.pair(Route { kind: Kind::Bulk, ..end.route });
             for id in [bulk.dialled.take(), bulk.accepted.take()].into_iter().flatten() {
-                links.close(id);
+                table.close(id);
             }
         }
+        was_last
     }
 
-    pub fn tick(&mut self, now: Duration, links: &mut Links) {
+    pub fn tick(&mut self, now: Duration, table: &mut Table) {
         for (&route, pair) in &mut self.pairs {
             let settled_for = pair.changed.map_or(Duration::MAX, |changed| now - changed);
             // The higher node closes the spare. If it does not, the two links lead to different
-            // machines, and the one that dialled us may be a replacement that waits for an answer.
-            let lifetime = if self.me > route.node { SPARE_LIFETIME } else { 2 * SPARE_LIFETIME };
+            // machines, and the one that dialled us may be a replacement that must catch up.
+            let lifetime = if self.me > route.node { SPARE_LIFETIME } else { 6 * SPARE_LIFETIME };
             match (pair.dialling, pair.dialled, pair.accepted) {
                 (None, None, None) if settled_for >= REDIAL_AFTER => {
-                    pair.dialling = Some(links.dial(now, route));
+                    let id = table.new_id();
+                    pair.dialling = Some(id);
+                    table.dial(now, id, route);
                 }
                 (_, Some(spare), Some(_)) if settled_for >= lifetime => {
-                    links.close(spare);
+                    table.close(spare);
                     pair.dialled = None;
                 }
                 _ => {}

@@ -1,38 +1,45 @@
-//! Every connection between this node and others, as a source of [`Event`]s.
+//! Every connection between this node and others.
 //!
 //! A link is one TCP connection, and lives once: nothing is re-sent after it fails. The protocols
 //! above repair their own losses, so a sick link is simply dropped with whatever it had queued.
-//! Who re-dials is up to them too: [`mesh`] for replicas, and the gateway for itself.
+//!
+//! The loop gives [`Errand`]s and takes [`Event`]s, and nothing else. So the [`Network`] behind
+//! them can run inside the loop, which costs the least CPU, or on a [`thread`] of its own, which
+//! leaves more of the loop to commands.
+//!
+//! ```text
+//! link      one connection: handshake, frames, deadlines
+//! table     all connections, and whose turn it is
+//! mesh      re-dials between replicas (a gateway re-dials for itself)
+//! network   those together, with the listener
+//! ```
 
 mod link;
-pub mod mesh;
-#[cfg(test)]
-mod tests;
+mod mesh;
+mod network;
+mod table;
+mod thread;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{io, mem};
 
 use bytes::Bytes;
 use mio::Registry;
-use mio::net::TcpStream;
-use rustc_hash::FxHashMap;
-use tracing::{debug, warn};
+use rustc_hash::FxHashSet;
 
-use self::link::{Arrival, Fault, Link};
+use self::network::Network;
+pub use self::table::STRANGERS_MAX;
+use crate::Wake;
+use crate::clock::Clock;
+use crate::net::Stream;
 use crate::net::hello::{Identity, Kind, Route};
-use crate::net::{ReadBuffer, Resolver, Socket, Stream};
-use crate::source::Source;
+use crate::poller::Source;
 
-/// Never reused.
+/// Never reused. Those that the loop chooses are odd, and the others even.
 pub type LinkId = u64;
-
-/// Accepted links that have not said who they are. The oldest makes way for the next.
-pub const STRANGERS_MAX: usize = 256;
-const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
-const COMPLAINTS_MAX: usize = 64;
 
 /// A link, as its events name it.
 #[derive(Clone, Copy)]
@@ -42,290 +49,121 @@ pub struct End {
     pub dialled: bool,
 }
 
+/// Events can still come for a link that the loop has closed.
 pub enum Event {
     Up(End),
     Frame(End, Bytes),
-    /// Ends each dial and each link that was up, unless [`Links::close`] ended it.
+    /// Ends each dial and each link that was up, and says why.
     Down(End, String),
     Transfer(Route, Box<Stream>),
+    /// A peer says that another machine has taken this node's place.
+    Replaced,
 }
 
-impl Event {
-    pub fn route(&self) -> Route {
-        match self {
-            Event::Up(end) | Event::Frame(end, _) | Event::Down(end, _) => end.route,
-            Event::Transfer(route, _) => *route,
-        }
-    }
+pub enum Errand {
+    /// To a peer replica, if there is a link to it.
+    SendToPeer(Route, Bytes),
+    Send(LinkId, Bytes),
+    Dial(LinkId, Route),
+    Close(LinkId),
+    /// Something senseless came over the link.
+    Reject(End, String),
+    /// New addresses and certificates, for links opened from now on.
+    Become(Arc<Identity>),
 }
 
 pub struct Links {
-    identity: Arc<Identity>,
-    registry: Registry,
-    resolver: Resolver,
-    links: FxHashMap<LinkId, Link>,
-    /// Dials that wait for a first look-up of their host, and since when.
-    unresolved: Vec<(End, Duration)>,
-    strangers: VecDeque<LinkId>,
-    last_id: LinkId,
-    reads: Vec<LinkId>,
-    writes: Vec<LinkId>,
-    events: VecDeque<Event>,
-    /// When each complaint was last logged: a refused node dials several times a second.
-    complaints: HashMap<String, Duration>,
-    is_replaced: bool,
+    place: Place,
+    last_dial: LinkId,
+    linked_peers: FxHashSet<Route>,
+}
+
+enum Place {
+    InLoop(Box<Network>),
+    OnThread(thread::Handle),
 }
 
 impl Links {
-    pub fn new(identity: Arc<Identity>, registry: Registry) -> Links {
-        Links {
-            identity,
-            registry,
-            resolver: Resolver::default(),
-            links: FxHashMap::default(),
-            unresolved: Vec::new(),
-            strangers: VecDeque::new(),
-            last_id: 0,
-            reads: Vec::new(),
-            writes: Vec::new(),
-            events: VecDeque::new(),
-            complaints: HashMap::new(),
-            is_replaced: false,
-        }
+    /// With `registry` the links are served in the caller's loop. Without, `wake` announces events.
+    pub fn start(
+        clock: Clock,
+        identity: Arc<Identity>,
+        address: SocketAddr,
+        registry: Option<&Registry>,
+        wake: Wake,
+    ) -> io::Result<Links> {
+        let network = |registry: &Registry| Network::new(clock, identity, address, registry);
+        let place = match registry {
+            Some(registry) => Place::InLoop(Box::new(network(registry)?)),
+            None => Place::OnThread(thread::spawn(clock, network, wake)?),
+        };
+        Ok(Links { place, last_dial: 1, linked_peers: FxHashSet::default() })
     }
 
-    /// New addresses and certificates, for links opened from now on.
-    pub fn set_identity(&mut self, identity: Arc<Identity>) {
-        self.identity = identity;
-    }
-
-    pub fn accept(&mut self, now: Duration, stream: TcpStream) -> io::Result<()> {
-        let tls = self.identity.tls.as_ref().map(|tls| tls.accept()).transpose()?;
-        let id = self.new_id();
-        self.insert(id, Link::accepted(Socket::new(stream, tls)?, now))?;
-        self.strangers.retain(|id| self.links.get(id).is_some_and(|link| link.route.is_none()));
-        self.strangers.push_back(id);
-        if self.strangers.len() > STRANGERS_MAX {
-            self.close(self.strangers[0]);
+    pub fn run(&mut self, now: Duration, errand: Errand) {
+        match &mut self.place {
+            Place::InLoop(network) => network.run(now, errand),
+            Place::OnThread(thread) => thread.gather(errand),
         }
-        Ok(())
     }
 
     pub fn dial(&mut self, now: Duration, route: Route) -> LinkId {
-        let id = self.new_id();
-        self.connect(now, End { id, route, dialled: true }, now);
-        id
+        self.last_dial += 2;
+        self.run(now, Errand::Dial(self.last_dial, route));
+        self.last_dial
     }
 
-    fn new_id(&mut self) -> LinkId {
-        self.last_id += 1;
-        self.last_id
-    }
-
-    fn connect(&mut self, now: Duration, end: End, since: Duration) {
-        let identity = self.identity.clone();
-        let name = identity.config.dial_address(identity.me, end.route.node);
-        match self.resolver.get(name) {
-            Some(address) => {
-                if let Err(error) = self.connect_to(now, end, address) {
-                    debug!(%address, %error, "cannot dial");
-                    self.events.push_back(Event::Down(end, error.to_string()));
-                }
-            }
-            None if now - since < Duration::from_secs(2) => self.unresolved.push((end, since)),
-            None => {
-                self.complain(now, name.as_str(), "its name does not resolve");
-                self.events.push_back(Event::Down(end, "its name does not resolve".into()));
-            }
-        }
-    }
-
-    fn connect_to(&mut self, now: Duration, end: End, address: SocketAddr) -> io::Result<()> {
-        let Identity { config, tls, .. } = &*self.identity;
-        let tls = tls.as_ref().map(|tls| tls.dial(config, end.route.node)).transpose()?;
-        let socket = Socket::new(TcpStream::connect(address)?, tls)?;
-        self.insert(end.id, Link::dialled(socket, now, &self.identity, end.route))
-    }
-
-    fn insert(&mut self, id: LinkId, mut link: Link) -> io::Result<()> {
-        link.socket.register(&self.registry, Source::Link(id).token())?;
-        self.links.insert(id, link);
-        Ok(())
-    }
-
-    /// Drops a link, and any of its events that have not been polled.
-    pub fn close(&mut self, id: LinkId) {
-        if let Some(link) = self.links.remove(&id) {
-            link.socket.abort();
-        }
-        self.unresolved.retain(|(end, _)| end.id != id);
-        self.events.retain(|event| match event {
-            Event::Up(end) | Event::Frame(end, _) | Event::Down(end, _) => end.id != id,
-            Event::Transfer(..) => true,
-        });
-    }
-
-    /// Drops a link over which something senseless came. Its last event is `Down`.
-    pub fn reject(&mut self, now: Duration, end: End, why: &dyn std::fmt::Display) {
-        let name = self.identity.config.nodes[end.route.node].name.clone();
-        self.complain(now, &name, &why.to_string());
-        self.close(end.id);
-        self.events.push_front(Event::Down(end, why.to_string()));
-    }
-
-    /// Queues one frame, if the link still exists.
+    /// Queues the frame that `fill` appends, with no buffer in between where that is possible.
     pub fn send(&mut self, now: Duration, id: LinkId, fill: impl FnOnce(&mut Vec<u8>)) {
-        let Some(link) = self.links.get_mut(&id) else { return };
-        if link.is_overflowing() {
-            return self.fail(now, id, Fault::Lost("its send queue overflowed".into()));
-        }
-        link.send(now, fill);
-        self.schedule(id);
-    }
-
-    pub fn handle_ready(&mut self, id: LinkId, event: &mio::event::Event) {
-        if let Some(link) = self.links.get_mut(&id) {
-            link.socket.handle_event(event);
-            self.schedule(id);
+        match &mut self.place {
+            Place::InLoop(network) => network.table.send(now, id, |outbox| outbox.push(fill)),
+            Place::OnThread(thread) => {
+                let mut body = Vec::new();
+                fill(&mut body);
+                thread.gather(Errand::Send(id, body.into()));
+            }
         }
     }
 
-    fn schedule(&mut self, id: LinkId) {
-        let Some(link) = self.links.get_mut(&id) else { return };
-        if link.wants_read() && !mem::replace(&mut link.in_reads, true) {
-            self.reads.push(id);
-        }
-        if link.wants_write() && !mem::replace(&mut link.in_writes, true) {
-            self.writes.push(id);
+    pub fn handle_ready(&mut self, source: Source, event: &mio::event::Event) {
+        if let Place::InLoop(network) = &mut self.place {
+            network.handle_ready(source, event);
         }
     }
 
-    /// A peer has said that another machine has taken this node's place.
-    pub fn is_replaced(&self) -> bool {
-        self.is_replaced
+    /// Moves a bounded amount of what has arrived into `events`, which must be empty.
+    pub fn read(&mut self, polled: Duration, events: &mut VecDeque<Event>) {
+        match &mut self.place {
+            Place::InLoop(network) => network.read(polled, events),
+            Place::OnThread(thread) => thread.take_events(events),
+        }
+        for event in events {
+            match event {
+                Event::Up(end) if end.route.kind == Kind::Live => {
+                    self.linked_peers.insert(end.route)
+                }
+                Event::Down(end, _) => self.linked_peers.remove(&end.route),
+                _ => continue,
+            };
+        }
     }
 
+    pub fn write(&mut self, polled: Duration, now: Duration) {
+        match &mut self.place {
+            Place::InLoop(network) => network.write(polled, now),
+            Place::OnThread(thread) => thread.hand_over(),
+        }
+    }
+
+    /// Whether the loop must take another turn without sleeping.
     pub fn has_work(&self) -> bool {
-        !(self.reads.is_empty() && self.writes.is_empty() && self.events.is_empty())
-    }
-
-    /// Gives each readable link one bounded turn.
-    pub fn read(&mut self, now: Duration, buffer: &mut ReadBuffer) {
-        let ready = self.reads.len();
-        for index in 0..ready {
-            let id = self.reads[index];
-            let Some(link) = self.links.get_mut(&id) else { continue };
-            link.in_reads = false;
-            let dialled = link.dialled;
-            let result = link.read(now, &self.identity, buffer, |route, arrival| {
-                let end = End { id, route, dialled };
-                self.events.push_back(match arrival {
-                    Arrival::Up => Event::Up(end),
-                    Arrival::Frame(frame) => Event::Frame(end, frame),
-                });
-            });
-            self.settle(now, id, result);
-        }
-        self.reads.drain(..ready);
-    }
-
-    /// Gives each link with output one bounded turn.
-    pub fn write(&mut self, now: Duration) {
-        let ready = self.writes.len();
-        for index in 0..ready {
-            let id = self.writes[index];
-            let Some(link) = self.links.get_mut(&id) else { continue };
-            link.in_writes = false;
-            let result = link.write(now);
-            if result.is_ok() && link.is_ready_for_thread() {
-                self.hand_over(id);
-            }
-            self.settle(now, id, result);
-        }
-        self.writes.drain(..ready);
-    }
-
-    fn hand_over(&mut self, id: LinkId) {
-        let link = self.links.remove(&id).expect("the caller found it");
-        let route = link.route.expect("it was admitted");
-        match link.socket.into_blocking(&self.registry) {
-            Ok(stream) => self.events.push_back(Event::Transfer(route, Box::new(stream))),
-            Err(error) => debug!(%error, "lost a transfer link"),
+        match &self.place {
+            Place::InLoop(network) => network.has_work(),
+            Place::OnThread(thread) => thread.has_gathered(),
         }
     }
 
-    /// Keeps links alive, and drops those past a deadline.
-    pub fn tick(&mut self, now: Duration) {
-        for (end, since) in mem::take(&mut self.unresolved) {
-            self.connect(now, end, since);
-        }
-        let Identity { config, me, .. } = &*self.identity;
-        let mut outcomes = Vec::new();
-        for (&id, link) in &mut self.links {
-            // Most links are idle gateway links, which have no deadline.
-            let is_gateway = link.route.is_some_and(|route| route.kind == Kind::Gateway);
-            if is_gateway && link.is_up() && link.queued_bytes() == 0 {
-                continue;
-            }
-            let round_trip = link.route.and_then(|route| {
-                config.round_trip(&config.nodes[*me].region, &config.nodes[route.node].region)
-            });
-            let result = link.tick(now, round_trip.unwrap_or_default());
-            if result.is_err() || link.wants_write() {
-                outcomes.push((id, result));
-            }
-        }
-        for (id, result) in outcomes {
-            self.settle(now, id, result);
-        }
-    }
-
-    fn settle(&mut self, now: Duration, id: LinkId, result: Result<(), Fault>) {
-        match result {
-            Ok(()) => self.schedule(id),
-            Err(fault) => self.fail(now, id, fault),
-        }
-    }
-
-    fn fail(&mut self, now: Duration, id: LinkId, fault: Fault) {
-        let Some(link) = self.links.remove(&id) else { return };
-        let (route, dialled, was_up) = (link.route, link.dialled, link.is_up());
-        let peer = match route {
-            Some(route) => self.identity.config.nodes[route.node].name.clone(),
-            None => link.socket.peer_address().map_or("?".into(), |from| from.ip().to_string()),
-        };
-        let why = match fault {
-            Fault::Replaced => {
-                self.is_replaced = true;
-                "this node has been replaced".into()
-            }
-            Fault::Refused(why) => {
-                self.complain(now, &peer, &why);
-                // A reset could overtake the answer that says why.
-                link.socket.close();
-                why
-            }
-            Fault::Lost(why) => {
-                debug!(peer, ?route, why, "lost a link");
-                link.socket.abort();
-                why
-            }
-        };
-        if let Some(route) = route.filter(|_| dialled || was_up) {
-            self.events.push_back(Event::Down(End { id, route, dialled }, why));
-        }
-    }
-
-    fn complain(&mut self, now: Duration, peer: &str, why: &str) {
-        self.complaints.retain(|_, at| now - *at < COMPLAINT_INTERVAL);
-        let complaint = format!("no link with {peer}: {why}");
-        if self.complaints.len() < COMPLAINTS_MAX && !self.complaints.contains_key(&complaint) {
-            warn!("{complaint}");
-            self.complaints.insert(complaint, now);
-        }
-    }
-
-    pub fn poll_event(&mut self) -> Option<Event> {
-        self.events.pop_front()
+    pub fn is_linked(&self, shard: usize, node: usize) -> bool {
+        self.linked_peers.contains(&Route { kind: Kind::Live, shard, node })
     }
 }

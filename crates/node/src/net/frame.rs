@@ -8,8 +8,11 @@
 //! that never ends. An empty frame is a keep-alive.
 
 use std::collections::VecDeque;
+use std::io::IoSlice;
+use std::mem;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
+use smallvec::SmallVec;
 
 const HEADER_BYTES: usize = 12;
 /// The largest frame on an established link: a reply can hold a whole list.
@@ -17,6 +20,9 @@ pub const FRAME_BYTES_MAX: usize = 1 << 30;
 /// Memory is taken as bytes arrive, and only this far ahead of them on a header's word.
 const RESERVE_BYTES_MAX: usize = 2 << 20;
 const CHUNK_BYTES: usize = 256 << 10;
+/// A smaller body is cheaper to copy than to keep track of.
+const SHARED_BYTES_MIN: usize = 4 << 10;
+const SLICES_MAX: usize = 16;
 const IDLE_BYTES_MAX: usize = 8 << 10;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -36,12 +42,15 @@ pub fn encode(out: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {
     let start = out.len();
     out.extend_from_slice(&[0; HEADER_BYTES]);
     fill(out);
-    let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
+    let (place, body) = out[start..].split_at_mut(HEADER_BYTES);
+    place.copy_from_slice(&header(body));
+}
+
+fn header(body: &[u8]) -> [u8; HEADER_BYTES] {
     // A length that does not fit is above the receiver's limit too.
     let length = u32::try_from(body.len()).unwrap_or(u32::MAX);
-    header[..4].copy_from_slice(&length.to_le_bytes());
-    header[4..8].copy_from_slice(&(!length).to_le_bytes());
-    header[8..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
+    let words = [length, !length, crc32fast::hash(body)].map(u32::to_le_bytes);
+    words.as_flattened().try_into().expect("three words")
 }
 
 /// Reassembles frames. Each gets an allocation of its own, so a small envelope that is retained
@@ -74,7 +83,7 @@ impl Decoder {
             return Err(Error::Checksum);
         }
         self.header_filled = 0;
-        Ok(Some(std::mem::take(&mut self.body).into()))
+        Ok(Some(mem::take(&mut self.body).into()))
     }
 
     fn length(&self, limit: usize) -> Result<usize, Error> {
@@ -97,23 +106,40 @@ fn take<'a>(input: &mut &'a [u8], most: usize) -> &'a [u8] {
     taken
 }
 
-/// Frames waiting for a socket. They are kept in chunks, so that a long queue is never moved.
+/// Frames waiting for a socket. They are kept in chunks, so that a long queue is never moved, and
+/// a large envelope is shared by the links to all peers.
 #[derive(Default)]
 pub struct Outbox {
-    chunks: VecDeque<Vec<u8>>,
-    front_sent: usize,
+    chunks: VecDeque<Bytes>,
+    /// The chunk that is being filled, and how much of it has been sent.
+    tail: Vec<u8>,
+    tail_sent: usize,
     bytes: usize,
 }
 
 impl Outbox {
     pub fn push(&mut self, fill: impl FnOnce(&mut Vec<u8>)) {
-        if self.chunks.back().is_none_or(|chunk| chunk.len() >= CHUNK_BYTES) {
-            self.chunks.push_back(Vec::new());
+        let before = self.tail.len();
+        encode(&mut self.tail, fill);
+        self.bytes += self.tail.len() - before;
+        if self.tail.len() >= CHUNK_BYTES {
+            self.close_tail();
         }
-        let chunk = self.chunks.back_mut().expect("one was just added");
-        let before = chunk.len();
-        encode(chunk, fill);
-        self.bytes += chunk.len() - before;
+    }
+
+    pub fn push_shared(&mut self, body: Bytes) {
+        if body.len() < SHARED_BYTES_MIN {
+            return self.push(|out| out.extend_from_slice(&body));
+        }
+        self.tail.extend_from_slice(&header(&body));
+        self.close_tail();
+        self.bytes += HEADER_BYTES + body.len();
+        self.chunks.push_back(body);
+    }
+
+    fn close_tail(&mut self) {
+        let tail = Bytes::from(mem::take(&mut self.tail));
+        self.chunks.push_back(tail.slice(mem::take(&mut self.tail_sent)..));
     }
 
     pub fn bytes(&self) -> usize {
@@ -121,22 +147,30 @@ impl Outbox {
     }
 
     /// The next bytes to write.
-    pub fn front(&self) -> &[u8] {
-        let unsent = self.chunks.front().map_or(&[][..], |chunk| &chunk[self.front_sent..]);
-        &unsent[..unsent.len().min(2 * CHUNK_BYTES)]
+    pub fn front(&self) -> SmallVec<[IoSlice<'_>; SLICES_MAX]> {
+        let chunks = self.chunks.iter().map(|chunk| &chunk[..]);
+        let mut room = 2 * CHUNK_BYTES;
+        let slices = chunks.chain([&self.tail[self.tail_sent..]]).map(|mut chunk| {
+            let slice = take(&mut chunk, room);
+            room -= slice.len();
+            IoSlice::new(slice)
+        });
+        slices.take(SLICES_MAX).take_while(|slice| !slice.is_empty()).collect()
     }
 
-    pub fn consume(&mut self, count: usize) {
+    pub fn consume(&mut self, mut count: usize) {
         self.bytes -= count;
-        self.front_sent += count;
-        let Some(front) = self.chunks.front_mut() else { return };
-        if self.front_sent == front.len() {
-            self.front_sent = 0;
-            if self.bytes == 0 && front.capacity() <= IDLE_BYTES_MAX {
-                front.clear();
-            } else {
-                self.chunks.pop_front();
-            }
+        while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.len() <= count) {
+            count -= chunk.len();
+        }
+        match self.chunks.front_mut() {
+            Some(chunk) => chunk.advance(count),
+            None => self.tail_sent += count,
+        }
+        if self.bytes == 0 {
+            self.tail.clear();
+            self.tail.shrink_to(IDLE_BYTES_MAX);
+            self.tail_sent = 0;
         }
     }
 }
@@ -168,11 +202,16 @@ mod tests {
                 if !random.is_empty() {
                     let length = *random.choose(&[0, 1, 100, 9000, CHUNK_BYTES + 1])?;
                     let body = vec![random.arbitrary::<u8>()?; length];
-                    outbox.push(|out| out.extend_from_slice(&body));
+                    match random.arbitrary()? {
+                        true => outbox.push(|out| out.extend_from_slice(&body)),
+                        false => outbox.push_shared(body.clone().into()),
+                    }
                     sent.push(body);
                 }
-                let count = outbox.front().len().min(*random.choose(&[usize::MAX, 0, 5, 4000])?);
-                wire.extend_from_slice(&outbox.front()[..count]);
+                let front: Vec<u8> =
+                    outbox.front().iter().flat_map(|slice| slice.to_vec()).collect();
+                let count = front.len().min(*random.choose(&[usize::MAX, 0, 5, 4000])?);
+                wire.extend_from_slice(&front[..count]);
                 outbox.consume(count);
             }
             let (frames, error) = decode_all(&wire, 1 + wire.len() % 97, FRAME_BYTES_MAX);

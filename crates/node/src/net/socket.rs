@@ -4,7 +4,7 @@
 //! That doubles the read calls of a request-and-reply client. A read that did not fill the buffer
 //! has drained the socket just as surely, and later bytes raise a new edge, so we stop there.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
@@ -17,8 +17,6 @@ use socket2::{SockRef, TcpKeepalive};
 use super::Stream;
 
 const READ_BYTES: usize = 64 << 10;
-/// Encrypted at a time, which bounds what a stalled socket holds inside TLS.
-const SEAL_BYTES: usize = 48 << 10;
 
 /// One for the whole loop, so that an idle connection holds no read buffer.
 pub struct ReadBuffer {
@@ -164,18 +162,20 @@ impl Socket {
     }
 
     /// Writes once, and returns how much was taken.
-    pub fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+    pub fn write(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
         self.flush()?;
-        if !self.writable || bytes.is_empty() {
+        if !self.writable || slices.iter().all(|slice| slice.is_empty()) {
             return Ok(0);
         }
-        let count = match &mut self.tls {
-            Some(session) if session.connection.is_handshaking() => 0,
-            Some(session) => {
-                session.connection.writer().write(&bytes[..bytes.len().min(SEAL_BYTES)])?
-            }
-            None => {
-                let result = self.stream.write(bytes);
+        let count = match (&mut self.tls, slices) {
+            (Some(session), _) if session.connection.is_handshaking() => 0,
+            // It takes at most 64 KiB, which bounds what a stalled socket holds inside TLS.
+            (Some(session), _) => session.connection.writer().write_vectored(slices)?,
+            (None, slices) => {
+                let result = match slices {
+                    [slice] => self.stream.write(slice),
+                    _ => self.stream.write_vectored(slices),
+                };
                 self.judge_write(result)?
             }
         };

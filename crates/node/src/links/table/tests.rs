@@ -1,4 +1,4 @@
-//! Links over real loopback sockets, with a clock that only the test moves.
+//! Table over real loopback sockets, with a clock that only the test moves.
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -38,15 +38,21 @@ fn config(cluster: &str, listener: &TcpListener, certificates: Option<&Path>) ->
 
 struct Side {
     poll: Poll,
-    links: Links,
+    links: Table,
     events: Vec<Event>,
 }
 
 impl Side {
     fn new(identity: Identity) -> Side {
         let poll = Poll::new().unwrap();
-        let links = Links::new(Arc::new(identity), poll.registry().try_clone().unwrap());
+        let links = Table::new(Arc::new(identity), poll.registry().try_clone().unwrap());
         Side { poll, links, events: Vec::new() }
+    }
+
+    fn dial(&mut self, route: Route) -> LinkId {
+        let id = self.links.new_id();
+        self.links.dial(Duration::ZERO, id, route);
+        id
     }
 
     fn turn(&mut self) {
@@ -101,7 +107,7 @@ impl Rig {
     }
 
     fn connect(&mut self, kind: Kind) -> LinkId {
-        let id = self.a.links.dial(Duration::ZERO, Route { kind, shard: 0, node: B });
+        let id = self.a.dial(Route { kind, shard: 0, node: B });
         self.run_until(|rig| matches!(rig.b.events[..], [Event::Up(_)]));
         id
     }
@@ -110,7 +116,7 @@ impl Rig {
     fn refusals_of(&mut self, stranger: Identity) -> String {
         self.a = Side::new(stranger);
         for kind in KINDS {
-            self.a.links.dial(Duration::ZERO, Route { kind, shard: 0, node: B });
+            self.a.dial(Route { kind, shard: 0, node: B });
         }
         self.run_until(|rig| rig.a.events.len() == KINDS.len() && rig.b.links.links.is_empty());
         assert!(self.a.events.iter().all(|event| matches!(event, Event::Down(..))));
@@ -130,7 +136,9 @@ fn frames_arrive_whole_and_in_order() {
         let mut rig = Rig::new(tls);
         let id = rig.connect(Kind::Live);
         let sent = [vec![1], vec![2; 20 << 20], vec![3; 70_000], vec![4]];
-        sent.iter().for_each(|body| rig.a.links.send(Duration::ZERO, id, |out| out.extend(body)));
+        sent.iter().for_each(|body| {
+            rig.a.links.send(Duration::ZERO, id, |outbox| outbox.push_shared(body.clone().into()))
+        });
         rig.run_until(|rig| rig.b.events.len() == 1 + sent.len());
         for (event, body) in rig.b.events[1..].iter().zip(&sent) {
             assert!(matches!(event, Event::Frame(end, got) if end.route.node == A && got == body));
@@ -174,9 +182,9 @@ fn a_silent_link_is_dropped_and_an_idle_one_is_kept_alive() {
 fn a_link_that_takes_nothing_is_dropped_rather_than_queued_for_ever() {
     let mut rig = Rig::new(false);
     let id = rig.connect(Kind::Live);
-    let body = vec![0; 1 << 20];
+    let body = bytes::Bytes::from(vec![0; 1 << 20]);
     for _ in 0..300 {
-        rig.a.links.send(Duration::ZERO, id, |out| out.extend_from_slice(&body));
+        rig.a.links.send(Duration::ZERO, id, |outbox| outbox.push_shared(body.clone()));
     }
     assert!(matches!(rig.a.links.poll_event(), Some(Event::Down(..))));
 }
@@ -257,7 +265,7 @@ fn strangers_that_say_nothing_make_way_for_a_peer() {
     while strangers.len() < STRANGERS_MAX + 50 {
         strangers.extend((0..50).map(|_| TcpStream::connect(address).unwrap()));
         let count = strangers.len() as u64;
-        rig.run_until(|rig| rig.b.links.last_id == count);
+        rig.run_until(|rig| rig.b.links.last_id == 2 * count);
     }
     assert_eq!(rig.b.links.links.len(), STRANGERS_MAX);
     rig.connect(Kind::Gateway);

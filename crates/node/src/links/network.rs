@@ -1,0 +1,109 @@
+//! The peer port and all links, on whichever thread serves them.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use mio::Registry;
+use tracing::debug;
+
+use super::mesh::Mesh;
+use super::table::Table;
+use super::{Errand, Event};
+use crate::clock::Clock;
+use crate::net::hello::{Identity, Kind};
+use crate::net::{Listener, ReadBuffer};
+use crate::poller::{ACCEPTS_MAX, Source, TICK};
+
+pub struct Network {
+    pub table: Table,
+    clock: Clock,
+    listener: Listener,
+    mesh: Mesh,
+    buffer: ReadBuffer,
+    next_tick: Duration,
+}
+
+impl Network {
+    pub fn new(
+        clock: Clock,
+        identity: Arc<Identity>,
+        address: SocketAddr,
+        registry: &Registry,
+    ) -> io::Result<Network> {
+        Ok(Network {
+            clock,
+            listener: Listener::bind(address, registry, Source::PeerListener.token())?,
+            mesh: Mesh::new(&identity.config, identity.me),
+            table: Table::new(identity, registry.try_clone()?),
+            buffer: ReadBuffer::default(),
+            next_tick: Duration::ZERO,
+        })
+    }
+
+    pub fn run(&mut self, now: Duration, errand: Errand) {
+        match errand {
+            Errand::SendToPeer(route, body) => {
+                for id in self.mesh.links(route) {
+                    self.table.send(now, id, |outbox| outbox.push_shared(body.clone()));
+                }
+            }
+            Errand::Send(id, body) => self.table.send(now, id, |outbox| outbox.push_shared(body)),
+            Errand::Dial(id, route) => self.table.dial(now, id, route),
+            Errand::Close(id) => self.table.close(id),
+            Errand::Reject(end, why) => self.table.reject(now, end, why),
+            Errand::Become(identity) => self.table.set_identity(identity),
+        }
+    }
+
+    pub fn handle_ready(&mut self, source: Source, event: &mio::event::Event) {
+        match source {
+            Source::Link(id) => self.table.handle_ready(id, event),
+            Source::PeerListener => self.listener.handle_ready(),
+            _ => {}
+        }
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.listener.is_ready() || self.table.has_work()
+    }
+
+    /// Between replicas, `Up` and `Down` come only when their first live link opens and their last
+    /// one ends.
+    pub fn read(&mut self, polled: Duration, events: &mut VecDeque<Event>) {
+        for _ in 0..ACCEPTS_MAX {
+            let Some((stream, from)) = self.listener.accept() else { break };
+            if let Err(error) = self.table.accept(self.clock.mono(), stream) {
+                debug!(%from, %error, "lost a link as it opened");
+            }
+        }
+        self.table.read(polled, &mut self.buffer);
+        while let Some(event) = self.table.poll_event() {
+            let is_news = match &event {
+                Event::Up(end) if end.route.kind != Kind::Gateway => {
+                    self.mesh.handle_up(polled, *end, &mut self.table)
+                }
+                Event::Down(end, why) if end.route.kind != Kind::Gateway => {
+                    self.mesh.handle_down(polled, *end, why, &mut self.table)
+                }
+                _ => true,
+            };
+            if is_news {
+                events.push_back(event);
+            }
+        }
+    }
+
+    /// Deadlines are judged at `polled`, up to when all that had arrived was noticed.
+    pub fn write(&mut self, polled: Duration, now: Duration) {
+        if polled >= self.next_tick {
+            self.next_tick = polled + TICK;
+            self.table.tick(polled);
+            self.mesh.tick(polled, &mut self.table);
+            self.listener.retry();
+        }
+        self.table.write(now);
+    }
+}

@@ -1,0 +1,290 @@
+//! All links of one node: which are ready, and what becomes of one that fails.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{HashMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, mem};
+
+use mio::Registry;
+use mio::net::TcpStream;
+use rustc_hash::FxHashMap;
+use tracing::{debug, warn};
+
+use super::link::{Arrival, Fault, Link};
+use super::{End, Event, LinkId};
+use crate::net::frame::Outbox;
+use crate::net::hello::{Identity, Kind, Route};
+use crate::net::{ReadBuffer, Resolver, Socket};
+use crate::poller::Source;
+
+/// Accepted links that have not said who they are. The oldest makes way for the next.
+pub const STRANGERS_MAX: usize = 256;
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
+const COMPLAINTS_MAX: usize = 64;
+
+pub struct Table {
+    identity: Arc<Identity>,
+    registry: Registry,
+    resolver: Resolver,
+    links: FxHashMap<LinkId, Link>,
+    /// Dials that wait for a first look-up of their host, and since when.
+    unresolved: Vec<(End, Duration)>,
+    strangers: VecDeque<LinkId>,
+    last_id: LinkId,
+    reads: Vec<LinkId>,
+    writes: Vec<LinkId>,
+    events: VecDeque<Event>,
+    /// When each complaint was last logged: a refused node dials several times a second.
+    complaints: HashMap<String, Duration>,
+}
+
+impl Table {
+    pub fn new(identity: Arc<Identity>, registry: Registry) -> Table {
+        Table {
+            identity,
+            registry,
+            resolver: Resolver::default(),
+            links: FxHashMap::default(),
+            unresolved: Vec::new(),
+            strangers: VecDeque::new(),
+            last_id: 0,
+            reads: Vec::new(),
+            writes: Vec::new(),
+            events: VecDeque::new(),
+            complaints: HashMap::new(),
+        }
+    }
+
+    pub fn set_identity(&mut self, identity: Arc<Identity>) {
+        self.identity = identity;
+    }
+
+    pub fn accept(&mut self, now: Duration, stream: TcpStream) -> io::Result<()> {
+        let tls = self.identity.tls.as_ref().map(|tls| tls.accept()).transpose()?;
+        let id = self.new_id();
+        self.insert(id, Link::accepted(Socket::new(stream, tls)?, now))?;
+        self.strangers.retain(|id| self.links.get(id).is_some_and(|link| link.route.is_none()));
+        self.strangers.push_back(id);
+        if self.strangers.len() > STRANGERS_MAX {
+            self.close(self.strangers[0]);
+        }
+        Ok(())
+    }
+
+    pub fn dial(&mut self, now: Duration, id: LinkId, route: Route) {
+        self.connect(now, End { id, route, dialled: true }, now);
+    }
+
+    pub fn new_id(&mut self) -> LinkId {
+        self.last_id += 2;
+        self.last_id
+    }
+
+    fn connect(&mut self, now: Duration, end: End, since: Duration) {
+        let identity = self.identity.clone();
+        let name = identity.config.dial_address(identity.me, end.route.node);
+        match self.resolver.get(name) {
+            Some(address) => {
+                if let Err(error) = self.connect_to(now, end, address) {
+                    debug!(%address, %error, "cannot dial");
+                    self.events.push_back(Event::Down(end, error.to_string()));
+                }
+            }
+            None if now.saturating_sub(since) < Duration::from_secs(2) => {
+                self.unresolved.push((end, since))
+            }
+            None => {
+                self.complain(now, name.as_str(), "its name does not resolve");
+                self.events.push_back(Event::Down(end, "its name does not resolve".into()));
+            }
+        }
+    }
+
+    fn connect_to(&mut self, now: Duration, end: End, address: SocketAddr) -> io::Result<()> {
+        let Identity { config, tls, .. } = &*self.identity;
+        let tls = tls.as_ref().map(|tls| tls.dial(config, end.route.node)).transpose()?;
+        let socket = Socket::new(TcpStream::connect(address)?, tls)?;
+        self.insert(end.id, Link::dialled(socket, now, &self.identity, end.route))
+    }
+
+    fn insert(&mut self, id: LinkId, mut link: Link) -> io::Result<()> {
+        link.socket.register(&self.registry, Source::Link(id).token())?;
+        self.links.insert(id, link);
+        Ok(())
+    }
+
+    /// Drops a link, and any of its events that have not been polled.
+    pub fn close(&mut self, id: LinkId) {
+        if let Some(link) = self.links.remove(&id) {
+            link.socket.abort();
+        }
+        self.unresolved.retain(|(end, _)| end.id != id);
+        self.events.retain(|event| match event {
+            Event::Up(end) | Event::Frame(end, _) | Event::Down(end, _) => end.id != id,
+            Event::Transfer(..) | Event::Replaced => true,
+        });
+    }
+
+    /// Drops a link over which something senseless came. Its last event is `Down`.
+    pub fn reject(&mut self, now: Duration, end: End, why: String) {
+        let name = self.identity.config.nodes[end.route.node].name.clone();
+        self.complain(now, &name, &why);
+        self.close(end.id);
+        self.events.push_front(Event::Down(end, why));
+    }
+
+    /// Queues one frame, if the link still exists.
+    pub fn send(&mut self, now: Duration, id: LinkId, push: impl FnOnce(&mut Outbox)) {
+        let Some(link) = self.links.get_mut(&id) else { return };
+        if link.is_overflowing() {
+            return self.fail(now, id, Fault::Lost("its send queue overflowed".into()));
+        }
+        push(link.outbox(now));
+        self.schedule(id);
+    }
+
+    pub fn handle_ready(&mut self, id: LinkId, event: &mio::event::Event) {
+        if let Some(link) = self.links.get_mut(&id) {
+            link.socket.handle_event(event);
+            self.schedule(id);
+        }
+    }
+
+    fn schedule(&mut self, id: LinkId) {
+        let Some(link) = self.links.get_mut(&id) else { return };
+        if link.wants_read() && !mem::replace(&mut link.in_reads, true) {
+            self.reads.push(id);
+        }
+        if link.wants_write() && !mem::replace(&mut link.in_writes, true) {
+            self.writes.push(id);
+        }
+    }
+
+    pub fn has_work(&self) -> bool {
+        !(self.reads.is_empty() && self.writes.is_empty() && self.events.is_empty())
+    }
+
+    /// Gives each readable link one bounded turn.
+    pub fn read(&mut self, now: Duration, buffer: &mut ReadBuffer) {
+        let ready = self.reads.len();
+        for index in 0..ready {
+            let id = self.reads[index];
+            let Some(link) = self.links.get_mut(&id) else { continue };
+            link.in_reads = false;
+            let dialled = link.dialled;
+            let result = link.read(now, &self.identity, buffer, |route, arrival| {
+                let end = End { id, route, dialled };
+                self.events.push_back(match arrival {
+                    Arrival::Up => Event::Up(end),
+                    Arrival::Frame(frame) => Event::Frame(end, frame),
+                });
+            });
+            self.settle(now, id, result);
+        }
+        self.reads.drain(..ready);
+    }
+
+    /// Gives each link with output one bounded turn.
+    pub fn write(&mut self, now: Duration) {
+        let ready = self.writes.len();
+        for index in 0..ready {
+            let id = self.writes[index];
+            let Some(link) = self.links.get_mut(&id) else { continue };
+            link.in_writes = false;
+            let result = link.write(now);
+            if result.is_ok() && link.is_ready_for_thread() {
+                self.hand_over(id);
+            }
+            self.settle(now, id, result);
+        }
+        self.writes.drain(..ready);
+    }
+
+    fn hand_over(&mut self, id: LinkId) {
+        let link = self.links.remove(&id).expect("the caller found it");
+        let route = link.route.expect("it was admitted");
+        match link.socket.into_blocking(&self.registry) {
+            Ok(stream) => self.events.push_back(Event::Transfer(route, Box::new(stream))),
+            Err(error) => debug!(%error, "lost a transfer link"),
+        }
+    }
+
+    /// Keeps links alive, and drops those past a deadline.
+    pub fn tick(&mut self, now: Duration) {
+        for (end, since) in mem::take(&mut self.unresolved) {
+            self.connect(now, end, since);
+        }
+        let Identity { config, me, .. } = &*self.identity;
+        let mut outcomes = Vec::new();
+        for (&id, link) in &mut self.links {
+            // Most links are idle gateway links, which have no deadline.
+            let is_gateway = link.route.is_some_and(|route| route.kind == Kind::Gateway);
+            if is_gateway && link.is_up() && link.queued_bytes() == 0 {
+                continue;
+            }
+            let round_trip = link.route.and_then(|route| {
+                config.round_trip(&config.nodes[*me].region, &config.nodes[route.node].region)
+            });
+            let result = link.tick(now, round_trip.unwrap_or_default());
+            if result.is_err() || link.wants_write() {
+                outcomes.push((id, result));
+            }
+        }
+        for (id, result) in outcomes {
+            self.settle(now, id, result);
+        }
+    }
+
+    fn settle(&mut self, now: Duration, id: LinkId, result: Result<(), Fault>) {
+        match result {
+            Ok(()) => self.schedule(id),
+            Err(fault) => self.fail(now, id, fault),
+        }
+    }
+
+    fn fail(&mut self, now: Duration, id: LinkId, fault: Fault) {
+        let Some(link) = self.links.remove(&id) else { return };
+        let (route, dialled, was_up) = (link.route, link.dialled, link.is_up());
+        let peer = match route {
+            Some(route) => self.identity.config.nodes[route.node].name.clone(),
+            None => link.socket.peer_address().map_or("?".into(), |from| from.ip().to_string()),
+        };
+        let why = match fault {
+            Fault::Replaced => {
+                self.events.push_back(Event::Replaced);
+                "this node has been replaced".into()
+            }
+            Fault::Refused(why) => {
+                self.complain(now, &peer, &why);
+                // A reset could overtake the answer that says why.
+                link.socket.close();
+                why
+            }
+            Fault::Lost(why) => {
+                debug!(peer, ?route, why, "lost a link");
+                link.socket.abort();
+                why
+            }
+        };
+        if let Some(route) = route.filter(|_| dialled || was_up) {
+            self.events.push_back(Event::Down(End { id, route, dialled }, why));
+        }
+    }
+
+    fn complain(&mut self, now: Duration, peer: &str, why: &str) {
+        self.complaints.retain(|_, at| now.saturating_sub(*at) < COMPLAINT_INTERVAL);
+        let complaint = format!("no link with {peer}: {why}");
+        if self.complaints.len() < COMPLAINTS_MAX && !self.complaints.contains_key(&complaint) {
+            warn!("{complaint}");
+            self.complaints.insert(complaint, now);
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+}

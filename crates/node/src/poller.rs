@@ -1,0 +1,90 @@
+//! Sleeping until a socket is ready or a time has come.
+
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+use mio::event::Event;
+use mio::{Events, Poll, Registry, Token, Waker};
+
+use crate::clock::Clock;
+
+/// How often sockets are checked for their deadlines, and the longest sleep.
+pub const TICK: Duration = Duration::from_millis(50);
+/// A gap this long means that the process was paused, and the sockets may hold news.
+pub const PAUSE: Duration = Duration::from_millis(20);
+/// Connections accepted in one turn.
+pub const ACCEPTS_MAX: usize = 32;
+
+pub struct Poller {
+    clock: Clock,
+    poll: Poll,
+    events: Events,
+}
+
+impl Poller {
+    pub fn new(clock: Clock) -> io::Result<(Poller, Waker)> {
+        let poll = Poll::new()?;
+        let waker = Waker::new(poll.registry(), Source::Wake.token())?;
+        Ok((Poller { clock, poll, events: Events::with_capacity(1024) }, waker))
+    }
+
+    pub fn registry(&self) -> &Registry {
+        self.poll.registry()
+    }
+
+    /// Sleeps until `due` or any event, and has `note` see every event up to the time it returns.
+    pub fn wait(
+        &mut self,
+        mut due: Duration,
+        mut note: impl FnMut(Duration, Source, &Event),
+    ) -> Duration {
+        loop {
+            let before = self.clock.mono();
+            let result = self.poll.poll(&mut self.events, Some(due.saturating_sub(before)));
+            let now = self.clock.mono();
+            self.events.iter().for_each(|event| note(now, Source::of(event.token()), event));
+            let is_whole = self.events.iter().count() < self.events.capacity();
+            match result {
+                Ok(()) if is_whole && now < due.max(before) + PAUSE => return now,
+                Err(error) if error.kind() != ErrorKind::Interrupted => {
+                    panic!("cannot poll: {error}")
+                }
+                _ => due = Duration::ZERO,
+            }
+        }
+    }
+}
+
+/// What a poll token stands for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Source {
+    /// Another thread or a signal has left something for the loop.
+    Wake,
+    ClientListener,
+    PeerListener,
+    Client(u64),
+    Link(u64),
+}
+
+impl Source {
+    pub fn token(self) -> Token {
+        let (tag, id) = match self {
+            Source::Client(id) => (0, id),
+            Source::Link(id) => (1, id),
+            Source::Wake => (2, 0),
+            Source::ClientListener => (2, 1),
+            Source::PeerListener => (2, 2),
+        };
+        Token((id << 2 | tag) as usize)
+    }
+
+    pub fn of(token: Token) -> Source {
+        match (token.0 & 3, token.0 as u64 >> 2) {
+            (0, id) => Source::Client(id),
+            (1, id) => Source::Link(id),
+            (_, 1) => Source::ClientListener,
+            (_, 2) => Source::PeerListener,
+            _ => Source::Wake,
+        }
+    }
+}
