@@ -149,7 +149,7 @@ impl Order {
         let word = &mut self.peers[author].word;
         word.my_term = word.my_term.max(beat.lanes[me].term);
         if let Some(echo) = beat.lanes[me].echo.filter(|_| message.boots[me] == self.boot()) {
-            self.count_echo(author, echo);
+            self.count_echo(author, echo, message.wall);
         }
         self.beats.wanted |= beat.hurry;
         Ok(())
@@ -179,11 +179,13 @@ impl Order {
         }
     }
 
-    fn count_echo(&mut self, author: usize, echo: Echo) {
+    fn count_echo(&mut self, author: usize, echo: Echo, wall: Time) {
         let (now, peer) = (self.now.mono, &mut self.peers[author]);
         let sent = Duration::from_nanos(echo.sent);
         if let Some(elapsed) = now.checked_sub(sent) {
-            peer.record_rtt(now, elapsed.saturating_sub(Duration::from_nanos(echo.age)));
+            let rtt = elapsed.saturating_sub(Duration::from_nanos(echo.age));
+            peer.record_rtt(now, rtt);
+            peer.bound_wall(now, wall, rtt);
             peer.word.echoed = peer.word.echoed.max(Some((sent, echo.time)));
         }
     }

@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use crate::order::Order;
+use crate::peer::Peer;
 use crate::record::Record;
 use crate::{MAX_NUMBER, MAX_REPLICAS, Now, Rule, Time, nanos};
 
@@ -47,11 +48,15 @@ impl Order {
         let walls = &mut walls[..count];
         walls.sort_unstable();
         let tolerance = nanos(WALL_TOLERANCE);
-        match count {
+        let held = match count {
             1 => own,
             2 => own.min(walls[0] + tolerance),
             _ => own.clamp(walls[1].saturating_sub(tolerance), walls[count - 2] + tolerance),
-        }
+        };
+        // Slow links towards this replica make all its peers seem behind. A right clock must not be
+        // set back for that: its writes would be ordered before what their clients have seen.
+        let may_agree = |peer: &Peer| peer.wall_at_most(now.mono).is_some_and(|most| most >= own);
+        if held < own && self.peers.iter().any(may_agree) { own } else { held }
     }
 
     /// A time at or above the wall clock, and every time sent, received or observed.

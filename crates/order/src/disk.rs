@@ -96,7 +96,7 @@ impl Disk {
 }
 
 /// One hang should not be planned for as if it were the disk's usual speed.
-const SYNC_TIME_MAX: Duration = Duration::from_secs(1);
+pub(crate) const SYNC_TIME_MAX: Duration = Duration::from_secs(1);
 
 impl Order {
     /// The next batch of records, unless one is still in flight.

@@ -70,6 +70,8 @@ pub(crate) struct Peer {
     /// The shortest round trip of this window and of the one before.
     rtts: [Option<Duration>; 2],
     rtt_window: Duration,
+    /// A reading of its wall clock, and my instant before which that cannot have been taken.
+    wall_bound: Option<(Time, Duration)>,
 }
 
 impl Peer {
@@ -110,6 +112,18 @@ impl Peer {
         let Reading { wall, arrived, .. } = self.wall?;
         let travel = self.measured_rtt().unwrap_or_default() / 2;
         Some(wall + nanos(now.saturating_sub(arrived) + travel))
+    }
+
+    /// Takes the wall clock from a message that ended a round trip.
+    pub fn bound_wall(&mut self, now: Duration, wall: Time, rtt: Duration) {
+        if rtt <= RTT_MAX {
+            self.wall_bound = Some((wall.min(MAX_NUMBER / 2), now.saturating_sub(rtt)));
+        }
+    }
+
+    /// The most that it can read, if the whole round trip is spent on the way here.
+    pub fn wall_at_most(&self, now: Duration) -> Option<Time> {
+        self.wall_bound.map(|(wall, since)| wall + nanos(now.saturating_sub(since)))
     }
 
     pub fn heard_within(&self, now: Duration, span: Duration) -> bool {

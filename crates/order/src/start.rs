@@ -11,7 +11,7 @@ use std::time::Duration;
 use rand::RngExt;
 
 use crate::barrier::Rounds;
-use crate::disk::Deferred;
+use crate::disk::{Deferred, SYNC_TIME_MAX};
 use crate::envelope::Position;
 use crate::message::{Answer, Body, Hello, Message, Stock};
 use crate::order::Order;
@@ -246,9 +246,11 @@ impl Order {
         let Life::Asking(asking) = &mut self.life else { return false };
         let since = *asking.witnessed.get_or_insert(self.now.mono);
         let ahead = self.clock.latest.saturating_sub(self.wall(self.now));
-        let near = ahead <= 3 * nanos(self.config.ceiling_lead);
+        // A ceiling is furthest ahead after a slow fsync, or a pause that passed for one.
+        let longest = self.config.ceiling_lead * 2 + SYNC_TIME_MAX * 3;
+        let near = ahead <= nanos(longest);
         let ready_at = self.now.mono + Duration::from_nanos(ahead);
-        let waited_enough = self.now.mono >= since + self.config.ceiling_lead * 3;
+        let waited_enough = self.now.mono >= since + longest;
         !near || waited_enough || self.is_due(ready_at)
     }
 
