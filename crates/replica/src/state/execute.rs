@@ -122,7 +122,7 @@ impl State {
         let once = if let Op::Once(once, _) = &op { Some(&once.id) } else { None };
         for Taken { key, item } in self.effects.taken.drain(..) {
             let once = once.cloned().unwrap_or_default();
-            out.add_receipt(Receipt { position: 0, key, item, once, repeated: false });
+            out.add_receipt(Receipt { position: 0, key, item, once });
         }
         reply.encode(protocol, &mut out.replies);
         out.push_reply(mark);
@@ -290,9 +290,7 @@ impl State {
                 if let Some(earlier) = self.tables.sessions.get_mut(&record.session) {
                     receipts.extend(earlier.withdraw(&once.id, record.time));
                 }
-                for receipt in receipts {
-                    out.add_receipt(Receipt { repeated: true, ..receipt });
-                }
+                receipts.into_iter().for_each(|receipt| out.add_receipt(receipt));
                 self.tables.once.record(once, record.reply.clone(), session, time);
                 let stored = Reply::decode(&record.reply).ok().flatten();
                 return stored.expect("a stored reply is whole").0;

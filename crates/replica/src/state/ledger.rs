@@ -27,7 +27,8 @@ pub struct Unclaimed {
     pub popped_at: Time,
     #[prost(bytes = "bytes", tag = "5")]
     pub node: Bytes,
-    /// Its reply was certainly never sent.
+    /// Its reply was certainly never sent. Never so under `WB.ONCE`, where a repeat may have sent
+    /// it, or yet may.
     #[prost(bool, tag = "6")]
     pub undelivered: bool,
     #[prost(bytes = "bytes", tag = "7")]
@@ -43,7 +44,7 @@ impl Unclaimed {
             item: Bytes::copy_from_slice(&receipt.item),
             popped_at,
             node: node.clone(),
-            undelivered: undelivered && !receipt.repeated,
+            undelivered: undelivered && receipt.once.is_empty(),
             once: Bytes::copy_from_slice(&receipt.once),
         }
     }
@@ -101,7 +102,7 @@ impl Ledger {
 
     pub fn mark_undelivered(&mut self, key: &Bytes, id: u64) {
         if let Some(entry) = self.entries.get_mut(&(key.clone(), id)) {
-            entry.undelivered = true;
+            entry.undelivered = entry.once.is_empty();
         }
     }
 

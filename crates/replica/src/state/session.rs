@@ -34,9 +34,6 @@ pub struct Receipt {
     /// The `WB.ONCE` id of the pop, or empty. A repeat of it takes the item over.
     #[prost(bytes = "bytes", tag = "4")]
     pub once: Bytes,
-    /// An earlier answer carried the item too, so it can never be called undelivered.
-    #[prost(bool, tag = "5")]
-    pub repeated: bool,
 }
 
 /// The receipts of one [`Outcomes`].
@@ -80,8 +77,6 @@ pub struct Overdue {
     pub key: Bytes,
     #[prost(uint64, tag = "3")]
     pub entry: u64,
-    #[prost(bool, tag = "4")]
-    pub repeated: bool,
 }
 
 #[derive(Clone, Copy, Message)]
@@ -202,10 +197,8 @@ impl Session {
         let is_open = |id: &ReceiptId| id.number > settlement.through || undecided.contains(id);
         Arc::make_mut(&mut self.overdue).retain(|overdue| {
             match doubts.get(&overdue.receipt) {
-                Some(true) if !overdue.repeated => {
-                    ledger.mark_undelivered(&overdue.key, overdue.entry)
-                }
-                Some(_) => {}
+                Some(true) => ledger.mark_undelivered(&overdue.key, overdue.entry),
+                Some(false) => {}
                 None if is_open(&overdue.receipt) => return true,
                 None => drop(ledger.remove(&overdue.key, overdue.entry)),
             }
@@ -248,13 +241,8 @@ impl Session {
                 let unclaimed = Unclaimed::new(&receipt, receipts.time, &self.node, false);
                 let id = ReceiptId { number: receipts.number, position: receipt.position };
                 let key = unclaimed.key.clone();
-                let (entry, repeated) = (ledger.add(unclaimed), receipt.repeated);
-                Arc::make_mut(&mut self.overdue).push(Overdue {
-                    receipt: id,
-                    key,
-                    entry,
-                    repeated,
-                });
+                let entry = ledger.add(unclaimed);
+                Arc::make_mut(&mut self.overdue).push(Overdue { receipt: id, key, entry });
             }
         }
     }
