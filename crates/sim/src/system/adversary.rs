@@ -17,6 +17,9 @@ pub enum Weather {
     Calm,
     /// Nodes leave politely one at a time and come back, which must fail nothing.
     Rolling,
+    /// All wall clocks have stepped back, so order time moves by single ticks, and lanes and runs
+    /// often share a time.
+    Ticking,
     Stormy,
 }
 
@@ -34,6 +37,7 @@ enum Fault {
     CutNode,
     CutLink,
     ResetLinks,
+    StallDisk,
     Lag,
     Skew,
     /// Order time then moves by single ticks, and lanes often share a time.
@@ -61,12 +65,14 @@ struct Adversary {
 pub fn play(seed: u64, weather: Option<Weather>, is_traced: bool) -> Verdict<World> {
     use Weather::*;
     let mut dice = Dice::new(seed);
-    let drawn = dice.pick(&[Calm, Rolling, Stormy, Stormy, Stormy, Stormy, Stormy, Stormy]);
+    let drawn = dice
+        .pick(&[Calm, Rolling, Ticking, Stormy, Stormy, Stormy, Stormy, Stormy, Stormy, Stormy]);
     let (weather, mut plan) = (weather.unwrap_or(drawn), Plan::draw(&mut dice));
     match weather {
         Stormy if dice.chance(0.06) => plan.max_memory = dice.pick(&[2 << 10, 16 << 10]),
         Stormy if dice.chance(0.04) => plan.max_queued_bytes = 8 << 10,
         Rolling => plan.regions = plan.regions.max(4),
+        Ticking => (plan.shards, plan.distance) = (plan.shards.max(2), 0.1),
         _ => {}
     }
     let mut world = World::new(plan, dice.bits());
@@ -78,13 +84,16 @@ pub fn play(seed: u64, weather: Option<Weather>, is_traced: bool) -> Verdict<Wor
     if weather != Stormy || dice.chance(0.9) {
         world.wait_until_whole()?;
     }
+    if weather == Ticking {
+        (0..world.plan().nodes()).for_each(|node| world.skew(node, -20_000));
+    }
     let mut workload = Workload::new(&world, weather == Stormy, Dice::new(dice.bits()));
     let mut adversary = Adversary::new(Dice::new(dice.bits()));
     let end = world.now() + dice.millis(&[3000, 6000, 12_000]);
     while world.now() < end {
         workload.poll(&mut world);
         match weather {
-            Calm => {}
+            Calm | Ticking => {}
             Rolling => adversary.roll(&mut world)?,
             Stormy => adversary.attack(&mut world),
         }
@@ -121,6 +130,7 @@ impl Adversary {
             CutLink,
             CutLink,
             ResetLinks,
+            StallDisk,
             Lag,
             Lag,
             Skew,
@@ -220,6 +230,7 @@ impl Adversary {
                 }
             }
             Fault::ResetLinks => world.reset_links(node, self.dice.below(plan.shards)),
+            Fault::StallDisk => world.stall_disk(node, length),
             Fault::Lag => {
                 world.lag(node, self.dice.millis(&[20, 80, 200, 600]));
                 sequels.push(Sequel::EndLag(node));

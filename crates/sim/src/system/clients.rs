@@ -101,6 +101,12 @@ impl World {
         }
     }
 
+    /// Sends a FIN, but goes on reading.
+    pub fn stop_sending(&mut self, connection: ConnectionId) {
+        self.net.trace(|| format!("c{connection} stops sending"));
+        self.send_up(connection, Up::Fin, Duration::ZERO);
+    }
+
     pub fn is_open(&self, connection: ConnectionId) -> bool {
         self.clients[connection].is_reading
     }

@@ -66,6 +66,8 @@ pub struct Network {
     pub cuts: Vec<Vec<u32>>,
     /// Added to all that each node receives from its replicas' peers.
     pub lags: Vec<Duration>,
+    /// No write to a node's disk completes before this.
+    pub disk_stalls: Vec<Duration>,
     /// The current boot of each node.
     pub boots: Vec<u64>,
     pub is_traced: bool,
@@ -84,6 +86,7 @@ impl Network {
             links: Vec::new(),
             cuts: vec![vec![0; nodes]; nodes],
             lags: vec![Duration::ZERO; nodes],
+            disk_stalls: vec![Duration::ZERO; nodes],
             boots: vec![0; nodes],
             is_traced: false,
             last_arrivals: vec![vec![Duration::ZERO; nodes]; nodes],

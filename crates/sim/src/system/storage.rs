@@ -180,6 +180,7 @@ impl Hosted {
     }
 
     fn finish_in(&self, time: Duration, done: Done, me: ProcessId, net: &mut Network) {
-        net.schedule(net.now + time, Event::Input(me, Input::Disk(self.shard, done)));
+        let time = net.now.max(net.disk_stalls[me.node]) + time;
+        net.schedule(time, Event::Input(me, Input::Disk(self.shard, done)));
     }
 }

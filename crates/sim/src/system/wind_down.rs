@@ -27,6 +27,8 @@ impl World {
 
     pub fn wind_down(&mut self) -> Verdict {
         self.heal();
+        let stalled_until = self.net.disk_stalls.iter().copied().max().unwrap_or_default();
+        self.run_for(stalled_until.saturating_sub(self.now()))?;
         self.wait_until_whole()?;
         // An idle link to a machine that lost power is found dead only when it is used.
         self.write_everywhere("probe");

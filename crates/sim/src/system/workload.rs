@@ -49,6 +49,7 @@ pub struct Workload {
     tags: Vec<String>,
     /// Clients hang up in the middle of their calls.
     is_rude: bool,
+    largest_value: usize,
     number: u64,
     expiring: Vec<String>,
     tokens: Vec<CallId>,
@@ -60,7 +61,10 @@ impl Workload {
         let tags = (0..plan.shards).flat_map(|shard| plan.tags(shard).take(slots)).collect();
         let app = |_| App { pool: None, lines: Vec::new(), moves_at: world.now(), onces: vec![] };
         let apps = (0..dice.pick(&[2, 4, 8])).map(app).collect();
-        Workload { dice, apps, tags, is_rude, number: 0, expiring: Vec::new(), tokens: Vec::new() }
+        // Large values split batches and fill windows.
+        let largest_value = if is_rude && dice.chance(0.03) { 300 << 10 } else { 1 };
+        let (expiring, tokens) = (Vec::new(), Vec::new());
+        Workload { dice, apps, tags, is_rude, largest_value, number: 0, expiring, tokens }
     }
 
     /// Lets every application act on what it has heard.
@@ -89,6 +93,10 @@ impl Workload {
             return;
         }
         for line in app.lines.drain(..) {
+            if self.is_rude && self.dice.chance(0.1) {
+                world.stop_sending(line.connection);
+                continue;
+            }
             world.hang_up(line.connection, self.is_rude && self.dice.chance(0.5));
         }
         if is_broken && self.dice.chance(0.5) {
@@ -210,7 +218,8 @@ impl Workload {
     fn set_expiring(&mut self, tag: &str) -> String {
         let (number, life) = (self.next_number(), self.dice.pick(&[50, 200, 400, 900, 3_600_000]));
         self.expiring.push(format!("{tag}e{number}"));
-        format!("SET {tag}e{number} {number} PX {life}")
+        let padding = "0".repeat(self.dice.below(self.largest_value));
+        format!("SET {tag}e{number} {padding}{number} PX {life}")
     }
 
     fn push(&mut self, tag: &str) -> String {

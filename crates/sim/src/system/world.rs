@@ -174,6 +174,11 @@ impl World {
         self.net.lags[node] = lag;
     }
 
+    pub fn stall_disk(&mut self, node: usize, length: Duration) {
+        self.fault(|| format!("n{node}'s disk stalls for {length:?}"));
+        self.net.disk_stalls[node] = self.net.now + length;
+    }
+
     pub fn skew(&mut self, node: usize, millis: i64) {
         self.fault(|| format!("n{node}'s clock is off by {millis} ms"));
         self.history.has_skew = true;
@@ -253,9 +258,20 @@ impl World {
         if process.paused_until > now {
             self.history.pauses.push((id.node, now, process.paused_until));
         }
+        let clocks = process.clocks(&self.net);
         for hosted in &mut process.hosted {
             if hosted.replica.order().is_started() {
                 node.rebuilding.remove(&hosted.shard);
+            }
+            let order = hosted.replica.order();
+            if order.open_term().is_some() && !self.history.has_skew && node.skew == 0 {
+                let behind = Duration::from_nanos(clocks.wall.saturating_sub(order.clock(clocks)));
+                promise!(
+                    "clocks",
+                    behind < MOST_LEAD,
+                    "n{} is {behind:?} slow at {now:?}",
+                    id.node
+                );
             }
             for steps in hosted.replica.take_trail().chunk_by(|a, b| a.stamp == b.stamp) {
                 let known = self.history.trails[hosted.shard].entry(steps[0].stamp);

@@ -1,3 +1,9 @@
-//! The whole cluster in the simulator: a bounded number of seeds, and scripts for single promises.
+//! The whole cluster in the simulator: a bounded number of seeds, scripts for single promises,
+//! proof that the judge can say no, and garbage at every door.
 
+mod garbage;
+mod planted;
+mod promises;
+mod regressions;
+mod script;
 mod seeds;

@@ -20,3 +20,30 @@ fn a_calm_cluster_answers_everything() {
     let tally = run(0..10, Weather::Calm);
     assert!(tally.writes > 1000 && tally.woken > 0, "{tally:?}");
 }
+
+#[test]
+fn a_rolling_restart_fails_nothing_on_the_other_nodes() {
+    assert!(run(0..6, Weather::Rolling).writes > 1000);
+}
+
+#[test]
+fn shared_times_keep_one_order() {
+    assert!(run(0..6, Weather::Ticking).writes > 1000);
+}
+
+#[test]
+fn storms_break_no_promise() {
+    let Tally { refused, unknown, woken, repeats, unclaimed, transfers, .. } =
+        run(0..60, Weather::Stormy);
+    let reached = [refused, unknown, woken, repeats, unclaimed, transfers];
+    assert!(!reached.contains(&0), "these seeds no longer reach everything: {reached:?}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let story = || {
+        let history = adversary::play(5, Some(Weather::Stormy), false).unwrap().history;
+        (0..history.calls.len()).map(|call| history.describe(call)).collect::<Vec<_>>()
+    };
+    assert!(story() == story());
+}

@@ -3,7 +3,7 @@
 //! That no item is popped twice or lost from its list follows from the model, which the final
 //! reads of every list must match.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::model::Model;
 use crate::system::history::Ask;
@@ -19,7 +19,8 @@ struct Item {
     doubtful: usize,
     /// Its entries in the final ledger, and those that clients removed.
     entries: usize,
-    called_undelivered: usize,
+    /// The ids of the entries that ever said so.
+    called_undelivered: BTreeSet<String>,
     last_pop: usize,
 }
 
@@ -36,22 +37,25 @@ pub fn check(history: &History, model: &Model) -> Verdict<u64> {
             (item.pops, item.last_pop) = (item.pops + 1, write);
         }
     }
-    let audit = history.calls[history.audit..].iter();
-    let listings =
-        audit.filter(|it| matches!(it.ask, Ask::Unclaimed(_))).flat_map(|it| it.success());
-    for entry in listings.flat_map(|(_, listing)| listing.items()) {
-        let item = items.entry(entry.items()[1].to_string()).or_default();
-        item.entries += 1;
-        item.called_undelivered += usize::from(entry.items()[4].to_string() == "undelivered");
+    for (id, call) in history.calls.iter().enumerate() {
+        let (Ask::Unclaimed(_), Some((_, listing))) = (&call.ask, call.success()) else { continue };
+        for entry in listing.items() {
+            let [entry, name, _, _, mark] = entry.items() else { panic!("{entry} is no entry") };
+            let item = items.entry(name.to_string()).or_default();
+            item.entries += usize::from(id >= history.audit);
+            if mark.to_string() == "undelivered" {
+                item.called_undelivered.insert(entry.to_string());
+            }
+        }
     }
     model.settled.iter().for_each(|item| items.entry(item.clone()).or_default().entries += 1);
     for (name, item) in &items {
-        let Item { pops, lost, doubtful, entries, called_undelivered, last_pop } = *item;
+        let Item { pops, lost, doubtful, entries, ref called_undelivered, last_pop } = *item;
         let pop = || history.describe(last_pop);
         promise!("accounting", entries >= lost, "{name} is nowhere, after {}", pop());
         promise!("accounting", entries <= pops, "{name} is in the ledger twice, after {}", pop());
         promise!("ledger", entries <= doubtful, "{name} is in doubt for no reason: {}", pop());
-        promise!("ledger", called_undelivered <= lost, "{name} was delivered: {}", pop());
+        promise!("ledger", called_undelivered.len() <= lost, "{name} was delivered: {}", pop());
     }
     Ok(items.values().map(|item| item.entries as u64).sum())
 }

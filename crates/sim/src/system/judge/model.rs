@@ -189,11 +189,13 @@ impl Model {
                 *string += more;
                 (Answer::Number(string.len() as i64), &words[1..2])
             }
-            ["SET", key, value, "PX", _] => {
+            ["SET", key, value, "PX", life] => {
                 self.strings.insert(key.into(), value.into());
                 self.touch(write, key);
                 let expired = Version { writer: None, fingerprint: fingerprint(&Answer::Nil) };
-                self.versions.get_mut(key)?.push(expired);
+                // No run lasts ten minutes, and one wrong clock must not end a key's life.
+                let is_brief = life.parse::<u64>().ok()? < 600_000;
+                self.versions.get_mut(key)?.extend(is_brief.then_some(expired));
                 (text("OK"), &[][..])
             }
             ["RPUSH", key, item] => {

@@ -1,0 +1,229 @@
+//! No request, committed batch, response or client input may stop a replica or a gateway.
+//!
+//! Random bytes rarely get past a decoder. So a real gateway and a real replica talk to each other
+//! about a few keys, and their messages are bent on the way: numbers become extreme, and bytes
+//! change. `GARBAGE_SEEDS` runs more.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use gateway::{Event, Gateway, ReplicaId};
+use order::{Now, Order};
+use replica::{Replica, Tables};
+use waybill_sim::ordering::dice::Dice;
+use waybill_sim::seeds::sweep;
+use wire::{Cancel, Doubt, OpId, ReceiptId, Request, Response, Settlement};
+
+#[rustfmt::skip]
+const COMMANDS: &[&str] = &[
+    "RPUSH {0}q a b", "RPUSH {2}q c", "LPOP {0}q", "LPOP {0}q 2", "BLPOP {0}q 0.01",
+    "BLPOP {0}r {0}q 0", "BLPOP {2}q 0.05", "BLMOVE {0}q {0}r LEFT LEFT 0.02",
+    "BLMOVE {0}r {0}q LEFT LEFT 1", "SET {0}r x PX 5", "DEL {0}r", "INCR {2}n", "GET {2}n",
+    "MGET {0}r {2}n", "EXISTS {0}q {2}q", "KEYS *", "SCAN 0", "DBSIZE", "FLUSHALL", "MULTI", "EXEC",
+    "EXEC", "DISCARD", "WATCH {0}q", "UNWATCH", "PING", "HELLO 3", "RESET", "READONLY", "WB.TOKEN",
+    "WB.AFTER 9223372036854775807", "WB.AFTER 1800000000500000000", "WB.HOLD 5000",
+    "WB.READS LINEARIZABLE", "WB.ONCE {0}1 LPOP {0}q", "WB.ONCE {0}1 INCR {2}n",
+    "WB.ONCE {2}2 BLPOP {0}q 0.03", "WB.ONCE {0}3 BLPOP {0}q 0", "WB.ONCE {0}4 WB.DROP {0}q 1",
+    "WB.UNCLAIMED {0}q", "WB.REQUEUE {0}q 2", "CLIENT SETNAME x", "CLIENT UNBLOCK 2",
+    "CLIENT KILL ID 3", "CLIENT LIST",
+];
+
+struct Rig {
+    dice: Dice,
+    now: Now,
+    gateway: Gateway,
+    /// One for each shard, with its link.
+    replicas: Vec<(Replica, u64)>,
+    clients: [u64; 4],
+    /// The chance that a request, a response, or a client's input is bent.
+    odds: [f64; 3],
+}
+
+impl Rig {
+    fn new(seed: u64) -> Rig {
+        let mut dice = Dice::new(seed);
+        let now = Now { mono: Duration::ZERO, wall: 1_800_000_000_000_000_000 };
+        let shards = dice.pick(&[1, 2]);
+        let replica = |shard| {
+            let config = order::Config::new(0, 1, seed);
+            let order = Order::recover(config, None, [order::founding_record()], now).unwrap();
+            let config = replica::Config::new(0, cluster::slots_of(shard, shards));
+            (Replica::new(config, order, None), 0)
+        };
+        let config = gateway::Config::new(0, "n".into(), vec![vec![0]; shards]);
+        let (gateway, replicas) = (Gateway::new(config, seed), (0..shards).map(replica).collect());
+        let odds = [(); 3].map(|()| dice.pick(&[0.0, 0.02, 0.2]));
+        Rig { dice, now, gateway, replicas, clients: [0; 4], odds }
+    }
+
+    fn step(&mut self) {
+        let time = self.dice.millis(&[0, 1, 1, 1, 5, 20, 200]);
+        self.now = Now { mono: self.now.mono + time, wall: self.now.wall + wire::span(time) };
+        self.move_a_client();
+        self.gateway.advance(self.now.mono);
+        while let Some(event) = self.gateway.poll_event() {
+            match event {
+                Event::Dial(id) => {
+                    let (replica, link) = &mut self.replicas[id.shard];
+                    replica.handle_link_closed(*link);
+                    *link += 1;
+                    replica.handle_link_opened(self.now, *link);
+                    self.gateway.handle_link_up(self.now.mono, id);
+                }
+                Event::Close(id) | Event::Abort(id) => {
+                    self.gateway.handle_closed(self.now.mono, id)
+                }
+                _ => {}
+            }
+        }
+        while let Some((id, request)) = self.gateway.poll_request() {
+            let (replica, link) = &mut self.replicas[id.shard];
+            for request in bend(request, self.odds[0], &mut self.dice) {
+                if replica.handle_request(self.now, *link, request).is_err() {
+                    self.gateway.handle_link_down(self.now.mono, id);
+                }
+            }
+        }
+        (0..self.replicas.len()).for_each(|shard| self.run_replica(shard));
+    }
+
+    fn move_a_client(&mut self) {
+        let (now, client) = (self.now.mono, &mut self.clients[self.dice.below(4)]);
+        let written = self.dice.below(self.gateway.output(*client).len() + 1);
+        self.gateway.handle_written(*client, written);
+        match self.dice.below(30) {
+            0 => self.gateway.handle_eof(now, *client),
+            1 | 2 => {
+                self.gateway.handle_closed(now, *client);
+                *client = self.gateway.handle_connect(now, "10.0.0.1:1".parse().unwrap());
+            }
+            3..8 => self.gateway.handle_delivered(now, *client, self.dice.below(300) as u64),
+            _ => {
+                let mut bytes = Vec::new();
+                for _ in 0..self.dice.pick(&[1, 2, 6]) {
+                    let words: Vec<&str> = self.dice.pick(COMMANDS).split(' ').collect();
+                    resp::encode_command(&words, &mut bytes);
+                }
+                if self.dice.chance(self.odds[2]) {
+                    bytes = scramble(bytes, &mut self.dice).into();
+                }
+                self.gateway.handle_input(now, *client, &bytes);
+            }
+        }
+    }
+
+    fn run_replica(&mut self, shard: usize) {
+        let (replica, _) = &mut self.replicas[shard];
+        replica.advance(self.now);
+        while let Some(write) = replica.order_mut().poll_write() {
+            replica.order_mut().handle_synced(self.now, write.id);
+            replica.advance(self.now);
+        }
+        while let Some((_, response)) = replica.poll_response() {
+            for response in bend(response, self.odds[1], &mut self.dice) {
+                self.gateway.handle_response(self.now.mono, ReplicaId { shard, lane: 0 }, response);
+            }
+        }
+    }
+}
+
+trait Message: Clone {
+    fn numbers(&mut self, dice: &mut Dice) -> Vec<&mut u64>;
+    fn scrambled(&self, dice: &mut Dice) -> Option<Self>;
+}
+
+/// What arrives in place of the message.
+fn bend<M: Message>(mut message: M, odds: f64, dice: &mut Dice) -> Vec<M> {
+    match if dice.chance(odds) { dice.below(6) } else { 6 } {
+        0 => return Vec::new(),
+        1 => return vec![message; 2],
+        2 | 3 => return message.scrambled(dice).into_iter().collect(),
+        4 | 5 => {
+            let mut numbers = message.numbers(dice);
+            if !numbers.is_empty() {
+                let number = numbers.swap_remove(dice.below(numbers.len()));
+                let near = [number.wrapping_sub(1), number.wrapping_add(1), number.wrapping_mul(2)];
+                *number = dice.pick(&[[0, u64::MAX - 1, u64::MAX], near].concat());
+            }
+        }
+        _ => {}
+    }
+    vec![message]
+}
+
+fn scramble(mut bytes: Vec<u8>, dice: &mut Dice) -> Bytes {
+    for _ in 0..dice.pick(&[1, 1, 3]) {
+        let place = dice.below(bytes.len());
+        let any = dice.bits() as u8;
+        bytes[place] = dice.pick(&[0, 1, 2, 0xff, bytes[place] ^ 1, any]);
+    }
+    bytes.into()
+}
+
+impl Message for Request {
+    fn numbers(&mut self, dice: &mut Dice) -> Vec<&mut u64> {
+        match self {
+            Request::Read(read) => vec![&mut read.id, &mut read.floor, read.age.get_or_insert(0)],
+            Request::Attach(attach) => vec![&mut attach.session, &mut attach.received],
+            Request::Reserve(reserve) => vec![&mut reserve.round, &mut reserve.lead],
+            Request::Submit(submit) => {
+                let (batch, number) = (&mut submit.batch, dice.below(20) as u64);
+                let receipt = ReceiptId { number, position: dice.pick(&[0, 1, u32::MAX]) };
+                let settlement = batch.settlement.get_or_insert(Settlement::default());
+                settlement.doubts.push(Doubt { receipt, undelivered: true });
+                batch.cancels.push(Cancel { op: OpId { seq: number, index: 0 }, timed_out: true });
+                let mut numbers = vec![&mut batch.session, &mut batch.seq, &mut batch.base];
+                numbers.extend([&mut batch.attempt, &mut batch.serial, &mut batch.born]);
+                numbers.extend([&mut batch.deadline, &mut batch.received, &mut settlement.through]);
+                numbers.extend(submit.at.iter_mut().chain([&mut submit.floor]));
+                numbers
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn scrambled(&self, dice: &mut Dice) -> Option<Request> {
+        let mut bytes = Vec::new();
+        self.encode(&mut bytes);
+        Request::decode(scramble(bytes, dice)).ok()
+    }
+}
+
+impl Message for Response {
+    fn numbers(&mut self, _: &mut Dice) -> Vec<&mut u64> {
+        match self {
+            Response::Answer(it) => vec![&mut it.id, &mut it.stamp, &mut it.valid_until],
+            Response::Unanswerable(it) | Response::Rejected(it) | Response::Settled(it) => vec![it],
+            Response::Reserved(it) => vec![&mut it.round, &mut it.time],
+            Response::Status(it) | Response::Pong(it) => {
+                vec![&mut it.clock, &mut it.wall, it.term.get_or_insert(0)]
+            }
+            Response::Outcomes(it) => {
+                let header = [&mut it.number, &mut it.first.seq, &mut it.time];
+                it.codes.iter_mut().chain(header).collect()
+            }
+        }
+    }
+
+    fn scrambled(&self, dice: &mut Dice) -> Option<Response> {
+        let mut bytes = Vec::new();
+        self.encode(&mut bytes);
+        Response::decode(scramble(bytes, dice)).ok()
+    }
+}
+
+#[test]
+fn bent_messages_stop_nobody() {
+    let seeds = std::env::var("GARBAGE_SEEDS").map_or(400, |seeds| seeds.parse().unwrap());
+    let run = |seed| {
+        let mut rig = Rig::new(seed);
+        (0..1000).for_each(|_| rig.step());
+        // Whatever was committed, a checkpoint of it must load.
+        let tables = rig.replicas[0].0.snapshot().tables.encode();
+        assert_eq!(Tables::decode(tables.clone().into()).unwrap().encode(), tables);
+        Ok::<_, ()>(rig.replicas[0].0.stats().ops_applied)
+    };
+    let mut applied = 0;
+    sweep(0..seeds, 2, run, |ops| applied += ops).unwrap();
+    assert!(applied > 20 * seeds, "only {applied} ops got through");
+}

@@ -1,0 +1,133 @@
+//! Each verdict can fail: a real history is given one flaw, and the judge must name it.
+
+use replica::Step;
+use waybill_sim::system::history::{Answer, Ask, Reads};
+use waybill_sim::system::judge::judge_history;
+use waybill_sim::system::{History, Plan};
+
+use crate::script::{Script, millis, read, write};
+
+fn text(text: &str) -> Answer {
+    Answer::Text(text.into())
+}
+
+/// `{2}` is in shard 0, and `{0}` in shard 1.
+fn sound_history() -> (History, Plan) {
+    let plan = Plan::new(2, 3);
+    let mut script = Script::new(plan.clone());
+    let [writer, reader, first, second] = [0, 1, 2, 3].map(|node| script.client(node));
+    script.ask(writer, write("APPEND {0}b 0,"));
+    let calls = script.send(writer, vec![write("APPEND {2}a 1,"), write("APPEND {0}a 2,")]);
+    script.finish(calls);
+    script.send(first, vec![write("BLPOP {0}q {0}1 9")]);
+    script.wait(300);
+    script.send(second, vec![write("BLPOP {0}q {0}2 9")]);
+    script.wait(300);
+    let calls = script.send(writer, vec![write("RPUSH {0}q i1"), write("RPUSH {0}q i2")]);
+    script.finish(calls);
+    script.ask(writer, write("BLPOP {0}q {0}3 1"));
+    script.ask(reader, read("MGET {0}a {2}a"));
+    script.ask(reader, read("MGET {0}a {0}a"));
+    script.ask(first, write("LMPOP 2 {2}r {2}4 LEFT COUNT 1"));
+    script.ask(second, write("LMPOP 2 {2}q {2}5 LEFT COUNT 1"));
+    let newcomer = script.client_with(4, Reads::Causal, millis(0));
+    script.ask(newcomer, read("MGET {0}b"));
+    script.wind_down().unwrap();
+    (script.history.clone(), plan)
+}
+
+fn find(history: &History, command: &str) -> usize {
+    history.calls.iter().position(|call| call.ask.commands()[0].starts_with(command)).unwrap()
+}
+
+fn answer(history: &mut History, command: &str, answer: Answer) {
+    let call = find(history, command);
+    history.calls[call].answer.as_mut().unwrap().1 = answer;
+}
+
+fn steps(history: &mut History, shard: usize) -> Vec<&mut Step> {
+    history.trails[shard].values_mut().flatten().collect()
+}
+
+fn holds(step: &Step, word: &str) -> bool {
+    step.op.windows(word.len()).any(|window| window == word.as_bytes())
+}
+
+fn swap(history: &mut History, shard: usize, words: [&str; 2]) {
+    let mut steps = steps(history, shard);
+    let places = words.map(|word| steps.iter().position(|step| holds(step, word)).unwrap());
+    let [first, second] = steps.get_disjoint_mut(places).unwrap();
+    std::mem::swap(*first, *second);
+}
+
+fn forget(history: &mut History, shard: usize, word: &str) {
+    history.trails[shard].values_mut().for_each(|steps| steps.retain(|step| !holds(step, word)));
+}
+
+fn list_as_unclaimed(history: &mut History, item: &str, mark: &str) {
+    let entry = Answer::List(["1", item, "0", "n0", mark].map(text).into());
+    answer(history, "WB.UNCLAIMED {0}q", Answer::List(vec![entry]));
+}
+
+type Flaw = fn(&mut History);
+
+const FLAWS: &[(&str, Flaw)] = &[
+    ("durability", |it| forget(it, 0, "1,")),
+    ("answers", |it| answer(it, "BLPOP {0}q {0}2", Answer::List(vec![text("{0}q"), text("i1")]))),
+    // The later waiter is served first.
+    ("answers", |it| swap(it, 1, ["{0}1", "{0}2"])),
+    ("answers", |it| answer(it, "MGET {0}b", Answer::List(vec![text("9,")]))),
+    ("exactly once", |it| {
+        let first = it.trails[0].values().next().unwrap().clone();
+        it.trails[0].insert(u64::MAX, first);
+    }),
+    // It sees the second write of a pipeline without the first.
+    ("serial order", |it| {
+        answer(it, "MGET {0}a {2}a", Answer::List(vec![text("2,"), Answer::Nil]))
+    }),
+    // It sees state go backward.
+    ("serial order", |it| answer(it, "MGET {0}a {0}a", Answer::List(vec![Answer::Nil; 2]))),
+    ("fresh reads", |it| answer(it, "MGET {0}b", Answer::List(vec![Answer::Nil]))),
+    ("linearizable writes", |it| swap(it, 0, ["{2}4", "{2}5"])),
+    ("no errors", |it| answer(it, "APPEND {0}a", Answer::Error("UNKNOWN".into()))),
+    ("refusals", |it| {
+        it.has_faults = true;
+        answer(it, "APPEND {0}a", Answer::Error("TRYAGAIN".into()));
+    }),
+    ("no holes", |it| {
+        it.has_faults = true;
+        let (skipped, later) = (find(it, "APPEND {2}a"), find(it, "APPEND {0}a"));
+        it.calls[skipped].ask = Ask::Write("APPEND {0}a never,".into());
+        it.calls[skipped].answer.as_mut().unwrap().1 = Answer::Error("TRYAGAIN".into());
+        assert_eq!(it.calls[skipped].pipeline, it.calls[later].pipeline);
+    }),
+    ("answer time", |it| {
+        let call = find(it, "LMPOP 2 {2}q");
+        it.calls[call].answer.as_mut().unwrap().0 += millis(2500);
+    }),
+    ("waiters", |it| {
+        let call = find(it, "BLPOP {0}q {0}3");
+        it.calls[call].answer.as_mut().unwrap().0 -= millis(500);
+    }),
+    ("accounting", |it| {
+        it.has_faults = true;
+        answer(it, "BLPOP {0}q {0}1", Answer::Error("UNKNOWN".into()));
+    }),
+    ("ledger", |it| list_as_unclaimed(it, "i1", "in-doubt")),
+    ("ledger", |it| {
+        it.has_faults = true;
+        list_as_unclaimed(it, "i1", "undelivered");
+    }),
+];
+
+#[test]
+fn every_flaw_is_named() {
+    let (sound, plan) = sound_history();
+    judge_history(&sound, &plan).unwrap();
+    for (number, (promise, plant)) in FLAWS.iter().enumerate() {
+        let mut history = sound.clone();
+        plant(&mut history);
+        let verdict = judge_history(&history, &plan).map_err(|broken| broken.promise);
+        assert_eq!(verdict, Err(*promise), "flaw {number}");
+    }
+}

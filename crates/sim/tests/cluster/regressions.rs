@@ -1,0 +1,91 @@
+//! Bugs that seeds once found. Any change to the code sends a seed down another path, so each is
+//! kept as a script.
+
+use waybill_sim::system::history::Ask;
+use waybill_sim::system::{Crash, Plan};
+
+use crate::script::{Script, millis, write};
+
+#[test]
+fn a_pop_that_parks_and_is_woken_in_one_batch_leaves_nothing_behind() {
+    let mut script = Script::new(Plan::new(1, 1));
+    let (worker, producer) = (script.client(0), script.client(0));
+    script.wait(10);
+    script.pause(0, 0, millis(300));
+    script.wait(150);
+    script.send(worker, vec![write("BLPOP {0}q {0}1 5")]);
+    script.wait(10);
+    script.ask(producer, write("RPUSH {0}q i1"));
+    script.wait(10);
+    assert_eq!(script.history.trails[0].len(), 1, "both must be in one envelope");
+    script.end();
+}
+
+#[test]
+fn a_first_write_after_all_clocks_have_leapt_goes_through() {
+    let mut script = Script::new(Plan::new(1, 3));
+    (0..3).for_each(|node| script.skew(node, 86_400_000));
+    script.wait(3000);
+    let client = script.client(0);
+    assert_eq!(script.ask(client, write("APPEND {0}a 1,")), "2");
+    script.end();
+}
+
+#[test]
+fn a_replica_that_loses_power_while_it_starts_is_dialled_again() {
+    let mut script = Script::new(Plan::new(2, 1));
+    script.crash(1, Crash::Kill);
+    script.start(1);
+    script.wait(200);
+    assert!(!script.is_whole(), "the gateway must last hear that it is starting");
+    script.crash(1, Crash::PowerLoss);
+    script.start(1);
+    script.wait(5000);
+    let (client, tag) = (script.client(0), script.tag(1));
+    assert_eq!(script.ask(client, write(format!("APPEND {tag}a 1,"))), "2");
+    script.end();
+}
+
+#[test]
+fn an_item_that_a_repeated_once_can_still_deliver_is_never_called_undelivered() {
+    let mut script = Script::new(Plan::new(1, 3));
+    let [producer, first, second] = [0, 1, 2].map(|node| script.client(node));
+    let pop = Ask::Once("{0}1".into(), "LMPOP 2 {0}q {0}1 LEFT COUNT 1".into());
+    script.ask(producer, write("RPUSH {0}q i1"));
+    script.send(first, vec![pop.clone()]);
+    script.wait(10);
+    script.hang_up(first, true);
+    script.wait(1000);
+    assert!(script.ask(producer, Ask::Unclaimed("{0}q".into())).ends_with("in-doubt]]"));
+    assert_eq!(script.ask(second, pop), "[{0}q [i1]]");
+    script.end();
+}
+
+#[test]
+fn a_run_through_a_distant_replica_is_not_applied_before_its_time() {
+    let mut script = Script::new(Plan::new(2, 3));
+    let (client, near, far) = (script.client(1), script.tag(0), script.tag(1));
+    script.crash(4, Crash::Kill);
+    script.crash(3, Crash::Kill);
+    script.start(3);
+    script.cut(1, 3);
+    script.wait(3000);
+    for round in 0..10 {
+        let appends = [&near, &far, &near].into_iter().zip(0..);
+        let appends = appends.map(|(tag, n)| write(format!("APPEND {tag}a {round}.{n},")));
+        let calls = script.send(client, appends.collect());
+        script.finish(calls);
+    }
+    assert!(script.end().writes > 20);
+}
+
+#[test]
+fn a_replica_that_hears_its_peers_late_does_not_set_its_clock_back() {
+    let mut script = Script::new(Plan { distance: 0.02, ..Plan::new(1, 4) });
+    // A little at a time, so that it is neither suspected nor taken for a backlog.
+    for lag in 1..10 {
+        script.lag(2, millis(lag * 10));
+        script.wait(1000);
+    }
+    script.end();
+}
