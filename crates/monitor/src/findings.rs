@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::clocks::Clocks;
 use crate::overview::{Answer, describe_healing};
-use crate::report::{Activity, Phase, Report};
+use crate::report::{Activity, Phase, Replica, Report};
 use crate::shard::{Member, Shard, State};
 use crate::words;
 
@@ -234,8 +234,9 @@ impl Examiner<'_> {
                 (Kind::Behind, replica.map(describe_healing).unwrap_or_default())
             }
         };
-        let lag = member.replica.filter(|_| kind == Kind::Behind).map(|replica| replica.lag_ms);
-        let weight = lag.map_or(0.0, |lag| lag.unwrap_or(f64::MAX));
+        let healing = member.replica.filter(|_| kind == Kind::Behind);
+        let left = |it: &Replica| it.peak_lag_ms.max(1.0) * (1.0 - it.healed());
+        let weight = healing.map_or(0.0, left);
         self.note(kind, Subject::Node(member.node), weight, detail);
     }
 

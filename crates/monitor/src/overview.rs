@@ -203,8 +203,11 @@ fn summarise(config: &Config, shard: &Shard) -> ShardSummary {
 
 pub fn describe_healing(replica: &Replica) -> String {
     match (&replica.disk.transfer, replica.lag_ms) {
+        (Some(copy), _) if copy.slots_done == copy.slots_total => {
+            format!("saving a copy from {}", copy.from)
+        }
         (Some(copy), _) => format!(
-            "copying from {}, {} of {} slots, {} so far",
+            "copying from {}, {} of {} slots, {}",
             copy.from,
             copy.slots_done,
             copy.slots_total,

@@ -50,8 +50,22 @@ pub(crate) fn start(identity: Arc<RwLock<Arc<Identity>>>, clock: Clock) -> Resul
         runtime.spawn(Server::new(identity, reporter.clone()).run(listener));
         info!("metrics, health and the live page are at http://{address}");
     }
-    thread::Builder::new().name("http".into()).spawn(move || runtime.block_on(reporter.run()))?;
+    thread::Builder::new().name("http".into()).spawn(move || {
+        never_preempt();
+        runtime.block_on(reporter.run());
+    })?;
     Ok(probe)
+}
+
+/// Otherwise the kernel may give this thread the loop's core at the moment that the loop wakes it.
+/// It keeps its fair share, so that a busy node still answers its health checks.
+#[allow(unsafe_code)]
+fn never_preempt() {
+    // SAFETY: the parameter is plain integers, for which zero is valid, and it is only read.
+    #[cfg(target_os = "linux")]
+    unsafe {
+        libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed());
+    }
 }
 
 fn runtime() -> std::io::Result<Runtime> {
