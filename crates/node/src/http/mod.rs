@@ -59,7 +59,7 @@ pub(crate) fn start(identity: Arc<RwLock<Arc<Identity>>>, clock: Clock) -> Resul
 
 /// Otherwise the kernel may give this thread the loop's core at the moment that the loop wakes it.
 /// It keeps its fair share, so that a busy node still answers its health checks.
-#[allow(unsafe_code)]
+#[allow(unsafe_code, reason = "no safe wrapper offers this call")]
 fn never_preempt() {
     // SAFETY: the parameter is plain integers, for which zero is valid, and it is only read.
     #[cfg(target_os = "linux")]

@@ -68,7 +68,7 @@ impl Reporter {
         let probe =
             Probe { is_wanted: is_wanted.clone(), samples: sample_sender, info: info_receiver };
         let client_port = node.client.as_str().rsplit(':').next().unwrap_or_default().into();
-        let past = Mutex::default();
+        let past = Mutex::new(Past { floors_ms: stated_floors(identity), ..Past::default() });
         (Reporter { blank, client_port, clock, is_wanted, samples, info, past }, probe)
     }
 
@@ -162,6 +162,20 @@ impl Past {
         *seen_s = now_s;
         peer.clock_offset_ms = peer.clock_offset_ms.map(|offset| offset - (trip - *floor) / 2.0);
     }
+}
+
+/// A node that starts on a congested link never sees it idle, so it begins from the cluster file.
+fn stated_floors(Identity { config, me, .. }: &Identity) -> BTreeMap<(usize, usize), (f64, f64)> {
+    let node = &config.nodes[*me];
+    let mut floors = BTreeMap::new();
+    for &shard in &node.shards {
+        for (lane, &peer) in config.hosts(shard).iter().enumerate() {
+            if let Some(trip) = config.round_trip(&node.region, &config.nodes[peer].region) {
+                floors.insert((shard, lane), (trip.as_secs_f64() * 1000.0, 0.0));
+            }
+        }
+    }
+    floors
 }
 
 /// A figure that cannot be had is zero.
