@@ -124,7 +124,7 @@ impl Order {
     fn bridge_stall(&mut self, lane: usize) {
         let heard = self.hears_directly(lane);
         let was_heard = std::mem::replace(&mut self.fetches.was_heard[lane], heard);
-        if was_heard && !heard && !self.lanes[lane].is_closed() {
+        if was_heard && !heard && self.is_started() && !self.lanes[lane].is_closed() {
             let sources = self.nearest(|peer| peer != lane && self.hears_directly(peer));
             if let Some(&source) = sources.first() {
                 self.ask(source, lane, Position::new(self.lanes[lane].top, u64::MAX));
@@ -173,9 +173,12 @@ impl Order {
         let Some(asked) = gap.asked.as_mut().filter(|asked| asked.source == source) else {
             return Ok(());
         };
-        // Even a late chunk of an earlier fetch shows that the source is working on it.
-        asked.expires = expires;
-        if chunk.last && chunk.id == asked.id && self.lanes[lane].head != asked.after {
+        // A late chunk of an earlier fetch shows that the source is working towards this one.
+        // Answers to later ones do not, and must not keep a lost request alive.
+        if chunk.id <= asked.id {
+            asked.expires = expires;
+        }
+        if chunk.last && chunk.id >= asked.id && self.lanes[lane].head != asked.after {
             gap.asked = None;
         }
         Ok(())
