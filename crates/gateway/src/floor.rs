@@ -12,6 +12,10 @@ use wire::{Status, Time, span};
 /// How far ahead of the wall clock a client's token may be.
 const TOKEN_TOLERANCE: Duration = Duration::from_secs(1);
 
+/// A reading of the wall clock that is this far below the estimate is doubted, for this long.
+const STEP_BACK: Duration = Duration::from_millis(200);
+const STEP_BACK_LASTS: Duration = Duration::from_secs(2);
+
 pub type PoolId = usize;
 
 struct Pool {
@@ -74,14 +78,25 @@ impl Pools {
 pub struct Clock {
     /// A wall time, and when it was heard.
     wall: Option<(Time, Duration)>,
+    /// When the latest unbroken series of lower readings began, and when it last grew.
+    doubt: Option<(Duration, Duration)>,
     highest_clock: Time,
 }
 
 impl Clock {
     pub fn observe(&mut self, now: Duration, status: &Status) {
-        if status.serving {
+        if !status.serving {
+            return;
+        }
+        self.highest_clock = self.highest_clock.max(status.clock);
+        // After a pause or a cut, what arrives first is as old as the outage. So a step back is
+        // believed only once it has lasted.
+        let is_lower = self.wall_at(now) > Some(status.wall.saturating_add(span(STEP_BACK)));
+        let doubt = self.doubt.filter(|&(_, latest)| now < latest + STEP_BACK_LASTS);
+        let since = doubt.map_or(now, |(since, _)| since);
+        self.doubt = Some((since, now)).filter(|_| is_lower && now < since + STEP_BACK_LASTS);
+        if self.doubt.is_none() {
             self.wall = Some((status.wall, now));
-            self.highest_clock = self.highest_clock.max(status.clock);
         }
     }
 
@@ -94,5 +109,22 @@ impl Clock {
     /// The highest token that is believable. A higher one would drag shards' clocks along.
     pub fn token_limit(&self, now: Duration) -> Option<Time> {
         Some(self.wall_at(now + TOKEN_TOLERANCE)?.max(self.highest_clock))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backlog_does_not_set_the_clock_back_but_a_lasting_step_does() {
+        let mut clock = Clock::default();
+        let mut hear = |now: u64, wall: u64| {
+            let (now, wall) = (Duration::from_secs(now), span(Duration::from_secs(wall)));
+            clock.observe(now, &Status { serving: true, wall, ..Status::default() });
+            Duration::from_nanos(clock.wall_at(now).unwrap()).as_secs()
+        };
+        assert_eq!([hear(0, 100), hear(5, 101), hear(5, 105)], [100, 105, 105]);
+        assert_eq!([hear(6, 56), hear(7, 57), hear(8, 58)], [106, 107, 58]);
     }
 }
