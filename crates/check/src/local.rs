@@ -92,16 +92,16 @@ impl Local {
             resends: self.redis != Some(Redis::Primary),
             knows_faults: true,
         };
-        let injector = Injector::new(&cluster, &load, shim.as_ref());
+        let injector = Injector::new(&cluster, &load, shim.as_ref(), &self.interrupt);
         let deadline = (!self.tour).then(|| Instant::now() + self.duration);
         load.run(|| {
             thread::sleep(WARM_UP);
             let schedule = Schedule::new(self.seed, kinds.clone(), shards, self.tour);
-            injector.play(schedule, deadline, &self.interrupt, announce)?;
+            injector.play(schedule, deadline, announce)?;
             if let Some(deadline) = deadline.filter(|_| kinds.is_empty()) {
                 wait_until(deadline, &self.interrupt);
             }
-            Ok(())
+            self.interrupt.check()
         })?;
         announce("reading the final state");
         let Load { nodes, keys, login, .. } = &load;

@@ -34,6 +34,7 @@ pub struct Injector<'a> {
     cluster: &'a Cluster,
     load: &'a Load<'a>,
     shim: Option<&'a Shim>,
+    interrupt: &'a Interrupt,
     /// Held while processes are killed and started, so that none starts on a half-swapped disk.
     hands: Mutex<()>,
     /// The cuts and slow links in force, by the seed of the strike that made them.
@@ -54,9 +55,14 @@ struct Act<'a> {
 }
 
 impl<'a> Injector<'a> {
-    pub fn new(cluster: &'a Cluster, load: &'a Load<'a>, shim: Option<&'a Shim>) -> Injector<'a> {
+    pub fn new(
+        cluster: &'a Cluster,
+        load: &'a Load<'a>,
+        shim: Option<&'a Shim>,
+        interrupt: &'a Interrupt,
+    ) -> Injector<'a> {
         let (hands, network, damaged) = Default::default();
-        Injector { cluster, load, shim, hands, network, damaged }
+        Injector { cluster, load, shim, interrupt, hands, network, damaged }
     }
 
     /// Plays episodes until `deadline`, or until the cluster fails to recover from one.
@@ -64,17 +70,17 @@ impl<'a> Injector<'a> {
         &self,
         schedule: Schedule,
         deadline: Option<Instant>,
-        interrupt: &Interrupt,
         announce: &dyn Fn(&str),
     ) -> Result<()> {
         for episode in schedule {
-            if interrupt.is_raised() || deadline.is_some_and(|deadline| Instant::now() > deadline) {
+            if deadline.is_some_and(|deadline| Instant::now() > deadline) {
                 break;
             }
             let name =
                 |strike: &Strike| format!("{} {}", strike.kind.name(), REGIONS[strike.region]);
             announce(&Vec::from_iter(episode.strikes.iter().map(name)).join(" + "));
             self.play_episode(&episode)?;
+            self.interrupt.check()?;
             if !self.roll_call()? {
                 break;
             }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use lab::local::{Cluster, free_ports};
 
 use super::Act;
-use super::shim::Knob;
+use super::shim::{Knob, Shim};
 use super::watch::STARTED;
 
 impl Act<'_> {
@@ -91,7 +91,9 @@ impl Act<'_> {
         let config_path = self.cluster.dir().join(format!("{name}.toml"));
         fs::write(&config_path, self.config_of_double(&name)?)?;
         let log = File::create(self.cluster.log_path(&name))?;
-        let mut double = Command::new(self.cluster.node_program()?);
+        // It is another machine, so the faults of the old one's disk and clock must not reach it.
+        let program = self.injector.shim.map(Shim::bare_program);
+        let mut double = Command::new(program.map_or_else(|| self.cluster.node_program(), Ok)?);
         double.args(["node", "--name", self.node, "--config"]).arg(&config_path);
         let mut double = double.stdout(log.try_clone()?).stderr(log).spawn()?;
         let double_runs = std::cell::RefCell::new(|| matches!(double.try_wait(), Ok(None)));

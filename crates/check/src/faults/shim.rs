@@ -62,6 +62,10 @@ impl Shim {
         self.dir.join("node.sh")
     }
 
+    pub fn bare_program(&self) -> PathBuf {
+        self.dir.join("waybill")
+    }
+
     pub fn set(&self, node: &str, knob: Knob, value: i64) -> Result<()> {
         let control = File::options().write(true).open(self.dir.join(node))?;
         Ok(control.write_all_at(&value.to_ne_bytes(), 8 * knob as u64)?)

@@ -34,7 +34,7 @@ impl Injector<'_> {
     pub(super) fn wait_for_start(&self, log: &str, before: usize, runs: impl Fn() -> bool) -> bool {
         let deadline = Instant::now() + START_LIMIT;
         while self.load.is_waybill && self.count_in_log(log, STARTED) <= before {
-            if Instant::now() > deadline || !runs() {
+            if Instant::now() > deadline || !runs() || self.interrupt.is_raised() {
                 return false;
             }
             thread::sleep(Duration::from_millis(50));
@@ -53,6 +53,7 @@ impl Injector<'_> {
             };
             let deadline = Instant::now() + START_LIMIT;
             while is_whole && node.pid.is_some() && !has_started() && Instant::now() < deadline {
+                self.interrupt.check()?;
                 thread::sleep(Duration::from_millis(50));
             }
             let problem = match node.pid {
