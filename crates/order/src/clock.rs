@@ -53,10 +53,13 @@ impl Order {
             2 => own.min(walls[0] + tolerance),
             _ => own.clamp(walls[1].saturating_sub(tolerance), walls[count - 2] + tolerance),
         };
-        // Slow links towards this replica make all its peers seem behind. A right clock must not be
-        // set back for that: its writes would be ordered before what their clients have seen.
-        let may_agree = |peer: &Peer| peer.wall_at_most(now.mono).is_some_and(|most| most >= own);
-        if held < own && self.peers.iter().any(may_agree) { own } else { held }
+        // A link that is slower one way makes a peer's clock seem wrong. Ours is overruled only when
+        // no delay can explain the difference: order across a reconnect needs right clocks to count.
+        let may_agree = |peer: &Peer| match held < own {
+            true => peer.wall_at_most(now.mono).is_some_and(|most| own <= most),
+            false => peer.wall_at_least(now.mono).is_some_and(|least| least <= own),
+        };
+        if held != own && self.peers.iter().any(may_agree) { own } else { held }
     }
 
     /// A time at or above the wall clock, and every time sent, received or observed.

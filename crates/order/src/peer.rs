@@ -109,9 +109,12 @@ impl Peer {
 
     /// What its wall clock reads now.
     pub fn wall(&self, now: Duration) -> Option<Time> {
-        let Reading { wall, arrived, .. } = self.wall?;
-        let travel = self.measured_rtt().unwrap_or_default() / 2;
-        Some(wall + nanos(now.saturating_sub(arrived) + travel))
+        Some(self.wall_at_least(now)? + nanos(self.measured_rtt().unwrap_or_default() / 2))
+    }
+
+    /// The least that it can read, if its messages take no time at all.
+    pub fn wall_at_least(&self, now: Duration) -> Option<Time> {
+        self.wall.map(|Reading { wall, arrived, .. }| wall + nanos(now.saturating_sub(arrived)))
     }
 
     /// Takes the wall clock from a message that ended a round trip.
