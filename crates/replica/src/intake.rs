@@ -38,6 +38,7 @@ struct Reservation {
 pub struct Intake {
     interval: Duration,
     memory_limit: Option<u64>,
+    outbox_limit: u64,
     /// The next envelope, which has no time yet.
     unstamped: Option<Payload>,
     unstamped_bytes: usize,
@@ -64,6 +65,7 @@ impl Intake {
         Intake {
             interval: config.batch_interval,
             memory_limit: config.max_memory.checked_add(slack).map(|limit| limit as u64),
+            outbox_limit: config.max_outbox_bytes as u64,
             unstamped: None,
             unstamped_bytes: 0,
             stamped: BTreeMap::new(),
@@ -134,6 +136,7 @@ impl Intake {
                 && *entry.key() <= limit
             {
                 entry.get_mut().memory_limit = self.memory_limit;
+                entry.get_mut().outbox_limit = Some(self.outbox_limit);
                 if !order.append(now, *entry.key(), entry.get().encode_to_vec().into()) {
                     self.next_append = now.mono + CEILING_WAIT;
                     break;

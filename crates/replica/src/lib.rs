@@ -60,13 +60,22 @@ pub struct Config {
     pub slots: Range<u16>,
     /// Bytes of state above which gateways refuse writes that add data.
     pub max_memory: usize,
+    /// Replies that a gateway may leave uncollected before its ops are void. A few small commands
+    /// can ask for huge replies, and every replica has to keep them.
+    pub max_outbox_bytes: usize,
     /// The least time between two envelopes. A write to an idle lane does not wait.
     pub batch_interval: Duration,
 }
 
 impl Config {
     pub fn new(lane: usize, slots: Range<u16>) -> Config {
-        Config { lane, slots, max_memory: usize::MAX, batch_interval: Duration::from_millis(1) }
+        Config {
+            lane,
+            slots,
+            max_memory: usize::MAX,
+            max_outbox_bytes: 256 << 20,
+            batch_interval: Duration::from_millis(1),
+        }
     }
 }
 

@@ -33,10 +33,6 @@ pub const CHORE_INTERVAL: Duration = Duration::from_millis(100);
 /// Expired keys that one envelope frees.
 const SWEEP_BUDGET: usize = 512;
 
-/// Replies that a session may leave uncollected before its ops are refused. A few small commands
-/// can ask for huge replies, and every replica has to keep them.
-const OUTBOX_BYTES: usize = 256 << 20;
-
 /// The strain, in rough nanoseconds, past which the rest of a batch is void and must be sent again.
 /// Every replica applies it at the same moment, so a long one would stop the whole shard.
 const BATCH_STRAIN: usize = 32_000_000;
@@ -50,6 +46,9 @@ pub struct Payload {
     /// at once, and a short command can add megabytes. It travels here so that replicas agree.
     #[prost(uint64, optional, tag = "2")]
     pub memory_limit: Option<u64>,
+    /// [`crate::Config::max_outbox_bytes`], for the same reason.
+    #[prost(uint64, optional, tag = "3")]
+    pub outbox_limit: Option<u64>,
 }
 
 pub struct State {
@@ -60,6 +59,7 @@ pub struct State {
     effects: Effects,
     /// Of the envelope being applied.
     memory_limit: usize,
+    outbox_limit: usize,
     /// Sessions with new outcomes. Like the count below, it is not replicated.
     notified: Vec<u64>,
     pub ops_applied: u64,
@@ -75,6 +75,7 @@ impl State {
             tables,
             effects: Effects::default(),
             memory_limit: usize::MAX,
+            outbox_limit: usize::MAX,
             notified: Vec::new(),
             ops_applied: 0,
             trail: None,
@@ -94,6 +95,7 @@ impl State {
         // Skipping what cannot be read would let replicas of different versions drift apart.
         let payload = Payload::decode(payload).expect("a committed envelope holds batches");
         self.memory_limit = payload.memory_limit.map_or(usize::MAX, |limit| limit as usize);
+        self.outbox_limit = payload.outbox_limit.map_or(usize::MAX, |limit| limit as usize);
         let verdicts = payload.batches.into_iter().filter_map(|batch| {
             let session = batch.session;
             self.apply_batch(batch).map(|verdict| (session, verdict))
@@ -176,7 +178,7 @@ impl State {
         self.effects.strain = 0;
         for op in split_ops(ops) {
             self.ops_applied += 1;
-            is_stalled |= uncollected > OUTBOX_BYTES
+            is_stalled |= uncollected > self.outbox_limit
                 || self.effects.strain > BATCH_STRAIN
                 || self.keyspace.used_bytes() > keyspace_limit && execute::grows(&op);
             if op.is_empty() || is_stalled {

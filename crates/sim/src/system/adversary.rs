@@ -71,6 +71,7 @@ pub fn play(seed: u64, weather: Option<Weather>, is_traced: bool) -> Verdict<Wor
     match weather {
         Stormy if dice.chance(0.06) => plan.max_memory = dice.pick(&[2 << 10, 16 << 10]),
         Stormy if dice.chance(0.04) => plan.max_queued_bytes = 8 << 10,
+        Stormy if dice.chance(0.15) => plan.max_outbox_bytes = dice.pick(&[30, 300, 3000]),
         Rolling => plan.regions = plan.regions.max(4),
         Ticking => (plan.shards, plan.distance) = (plan.shards.max(2), 0.1),
         _ => {}

@@ -25,6 +25,7 @@ pub struct Plan {
     pub jitter: Duration,
     pub sync_time: Duration,
     pub max_memory: usize,
+    pub max_outbox_bytes: usize,
     pub max_queued_bytes: usize,
     /// Applied envelopes kept for absent peers. When this is small they need state transfers.
     pub retained_bytes: usize,
@@ -41,6 +42,7 @@ impl Plan {
             jitter: Duration::ZERO,
             sync_time: Duration::from_millis(1),
             max_memory: usize::MAX,
+            max_outbox_bytes: usize::MAX,
             max_queued_bytes: usize::MAX,
             retained_bytes: 1 << 20,
             checkpoint_every: Duration::from_secs(5),

@@ -9,6 +9,7 @@ use replica::transfer::{self, Receiver};
 use replica::{Replica, Snapshot};
 use store::{Log, Options, SimulatedDisk};
 
+use super::Plan;
 use super::network::{Event, Network, ProcessId};
 use super::node::Input;
 use crate::ordering::dice::Dice;
@@ -71,8 +72,9 @@ impl Hosted {
             ..order::Config::new(lane, net.plan.regions, net.dice.bits())
         };
         let order = Order::recover(config, found.cut, found.records, now).expect(DISK);
-        let max_memory = net.plan.max_memory;
-        let config = replica::Config { max_memory, ..replica::Config::new(lane, slots) };
+        let Plan { max_memory, max_outbox_bytes, .. } = net.plan;
+        let config =
+            replica::Config { max_memory, max_outbox_bytes, ..replica::Config::new(lane, slots) };
         let mut replica = Replica::new(config, order, saved);
         replica.take_trail();
         Hosted {
