@@ -140,7 +140,8 @@ impl Reads {
             return Some(Response::Unanswerable(read.id));
         }
         let Some(current_through) = self.current_through(now, read, order, state) else {
-            let is_hopeless = !order.hears_majority() || now.mono >= read.arrived + PATIENCE;
+            let is_current = order.hears_majority() && order.is_caught_up();
+            let is_hopeless = !is_current || now.mono >= read.arrived + PATIENCE;
             return is_hopeless.then_some(Response::Unanswerable(read.id));
         };
         let reading = state.read(&read.op, read.floor.max(order.applied_time()), self.answered);
