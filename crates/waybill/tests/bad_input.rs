@@ -167,7 +167,10 @@ fn a_transaction_cannot_keep_the_replicas_busy_for_minutes() {
     call(&mut target.bystander, "rpush {t}q job");
     // On a slow machine the gateway stops waiting first. The state must still come out right.
     let run = |commands: String| {
-        let answer = target.exchange(format!("multi\r\n{commands}exec\r\n").as_bytes(), true);
+        let request = format!("multi\r\n{commands}exec\r\n");
+        let answer = eventually("the shard takes the transaction", || {
+            Some(target.exchange(request.as_bytes(), true)).filter(|it| !it.contains("-TRYAGAIN"))
+        });
         Some(answer).filter(|answer| !answer.contains("-UNKNOWN"))
     };
     let writes = "setrange {t}big 16000000 x\r\ndel {t}big\r\n".repeat(20_000);
