@@ -18,6 +18,9 @@ pub const TWINS: [&str; 2] = ["left", "right"];
 pub const QUEUE: &str = "queue";
 /// Where `LMOVE` puts a job until `LREM` finishes it.
 pub const WORK: &str = "work";
+/// The first word of keys that are set once, at version 1, and then deleted or left to expire, which
+/// is version 2. They are the only keys that are not read at the end.
+pub const FUSE: &str = "fuse";
 pub const ALL: [&str; 7] = [COUNTER, HASH, LOG, TWINS[0], TWINS[1], QUEUE, WORK];
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,6 +44,10 @@ impl Keys {
 /// A key's name within its group.
 pub fn role(key: &str) -> &str {
     key.rsplit_once('}').map_or(key, |(_, role)| role)
+}
+
+pub fn is_fuse(key: &str) -> bool {
+    role(key).starts_with(FUSE)
 }
 
 /// The record writes a long value as `name*count`: the name and a bar, that many times.

@@ -116,6 +116,11 @@ impl Display for Timings {
             }
             writeln!(f, "  {}", fault.remark)?;
         }
+        writeln!(
+            f,
+            "{} of {} held writes got TRYAGAIN or UNKNOWN.",
+            self.held_failures, self.held
+        )?;
         write!(f, "{} unheld writes at working nodes waited over {limit} ms", self.late_answers)?;
         match &self.latest_answer {
             Some(latest) => writeln!(f, ", the longest {latest}."),

@@ -204,6 +204,17 @@ fn a_client_that_goes_backward() {
 }
 
 #[test]
+fn a_key_that_comes_back_or_goes_by_itself() {
+    plant(&[Saved], "1 0-1 SET {a}fuse 1 = OK \n 1 2-3 DEL {a}fuse = <1|0>");
+    plant(
+        &[SerialOrder],
+        "1 0-1 SET {a}fuse 1 PX 2 = OK
+         1 4-5 GET {a}fuse = nil; INCR {b}counter = 1
+         2 6-7 GET {b}counter = 1; GET {a}fuse = <nil|1>",
+    );
+}
+
+#[test]
 fn a_job_without_its_hash() {
     plant(
         &[SerialOrder, Causal],

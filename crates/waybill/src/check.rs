@@ -52,8 +52,8 @@ struct Whole {
     calm: bool,
     #[arg(long, default_value_t = 3)]
     shards: usize,
-    /// Clients of 21 kinds; a quarter as many again only pop, for the timings
-    #[arg(long, default_value_t = 168)]
+    /// Clients of 23 kinds; a quarter as many again only pop, for the timings
+    #[arg(long, default_value_t = 184)]
     clients: usize,
     /// As for `waybill local up`
     #[arg(long, value_name = "MS-OR-TABLE", default_value = "60,80,150,140,100,150")]
@@ -91,8 +91,8 @@ struct Record {
     out: PathBuf,
     #[arg(long, default_value = "2m", value_parser = humantime::parse_duration)]
     duration: Duration,
-    /// Clients of 21 kinds; a quarter as many again only pop, for the timings
-    #[arg(long, default_value_t = 168)]
+    /// Clients of 23 kinds; a quarter as many again only pop, for the timings
+    #[arg(long, default_value_t = 184)]
     clients: usize,
     /// The region in which these clients are at home; some still visit the others [default: all]
     #[arg(long)]

@@ -23,7 +23,7 @@ fn run(adjust: impl FnOnce(&mut Local)) -> Report {
         port: None,
         rtt: RoundTrips::uniform(30),
         settings: Vec::new(),
-        clients: 84,
+        clients: 92,
         duration: Duration::from_secs(5),
         faults: None,
         tour: false,
@@ -86,7 +86,7 @@ fn records_of_two_machines_are_judged_together() {
         command
     };
     let recorders = ["eu", "ap"].map(|region| {
-        let words = "record --nodes nodes.json --run apart --duration 6s --clients 42";
+        let words = "record --nodes nodes.json --run apart --duration 6s --clients 46";
         check(&format!("{words} --region {region} --out {region}.jsonl")).spawn().unwrap()
     });
     for mut recorder in recorders {

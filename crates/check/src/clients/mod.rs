@@ -18,7 +18,7 @@ use crate::keys::Keys;
 use crate::record::{Entry, Header, Recorder};
 
 /// The clients that come in equal numbers. The count is odd, so each kind visits every region.
-const CAST: [(Style, Work); 21] = [
+const CAST: [(Style, Work); 23] = [
     (Style::Steady, Work::Mix),
     (Style::Steady, Work::Read),
     (Style::Steady, Work::Produce),
@@ -40,6 +40,8 @@ const CAST: [(Style, Work); 21] = [
     (Style::Linearizable, Work::Read),
     (Style::Roaming, Work::Transact),
     (Style::Pool, Work::Read),
+    (Style::Steady, Work::Burn),
+    (Style::Steady, Work::Read),
 ];
 
 /// Where a node's clients connect. A Redis client may read from a replica instead.
@@ -74,6 +76,8 @@ struct Stage<'a> {
     groups: Vec<String>,
     /// Keeps this recorder's items and connection names apart from those of others.
     name: String,
+    /// For each shard, the fuse that was lit last.
+    fuses: Vec<RwLock<String>>,
     stop: AtomicBool,
 }
 
@@ -95,7 +99,9 @@ impl Load<'_> {
         let header = Header { keys: self.keys.clone(), nodes, knows_faults: self.knows_faults };
         self.recorder.add(&Entry::Header(header));
         let name = format!("{:07x}", rand::random::<u32>() >> 4);
-        let stage = &Stage { load: self, groups: self.keys.groups(), name, stop: false.into() };
+        let fuses = (0..self.keys.shards).map(|_| RwLock::default()).collect();
+        let stage =
+            &Stage { load: self, groups: self.keys.groups(), name, fuses, stop: false.into() };
         let cast = (0..self.clients).map(|client| CAST[client % CAST.len()]);
         let probes = (0..self.clients / 4).map(|_| (Style::Homebound, Work::Probe));
         thread::scope(|scope| {

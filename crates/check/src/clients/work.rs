@@ -3,7 +3,7 @@
 use rand::RngExt;
 
 use super::session::Session;
-use crate::keys::{COUNTER, HASH, LOG, QUEUE, TWINS, WORK};
+use crate::keys::{COUNTER, FUSE, HASH, LOG, QUEUE, TWINS, WORK};
 use crate::record::{Got, SECOND};
 
 /// How many neighbouring shards one client uses.
@@ -26,6 +26,8 @@ pub(super) enum Work {
     Transact,
     /// Sends one write to several nodes under `WB.ONCE`.
     Once,
+    /// Sets a key for the readers to watch, and deletes it or lets it expire.
+    Burn,
 }
 
 impl Work {
@@ -39,6 +41,7 @@ impl Work {
             Work::Transact => session.transact(),
             Work::Once if session.stage.load.resends => session.once(),
             Work::Once => session.mix(),
+            Work::Burn => session.burn(),
         }
         session.rest(30);
     }
@@ -72,13 +75,30 @@ impl<'a> Session<'a> {
     }
 
     fn read(&mut self, group: &str) -> String {
-        match self.random.random_range(0..8) {
+        let fuses = &self.stage.fuses;
+        let fuse = fuses[(self.first_shard + self.random.random_range(0..2)) % fuses.len()].read();
+        match self.random.random_range(0..10) {
+            8.. if !fuse.as_ref().unwrap().is_empty() => format!("GET {}", fuse.unwrap()),
             0 => format!("GET {group}{COUNTER}"),
             1..3 => format!("HGET {group}{HASH} field"),
             3..6 => format!("LLEN {group}{LOG}"),
             6 => format!("MGET {group}{} {group}{}", TWINS[0], TWINS[1]),
             _ => format!("MGET {group}{COUNTER} {}{}", self.group(), TWINS[0]),
         }
+    }
+
+    fn burn(&mut self) {
+        let group = &self.stage.groups[2 * self.first_shard];
+        let (fuse, expires) = (format!("{group}{FUSE}.{}", self.unique()), self.one_in(2));
+        let expiry = if expires { " PX 400" } else { "" };
+        if self.send(vec![format!("SET {fuse} 1{expiry}")])[0].is_answer() {
+            self.stage.fuses[self.first_shard].write().unwrap().clone_from(&fuse);
+            self.rest(300);
+            if !expires {
+                self.send(vec![format!("DEL {fuse}")]);
+            }
+        }
+        self.rest(2000);
     }
 
     fn probe(&mut self) {
@@ -126,7 +146,8 @@ impl<'a> Session<'a> {
 
     fn mix(&mut self) {
         let one_slot = self.one_in(3).then(|| self.group());
-        let count = if self.one_in(3) { 1 } else { self.random.random_range(2..16) };
+        let most = if self.one_in(50) { 300 } else { 16 };
+        let count = if self.one_in(3) { 1 } else { self.random.random_range(2..most) };
         let write_share = [0.3, 0.7, 1.0][self.random.random_range(0..3)];
         let command = |_| {
             let group = one_slot.unwrap_or_else(|| self.group());

@@ -1,19 +1,21 @@
 //! What each recorded command and reply means.
 
 use anyhow::{Context, Result, bail};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Access, History, KeyId, Kind, Oddity, Op, OpId, Outcome};
 use crate::keys::{self, LOG, TWINS};
 use crate::record::{Batch, Call, Got, Tie};
 
-const VERBS: [(&str, Kind); 13] = [
+const VERBS: [(&str, Kind); 15] = [
     ("GET", Kind::Read),
     ("HGET", Kind::Read),
     ("MGET", Kind::Read),
     ("LLEN", Kind::Read),
     ("INCR", Kind::Raise),
     ("HINCRBY", Kind::Raise),
+    ("SET", Kind::Raise),
+    ("DEL", Kind::Raise),
     ("RPUSH", Kind::Push),
     ("LPOP", Kind::Pop),
     ("BLPOP", Kind::Pop),
@@ -33,6 +35,8 @@ pub(super) struct Memory {
     ties: FxHashMap<u32, Tie>,
     /// By client: its read of the key that it watches.
     watched: FxHashMap<u32, OpId>,
+    /// By client: the fuses that it knows to have been set. To it, nil can only mean "gone".
+    fuses: FxHashMap<u32, FxHashSet<KeyId>>,
     /// By id: the operation, its command, and its first answer.
     once: FxHashMap<String, (OpId, String, Option<Got>)>,
 }
@@ -100,6 +104,9 @@ impl History {
         let tie = self.memory.ties.entry(batch.client).or_default();
         *tie = batch.tie.max(*tie);
         let watched = self.memory.watched.remove(&batch.client).filter(|_| batch.tie == Tie::Same);
+        if batch.tie == Tie::Fresh {
+            self.memory.fuses.remove(&batch.client);
+        }
         let mut calls = &batch.calls[..];
         while let [call @ Call(text, got, _), rest @ ..] = calls {
             calls = rest;
@@ -290,6 +297,7 @@ impl History {
         versions: &mut Vec<(KeyId, u32)>,
     ) -> Option<()> {
         match command.kind {
+            _ if keys::is_fuse(command.keys[0]) => self.read_fuse(op, command, got, versions)?,
             Kind::Read | Kind::Raise => {
                 let values = if let Got::List(all) = got { all } else { std::slice::from_ref(got) };
                 (values.len() == command.keys.len()).then_some(())?;
@@ -307,6 +315,31 @@ impl History {
                     self.ops[op].value += 1;
                 }
             }
+        }
+        Some(())
+    }
+
+    fn read_fuse(
+        &mut self,
+        op: OpId,
+        command: &Command,
+        got: &Got,
+        versions: &mut Vec<(KeyId, u32)>,
+    ) -> Option<()> {
+        let key = self.key_id(command.keys[0]);
+        let known = self.memory.fuses.entry(self.ops[op].client).or_default();
+        match (command.verb, got.number()) {
+            ("SET", _) | ("GET", Some(1)) => {
+                known.insert(key);
+                versions.push((key, 1));
+            }
+            ("GET", Some(0)) => versions.extend(known.contains(&key).then_some((key, 2))),
+            ("DEL", Some(1)) => versions.push((key, 2)),
+            ("DEL", Some(0)) => {
+                let text = format!("{} found its key gone", self.describe(op));
+                self.oddities.push((Oddity::Vanished, text));
+            }
+            _ => return None,
         }
         Some(())
     }

@@ -107,6 +107,8 @@ pub enum Oddity {
     /// Twins that differ, or a transaction that ran although its watched key had changed.
     Transaction,
     Once,
+    /// A key that was set, and is gone without a `DEL` or an expiry.
+    Vanished,
     Incident,
 }
 

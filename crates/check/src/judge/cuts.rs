@@ -8,7 +8,7 @@ impl Judge<'_> {
     pub(super) fn cuts(&mut self) {
         let history = self.history;
         let cuts: Vec<_> = history.faults.iter().filter(|cut| !cut.isolated.is_empty()).collect();
-        let (mut writes, mut kept, mut read_only, mut newcomers) = (0, 0, 0, 0);
+        let (mut writes, mut kept, mut read_only, mut newcomers, mut held) = (0, 0, 0, 0, 0);
         for cut in &cuts {
             let is_inside = |(_, op): &(usize, &Op)| {
                 // Later attempts under WB.ONCE may have gone to other nodes.
@@ -26,6 +26,7 @@ impl Judge<'_> {
                 match (op.writes(), op.mode, is_new) {
                     (true, ..) => {
                         writes += 1;
+                        held += usize::from(op.mode == Mode::Held && op.is_done());
                         if is_done {
                             self.verdicts.breach(Promise::Minority, describe);
                         }
@@ -52,6 +53,7 @@ impl Judge<'_> {
         }
         if !cuts.is_empty() {
             self.verdicts.saw(Promise::Minority, writes, "writes tried without a majority", 5);
+            self.verdicts.saw(Promise::Minority, held, "held and applied after the heal", 0);
             self.verdicts.saw(Promise::CutOffReads, kept, "reads on open connections", 1);
             self.verdicts.saw(Promise::CutOffReads, read_only, "on new READONLY ones", 1);
             self.verdicts.saw(Promise::CutOffReads, newcomers, "that had to wait or fail", 1);

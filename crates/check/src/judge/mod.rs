@@ -23,6 +23,7 @@ pub use queues::Tally;
 pub use verdict::{Promise, Status, Verdict, Verdicts};
 
 use crate::history::{History, Kind, Oddity, Op, OpId, Outcome};
+use crate::keys;
 use crate::record::Micros;
 
 pub struct Judgement {
@@ -83,6 +84,7 @@ impl Judge<'_> {
                 Oddity::Reply => Promise::Errors,
                 Oddity::Transaction => Promise::Atomic,
                 Oddity::Once => Promise::Once,
+                Oddity::Vanished => Promise::Saved,
                 Oddity::Incident => Promise::Recovery,
             };
             self.verdicts.breach(promise, || text.clone());
@@ -111,7 +113,11 @@ impl Judge<'_> {
     /// A cluster that refused everything would break no promise above.
     fn coverage(&mut self) {
         let history = self.history;
-        let unread = history.keys.iter().filter(|key| key.end.is_none()).count();
+        let unread = history
+            .keys
+            .iter()
+            .filter(|key| key.end.is_none() && !keys::is_fuse(&key.name))
+            .count();
         let complete = if unread == 0 { history.final_reads } else { 0 };
         for promise in [Promise::Saved, Promise::Accounted, Promise::Recovery] {
             self.verdicts.saw(promise, complete, "final reads", 1);

@@ -7,6 +7,7 @@
 use super::graph::{Edge, Graph, Reason};
 use super::{Judge, Promise};
 use crate::history::{Access, History, OpId};
+use crate::keys;
 use crate::record::{Micros, SECOND, Tie};
 
 /// For how long after a wrong clock was set right a reconnect is still excused.
@@ -181,7 +182,11 @@ impl Judge<'_> {
                 return self.verdicts.breach(Promise::Causal, || text);
             }
         };
-        let keys: Vec<usize> = (0..versions.len()).filter(|&k| !versions[k].is_empty()).collect();
+        // There are too many fuses to follow. A stale read of one still makes a cycle.
+        let is_followed = |&key: &usize| {
+            !versions[key].is_empty() && !keys::is_fuse(&self.history.keys[key].name)
+        };
+        let keys: Vec<usize> = (0..versions.len()).filter(is_followed).collect();
         for keys in keys.chunks(KEYS_A_PASS) {
             let mut past = vec![[0u32; KEYS_A_PASS]; draft.nodes];
             for (lane, &key) in keys.iter().enumerate() {

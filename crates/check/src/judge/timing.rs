@@ -20,6 +20,9 @@ pub struct Timings {
     /// Unheld writes at a node that no fault had stopped, and that took over [`ANSWER_LIMIT`].
     pub late_answers: usize,
     pub latest_answer: Option<String>,
+    /// Writes under `WB.HOLD` that got `TRYAGAIN` or `UNKNOWN` all the same, and all such writes.
+    pub held_failures: usize,
+    pub held: usize,
 }
 
 #[derive(Debug, Serialize)]
@@ -81,7 +84,12 @@ pub fn measure(history: &History) -> Timings {
     let latest = late.iter().max_by_key(|&&id| history.ops[id].answered - history.ops[id].sent);
     let mut faults: Vec<_> = history.faults.iter().map(|f| time_fault(history, &pops, f)).collect();
     faults.sort_by(|a, b| a.at_seconds.total_cmp(&b.at_seconds));
+    let held = history.ops.iter().filter(|op| op.writes() && op.mode == Mode::Held);
+    let has_failed =
+        |op: &&Op| !op.got_no_reply && matches!(op.outcome, Outcome::Refused | Outcome::Unknown);
     Timings {
+        held_failures: held.clone().filter(has_failed).count(),
+        held: held.count(),
         faults,
         calm: Pops::of(pops.iter().copied().filter(is_calm)),
         late_answers: late.len(),

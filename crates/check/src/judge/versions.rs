@@ -24,6 +24,14 @@ impl Judge<'_> {
         self.final_twins();
         let writes = self.count(|op| op.kind == Kind::Raise && op.is_done());
         let reads = self.count(|op| !op.writes() && op.is_done() && op.mode == Mode::Linearizable);
+        let fuses = history.keys.iter().filter(|key| keys::is_fuse(&key.name));
+        let gone = fuses.flat_map(|key| &key.accesses).filter(|at| at.version == 2 && !at.writes);
+        self.verdicts.saw(
+            Promise::SerialOrder,
+            gone.count(),
+            "reads of deleted or expired keys",
+            1,
+        );
         self.verdicts.saw(Promise::Saved, writes, "counter and log writes", 200);
         self.verdicts.saw(Promise::Linearizable, reads, "linearizable reads", 10);
         all
