@@ -147,7 +147,7 @@ impl Gateway {
     pub fn new(config: Config, seed: u64) -> Gateway {
         Gateway {
             clients: FxHashMap::default(),
-            rounds: Rounds::new(config.index),
+            rounds: Rounds::new(config.index, config.routes.len()),
             context: Context::new(config, seed),
             last_tick: Duration::ZERO,
             next_tick: Duration::ZERO,

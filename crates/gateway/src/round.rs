@@ -5,18 +5,23 @@
 //! their answers, and sends the whole *run* with that time. The answers also bound the times of
 //! earlier writes still in flight, since links keep their order. One round serves every waiting
 //! client, and costs one round trip inside the region.
+//!
+//! A shard takes no other write from this gateway while it is reserved. So one whose replica is in
+//! another region, after a failure, is reserved first, in a round of its own. Its answer then joins
+//! the next near round, and neither healthy shards nor their clients wait for the long trip.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use wire::{RESERVATION_LIFE, Reservation, Time};
+use wire::{RESERVATION_LIFE, Reservation, Reserve, Time, span};
 
 use crate::ClientId;
 use crate::client::Client;
 use crate::context::Context;
+use crate::shard::Shard;
 
-/// Past its lead. Well short of what the replicas allow: a run that misses its reservation may
+/// Past the expected trip. Well short of what the replicas allow: a run that misses its reservation may
 /// have to be refused, while a round that is given up only costs time.
 const PATIENCE: Duration = RESERVATION_LIFE.checked_div(3).unwrap();
 
@@ -24,7 +29,29 @@ const PATIENCE: Duration = RESERVATION_LIFE.checked_div(3).unwrap();
 /// opposite orders by two shards.
 const GATEWAYS: Time = 4096;
 
+/// The longest that a far replica is expected to hold its promises back. Any less and the run's time
+/// would lie in the future, which delays the near shards instead.
+const FAR_STALL: Duration = Duration::from_millis(50);
+
 type Clients = FxHashMap<ClientId, Box<Client>>;
+
+/// Clients that want a round, and the shards that must be asked for them.
+#[derive(Default)]
+struct Party {
+    shards: BTreeSet<usize>,
+    clients: Vec<ClientId>,
+}
+
+impl Party {
+    fn add(&mut self, client: ClientId, shards: Option<BTreeSet<usize>>) {
+        self.clients.push(client);
+        self.shards.extend(shards.into_iter().flatten());
+    }
+}
+
+fn longest_trip(shards: &BTreeSet<usize>, context: &Context) -> Duration {
+    shards.iter().map(|&shard| context.shards[shard].lead()).max().unwrap_or_default()
+}
 
 struct Round {
     /// Each shard's answer.
@@ -40,78 +67,141 @@ impl Round {
     fn is_answered(&self) -> bool {
         self.reserved.values().all(Option::is_some)
     }
-}
 
-pub struct Rounds {
-    index: Time,
-    number: u64,
-    current: Option<Round>,
-    last_time: Time,
-}
-
-impl Rounds {
-    pub fn new(gateway: usize) -> Rounds {
-        Rounds { index: gateway as Time % GATEWAYS, number: 0, current: None, last_time: 0 }
+    fn is_void(&self, context: &Context) -> bool {
+        context.now >= self.deadline
+            || self.reserved.keys().any(|&shard| !context.shards[shard].holds_reservation())
     }
 
-    pub fn next_wake(&self) -> Duration {
-        let due = |round: &Round| if round.is_answered() { round.earliest } else { round.deadline };
-        self.current.as_ref().map_or(Duration::MAX, due)
-    }
-
-    /// The shards must have been flushed, so that their answers cover every write sent so far.
-    pub fn start(&mut self, clients: &mut Clients, context: &mut Context) {
-        if self.current.is_some() || context.want_round.is_empty() {
-            return;
-        }
-        let waiting = std::mem::take(&mut context.want_round);
-        let mut shards = BTreeSet::new();
-        for id in &waiting {
-            if let Some(client) = clients.get_mut(id) {
-                client.join_round(&mut shards, context);
-            }
-        }
-        let leads = shards.iter().map(|&shard| context.shards[shard].lead());
-        let Some(lead) = leads.max() else { return };
-        self.number += 1;
-        for &shard in &shards {
-            context.shards[shard].reserve(context.now, self.number, lead, &mut context.outputs);
-        }
-        self.current = Some(Round {
-            reserved: shards.into_iter().map(|shard| (shard, None)).collect(),
-            clients: waiting,
-            earliest: context.now + lead,
-            deadline: context.now + lead + PATIENCE,
-        });
-    }
-
-    pub fn note(&mut self, shard: usize, reservation: &Reservation) {
-        let round = self.current.as_mut().filter(|_| reservation.round == self.number);
-        if let Some(answer) = round.and_then(|round| round.reserved.get_mut(&shard)) {
-            *answer = Some(reservation.time);
-        }
-    }
-
-    /// Sends the run if every shard has answered, or gives the round up if it is too late.
-    pub fn finish(&mut self, clients: &mut Clients, context: &mut Context) {
-        let Some(round) = &self.current else { return };
-        let is_void = context.now >= round.deadline
-            || round.reserved.keys().any(|&shard| !context.shards[shard].holds_reservation());
-        if !is_void && (!round.is_answered() || context.now < round.earliest) {
-            return;
-        }
-        let round = self.current.take().expect("checked above");
-        if is_void {
-            context.stats.abandoned_rounds += 1;
-        } else {
-            self.send_run(&round, clients, context);
-        }
-        for &shard in round.reserved.keys() {
+    fn end(self, context: &mut Context) {
+        for &shard in self.reserved.keys() {
             context.shards[shard].release(context.now, &mut context.outputs);
             context.unblock(shard);
             context.touch(shard);
         }
-        context.awake.extend(round.clients);
+        context.awake.extend(self.clients);
+    }
+}
+
+pub struct Rounds {
+    index: Time,
+    /// By shard, the number of the round in which it was last asked.
+    asked_in: Vec<u64>,
+    number: u64,
+    near: Option<Round>,
+    far: Option<Round>,
+    /// Clients that wait for the far round to end, to start their own.
+    want_far: Vec<ClientId>,
+    last_time: Time,
+}
+
+impl Rounds {
+    pub fn new(gateway: usize, shards: usize) -> Rounds {
+        Rounds {
+            index: gateway as Time % GATEWAYS,
+            asked_in: vec![0; shards],
+            number: 0,
+            near: None,
+            far: None,
+            want_far: Vec::new(),
+            last_time: 0,
+        }
+    }
+
+    pub fn next_wake(&self) -> Duration {
+        let due = |round: &Round| if round.is_answered() { round.earliest } else { round.deadline };
+        let far = self.far.as_ref().map_or(Duration::MAX, |round| round.deadline);
+        self.near.as_ref().map_or(far, |round| due(round).min(far))
+    }
+
+    /// The shards must have been flushed, so that their answers cover every write sent so far.
+    pub fn start(&mut self, clients: &mut Clients, context: &mut Context) {
+        if self.near.is_some() {
+            return;
+        }
+        let answered = self.far.take_if(|round| round.is_answered());
+        let is_held = |shard| answered.as_ref().is_some_and(|it| it.reserved.contains_key(&shard));
+        let mut waiting = std::mem::take(&mut context.want_round);
+        if self.far.is_none() {
+            waiting.append(&mut self.want_far);
+        }
+        let (mut near, mut far) = (Party::default(), Party::default());
+        for &id in answered.iter().flat_map(|round| &round.clients) {
+            // They take what they have. Waiting for yet another far shard could go on for ever.
+            let can_join = |shard, it: &Shard| is_held(shard) || it.is_ready() && !it.is_far();
+            near.add(id, clients.get_mut(&id).map(|client| client.join_round(can_join, context)));
+        }
+        for id in waiting {
+            let can_join = |shard, it: &Shard| is_held(shard) || it.is_ready();
+            let shards = clients.get_mut(&id).map(|client| client.join_round(can_join, context));
+            let is_far =
+                shards.iter().flatten().any(|&it| !is_held(it) && context.shards[it].is_far());
+            if is_far { &mut far } else { &mut near }.add(id, shards);
+        }
+        near.shards.retain(|&shard| !is_held(shard));
+        far.shards.retain(|&shard| !is_held(shard));
+        if self.far.is_some() {
+            self.want_far.extend(far.clients);
+        } else if !far.shards.is_empty() {
+            let (distant, close) = far.shards.iter().partition(|&&it| context.shards[it].is_far());
+            let trip = longest_trip(&distant, context);
+            let lead = (trip / 2).max(trip.saturating_sub(FAR_STALL));
+            let both_trips = trip + longest_trip(&close, context);
+            self.far = Some(self.ask(Party { shards: distant, ..far }, lead, both_trips, context));
+        }
+        if !near.shards.is_empty() || answered.is_some() {
+            let trip = longest_trip(&near.shards, context);
+            let mut round = self.ask(near, trip, trip, context);
+            if let Some(answered) = answered {
+                round.reserved.extend(answered.reserved);
+                round.deadline = round.deadline.min(answered.deadline);
+            }
+            self.near = Some(round);
+        }
+    }
+
+    pub fn note(&mut self, shard: usize, reservation: &Reservation) {
+        let rounds = self.near.iter_mut().chain(&mut self.far);
+        let answer = rounds.filter_map(|round| round.reserved.get_mut(&shard)).next();
+        if let Some(answer) = answer.filter(|_| reservation.round == self.asked_in[shard]) {
+            *answer = Some(reservation.time);
+        }
+    }
+
+    /// Sends the run if every shard has answered, and gives up rounds for which it is too late.
+    pub fn finish(&mut self, clients: &mut Clients, context: &mut Context) {
+        for round in [&mut self.near, &mut self.far] {
+            if let Some(round) = round.take_if(|round| round.is_void(context)) {
+                context.stats.abandoned_rounds += 1;
+                round.end(context);
+            }
+        }
+        let is_due = |round: &mut Round| round.is_answered() && context.now >= round.earliest;
+        if let Some(round) = self.near.take_if(is_due) {
+            self.send_run(&round, clients, context);
+            round.end(context);
+        }
+    }
+
+    fn ask(
+        &mut self,
+        party: Party,
+        lead: Duration,
+        trip: Duration,
+        context: &mut Context,
+    ) -> Round {
+        self.number += 1;
+        let reserve = Reserve { round: self.number, lead: span(lead), trip: span(trip) };
+        for &shard in &party.shards {
+            self.asked_in[shard] = self.number;
+            context.shards[shard].reserve(context.now, reserve.clone(), &mut context.outputs);
+        }
+        Round {
+            reserved: party.shards.into_iter().map(|shard| (shard, None)).collect(),
+            clients: party.clients,
+            earliest: context.now + lead,
+            deadline: context.now + trip + PATIENCE,
+        }
     }
 
     fn send_run(&mut self, round: &Round, clients: &mut Clients, context: &mut Context) {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use order::{Now, Order, Time};
 use prost::Message;
-use wire::{Batch, Malformed, RESERVATION_LIFE, Submit, span};
+use wire::{Batch, Malformed, RESERVATION_LIFE, Reserve, Submit, span};
 
 use crate::state::Payload;
 use crate::{Config, LinkId};
@@ -96,11 +96,18 @@ impl Intake {
         Ok(true)
     }
 
-    pub fn reserve(&mut self, now: Now, link: LinkId, lead: u64, order: &mut Order) -> Time {
+    pub fn reserve(
+        &mut self,
+        now: Now,
+        link: LinkId,
+        reserve: &Reserve,
+        order: &mut Order,
+    ) -> Time {
         self.stamp(now, order);
-        let lead = Duration::from_nanos(lead).min(MAX_LEAD);
+        let [lead, trip] =
+            [reserve.lead, reserve.trip].map(|it| Duration::from_nanos(it).min(MAX_LEAD));
         let time = order.clock(now).max(order.wall(now) + span(lead));
-        let expires = now.mono + lead + RESERVATION_LIFE;
+        let expires = now.mono + trip + RESERVATION_LIFE;
         self.reservations.insert(link, Reservation { time, expires });
         self.hold_promises(order);
         time

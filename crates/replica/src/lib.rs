@@ -197,7 +197,7 @@ impl Replica {
                 }
             }
             Request::Reserve(reserve) if takes_writes => {
-                let time = self.intake.reserve(now, link, reserve.lead, &mut self.order);
+                let time = self.intake.reserve(now, link, &reserve, &mut self.order);
                 let reservation = Reservation { round: reserve.round, time };
                 self.links.send(link, Response::Reserved(reservation));
             }

@@ -36,7 +36,7 @@ pub const SESSION_LIFE: Duration = Duration::from_secs(3600);
 /// How long a shard remembers the reply to a `WB.ONCE`.
 pub const ONCE_WINDOW: Duration = Duration::from_secs(300);
 
-/// How long past its lead a replica holds its promises back for a [`Reserve`].
+/// How long past the expected trip a replica holds its promises back for a [`Reserve`].
 pub const RESERVATION_LIFE: Duration = Duration::from_millis(60);
 
 /// A duration in the unit of [`Time`].

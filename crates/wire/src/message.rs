@@ -108,9 +108,12 @@ pub struct Attach {
 pub struct Reserve {
     #[prost(uint64, tag = "1")]
     pub round: u64,
-    /// Nanoseconds that the gateway expects to need. Nobody else waits during them.
+    /// Nanoseconds by which the answer should be ahead. Nobody else waits during them.
     #[prost(uint64, tag = "2")]
     pub lead: u64,
+    /// Nanoseconds after which the gateway expects its run to arrive.
+    #[prost(uint64, tag = "3")]
+    pub trip: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]

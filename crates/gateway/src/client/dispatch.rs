@@ -17,7 +17,7 @@ use super::entry::{CLAIM, Entry, Failure, Path, State};
 use super::timeouts::ANSWER_WITHIN;
 use crate::context::Context;
 use crate::local::Consistency;
-use crate::shard::{COPY_LIFE, Owner, ReadRequest, Write};
+use crate::shard::{COPY_LIFE, Owner, ReadRequest, Shard, Write};
 
 /// How many reads of one connection may be out at once. It opens as small replies come back, and
 /// closes on a large one, so that a pipeline of large values cannot flood a link that all share.
@@ -107,26 +107,31 @@ impl Client {
         }
     }
 
-    /// Adds the shards that this connection needs in the round that is starting.
-    pub fn join_round(&mut self, shards: &mut BTreeSet<usize>, context: &mut Context) {
+    /// The shards that this connection needs in the round that is starting.
+    pub fn join_round(
+        &mut self,
+        can_join: impl Fn(usize, &Shard) -> bool,
+        context: &mut Context,
+    ) -> BTreeSet<usize> {
         self.in_flight.wants_round = false;
         let entries = (self.cursor..self.writes_end).map_while(|number| self.entry(number));
-        let mut joined = 0;
+        let mut shards = BTreeSet::new();
+        let can_join = |shard| can_join(shard, &context.shards[shard]);
         for entry in entries.take(RUN_ENTRIES).filter(|entry| entry.state == State::Unsent) {
             let needed = || self.in_flight.shards_for(entry);
-            if entry.claim().is_some() || needed().any(|shard| !context.shards[shard].is_ready()) {
+            if entry.claim().is_some() || !needed().all(can_join) {
                 break;
             }
             if self.awaits_healing(entry, context) {
                 break;
             }
             shards.extend(needed());
-            joined += 1;
         }
-        if joined == 0 {
+        if shards.is_empty() {
             // Something has changed since it asked, and it must find out what to wait for now.
             self.wake(context);
         }
+        shards
     }
 
     /// The op to put in a new copy of its batch, or `None` for a blank.

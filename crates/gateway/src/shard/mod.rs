@@ -34,6 +34,9 @@ const OUTAGE: Duration = Duration::from_millis(1400);
 /// How long held writes wait for the nearest replica to catch up, once a farther one takes writes.
 const CATCH_UP: Duration = Duration::from_secs(30);
 
+/// A round trip that is too long for other shards to wait for.
+const FAR: Duration = Duration::from_millis(25);
+
 /// How long after the last demand the farther replicas are still dialled, and still kept.
 const DIAL_FOR: Duration = Duration::from_secs(3);
 const KEEP_FOR: Duration = Duration::from_secs(30);
@@ -205,9 +208,13 @@ impl Shard {
         self.route.map_or(Duration::ZERO, |route| self.links[route].lead())
     }
 
-    pub fn reserve(&mut self, now: Duration, round: u64, lead: Duration, outputs: &mut Outputs) {
+    pub fn is_far(&self) -> bool {
+        self.lead() >= FAR
+    }
+
+    pub fn reserve(&mut self, now: Duration, reserve: Reserve, outputs: &mut Outputs) {
         let route = self.route.expect("only ready shards join a round");
-        self.links[route].reserve(now, Reserve { round, lead: wire::span(lead) }, outputs);
+        self.links[route].reserve(now, reserve, outputs);
         self.reservation = Reservation::Held(route);
     }
 
