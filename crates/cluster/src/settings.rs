@@ -93,6 +93,13 @@ pub struct Tuning {
     /// fsyncs on a busy shard, and adds about as much to each write.
     #[serde(with = "humantime_serde")]
     pub batch_interval: Option<Duration>,
+    /// The least time between two turns of a node's loop. More saves wake-ups on a machine that is
+    /// short of cores, and adds about as much to each hop of a command.
+    #[serde(with = "humantime_serde")]
+    pub turn_interval: Option<Duration>,
+    /// How long a busy node looks for more work before it sleeps.
+    #[serde(with = "humantime_serde")]
+    pub spin: Option<Duration>,
     /// The silence after which a lane is suspected.
     #[serde(with = "humantime_serde")]
     pub suspect_after: Option<Duration>,

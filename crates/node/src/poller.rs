@@ -15,17 +15,36 @@ pub const PAUSE: Duration = Duration::from_millis(20);
 /// Connections accepted in one turn.
 pub const ACCEPTS_MAX: usize = 32;
 
+/// How a thread trades its latency against its wake-ups.
+#[derive(Clone, Copy, Default)]
+pub struct Pace {
+    /// The least time between two turns, unless the first left work undone.
+    pub turn_interval: Duration,
+    pub spin: Duration,
+}
+
 pub struct Poller {
     clock: Clock,
+    pace: Pace,
+    last_turn: Duration,
     poll: Poll,
     events: Events,
 }
 
 impl Poller {
-    pub fn new(clock: Clock) -> io::Result<(Poller, Waker)> {
+    pub fn new(clock: Clock, pace: Pace) -> io::Result<(Poller, Waker)> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), Source::Wake.token())?;
-        Ok((Poller { clock, poll, events: Events::with_capacity(1024) }, waker))
+        Ok((
+            Poller {
+                clock,
+                pace,
+                last_turn: Duration::ZERO,
+                poll,
+                events: Events::with_capacity(1024),
+            },
+            waker,
+        ))
     }
 
     pub fn registry(&self) -> &Registry {
@@ -38,10 +57,22 @@ impl Poller {
         mut due: Duration,
         mut note: impl FnMut(Duration, Source, &Event),
     ) -> Duration {
+        if !due.is_zero() && !self.pace.turn_interval.is_zero() {
+            let next_turn = self.last_turn + self.pace.turn_interval;
+            std::thread::sleep(next_turn.saturating_sub(self.clock.mono()));
+        }
+        let mut spin_until = None;
         loop {
             let before = self.clock.mono();
-            let result = self.poll.poll(&mut self.events, Some(due.saturating_sub(before)));
+            let spins = before < due && before < *spin_until.get_or_insert(before + self.pace.spin);
+            let timeout = if spins { Duration::ZERO } else { due.saturating_sub(before) };
+            let result = self.poll.poll(&mut self.events, Some(timeout));
+            if spins && self.events.is_empty() {
+                std::thread::yield_now();
+                continue;
+            }
             let now = self.clock.mono();
+            self.last_turn = now;
             self.events.iter().for_each(|event| note(now, Source::of(event.token()), event));
             let is_whole = self.events.iter().count() < self.events.capacity();
             match result {

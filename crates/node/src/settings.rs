@@ -1,8 +1,11 @@
 //! From the cluster file to the settings of each state machine.
 
+use std::time::Duration;
 use std::{env, thread};
 
 use cluster::{CommitRule, Config, slots_of};
+
+use crate::poller::Pace;
 
 pub fn gateway(config: &Config, me: usize) -> gateway::Config {
     let mut gateway = gateway::Config::new(me, config.nodes[me].name.clone(), config.routes(me));
@@ -15,18 +18,39 @@ pub fn gateway(config: &Config, me: usize) -> gateway::Config {
     gateway
 }
 
-/// With fewer than four cores, the loop and the disk need them all. `WAYBILL_CORES` tells a node
-/// its share of a machine that it does not have to itself.
-pub fn link_thread(config: &Config) -> bool {
+/// `WAYBILL_CORES` tells a node its share of a machine that it does not have to itself.
+fn cores() -> f64 {
     let share = env::var("WAYBILL_CORES").ok().and_then(|cores| cores.parse().ok());
-    let cores = share.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from));
-    config.tuning.link_thread.unwrap_or(cores >= 4)
+    let all = || thread::available_parallelism().map_or(1, usize::from) as f64;
+    share.filter(|&share| share >= 0.001).unwrap_or_else(all)
+}
+
+/// With fewer than four cores, the loop and the disk need them all.
+pub fn link_thread(config: &Config) -> bool {
+    config.tuning.link_thread.unwrap_or(cores() >= 4.0)
+}
+
+/// A round of envelope, sync and acknowledgements costs the same for one write as for a hundred,
+/// so the fewer cores a node has, the fewer rounds it makes.
+fn batch_interval(config: &Config) -> Duration {
+    let fitting = Duration::from_millis(4).div_f64(cores());
+    let fitting = fitting.clamp(Duration::from_millis(1), Duration::from_millis(12));
+    config.tuning.batch_interval.unwrap_or(fitting)
+}
+
+/// Waking for each message costs several times what the message does. Only nodes that share a core
+/// are better off letting messages gather.
+pub fn pace(config: &Config) -> Pace {
+    let sharers = if cores() < 1.0 { (1.0 / cores()).min(10.0) } else { 0.0 };
+    let fitting = Duration::from_micros(400).mul_f64(sharers);
+    let turn_interval = config.tuning.turn_interval.unwrap_or(fitting);
+    Pace { turn_interval, spin: config.tuning.spin.unwrap_or_default() }
 }
 
 pub fn replica(config: &Config, shard: usize, lane: usize) -> replica::Config {
     let mut replica = replica::Config::new(lane, slots_of(shard, config.shard_count()));
     replica.max_memory = config.limits.max_memory;
-    replica.batch_interval = config.tuning.batch_interval.unwrap_or(replica.batch_interval);
+    replica.batch_interval = batch_interval(config);
     replica
 }
 
@@ -36,10 +60,13 @@ pub fn order(config: &Config, shard: usize, lane: usize) -> order::Config {
     let node = &config.nodes[hosts[lane]];
     let address = crc32fast::hash(node.peer.as_str().as_bytes());
     order.address = u64::from(node.generation) << 32 | u64::from(address);
+    let batch = batch_interval(config);
+    (order.sync_gap, order.beat_gap) = (batch, batch.max(order.beat_gap));
+    order.active_beat = order.active_beat.max(batch * 2);
+    order.idle_beat = order.idle_beat.max(batch * 6);
     if let Some(interval) = config.tuning.beat_interval {
         (order.idle_beat, order.active_beat) = (interval, order.active_beat.min(interval));
     }
-    order.beat_gap = config.tuning.batch_interval.unwrap_or(order.beat_gap);
     order.commit_rule = match config.tuning.commit_rule {
         CommitRule::SavedAtMajority => order::CommitRule::SavedAtMajority,
         CommitRule::OrderedAtHalf => order::CommitRule::OrderedAtHalf,

@@ -43,7 +43,7 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     let folder = DataFolder::open(config, name)?;
 
     let clock = Clock::start();
-    let (poller, waker) = Poller::new(clock)?;
+    let (poller, waker) = Poller::new(clock, settings::pace(config))?;
     let wake: Wake = Arc::new(move || waker.wake().expect("the poll outlives every thread"));
     let passwords = Passwords::new(&config.users, wake.clone())?;
     let shared_identity = Arc::new(RwLock::new(identity.clone()));

@@ -15,7 +15,9 @@ use crate::{Error, Time, nanos};
 
 /// How long after its last envelope a shard still beats at the active rate.
 const ACTIVE_FOR: Duration = Duration::from_secs(1);
-const BEAT_GAP_MIN: Duration = Duration::from_micros(250);
+/// From this round trip on, gaps have their full length.
+const WIDE: Duration = Duration::from_millis(100);
+const GAP_MIN: Duration = Duration::from_micros(250);
 /// Envelopes are sent together up to this size.
 const BATCH_BYTES: usize = 1 << 20;
 /// A longer silence is an outage, and says nothing of how bumpy the network is.
@@ -48,10 +50,11 @@ impl Order {
         if active { self.config.active_beat } else { self.config.idle_beat }
     }
 
-    /// How long news may wait for more to join it: next to nothing beside a commit's round trip.
-    fn beat_gap(&self) -> Duration {
+    /// How long news may wait for more to join it: `wanted`, or less on a short round trip.
+    pub(crate) fn gap(&self, wanted: Duration) -> Duration {
         let round_trip = self.majority_rtt(self.config.me).unwrap_or_default();
-        (round_trip / 50).max(BEAT_GAP_MIN).min(self.config.beat_gap)
+        let scaled = wanted.as_nanos() * round_trip.min(WIDE).as_nanos() / WIDE.as_nanos();
+        Duration::from_nanos(scaled as u64).max(GAP_MIN).min(wanted)
     }
 
     /// Whether a beat now would vouch or promise further towards a time that is awaited.
@@ -63,7 +66,7 @@ impl Order {
     pub(crate) fn advance_beats(&mut self) {
         // With records queued, the beat that acknowledges them will bring the time along.
         let urgent = self.beats.wanted || (self.owes_time() && !self.disk.has_records());
-        let pause = if urgent { self.beat_gap() } else { self.beat_interval() };
+        let pause = if urgent { self.gap(self.config.beat_gap) } else { self.beat_interval() };
         let due = self.beats.last_sent.map_or(Duration::ZERO, |last| last + pause);
         if !self.beats.unsent.is_empty() || self.is_due(due) {
             self.beat();

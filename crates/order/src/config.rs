@@ -56,6 +56,8 @@ pub struct Config {
     pub commit_rule: CommitRule,
     /// How long news may wait after the last beat. Less where a round trip is short.
     pub beat_gap: Duration,
+    /// How long envelopes may wait for the disk after the last write began. Likewise.
+    pub sync_gap: Duration,
     /// The most time between two beats while some lane has written recently.
     pub active_beat: Duration,
     /// The most time between two beats otherwise.
@@ -93,6 +95,7 @@ impl Config {
             address: 0,
             commit_rule: CommitRule::default(),
             beat_gap: Duration::from_millis(2),
+            sync_gap: Duration::ZERO,
             active_beat: Duration::from_millis(10),
             idle_beat: Duration::from_millis(25),
             patience: Duration::from_millis(70),

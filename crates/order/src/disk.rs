@@ -67,6 +67,8 @@ pub(crate) struct Disk {
     deferred: Vec<Deferred>,
     in_flight: Option<InFlight>,
     last_id: u64,
+    /// Until then a small write waits for more to join it.
+    rests_until: Duration,
     sync_times: Peak,
 }
 
@@ -84,6 +86,13 @@ impl Disk {
         !self.records.is_empty()
     }
 
+    fn next_write(&self) -> Option<Duration> {
+        // Votes and starts are rare, and someone is waiting for each.
+        let is_urgent = !self.deferred.is_empty() || self.record_bytes >= WORTH_A_SYNC_BYTES;
+        let due = if is_urgent { Duration::ZERO } else { self.rests_until };
+        (self.in_flight.is_none() && self.has_records()).then_some(due)
+    }
+
     /// The longest that an fsync has taken lately.
     pub fn sync_time(&self, now: Duration) -> Duration {
         self.sync_times.get(now)
@@ -98,12 +107,13 @@ impl Disk {
 /// One hang should not be planned for as if it were the disk's usual speed.
 pub(crate) const SYNC_TIME_MAX: Duration = Duration::from_secs(1);
 
+const WORTH_A_SYNC_BYTES: usize = 1 << 20;
+
 impl Order {
-    /// The next batch of records, unless one is still in flight.
+    /// The next batch of records, unless one is still in flight or began a moment ago.
     pub fn poll_write(&mut self) -> Option<Write> {
-        if self.disk.in_flight.is_some() || self.disk.records.is_empty() {
-            return None;
-        }
+        self.disk.next_write().filter(|&due| due <= self.now.mono)?;
+        self.disk.rests_until = self.now.mono + self.gap(self.config.sync_gap);
         let durable = self.summarize();
         let disk = &mut self.disk;
         disk.last_id += 1;
@@ -116,6 +126,12 @@ impl Order {
         });
         self.counters.writes += 1;
         Some(Write { id: disk.last_id, records: std::mem::take(&mut disk.records) })
+    }
+
+    pub(crate) fn advance_disk(&mut self) {
+        if let Some(due) = self.disk.next_write() {
+            self.is_due(due);
+        }
     }
 
     /// Reports that a [`Write`] is on disk.

@@ -214,7 +214,7 @@ impl Order {
         self.set_now(now);
         self.wake = self.now.mono + self.config.idle_beat;
         if self.is_retired() {
-            return;
+            return self.advance_disk();
         }
         self.advance_start();
         if self.is_started() {
@@ -227,6 +227,7 @@ impl Order {
             self.advance_rounds();
         }
         self.advance_fetches();
+        self.advance_disk();
         self.prune();
     }
 

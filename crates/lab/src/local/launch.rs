@@ -15,7 +15,7 @@ use super::process::{self, Process};
 use super::state::{self, State};
 use super::{Cluster, DEFAULT_PORT, Options};
 use crate::proxy::{self, Link, Relay};
-use crate::system::{cores, raise_file_limit};
+use crate::system::raise_file_limit;
 
 /// The state that `up` should start from, given what the folder holds.
 pub(super) fn plan(dir: &Path, options: &Options) -> Result<State> {
@@ -203,9 +203,13 @@ impl Cluster {
                 command
             }
         };
-        command.env("WAYBILL_CORES", (cores() / self.layout.node_count()).to_string());
+        command.env("WAYBILL_CORES", self.layout.cores_per_node().to_string());
         command.envs(env.iter().copied()).stdin(Stdio::null());
         let (process, _) = Process::spawn(&mut command, &self.log_path(&name))?;
+        if self.layout.is_crowded() {
+            // A real network and real clients would not have to queue for the nodes' cores.
+            process.yield_to_others();
+        }
         state.nodes.insert(name, process);
         Ok(())
     }
@@ -235,7 +239,11 @@ pub fn run_proxy(dir: &Path, link: usize) -> Result<()> {
     raise_file_limit();
     let state = State::require(dir)?;
     let (control, routes) = (state.layout.control_addr(link), state.layout.routes(link));
-    Relay::bind(&Link { control, routes, conditions: state.conditions(link) })?.run()
+    let mut relay = Relay::bind(&Link { control, routes, conditions: state.conditions(link) })?;
+    if state.layout.is_crowded() {
+        relay.round = Duration::from_millis(1);
+    }
+    relay.run()
 }
 
 /// `waybill local keeper`: ends the cluster in `dir` when its owner dies, even by SIGKILL.

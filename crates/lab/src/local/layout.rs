@@ -77,6 +77,15 @@ pub(super) fn first_busy(first: u16, count: usize) -> Option<u16> {
 }
 
 impl Layout {
+    pub fn cores_per_node(&self) -> f64 {
+        crate::system::cores() as f64 / self.node_count() as f64
+    }
+
+    /// Whether several nodes share each core.
+    pub fn is_crowded(&self) -> bool {
+        self.cores_per_node() < 0.5
+    }
+
     pub fn node_count(&self) -> usize {
         REGIONS.len() * self.shards
     }

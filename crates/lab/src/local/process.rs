@@ -8,7 +8,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use rustix::process::{Pid, Signal, WaitOptions, kill_process, test_kill_process, waitpid};
+use rustix::process::{
+    Pid, Signal, WaitOptions, getpriority_process, kill_process, setpriority_process,
+    test_kill_process, waitpid,
+};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -43,6 +46,13 @@ impl Process {
         // Reaps it, if it is a child of ours that has ended.
         let _ = waitpid(Some(pid), WaitOptions::NOHANG);
         test_kill_process(pid).is_ok() && !stat.is_some_and(|stat| stat.has_ended)
+    }
+
+    /// Lowers its priority. Threads that it starts later inherit that.
+    pub fn yield_to_others(&self) {
+        if let (Some(pid), Ok(mine)) = (Pid::from_raw(self.pid as i32), getpriority_process(None)) {
+            let _ = setpriority_process(Some(pid), mine + 5);
+        }
     }
 
     pub fn signal(&self, signal: Signal) {

@@ -22,8 +22,6 @@ use super::pipe::Segment;
 use super::{Conditions, Link, Route};
 use crate::system::poll_precisely;
 
-/// The least time between two rounds of the loop. Waking a process costs several times as much as
-/// relaying a message, so a busy relay sleeps this long and then serves all that has gathered.
 const ROUND: Duration = Duration::from_micros(200);
 /// The most that one direction of a connection holds in flight: 100 MB/s for a third of a second.
 const WINDOW_BYTES: usize = 32 << 20;
@@ -34,6 +32,9 @@ const READ_BYTES: usize = 256 << 10;
 const CONTROL: Token = Token(usize::MAX);
 
 pub struct Relay {
+    /// The least time between two rounds of the loop. Waking a process costs several times as much
+    /// as relaying a message, so a busy relay sleeps this long and then serves all that has gathered.
+    pub round: Duration,
     poll: Poll,
     listeners: Vec<(TcpListener, Route)>,
     changes: Receiver<Change>,
@@ -66,6 +67,7 @@ impl Relay {
             .with_context(|| format!("cannot listen on {}", link.control))?;
         let changes = control::serve(control, Arc::new(Waker::new(poll.registry(), CONTROL)?));
         Ok(Relay {
+            round: ROUND,
             poll,
             next_id: listeners.len(),
             listeners,
@@ -89,8 +91,8 @@ impl Relay {
             let now = Instant::now();
             let idle = self.timers.peek().map_or(Duration::from_secs(1), |next| next.0.0 - now);
             let mut timeout = if self.unfinished.is_empty() { idle } else { Duration::ZERO };
-            if self.unfinished.is_empty() && idle < ROUND {
-                thread::sleep(idle.max(round_began + ROUND - now));
+            if self.unfinished.is_empty() && idle < self.round {
+                thread::sleep(idle.max(round_began + self.round - now));
                 timeout = Duration::ZERO;
             }
             poll_precisely(&mut self.poll, &mut events, timeout)?;

@@ -12,7 +12,7 @@ use super::network::Network;
 use super::{Errand, Event};
 use crate::Wake;
 use crate::clock::Clock;
-use crate::poller::{Poller, TICK};
+use crate::poller::{Pace, Poller, TICK};
 
 /// With this much waiting for the loop, no more is read, and TCP pushes back on the senders.
 const WAITING_BYTES_MAX: usize = 4 << 20;
@@ -37,7 +37,7 @@ pub fn spawn(
     network: impl FnOnce(&Registry) -> io::Result<Network>,
     wake: Wake,
 ) -> io::Result<Handle> {
-    let (poller, waker) = Poller::new(clock)?;
+    let (poller, waker) = Poller::new(clock, Pace::default())?;
     let network = network(poller.registry())?;
     let exchange = Arc::new(Mutex::default());
     let shared = exchange.clone();

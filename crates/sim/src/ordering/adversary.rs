@@ -147,6 +147,7 @@ fn draw_config(dice: &mut Dice, options: Options) -> Config {
     Config {
         commit_rule: options.commit_rule,
         beat_gap: dice.millis(&[1, 10, 10]),
+        sync_gap: beat / 10,
         active_beat: beat,
         idle_beat: beat,
         patience: dice.millis(&[60, 60, 200, 1000]),

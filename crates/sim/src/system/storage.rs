@@ -69,6 +69,7 @@ impl Hosted {
         let saved = found.cut.is_some().then(|| found.checkpointer.load().expect(DISK));
         let config = order::Config {
             retained_bytes: net.plan.retained_bytes,
+            sync_gap: std::time::Duration::from_millis(4),
             ..order::Config::new(lane, net.plan.regions, net.dice.bits())
         };
         let order = Order::recover(config, found.cut, found.records, now).expect(DISK);
