@@ -14,6 +14,7 @@ use crate::status::Event;
 use crate::{Error, MAX_REPLICAS};
 
 const CHUNK_BYTES: usize = 256 << 10;
+const TAIL_BYTES: u64 = 16 << 20;
 /// Sending may run this far ahead of its pace, since timers are coarse.
 const PACE_BURST: Duration = Duration::from_millis(2);
 /// A fetch is given up after two round trips and this much more without a chunk.
@@ -45,7 +46,7 @@ pub(crate) struct Fetches {
     was_heard: [bool; MAX_REPLICAS],
     last_id: u64,
     stranded_since: Option<Duration>,
-    /// What is left of each fetch that I am serving, and for whom. One for each peer and lane.
+    /// What is left of each fetch that I am serving, and for whom.
     serving: Vec<(usize, Fetch)>,
     next_chunk: Duration,
 }
@@ -188,6 +189,19 @@ impl Order {
         let serving = &mut self.fetches.serving;
         serving.retain(|(other, earlier)| (*other, earlier.lane) != (peer, fetch.lane));
         serving.push((peer, fetch));
+    }
+
+    /// Sends the other replicas, unasked, what they seem to lack of a lane that is being sealed.
+    /// They may accept the seal only once they hold it, and asking would take another round trip.
+    pub(crate) fn share_tail(&mut self, lane: usize) {
+        let until = self.lanes[lane].head;
+        for peer in self.config.others().filter(|&peer| peer != lane) {
+            let after = self.peers[peer].word.stocks[lane].held;
+            if after.term == until.term && after < until && self.is_present(peer) {
+                let tail = Fetch { lane: lane as u32, id: 0, after, until, bytes: TAIL_BYTES };
+                self.fetches.serving.push((peer, tail));
+            }
+        }
     }
 
     fn serve_fetches(&mut self) {

@@ -89,6 +89,7 @@ impl Order {
     pub(crate) fn join_first_ballot(&mut self, lane: usize, term: u64) {
         if self.lanes[lane].term(term).fence.is_none() {
             self.fence(lane, term, Ballot::default());
+            self.share_tail(lane);
         }
     }
 

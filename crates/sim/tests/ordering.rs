@@ -67,6 +67,7 @@ fn a_lost_region_holds_the_others_up_briefly() {
             let outcome = experiment(trouble(region)).run().unwrap();
             assert!(outcome.slowest() < ms(320), "{:?}: {:?}", trouble(region), outcome.slowest());
         }
+        assert!(experiment(Trouble::Sever(region)).run().unwrap().slowest() < ms(390));
         assert!(experiment(Trouble::Leave(region)).run().unwrap().slowest() < ms(160));
     }
 }

@@ -207,6 +207,7 @@ fn experiments() -> Vec<(String, [[u64; 4]; 4], Trouble)> {
     let failures = [
         ("kill", Trouble::Kill as fn(usize) -> Trouble),
         ("cut", Trouble::Cut),
+        ("sever", Trouble::Sever),
         ("hang disk", Trouble::HangDisk),
         ("restart", Trouble::Restart),
         ("leave", Trouble::Leave),

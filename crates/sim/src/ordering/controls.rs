@@ -7,6 +7,7 @@ use order::{Config, Order, Time};
 use super::disk::{Disk, encode_op};
 use super::judge::{Violation, millis, name};
 use super::machine::{Input, Process};
+use super::network::Link;
 use super::world::World;
 
 impl World {
@@ -61,6 +62,22 @@ impl World {
             backlog.into_iter().for_each(|input| self.schedule(self.now, index, input));
             self.note(index, || "resumes".into());
         }
+    }
+
+    /// Cuts a lane off from all others. What is already on its way still arrives.
+    pub(super) fn cut_off(&mut self, lane: usize) {
+        for other in 0..self.links.len() {
+            self.links[lane][other].blocked = Link::ALL_KINDS;
+            self.links[other][lane].blocked = Link::ALL_KINDS;
+        }
+    }
+
+    /// Loses every message on its way to or from a lane.
+    pub(super) fn lose_in_flight(&mut self, lane: usize) {
+        self.agenda.retain(|_, (to, input)| match input {
+            Input::Message { from, .. } => *from != lane && self.machines[*to].lane != lane,
+            _ => true,
+        });
     }
 
     /// Lets hung fsyncs finish, and about `share` of the kept messages through links now open.

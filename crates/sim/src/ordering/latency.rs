@@ -44,6 +44,8 @@ pub enum Trouble {
     /// The rest strike once, a quarter of the way through.
     Kill(usize),
     Cut(usize),
+    /// A cut that also loses what is in flight, so each survivor stops at a different envelope.
+    Sever(usize),
     HangDisk(usize),
     Leave(usize),
     /// The node is killed and started at once.
@@ -55,7 +57,7 @@ impl Trouble {
     fn victim(self) -> Option<usize> {
         use Trouble::*;
         match self {
-            Stutter(region, _) | Lag(region, _) => Some(region),
+            Stutter(region, _) | Lag(region, _) | Sever(region) => Some(region),
             Kill(region) | Cut(region) | HangDisk(region) | Leave(region) | Restart(region) => {
                 Some(region)
             }
@@ -198,11 +200,10 @@ impl Experiment {
                 world.crash(region);
                 world.power_on(region)?;
             }
-            Trouble::Cut(region) => {
-                for other in 0..4 {
-                    world.links[region][other].blocked = Link::ALL_KINDS;
-                    world.links[other][region].blocked = Link::ALL_KINDS;
-                }
+            Trouble::Cut(region) => world.cut_off(region),
+            Trouble::Sever(region) => {
+                world.cut_off(region);
+                world.lose_in_flight(region);
             }
             Trouble::Lag(region, lag) => {
                 world.links[region].iter_mut().for_each(|it| it.delay += lag)

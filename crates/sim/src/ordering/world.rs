@@ -20,7 +20,7 @@ pub struct World {
     pub(super) machines: Vec<Machine>,
     /// By sending lane, then receiving lane.
     pub links: Vec<Vec<Link>>,
-    agenda: BTreeMap<(Duration, u64), (usize, Input)>,
+    pub(super) agenda: BTreeMap<(Duration, u64), (usize, Input)>,
     /// Blocked messages and hung fsyncs.
     pub(super) parked: Vec<(usize, Input)>,
     pub(super) serial: u64,
