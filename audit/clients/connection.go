@@ -1,0 +1,152 @@
+// Package clients is the load: applications on go-redis, set up as the documents say, each of
+// which records all that it sends and gets.
+package clients
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/logging"
+	"github.com/redis/go-redis/v9/maintnotifications"
+
+	"waybill/audit/cluster"
+	"waybill/audit/record"
+)
+
+func init() { logging.Disable() }
+
+// connection is one TCP connection. go-redis may not replace it, since the judges must know which
+// connection each command went over and when that opened.
+type connection struct {
+	client *redis.Client
+	conn   *redis.Conn
+	node   cluster.Node
+	mode   record.Mode
+	opened time.Duration
+	broken bool
+}
+
+func connect(recorder *record.Recorder, node cluster.Node, name string, mode record.Mode, protocol int) *connection {
+	var dialled atomic.Bool
+	c := &connection{node: node, mode: mode, opened: recorder.Now()}
+	c.client = redis.NewClient(&redis.Options{
+		Addr: node.Addr, ClientName: name, Protocol: protocol,
+		MaxRetries: -1, DialerRetries: 1, PoolSize: 1,
+		ReadTimeout: -1, WriteTimeout: -1, ContextTimeoutEnabled: true,
+		MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
+		Dialer: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if dialled.Swap(true) {
+				return nil, errors.New("the connection is gone")
+			}
+			socket, err := new(net.Dialer).DialContext(ctx, network, address)
+			if err == nil && mode == record.Trickled {
+				socket = trickle{socket}
+			}
+			return socket, err
+		},
+	})
+	c.conn = c.client.Conn()
+	greeting := map[record.Mode][]string{
+		record.Causal:       {"PING"},
+		record.Trickled:     {"PING"},
+		record.Linearizable: {"WB.READS", "LINEARIZABLE"},
+		record.ReadOnly:     {"READONLY"},
+		record.Held:         {"WB.HOLD", fmt.Sprint(record.HoldLimit.Milliseconds())},
+	}[mode]
+	op := command(greeting...)
+	if c.exchange(time.Second, op); op.Error != "" {
+		c.close()
+		return nil
+	}
+	return c
+}
+
+// trickle makes commands arrive while those ahead of them are at any stage, as they do from a
+// client that puts a whole application on one connection.
+type trickle struct{ net.Conn }
+
+func (t trickle) Write(bytes []byte) (written int, err error) {
+	for piece := range slices.Chunk(bytes, 100) {
+		if written > 0 {
+			time.Sleep(rand.N(60 * time.Millisecond))
+		}
+		count, err := t.Conn.Write(piece)
+		if written += count; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+func (c *connection) close() {
+	_ = c.conn.Close()
+	_ = c.client.Close()
+}
+
+func command(args ...string) *record.Op { return &record.Op{Args: args} }
+
+// exchange sends the ops as one pipeline, and fills in their replies.
+func (c *connection) exchange(patience time.Duration, ops ...*record.Op) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	pipeline := c.conn.Pipeline()
+	queue := func(words ...string) *redis.Cmd {
+		args := make([]any, len(words))
+		for index, word := range words {
+			args[index] = word
+		}
+		return pipeline.Do(ctx, args...)
+	}
+	results := make([]*redis.Cmd, len(ops))
+	for index, op := range ops {
+		if op.Queued != nil {
+			queue("MULTI")
+			for _, queued := range op.Queued {
+				queue(queued...)
+			}
+		}
+		if op.Once != "" {
+			results[index] = queue(append([]string{"WB.ONCE", op.Once}, op.Args...)...)
+		} else {
+			results[index] = queue(op.Args...)
+		}
+	}
+	_, _ = pipeline.Exec(ctx) // Each command has its own error.
+	for index, result := range results {
+		var fromServer redis.Error
+		switch err := result.Err(); {
+		case err == nil || errors.Is(err, redis.Nil):
+			ops[index].Reply = plain(result.Val())
+		case errors.As(err, &fromServer):
+			ops[index].Error = err.Error()
+		case result.Val() != nil:
+			// It was answered before the connection broke.
+			ops[index].Reply, c.broken = plain(result.Val()), true
+		default:
+			ops[index].Error, c.broken = record.Broken+err.Error(), true
+		}
+	}
+}
+
+func plain(reply any) any {
+	switch reply := reply.(type) {
+	case nil, string:
+		return reply
+	case int64:
+		return strconv.FormatInt(reply, 10)
+	case []any:
+		for index := range reply {
+			reply[index] = plain(reply[index])
+		}
+		return reply
+	}
+	return fmt.Sprint(reply)
+}

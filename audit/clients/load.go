@@ -1,0 +1,97 @@
+package clients
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"waybill/audit/cluster"
+	"waybill/audit/record"
+)
+
+// Load is what all sessions share.
+type Load struct {
+	recorder *record.Recorder
+	nodes    []cluster.Node
+	seed     uint64
+	group    sync.WaitGroup
+
+	numbers, tokens atomic.Int64
+	// Counts of commands, by which keys are retired before they grow large.
+	hotAppends, coldAppends, smallCommands atomic.Int64
+	abandoned                              atomic.Bool
+}
+
+// role is some sessions that each repeat one step, in each of some styles.
+type role struct {
+	step   func(*session)
+	each   int
+	styles []style
+}
+
+var writingStyles = []style{steady, roaming, pooled, tokens, spread}
+
+var roles = []role{
+	{(*session).mix, 8, writingStyles},
+	{(*session).mix, 4, []style{holding, impatient}},
+	{(*session).pipelineAcrossShards, 12, []style{streaming}},
+	{(*session).read, 4, []style{steady, roaming, pooled, tokens, spread, readOnly}},
+	{(*session).writeOneSlot, 4, []style{steady, holding, streaming}},
+	{(*session).produce, 3, []style{steady, roaming, pooled, holding}},
+	{(*session).work, 8, writingStyles},
+	{(*session).work, 4, []style{holding, impatient}},
+	{(*session).pushFlood, 4, []style{steady}},
+	{(*session).popFlood, 8, []style{steady}},
+	{(*session).visit, 1, []style{steady}},
+	{(*session).small, 10, []style{spread}},
+	{(*session).sweepLedgers, 1, []style{steady, roaming}},
+	{(*session).scan, 1, []style{roaming}},
+	{(*session).takeTurns, 1, []style{steady}},
+	{(*session).addBallast, 2, []style{steady}},
+}
+
+// Start writes the fixed keys, and then runs scale times the usual sessions until ctx ends. In a
+// calm run no client hangs up in the middle of a command.
+func Start(ctx context.Context, recorder *record.Recorder, nodes []cluster.Node, seed uint64, scale int, calm bool) *Load {
+	load := &Load{recorder: recorder, nodes: nodes, seed: seed}
+	load.newSession(steady).writeFixedKeys()
+	for _, role := range roles {
+		for _, style := range role.styles {
+			if calm && style == impatient {
+				continue
+			}
+			for range role.each * scale {
+				s := load.newSession(style)
+				load.group.Go(func() {
+					defer s.hangUp()
+					for ctx.Err() == nil {
+						role.step(s)
+					}
+				})
+			}
+		}
+	}
+	return load
+}
+
+// Wait lets the sessions finish their steps. After the limit they give up on a dead cluster.
+func (l *Load) Wait(limit time.Duration) {
+	defer time.AfterFunc(limit, func() { l.abandoned.Store(true) }).Stop()
+	l.group.Wait()
+}
+
+func (l *Load) newSession(style style) *session {
+	id := l.next()
+	return &session{Load: l, id: id, style: style, random: rand.New(rand.NewPCG(l.seed, uint64(id)))}
+}
+
+func (l *Load) next() int { return int(l.numbers.Add(1)) }
+
+// token is a string that the run uses only once.
+func (l *Load) token() string {
+	return fmt.Sprintf("%0*s", record.TokenBytes, strconv.FormatInt(l.tokens.Add(1), 36))
+}

@@ -1,0 +1,168 @@
+package clients
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"waybill/audit/cluster"
+	"waybill/audit/record"
+)
+
+// patience is the timeout that the documents recommend, with room for a blocking pop.
+const patience = 7 * time.Second
+
+// style is one of the ways of connecting for which the documents promise causal order.
+type style int
+
+const (
+	steady    style = iota // one connection, until it breaks
+	roaming                // a new connection to any node, every few commands
+	pooled                 // connections with one name to one node
+	tokens                 // connections to several nodes, with WB.TOKEN and WB.AFTER between them
+	spread                 // connections to several nodes, all with linearizable reads
+	readOnly               // a READONLY connection, which starts with no past
+	holding                // one connection under WB.HOLD
+	streaming              // sends its pipelines a little at a time
+	impatient              // hangs up in the middle of commands
+)
+
+// session is one application thread, which waits for each pipeline before it sends the next.
+type session struct {
+	*Load
+	id      int
+	style   style
+	random  *rand.Rand
+	open    []*connection
+	current *connection
+	recent  []string // chain keys that it used lately
+}
+
+func (s *session) chance(percent int) bool { return s.random.IntN(100) < percent }
+
+func (s *session) rest(most time.Duration) { time.Sleep(time.Duration(s.random.Int64N(int64(most)))) }
+
+func (s *session) anyNode() cluster.Node { return s.nodes[s.random.IntN(len(s.nodes))] }
+
+func (s *session) hangUp() {
+	for _, c := range s.open {
+		c.close()
+	}
+	s.open, s.current = nil, nil
+}
+
+// dial opens all the connections of the session's style, or none.
+func (s *session) dial() {
+	count, mode := 1, record.Causal
+	switch s.style {
+	case pooled, tokens:
+		count = 3
+	case spread:
+		count, mode = 3, record.Linearizable
+	case readOnly:
+		mode, s.id = record.ReadOnly, s.next()
+	case holding:
+		mode = record.Held
+	case streaming:
+		mode = record.Trickled
+	}
+	// Connections with one name share their past, which would hide a session that lost its own.
+	node, name := s.anyNode(), fmt.Sprint("audit-", s.next())
+	for range count {
+		c := connect(s.recorder, node, name, mode, 2+s.random.IntN(2))
+		if c == nil {
+			s.hangUp()
+			return
+		}
+		s.open, s.current = append(s.open, c), c
+		if s.style != pooled {
+			node, name = s.anyNode(), fmt.Sprint("audit-", s.next())
+		}
+	}
+}
+
+// choose picks the connection for the next pipeline, and says whether there is one.
+func (s *session) choose() bool {
+	if s.style == roaming && s.chance(30) || s.random.IntN(1000) == 0 {
+		s.hangUp()
+	}
+	if s.current == nil {
+		s.dial()
+		return s.current != nil
+	}
+	next := s.open[s.random.IntN(len(s.open))]
+	if s.style == tokens && next != s.current {
+		token := s.sendHere(command("WB.TOKEN"))
+		if token.Error != "" || s.current == nil {
+			s.hangUp()
+			return false
+		}
+		s.current = next
+		if s.sendHere(command("WB.AFTER", token.Reply.(string))).Error != "" {
+			s.hangUp()
+		}
+		return s.current != nil
+	}
+	s.current = next
+	return true
+}
+
+// send runs a pipeline wherever the session's style leads, and returns its last op.
+func (s *session) send(ops ...*record.Op) *record.Op {
+	for !s.choose() {
+		if s.abandoned.Load() {
+			return &record.Op{Error: record.Broken + "never sent"}
+		}
+		s.rest(50 * time.Millisecond)
+	}
+	return s.sendHere(ops...)
+}
+
+// sendHere runs a pipeline on the current connection.
+func (s *session) sendHere(ops ...*record.Op) *record.Op {
+	c, limit := s.current, patience
+	if s.style == holding {
+		limit += record.HoldLimit
+	} else if s.style == impatient && s.chance(50) {
+		limit = time.Duration(1+s.random.IntN(300)) * time.Millisecond
+	}
+	batch, call := s.next(), s.recorder.Now()
+	c.exchange(limit, ops...)
+	returned := s.recorder.Now()
+	for _, op := range ops {
+		op.Session, op.Batch, op.Node, op.Mode = s.id, batch, c.node.Name, c.mode
+		op.Opened, op.Call, op.Return = c.opened, call, returned
+	}
+	s.recorder.Add(ops)
+	last := ops[len(ops)-1]
+	if c.broken {
+		s.hangUp()
+	} else if last.Error != "" {
+		s.rest(60 * time.Millisecond)
+	}
+	return last
+}
+
+// once marks a write for WB.ONCE, with an id in the key's slot or in any other.
+func (s *session) once(op *record.Op) *record.Op {
+	op.Once = s.token()
+	if s.chance(50) {
+		op.Once = "{" + record.Tag(op.Key()) + "}" + op.Once
+	}
+	return op
+}
+
+// insist repeats a WB.ONCE that was sent until it is answered, and sometimes once more.
+func (s *session) insist(op *record.Op) *record.Op {
+	again := s.chance(15)
+	// The deadline is well within the five minutes for which an id is remembered.
+	deadline := time.Now().Add(2 * time.Minute)
+	for (op.Error != "" || again) && op.Outcome() != record.Unexpected && time.Now().Before(deadline) && !s.abandoned.Load() {
+		again = false
+		if s.chance(60) {
+			s.hangUp()
+		}
+		op = s.send(&record.Op{Args: op.Args, Once: op.Once})
+	}
+	return op
+}

@@ -1,0 +1,135 @@
+package judge
+
+import (
+	"math"
+	"reflect"
+	"slices"
+	"time"
+
+	"waybill/audit/record"
+)
+
+const never = time.Duration(math.MaxInt64)
+
+// effect is something that happens at most once: a command, or all the attempts of one WB.ONCE.
+type effect struct {
+	*record.Op            // the first attempt that was not refused, if there is one
+	answer     *record.Op // the first attempt that was answered
+	live       int        // attempts that were not refused
+	index      int        // of Op in the history
+}
+
+func (e *effect) refused() bool { return e.live == 0 }
+
+// latest is when it had certainly happened.
+func (e *effect) latest() time.Duration {
+	if e.answer == nil {
+		return never
+	}
+	return e.answer.Return
+}
+
+// shown is the attempt that says most in a report.
+func (e *effect) shown() *record.Op {
+	if e.answer != nil {
+		return e.answer
+	}
+	return e.Op
+}
+
+func (c *court) gatherEffects() {
+	c.of = make(map[*record.Op]*effect, len(c.Ops))
+	byID := map[string]*effect{}
+	for index, op := range c.Ops {
+		if index == 0 || c.Ops[index-1].Batch != op.Batch {
+			c.batches = append(c.batches, nil)
+		}
+		c.batches[len(c.batches)-1] = append(c.batches[len(c.batches)-1], op)
+
+		e := byID[op.Once]
+		if e == nil {
+			e = &effect{Op: op}
+			c.effects = append(c.effects, e)
+			if op.Once != "" {
+				byID[op.Once] = e
+			}
+		}
+		c.of[op] = e
+		c.addAttempt(e, op, index)
+	}
+}
+
+func (c *court) addAttempt(e *effect, op *record.Op, index int) {
+	if op.Outcome() == record.Refused {
+		return
+	}
+	if e.live++; e.live == 1 {
+		e.Op, e.index = op, index
+	}
+	if op.Outcome() != record.Answered {
+		return
+	}
+	if e.live > 1 {
+		c.Evidence[Once]++
+	}
+	if e.answer == nil {
+		e.answer = op
+	} else if !reflect.DeepEqual(op.Reply, e.answer.Reply) {
+		c.breach(Once, "a repeat got another reply", e.answer, op)
+	}
+}
+
+func (c *court) judgeErrors() {
+	for _, op := range c.Ops {
+		if op.Error != "" {
+			c.Evidence[Errors]++
+		}
+		if op.Outcome() == record.Unexpected {
+			c.breach(Errors, "an error outside the contract", op)
+		}
+	}
+}
+
+// judgeHoles relies on each pipeline leaving its client in one write, so that all of it reaches the
+// node before any error leaves.
+func (c *court) judgeHoles() {
+	for _, batch := range c.batches {
+		failed := map[string]*record.Op{}
+		for _, op := range batch {
+			if !op.IsWrite() || op.Family() == record.Ballast || op.Mode == record.Trickled {
+				continue
+			}
+			e, slot := c.of[op], record.Tag(op.Key())
+			applied, traced := c.applied[e]
+			if earlier := failed[slot]; earlier != nil {
+				c.Evidence[NoHoles]++
+				if op.Outcome() == record.Answered || applied && e.live == 1 && e.Op == op {
+					c.breach(NoHoles, "a write applied behind a failed one in its slot", earlier, op)
+				}
+			} else if op.Outcome() == record.Refused || op.Outcome() == record.InDoubt && traced && !applied {
+				failed[slot] = op
+			}
+		}
+	}
+}
+
+// judgeScans expects each session to walk the fixed keys from cursor 0 to cursor 0, again and again.
+func (c *court) judgeScans() {
+	found := map[int][]string{}
+	for _, op := range c.Ops {
+		if op.Args[0] != "SCAN" || op.Error != "" {
+			continue
+		}
+		page := record.Strings(op.Reply)
+		if found[op.Session] = append(found[op.Session], page[1:]...); page[0] != "0" {
+			continue
+		}
+		c.Evidence[Scan]++
+		keys := found[op.Session]
+		slices.Sort(keys)
+		if len(keys) != record.FixedKeys || len(slices.Compact(keys)) != record.FixedKeys {
+			c.breach(Scan, "a scan missed or repeated a key", op)
+		}
+		delete(found, op.Session)
+	}
+}

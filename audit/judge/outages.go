@@ -1,0 +1,101 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"waybill/audit/record"
+)
+
+const (
+	majority   = 3
+	writeLimit = 2500 * time.Millisecond
+)
+
+// reach counts the regions that the node can have been in touch with, even through others, given
+// the faults that were certainly in force for all of the time.
+func (c *court) reach(node string, from, until time.Duration) int {
+	var down []string
+	var cut [][2]string
+	for _, fault := range c.Faults {
+		if fault.From <= from && until <= fault.Until {
+			down, cut = append(down, fault.Down...), append(cut, fault.Cut...)
+		}
+	}
+	reached := []string{record.RegionOf(node)}
+	for index := 0; index < len(reached); index++ {
+		for _, other := range c.Nodes {
+			here, there := reached[index], record.RegionOf(other)
+			if !slices.Contains(reached, there) && !slices.Contains(down, other) &&
+				!slices.Contains(cut, [2]string{here, there}) && !slices.Contains(cut, [2]string{there, here}) {
+				reached = append(reached, there)
+			}
+		}
+	}
+	return len(reached)
+}
+
+func (c *court) judgeMinorities() {
+	sent, served := map[record.Mode]int{}, map[record.Mode]int{}
+	for _, batch := range c.batches {
+		first := batch[0]
+		reach := c.reach(first.Node, first.Call, first.Return)
+		if reach >= majority {
+			continue
+		}
+		openedCutOff := c.reach(first.Node, first.Opened, first.Return) == 1
+		for _, op := range batch {
+			answered := op.Outcome() == record.Answered
+			switch {
+			case op.IsWrite() && c.of[op].Op == op: // A repeat may be answered from what was saved.
+				if c.Evidence[Minority]++; answered && (op.Watched == nil || op.Reply != nil) {
+					c.breach(Minority, "a write was acknowledged without a majority", op)
+				}
+			case !op.IsRead() || reach > 1:
+			case op.Mode == record.Linearizable || openedCutOff && op.Mode != record.ReadOnly:
+				if c.Evidence[CutOffReads]++; answered {
+					c.breach(CutOffReads, "a region that was cut off cannot know that this is fresh", op)
+				}
+			default:
+				if sent[op.Mode]++; answered {
+					served[op.Mode]++
+				}
+			}
+		}
+	}
+	c.note("reads served in a cut-off region: %d of %d on connections that were open, %d of %d under READONLY",
+		served[record.Causal], sent[record.Causal], served[record.ReadOnly], sent[record.ReadOnly])
+}
+
+// disturbed says whether the op's own node was struck by some kind of fault, or any, meanwhile.
+func (c *court) disturbed(op *record.Op, kind string) bool {
+	return slices.ContainsFunc(c.Faults, func(fault record.Fault) bool {
+		return (kind == "" || fault.Kind == kind) && fault.Began <= op.Return && op.Call <= fault.Ended && slices.Contains(fault.Down, op.Node)
+	})
+}
+
+// judgeHeldWrites lets only pipelines that span slots be cut short, as the documents do.
+func (c *court) judgeHeldWrites() {
+	spanning, cutShort := 0, 0
+	failedLast := map[int]bool{} // by session: a failure also refuses what closely follows it
+	for _, batch := range c.batches {
+		first := batch[0]
+		if first.Mode != record.Held {
+			continue
+		}
+		failure := slices.IndexFunc(batch, func(op *record.Op) bool { return op.IsWrite() && op.Error != "" })
+		excused := failedLast[first.Session] || c.disturbed(first, "stop") || first.Return-first.Call >= record.HoldLimit
+		failedLast[first.Session] = failure >= 0
+		failed := failure >= 0 && !excused && !batch[failure].Broke()
+		if slices.ContainsFunc(batch, func(op *record.Op) bool { return record.Tag(op.Key()) != record.Tag(first.Key()) }) {
+			if spanning++; failed {
+				cutShort++
+			}
+		} else if failed {
+			c.breach(Hold, "a held write failed before its time was up", batch[failure])
+		} else if failure < 0 && first.IsWrite() && !first.Blocks() && first.Return-first.Call > writeLimit {
+			c.Evidence[Hold] += len(batch)
+		}
+	}
+	c.note("held pipelines across slots that were cut short: %d of %d", cutShort, spanning)
+}

@@ -1,0 +1,220 @@
+package judge
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"waybill/audit/record"
+)
+
+// Each case is a history in which `[good|bad]` marks a choice. With the good parts no check may
+// object, and with the bad ones the named check must.
+//
+//	SESSION CALL-RETURN [OPTION...]: COMMAND -> REPLY [; COMMAND -> REPLY ...]
+//	KEY = FINAL-VALUE
+//
+// Commands on one line are a pipeline. `a` stands for a token of six bytes.
+var planted = []struct {
+	name    string
+	check   Check
+	history string
+}{
+	{"a lost write", Saved, `
+		1 0-1: APPEND c1 a -> 6
+		c1 = [a|]`},
+	{"two pops of one item", PoppedOnce, `
+		1 0-1: RPUSH q1 x y -> 2
+		2 2-3: LPOP q1 -> x
+		3 2-3: BLPOP q1 1 -> q1,[y|x]`},
+	{"a popped item still listed", PoppedOnce, `
+		1 0-1: RPUSH q1 x -> 1
+		2 2-3: LPOP q1 -> x
+		q1 = [|x]`},
+	{"an item from nowhere", PoppedOnce, `
+		2 2-3: LPOP q1 -> [nil|x]`},
+	{"a move that copies", PoppedOnce, `
+		1 0-1: RPUSH q1 x -> 1
+		2 2-3: LMOVE q1 q2 LEFT RIGHT -> UNKNOWN
+		q1 = [|x]
+		q2 = x`},
+	{"an item that vanished with its pop", Accounted, `
+		1 0-1: RPUSH q1 x -> 1
+		2 2-3: LPOP q1 -> broken:
+		ledger q1 = [in-doubt x|]`},
+	{"an undelivered item that was delivered", Ledger, `
+		1 0-1: RPUSH q1 x -> 1
+		2 2-3: LPOP q1 -> x
+		3 2-3: LPOP q1 -> broken:
+		4 4-5: WB.UNCLAIMED q1 -> 1,x,0,eu-0,[in-doubt|undelivered]`},
+	{"a requeued item that stays unclaimed", Ledger, `
+		1 0-1: RPUSH q1 x -> 1
+		2 2-3: LPOP q1 -> broken:
+		4 4-5: WB.UNCLAIMED q1 -> 1,x,0,eu-0,undelivered
+		4 6-7: WB.REQUEUE q1 1 -> 1
+		q1 = x
+		ledger q1 = [|undelivered x]`},
+	{"a ledger that fills by itself", Ledger, `
+		1 0-1: RPUSH q1 x -> 1
+		2 2-3: LPOP q1 -> x
+		ledger q1 = [|in-doubt x]`},
+	{"overtaking", QueueOrder, `
+		1 0-1: RPUSH q1 x -> 1
+		2 [0|2]-3: RPUSH q1 y -> 2
+		3 4-5: LPOP q1 -> y
+		q1 = x`},
+	{"a false nil", QueueOrder, `
+		1 0-1: RPUSH q1 x -> 1
+		2 2-3: LPOP q1 -> nil
+		3 [2|4]-5: LPOP q1 -> x`},
+	{"a write ordered before an acknowledged one", RealTime, `
+		1 0-1: APPEND c1 a -> 12
+		2 [0|2]-3: APPEND c1 b -> 6
+		c1 = b a`},
+	{"a stale linearizable read", RealTime, `
+		1 0-1: APPEND c1 a -> 6
+		2 2-3 [|linearizable]: STRLEN c1 -> 0
+		c1 = a`},
+	{"a lock with two holders", Porcupine, `
+		1 0-2: SETNX s1 x -> 1
+		2 1-3: SETNX s1 y -> [0|1]
+		s1 = x`},
+	{"a pop from the wrong end", Porcupine, `
+		1 0-1: RPUSH l1 x -> 1
+		1 2-3: [LPUSH|RPUSH] l1 y -> UNKNOWN
+		2 4-5: LPOP l1 -> y
+		l1 = x`},
+	{"a read of a write that was undone", Values, `
+		1 0-1: APPEND c1 a -> UNKNOWN
+		2 2-3: APPEND c1 b -> 6
+		3 2-3: GET c1 -> [bbbbbb|aaaaaa]
+		c1 = b`},
+	{"two writes that made one version", Values, `
+		1 0-1: APPEND c1 a -> 6
+		2 0-1: APPEND c1 b -> [12|6]
+		c1 = a b`},
+	{"missing one's own write", SerialOrder, `
+		1 0-1: APPEND c1 a -> 6
+		[2|1] 2-3: STRLEN c1 -> 0
+		c1 = a`},
+	{"going backward", SerialOrder, `
+		1 0-9: APPEND c1 a -> 6
+		2 1-2: STRLEN c1 -> 6
+		[3|2] 3-4: STRLEN c1 -> 0
+		c1 = a`},
+	{"a job without its details", SerialOrder, `
+		1 0-9: APPEND c1 a -> 6; RPUSH q1 x -> 1
+		2 1-2: LPOP q1 -> x
+		2 3-4: STRLEN c1 -> [6|0]
+		c1 = a`},
+	{"two readers who disagree on the order", SerialOrder, `
+		1 0-9: APPEND c1 a -> 6
+		2 0-9: APPEND c2 b -> 6
+		3 1-2: STRLEN c1 -> 6; STRLEN c2 -> 0
+		4 1-2: STRLEN c2 -> 6; STRLEN c1 -> [6|0]
+		c1 = a
+		c2 = b`},
+	{"a torn MGET", SerialOrder, `
+		1 0-9: APPEND c1 a -> 6; APPEND c2 b -> 6
+		2 1-2: MGET c1 c2 -> [aaaaaa|nil],bbbbbb
+		c1 = a
+		c2 = b`},
+	{"a pipeline in doubt, out of order", SerialOrder, `
+		1 0-9: APPEND c1 a -> UNKNOWN; APPEND c1 b -> UNKNOWN
+		c1 = [a b|b a]`},
+	// The first draft of the audit took the good half for a breach.
+	{"a WB.ONCE ahead of its pipeline", SerialOrder, `
+		1 0-1: APPEND c1 a -> broken:; WB.ONCE id APPEND c1 b -> broken:
+		[1 2-3: WB.ONCE id APPEND c1 b -> 6|]
+		c1 = b a`},
+	{"pipelined pushes out of order", SerialOrder, `
+		1 0-9: RPUSH q1 x -> 1; RPUSH q1 y -> 2
+		2 0-9: LPOP q1 -> [x|y]; LPOP q1 -> [y|x]`},
+	{"a stale read on a new connection", NewConnection, `
+		1 0-1: APPEND c1 a -> 6
+		2 3-4 opened=2 [readonly|]: STRLEN c1 -> 0
+		c1 = a`},
+	{"a hole after a refusal", NoHoles, `
+		1 0-1: APPEND c{1}x a -> TRYAGAIN; APPEND c{[2|1]}y b -> 6
+		c{[2|1]}y = b`},
+	{"a hole among writes in doubt", NoHoles, `
+		1 0-1: APPEND c1 a -> UNKNOWN; APPEND c1 b -> UNKNOWN
+		c1 = [a|b]`},
+	{"half a transaction", Atomic, `
+		1 0-1: EXEC APPEND c1 a APPEND c2 b -> UNKNOWN
+		c1 = a
+		c2 = [b|]`},
+	{"a change that WATCH missed", Watch, `
+		1 0-1: APPEND c1 a -> 6
+		2 0-3 watched=[6|0]: EXEC APPEND c1 b APPEND c2 c -> 12,6
+		c1 = a b
+		c2 = c`},
+	{"a write applied twice", Once, `
+		1 0-1: WB.ONCE id APPEND c1 a -> UNKNOWN
+		1 2-3: WB.ONCE id APPEND c1 a -> [6|12]
+		c1 = a [|a]`},
+	{"a repeat with another reply", Once, `
+		1 0-1: RPUSH q1 x y -> 2
+		2 2-3: WB.ONCE id LPOP q1 -> x
+		2 4-5: WB.ONCE id LPOP q1 -> [x|y]
+		q1 = y`},
+	{"a refused write that applied", Refusals, `
+		1 0-1: APPEND c1 a -> [UNKNOWN|TRYAGAIN]
+		c1 = a`},
+	{"a refused pop that took an item", Refusals, `
+		1 0-1: RPUSH q1 x -> 1
+		2 2-3: LPOP q1 -> [UNKNOWN|TRYAGAIN]
+		cut 8-9
+		ledger q1 = undelivered x`},
+	{"an error of another kind", Errors, `
+		1 0-1: APPEND c1 a -> [TRYAGAIN|ERR]`},
+	{"a held write that did not wait", Hold, `
+		1 0-[91|3] held: APPEND c1 a -> TRYAGAIN`},
+	{"a write in a minority", Minority, `
+		cut 1-[3|9]
+		1 2-4: APPEND c1 a -> 6
+		c1 = a`},
+	{"a new connection that reads in a minority", CutOffReads, `
+		cut 1-9
+		1 3-4 opened=[0|2]: STRLEN c1 -> 0`},
+	{"a scan that repeats a key", Scan, `
+		1 0-1: SCAN 0 -> 7,` + fixedKeysBut0() + `
+		1 2-3: SCAN 7 -> 0,[f0|f1]`},
+	{"regions that differ", Recovery, `
+		1 0-1: APPEND c1 a -> 6
+		c1 = a
+		[|us-east differs]`},
+}
+
+func TestEachPlantedBreachIsFoundAndItsTwinPasses(t *testing.T) {
+	for _, test := range planted {
+		t.Run(test.name, func(t *testing.T) {
+			if breaches := Judge(parse(choose(test.history, 0))).Breaches; len(breaches) > 0 {
+				t.Errorf("the sound history was condemned: %v", breaches)
+			}
+			if breaches := Judge(parse(choose(test.history, 1))).Breaches; breaches[test.check] == nil {
+				t.Errorf("%s did not object; others said %v", test.check, breaches)
+			}
+		})
+	}
+}
+
+func TestEveryCheckHasAPlantedBreach(t *testing.T) {
+	tried := map[Check]bool{}
+	for _, test := range planted {
+		tried[test.check] = true
+	}
+	for _, check := range checks {
+		if !tried[check.Check] {
+			t.Errorf("nothing shows that %s can fail", check.Check)
+		}
+	}
+}
+
+func fixedKeysBut0() string {
+	var keys []string
+	for index := 1; index < record.FixedKeys; index++ {
+		keys = append(keys, fmt.Sprint("f", index))
+	}
+	return strings.Join(keys, ",")
+}
