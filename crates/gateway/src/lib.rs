@@ -24,7 +24,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use wire::{Request, Response};
+use wire::{Found, Question, Request, Response};
 
 use client::Client;
 use context::Context;
@@ -36,6 +36,9 @@ use round::Rounds;
 use shard::Completion;
 
 pub type ClientId = u64;
+
+/// Asks this node's replica of a shard. `None` if there is none, or it cannot answer at once.
+pub type Nearby<'a> = &'a mut dyn FnMut(usize, Question) -> Option<Found>;
 
 /// How often links and sessions are looked at, with and without work outstanding.
 const BUSY_TICK: Duration = Duration::from_millis(10);
@@ -167,7 +170,18 @@ impl Gateway {
     }
 
     pub fn handle_input(&mut self, now: Duration, id: ClientId, bytes: &[u8]) {
-        self.with_client(now, id, |client, context| client.receive(bytes, context));
+        self.with_client(now, id, |client, context| client.receive(bytes, None, context));
+    }
+
+    /// As [`Self::handle_input`], for a caller that hosts replicas. It saves most of a read's cost.
+    pub fn handle_input_beside(
+        &mut self,
+        now: Duration,
+        id: ClientId,
+        bytes: &[u8],
+        nearby: Nearby,
+    ) {
+        self.with_client(now, id, |client, context| client.receive(bytes, Some(nearby), context));
     }
 
     /// The client will send no more. Its blocked pop and held writes end; the rest is answered.

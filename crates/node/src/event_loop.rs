@@ -138,7 +138,7 @@ impl EventLoop {
             events.drain(..).try_for_each(|event| self.handle_link_event(now, event))?;
         }
         self.accept();
-        self.clients.read(&mut self.gateway, buffer);
+        self.clients.read(&mut self.gateway, &mut self.hosted, buffer);
         let now = self.clock.now();
         while let Ok(command) = self.commands.try_recv() {
             self.handle_command(now, command);

@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use keyspace::Keyspace;
 use order::{Cut, Now, Order};
-use wire::{Malformed, Request, Reservation, Response, Status, span};
+use wire::{Found, Malformed, Question, Request, Reservation, Response, Status, span};
 
 use intake::Intake;
 use links::Links;
@@ -211,6 +211,12 @@ impl Replica {
             Request::Ping(()) => self.links.send(link, Response::Pong(self.timed_status(now))),
         }
         Ok(())
+    }
+
+    /// Answers a read of this node's own gateway, if that needs no waiting.
+    pub fn read_at_once(&mut self, now: Now, mut question: Question) -> Option<Found> {
+        let is_ready = self.status.serving && self.order.is_started() && self.reads.has_turn();
+        is_ready.then(|| self.reads.find(now, &mut question, &mut self.order, &self.state))?
     }
 
     pub fn advance(&mut self, now: Now) {

@@ -11,7 +11,7 @@ use order::{Now, Order, Time};
 use prost::Message;
 use resp::Protocol;
 use rustc_hash::FxHashMap;
-use wire::{Answer, Malformed, Op, Read, Response, WHOLE_SHARD};
+use wire::{Answer, Found, Malformed, Op, Question, Read, Response, WHOLE_SHARD};
 
 use crate::links::Links;
 use crate::state::{Footprint, Payload, State};
@@ -68,7 +68,7 @@ impl Reads {
         let since = read.age.map(|age| now.mono.saturating_sub(Duration::from_nanos(age)));
         let Read { id, floor, .. } = read;
         let mut read = Pending { link, id, op, protocol, floor, since, arrived: now.mono };
-        let has_turn = self.turn_bytes < TURN_BYTES;
+        let has_turn = self.has_turn();
         let response = if has_turn { self.attempt(now, &mut read, order, state) } else { None };
         if response.is_none() {
             if self.waiting() >= MAX_WAITING {
@@ -121,6 +121,10 @@ impl Reads {
         self.waiting = waiting;
     }
 
+    pub fn has_turn(&self) -> bool {
+        self.turn_bytes < TURN_BYTES
+    }
+
     pub fn waiting(&self) -> usize {
         self.waiting.len() + self.paced.len()
     }
@@ -139,31 +143,45 @@ impl Reads {
         if !order.is_started() {
             return Some(Response::Unanswerable(read.id));
         }
-        let Some(current_through) = self.current_through(now, read, order, state) else {
+        let mut question = Question { op: &read.op, floor: read.floor, since: read.since };
+        let found = self.find(now, &mut question, order, state);
+        (read.floor, read.since) = (question.floor, question.since);
+        let Some(Found { reply, stamp, valid_until }) = found else {
             let is_current = order.hears_majority() && order.is_caught_up();
             let is_hopeless = !is_current || now.mono >= read.arrived + PATIENCE;
             return is_hopeless.then_some(Response::Unanswerable(read.id));
         };
-        let reading = state.read(&read.op, read.floor.max(order.applied_time()), self.answered);
-        let mut reply = Vec::with_capacity(reading.reply.weight());
-        reading.reply.encode(read.protocol, &mut reply);
+        let mut encoded = Vec::with_capacity(reply.weight());
+        reply.encode(read.protocol, &mut encoded);
+        Some(Response::Answer(Answer { id: read.id, stamp, valid_until, reply: encoded.into() }))
+    }
+
+    /// The answer, if the state is fit to give it.
+    pub fn find(
+        &mut self,
+        now: Now,
+        read: &mut Question,
+        order: &mut Order,
+        state: &State,
+    ) -> Option<Found> {
+        let current_through = self.current_through(now, read, order, state)?;
+        let reading = state.read(read.op, read.floor.max(order.applied_time()), self.answered);
         self.answered += 1;
-        self.turn_bytes += reply.len() + reading.strain;
-        Some(Response::Answer(Answer {
-            id: read.id,
+        self.turn_bytes += reading.reply.weight() + reading.strain;
+        Some(Found {
             stamp: reading.stamp,
             // This can be below the stamp, when several lanes share a time. The gateway then asks
             // again, since the next of their envelopes may belong to a run that it has seen part of.
             valid_until: current_through.min(reading.expires.saturating_sub(1)),
-            reply: reply.into(),
-        }))
+            reply: reading.reply,
+        })
     }
 
     /// The time up to which the state has every write that the read could see, if that is enough.
     fn current_through(
         &mut self,
         now: Now,
-        read: &mut Pending,
+        read: &mut Question,
         order: &mut Order,
         state: &State,
     ) -> Option<Time> {
@@ -178,7 +196,7 @@ impl Reads {
         if read.floor > order.horizon() {
             return None;
         }
-        let Footprint::Slots(slots) = state.footprint(&read.op) else { return None };
+        let Footprint::Slots(slots) = state.footprint(read.op) else { return None };
         self.unapplied.extend_to(read.floor, order);
         let slots = slots.into_iter().map(u32::from).chain([WHOLE_SHARD]);
         let through = slots.map(|slot| self.unapplied.untouched_through(slot)).min()?;

@@ -12,6 +12,7 @@
 mod batch;
 mod ledger;
 mod message;
+mod nearby;
 mod op;
 
 pub use batch::{
@@ -20,6 +21,7 @@ pub use batch::{
 };
 pub use ledger::LedgerCommand;
 pub use message::{Answer, Attach, Read, Request, Reservation, Reserve, Response, Status, Submit};
+pub use nearby::{Found, Question};
 pub use op::{Once, Op, Watch};
 
 use std::time::Duration;

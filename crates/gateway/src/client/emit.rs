@@ -94,6 +94,10 @@ impl Client {
             }
             (None, _) => self.output.push_reply(&merge(&entry), entry.protocol, context),
         }
+        self.drop_if_not_reading(context);
+    }
+
+    pub(super) fn drop_if_not_reading(&mut self, context: &mut Context) {
         if self.output.is_excessive(context) {
             context.outputs.events.push_back(Event::Abort(self.id));
             self.stop_parsing();

@@ -7,6 +7,7 @@ mod emit;
 mod entry;
 mod output;
 mod parse;
+mod shortcut;
 mod timeouts;
 
 use std::collections::VecDeque;
@@ -21,7 +22,7 @@ use crate::context::Context;
 use crate::floor::PoolId;
 use crate::local::login::{self, Login};
 use crate::local::{Settings, Transaction};
-use crate::{ClientId, Event};
+use crate::{ClientId, Event, Nearby};
 use cut::Cut;
 use dispatch::{InFlight, ReadWindow};
 use entry::Entry;
@@ -133,13 +134,16 @@ impl Client {
         }
     }
 
-    pub fn receive(&mut self, bytes: &[u8], context: &mut Context) {
+    pub fn receive(&mut self, bytes: &[u8], nearby: Option<Nearby>, context: &mut Context) {
         if self.life == Life::Open {
             self.input.extend_from_slice(bytes);
             self.is_input_large |= self.input.len() > IDLE_BUFFER_BYTES;
             self.is_paused |= !self.wants_input();
             self.last_input = context.now;
-            self.wake(context);
+            let is_done = nearby.is_some_and(|nearby| self.take_shortcut(nearby, context));
+            if !is_done || self.is_input_large {
+                self.wake(context);
+            }
         }
     }
 

@@ -64,7 +64,7 @@ impl Client {
         has_space && !last.is_barrier() && self.deferred.is_none()
     }
 
-    fn next_command(&mut self, context: &mut Context) -> Option<Args> {
+    pub(super) fn next_command(&mut self, context: &mut Context) -> Option<Args> {
         if self.deferred.is_some() {
             return self.deferred.take();
         }

@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 
 use self::delivery::{Delivery, FIRST_LOOK, RESET_WINDOW};
 use crate::clock::Clock;
+use crate::hosted::Hosted;
 use crate::net::tls::ClientTls;
 use crate::net::{ReadBuffer, Socket};
 use crate::poller::Source;
@@ -165,11 +166,11 @@ impl Clients {
     }
 
     /// Reads once from each ready client, in order of arrival, until the budget is spent.
-    pub fn read(&mut self, gateway: &mut Gateway, buffer: &mut ReadBuffer) {
+    pub fn read(&mut self, gateway: &mut Gateway, hosted: &mut [Hosted], buffer: &mut ReadBuffer) {
         let mut started = None;
         for _ in 0..self.reads.len() {
             let Some(id) = self.reads.pop_front() else { break };
-            let read = self.read_one(gateway, buffer, id).unwrap_or_else(|_| {
+            let read = self.read_one(gateway, hosted, buffer, id).unwrap_or_else(|_| {
                 let now = self.clock.mono();
                 self.abort(now, gateway, id);
                 now
@@ -184,6 +185,7 @@ impl Clients {
     fn read_one(
         &mut self,
         gateway: &mut Gateway,
+        hosted: &mut [Hosted],
         buffer: &mut ReadBuffer,
         id: ClientId,
     ) -> io::Result<Duration> {
@@ -202,9 +204,13 @@ impl Clients {
             return Ok(now);
         }
         let input = client.socket.read(buffer)?;
-        let now = self.clock.mono();
+        let time = self.clock.now();
+        let now = time.mono;
         if is_open && !input.is_empty() {
-            gateway.handle_input(now, id, input);
+            gateway.handle_input_beside(now, id, input, &mut |shard, question| {
+                let hosted = hosted.iter_mut().find(|hosted| hosted.shard == shard)?;
+                hosted.replica.read_at_once(time, question)
+            });
         }
         if is_open && client.socket.has_ended() {
             client.delivery.hold_later_replies();

@@ -212,7 +212,10 @@ impl Process {
                 }
             }
         }
-        self.sockets.read(now.mono, &mut self.gateway);
+        self.sockets.read(now.mono, &mut self.gateway, &mut |shard, question| {
+            let hosted = self.hosted.iter_mut().find(|hosted| hosted.shard == shard)?;
+            hosted.replica.read_at_once(now, question)
+        });
     }
 
     fn hear_gateway(&mut self, now: Now, link: usize, frame: Frame, net: &mut Network) {

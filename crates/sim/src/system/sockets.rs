@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use gateway::{ClientId, Gateway};
+use gateway::{ClientId, Gateway, Nearby};
 
 use super::clients::Down;
 use super::network::{Event, Network};
@@ -59,7 +59,7 @@ impl Sockets {
         }
     }
 
-    pub fn read(&mut self, now: Duration, gateway: &mut Gateway) {
+    pub fn read(&mut self, now: Duration, gateway: &mut Gateway, nearby: Nearby) {
         for socket in self.0.values_mut() {
             let has_hung_up = socket.unread.back() == Some(&None);
             if has_hung_up
@@ -73,7 +73,7 @@ impl Sockets {
                 && let Some(bytes) = socket.unread.pop_front()
             {
                 match bytes {
-                    Some(bytes) => gateway.handle_input(now, socket.client, &bytes),
+                    Some(bytes) => gateway.handle_input_beside(now, socket.client, &bytes, nearby),
                     None => gateway.handle_eof(now, socket.client),
                 }
             }

@@ -1,0 +1,22 @@
+//! A read between a gateway and a replica in one process, which is a call and not a message.
+
+use std::time::Duration;
+
+use resp::Reply;
+
+use crate::{Op, Time};
+
+/// As a [`crate::Read`], with an instant on the clock that the two share in place of an age.
+#[derive(Clone, Copy)]
+pub struct Question<'a> {
+    pub op: &'a Op,
+    pub floor: Time,
+    pub since: Option<Duration>,
+}
+
+/// As an [`crate::Answer`].
+pub struct Found {
+    pub reply: Reply,
+    pub stamp: Time,
+    pub valid_until: Time,
+}
