@@ -36,7 +36,7 @@ seemed apt.
 |---|---|
 | No `fsync` | recovery: after the power cut no shard started |
 | A seal does not take the highest sequence number | saved, popped-once, linearizable, serial-order, session, causal, recovery |
-| A replica believes its own wall clock | ten verdicts, once the hashes had expired |
+| A replica believes its own wall clock | ten of the fourteen |
 | A new connection's reads ignore its age | linearizable, serial-order, session, causal |
 | Reads ignore unapplied writes below the floor | serial-order, session, causal |
 | A pool shares no floor | serial-order, causal |
@@ -45,8 +45,8 @@ seemed apt.
 | Overdue receipts miss the ledger | accounted |
 | The horizon needs no vouchers | **none** |
 
-The last needs a lane to reopen within milliseconds of another event, and seven faults did not bring
-that about. Real processes meet about 15 faults a minute; such races are the simulator's job.
+The last is a miss. It presumably takes a narrow race, which that run's seven faults did not bring
+about. Real processes meet about 15 faults a minute; such races are the simulator's job.
 
 ## Bugs found
 
@@ -62,7 +62,7 @@ that about. Real processes meet about 15 faults a minute; such races are the sim
    safe side". Now a message that is late by the sender's own monotonic clock is no news, unless that
    lasts a second.
 3. **The same in the gateway, after a pause** (seed 744459497). The first fix was taken for the whole
-   story, and the error came back two runs later: statuses that had waited in a socket set the gateway's
+   story, and the error came back: statuses that had waited in a socket set the gateway's
    estimate back too. It now believes a step back only once it has lasted.
 
 One alarm was the check's own (seed 466301154). A replacement ran under the old machine's library, so
