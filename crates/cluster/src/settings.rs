@@ -93,7 +93,7 @@ pub struct Tuning {
     /// fsyncs on a busy shard, and adds about as much to each write.
     #[serde(with = "humantime_serde")]
     pub batch_interval: Option<Duration>,
-    /// The least time between two turns of a node's loop. More saves wake-ups on a machine that is
+    /// How long a lightly loaded node lets input gather. More saves wake-ups on a machine that is
     /// short of cores, and adds about as much to each hop of a command.
     #[serde(with = "humantime_serde")]
     pub turn_interval: Option<Duration>,

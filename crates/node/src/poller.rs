@@ -15,10 +15,13 @@ pub const PAUSE: Duration = Duration::from_millis(20);
 /// Connections accepted in one turn.
 pub const ACCEPTS_MAX: usize = 32;
 
+/// This many ready sockets make a wake-up worth its cost.
+const FULL_TURN: u32 = 16;
+
 /// How a thread trades its latency against its wake-ups.
 #[derive(Clone, Copy, Default)]
 pub struct Pace {
-    /// The least time between two turns, unless the first left work undone.
+    /// How long a lightly loaded thread lets input gather between two turns.
     pub turn_interval: Duration,
     pub spin: Duration,
 }
@@ -27,6 +30,8 @@ pub struct Poller {
     clock: Clock,
     pace: Pace,
     last_turn: Duration,
+    /// From then to the next turn, when turns are paced.
+    rest: Duration,
     poll: Poll,
     events: Events,
 }
@@ -35,16 +40,9 @@ impl Poller {
     pub fn new(clock: Clock, pace: Pace) -> io::Result<(Poller, Waker)> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), Source::Wake.token())?;
-        Ok((
-            Poller {
-                clock,
-                pace,
-                last_turn: Duration::ZERO,
-                poll,
-                events: Events::with_capacity(1024),
-            },
-            waker,
-        ))
+        let (last_turn, rest) = (Duration::ZERO, pace.turn_interval);
+        let events = Events::with_capacity(1024);
+        Ok((Poller { clock, pace, last_turn, rest, poll, events }, waker))
     }
 
     pub fn registry(&self) -> &Registry {
@@ -58,7 +56,7 @@ impl Poller {
         mut note: impl FnMut(Duration, Source, &Event),
     ) -> Duration {
         if !due.is_zero() && !self.pace.turn_interval.is_zero() {
-            let next_turn = self.last_turn + self.pace.turn_interval;
+            let next_turn = self.last_turn + self.rest;
             std::thread::sleep(next_turn.saturating_sub(self.clock.mono()));
         }
         let mut spin_until = None;
@@ -72,7 +70,9 @@ impl Poller {
                 continue;
             }
             let now = self.clock.mono();
-            self.last_turn = now;
+            if !due.is_zero() {
+                self.pace_turns(now);
+            }
             self.events.iter().for_each(|event| note(now, Source::of(event.token()), event));
             let is_whole = self.events.iter().count() < self.events.capacity();
             match result {
@@ -83,6 +83,13 @@ impl Poller {
                 _ => due = Duration::ZERO,
             }
         }
+    }
+
+    /// A node that fills its turns sooner takes them sooner, so a hot shard pays less for the pacing.
+    fn pace_turns(&mut self, now: Duration) {
+        let (most, ready) = (self.pace.turn_interval, self.events.iter().count().max(1) as u32);
+        let filling = (now - self.last_turn).min(most * 2) * FULL_TURN / ready;
+        (self.last_turn, self.rest) = (now, (self.rest * 3 + filling.clamp(most / 8, most)) / 4);
     }
 }
 

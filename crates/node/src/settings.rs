@@ -33,16 +33,16 @@ pub fn link_thread(config: &Config) -> bool {
 /// A round of envelope, sync and acknowledgements costs the same for one write as for a hundred,
 /// so the fewer cores a node has, the fewer rounds it makes.
 fn batch_interval(config: &Config) -> Duration {
-    let fitting = Duration::from_millis(4).div_f64(cores());
+    let fitting = Duration::from_millis(8).div_f64(cores());
     let fitting = fitting.clamp(Duration::from_millis(1), Duration::from_millis(12));
     config.tuning.batch_interval.unwrap_or(fitting)
 }
 
-/// Waking for each message costs several times what the message does. Only nodes that share a core
+/// Waking for each message costs several times what the message does. Only nodes that crowd a core
 /// are better off letting messages gather.
 pub fn pace(config: &Config) -> Pace {
-    let sharers = if cores() < 1.0 { (1.0 / cores()).min(10.0) } else { 0.0 };
-    let fitting = Duration::from_micros(400).mul_f64(sharers);
+    let sharers = if cores() < 0.5 { (1.0 / cores()).min(8.0) } else { 0.0 };
+    let fitting = Duration::from_micros(1250).mul_f64(sharers);
     let turn_interval = config.tuning.turn_interval.unwrap_or(fitting);
     Pace { turn_interval, spin: config.tuning.spin.unwrap_or_default() }
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use prost::Message;
 
 use crate::Time;
-use crate::op::{get_string, put_string};
+use crate::op::{get_length, put_string};
 
 /// Stands in [`Batch::slots`] for an op that may change any key.
 pub const WHOLE_SHARD: u32 = u32::MAX;
@@ -57,8 +57,12 @@ pub fn push_op(ops: &mut Vec<u8>, op: &[u8]) {
 }
 
 /// Ends early if `ops` is malformed.
-pub fn split_ops(mut ops: Bytes) -> impl Iterator<Item = Bytes> {
-    std::iter::from_fn(move || if ops.is_empty() { None } else { get_string(&mut ops).ok() }).fuse()
+pub fn split_ops(mut ops: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let next = move || {
+        let length = if ops.is_empty() { None } else { get_length(&mut ops).ok() }?;
+        ops.split_off(..length)
+    };
+    std::iter::from_fn(next).fuse()
 }
 
 /// An op's name within its session.

@@ -92,7 +92,7 @@ impl Op {
     }
 
     /// The strings in the result are slices of `input`.
-    #[inline]
+    #[inline(always)]
     pub fn decode(mut input: Bytes) -> Result<(Op, Protocol), Malformed> {
         let input = &mut input;
         let tag = input.try_get_u8().map_err(|_| Malformed::Content("an empty op"))?;
@@ -143,25 +143,25 @@ fn put_args(args: &[Bytes], out: &mut Vec<u8>) {
 
 /// A count of bytes or of items. Each item takes at least a byte, so one bound serves both.
 #[inline]
-fn get_length(input: &mut Bytes) -> Result<usize, Malformed> {
-    let (length, width) = match input[..] {
+pub(crate) fn get_length(input: &mut (impl Buf + AsRef<[u8]>)) -> Result<usize, Malformed> {
+    let (length, width) = match *input.as_ref() {
         [low @ ..0x80, ..] => (u64::from(low), 1),
         [low, high @ ..0x80, ..] => (u64::from(low & 0x7f) | u64::from(high) << 7, 2),
         _ => (decode_varint(input)?, 0),
     };
     input.advance(width);
     match usize::try_from(length) {
-        Ok(length) if length <= input.len() => Ok(length),
+        Ok(length) if length <= input.remaining() => Ok(length),
         _ => Err(Malformed::Content("a length beyond the end of its op")),
     }
 }
 
 #[inline]
-pub(crate) fn get_string(input: &mut Bytes) -> Result<Bytes, Malformed> {
+fn get_string(input: &mut Bytes) -> Result<Bytes, Malformed> {
     get_length(input).map(|length| input.split_to(length))
 }
 
-#[inline]
+#[inline(always)]
 fn get_args(input: &mut Bytes) -> Result<Args, Malformed> {
     let mut args = Args::new();
     for _ in 0..get_length(input)? {

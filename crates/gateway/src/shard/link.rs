@@ -22,6 +22,7 @@ const LAST_REDIAL: Duration = Duration::from_secs(1);
 
 /// A round trip below this is not worth planning for.
 const MOMENT: Duration = Duration::from_millis(5);
+const MAX_SLOWNESS: Duration = Duration::from_millis(70);
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -182,11 +183,18 @@ impl Link {
         }
         match quiet {
             None => self.quiet_since = now,
-            Some(quiet) if now >= self.quiet_since + quiet => self.ping(now, outputs),
+            Some(quiet) if now >= self.quiet_since + quiet + self.slowness() => {
+                self.ping(now, outputs)
+            }
             Some(_) => {}
         }
         self.is_silent = self.has_been_doubted(now, SILENT_AFTER);
         self.has_been_doubted(now, DEAD_AFTER)
+    }
+
+    /// On a busy machine every answer is late, and a ping for each would only add to the load.
+    fn slowness(&self) -> Duration {
+        (self.round_trip.unwrap_or_default() * 3).min(MAX_SLOWNESS)
     }
 
     fn ping(&mut self, now: Duration, outputs: &mut Outputs) {

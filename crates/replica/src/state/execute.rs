@@ -6,7 +6,7 @@ use keyspace::{Access, Command, Effects, Reading, Scope, Taken};
 use order::Time;
 use resp::{Args, Protocol, Reply};
 use smallvec::SmallVec;
-use wire::{Cancel, LedgerCommand, Once, Op, Outcome, Watch};
+use wire::{Cancel, LedgerCommand, Malformed, Once, Op, Outcome, Watch};
 
 use super::session::{OutcomesBuilder, Receipt};
 use super::waiters::Waiter;
@@ -40,10 +40,12 @@ enum Target<'a> {
     Ledger(LedgerCommand<'a>),
 }
 
+type Decoded = Result<(Op, Protocol), Malformed>;
+
 /// Whether the op may add data.
-pub fn grows(op: &Bytes) -> bool {
-    match Op::decode(op.clone()) {
-        Ok((Op::Command(args) | Op::Once(_, args), _)) => command_grows(&args),
+pub fn grows(op: &Decoded) -> bool {
+    match op {
+        Ok((Op::Command(args) | Op::Once(_, args), _)) => command_grows(args),
         Ok((Op::Transaction { commands, .. }, _)) => commands.iter().any(|it| command_grows(it)),
         _ => false,
     }
@@ -99,16 +101,22 @@ impl State {
     }
 
     /// Adds exactly one outcome.
-    pub(super) fn run_op(&mut self, session: u64, encoded: &Bytes, out: &mut OutcomesBuilder) {
+    pub(super) fn run_op(
+        &mut self,
+        session: u64,
+        encoded: &[u8],
+        decoded: &Decoded,
+        out: &mut OutcomesBuilder,
+    ) {
         let mark = out.mark();
-        let (op, protocol) = match Op::decode(encoded.clone()) {
-            Ok(decoded) => decoded,
+        let (op, protocol) = match decoded {
+            Ok((op, protocol)) => (op, *protocol),
             Err(error) => {
                 Reply::error(format!("ERR {error}")).encode(Protocol::Resp2, &mut out.replies);
                 return out.push_reply(mark);
             }
         };
-        let reply = match &op {
+        let reply = match op {
             Op::Command(args) => self.run_command(args),
             Op::Transaction { watches, commands } => self.run_transaction(watches, commands),
             Op::Once(once, args) => self.run_once(session, once, args, out),
@@ -116,10 +124,10 @@ impl State {
             Op::Stamp(_) => Reply::error("ERR not a write"),
         };
         if !self.effects.blocked_on.is_empty() {
-            self.park(session, encoded, &op, out);
+            self.park(session, encoded, op, out);
             return;
         }
-        let once = if let Op::Once(once, _) = &op { Some(&once.id) } else { None };
+        let once = if let Op::Once(once, _) = op { Some(&once.id) } else { None };
         for Taken { key, item } in self.effects.taken.drain(..) {
             let once = once.cloned().unwrap_or_default();
             out.add_receipt(Receipt { position: 0, key, item, once });
@@ -138,8 +146,8 @@ impl State {
             {
                 self.tables.waiters.remove(waiter.session, waiter.id);
                 let mut out = OutcomesBuilder::new(waiter.id);
-                self.run_op(waiter.session, &waiter.op, &mut out);
-                self.post(waiter.session, out);
+                self.run_op(waiter.session, &waiter.op, &Op::decode(waiter.op.clone()), &mut out);
+                self.post(waiter.session, &mut out);
             }
             served += 1;
         }
@@ -175,7 +183,7 @@ impl State {
             }
             None => out.push_silent(Outcome::Void),
         }
-        self.post(waiter.session, out);
+        self.post(waiter.session, &mut out);
     }
 
     fn park(&mut self, session: u64, encoded: &[u8], op: &Op, out: &mut OutcomesBuilder) {

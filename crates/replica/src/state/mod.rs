@@ -57,6 +57,7 @@ pub struct State {
     pub tables: Tables,
     /// Scratch space, empty between ops.
     effects: Effects,
+    outcomes: OutcomesBuilder,
     /// Of the envelope being applied.
     memory_limit: usize,
     outbox_limit: usize,
@@ -74,6 +75,7 @@ impl State {
             keyspace,
             tables,
             effects: Effects::default(),
+            outcomes: OutcomesBuilder::default(),
             memory_limit: usize::MAX,
             outbox_limit: usize::MAX,
             notified: Vec::new(),
@@ -171,44 +173,51 @@ impl State {
     }
 
     fn run_ops(&mut self, session: u64, seq: u64, ops: Bytes) {
-        let mut outcomes = OutcomesBuilder::new(OpId { seq, index: 0 });
+        let mut outcomes = std::mem::take(&mut self.outcomes);
+        outcomes.first = OpId { seq, index: 0 };
         let mut uncollected = self.tables.sessions[&session].outbox_bytes;
         let keyspace_limit = self.memory_limit.saturating_sub(self.tables.bytes());
         let mut is_stalled = false;
         self.effects.strain = 0;
-        for op in split_ops(ops) {
+        // Workers on one list all send the same bytes, which need decoding only once.
+        let (mut previous, mut decoded): (&[u8], _) = (&[], Op::decode(Bytes::new()));
+        for op in split_ops(&ops) {
+            if op != previous {
+                (previous, decoded) = (op, Op::decode(ops.slice_ref(op)));
+            }
             self.ops_applied += 1;
             is_stalled |= uncollected > self.outbox_limit
                 || self.effects.strain > BATCH_STRAIN
-                || self.keyspace.used_bytes() > keyspace_limit && execute::grows(&op);
+                || self.keyspace.used_bytes() > keyspace_limit && execute::grows(&decoded);
             if op.is_empty() || is_stalled {
                 outcomes.push_silent(Outcome::Void);
             } else {
                 // The next steps may answer an op of this very batch again, or take its items over.
                 // The first answer must be in the outbox by then.
-                if outcomes.has_loose_ends && Op::is_once(&op) {
-                    uncollected = self.post(session, outcomes.split());
+                if outcomes.has_loose_ends && Op::is_once(op) {
+                    uncollected = self.post(session, &mut outcomes);
                 }
                 let start = outcomes.replies.len();
-                self.run_op(session, &op, &mut outcomes);
-                self.note(&op, || StepKind::Ran(outcomes.replies[start..].to_vec().into()));
+                self.run_op(session, op, &decoded, &mut outcomes);
+                self.note(op, || StepKind::Ran(outcomes.replies[start..].to_vec().into()));
                 if outcomes.has_loose_ends && !self.effects.ready.is_empty() {
-                    uncollected = self.post(session, outcomes.split());
+                    uncollected = self.post(session, &mut outcomes);
                 }
                 self.serve_waiters();
             }
             if outcomes.is_large() {
-                uncollected = self.post(session, outcomes.split());
+                uncollected = self.post(session, &mut outcomes);
             }
         }
-        self.post(session, outcomes);
+        self.post(session, &mut outcomes);
+        self.outcomes = outcomes;
         if is_stalled {
             self.session(session).stall();
         }
     }
 
     /// Puts outcomes in a session's outbox, and returns the bytes now in it.
-    fn post(&mut self, id: u64, outcomes: OutcomesBuilder) -> usize {
+    fn post(&mut self, id: u64, outcomes: &mut OutcomesBuilder) -> usize {
         self.notified.push(id);
         let time = self.tables.stamp;
         let session = self.session(id);

@@ -170,8 +170,12 @@ impl Session {
         self.counters.stalled_at = self.counters.last_number;
     }
 
-    pub fn post(&mut self, built: OutcomesBuilder, time: Time) {
-        let OutcomesBuilder { first, codes, replies, receipts, .. } = built;
+    /// Takes the outcomes so far. The builder goes on with the next op.
+    pub fn post(&mut self, built: &mut OutcomesBuilder, time: Time) {
+        let first = built.first;
+        (built.first, built.has_loose_ends) = (built.next_op(), false);
+        let codes = drain(&mut built.codes);
+        let (replies, receipts) = (drain(&mut built.replies), drain(&mut built.receipts));
         if codes.is_empty() {
             return;
         }
@@ -259,9 +263,21 @@ impl Session {
     }
 }
 
+/// A copy with no room to spare, which leaves the buffer ready for the next batch: growing a new
+/// one each time costs more. A huge buffer is not worth keeping.
+fn drain<T: Copy>(buffer: &mut Vec<T>) -> Vec<T> {
+    if buffer.capacity() > OUTCOMES_BYTES {
+        return std::mem::take(buffer);
+    }
+    let exact = buffer.to_vec();
+    buffer.clear();
+    exact
+}
+
 /// Outcomes that are still being written.
+#[derive(Default)]
 pub struct OutcomesBuilder {
-    first: OpId,
+    pub first: OpId,
     codes: Vec<u64>,
     pub replies: Vec<u8>,
     receipts: Vec<u8>,
@@ -278,14 +294,7 @@ pub struct Mark {
 
 impl OutcomesBuilder {
     pub fn new(first: OpId) -> OutcomesBuilder {
-        let codes = Vec::new();
-        let (replies, receipts) = (Vec::new(), Vec::new());
-        OutcomesBuilder { first, codes, replies, receipts, has_loose_ends: false }
-    }
-
-    /// Returns the outcomes so far, and goes on with the next op.
-    pub fn split(&mut self) -> OutcomesBuilder {
-        std::mem::replace(self, OutcomesBuilder::new(self.next_op()))
+        OutcomesBuilder { first, ..OutcomesBuilder::default() }
     }
 
     pub fn next_op(&self) -> OpId {

@@ -24,9 +24,13 @@ pub enum StepKind {
 }
 
 impl super::State {
-    pub(super) fn note(&mut self, op: &Bytes, kind: impl FnOnce() -> StepKind) {
+    pub(super) fn note(&mut self, op: &[u8], kind: impl FnOnce() -> StepKind) {
         if let Some(trail) = &mut self.trail {
-            trail.push(Step { stamp: self.tables.stamp, op: op.clone(), kind: kind() });
+            trail.push(Step {
+                stamp: self.tables.stamp,
+                op: Bytes::copy_from_slice(op),
+                kind: kind(),
+            });
         }
     }
 }
