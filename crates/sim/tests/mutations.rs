@@ -1,5 +1,6 @@
 //! The simulator can fail: with any one safety rule removed, some seed breaks a promise.
 
+use order::Rule;
 use waybill_sim::ordering::adversary::{self, Options};
 use waybill_sim::ordering::command::RULES;
 use waybill_sim::seeds::sweep;
@@ -8,7 +9,9 @@ use waybill_sim::seeds::sweep;
 fn each_removed_rule_is_caught() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(6);
     for (name, rule) in RULES {
-        let intact = Options { replicas: Some(4), ..Options::default() };
+        // With four replicas, a short knock does harm only once in some 15,000 seeds.
+        let replicas = if rule == Rule::KnockQuorum { 3 } else { 4 };
+        let intact = Options { replicas: Some(replicas), ..Options::default() };
         let broken = Options { without: Some(rule), ..intact };
         let verdict = sweep(0..50_000, threads, |seed| adversary::run(seed, broken).0, drop);
         let Err((seed, violation)) = verdict else { panic!("no seed notices that {name} is gone") };

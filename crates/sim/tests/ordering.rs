@@ -3,7 +3,8 @@
 
 use std::time::Duration;
 
-use order::{CommitRule, Config};
+use order::{CommitRule, Config, Now};
+use waybill_sim::ordering::World;
 use waybill_sim::ordering::adversary::{self, Options, Tally};
 use waybill_sim::ordering::latency::{DEFAULT_RTTS, Experiment, Outcome, Trouble};
 use waybill_sim::seeds::sweep;
@@ -91,4 +92,18 @@ fn a_wide_and_jittery_network_seals_no_lane() {
 fn a_starved_machine_sets_off_no_storm_of_seals() {
     let starved = Experiment { length: ms(30_000), ..experiment(Trouble::Starved(ms(200))) };
     assert!(starved.run().unwrap().seals <= 3);
+}
+
+#[test]
+fn a_lane_that_comes_and_goes_leaves_no_growing_trace() {
+    let mut world = World::new(Config { ceiling_lead: ms(100), ..Config::new(0, 4, 1) });
+    for _ in 0..100 {
+        (0..4).try_for_each(|machine| world.power_on(machine)).unwrap();
+        world.run_for(ms(200)).unwrap();
+        world.leave(3);
+        world.run_for(ms(50)).unwrap();
+    }
+    let order = world.order(0).unwrap();
+    assert!(order.status(Now { mono: ms(0), wall: 0 }).lanes[3].term >= 100);
+    assert!(order.restate().len() < 20, "{} records", order.restate().len());
 }

@@ -1,0 +1,56 @@
+# A simulator that can fail
+
+## The problem
+
+The ordering protocol is our own, and its worst bugs need several faults in a few milliseconds. Real
+processes would meet such a schedule once, and never again.
+
+## The design
+
+The simulator drives the shipping `Order` through its public interface, on its real timers. The judge
+trusts nothing inside it: it sees what replicas return, and searches the simulated disks for the bytes of
+each committed write. A seed costs 2 to 5 ms.
+
+To show that it can fail, a cargo feature lets it remove one safety rule. The feature does not compile in a
+release build, and the simulator is a program of its own. With four replicas, at commit e42dfbc:
+
+| Rule removed | First seed that fails | How |
+|---|---|---|
+| Clock ceiling | 13 | a commit below a horizon |
+| Highest reported end | 18 | two orders |
+| Hold before accept | 18 | a commit on two disks |
+| Fence durability | 66 | a seal before an applied envelope |
+| Vouching | 370 | a horizon past a commit |
+| Crash vectors | 465 | a commit on two disks |
+| Start-up merge | 1,216 | a commit on two disks |
+| Knock quorum | 17,918 | two envelopes with one name |
+
+Fence durability was at first not caught in 20,000 seeds. Losing a fence does harm only if two replicas
+lose theirs together, a third has already acted on them, and that one is not heard again for a while. Our
+first try, silencing whoever had just spoken, caught nothing in 40,000. What worked is the *ambush*: hang
+some disks as an exchange begins, wait for someone to act on it, then cut the power and isolate that one.
+That catches it about once in 2,000 seeds; 66 was luck.
+
+## What it found
+
+| Bug | Fix |
+|---|---|
+| A lone replica's barrier missed the horizons of its earlier boots. | It covers this boot's first beat too. |
+| A founder that had never started, and its replacement, outbid each other's boots for ever. | A founder retires like any member. |
+| A replica that lacked only some *empty* terms needed a checkpoint, and then refused it as no newer than its own state. | A cut names only real envelopes, so cuts are totally ordered. A lane writes a filler after three empty terms, so that old seals can still be dropped. |
+| A starter took over a peer's accepted seal before fetching its envelopes. If that peer's disk was then lost, every later ballot had to propose an end that no one could hold. | An accept is taken over only together with its envelopes. |
+| A lost fetch was never repeated, because answers to other fetches kept renewing its deadline. It took 100,000 seeds. | Only that fetch's own answers, or earlier ones', renew it. |
+
+All but the first stopped a shard for good and lost nothing. The demand that every survivor commit again
+found more than all the safety checks together.
+
+One failure was outside what a shard tolerates. A replaced machine restarted, and answered for its lane while
+another replica was rebuilding an empty disk: two bad disks at once. The adversary no longer loses a disk once
+a machine has been replaced. Retirement is now also written to disk, which closes most of that window.
+
+After these fixes, 300,000 seeds ran clean at commit 59137a6: 6.1 million commits, 2.0 million starts,
+430,000 lost disks and 146,000 checkpoints installed.
+
+It has blind spots. Its cuts let messages in flight arrive, which hid a slow failover
+([failover.md](failover.md)). And it only asks that a wrong clock not move order time *ahead*; that a backlog
+of old messages could set a replica's wall clock *back* was found by `waybill check`.
