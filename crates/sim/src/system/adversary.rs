@@ -37,6 +37,7 @@ enum Fault {
     CutNode,
     CutLink,
     ResetLinks,
+    StallLinks,
     StallDisk,
     Lag,
     Skew,
@@ -131,6 +132,9 @@ impl Adversary {
             CutLink,
             CutLink,
             ResetLinks,
+            StallLinks,
+            StallLinks,
+            StallLinks,
             StallDisk,
             Lag,
             Lag,
@@ -177,7 +181,11 @@ impl Adversary {
             if !self.next_fault.is_zero() {
                 self.strike(fault, world);
             }
-            let gap = if matches!(fault, Fault::Stutter) { self.gap / 10 } else { self.gap };
+            let gap = if matches!(fault, Fault::Stutter | Fault::StallLinks | Fault::ResetLinks) {
+                self.gap / 10
+            } else {
+                self.gap
+            };
             self.next_fault = now + self.dice.up_to(gap);
         }
     }
@@ -231,6 +239,7 @@ impl Adversary {
                 }
             }
             Fault::ResetLinks => world.reset_links(node, self.dice.below(plan.shards)),
+            Fault::StallLinks => world.stall_links(node, longest.min(Duration::from_millis(1500))),
             Fault::StallDisk => world.stall_disk(node, length),
             Fault::Lag => {
                 world.lag(node, self.dice.millis(&[20, 80, 200, 600]));

@@ -44,8 +44,10 @@ pub enum Frame {
 
 pub struct Link {
     pub replica: ReplicaId,
-    /// These two are indexed by [`End`].
+    /// These three are indexed by [`End`].
     pub ends: [ProcessId; 2],
+    /// Nothing arrives before this.
+    pub stalled_until: [Duration; 2],
     bound_for: [VecDeque<(Duration, Frame)>; 2],
 }
 
@@ -128,7 +130,12 @@ impl Network {
     pub fn dial(&mut self, gateway: ProcessId, replica: ReplicaId) -> usize {
         let node = self.plan.host(replica.shard, replica.lane);
         let ends = [gateway, ProcessId { node, boot: self.boots[node] }];
-        self.links.push(Link { replica, ends, bound_for: Default::default() });
+        self.links.push(Link {
+            replica,
+            ends,
+            stalled_until: [Duration::ZERO; 2],
+            bound_for: Default::default(),
+        });
         let link = self.links.len() - 1;
         self.send(link, End::Replica, Frame::Open);
         link
@@ -147,8 +154,10 @@ impl Network {
     /// The frame that arrives now, unless the link is cut.
     pub fn pump(&mut self, link: usize, to: End) -> Option<Frame> {
         let (from_node, to_node) = self.route(link, to);
-        if self.is_cut(from_node, to_node) {
-            self.schedule(self.now + RETRANSMIT, Event::Pump(link, to));
+        let wait = if self.is_cut(from_node, to_node) { RETRANSMIT } else { Duration::ZERO };
+        let arrival = self.links[link].stalled_until[to as usize].max(self.now + wait);
+        if arrival > self.now {
+            self.schedule(arrival, Event::Pump(link, to));
             return None;
         }
         let queue = &mut self.links[link].bound_for[to as usize];

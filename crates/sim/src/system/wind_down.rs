@@ -27,7 +27,9 @@ impl World {
 
     pub fn wind_down(&mut self) -> Verdict {
         self.heal();
-        let stalled_until = self.net.disk_stalls.iter().copied().max().unwrap_or_default();
+        let links = self.net.links.iter().flat_map(|link| &link.stalled_until);
+        let stalled_until =
+            self.net.disk_stalls.iter().chain(links).copied().max().unwrap_or_default();
         self.run_for(stalled_until.saturating_sub(self.now()))?;
         self.wait_until_whole()?;
         // An idle link to a machine that lost power is found dead only when it is used.
@@ -88,6 +90,7 @@ impl World {
             let lists = LISTS.map(|name| Ask::Read(format!("LRANGE {tag}{name} 0 -1")));
             let ledgers = LISTS.map(|name| Ask::Unclaimed(format!("{tag}{name}")));
             let connection = self.net.dice.pick(&connections);
+            self.run_until(10 * SECOND, |it| it.unanswered(connection) == 0)?;
             self.send(connection, [strings, lists, ledgers].concat());
         }
         self.run_until(10 * SECOND, |it| connections.iter().all(|&c| it.unanswered(c) == 0))?;

@@ -168,6 +168,18 @@ impl World {
         }
     }
 
+    /// Holds up one direction of some links between a gateway and its replicas, as a lost packet
+    /// does. Copies of one batch then race each other through several lanes.
+    pub fn stall_links(&mut self, node: usize, length: Duration) {
+        self.fault(|| format!("n{node}'s links stall for up to {length:?}"));
+        let Network { links, dice, now, .. } = &mut self.net;
+        for link in links.iter_mut().filter(|link| link.ends[End::Gateway as usize].node == node) {
+            if dice.chance(0.5) {
+                link.stalled_until[dice.below(2)] = *now + dice.up_to(length);
+            }
+        }
+    }
+
     /// Delays all that the node's replicas hear from their peers.
     pub fn lag(&mut self, node: usize, lag: Duration) {
         self.fault(|| format!("n{node} lags by {lag:?}"));

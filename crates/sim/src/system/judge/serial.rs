@@ -187,8 +187,10 @@ impl Graph<'_> {
             let (last, doubtful): &mut (Option<CallId>, Vec<CallId>) = &mut lasts[call.connection];
             let is_applied = self.model.is_sole(id) && self.model.effect_of(id).is_some();
             if is_applied {
-                // A write in doubt has no place among later reads, but among the writes sent with it.
-                doubtful.retain(|&earlier| self.history.calls[earlier].pipeline == call.pipeline);
+                // A write in doubt has no place among later reads, but it has among later writes.
+                // Once its client has been told, only its deadline sees to that, and so the clocks.
+                let is_pipelined = |it: &CallId| self.history.calls[*it].pipeline == call.pipeline;
+                doubtful.retain(|earlier| !self.history.has_skew || is_pipelined(earlier));
                 self.add(doubtful.last().copied(), id, "the pipeline's order");
             }
             if call.success().is_some() {
