@@ -146,7 +146,9 @@ impl Order {
             watch.kept_up = now;
         }
         let LaneWatch { promise_moved, usable_moved, kept_up, .. } = *watch;
-        if self.is_due(promise_moved + patience) {
+        // An owner that still beats may be holding its promises back for overlapping reservations.
+        let ticked = self.peers[index].ticked.unwrap_or_default();
+        if self.is_due(ticked.clamp(promise_moved, promise_moved + patience) + patience) {
             Some(Suspicion::Silent)
         } else if now >= kept_up + patience * 2 {
             Some(Suspicion::Trailing)
