@@ -1,0 +1,53 @@
+# Checkpoints: changed slots, in packs, within twice the data
+
+## The layout
+The log holds commands, so a checkpoint must be the whole shard at one position. It should write
+only what changed, take few syncs, and fit in twice the data plus the log. Three layouts were
+weighed on paper:
+
+- **A file for each slot.** Up to 16,384 syncs a checkpoint, at 11 ms each on a shared disk.
+- **A file for each group of slots.** Few syncs and no waste, but one hot queue rewrites its whole
+  group, cold neighbours included.
+- **Packs**, which we built: changed slots go end to end into new files, and a manifest says where
+  each slot lies. A test holds 16,384 slots to 8 syncs.
+
+Packs waste the space of replaced slots. The usual rule, to rewrite a pack when it is half dead,
+allows three copies at the peak: live, dead, and the checkpoint being written. We cap dead bytes at
+a sixteenth of the log size instead, and a test churns on a simulated disk of exactly the promised
+size.
+
+## When to write one
+A fixed log size is wrong at both ends. Small, and a 5 GB shard rewrites itself for every few MB of
+log. Large, and 240 nodes on one disk keep gigabytes of log for megabytes of data. So a checkpoint
+is due when the log is twice what the last one wrote (16 MiB at least), or half of `log_size`.
+
+Nothing slows the writers when checkpoints fall behind. Loading 5 GB into one node as fast as it
+would go left 3.0 GB of log against a `log_size` of 1 GiB. Holding up the log would keep the bound,
+by stalling every pop for the length of a checkpoint. We chose to overshoot, and the guide says so.
+
+## Flat over 30 minutes, with a peer away for good
+`scripts/measure-churn`: three of four replicas, 8,000 operations a second (30% writes) on 150 MB of
+keys, a hot queue at 2,000 pops a second, and a stream of new connections, `WB.ONCE` ids and
+expiring keys. One node, sampled every second, in MiB:
+
+| Minutes | Memory | Disk |
+|---|---|---|
+| 1-5 | 333-421 | 148-601 |
+| 6-10 | 354-448 | 184-453 |
+| 11-15 | 350-393 | 194-618 |
+| 16-20 | 350-394 | 235-576 |
+| 21-25 | 353-404 | 223-688 |
+| 26-30 | 354-376 | 228-623 |
+
+The memory includes the 128 MiB of writes kept for the absent peer. Disk is a sawtooth with a
+checkpoint every five minutes. Of 4.0 million jobs none was lost or duplicated. The machine was
+badly overloaded by other work, so 8,191 pops timed out and stayed in the unclaimed ledger.
+The troughs rose from 183 to 228 MiB over the run; we did not trace how much of that is the ledger
+and how much is dead space in packs, which may reach 64 MiB. This run was made before log segments were reused; spares now
+keep the disk near the log's high-water mark between checkpoints.
+
+## Restart
+`scripts/measure-restart` kills a node right after that 5 GB load and drops its files from the page
+cache. From the start to the first read took 9.4 and 9.7 s with all cores, and 10.8 and 12.0 s with
+two. That is a bad case: 2.1 GB came from the checkpoint, which loads on several threads, and 3.0 GB
+from the log, which replays on one.
