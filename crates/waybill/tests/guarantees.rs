@@ -270,3 +270,15 @@ fn a_full_shard_can_be_drained_and_expired_keys_make_room_unread() {
     eventually("there is room", || (call(&mut client, "set k v") == Reply::OK).then_some(()));
     assert_eq!(items(call(&mut client, "lrange q 0 -1")), [Reply::bulk("c")]);
 }
+
+#[test]
+fn a_token_from_clocks_that_are_ahead_costs_time_and_only_an_absurd_one_is_an_error() {
+    let cluster = TestCluster::start(1);
+    let mut client = cluster.client("eu");
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    for (days_ahead, expected) in [(1, "TRYAGAIN"), (1000, "ERR")] {
+        let token = (now + days_ahead * 86_400) * 1_000_000_000;
+        let reply = client.call(&["WB.AFTER", &token.to_string()]).unwrap();
+        assert!(matches!(&reply, Reply::Error(error) if error.starts_with(expected)), "{reply:?}");
+    }
+}

@@ -12,6 +12,10 @@ use crate::context::Context;
 
 /// A held write must be answered while its shard still remembers the session.
 const MAX_HOLD: Duration = SESSION_LIFE.checked_div(2).unwrap();
+const TOKEN_AHEAD: &str = "TRYAGAIN the token is ahead of the clocks that this node has heard";
+
+/// A token further ahead than this is not put down to wrong clocks.
+const MAX_TOKEN_LEAD: Duration = Duration::from_secs(365 * 86_400);
 
 pub fn readonly(client: &mut Client, _: &[Bytes], _: &mut Context) -> Handled {
     choose(client, Consistency::ReadOnly)
@@ -46,8 +50,11 @@ pub fn token(client: &mut Client, _: &[Bytes], context: &mut Context) -> Handled
 pub fn after(client: &mut Client, args: &[Bytes], context: &mut Context) -> Handled {
     let token = number(&args[1]).ok_or(Reply::error("ERR not a token from WB.TOKEN"))?;
     let limit = context.clock.token_limit(context.now).ok_or(Reply::error(NO_CLOCK))?;
-    if token > limit.max(context.pools.highest) {
-        return Err(Reply::error("ERR the token is ahead of this cluster's clocks"));
+    match Duration::from_nanos(token.saturating_sub(limit.max(context.pools.highest))) {
+        Duration::ZERO => {}
+        // It may come from a shard whose clocks are ahead, and then this node will hear of that.
+        ahead if ahead < MAX_TOKEN_LEAD => return Err(Reply::error(TOKEN_AHEAD)),
+        _ => return Err(Reply::error("ERR the token is ahead of this cluster's clocks")),
     }
     client.raise_floor(token, context);
     Ok(Reply::OK.into())
