@@ -64,6 +64,12 @@ about. Real processes meet about 15 faults a minute; such races are the simulato
 3. **The same in the gateway, after a pause** (seed 744459497). The first fix was taken for the whole
    story, and the error came back: statuses that had waited in a socket set the gateway's
    estimate back too. It now believes a step back only once it has lasted.
+4. **A valid token was refused for good when a whole shard's clocks ran ahead** (seed 386608072 with
+   `--faults clock-shard`, `errors`). That fault was added because no single wrong clock had ever needed
+   the check's excuse for reconnects: its peers outvote it. The promise is that a wrong clock costs
+   time, so the answer is now `TRYAGAIN`.
+
+Seeds deal other faults when a kind is added, so the first three belong to the commits before that.
 
 One alarm was the check's own (seed 466301154). A replacement ran under the old machine's library, so
 an overlapping power cut froze it, and nothing killed it. It now runs without.

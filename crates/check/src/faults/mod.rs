@@ -138,6 +138,7 @@ impl Act<'_> {
                 let sign = if self.random.random() { 1 } else { -1 };
                 self.skew_clock(sign * seconds)
             }
+            Kind::ClockShard => self.skew_shard(),
             Kind::CutRegion => self.cut_region(),
             Kind::CutLink => self.cut_link(),
             Kind::CutOutbound => self.cut_outbound(),

@@ -3,9 +3,11 @@
 use std::fs::{self, File};
 use std::process::Command;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use lab::local::{Cluster, free_ports};
+use lab::local::{Cluster, REGIONS, free_ports};
+use rand::RngExt;
 
 use super::Act;
 use super::shim::{Knob, Shim};
@@ -82,6 +84,24 @@ impl Act<'_> {
         self.hold();
         self.shim()?.set(self.node, Knob::ClockOffsetSeconds, 0)?;
         self.remark_if_unfelt(struck)
+    }
+
+    pub(super) fn skew_shard(&mut self) -> Result<()> {
+        let seconds = self.random.random_range(2..=4);
+        let offset = if self.random.random() { seconds } else { -seconds };
+        self.aim_at(&format!("shard {}", self.strike.shard));
+        self.window.nodes = REGIONS.map(|region| format!("{region}-{}", self.strike.shard)).into();
+        (self.window.skews_clocks, self.window.remark) = (true, format!("{offset:+} s"));
+        let set = |act: &Self, offset| {
+            let mut nodes = act.window.nodes.iter();
+            nodes.try_for_each(|node| act.shim()?.set(node, Knob::ClockOffsetSeconds, offset))
+        };
+        set(self, offset)?;
+        self.hold();
+        set(self, 0)?;
+        // Order time never goes back, so it stays ahead until the clocks have caught up with it.
+        thread::sleep(Duration::from_secs(offset.max(0) as u64));
+        Ok(())
     }
 
     /// Clients go on using the old process. Afterwards the double is replaced in its turn, by an

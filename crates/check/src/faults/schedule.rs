@@ -47,6 +47,8 @@ pub enum Kind {
     ClockSeconds,
     ClockDayAhead,
     ClockDayBehind,
+    /// All four clocks of one shard jump by 2 to 4 seconds, so that none can outvote the others
+    ClockShard,
     KillAll,
     /// All nodes lose power in the middle of their writes
     PowerLoss,
@@ -76,7 +78,8 @@ impl Kind {
     }
 
     fn skews_clock(self) -> bool {
-        matches!(self, Kind::ClockSeconds | Kind::ClockDayAhead | Kind::ClockDayBehind)
+        use Kind::*;
+        matches!(self, ClockSeconds | ClockDayAhead | ClockDayBehind | ClockShard)
     }
 
     /// The promises allow a shard one such disk at a time.
