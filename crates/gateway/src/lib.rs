@@ -40,8 +40,7 @@ pub type ClientId = u64;
 /// Asks this node's replica of a shard. `None` if there is none, or it cannot answer at once.
 pub type Nearby<'a> = &'a mut dyn FnMut(usize, Question) -> Option<Found>;
 
-/// How often links and sessions are looked at, with and without work outstanding.
-const BUSY_TICK: Duration = Duration::from_millis(10);
+/// How often links and sessions are looked at while no work is outstanding.
 const IDLE_TICK: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -68,6 +67,8 @@ pub struct Config {
     pub max_output_bytes: usize,
     /// A command that takes this long to answer goes in `SLOWLOG`.
     pub slow_after: Duration,
+    /// How often links and sessions are looked at while work is outstanding.
+    pub busy_tick: Duration,
     /// Limits that the node and the replicas enforce. They are here for `CONFIG GET`.
     pub max_clients: usize,
     pub max_memory: usize,
@@ -85,6 +86,7 @@ impl Config {
             max_held_bytes: 2 << 30,
             max_output_bytes: 256 << 20,
             slow_after: Duration::from_millis(500),
+            busy_tick: Duration::from_millis(10),
             max_clients: 0,
             max_memory: 0,
         }
@@ -260,7 +262,7 @@ impl Gateway {
         self.rounds.finish(&mut self.clients, &mut self.context);
         self.serve_clients();
         if self.context.flush_shards() {
-            self.next_tick = self.next_tick.min(now + BUSY_TICK);
+            self.next_tick = self.next_tick.min(now + self.context.config.busy_tick);
         }
         self.rounds.start(&mut self.clients, &mut self.context);
     }
@@ -352,7 +354,8 @@ impl Gateway {
 
     fn tick(&mut self, now: Duration) {
         // Time in which this node did not run says nothing about any other.
-        let lost = now.saturating_sub(self.next_tick.max(self.last_tick) + BUSY_TICK);
+        let lost =
+            now.saturating_sub(self.next_tick.max(self.last_tick) + self.context.config.busy_tick);
         let mut is_busy = false;
         for index in 0..self.context.shards.len() {
             let Context { shards, outputs, .. } = &mut self.context;
@@ -365,7 +368,7 @@ impl Gateway {
             self.context.touch(index);
         }
         self.last_tick = now;
-        self.next_tick = now + if is_busy { BUSY_TICK } else { IDLE_TICK };
+        self.next_tick = now + if is_busy { self.context.config.busy_tick } else { IDLE_TICK };
     }
 
     /// Lets a shard change replicas, and wakes the clients that waited for it.

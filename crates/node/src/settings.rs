@@ -14,6 +14,7 @@ pub fn gateway(config: &Config, me: usize) -> gateway::Config {
     (gateway.max_clients, gateway.max_memory) =
         (config.limits.max_clients, config.limits.max_memory);
     gateway.slow_after = config.tuning.slow_after.unwrap_or(gateway.slow_after);
+    gateway.busy_tick = gateway.busy_tick.max(pace(config).turn_interval * 3);
     gateway.requires_login = !config.users.is_empty();
     gateway
 }

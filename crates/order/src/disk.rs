@@ -67,8 +67,9 @@ pub(crate) struct Disk {
     deferred: Vec<Deferred>,
     in_flight: Option<InFlight>,
     last_id: u64,
-    /// Until then a small write waits for more to join it.
-    rests_until: Duration,
+    /// When the last write began, and how long the next may wait for more to join it.
+    last_began: Duration,
+    gap: Duration,
     sync_times: Peak,
 }
 
@@ -87,9 +88,13 @@ impl Disk {
     }
 
     fn next_write(&self) -> Option<Duration> {
-        // Votes and starts are rare, and someone is waiting for each.
-        let is_urgent = !self.deferred.is_empty() || self.record_bytes >= WORTH_A_SYNC_BYTES;
-        let due = if is_urgent { Duration::ZERO } else { self.rests_until };
+        let gap = match self.record_bytes {
+            // Votes and starts are rare, and someone is waiting for each.
+            _ if !self.deferred.is_empty() => Duration::ZERO,
+            ..WORTH_A_SYNC_BYTES => self.gap,
+            _ => hurried(self.gap),
+        };
+        let due = self.last_began + gap;
         (self.in_flight.is_none() && self.has_records()).then_some(due)
     }
 
@@ -107,13 +112,19 @@ impl Disk {
 /// One hang should not be planned for as if it were the disk's usual speed.
 pub(crate) const SYNC_TIME_MAX: Duration = Duration::from_secs(1);
 
-const WORTH_A_SYNC_BYTES: usize = 1 << 20;
+const WORTH_A_SYNC_BYTES: usize = 16 << 10;
+
+/// The gap for a batch that is already large enough to pay for its round. So a hot shard stays
+/// quick on a machine where the others save their effort.
+pub fn hurried(gap: Duration) -> Duration {
+    (gap / 4).max(gap.min(Duration::from_millis(1)))
+}
 
 impl Order {
     /// The next batch of records, unless one is still in flight or began a moment ago.
     pub fn poll_write(&mut self) -> Option<Write> {
         self.disk.next_write().filter(|&due| due <= self.now.mono)?;
-        self.disk.rests_until = self.now.mono + self.gap(self.config.sync_gap);
+        (self.disk.last_began, self.disk.gap) = (self.now.mono, self.gap(self.config.sync_gap));
         let durable = self.summarize();
         let disk = &mut self.disk;
         disk.last_id += 1;

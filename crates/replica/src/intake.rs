@@ -18,6 +18,7 @@ use crate::{Config, LinkId};
 
 /// Batches beyond this many bytes start another envelope, so that none holds up a link for long.
 const ENVELOPE_BYTES: usize = 1 << 20;
+const WORTH_A_ROUND_BYTES: usize = 4 << 10;
 
 /// Room for the writes that are in flight when a shard becomes full.
 const MEMORY_SLACK: usize = 32 << 20;
@@ -45,6 +46,8 @@ pub struct Intake {
     stamped: BTreeMap<Time, Payload>,
     reservations: BTreeMap<LinkId, Reservation>,
     next_append: Duration,
+    /// The same, once the next envelope is worth its round.
+    next_hurried_append: Duration,
 }
 
 /// Lets a client's floor raise the clock, unless it is absurd.
@@ -71,6 +74,7 @@ impl Intake {
             stamped: BTreeMap::new(),
             reservations: BTreeMap::new(),
             next_append: Duration::ZERO,
+            next_hurried_append: Duration::ZERO,
         }
     }
 
@@ -150,6 +154,7 @@ impl Intake {
                 }
                 entry.remove();
                 self.next_append = now.mono + self.interval;
+                self.next_hurried_append = now.mono + order::hurried(self.interval);
             }
         }
         self.hold_promises(order);
@@ -166,6 +171,9 @@ impl Intake {
     fn push(&mut self, now: Now, batch: Batch, order: &mut Order) {
         self.unstamped_bytes += batch.encoded_len();
         self.unstamped.get_or_insert_default().batches.push(batch);
+        if self.unstamped_bytes >= WORTH_A_ROUND_BYTES {
+            self.next_append = self.next_append.min(self.next_hurried_append);
+        }
         if self.unstamped_bytes >= ENVELOPE_BYTES {
             self.stamp(now, order);
             self.hold_promises(order);

@@ -17,14 +17,13 @@ use clap::{Parser, Subcommand};
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-/// Batches are cached by each thread like small objects, large values get no extra page, and
-/// freed memory goes back to the system from a thread that serves nobody.
+/// Large values get no extra page, and freed memory goes back to the system from a thread that
+/// serves nobody, late enough that the next checkpoint can use it again.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "jemalloc looks for its options under this name")]
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static ALLOCATOR_OPTIONS: &u8 =
-    &b"tcache_max:131072,cache_oblivious:false,background_thread:true,max_background_threads:1\0"
-        [0];
+    &b"cache_oblivious:false,background_thread:true,max_background_threads:1,dirty_decay_ms:20000\0"[0];
 
 #[derive(Parser)]
 #[command(version, about)]

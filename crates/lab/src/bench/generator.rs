@@ -128,13 +128,14 @@ impl<'a, L: Load> Generator<'a, L> {
         self.context.interrupt.sleep_until(start)?;
         let clock = || start.elapsed().as_micros() as Micros;
         let end = self.pool.end;
+        let round = self.context.plan.gather.map_or(L::ROUND, Duration::from_micros);
         let give_up = end + Micros::from(self.context.plan.drain) * SECOND;
         let (mut began, mut last_work, mut next_report, mut busy) = (0, 0, 0, 0);
         while began < end
             || began < give_up && (self.pool.outstanding > 0 || began < last_work + LINGER)
         {
             let due = Some(self.load.next_due()).filter(|&due| due < end).unwrap_or(Micros::MAX);
-            let rest = L::ROUND.saturating_sub(Duration::from_micros(clock() - began));
+            let rest = round.saturating_sub(Duration::from_micros(clock() - began));
             if !rest.is_zero() {
                 thread::sleep(rest);
             }

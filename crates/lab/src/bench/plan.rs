@@ -69,6 +69,10 @@ pub struct Plan {
     /// Generator threads for each load [default: by rate, up to a quarter of the cores]
     #[arg(long, value_parser = value_parser!(u32).range(1..=100))]
     pub threads: Option<u32>,
+    /// Let replies gather this long, which saves CPU and adds to the latencies [default: 0 for
+    /// mixed, else 200]
+    #[arg(long, value_name = "MICROSECONDS")]
+    pub gather: Option<u64>,
     /// Print no progress
     #[arg(long)]
     pub quiet: bool,

@@ -128,11 +128,11 @@ impl State {
             return;
         }
         let once = if let Op::Once(once, _) = op { Some(&once.id) } else { None };
+        reply.encode(protocol, &mut out.replies);
         for Taken { key, item } in self.effects.taken.drain(..) {
             let once = once.cloned().unwrap_or_default();
-            out.add_receipt(Receipt { position: 0, key, item, once });
+            out.add_receipt(Receipt { key, item, once, ..Receipt::default() });
         }
-        reply.encode(protocol, &mut out.replies);
         out.push_reply(mark);
         out.has_loose_ends |= once.is_some() && out.mark().receipts > mark.receipts;
     }

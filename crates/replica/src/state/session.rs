@@ -2,6 +2,7 @@
 //! not collected, and the popped items whose delivery it has not confirmed.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +35,11 @@ pub struct Receipt {
     /// The `WB.ONCE` id of the pop, or empty. A repeat of it takes the item over.
     #[prost(bytes = "bytes", tag = "4")]
     pub once: Bytes,
+    /// In a packed receipt, these may stand for the item: where it is in [`Receipts::replies`].
+    #[prost(uint32, tag = "6")]
+    pub item_start: u32,
+    #[prost(uint32, tag = "7")]
+    pub item_end: u32,
 }
 
 /// The receipts of one [`Outcomes`].
@@ -47,18 +53,29 @@ pub struct Receipts {
     /// and to free than two for each pop.
     #[prost(bytes = "bytes", tag = "3")]
     packed: Bytes,
+    /// Shared with the outcomes, if the items make up most of them. Otherwise empty.
+    #[prost(bytes = "bytes", tag = "4")]
+    replies: Bytes,
 }
 
 impl Receipts {
     fn iter(&self) -> impl Iterator<Item = Receipt> + use<> {
-        let mut packed = self.packed.clone();
-        std::iter::from_fn(move || Receipt::decode_length_delimited(&mut packed).ok())
+        let (mut packed, replies) = (self.packed.clone(), self.replies.clone());
+        std::iter::from_fn(move || {
+            let mut receipt = Receipt::decode_length_delimited(&mut packed).ok()?;
+            let span = take(&mut receipt.item_start) as usize..take(&mut receipt.item_end) as usize;
+            if !span.is_empty() {
+                receipt.item = replies.slice_ref(replies.get(span)?);
+            }
+            Some(receipt)
+        })
     }
 
+    /// Those that stay get their own copies of their items.
     fn retain(&mut self, keep: impl FnMut(&Receipt) -> bool) {
         let mut packed = Vec::new();
         self.iter().filter(keep).for_each(|receipt| receipt.pack(&mut packed));
-        self.packed = packed.into();
+        (self.packed, self.replies) = (packed.into(), Bytes::new());
     }
 }
 
@@ -182,11 +199,16 @@ impl Session {
         self.counters.last_number = self.counters.last_number.saturating_add(1);
         let number = self.counters.last_number;
         self.outbox_bytes += replies.len();
-        let replies = replies.into();
-        self.outbox.push_back(Arc::new(Outcomes { number, first, time, codes, replies }));
+        let replies = Bytes::from(replies);
         if !receipts.is_empty() {
-            self.receipts.push_back(Receipts { number, time, packed: receipts.into() });
+            let (packed, replies) = (receipts.into(), replies.clone());
+            let mut receipts = Receipts { number, time, packed, replies };
+            if take(&mut built.shared_bytes) < receipts.replies.len() / 2 {
+                receipts.retain(|_| true);
+            }
+            self.receipts.push_back(receipts);
         }
+        self.outbox.push_back(Arc::new(Outcomes { number, first, time, codes, replies }));
     }
 
     pub fn outcomes_after(&self, number: u64) -> impl Iterator<Item = &Outcomes> {
@@ -267,7 +289,7 @@ impl Session {
 /// one each time costs more. A huge buffer is not worth keeping.
 fn drain<T: Copy>(buffer: &mut Vec<T>) -> Vec<T> {
     if buffer.capacity() > OUTCOMES_BYTES {
-        return std::mem::take(buffer);
+        return take(buffer);
     }
     let exact = buffer.to_vec();
     buffer.clear();
@@ -281,6 +303,8 @@ pub struct OutcomesBuilder {
     codes: Vec<u64>,
     pub replies: Vec<u8>,
     receipts: Vec<u8>,
+    /// Of the items that receipts find in `replies`.
+    shared_bytes: usize,
     /// One of its ops is parked, or popped under `WB.ONCE`.
     pub has_loose_ends: bool,
 }
@@ -301,8 +325,17 @@ impl OutcomesBuilder {
         OpId { seq: self.first.seq, index: self.first.index + self.position() }
     }
 
-    /// Adds a receipt to the op in progress.
-    pub fn add_receipt(&mut self, receipt: Receipt) {
+    /// Adds a receipt to the op in progress. A lone pop's item ends the reply that was just
+    /// written, so it need not be kept twice.
+    pub fn add_receipt(&mut self, mut receipt: Receipt) {
+        let end = self.replies.len().saturating_sub(b"\r\n".len());
+        if let Ok(item_end) = u32::try_from(end)
+            && self.replies[..end].ends_with(&receipt.item)
+        {
+            let bytes = take(&mut receipt.item).len();
+            (receipt.item_start, receipt.item_end) = (item_end - bytes as u32, item_end);
+            self.shared_bytes += bytes;
+        }
         Receipt { position: self.position(), ..receipt }.pack(&mut self.receipts);
     }
 
