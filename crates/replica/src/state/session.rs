@@ -362,3 +362,34 @@ impl OutcomesBuilder {
         self.replies.len() >= OUTCOMES_BYTES
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn copy(seq: u64, base: u64, attempt: u64) -> Batch {
+        Batch { seq, base, attempt, ..Batch::default() }
+    }
+
+    fn admits(session: &mut Session, batch: Batch) -> bool {
+        matches!(session.admit(&batch, 1), Admission::Next)
+    }
+
+    /// The second copy of batch 1 may have had an op blanked out, which the first copy of batch 2
+    /// knows nothing of.
+    #[test]
+    fn an_earlier_attempt_does_not_follow_a_later_one() {
+        let session = &mut Session::new(&Batch::default());
+        assert!(admits(session, copy(1, 1, 2)));
+        assert!(!admits(session, copy(2, 1, 1)));
+        assert!(admits(session, copy(2, 1, 2)));
+    }
+
+    #[test]
+    fn a_copy_from_before_a_batch_was_given_up_does_not_follow_the_gap() {
+        let session = &mut Session::new(&Batch::default());
+        assert!(!admits(session, copy(0, 2, 1)));
+        assert!(!admits(session, copy(2, 1, 1)));
+        assert!(admits(session, copy(2, 2, 1)));
+    }
+}
