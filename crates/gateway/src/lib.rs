@@ -215,9 +215,11 @@ impl Gateway {
         self.clients.get(&id).map_or(&[], |client| client.output.unwritten())
     }
 
-    pub fn handle_written(&mut self, id: ClientId, bytes: usize) {
+    /// `now` must be read after the write, so that it shows any freeze before it.
+    pub fn handle_written(&mut self, now: Duration, id: ClientId, bytes: usize) {
         if let Some(client) = self.clients.get_mut(&id) {
             client.output.consume(bytes, &mut self.context);
+            client.review_cut_after_write(self.context.now, now);
         }
     }
 

@@ -42,7 +42,7 @@ impl Session {
     fn replies(&mut self, now: Duration) -> String {
         self.gateway.advance(now);
         let replies = String::from_utf8(self.gateway.output(self.client).to_vec()).unwrap();
-        self.gateway.handle_written(self.client, replies.len());
+        self.gateway.handle_written(now, self.client, replies.len());
         replies
     }
 

@@ -82,7 +82,11 @@ impl World {
                 }
                 Event::Output(client) => {
                     self.replies += 1;
-                    self.gateway.handle_written(client, self.gateway.output(client).len());
+                    self.gateway.handle_written(
+                        now.mono,
+                        client,
+                        self.gateway.output(client).len(),
+                    );
                 }
                 Event::AwaitDelivery(client) if client % 3 == 0 => {
                     self.gateway.handle_closed(now.mono, client);

@@ -32,6 +32,8 @@ pub struct Cut {
     cause: u64,
     began: Duration,
     reported: Option<Duration>,
+    /// A place in the output that is at or past that error.
+    cause_ends_at: Option<u64>,
     /// Once the pipeline has ended, the first entry that is not affected.
     end: Option<u64>,
     /// It has lasted as long as a cut may.
@@ -41,7 +43,7 @@ pub struct Cut {
 impl Cut {
     pub fn begin(&mut self, number: u64, now: Duration) {
         (self.cause, self.began) = (self.cause.max(number), now);
-        (self.reported, self.end, self.is_old) = (None, None, false);
+        (self.cause_ends_at, self.reported, self.end, self.is_old) = (None, None, None, false);
     }
 
     pub fn add(&mut self, number: u64, slots: &[u32], failure: Failure) {
@@ -85,11 +87,27 @@ impl Client {
     pub(super) fn review_cut(&mut self, now: Duration) {
         let (has_paused, tail) = (self.has_paused(now), self.tail());
         let Some(cut) = self.cut.as_mut().filter(|cut| cut.cause < self.head) else { return };
+        // An error that is still in the output has not left: the node may be about to freeze.
+        let (written, unwritten) = (self.output.written(), self.output.unwritten().len() as u64);
+        if written < *cut.cause_ends_at.get_or_insert(written + unwritten) {
+            return;
+        }
         cut.is_old = now >= *cut.reported.get_or_insert(now) + OUTLAST_ERROR_BY;
-        if has_paused && cut.last < self.head || cut.is_old && !self.is_parsing_blocked {
+        if has_paused && cut.last < self.head && unwritten == 0
+            || cut.is_old && !self.is_parsing_blocked
+        {
             cut.end.get_or_insert(tail);
         }
         self.cut.take_if(|cut| cut.end.is_some_and(|end| end <= self.head));
+    }
+
+    /// Ends the cut as its errors leave, so that the client's next command passes. But if the node
+    /// froze after it last `looked`, more of the pipeline may be waiting in the socket.
+    pub fn review_cut_after_write(&mut self, looked: Duration, now: Duration) {
+        if self.cut.is_some() && now > looked + PAUSE {
+            self.last_input = now;
+        }
+        self.review_cut(looked);
     }
 
     fn has_paused(&self, now: Duration) -> bool {

@@ -35,6 +35,11 @@ impl Output {
         &self.buffer[self.consumed..]
     }
 
+    /// Of all output.
+    pub fn written(&self) -> u64 {
+        self.written
+    }
+
     pub fn deliveries(&self) -> usize {
         self.deliveries.len()
     }

@@ -250,7 +250,7 @@ impl Clients {
         let is_drained =
             count == output.len() && !client.socket.has_unflushed() && !client.socket.is_readable();
         if count > 0 {
-            gateway.handle_written(id, count);
+            gateway.handle_written(self.clock.mono(), id, count);
             client.closing = client.closing.and(Some(now));
         }
         if count < ready && client.socket.is_writable() && !client.socket.is_handshaking() {

@@ -239,7 +239,7 @@ impl Adversary {
                 }
             }
             Fault::ResetLinks => world.reset_links(node, self.dice.below(plan.shards)),
-            Fault::StallLinks => world.stall_links(node, longest.min(Duration::from_millis(1500))),
+            Fault::StallLinks => world.stall_links(node, longest.min(Duration::from_secs(3))),
             Fault::StallDisk => world.stall_disk(node, length),
             Fault::Lag => {
                 world.lag(node, self.dice.millis(&[20, 80, 200, 600]));

@@ -97,7 +97,7 @@ impl Sockets {
                 let is_partial = net.dice.chance(0.1);
                 let length = if is_partial { net.dice.below(output.len()) } else { output.len() };
                 send(connection, Down::Bytes(output[..length].to_vec()), net);
-                gateway.handle_written(socket.client, length);
+                gateway.handle_written(now, socket.client, length);
                 wake = wake.min(now + Duration::from_micros(300));
             } else if socket.is_closing && socket.closes_at.is_none() {
                 send(connection, Down::Closed, net);

@@ -90,7 +90,7 @@ impl Rig {
     fn move_a_client(&mut self) {
         let (now, client) = (self.now.mono, &mut self.clients[self.dice.below(4)]);
         let written = self.dice.below(self.gateway.output(*client).len() + 1);
-        self.gateway.handle_written(*client, written);
+        self.gateway.handle_written(now, *client, written);
         match self.dice.below(30) {
             0 => self.gateway.handle_eof(now, *client),
             1 | 2 => {

@@ -89,6 +89,7 @@ const FLAWS: &[(&str, Flaw)] = &[
     ("serial order", |it| answer(it, "MGET {0}a {0}a", Answer::List(vec![Answer::Nil; 2]))),
     ("fresh reads", |it| answer(it, "MGET {0}b", Answer::List(vec![Answer::Nil]))),
     ("linearizable writes", |it| swap(it, 0, ["{2}4", "{2}5"])),
+    ("order times", |it| steps(it, 0).into_iter().for_each(|step| step.stamp += 1_000_000)),
     ("no errors", |it| answer(it, "APPEND {0}a", Answer::Error("UNKNOWN".into()))),
     ("refusals", |it| {
         it.has_faults = true;

@@ -89,3 +89,44 @@ fn a_replica_that_hears_its_peers_late_does_not_set_its_clock_back() {
     }
     script.end();
 }
+
+/// A cluster whose one shard is full, and a client of it.
+fn full_shard() -> (Script, usize) {
+    let mut script = Script::new(Plan { max_memory: 1 << 10, ..Plan::new(1, 1) });
+    let client = script.client(0);
+    script.ask(client, write(format!("RPUSH {{0}}q {:02000}", 0)));
+    script.wait(100);
+    (script, client)
+}
+
+#[test]
+fn a_cut_lasts_until_its_error_has_left_the_node_and_no_longer() {
+    let mut was_frozen_with_the_error = false;
+    for steps in 0..60 {
+        let (mut script, client) = full_shard();
+        let other = script.client(0);
+        let refused = script.send(client, vec![write("RPUSH {0}q i1")]).start;
+        script.wait(1);
+        script.send(other, vec![write("LMPOP 2 {0}q {0}1 LEFT COUNT 1")]);
+        script.wait(15);
+        script.pause(0, steps, millis(300));
+        script.wait(100);
+        let is_told = script.answer(refused).is_some();
+        was_frozen_with_the_error |= !is_told;
+        let expected = if is_told { "1" } else { "OOM" };
+        assert_eq!(script.ask(client, write("RPUSH {0}q i2")), expected, "after {steps} steps");
+    }
+    assert!(was_frozen_with_the_error);
+}
+
+#[test]
+fn a_client_that_sends_again_on_reading_its_error_is_not_refused_for_that() {
+    let (mut script, client) = full_shard();
+    let other = script.client(0);
+    let refused = script.send(client, vec![write("RPUSH {0}q i1")]);
+    script.wait(5);
+    script.ask(other, write("LMPOP 2 {0}q {0}1 LEFT COUNT 1"));
+    script.finish(refused.clone());
+    assert!(!script.all_succeeded(refused));
+    assert_eq!(script.ask(client, write("RPUSH {0}q i2")), "1");
+}

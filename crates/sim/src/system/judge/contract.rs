@@ -49,10 +49,11 @@ fn check_errors(history: &History, model: &Model, plan: &Plan) -> Verdict {
     Ok(())
 }
 
-/// Whether the call went to a node that had only just come back.
+/// A node that has only just come back has no clock yet, to make or judge a token by.
 fn was_starting(history: &History, call: &Call) -> bool {
     let node = history.node_of(call);
-    history.leaves.iter().any(|&(left, at)| left == node && at <= call.sent)
+    matches!(call.ask, Ask::Token | Ask::After(..))
+        && history.leaves.iter().any(|&(left, at)| left == node && at <= call.sent)
 }
 
 /// After a write that did not apply, no later one of its pipeline does in the same slot.

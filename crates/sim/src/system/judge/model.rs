@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use bytes::Bytes;
+use order::Time;
 use replica::{Step, StepKind};
 use resp::Reply;
 use wire::Op;
@@ -19,6 +20,8 @@ pub struct Effect {
     pub shard: usize,
     /// Rises along its shard's order.
     pub position: usize,
+    /// The order time that its replica claims for it.
+    pub stamp: Time,
     pub answer: Answer,
     /// The items that it popped.
     pub took: Vec<String>,
@@ -49,6 +52,7 @@ pub struct Model {
     /// Oldest first.
     waiters: Vec<WriteId>,
     shard: usize,
+    stamp: Time,
     took: Vec<String>,
 }
 
@@ -95,6 +99,7 @@ impl Model {
 
     fn step(&mut self, write: WriteId, step: &Step, history: &History) -> Verdict {
         let (ask, described) = (&history.calls[write].ask, || history.describe(write));
+        self.stamp = step.stamp;
         let was_waiting = self.waiters.contains(&write);
         self.waiters.retain(|&waiter| waiter != write);
         let StepKind::Ran(reply) = &step.kind else {
@@ -139,7 +144,7 @@ impl Model {
     fn conclude(&mut self, write: WriteId, answer: Answer) {
         let (shard, position, took) =
             (self.shard, self.effects.len(), std::mem::take(&mut self.took));
-        self.effects.insert(write, Effect { shard, position, answer, took });
+        self.effects.insert(write, Effect { shard, position, stamp: self.stamp, answer, took });
     }
 
     /// `None` if it blocks. The replica's `claimed` answer is believed only where the model cannot

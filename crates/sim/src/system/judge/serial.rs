@@ -45,6 +45,25 @@ pub fn check(history: &History, model: &Model) -> Verdict {
     graph.order_pools();
     let cycle = graph.find_cycle();
     promise!("serial order", cycle.is_empty(), "each must come before the next:{cycle}");
+    check_times(history, model)
+}
+
+/// Two writes in the wrong order make a cycle only if some reader happens to look between them.
+/// Their order times give them away without one.
+fn check_times(history: &History, model: &Model) -> Verdict {
+    /// Lanes that share a time get stamps a few ticks apart.
+    const DRIFT: u64 = 100;
+    let mut lasts: HashMap<usize, (CallId, u64)> = HashMap::new();
+    for (id, call) in history.calls.iter().enumerate().filter(|&(id, _)| model.is_sole(id)) {
+        let Some((_, effect)) = model.effect_of(id) else { continue };
+        if let Some((last, stamp)) = lasts.insert(call.connection, (id, effect.stamp)) {
+            let earlier = &history.calls[last];
+            let leans_on_clocks = earlier.success().is_none() && earlier.pipeline != call.pipeline;
+            let is_fine = stamp <= effect.stamp + DRIFT || history.has_skew && leans_on_clocks;
+            let (first, second) = (|| history.describe(last), || history.describe(id));
+            promise!("order times", is_fine, "{} is ordered after {}", first(), second());
+        }
+    }
     Ok(())
 }
 
