@@ -30,7 +30,7 @@ pub fn create(config: &Config, names: &[String]) -> Result<()> {
     let mut params = params(&format!("Waybill cluster {}", config.cluster), [], AUTHORITY_DAYS)?;
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-    let key = KeyPair::generate()?;
+    let key = new_key()?;
     write_pair(folder, "ca", &params.self_signed(&key)?.pem(), &key)?;
     (0..config.nodes.len()).try_for_each(|node| issue(config, node, names))
 }
@@ -54,8 +54,13 @@ pub fn issue(config: &Config, node: usize, names: &[String]) -> Result<()> {
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     params.extended_key_usages =
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-    let key = KeyPair::generate()?;
+    let key = new_key()?;
     write_pair(folder, &node.name, &params.signed_by(&key, &issuer)?.pem(), &key)
+}
+
+/// The library's default curve, P-384, makes each handshake several times dearer.
+fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
 fn folder(config: &Config) -> Result<&Path> {

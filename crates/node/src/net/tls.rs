@@ -113,7 +113,9 @@ fn names(certificate: &CertificateDer, config: &Config, node: usize) -> bool {
 
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds in seconds")]
 pub fn provider() -> Arc<CryptoProvider> {
-    Arc::new(ring::default_provider())
+    // No P-384. A client that prefers it would cost the loop over a millisecond a handshake.
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    Arc::new(CryptoProvider { kx_groups, ..ring::default_provider() })
 }
 
 fn read_pair(folder: &Path, stem: &str) -> Result<(Chain, PrivateKeyDer<'static>)> {
