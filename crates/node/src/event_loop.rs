@@ -32,6 +32,7 @@ use crate::net::tls::ClientTls;
 use crate::net::{Listener, ReadBuffer};
 use crate::passwords::Passwords;
 use crate::poller::{ACCEPTS_MAX, PAUSE, Poller, Source, TICK};
+use crate::slow::Slowness;
 
 const EXCHANGES_MAX: usize = 8;
 /// How long the gateway, and then the replicas, may take to leave.
@@ -80,8 +81,10 @@ impl EventLoop {
     pub fn run(&mut self) -> Result<()> {
         let (mut buffer, mut events) = (ReadBuffer::default(), VecDeque::new());
         let (mut wake, mut next_tick) = (Duration::ZERO, Duration::ZERO);
+        let mut slowness = Slowness::default();
         loop {
             let mut polled = self.wait(wake.min(next_tick));
+            let began = polled;
             let mut now = self.read(polled, &mut buffer, &mut events)?;
             if now.mono - polled > PAUSE {
                 // No timer may fire on a silence that only our own pause made.
@@ -101,7 +104,9 @@ impl EventLoop {
                 return Ok(());
             }
             // Writing can itself release a client's next commands, or end a connection.
-            let has_input = self.follow_gateway(self.clock.now());
+            let ended = self.clock.now();
+            let has_input = self.follow_gateway(ended);
+            slowness.note("turn", ended.mono - began);
             let is_idle = is_settled && !has_input && !self.has_socket_work();
             wake = if is_idle { self.next_wake() } else { Duration::ZERO };
         }

@@ -31,6 +31,7 @@ pub mod net;
 mod passwords;
 mod poller;
 mod settings;
+mod slow;
 mod start;
 pub mod storage;
 mod story;

@@ -10,6 +10,7 @@ use std::time::Instant;
 use store::{Log, Position};
 
 use super::{Host, Remote};
+use crate::slow::Slowness;
 
 enum Job {
     Append(order::Write),
@@ -46,12 +47,14 @@ impl LogThread {
 }
 
 fn run(mut log: Log, jobs: mpsc::Receiver<Job>, remote: &Remote) -> store::Result<()> {
+    let mut slowness = Slowness::default();
     for job in jobs {
         match job {
             Job::Append(order::Write { id, records }) => {
                 let (began, start) = (Instant::now(), log.end());
                 log.append(&records)?;
                 let (took, bytes) = (began.elapsed(), log.end() - start);
+                slowness.note("sync", took);
                 remote.post(move |turn| {
                     turn.replica.order_mut().handle_synced(turn.now, id);
                     turn.storage.status.count_sync(bytes, took);
