@@ -42,6 +42,11 @@ var planted = []struct {
 		1 0-1: RPUSH q1 x -> 1
 		2 2-3: LPOP q1 -> broken:
 		ledger q1 = [in-doubt x|]`},
+	{"an item that vanished after a move", Accounted, `
+		1 0-1: RPUSH q1 x -> 1
+		2 2-3: LMOVE q1 q2 LEFT RIGHT -> x
+		3 4-5: LPOP q2 -> broken:
+		ledger q2 = [undelivered x|]`},
 	{"an undelivered item that was delivered", Ledger, `
 		1 0-1: RPUSH q1 x -> 1
 		2 2-3: LPOP q1 -> x

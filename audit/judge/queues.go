@@ -30,7 +30,14 @@ func moves(e *effect) bool { return e.Args[0] == "LMOVE" || e.Args[0] == "BLMOVE
 
 func takes(e *effect) bool { return moves(e) || e.Args[0] == "LPOP" || e.Args[0] == "BLPOP" }
 
-func (it *item) pops() []*effect { return slices.DeleteFunc(slices.Clone(it.takes), moves) }
+func (it *item) pops() (pops []*effect) {
+	for _, take := range it.takes {
+		if !moves(take) {
+			pops = append(pops, take)
+		}
+	}
+	return pops
+}
 
 func (it *item) leftTrace() bool {
 	return it.takes != nil || it.listedIn != nil || it.wasUnclaimedIn != ""
