@@ -29,7 +29,9 @@ var (
 	shards   = flag.Int("shards", 3, "shards, each with a node in each of four regions")
 	scale    = flag.Int("scale", 1, "multiplies the 190 sessions")
 	port     = flag.Int("port", 0, "the cluster's first port, or 0 for any free ones")
-	faults   = flag.String("faults", strings.Join(cluster.FaultNames(), ","), "the faults to draw from, or none")
+	faults   = flag.String("faults", strings.Join(cluster.FaultNames(), ","), "the faults to draw from, or none, or "+cluster.RollBack+" to see the audit fail")
+	rtt      = flag.String("rtt", "60,80,150,140,100,150", "the round trips, as for waybill local up")
+	setting  = flag.String("set", "", "one more line for the cluster file")
 	keep     = flag.Bool("keep", false, "keep the record, logs and disks even if all is well")
 	again    = flag.String("judge", "", "only judge this record.jsonl again")
 )
@@ -59,7 +61,7 @@ func audit() (passed bool, err error) {
 		names = strings.Split(*faults, ",")
 	}
 	for _, name := range names {
-		if !slices.Contains(cluster.FaultNames(), name) {
+		if name != cluster.RollBack && !slices.Contains(cluster.FaultNames(), name) {
 			return false, fmt.Errorf("there is no fault called %q", name)
 		}
 	}
@@ -85,13 +87,17 @@ func audit() (passed bool, err error) {
 	return passed, history.Save(filepath.Join(dir, "record.jsonl"))
 }
 
-// settings make checkpoints and digests frequent. Most seeds also make nearly every return a slow
+// settings make checkpoints, digests and full shards frequent. Most seeds also make nearly every return a slow
 // copy of state; the rest leave it to the log.
 func settings() []string {
-	options := []string{"--port", fmt.Sprint(*port), "--jitter", "4",
+	options := []string{"--port", fmt.Sprint(*port), "--rtt", *rtt, "--jitter", "4",
+		"--set", `limits.max_memory = "32 MiB"`,
 		"--set", `storage.log_size = "4 MiB"`, "--set", `storage.digest_interval = "2s"`}
 	if *seed%3 != 0 {
 		options = append(options, "--set", `tuning.retain_for_peers = "256 KiB"`, "--set", `storage.transfer_rate = "8 MiB"`)
+	}
+	if *setting != "" {
+		options = append(options, "--set", *setting)
 	}
 	return options
 }

@@ -51,6 +51,8 @@ var roles = []role{
 	{(*session).sweepLedgers, 1, []style{steady, roaming}},
 	{(*session).scan, 1, []style{roaming}},
 	{(*session).takeTurns, 1, []style{steady}},
+	{(*session).watchExpiry, 2, []style{steady, roaming, spread}},
+	{(*session).fillShard, 1, []style{steady}},
 	{(*session).addBallast, 2, []style{steady}},
 }
 

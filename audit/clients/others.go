@@ -85,3 +85,32 @@ func (s *session) addBallast() {
 	}
 	s.send(ops...)
 }
+
+// fillShard keeps some shard at its memory limit for a second.
+func (s *session) fillShard() {
+	s.rest(20 * time.Second)
+	keys, tag := []string{"DEL"}, s.next()
+	for full := false; !full && len(keys) < 100; {
+		ops := make([]*record.Op, 8)
+		for index := range ops {
+			keys = append(keys, fmt.Sprintf("%c{%d}%d", record.Ballast, tag, len(keys)))
+			ops[index] = command("SETRANGE", keys[len(keys)-1], "1000000", "x")
+		}
+		full = s.send(ops...).Error != ""
+	}
+	time.Sleep(time.Second)
+	for s.send(command(keys...)).Error != "" && !s.abandoned.Load() {
+	}
+}
+
+// watchExpiry sets a key for a while, as a lock would be, and reads it until after it should go.
+func (s *session) watchExpiry() {
+	key, life := fmt.Sprintf("%c%d", record.Expiring, s.next()), 500+s.random.IntN(3000)
+	if s.send(command("SET", key, "held", "PX", fmt.Sprint(life))).Error != "" {
+		return
+	}
+	for end := time.Now().Add(time.Duration(life+500) * time.Millisecond); time.Now().Before(end); {
+		s.send(command("GET", key))
+		s.rest(60 * time.Millisecond)
+	}
+}

@@ -48,7 +48,7 @@ func (s *strand) logged(event string) trigger {
 func (s *strand) wrotePack() trigger {
 	newest := map[string]string{}
 	return func(node string) bool {
-		packs, _ := filepath.Glob(filepath.Join(s.cluster.dataFolder(node), "shard-?", "pack-*"))
+		packs, _ := filepath.Glob(filepath.Join(s.cluster.dataFolder(node), "shard-*[0-9]", "pack-*"))
 		before, known := newest[node]
 		newest[node] = slices.Max(append(packs, ""))
 		return known && newest[node] > before
@@ -88,7 +88,7 @@ func (s *strand) spring(step string, node Node) {
 			}
 			s.do(verb, victim)
 		}
-		fault := record.Fault{Kind: verb + " at a " + step, Down: nodes}
+		fault := record.Fault{Kind: verb + " at " + step, Down: nodes}
 		s.inflict(fault, strike, func() { s.wait(0, 1500*time.Millisecond) }, s.each(mend, nodes))
 	})
 }

@@ -22,18 +22,14 @@ func (s *strand) loseDisk(how string) {
 		s.lostDisks[shard] = node
 		folder := s.cluster.dataFolder(node)
 		if how == "old-disk" {
-			// A paused node's folder is what a snapshot of its volume would hold.
-			copyFolder := func() { s.check(exec.Command("cp", "-a", folder, folder+".old").Run()) }
-			s.inflict(record.Fault{Kind: "pause", Down: nodes}, s.each("pause", nodes), copyFolder, s.each("resume", nodes))
-			s.wait(500*time.Millisecond, 5*time.Second)
+			s.setCopiesAside(nodes)
 		}
 		damage := func() {
 			switch how {
 			case "wipe":
 				s.do("wipe", node)
 			case "old-disk":
-				s.check(os.RemoveAll(folder))
-				s.check(os.Rename(folder+".old", folder))
+				s.putCopiesBack(nodes)
 			case "corrupt":
 				s.flipBit(filepath.Join(folder, fmt.Sprint("shard-", shard)))
 			}
@@ -44,6 +40,39 @@ func (s *strand) loseDisk(how string) {
 		}
 		s.inflict(record.Fault{Kind: how, Down: nodes}, s.each("kill", nodes), damage, s.each("start", nodes))
 	})
+}
+
+// RollBack gives all of a shard's replicas old disks at once, which no system could survive. It is
+// there to show that the audit notices.
+const RollBack = "roll-back"
+
+func (s *strand) rollBack() {
+	s.withNodes(s.replicas(len(Regions)), func(nodes []string) {
+		s.setCopiesAside(nodes)
+		putBack := func() { s.putCopiesBack(nodes) }
+		s.inflict(record.Fault{Kind: RollBack, Down: nodes}, s.each("kill", nodes), putBack, s.each("start", nodes))
+	})
+}
+
+// setCopiesAside copies the folders of paused nodes, as a snapshot of their volumes would, and lets
+// the copies grow old.
+func (s *strand) setCopiesAside(nodes []string) {
+	copyFolders := func() {
+		for _, node := range nodes {
+			folder := s.cluster.dataFolder(node)
+			s.check(exec.Command("cp", "-a", folder, folder+".old").Run())
+		}
+	}
+	s.inflict(record.Fault{Kind: "pause", Down: nodes}, s.each("pause", nodes), copyFolders, s.each("resume", nodes))
+	s.wait(500*time.Millisecond, 5*time.Second)
+}
+
+func (s *strand) putCopiesBack(nodes []string) {
+	for _, node := range nodes {
+		folder := s.cluster.dataFolder(node)
+		s.check(os.RemoveAll(folder))
+		s.check(os.Rename(folder+".old", folder))
+	}
 }
 
 func (s *strand) flipBit(folder string) {

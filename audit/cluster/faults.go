@@ -50,6 +50,7 @@ var nodeFaults = faults{
 	"wipe":         func(s *strand) { s.loseDisk("wipe") },
 	"old-disk":     func(s *strand) { s.loseDisk("old-disk") },
 	"corrupt":      func(s *strand) { s.loseDisk("corrupt") },
+	RollBack:       (*strand).rollBack,
 }
 
 func (s *strand) replicas(count int) []string {

@@ -36,12 +36,12 @@ type faults map[string]func(*strand)
 
 var strands = []faults{networkFaults, nodeFaults, ambushes}
 
-// FaultNames lists all that Strike knows.
+// FaultNames lists the faults under which the promises must hold.
 func FaultNames() (names []string) {
 	for _, table := range strands {
 		names = append(names, slices.Sorted(maps.Keys(table))...)
 	}
-	return names
+	return slices.DeleteFunc(names, func(name string) bool { return name == RollBack })
 }
 
 // Strike runs the named faults until ctx ends, and returns once all are mended.

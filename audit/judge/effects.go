@@ -4,6 +4,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"waybill/audit/record"
@@ -87,7 +88,14 @@ func (c *court) judgeErrors() {
 		if op.Outcome() == record.Unexpected {
 			c.breach(Errors, "an error outside the contract", op)
 		}
+		if strings.HasPrefix(op.Error, "OOM") && !grows(op) {
+			c.breach(Errors, "a full shard refused what adds no data", op)
+		}
 	}
+}
+
+func grows(op *record.Op) bool {
+	return slices.Contains([]string{"APPEND", "EXEC", "RPUSH", "LPUSH", "SET", "SETNX", "GETSET", "SETRANGE"}, op.Args[0])
 }
 
 // judgeHoles relies on each pipeline leaving its client in one write, so that all of it reaches the

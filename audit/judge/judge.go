@@ -34,6 +34,7 @@ const (
 	Hold          Check = "hold"
 	Minority      Check = "minority"
 	CutOffReads   Check = "cut-off-reads"
+	Expiry        Check = "expiry"
 	Scan          Check = "scan"
 	Recovery      Check = "recovery"
 )
@@ -62,6 +63,7 @@ var checks = []struct {
 	{Hold, "held writes that waited over 2.5 s"},
 	{Minority, "writes sent to a minority"},
 	{CutOffReads, "reads on new connections in a cut-off region"},
+	{Expiry, "reads of expiring keys"},
 	{Scan, "whole scans"},
 	{Recovery, "regions compared"},
 }
@@ -101,6 +103,7 @@ func Judge(history *record.History) *Report {
 	c.judgeSerialOrder()
 	c.judgeMinorities()
 	c.judgeHeldWrites()
+	c.judgeExpiry()
 	c.judgeScans()
 	c.noteTimings()
 	return c.Report

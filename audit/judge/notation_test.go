@@ -88,7 +88,7 @@ func parseCommand(op *record.Op, words []string) {
 }
 
 func parseReply(op *record.Op, reply string) {
-	if slices.Contains([]string{"TRYAGAIN", "UNKNOWN", "ERR", "broken:"}, reply) {
+	if slices.Contains([]string{"TRYAGAIN", "OOM", "UNKNOWN", "ERR", "broken:"}, reply) {
 		op.Error = reply + " why"
 		return
 	}

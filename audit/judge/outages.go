@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"waybill/audit/record"
@@ -86,7 +87,7 @@ func (c *court) judgeHeldWrites() {
 		failure := slices.IndexFunc(batch, func(op *record.Op) bool { return op.IsWrite() && op.Error != "" })
 		excused := failedLast[first.Session] || c.disturbed(first, "stop") || first.Return-first.Call >= record.HoldLimit
 		failedLast[first.Session] = failure >= 0
-		failed := failure >= 0 && !excused && !batch[failure].Broke()
+		failed := failure >= 0 && !excused && !batch[failure].Broke() && !strings.HasPrefix(batch[failure].Error, "OOM")
 		if slices.ContainsFunc(batch, func(op *record.Op) bool { return record.Tag(op.Key()) != record.Tag(first.Key()) }) {
 			if spanning++; failed {
 				cutShort++

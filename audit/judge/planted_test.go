@@ -182,6 +182,18 @@ var planted = []struct {
 	{"a new connection that reads in a minority", CutOffReads, `
 		cut 1-9
 		1 3-4 opened=[0|2]: STRLEN c1 -> 0`},
+	{"a key that expires early", Expiry, `
+		1 0-1: SET e1 held PX 5000 -> OK
+		1 3-[5|4]: GET e1 -> nil`},
+	{"an expired key that comes back", Expiry, `
+		1 0-1: SET e1 held PX 1000 -> OK
+		1 3-4: GET e1 -> nil; GET e1 -> [nil|held]`},
+	{"a full shard that refuses a pop", Errors, `
+		1 0-1: [RPUSH q1 x|LPOP q1] -> OOM`},
+	{"a blocking pop that does not wait", QueueOrder, `
+		1 0-[5|1]: BLPOP q1 5 -> nil
+		1 6-7: RPUSH q1 x -> 1
+		q1 = x`},
 	{"a scan that repeats a key", Scan, `
 		1 0-1: SCAN 0 -> 7,` + fixedKeysBut0() + `
 		1 2-3: SCAN 7 -> 0,[f0|f1]`},

@@ -251,6 +251,10 @@ func (c *court) judgeQueueOrder(all items) {
 	for _, e := range c.effects {
 		if longest[e.Key()] != nil && takes(e) && e.answer != nil && e.answer.Reply == nil {
 			c.Evidence[QueueOrder]++
+			timeout, _ := time.ParseDuration(e.Args[len(e.Args)-1] + "s")
+			if e.Blocks() && e.Once == "" && e.Return-e.Call < timeout {
+				c.breach(QueueOrder, "a nil before the timeout", e.Op)
+			}
 			if there := longest[e.Key()](e.Call); there != nil && there.until > e.latest() {
 				c.breach(QueueOrder, "a nil, while the list held "+there.name, append(there.story(), e.answer)...)
 			}

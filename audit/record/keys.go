@@ -12,11 +12,13 @@ const (
 	// Small keys see a few dozen commands each, few enough to search all their orders.
 	SmallString = 's'
 	SmallList   = 'l'
+	// Expiring keys are set once, with a time to live.
+	Expiring = 'e'
 	// Turn keys are lists on which workers park one after another.
 	Turn = 't'
 	// Fixed keys are written before the faults and never again.
 	Fixed = 'f'
-	// Ballast keys keep the log moving, so that checkpoints are frequent. Nothing judges them.
+	// Ballast keys keep the log moving, so that checkpoints are frequent, and fill shards.
 	Ballast = 'b'
 )
 
