@@ -102,6 +102,31 @@ fn clients_over_the_limit_are_refused_until_one_leaves() {
     eventually("a place", admitted);
 }
 
+/// Redis never answers nil to a pop with no timeout, and `WB.ONCE` would repeat that nil for ever.
+#[test]
+fn a_node_that_stops_hangs_up_on_its_parked_workers() {
+    let cluster = TestCluster::start(1);
+    let pops: [&[&str]; 2] = [&["BLPOP", "jobs", "0"], &["WB.ONCE", "id", "BLPOP", "jobs", "0"]];
+    let workers = pops.map(|pop| {
+        let mut worker = cluster.client("eu");
+        worker.queue(pop);
+        worker.flush().unwrap();
+        worker
+    });
+    let mut elsewhere = cluster.client("ap");
+    eventually("both to park", || {
+        let Reply::Bulk(info) = call(&mut elsewhere, "INFO memory") else { panic!() };
+        String::from_utf8_lossy(&info).contains("waiters:2").then_some(())
+    });
+    cluster.stop("eu").unwrap();
+    for mut worker in workers {
+        assert_eq!(worker.receive().ok(), None);
+    }
+    assert_eq!(call(&mut elsewhere, "RPUSH jobs a b"), Reply::Integer(2));
+    let job = Reply::Array(vec![Reply::bulk("jobs"), Reply::bulk("a")]);
+    assert_eq!(elsewhere.call(pops[1]).unwrap(), job);
+}
+
 #[test]
 fn a_rolling_restart_fails_no_write_on_the_other_nodes() {
     let cluster = TestCluster::start(2);

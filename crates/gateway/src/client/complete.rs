@@ -67,7 +67,8 @@ impl Client {
             entry.began = context.now;
         }
         let is_whole = applied == entry.parts.len();
-        entry.state = if is_whole { State::Done } else { State::Void };
+        let is_dismissed = entry.blocking().is_some_and(|blocking| blocking.is_dismissed);
+        entry.state = if is_whole || is_dismissed { State::Done } else { State::Void };
         if entry.path == Path::Log {
             self.in_flight.awaited -= 1;
             self.in_flight.is_broken |= !is_whole;

@@ -112,12 +112,15 @@ pub struct Extras {
     pub kept: Kept,
 }
 
+#[derive(Default)]
 pub struct Blocking {
     /// When the client wants nil.
     pub until: Option<Duration>,
     /// Once sent, what to cancel.
     pub op: Option<OpId>,
     pub is_cancelled: bool,
+    /// Its connection is being closed. Nil would say that its time is up, so like Redis, say nothing.
+    pub is_dismissed: bool,
 }
 
 pub struct Entry {
@@ -168,7 +171,7 @@ impl Entry {
         }
         if let Some(timeout) = traits.blocks {
             let until = timeout.and_then(|timeout| now.checked_add(timeout));
-            entry.extras_mut().blocking = Some(Blocking { until, op: None, is_cancelled: false });
+            entry.extras_mut().blocking = Some(Blocking { until, ..Blocking::default() });
         }
         entry
     }

@@ -195,6 +195,9 @@ impl Client {
     pub fn dismiss(&mut self, context: &mut Context) {
         self.stop_parsing();
         self.settings.hold = Duration::ZERO;
+        if let Some(blocking) = self.queue.back_mut().and_then(Entry::blocking) {
+            blocking.is_dismissed = true;
+        }
         self.unblock(context);
     }
 

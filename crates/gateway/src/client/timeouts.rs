@@ -119,11 +119,12 @@ impl Client {
         let is_due = last.blocking().is_some_and(|blocking| {
             !blocking.is_cancelled && blocking.until.is_some_and(|until| until <= context.now)
         });
+        let wants_nil = last.blocking().is_some_and(|blocking| !blocking.is_dismissed);
         if is_due && state == State::Parked {
             last.began = context.now;
         }
         if is_due && matches!(state, State::Logged | State::Parked) {
-            self.cancel(self.tail() - 1, true, context);
+            self.cancel(self.tail() - 1, wants_nil, context);
         }
     }
 
