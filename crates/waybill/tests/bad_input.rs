@@ -154,7 +154,10 @@ fn a_small_request_cannot_ask_for_gigabytes() {
     // Between writes, reads go through the log, where every replica must keep their replies.
     let mut socket = target.socket();
     socket.write_all(format!("incr {{{a}}}n\r\nget {a}\r\n").repeat(300).as_bytes()).unwrap();
-    let _replies_or_reset = socket.read(&mut [0]);
+    // The node may drop a client that leaves so much unread, but not leave it hanging.
+    if let Err(error) = socket.read(&mut [0]) {
+        assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
+    }
     drop(socket);
     call(&mut target.bystander, &format!("del {{{a}}}n"));
     target.assert_unharmed();

@@ -51,7 +51,8 @@ fn every_load_is_answered_rightly() {
         "mixed --rate 2000 --keys 1000 --connections 32 --writes 30",
     ] {
         let report = cluster.bench(&format!("{load} --workers 40 --warmup 0 --duration 2"));
-        assert!(!report.failed && report.jobs.unwrap().popped > 0, "{report}");
+        let jobs = report.jobs.unwrap();
+        assert!(!report.failed && jobs.popped > 0 && jobs.unclaimed == 0, "{report}");
     }
 }
 

@@ -360,12 +360,14 @@ impl Adversary {
         }
     }
 
-    /// A shard tolerates one bad disk at a time, and a lone replica none. A replaced machine that
-    /// can still run is such a disk.
+    /// A shard tolerates one bad disk at a time, and a lone replica none. A replaced machine is
+    /// such a disk until it has retired, and its lane keeps the disks that it has.
     fn may_lose_disk(&self, index: usize) -> bool {
         let machines = &self.world.machines;
         let others_sound = machines.iter().enumerate().all(|(i, it)| i == index || !it.rebuilding);
-        let has_twin = machines.iter().any(|it| it.replaced);
+        let has_twin = machines.iter().position(|it| it.replaced).is_some_and(|twin| {
+            machines[twin].lane == machines[index].lane || !self.world.has_retired(twin)
+        });
         self.world.copies_promised() > 1 && others_sound && !has_twin
     }
 

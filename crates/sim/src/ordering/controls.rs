@@ -12,18 +12,28 @@ use super::world::World;
 
 impl World {
     pub fn power_on(&mut self, index: usize) -> Result<(), Violation> {
-        let machine = &mut self.machines[index];
-        if machine.process.is_some() {
+        if self.machines[index].process.is_some() {
             return Ok(());
         }
-        let (me, address, seed) = (machine.lane, machine.address, self.dice.bits());
+        let seed = self.dice.bits();
+        let order = self.recover(index, seed)?;
+        self.serial += 1;
+        self.machines[index].process = Some(Process::new(order, self.serial, self.now));
+        Ok(())
+    }
+
+    /// Whether the machine's disk says that it has retired, so that no restart brings it back.
+    pub fn has_retired(&self, index: usize) -> bool {
+        self.recover(index, 0).is_ok_and(|order| order.is_retired())
+    }
+
+    fn recover(&self, index: usize, seed: u64) -> Result<Order, Violation> {
+        let machine = &self.machines[index];
+        let (me, address) = (machine.lane, machine.address);
         let config = Config { me, address, seed, ..self.config.clone() };
         let Disk { checkpoint, log } = machine.disk.clone();
-        let order = Order::recover(config, checkpoint, log, machine.clocks(self.now))
-            .map_err(|error| Violation { promise: "recovery", detail: error.to_string() })?;
-        self.serial += 1;
-        machine.process = Some(Process::new(order, self.serial, self.now));
-        Ok(())
+        Order::recover(config, checkpoint, log, machine.clocks(self.now))
+            .map_err(|error| Violation { promise: "recovery", detail: error.to_string() })
     }
 
     /// Cuts the power. Any prefix of the write in flight may have reached the disk.
