@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use anstream::{print, println};
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use lab::bench::plot::{self, Contender};

@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 use std::{env, fs};
 
+use anstream::{eprintln, print, println};
 use anyhow::{Context, Result, ensure};
 use check::keys::Keys;
 use check::record::{self, MILLISECOND};

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
+use anstream::println;
 use anyhow::Result;
 use cluster::Config;
 use node::backup;

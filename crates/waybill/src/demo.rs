@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use anstream::println;
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
 use lab::bench::{self, Class, Plan, Report, TimedFault};

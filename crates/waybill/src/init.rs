@@ -3,6 +3,7 @@
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
+use anstream::println;
 use anyhow::{Context, Result, ensure};
 use node::init::{self, Login, Plan};
 

@@ -1,10 +1,10 @@
 //! `waybill local`.
 
-use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
+use anstream::println;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use lab::Login;
@@ -100,8 +100,7 @@ impl Up {
         let began = Instant::now();
         let options = self.options()?;
         let cluster = Cluster::up(&options)?;
-        // A script may have read all that it wanted, and closed the pipe.
-        let _ = io::stdout().write_all(welcome(&cluster, &options, began.elapsed())?.as_bytes());
+        welcome(&cluster, &options, began.elapsed())?;
         if options.detach {
             return Ok(());
         }
@@ -138,18 +137,19 @@ impl Up {
     }
 }
 
-fn welcome(cluster: &Cluster, options: &Options, took: Duration) -> Result<String> {
+fn welcome(cluster: &Cluster, options: &Options, took: Duration) -> Result<()> {
     let count = REGIONS.len() * cluster.shards();
-    let mut text = format!("{count} nodes take writes, after {took:.1?}.\n");
+    println!("{count} nodes take writes, after {took:.1?}.");
     let tls = format!(" --tls --cacert {}", cluster.authority_path().display());
     let tls = if options.tls { &tls } else { "" };
     for region in REGIONS {
-        text += &format!("  {region:8} redis-cli -p {}{tls}\n", cluster.addr(region)?.port());
+        println!("  {region:8} redis-cli -p {}{tls}", cluster.addr(region)?.port());
     }
     if options.server == Server::Waybill {
-        text += &format!("Live page: http://{}\n", cluster.http_addr("all")?);
+        println!("Live page: http://{}", cluster.http_addr("all")?);
     }
-    text += &format!("All nodes: {}\n", options.dir.join("nodes.json").display());
+    println!("All nodes: {}", options.dir.join("nodes.json").display());
     let down = format!("waybill local down --dir {}", options.dir.display());
-    Ok(text + &format!("To stop:   {}\n", if options.detach { &down } else { "Ctrl-C" }))
+    println!("To stop:   {}", if options.detach { &down } else { "Ctrl-C" });
+    Ok(())
 }

@@ -1,5 +1,10 @@
 //! The `waybill` command line. Each subcommand has a module, which parses and prints; the work is
 //! done in the crates below.
+//!
+//! Print with `anstream`'s macros. A reader that has seen enough and closes the pipe must change
+//! neither what a command does, such as cleaning up, nor its exit code.
+
+#![warn(clippy::print_stdout, clippy::print_stderr)]
 
 mod bench;
 mod check;
@@ -12,6 +17,7 @@ mod status;
 
 use std::process::ExitCode;
 
+use anstream::eprintln;
 use clap::{Parser, Subcommand};
 
 #[global_allocator]

@@ -1,11 +1,12 @@
 //! `waybill status`: what is wrong with a cluster, and whether a node can be stopped.
 
 use std::env;
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
+use anstream::{eprintln, print};
 use anyhow::{Result, ensure};
 use cluster::Config;
 use monitor::{Overview, Severity, StopVerdict};
@@ -41,8 +42,7 @@ impl Args {
     pub fn run(self) -> ExitCode {
         match self.ask() {
             Ok((text, code)) => {
-                // A reader that has seen enough changes no verdict.
-                let _ = io::stdout().write_all(text.as_bytes());
+                print!("{text}");
                 code.into()
             }
             Err(error) => {

@@ -6,6 +6,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::thread::{self, Scope};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
+use anstream::eprintln;
 use anyhow::{Context as _, Result, bail, ensure};
 
 use super::generator::{self, Context, Message};

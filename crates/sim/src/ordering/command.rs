@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
+use anstream::println;
 use clap::{Args, ValueEnum};
 use order::{CommitRule, Config, Rule};
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use anstream::println;
 use store::SimulatedDisk;
 
 use super::judge::{self, Tally};

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::Instant;
 
+use anstream::println;
 use clap::Args;
 
 use super::adversary::{self, Weather};

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use anstream::println;
 use bytes::Bytes;
 use gateway::ReplicaId;
 
