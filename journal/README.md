@@ -1,0 +1,37 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and the wrong guesses.
+An entry describes the code as it was then; [docs/](../docs/README.md) describes it as it is.
+
+**Ordering**
+
+- [why-lanes.md](why-lanes.md): why each region writes its own lane, and why the protocol is our own
+- [commit-rules.md](commit-rules.md): how many disks a write waits for
+- [failover.md](failover.md): sealing a dead lane in two one-way trips
+- [slow-lanes.md](slow-lanes.md): keeping one bad link or slow node from setting everyone's tail
+- [beat-intervals.md](beat-intervals.md): how often to beat, for latency and for idle cost
+
+**Clients and commands**
+
+- [sessions-not-op-ids.md](sessions-not-op-ids.md): exactly once by numbered batches
+- [runs-across-shards.md](runs-across-shards.md): one time for a pipeline that spans shards
+- [keyspace-structures.md](keyspace-structures.md): a B+ tree for keys, and packed blocks for lists
+- [redis-compatibility.md](redis-compatibility.md): matching Redis by asking it
+- [small-requests-large-costs.md](small-requests-large-costs.md): bounding what a short request can cause
+
+**Storage**
+
+- [log-format.md](log-format.md): what a sync costs, and telling a torn tail from damage
+- [checkpoints.md](checkpoints.md): writing only changed slots, within twice the data
+- [backup-and-recovery.md](backup-and-recovery.md): backups at one point of the order, and recovery from one disk
+
+**Operating**
+
+- [seeing.md](seeing.md): one picture of a cluster that has no centre
+
+**Testing and measuring**
+
+- [ordering-simulator.md](ordering-simulator.md): a simulator that can fail
+- [check.md](check.md): judging millions of operations from outside
+- [delay-proxy.md](delay-proxy.md): the wide-area network of a local cluster
+- [load-generator.md](load-generator.md): a load generator that cannot flatter
