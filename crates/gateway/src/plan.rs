@@ -80,7 +80,7 @@ impl Checked {
     }
 
     fn is_keyed(&self) -> bool {
-        matches!(self.scope(), Scope::Keys | Scope::EachKey(_))
+        self.scope().is_keyed()
     }
 
     fn grows(&self) -> bool {
@@ -177,7 +177,7 @@ impl Planner {
         let blocks = checked.command.filter(|command| command.blocking);
         let blocks = blocks.map(|command| command.timeout(args)).transpose()?;
         let (grows, can_split) = (checked.grows(), matches!(checked.scope(), Scope::EachKey(_)));
-        let pops = checked.command.is_some_and(is_pop);
+        let pops = checked.command.is_some_and(|command| command.pops);
         let Checked { mut slots, is_write, .. } = checked;
         let shard = if can_split { self.shard(slots[0]) } else { self.confine(&mut slots)? };
         if blocks.is_some() && slots.len() > 1 {
@@ -219,10 +219,6 @@ impl Planner {
     fn is_in_one_shard(&self, slots: &[u32]) -> bool {
         slots.windows(2).all(|pair| self.shard(pair[0]) == self.shard(pair[1]))
     }
-}
-
-fn is_pop(command: &Command) -> bool {
-    command.blocking || matches!(command.name, "lpop" | "rpop" | "lmpop" | "lmove" | "rpoplpush")
 }
 
 fn digest(args: &[Bytes]) -> Bytes {

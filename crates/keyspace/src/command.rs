@@ -27,6 +27,8 @@ pub struct Command {
     pub grows: bool,
     /// A write that can add to [`crate::Effects::strain`] when it succeeds.
     pub strains: bool,
+    /// Takes items off a list.
+    pub pops: bool,
     pub scope: Scope,
     pub blocking: bool,
     pub key_spec: KeySpec,
@@ -68,6 +70,13 @@ pub enum Scope {
     AllShards(Merge),
     /// The one that [`crate::cursor_slot`] names.
     Cursor,
+}
+
+impl Scope {
+    /// Whether the command touches only the keys that it names.
+    pub fn is_keyed(self) -> bool {
+        matches!(self, Scope::Keys | Scope::EachKey(_))
+    }
 }
 
 /// Where a command's keys are among its arguments.

@@ -6,7 +6,7 @@
 //! the same rules, and the first command that does not qualify takes the usual path, as do all
 //! behind it.
 
-use keyspace::{Access, Scope};
+use keyspace::Access;
 use resp::Args;
 use wire::{Op, Question};
 
@@ -64,7 +64,7 @@ impl Client {
 /// `None` unless it is a well-formed read of one key.
 fn shard_of_read(args: &Args, shards: usize) -> Option<usize> {
     let command = keyspace::lookup(&args[0]).filter(|command| command.access == Access::Read)?;
-    if !matches!(command.scope, Scope::Keys | Scope::EachKey(_)) {
+    if !command.scope.is_keyed() {
         return None;
     }
     command.check_arity(args).ok()?;

@@ -82,13 +82,13 @@ pub static TABLE: &[Command] = &[
         .doc("key <BEFORE | AFTER> pivot item", "Inserts an item beside another."),
     read(List, "llen", 2, lists::llen)
         .doc("key", "Returns a list's length."),
-    write(List, "lmove", 5, pops::lmove).at(TWO)
+    write(List, "lmove", 5, pops::lmove).at(TWO).pops()
         .doc("source destination <LEFT | RIGHT> <LEFT | RIGHT>",
              "Moves an item from an end of one list to an end of another."),
-    write(List, "lmpop", -4, pops::lmpop).at(KeySpec::Counted { at: 1 })
+    write(List, "lmpop", -4, pops::lmpop).at(KeySpec::Counted { at: 1 }).pops()
         .doc("numkeys key [key ...] <LEFT | RIGHT> [COUNT count]",
              "Takes items from the first list that has any."),
-    write(List, "lpop", -2, |db, args| pops::pop(db, args, Left))
+    write(List, "lpop", -2, |db, args| pops::pop(db, args, Left)).pops()
         .doc("key [count]", "Takes items from the head of a list."),
     read(List, "lpos", -3, lists::lpos)
         .doc("key item [RANK rank] [COUNT count] [MAXLEN length]", "Finds where an item is."),
@@ -104,9 +104,9 @@ pub static TABLE: &[Command] = &[
         .doc("key index item", "Replaces the item at an index."),
     write(List, "ltrim", 4, lists::ltrim)
         .doc("key start stop", "Keeps only a range of items."),
-    write(List, "rpop", -2, |db, args| pops::pop(db, args, Right))
+    write(List, "rpop", -2, |db, args| pops::pop(db, args, Right)).pops()
         .doc("key [count]", "Takes items from the tail of a list."),
-    write(List, "rpoplpush", 3, pops::rpoplpush).at(TWO)
+    write(List, "rpoplpush", 3, pops::rpoplpush).at(TWO).pops()
         .doc("source destination", "Moves the tail of one list to the head of another."),
     write(List, "rpush", -3, |db, args| lists::push(db, &args[1], Right, &args[2..])).grows()
         .doc("key item [item ...]", "Adds items at the tail of a list."),
@@ -224,6 +224,7 @@ const fn row(
         access,
         grows: false,
         strains: false,
+        pops: false,
         scope: Scope::Keys,
         blocking: false,
         key_spec: ONE,
@@ -245,6 +246,10 @@ impl Command {
         Command { strains: true, ..self }
     }
 
+    const fn pops(self) -> Self {
+        Command { pops: true, ..self }
+    }
+
     const fn at(self, key_spec: KeySpec) -> Self {
         Command { key_spec, ..self }
     }
@@ -258,7 +263,7 @@ impl Command {
     }
 
     const fn blocks(self, timeout: TimeoutFn) -> Self {
-        Command { blocking: true, timeout: Some(timeout), ..self }
+        Command { blocking: true, timeout: Some(timeout), ..self.pops() }
     }
 
     const fn doc(self, syntax: &'static str, summary: &'static str) -> Self {

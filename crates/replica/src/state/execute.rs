@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cluster::slot_of;
-use keyspace::{Access, Command, Effects, Reading, Scope, Taken};
+use keyspace::{Access, Command, Effects, Reading, Taken};
 use order::Time;
 use resp::{Args, Protocol, Reply};
 use smallvec::SmallVec;
@@ -89,9 +89,7 @@ impl State {
         match op {
             Op::Stamp(key) => Footprint::Slots([slot_of(key)].into_iter().collect()),
             Op::Command(args) => match self.resolve(args) {
-                Ok(Target::Keyspace(command))
-                    if matches!(command.scope, Scope::Keys | Scope::EachKey(_)) =>
-                {
+                Ok(Target::Keyspace(command)) if command.scope.is_keyed() => {
                     Footprint::Slots(command.keys(args).iter().map(|key| slot_of(key)).collect())
                 }
                 _ => Footprint::Everything,
