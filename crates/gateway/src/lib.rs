@@ -123,8 +123,6 @@ pub struct Stats {
     pub unknown: u64,
     /// Times that a shard's open batches were sent again.
     pub resends: u64,
-    pub runs: u64,
-    pub abandoned_rounds: u64,
     pub queued_bytes: usize,
     pub held_bytes: usize,
     pub output_bytes: usize,

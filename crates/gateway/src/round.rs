@@ -172,7 +172,6 @@ impl Rounds {
     pub fn finish(&mut self, clients: &mut Clients, context: &mut Context) {
         for round in [&mut self.near, &mut self.far] {
             if let Some(round) = round.take_if(|round| round.is_void(context)) {
-                context.stats.abandoned_rounds += 1;
                 round.end(context);
             }
         }
@@ -218,6 +217,5 @@ impl Rounds {
                 client.dispatch(Some(self.last_time), context);
             }
         }
-        context.stats.runs += 1;
     }
 }

@@ -21,7 +21,7 @@ const GAP_MIN: Duration = Duration::from_micros(250);
 /// Envelopes are sent together up to this size.
 const BATCH_BYTES: usize = 1 << 20;
 /// A longer silence is an outage, and says nothing of how bumpy the network is.
-const GAP_MAX: Duration = Duration::from_secs(1);
+const OUTAGE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Beats {
@@ -84,7 +84,6 @@ impl Order {
         }
         (own.word.promise, own.word.echoed) = (promise, Some((now, time)));
         (self.beats.last_sent, self.beats.wanted) = (Some(now), false);
-        self.counters.beats += 1;
 
         let hurry = std::mem::take(&mut self.beats.hurry);
         let unsent = std::mem::take(&mut self.beats.unsent);
@@ -167,7 +166,7 @@ impl Order {
         if time > peer.word.time {
             let same_boot = peer.word.time > 0;
             let gap = now - peer.ticked.unwrap_or(now);
-            if same_boot && gap <= GAP_MAX {
+            if same_boot && gap <= OUTAGE {
                 peer.gaps.record(now, gap);
             }
             (peer.word.time, peer.ticked) = (time, Some(now));

@@ -154,7 +154,6 @@ impl Order {
 
     fn ask(&mut self, source: usize, lane: usize, goal: Position) -> Asked {
         self.fetches.last_id += 1;
-        self.counters.fetches += 1;
         let (id, after) = (self.fetches.last_id, self.lanes[lane].head);
         let until = self.lanes[lane].first_early().filter(|&it| it > after).unwrap_or(goal);
         let bytes = self.config.fetch_window_bytes as u64;

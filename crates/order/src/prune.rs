@@ -128,7 +128,6 @@ impl Order {
             self.fetches.reset();
             // Any write will do, to bring the new positions into what beats may say.
             self.log(Record::Ceiling(self.clock.ceiling));
-            self.counters.installs += 1;
             self.emit(Event::Installed { time: cut.applied_time });
             self.wake_now();
         }

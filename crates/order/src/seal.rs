@@ -317,7 +317,6 @@ impl Order {
         let ballot = Ballot { round: sealing.highest_round.max(fence.round) + 1, replica, boot };
         sealing.preparing = Some((ballot, Default::default()));
         sealing.attempts += 1;
-        self.counters.ballots += 1;
         self.cast(vote(lane, term, Step::Prepare(ballot)), false);
     }
 }

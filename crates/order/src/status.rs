@@ -71,8 +71,6 @@ pub struct PeerStatus {
 pub struct Counters {
     /// Envelopes written in this replica's lane.
     pub appended: u64,
-    /// Beats, each sent to every peer.
-    pub beats: u64,
     /// Messages of all kinds.
     pub messages_sent: u64,
     /// The size of those messages.
@@ -83,14 +81,8 @@ pub struct Counters {
     pub writes: u64,
     /// Terms that this replica was the first to doubt, as far as it knew.
     pub suspicions: u64,
-    /// Ballots proposed because the first one did not finish.
-    pub ballots: u64,
     /// Seals learned, of any lane.
     pub seals: u64,
-    /// Requests for missing envelopes.
-    pub fetches: u64,
-    /// Peers' checkpoints installed.
-    pub installs: u64,
 }
 
 /// A snapshot of one replica's view.

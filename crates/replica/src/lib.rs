@@ -102,7 +102,6 @@ pub struct Stats {
     pub once_ids: usize,
     pub waiting_reads: usize,
     pub ops_applied: u64,
-    pub reads_answered: u64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -275,11 +274,7 @@ impl Replica {
     }
 
     pub fn stats(&self) -> Stats {
-        Stats {
-            waiting_reads: self.reads.waiting(),
-            reads_answered: self.reads.answered(),
-            ..self.state.stats()
-        }
+        Stats { waiting_reads: self.reads.waiting(), ..self.state.stats() }
     }
 
     /// The ops applied since the last call. None are recorded until the first.

@@ -48,6 +48,7 @@ pub struct Reads {
     turn_bytes: usize,
     unapplied: UnappliedWrites,
     next_resume: Duration,
+    /// The salt of the next read.
     answered: u64,
 }
 
@@ -127,10 +128,6 @@ impl Reads {
 
     pub fn waiting(&self) -> usize {
         self.waiting.len() + self.paced.len()
-    }
-
-    pub fn answered(&self) -> u64 {
-        self.answered
     }
 
     fn attempt(
