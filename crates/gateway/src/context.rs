@@ -95,7 +95,11 @@ impl Context {
 
     pub fn pop_due_timer(&mut self) -> Option<ClientId> {
         let &(due, id) = self.timers.first()?;
-        (due <= self.now).then(|| self.timers.pop_first()).map(|_| id)
+        if due > self.now {
+            return None;
+        }
+        self.timers.pop_first();
+        Some(id)
     }
 
     pub fn next_wake(&self) -> Duration {

@@ -128,6 +128,13 @@ pub struct Stats {
     pub output_bytes: usize,
 }
 
+impl Stats {
+    /// Where a command's bytes are counted.
+    fn bytes_mut(&mut self, is_held: bool) -> &mut usize {
+        if is_held { &mut self.held_bytes } else { &mut self.queued_bytes }
+    }
+}
+
 /// In how many shards the nearest replica can be used.
 #[derive(Clone, Copy, Debug)]
 pub struct Reach {

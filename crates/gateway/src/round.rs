@@ -21,8 +21,8 @@ use crate::client::Client;
 use crate::context::Context;
 use crate::shard::Shard;
 
-/// Past the expected trip. Well short of what the replicas allow: a run that misses its reservation may
-/// have to be refused, while a round that is given up only costs time.
+/// Past the expected trip. Well short of what the replicas allow: a run that misses its reservation
+/// may have to be refused, while a round that is given up only costs time.
 const PATIENCE: Duration = RESERVATION_LIFE.checked_div(3).unwrap();
 
 /// A run's time is its gateway's index modulo this. Two runs with one time could be applied in

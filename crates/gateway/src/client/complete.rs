@@ -120,7 +120,7 @@ impl Client {
 
     pub(super) fn fail_behind_cut(&mut self, number: u64, failure: Failure, context: &mut Context) {
         let entry = &mut self.queue[(number - self.head) as usize];
-        if matches!(entry.state, State::Logged | State::Parked) {
+        if entry.state.awaits_outcome() {
             self.in_flight.awaited -= 1;
             self.in_flight.is_broken = true;
         }
@@ -128,8 +128,10 @@ impl Client {
         if entry.is_write() {
             self.cut.get_or_insert_default().add(number, &entry.slots, failure);
         }
-        let stats = &mut context.stats;
-        *if failure == Failure::Unknown { &mut stats.unknown } else { &mut stats.refused } += 1;
+        match failure {
+            Failure::Unknown => context.stats.unknown += 1,
+            _ => context.stats.refused += 1,
+        }
         self.wake(context);
     }
 

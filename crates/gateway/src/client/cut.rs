@@ -51,7 +51,8 @@ impl Cut {
         self.last = self.last.max(number);
         // What arrives before this error has left must be refused in its turn.
         self.end.take_if(|_| !self.is_old);
-        if failure == Failure::Full { &mut self.full } else { &mut self.failed }.extend(slots);
+        let refused = if failure == Failure::Full { &mut self.full } else { &mut self.failed };
+        refused.extend(slots);
     }
 
     pub fn is_open(&self) -> bool {

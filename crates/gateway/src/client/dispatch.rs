@@ -193,27 +193,42 @@ impl Client {
             self.set_timer(context.now + HEALING_CHECK, context);
             return false;
         }
-        let needs_run = self.in_flight.must_wait_for_time(entry);
-        if entry.claim().is_some() || self.in_flight.is_resent && (needs_run || run.is_some()) {
+        if entry.claim().is_some() {
             return false;
         }
-        let can_send = if run.is_some() {
-            self.in_flight.shards_for(entry).all(|shard| context.shards[shard].is_in_run())
-        } else {
-            let busy = self.in_flight.shards_for(entry).find(|&it| !context.shards[it].is_ready());
-            if let Some(shard) = busy {
-                context.shards[shard].demand(context.now, Some(self.id));
-                context.touch(shard);
-            } else if needs_run && !std::mem::replace(&mut self.in_flight.wants_round, true) {
-                context.want_round.push(self.id);
-            }
-            busy.is_none() && !needs_run
-        };
+        let can_send =
+            if run.is_some() { self.fits_run(entry, context) } else { self.fits_batch(context) };
         if !can_send || !self.has_turn(context) {
             return false;
         }
         self.send_logged(run, context);
         true
+    }
+
+    /// Whether the entry can be part of the run that is being sent.
+    fn fits_run(&self, entry: &Entry, context: &Context) -> bool {
+        !self.in_flight.is_resent
+            && self.in_flight.shards_for(entry).all(|shard| context.shards[shard].is_in_run())
+    }
+
+    /// Whether the entry at the cursor can go in its shard's next batch, with no run. If not, asks
+    /// for what it lacks: a shard that is ready, or a round.
+    fn fits_batch(&mut self, context: &mut Context) -> bool {
+        let entry = self.entry(self.cursor).expect("the caller found it");
+        let needs_run = self.in_flight.must_wait_for_time(entry);
+        if needs_run && self.in_flight.is_resent {
+            return false;
+        }
+        let busy = self.in_flight.shards_for(entry).find(|&it| !context.shards[it].is_ready());
+        if let Some(shard) = busy {
+            context.shards[shard].demand(context.now, Some(self.id));
+            context.touch(shard);
+            return false;
+        }
+        if needs_run && !std::mem::replace(&mut self.in_flight.wants_round, true) {
+            context.want_round.push(self.id);
+        }
+        !needs_run
     }
 
     fn refuse_if_hopeless(&mut self, context: &mut Context) -> bool {
@@ -233,7 +248,9 @@ impl Client {
                 failure = Some(Failure::Unavailable);
             }
         }
-        failure.map(|failure| self.fail(self.cursor, failure, context)).is_some()
+        let Some(failure) = failure else { return false };
+        self.fail(self.cursor, failure, context);
+        true
     }
 
     /// Writes that were held through an outage take no detour. A run that crosses regions just
@@ -248,7 +265,9 @@ impl Client {
         if context.now < self.at(self.cursor).began + ANSWER_WITHIN {
             return true;
         }
-        context.pace_held_write().map_err(|due| self.set_timer(due, context)).is_ok()
+        let Err(due) = context.pace_held_write() else { return true };
+        self.set_timer(due, context);
+        false
     }
 
     fn send_logged(&mut self, run: Option<Time>, context: &mut Context) {

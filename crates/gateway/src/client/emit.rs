@@ -67,8 +67,7 @@ impl Client {
         self.head += 1;
         self.cursor = self.cursor.max(self.head);
         self.queue_bytes -= entry.bytes;
-        let stats = &mut context.stats;
-        *if entry.is_held { &mut stats.held_bytes } else { &mut stats.queued_bytes } -= entry.bytes;
+        *context.stats.bytes_mut(entry.is_held) -= entry.bytes;
         match entry.path {
             Path::None => {}
             Path::Read => self.in_flight.reads -= 1,

@@ -30,6 +30,13 @@ pub enum State {
     Done,
 }
 
+impl State {
+    /// Whether it is in a batch or parked, and its last outcome has not come.
+    pub fn awaits_outcome(self) -> bool {
+        matches!(self, State::Logged | State::Parked)
+    }
+}
+
 /// How an entry was sent, which it remembers until its reply is written.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Path {

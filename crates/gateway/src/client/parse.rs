@@ -101,7 +101,7 @@ impl Client {
             entry.bytes = size_of::<Entry>();
         }
         stats.commands += 1;
-        *if entry.is_held { &mut stats.held_bytes } else { &mut stats.queued_bytes } += entry.bytes;
+        *stats.bytes_mut(entry.is_held) += entry.bytes;
         self.queue_bytes += entry.bytes;
         if entry.is_write() {
             self.writes_end = number + 1;

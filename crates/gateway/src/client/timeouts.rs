@@ -64,7 +64,7 @@ impl Client {
             self.set_timer(now + PAUSE / 2, context);
         }
         let Some(last) = self.queue.back_mut() else { return };
-        let is_sent = matches!(last.state, State::Logged | State::Parked);
+        let is_sent = last.state.awaits_outcome();
         let mut is_waiting = false;
         if let Some(blocking) = last.blocking().filter(|blocking| is_sent && !blocking.is_cancelled)
         {
@@ -102,7 +102,7 @@ impl Client {
         if last.state == State::Done || last.blocking().is_none() {
             return;
         }
-        let is_sent = matches!(last.state, State::Logged | State::Parked);
+        let is_sent = last.state.awaits_outcome();
         (last.state, last.parts[0].reply) = (State::Done, None);
         context.shards[last.parts[0].shard].forget(self.id);
         if is_sent {
@@ -123,7 +123,7 @@ impl Client {
         if is_due && state == State::Parked {
             last.began = context.now;
         }
-        if is_due && matches!(state, State::Logged | State::Parked) {
+        if is_due && state.awaits_outcome() {
             self.cancel(self.tail() - 1, wants_nil, context);
         }
     }

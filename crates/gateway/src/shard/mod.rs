@@ -356,16 +356,7 @@ impl Shard {
                 return false;
             }
         }
-        if let Some(old) = self.route.replace(best).filter(|&old| old != best) {
-            self.links[old].send(Request::Detach(()), outputs);
-            self.session.window.forget_path();
-        }
-        if let Reservation::Held(link) = self.reservation {
-            self.reservation = Reservation::Spoilt(link);
-        }
-        (self.must_resend, self.is_open) = (false, true);
-        let attach = Attach { session: self.session.id, received: self.session.received };
-        self.links[best].send(Request::Attach(attach), outputs);
+        self.attach(best, outputs);
         self.session.resend(now, &mut self.links[best], op_to_resend, outputs)
     }
 
@@ -392,6 +383,20 @@ impl Shard {
 
     pub fn is_settled(&self) -> bool {
         self.session.is_settled()
+    }
+
+    /// Makes the link the route. The open batches must then be sent again.
+    fn attach(&mut self, link: usize, outputs: &mut Outputs) {
+        if let Some(old) = self.route.replace(link).filter(|&old| old != link) {
+            self.links[old].send(Request::Detach(()), outputs);
+            self.session.window.forget_path();
+        }
+        if let Reservation::Held(held) = self.reservation {
+            self.reservation = Reservation::Spoilt(held);
+        }
+        (self.must_resend, self.is_open) = (false, true);
+        let attach = Attach { session: self.session.id, received: self.session.received };
+        self.links[link].send(Request::Attach(attach), outputs);
     }
 
     fn is_wanted(&self, now: Duration) -> bool {
