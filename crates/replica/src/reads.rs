@@ -25,8 +25,9 @@ const RESUME_INTERVAL: Duration = Duration::from_micros(250);
 
 const MAX_WAITING: usize = 100_000;
 
-/// Bytes of replies made in one turn, with their strain counted as bytes. A short pipeline can ask for gigabytes, and making them all
-/// at once would silence this replica's beats and keep every other client waiting.
+/// Bytes of replies made in one turn, with their strain counted as bytes. A short pipeline can ask
+/// for gigabytes, and making them all at once would silence this replica's beats and keep every
+/// other client waiting.
 const TURN_BYTES: usize = 4 << 20;
 
 struct Pending {

@@ -7,7 +7,7 @@ use order::Time;
 use prost::Message;
 use resp::Reply;
 
-use super::session::Receipt;
+use super::receipts::Receipt;
 
 /// An entry's share of the map, roughly.
 const ENTRY_BYTES: usize = 256;

@@ -5,9 +5,12 @@
 mod execute;
 mod ledger;
 mod once;
+mod outcomes;
+mod receipts;
 mod session;
 mod tables;
 mod trail;
+mod transaction;
 mod waiters;
 
 use std::collections::btree_map::Entry;
@@ -21,7 +24,8 @@ use prost::Message;
 use wire::{Batch, Op, OpId, Outcome, Response, SESSION_LIFE, WAITER_LEASE, span, split_ops};
 
 pub use execute::Footprint;
-use session::{Admission, OutcomesBuilder, Session};
+use outcomes::OutcomesBuilder;
+use session::{Admission, Session};
 pub use tables::Tables;
 pub use trail::{Step, StepKind};
 

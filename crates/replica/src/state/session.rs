@@ -2,88 +2,23 @@
 //! not collected, and the popped items whose delivery it has not confirmed.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use order::Time;
 use prost::Message;
-use wire::{Batch, OpId, Outcome, Outcomes, ReceiptId, Settlement, span};
+use wire::{Batch, Outcomes, ReceiptId, Settlement, span};
 
 use super::ledger::{Ledger, Unclaimed};
+use super::outcomes::OutcomesBuilder;
+use super::receipts::{Receipt, Receipts};
 
 /// A pop that is not confirmed by then goes to the ledger.
 const CONFIRM_WITHIN: Duration = Duration::from_secs(5);
 
 /// Items that one round of chores moves to the ledger, for each session.
 const OVERDUE_BUDGET: usize = 4096;
-
-/// Outcomes are cut about here, so that a frame never needs much more than one reply.
-const OUTCOMES_BYTES: usize = 1 << 20;
-
-/// A popped item, kept until its client is known to have it.
-#[derive(Clone, Message)]
-pub struct Receipt {
-    /// Of the reply, in its outcomes.
-    #[prost(uint32, tag = "1")]
-    pub position: u32,
-    #[prost(bytes = "bytes", tag = "2")]
-    pub key: Bytes,
-    #[prost(bytes = "bytes", tag = "3")]
-    pub item: Bytes,
-    /// The `WB.ONCE` id of the pop, or empty. A repeat of it takes the item over.
-    #[prost(bytes = "bytes", tag = "4")]
-    pub once: Bytes,
-    /// In a packed receipt, these may stand for the item: where it is in [`Receipts::replies`].
-    #[prost(uint32, tag = "6")]
-    pub item_start: u32,
-    #[prost(uint32, tag = "7")]
-    pub item_end: u32,
-}
-
-/// The receipts of one [`Outcomes`].
-#[derive(Clone, Message)]
-pub struct Receipts {
-    #[prost(uint64, tag = "1")]
-    pub number: u64,
-    #[prost(fixed64, tag = "2")]
-    pub time: Time,
-    /// Encoded end to end. Nearly all are dropped unread, and one string is far cheaper to keep
-    /// and to free than two for each pop.
-    #[prost(bytes = "bytes", tag = "3")]
-    packed: Bytes,
-    /// Shared with the outcomes, if the items make up most of them. Otherwise empty.
-    #[prost(bytes = "bytes", tag = "4")]
-    replies: Bytes,
-}
-
-impl Receipts {
-    fn iter(&self) -> impl Iterator<Item = Receipt> + use<> {
-        let (mut packed, replies) = (self.packed.clone(), self.replies.clone());
-        std::iter::from_fn(move || {
-            let mut receipt = Receipt::decode_length_delimited(&mut packed).ok()?;
-            let span = take(&mut receipt.item_start) as usize..take(&mut receipt.item_end) as usize;
-            if !span.is_empty() {
-                receipt.item = replies.slice_ref(replies.get(span)?);
-            }
-            Some(receipt)
-        })
-    }
-
-    /// Those that stay get their own copies of their items.
-    fn retain(&mut self, keep: impl FnMut(&Receipt) -> bool) {
-        let mut packed = Vec::new();
-        self.iter().filter(keep).for_each(|receipt| receipt.pack(&mut packed));
-        (self.packed, self.replies) = (packed.into(), Bytes::new());
-    }
-}
-
-impl Receipt {
-    fn pack(&self, packed: &mut Vec<u8>) {
-        self.encode_length_delimited(packed).expect("a Vec grows");
-    }
-}
 
 /// An item that went to the ledger only because its gateway was slow. It may yet be confirmed.
 #[derive(Clone, Message)]
@@ -189,26 +124,12 @@ impl Session {
 
     /// Takes the outcomes so far. The builder goes on with the next op.
     pub fn post(&mut self, built: &mut OutcomesBuilder, time: Time) {
-        let first = built.first;
-        (built.first, built.has_loose_ends) = (built.next_op(), false);
-        let codes = drain(&mut built.codes);
-        let (replies, receipts) = (drain(&mut built.replies), drain(&mut built.receipts));
-        if codes.is_empty() {
-            return;
-        }
-        self.counters.last_number = self.counters.last_number.saturating_add(1);
-        let number = self.counters.last_number;
-        self.outbox_bytes += replies.len();
-        let replies = Bytes::from(replies);
-        if !receipts.is_empty() {
-            let (packed, replies) = (receipts.into(), replies.clone());
-            let mut receipts = Receipts { number, time, packed, replies };
-            if take(&mut built.shared_bytes) < receipts.replies.len() / 2 {
-                receipts.retain(|_| true);
-            }
-            self.receipts.push_back(receipts);
-        }
-        self.outbox.push_back(Arc::new(Outcomes { number, first, time, codes, replies }));
+        let number = self.counters.last_number.saturating_add(1);
+        let Some((outcomes, receipts)) = built.finish(number, time) else { return };
+        self.counters.last_number = number;
+        self.outbox_bytes += outcomes.replies.len();
+        self.receipts.extend(receipts);
+        self.outbox.push_back(Arc::new(outcomes));
     }
 
     pub fn outcomes_after(&self, number: u64) -> impl Iterator<Item = &Outcomes> {
@@ -243,7 +164,7 @@ impl Session {
                 ledger.add(Unclaimed::new(receipt, time, &self.node, undelivered));
                 false
             });
-            !receipts.packed.is_empty()
+            !receipts.is_empty()
         });
     }
 
@@ -282,84 +203,6 @@ impl Session {
             receipts.retain(|receipt| receipt.once != once);
         }
         withdrawn
-    }
-}
-
-/// A copy with no room to spare, which leaves the buffer ready for the next batch: growing a new
-/// one each time costs more. A huge buffer is not worth keeping.
-fn drain<T: Copy>(buffer: &mut Vec<T>) -> Vec<T> {
-    if buffer.capacity() > OUTCOMES_BYTES {
-        return take(buffer);
-    }
-    let exact = buffer.to_vec();
-    buffer.clear();
-    exact
-}
-
-/// Outcomes that are still being written.
-#[derive(Default)]
-pub struct OutcomesBuilder {
-    pub first: OpId,
-    codes: Vec<u64>,
-    pub replies: Vec<u8>,
-    receipts: Vec<u8>,
-    /// Of the items that receipts find in `replies`.
-    shared_bytes: usize,
-    /// One of its ops is parked, or popped under `WB.ONCE`.
-    pub has_loose_ends: bool,
-}
-
-/// Where an op's reply and receipts begin in an [`OutcomesBuilder`].
-#[derive(Clone, Copy)]
-pub struct Mark {
-    pub replies: usize,
-    pub receipts: usize,
-}
-
-impl OutcomesBuilder {
-    pub fn new(first: OpId) -> OutcomesBuilder {
-        OutcomesBuilder { first, ..OutcomesBuilder::default() }
-    }
-
-    pub fn next_op(&self) -> OpId {
-        OpId { seq: self.first.seq, index: self.first.index + self.position() }
-    }
-
-    /// Adds a receipt to the op in progress. A lone pop's item ends the reply that was just
-    /// written, so it need not be kept twice.
-    pub fn add_receipt(&mut self, mut receipt: Receipt) {
-        let end = self.replies.len().saturating_sub(b"\r\n".len());
-        if let Ok(item_end) = u32::try_from(end)
-            && self.replies[..end].ends_with(&receipt.item)
-        {
-            let bytes = take(&mut receipt.item).len();
-            (receipt.item_start, receipt.item_end) = (item_end - bytes as u32, item_end);
-            self.shared_bytes += bytes;
-        }
-        Receipt { position: self.position(), ..receipt }.pack(&mut self.receipts);
-    }
-
-    fn position(&self) -> u32 {
-        self.codes.len() as u32
-    }
-
-    pub fn mark(&self) -> Mark {
-        Mark { replies: self.replies.len(), receipts: self.receipts.len() }
-    }
-
-    /// Ends an op whose reply and receipts were added since `mark`.
-    pub fn push_reply(&mut self, mark: Mark) {
-        let took = self.receipts.len() > mark.receipts;
-        let outcome = if took { Outcome::Took } else { Outcome::Replied };
-        self.codes.push(outcome.code(self.replies.len() - mark.replies));
-    }
-
-    pub fn push_silent(&mut self, outcome: Outcome) {
-        self.codes.push(outcome.code(0));
-    }
-
-    pub fn is_large(&self) -> bool {
-        self.replies.len() >= OUTCOMES_BYTES
     }
 }
 

@@ -10,7 +10,8 @@ use wire::{Malformed, Op, Outcomes};
 
 use super::ledger::{Ledger, Unclaimed};
 use super::once::{OnceRecord, OnceTable};
-use super::session::{Counters, Overdue, Receipts, Session};
+use super::receipts::Receipts;
+use super::session::{Counters, Overdue, Session};
 use super::waiters::{Waiter, Waiters};
 
 /// Cloning is cheap: the large parts are shared until they change.

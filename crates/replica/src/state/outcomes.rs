@@ -1,0 +1,111 @@
+//! Gathers the replies and receipts of a batch's ops as they run.
+
+use std::mem::take;
+
+use bytes::Bytes;
+use order::Time;
+use wire::{OpId, Outcome, Outcomes};
+
+use super::receipts::{Receipt, Receipts};
+
+/// Outcomes are cut about here, so that a frame never needs much more than one reply.
+const OUTCOMES_BYTES: usize = 1 << 20;
+
+/// Outcomes that are still being written.
+#[derive(Default)]
+pub struct OutcomesBuilder {
+    pub first: OpId,
+    codes: Vec<u64>,
+    pub replies: Vec<u8>,
+    receipts: Vec<u8>,
+    /// Of the items that receipts find in `replies`.
+    shared_bytes: usize,
+    /// One of its ops is parked, or popped under `WB.ONCE`.
+    pub has_loose_ends: bool,
+}
+
+/// Where an op's reply and receipts begin in an [`OutcomesBuilder`].
+#[derive(Clone, Copy)]
+pub struct Mark {
+    pub replies: usize,
+    pub receipts: usize,
+}
+
+impl OutcomesBuilder {
+    pub fn new(first: OpId) -> OutcomesBuilder {
+        OutcomesBuilder { first, ..OutcomesBuilder::default() }
+    }
+
+    pub fn next_op(&self) -> OpId {
+        OpId { seq: self.first.seq, index: self.first.index + self.position() }
+    }
+
+    /// Adds a receipt to the op in progress. A lone pop's item ends the reply that was just
+    /// written, so it need not be kept twice.
+    pub fn add_receipt(&mut self, mut receipt: Receipt) {
+        let end = self.replies.len().saturating_sub(b"\r\n".len());
+        if let Ok(item_end) = u32::try_from(end)
+            && self.replies[..end].ends_with(&receipt.item)
+        {
+            let bytes = take(&mut receipt.item).len();
+            (receipt.item_start, receipt.item_end) = (item_end - bytes as u32, item_end);
+            self.shared_bytes += bytes;
+        }
+        Receipt { position: self.position(), ..receipt }.pack(&mut self.receipts);
+    }
+
+    fn position(&self) -> u32 {
+        self.codes.len() as u32
+    }
+
+    pub fn mark(&self) -> Mark {
+        Mark { replies: self.replies.len(), receipts: self.receipts.len() }
+    }
+
+    /// Ends an op whose reply and receipts were added since `mark`.
+    pub fn push_reply(&mut self, mark: Mark) {
+        let took = self.receipts.len() > mark.receipts;
+        let outcome = if took { Outcome::Took } else { Outcome::Replied };
+        self.codes.push(outcome.code(self.replies.len() - mark.replies));
+    }
+
+    pub fn push_silent(&mut self, outcome: Outcome) {
+        self.codes.push(outcome.code(0));
+    }
+
+    pub fn is_large(&self) -> bool {
+        self.replies.len() >= OUTCOMES_BYTES
+    }
+
+    /// Takes the outcomes so far, if there are any, and goes on with the next op.
+    pub fn finish(&mut self, number: u64, time: Time) -> Option<(Outcomes, Option<Receipts>)> {
+        let first = self.first;
+        (self.first, self.has_loose_ends) = (self.next_op(), false);
+        let codes = drain(&mut self.codes);
+        let (replies, packed) = (drain(&mut self.replies), drain(&mut self.receipts));
+        if codes.is_empty() {
+            return None;
+        }
+        let replies = Bytes::from(replies);
+        let receipts = (!packed.is_empty()).then(|| {
+            let mut receipts = Receipts::new(number, time, packed.into(), replies.clone());
+            if take(&mut self.shared_bytes) < replies.len() / 2 {
+                // Sharing would keep mostly other replies alive.
+                receipts.retain(|_| true);
+            }
+            receipts
+        });
+        Some((Outcomes { number, first, time, codes, replies }, receipts))
+    }
+}
+
+/// A copy with no room to spare, which leaves the buffer ready for the next batch: growing a new
+/// one each time costs more. A huge buffer is not worth keeping.
+fn drain<T: Copy>(buffer: &mut Vec<T>) -> Vec<T> {
+    if buffer.capacity() > OUTCOMES_BYTES {
+        return take(buffer);
+    }
+    let exact = buffer.to_vec();
+    buffer.clear();
+    exact
+}
