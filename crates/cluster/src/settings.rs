@@ -97,7 +97,8 @@ pub struct Tuning {
     /// short of cores, and adds about as much to each hop of a command.
     #[serde(with = "humantime_serde")]
     pub turn_interval: Option<Duration>,
-    /// How long a busy node looks for more work before it sleeps.
+    /// How long a node looks for more work before it sleeps. "150us" makes reads quicker and
+    /// steadier where wake-ups are slow, as on virtual machines, but keeps a core busy.
     #[serde(with = "humantime_serde")]
     pub spin: Option<Duration>,
     /// The silence after which a lane is suspected.

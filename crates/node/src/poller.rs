@@ -23,6 +23,7 @@ const FULL_TURN: u32 = 16;
 pub struct Pace {
     /// How long a lightly loaded thread lets input gather between two turns.
     pub turn_interval: Duration,
+    /// How long to keep looking before sleeping.
     pub spin: Duration,
 }
 

@@ -35,7 +35,7 @@ pub fn link_thread(config: &Config) -> bool {
 /// so the fewer cores a node has, the fewer rounds it makes.
 fn batch_interval(config: &Config) -> Duration {
     let fitting = Duration::from_millis(8).div_f64(cores());
-    let fitting = fitting.clamp(Duration::from_millis(1), Duration::from_millis(12));
+    let fitting = fitting.clamp(Duration::from_millis(1), Duration::from_millis(24));
     config.tuning.batch_interval.unwrap_or(fitting)
 }
 
@@ -64,7 +64,7 @@ pub fn order(config: &Config, shard: usize, lane: usize) -> order::Config {
     let batch = batch_interval(config);
     (order.sync_gap, order.beat_gap) = (batch, batch.max(order.beat_gap));
     order.active_beat = order.active_beat.max(batch * 2);
-    order.idle_beat = order.idle_beat.max(batch * 6);
+    order.idle_beat = order.idle_beat.max(batch * 3);
     if let Some(interval) = config.tuning.beat_interval {
         (order.idle_beat, order.active_beat) = (interval, order.active_beat.min(interval));
     }

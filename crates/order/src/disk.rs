@@ -117,7 +117,7 @@ const WORTH_A_SYNC_BYTES: usize = 16 << 10;
 /// The gap for a batch that is already large enough to pay for its round. So a hot shard stays
 /// quick on a machine where the others save their effort.
 pub fn hurried(gap: Duration) -> Duration {
-    (gap / 4).max(gap.min(Duration::from_millis(1)))
+    (gap / 8).max(gap.min(Duration::from_millis(1)))
 }
 
 impl Order {

@@ -1,9 +1,9 @@
 //! When to write a checkpoint.
 //!
 //! A short log makes a quick restart, but each checkpoint may rewrite all the data. So we wait
-//! until the log is twice what the last checkpoint wrote, which keeps small shards' logs short and
-//! large shards' checkpoints rare. Half the configured log size forces one regardless: the other
-//! half is room for what arrives while it is being written.
+//! until the log is eight times what the last checkpoint wrote, which keeps small shards' logs
+//! short and large shards' checkpoints rare. Half the configured log size forces one regardless:
+//! the other half is room for what arrives while it is being written.
 
 use std::time::Duration;
 
@@ -32,7 +32,7 @@ impl Schedule {
 
     pub fn is_due(&self, now: Duration, log_bytes: u64) -> bool {
         let rested = now >= self.last_attempt + LEAST_GAP;
-        let worthwhile = log_bytes >= LEAST_LOG_BYTES.max(2 * self.last_written_bytes);
+        let worthwhile = log_bytes >= LEAST_LOG_BYTES.max(8 * self.last_written_bytes);
         let forced = log_bytes >= self.log_size / 2;
         (rested && (worthwhile || forced)) || (forced && !self.failed)
     }
