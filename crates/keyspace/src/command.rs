@@ -79,6 +79,13 @@ impl Scope {
     }
 }
 
+/// `arity` is as in [`Command::arity`].
+#[inline]
+pub fn fits_arity(arity: i32, args: &[Bytes]) -> bool {
+    let wanted = arity.unsigned_abs() as usize;
+    args.len() == wanted || (arity < 0 && args.len() > wanted)
+}
+
 /// Where a command's keys are among its arguments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeySpec {
@@ -159,11 +166,7 @@ impl Merge {
 impl Command {
     #[inline]
     pub fn check_arity(&self, args: &[Bytes]) -> Result<(), Reply> {
-        let wanted = self.arity.unsigned_abs() as usize;
-        if args.len() == wanted || (self.arity < 0 && args.len() > wanted) {
-            return Ok(());
-        }
-        Err(errors::arity(self.name))
+        if fits_arity(self.arity, args) { Ok(()) } else { Err(errors::arity(self.name)) }
     }
 
     /// The keys that the command names. A malformed command may name none: it can then run on any

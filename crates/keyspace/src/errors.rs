@@ -24,7 +24,9 @@ pub fn arity(command: &str) -> Reply {
     Reply::error(format!("ERR wrong number of arguments for '{command}' command"))
 }
 
+pub const QUOTE_BYTES: usize = 128;
+
 /// The start of a client's argument, fit to quote in an error.
 pub fn quote(arg: &[u8]) -> Cow<'_, str> {
-    String::from_utf8_lossy(&arg[..arg.len().min(128)])
+    String::from_utf8_lossy(&arg[..arg.len().min(QUOTE_BYTES)])
 }

@@ -21,7 +21,7 @@ mod chunks;
 mod collections;
 mod command;
 mod commands;
-mod errors;
+pub mod errors;
 mod keyspace;
 pub mod limits;
 mod reaper;
@@ -30,7 +30,7 @@ mod value;
 
 pub use access::{Effects, Reading, Taken};
 pub use chunks::{ChunkError, SlotBuilder};
-pub use command::{Access, Command, Group, KeySpec, Merge, Scope, commands, lookup};
+pub use command::{Access, Command, Group, KeySpec, Merge, Scope, commands, fits_arity, lookup};
 pub use commands::{cursor_slot, glob_matches};
 pub use keyspace::Keyspace;
 pub use slot::Slot;

@@ -119,7 +119,7 @@ impl Client {
         let Some(extras) = &mut entry.extras else { return };
         if entry.failure.is_some() && !extras.watched.is_empty() {
             // A client that pipelined past the error must not get an unguarded transaction.
-            self.transaction.is_spoilt = true;
+            self.transaction.has_lost_watch = true;
         }
         let watches = extras.watched.drain(..).zip(&entry.parts);
         self.transaction

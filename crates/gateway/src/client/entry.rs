@@ -79,7 +79,7 @@ impl Failure {
                 "TRYAGAIN no replica in reach is known to have all that this connection may have \
                  seen; READONLY allows older data on a new connection"
             }
-            Failure::TooLarge => "ERR reply is too large, ask for less at a time",
+            Failure::TooLarge => return keyspace::errors::REPLY_TOO_LARGE,
             Failure::Unknown => {
                 "UNKNOWN the write was not confirmed in time and may or may not be applied; send \
                  it again only under WB.ONCE"

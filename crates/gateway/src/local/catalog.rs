@@ -177,7 +177,7 @@ fn list(filter: &[Bytes]) -> Result<Reply, Reply> {
             all.retain(|command| categories(*command).any(|name| is(value, name)));
         }
         [word, by, _] if is(word, "filterby") && is(by, "module") => all.clear(),
-        _ => return Err(Reply::error(SYNTAX)),
+        _ => return Err(SYNTAX),
     }
     Ok(Reply::Array(all.iter().map(|command| Reply::bulk(command.name)).collect()))
 }

@@ -56,7 +56,7 @@ fn set_info(client: &mut Client, attribute: &[u8], value: &[u8]) -> Result<Reply
         () => return Err(Reply::error(format!("ERR Unrecognized option '{}'", quote(attribute)))),
     };
     check_name(value)?;
-    *field = quote(value);
+    *field = quote(value).into_owned();
     Ok(Reply::OK)
 }
 
@@ -100,7 +100,7 @@ fn list(mut all: Vec<&mut Client>, filter: &[Bytes], context: &Context) -> Resul
             let ids = ids.ok_or(Reply::error("ERR Invalid client ID"))?;
             all.retain(|client| ids.contains(&(client.id as i64)));
         }
-        _ => return Err(Reply::error(SYNTAX)),
+        _ => return Err(SYNTAX),
     }
     let lines: String = all.into_iter().map(|client| describe(client, context)).collect();
     Ok(Reply::Verbatim(lines.into()))
@@ -134,7 +134,7 @@ fn kill(
             [word, choice] if is(word, "skipme") && (is(choice, "yes") || is(choice, "no")) => {
                 spares_me = is(choice, "yes");
             }
-            _ => return Err(Reply::error(SYNTAX)),
+            _ => return Err(SYNTAX),
         }
     }
     all.retain(|client| !spares_me || client.id != my_id);

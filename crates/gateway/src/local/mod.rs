@@ -13,6 +13,8 @@ mod transaction;
 use std::time::Duration;
 
 use bytes::Bytes;
+use keyspace::errors::{NOT_INTEGER, QUOTE_BYTES, SYNTAX, arity as wrong_arity, quote};
+use keyspace::fits_arity;
 use resp::{Args, Protocol, Reply};
 
 use crate::client::Client;
@@ -21,9 +23,6 @@ use crate::plan::{Checked, Plan, Planner};
 use table::{COMMANDS, InMulti, LocalCommand};
 pub use transaction::{Kept, Transaction};
 
-const QUOTE_BYTES: usize = 128;
-
-const SYNTAX: &str = "ERR syntax error";
 const NO_CLOCK: &str = "TRYAGAIN this node has not reached any replica yet";
 
 pub enum Action {
@@ -133,11 +132,6 @@ fn find(args: &[Bytes]) -> Result<&'static LocalCommand, Reply> {
     if fits_arity(arity, args) { Ok(command) } else { Err(wrong_arity(name)) }
 }
 
-fn fits_arity(arity: i32, args: &[Bytes]) -> bool {
-    let wanted = arity.unsigned_abs() as usize;
-    args.len() == wanted || arity < 0 && args.len() > wanted
-}
-
 /// In Redis's words, which clients look for to learn what a server lacks.
 fn unknown(args: &[Bytes]) -> Reply {
     let mut shown = String::new();
@@ -168,18 +162,9 @@ fn help(name: &str, verbs: &[&str]) -> Reply {
 }
 
 fn integer(word: &[u8]) -> Result<i64, Reply> {
-    resp::parse_integer(word).ok_or(Reply::error("ERR value is not an integer or out of range"))
-}
-
-fn wrong_arity(name: &str) -> Reply {
-    Reply::error(format!("ERR wrong number of arguments for '{name}' command"))
+    resp::parse_integer(word).ok_or(NOT_INTEGER)
 }
 
 fn is(word: &[u8], name: &str) -> bool {
     word.eq_ignore_ascii_case(name.as_bytes())
-}
-
-/// A client's word, cut short, for an error message.
-fn quote(word: &[u8]) -> String {
-    String::from_utf8_lossy(&word[..word.len().min(QUOTE_BYTES)]).into_owned()
 }

@@ -16,7 +16,7 @@ const MAX_WATCHES: usize = 1 << 16;
 pub struct Transaction {
     pub watches: Vec<Watch>,
     /// A `WATCH` failed, so `EXEC` must act as if a watched key had changed.
-    pub is_spoilt: bool,
+    pub has_lost_watch: bool,
     /// Present between `MULTI` and `EXEC`.
     queued: Option<Queued>,
 }
@@ -126,11 +126,11 @@ pub fn multi(client: &mut Client, _: &[Bytes], _: &mut Context) -> Handled {
 
 pub fn exec(client: &mut Client, _: &[Bytes], context: &mut Context) -> Handled {
     let queued = client.transaction.queued.take().ok_or(Reply::error("ERR EXEC without MULTI"))?;
-    let Transaction { watches, is_spoilt, .. } = std::mem::take(&mut client.transaction);
+    let Transaction { watches, has_lost_watch, .. } = std::mem::take(&mut client.transaction);
     if queued.has_error {
         return Err(Reply::error("EXECABORT Transaction discarded because of previous errors."));
     }
-    if is_spoilt {
+    if has_lost_watch {
         return Ok(Reply::NilArray.into());
     }
     if queued.commands.is_empty() && watches.is_empty() {
@@ -157,7 +157,7 @@ pub fn watch(client: &mut Client, args: &[Bytes], context: &mut Context) -> Hand
     let is_too_much = transaction.watches.len() + args.len() > MAX_WATCHES
         || watched.map(Bytes::len).sum::<usize>() > context.config.limits.max_request_bytes;
     if is_too_much {
-        transaction.is_spoilt = true;
+        transaction.has_lost_watch = true;
         return Err(Reply::error("ERR too many keys are watched"));
     }
     let keys: Vec<Bytes> = args[1..].iter().map(|key| Bytes::copy_from_slice(key)).collect();
