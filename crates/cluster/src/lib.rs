@@ -18,3 +18,7 @@ pub use slots::{SLOTS, shard_of, slot_of, slots_of};
 
 /// The most replicas that one shard may have.
 pub const REPLICAS_MAX: usize = 5;
+
+/// The most nodes in a cluster. A gateway keeps its position in the low bits of the times that it
+/// picks, so that no two pick the same.
+pub const NODES_MAX: usize = 4096;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use toml::de::DeTable;
 
-use crate::{Config, REPLICAS_MAX, SLOTS};
+use crate::{Config, NODES_MAX, REPLICAS_MAX, SLOTS};
 
 pub(crate) struct Mistake {
     /// The keys and array indexes that lead to the wrong value.
@@ -45,6 +45,10 @@ pub(crate) fn check(config: &Config) -> Result<Vec<Vec<usize>>, Mistake> {
     check_name(&config.cluster).map_err(|message| Mistake::new(&["cluster"], message))?;
     if config.nodes.is_empty() {
         return Err(Mistake::new(&["node"], "there are no nodes; add a [[node]] table"));
+    }
+    if config.nodes.len() > NODES_MAX {
+        let message = format!("there are over {NODES_MAX} nodes; give fewer of them more shards");
+        return Err(Mistake::in_node(NODES_MAX, "name", message));
     }
     check_nodes(config)?;
     check_routes(config)?;

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use waybill_cluster::Config;
+use waybill_cluster::{Config, NODES_MAX};
 
 const FILE: &str = r#"cluster = "test"
 [[node]]
@@ -83,4 +83,19 @@ fn a_mistake_in_security_names_its_line_and_never_a_password() {
         assert!(error.contains(&format!("line {line}:")) && error.contains(advice), "{error}");
         assert!(!error.contains("hunter2"));
     }
+}
+
+#[test]
+fn more_nodes_than_can_keep_their_times_apart_are_refused() {
+    let parse = |count: usize| {
+        let node = |n| {
+            format!(
+                "[[node]]\nname = 'n{n}'\nregion = 'r'\nclient = 'h{n}:1'\npeer = 'h{n}:2'\n\
+                 data = 'd'\nshards = [{n}]\n"
+            )
+        };
+        Config::parse(&format!("cluster = 'test'\n{}", String::from_iter((0..count).map(node))))
+    };
+    assert!(parse(NODES_MAX).is_ok());
+    assert!(parse(NODES_MAX + 1).err().unwrap().to_string().contains("over 4096 nodes"));
 }

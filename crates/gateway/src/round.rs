@@ -27,7 +27,7 @@ const PATIENCE: Duration = RESERVATION_LIFE.checked_div(3).unwrap();
 
 /// A run's time is its gateway's index modulo this. Two runs with one time could be applied in
 /// opposite orders by two shards.
-const GATEWAYS: Time = 4096;
+const GATEWAYS: Time = cluster::NODES_MAX as Time;
 
 /// The longest that a far replica is expected to hold its promises back. Any less and the run's time
 /// would lie in the future, which delays the near shards instead.
