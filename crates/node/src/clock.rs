@@ -1,4 +1,4 @@
-//! The only place where a node reads the time.
+//! The time that a node gives its state machines.
 
 use std::time::{Duration, Instant, SystemTime};
 

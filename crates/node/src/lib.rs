@@ -13,6 +13,8 @@
 //! hosted       one replica, with its storage and the gateways that use it
 //! storage      a replica's log and checkpoints
 //! transfer     checkpoints between replicas
+//! backup       backups, restores, and recovery from one disk
+//! passwords    hashing them, off the loop
 //! story        a replica's seals and rejoins, as log lines
 //! http         reports, metrics, health and the live page
 //! net          sockets, TLS, frames and the hello

@@ -57,7 +57,7 @@ struct Whole {
     #[arg(long, default_value_t = 184)]
     clients: usize,
     /// As for `waybill local up`
-    #[arg(long, value_name = "MS-OR-TABLE", default_value = "60,80,150,140,100,150")]
+    #[arg(long, value_name = "MS-OR-TABLE", default_value_t)]
     rtt: RoundTrips,
     /// The cluster's first port [default: any free ones]
     #[arg(long)]

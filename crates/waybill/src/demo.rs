@@ -3,7 +3,6 @@
 use std::env;
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
-use std::thread;
 use std::time::{Duration, Instant};
 
 use anstream::println;
@@ -65,10 +64,8 @@ impl Command {
             cluster.start(VICTIM)?;
             println!("{VICTIM} is back. The cluster stays up for {stay} s, or until Ctrl-C.");
             explain_access(cluster)?;
-            let end = Instant::now() + Duration::from_secs(stay);
-            while Instant::now() < end && !interrupt.is_raised() {
-                thread::sleep(Duration::from_millis(50));
-            }
+            // Ctrl-C is an ordinary way to end the stay.
+            let _ = interrupt.sleep_until(Instant::now() + Duration::from_secs(stay));
         }
         println!("For a cluster that stays: waybill local up --dir DIR, then redis-cli -p 7000");
         Ok(if report.failed || report.jobs.is_none() {
@@ -85,7 +82,7 @@ impl Command {
             WORKERS_MAX.min(WORKERS_PER_CORE * cores() as u64).min(fit_files).max(4) / 4 * 4;
         let fault = Fault::Kill { target: VICTIM.into() };
         Plan {
-            nodes: cluster.dir().join("nodes.json"),
+            nodes: cluster.nodes_path(),
             workers: workers as u32,
             rate: Some(workers * POPS_PER_WORKER),
             duration: self.duration,

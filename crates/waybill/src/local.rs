@@ -55,7 +55,7 @@ pub struct Up {
     port: Option<u16>,
     /// Round trips between regions: one number for all links (0 for no delay), six numbers (us-east
     /// to us-west, eu, ap; us-west to eu, ap; eu to ap), or changes such as us-east:eu=90,eu:ap=200
-    #[arg(long, value_name = "MS-OR-TABLE", default_value = "60,80,150,140,100,150")]
+    #[arg(long, value_name = "MS-OR-TABLE", default_value_t)]
     rtt: RoundTrips,
     /// A random extra on each round trip, of up to this much
     #[arg(long, value_name = "MS", default_value_t = 0)]

@@ -4,7 +4,6 @@ mod common;
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
-use std::time::Duration;
 
 use common::{TestCluster, call, eventually, text};
 use lab::Client;
@@ -28,9 +27,7 @@ impl Target {
     }
 
     fn socket(&self) -> TcpStream {
-        let socket = TcpStream::connect(self.cluster.addr("eu-0").unwrap()).unwrap();
-        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-        socket
+        self.cluster.socket("eu-0")
     }
 
     /// Sends the bytes, and returns all that comes back until the node closes the connection.

@@ -35,8 +35,7 @@ struct Pair {
 
 impl Pair {
     fn connect(redis: &Redis, cluster: &TestCluster, protocol: Protocol) -> Pair {
-        let socket = TcpStream::connect(cluster.addr("eu").unwrap()).unwrap();
-        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        let socket = cluster.socket("eu");
         Pair { theirs: redis.connect(protocol), ours: Connection::new(socket, protocol) }
     }
 

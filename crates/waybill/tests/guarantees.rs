@@ -7,10 +7,8 @@ use std::thread;
 
 use common::{TestCluster, call, eventually, text};
 use lab::Client;
-use lab::local::{RoundTrips, key_in_shard};
+use lab::local::{REGIONS, RoundTrips, key_in_shard};
 use resp::Reply;
-
-const REGIONS: [&str; 4] = ["us-east", "us-west", "eu", "ap"];
 
 fn number(reply: &Reply) -> u64 {
     if *reply == Reply::Nil { 0 } else { text(reply).parse().unwrap() }

@@ -7,8 +7,8 @@
 mod common;
 
 use std::process::{Command, Stdio};
+use std::thread;
 use std::time::{Duration, Instant, SystemTime};
-use std::{fs, thread};
 
 use common::{TestCluster, WAYBILL, call, eventually};
 use lab::Client;
@@ -68,9 +68,7 @@ fn heal(scale: Scale) -> Value {
     });
     let bench = |options: &str| {
         let mut command = Command::new(WAYBILL);
-        command
-            .args(["bench", "mixed", "--quiet", "--nodes"])
-            .arg(cluster.dir().join("nodes.json"));
+        command.args(["bench", "mixed", "--quiet", "--nodes"]).arg(cluster.nodes_path());
         command.args(scale.load.split(' ')).args(options.split(' '));
         command
     };
@@ -107,10 +105,7 @@ fn heal(scale: Scale) -> Value {
     assert!(output.status.success(), "{} {}", report["jobs"], report["wrong_examples"]);
     let mut elsewhere = cluster.client("eu");
     holders.iter().for_each(|holder| holder.check_state(&mut elsewhere));
-    for node in cluster.nodes().unwrap() {
-        let log = fs::read_to_string(cluster.log_path(&node.name)).unwrap();
-        assert!(!log.contains("REPLICAS DIFFER") && !log.contains("does not match the sender's"));
-    }
+    cluster.assert_replicas_agree();
     report
 }
 
@@ -191,7 +186,7 @@ fn print_report(cluster: &TestCluster, report: &Value, applied_at: SystemTime) {
         humantime::format_rfc3339_millis(applied_at)
     );
     for shard in 0..cluster.shards() {
-        let log = fs::read_to_string(cluster.log_path(&format!("{CUT_OFF}-{shard}"))).unwrap();
+        let log = cluster.log(&format!("{CUT_OFF}-{shard}"));
         let story = log.lines().filter(|line| {
             line.contains("peer's state") || line.contains("opened") || line.contains("link up")
         });

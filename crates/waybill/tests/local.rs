@@ -18,7 +18,7 @@ fn faults_reach_their_targets_and_nodes_json_follows() {
         command.args(["local", "fault", "--dir"]).arg(cluster.dir()).args(words.split(' '));
         command.output().unwrap().status.success()
     };
-    let pid_of_eu = || read_nodes(&cluster.dir().join("nodes.json")).unwrap()[2].pid;
+    let pid_of_eu = || read_nodes(&cluster.nodes_path()).unwrap()[2].pid;
 
     let mut remote = cluster.client("eu");
     assert!(fault("cut eu us-east"));

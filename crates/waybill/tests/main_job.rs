@@ -111,9 +111,7 @@ fn up_resumes_the_data_that_down_left() {
     };
     assert_eq!(call(&mut owner.client("ap"), "RPUSH jobs a b"), Reply::Integer(2));
     assert!(local("down"));
-    assert!(
-        read_nodes(&owner.dir().join("nodes.json")).unwrap().iter().all(|node| node.pid.is_none())
-    );
+    assert!(read_nodes(&owner.nodes_path()).unwrap().iter().all(|node| node.pid.is_none()));
     assert!(!local("up --detach --shards 2"), "data was resumed under another placement");
 
     assert!(local("up --detach --rtt 0"));

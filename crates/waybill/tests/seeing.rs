@@ -5,7 +5,7 @@ mod common;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::Command;
-use std::{fs, thread};
+use std::thread;
 
 use common::{TestCluster, WAYBILL, call, eventually, text};
 use lab::local::key_in_shard;
@@ -62,7 +62,7 @@ fn metric(metrics: &str, name: &str, labels: &str) -> f64 {
 /// Waits until the node's log has lines with these words, in this order.
 fn await_story(cluster: &TestCluster, node: &str, story: &[&str]) {
     eventually(&format!("{story:?} in the log of {node}"), || {
-        let log = fs::read_to_string(cluster.log_path(node)).unwrap();
+        let log = cluster.log(node);
         let mut lines = log.lines();
         story.iter().all(|words| lines.any(|line| line.contains(words))).then_some(())
     });
@@ -135,7 +135,7 @@ fn full_memory_and_unclaimed_jobs_are_named() {
     call(&mut client, "DEL big bigger");
 
     // A worker whose node is frozen when its job comes.
-    let mut worker = TcpStream::connect(cluster.addr("ap").unwrap()).unwrap();
+    let mut worker = cluster.socket("ap");
     eventually("an unclaimed job", || {
         worker.write_all(b"BLPOP jobs 0\r\n").unwrap();
         eventually("the worker to wait", || {

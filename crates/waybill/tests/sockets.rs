@@ -21,7 +21,7 @@ fn unclaimed(client: &mut Client, key: &str) -> Vec<Reply> {
 
 /// Sends `request`, and returns once the reply has arrived, without reading it.
 fn ask(cluster: &TestCluster, request: &str) -> TcpStream {
-    let mut socket = TcpStream::connect(cluster.addr("eu").unwrap()).unwrap();
+    let mut socket = cluster.socket("eu");
     socket.write_all(request.as_bytes()).unwrap();
     socket.peek(&mut [0]).unwrap();
     socket
@@ -66,7 +66,7 @@ fn a_pop_is_in_doubt_exactly_if_its_client_left_the_reply_unread() {
 #[test]
 fn a_client_that_half_closes_still_gets_every_reply() {
     let cluster = TestCluster::start(1);
-    let mut socket = TcpStream::connect(cluster.addr("eu").unwrap()).unwrap();
+    let mut socket = cluster.socket("eu");
     socket.write_all("INCR n\r\n".repeat(20_000).as_bytes()).unwrap();
     socket.shutdown(Shutdown::Write).unwrap();
     let mut replies = String::new();
@@ -77,7 +77,7 @@ fn a_client_that_half_closes_still_gets_every_reply() {
 #[test]
 fn a_waiter_that_left_behind_unread_input_takes_no_job() {
     let cluster = TestCluster::start(1);
-    let mut socket = TcpStream::connect(cluster.addr("eu").unwrap()).unwrap();
+    let mut socket = cluster.socket("eu");
     socket.write_all(b"BLPOP q 0\r\n").unwrap();
     socket.write_all("PING\r\n".repeat(25_000).as_bytes()).unwrap();
     socket.shutdown(Shutdown::Write).unwrap();

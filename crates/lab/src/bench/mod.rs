@@ -2,14 +2,13 @@
 //!
 //! A run fills the queues (`preload`), starts a few threads (`generator`) that each drive a share
 //! of a load (`loads`) over their own connections (`pool`), and afterwards reads what is left
-//! (`audit`). The result is a [`Record`], which other generators' records can be merged into, and
+//! (`remains`). The result is a [`Record`], which other generators' records can be merged into, and
 //! from which a [`Report`] is drawn.
 //!
 //! Three rules keep the numbers honest. A request is timed from when it was due, so a stalled
 //! server cannot slow the load that would expose it. Only successes have a latency; nils and
 //! refusals are counted apart. And the generator times itself, and says when it fell behind.
 
-mod audit;
 mod connection;
 mod generator;
 mod jobs;
@@ -19,6 +18,7 @@ pub mod plot;
 mod pool;
 mod preload;
 mod record;
+mod remains;
 mod report;
 mod run;
 mod tally;

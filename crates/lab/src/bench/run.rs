@@ -15,7 +15,7 @@ use super::loads::{Dispatch, HotQueue, Mixed, Setting, Share};
 use super::plan::{LoadKind, Plan, Preload};
 use super::record::{FaultMark, Record};
 use super::report::{Row, show_ms};
-use super::{audit, preload};
+use super::{preload, remains};
 use crate::local::Cluster;
 use crate::system::{Interrupt, cores, raise_file_limit};
 use crate::{Node, read_nodes};
@@ -51,15 +51,15 @@ pub fn run(plan: &Plan, interrupt: &Interrupt) -> Result<Option<Record>> {
     if plan.part.index == 0 {
         if plan.part.count > 1 {
             let others_end = seconds(plan.warmup + plan.duration + plan.drain);
-            interrupt.sleep_until(start + others_end + audit::LEDGER_DELAY)?;
+            interrupt.sleep_until(start + others_end + remains::LEDGER_DELAY)?;
         }
         let account = (plan.part.count == 1).then_some(&record.account);
-        match audit::read_remains(&setting, &all_nodes, account, interrupt) {
+        match remains::read(&setting, &all_nodes, account, interrupt) {
             Ok(remains) => record.remains = Some(remains),
             Err(error) => record.warnings.push(format!("losses were not checked: {error:#}")),
         }
         interrupt.check()?;
-        audit::delete_lists(&setting, &all_nodes);
+        remains::delete_lists(&setting, &all_nodes);
     }
     Ok(Some(record))
 }

@@ -196,6 +196,10 @@ impl Cluster {
         &self.dir
     }
 
+    pub fn nodes_path(&self) -> PathBuf {
+        self.dir.join("nodes.json")
+    }
+
     pub fn config_path(&self) -> PathBuf {
         self.dir.join("cluster.toml")
     }

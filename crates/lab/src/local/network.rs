@@ -1,5 +1,6 @@
 //! The four regions, the round trips between them, and the faults on their links.
 
+use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -30,6 +31,12 @@ impl RoundTrips {
 impl Default for RoundTrips {
     fn default() -> RoundTrips {
         RoundTrips([60, 80, 150, 140, 100, 150])
+    }
+}
+
+impl fmt::Display for RoundTrips {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&self.0.map(|ms| ms.to_string()).join(","))
     }
 }
 

@@ -3,6 +3,7 @@
 // Each test program uses its own part of this module.
 #![allow(dead_code)]
 
+use std::net::TcpStream;
 use std::ops::Deref;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -44,6 +45,27 @@ impl TestCluster {
         self.cluster.connect(target).unwrap()
     }
 
+    /// The same as a bare socket. Its limit on reads only turns a hang into a failure.
+    pub fn socket(&self, target: &str) -> TcpStream {
+        let socket = TcpStream::connect(self.addr(target).unwrap()).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        socket
+    }
+
+    pub fn log(&self, node: &str) -> String {
+        fs::read_to_string(self.log_path(node)).unwrap()
+    }
+
+    /// No node has logged that its state differs from a peer's.
+    pub fn assert_replicas_agree(&self) {
+        for node in self.nodes().unwrap() {
+            let log = self.log(&node.name);
+            for alarm in ["REPLICAS DIFFER", "does not match the sender's"] {
+                assert!(!log.contains(alarm), "{}: {alarm}", node.name);
+            }
+        }
+    }
+
     /// Runs `waybill bench` with these words.
     pub fn bench(&self, words: &str) -> Report {
         self.bench_with_faults(words, &[])
@@ -51,7 +73,7 @@ impl TestCluster {
 
     pub fn bench_with_faults(&self, words: &str, faults: &[&str]) -> Report {
         let plan = Plan {
-            nodes: self.dir().join("nodes.json"),
+            nodes: self.nodes_path(),
             faults: faults.iter().map(|fault| fault.parse().unwrap()).collect(),
             quiet: true,
             ..Plan::parse_from(words.split(' '))

@@ -12,7 +12,7 @@ use crate::rig::*;
 
 /// The number after `field=` on the node's last line that reports an installed state.
 fn last_transfer(cluster: &TestCluster, node: &str, field: &str) -> usize {
-    let log = log(cluster, node);
+    let log = cluster.log(node);
     let line = log.lines().rfind(|line| line.contains(INSTALLED)).unwrap();
     line.split(' ')
         .find_map(|word| word.strip_prefix(field)?.strip_prefix('=')?.parse().ok())
@@ -59,10 +59,10 @@ fn catching_up_costs_by_the_data_changed() {
     // Or the writes would wait in the open connections, and arrive by themselves after the heal.
     await_log(&cluster, "eu-0", "link down peer=\"ap-0\"");
     (0..50).for_each(|_| fill(&cluster, "eu", 5000..5100));
-    let installs = log(&cluster, "ap-0").matches(INSTALLED).count();
+    let installs = cluster.log("ap-0").matches(INSTALLED).count();
     cluster.heal().unwrap();
     eventually("a transfer", || {
-        (log(&cluster, "ap-0").matches(INSTALLED).count() > installs).then_some(())
+        (cluster.log("ap-0").matches(INSTALLED).count() > installs).then_some(())
     });
     assert!(last_transfer(&cluster, "ap-0", "bytes") < 200_000, "5 MB were held, and 5 MB missed");
     cluster.kill("ap").unwrap();
@@ -78,7 +78,7 @@ fn begin_slow_transfer() -> (TestCluster, String) {
     cluster.wipe("eu").unwrap();
     start_again(&cluster, "eu");
     await_log(&cluster, "eu-0", "still copying");
-    let log = log(&cluster, "eu-0");
+    let log = cluster.log("eu-0");
     let line = log.lines().rfind(|line| line.contains("still copying")).unwrap();
     let source = line.split("from=\"").nth(1).unwrap().split('"').next().unwrap().to_owned();
     (cluster, source)

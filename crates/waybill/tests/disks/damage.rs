@@ -34,7 +34,7 @@ fn a_torn_log_tail_is_dropped_and_fetched_again() {
     fs::write(&segment, bytes).unwrap();
     start_again(&cluster, "eu");
     assert_holds_alone(&cluster, "eu", 0..500);
-    assert!(log(&cluster, "eu-0").contains("dropped the end of the log"));
+    assert!(cluster.log("eu-0").contains("dropped the end of the log"));
     assert!(!cluster.data_dir("eu-0").join("shard-0.set-aside").exists());
 }
 
@@ -47,7 +47,7 @@ fn assert_repairs_damage_in(prefix: &str, settings: &str) {
     assert!(damage_value(&files(&data, prefix), 7) > 0);
     start_again(&cluster, "eu");
     assert_holds_alone(&cluster, "eu", 0..2000);
-    assert!(log(&cluster, "eu-0").contains("is damaged"));
+    assert!(cluster.log("eu-0").contains("is damaged"));
     assert!(data.join("shard-0.set-aside").exists());
 }
 
@@ -108,7 +108,7 @@ fn a_node_without_room_stops_and_returns_when_there_is_some() {
     limited.assert_fails_with("the disk is full");
     start_again(&cluster, "ap");
     assert_holds_alone(&cluster, "ap", 0..3000);
-    assert!(!log(&cluster, "ap-0").contains("is damaged"));
+    assert!(!cluster.log("ap-0").contains("is damaged"));
 }
 
 #[test]

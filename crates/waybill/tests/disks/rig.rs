@@ -25,7 +25,7 @@ pub fn start(shards: usize, settings: &str) -> TestCluster {
 
 /// Returns once the log shows the new start, so that no line of an earlier one can pass for it.
 pub fn start_again(cluster: &TestCluster, target: &str) {
-    let starts = |node: &str| log(cluster, node).matches("listening").count();
+    let starts = |node: &str| cluster.log(node).matches("listening").count();
     let mut stopped = cluster.nodes().unwrap();
     stopped
         .retain(|node| node.pid.is_none() && ["all", &node.region, &node.name].contains(&target));
@@ -68,7 +68,7 @@ pub fn assert_has(client: &mut Client, keys: Range<usize>) {
 pub fn assert_holds_alone(cluster: &TestCluster, region: &str, keys: Range<usize>) {
     let node = format!("{region}-0");
     eventually("the node to open its lane", || {
-        log(cluster, &node).rsplit("listening").next().unwrap().contains("opened").then_some(())
+        cluster.log(&node).rsplit("listening").next().unwrap().contains("opened").then_some(())
     });
     assert_has(&mut cluster.client(region), keys.clone());
     cluster.cut(region, None).unwrap();
@@ -76,22 +76,11 @@ pub fn assert_holds_alone(cluster: &TestCluster, region: &str, keys: Range<usize
     call(&mut client, "READONLY");
     assert_has(&mut client, keys);
     cluster.heal().unwrap();
-    assert_replicas_agree(cluster);
-}
-
-pub fn assert_replicas_agree(cluster: &TestCluster) {
-    for node in cluster.nodes().unwrap() {
-        let log = log(cluster, &node.name);
-        assert!(!log.contains("REPLICAS DIFFER") && !log.contains("does not match the sender's"));
-    }
-}
-
-pub fn log(cluster: &TestCluster, node: &str) -> String {
-    fs::read_to_string(cluster.log_path(node)).unwrap()
+    cluster.assert_replicas_agree();
 }
 
 pub fn await_log(cluster: &TestCluster, node: &str, text: &str) {
-    eventually(text, || log(cluster, node).contains(text).then_some(()));
+    eventually(text, || cluster.log(node).contains(text).then_some(()));
 }
 
 /// The node's files of shard 0 whose names begin with `prefix`, oldest first.

@@ -18,7 +18,7 @@ const PATIENCE: Duration = Duration::from_secs(20);
 
 /// Asks the nodes in turn until one answers. If the whole run's `account` is known and finds jobs
 /// missing, asks again for a while, as they may be on their way to the ledger.
-pub(super) fn read_remains(
+pub(super) fn read(
     setting: &Setting,
     nodes: &[Node],
     account: Option<&Account>,
