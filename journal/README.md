@@ -19,6 +19,12 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 - [redis-compatibility.md](redis-compatibility.md): matching Redis by asking it
 - [small-requests-large-costs.md](small-requests-large-costs.md): bounding what a short request can cause
 
+**The node**
+
+- [one-loop.md](one-loop.md): one event loop, and what a local read costs
+- [links.md](links.md): links between nodes, and what to do when one goes silent
+- [delivery.md](delivery.md): knowing that a pop's reply arrived
+
 **Storage**
 
 - [log-format.md](log-format.md): what a sync costs, and telling a torn tail from damage
@@ -27,6 +33,7 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 
 **Operating**
 
+- [tls-and-passwords.md](tls-and-passwords.md): binding links to a cluster, and checking passwords
 - [seeing.md](seeing.md): one picture of a cluster that has no centre
 
 **Testing and measuring**
