@@ -1,6 +1,10 @@
 //! Seeded, deterministic simulators. They run the shipping state machines on virtual clocks, disks
 //! and networks, so a seed and a commit replay a run exactly.
 
+pub mod dice;
 pub mod ordering;
 pub mod seeds;
 pub mod system;
+mod violation;
+
+pub use violation::{Violation, require};

@@ -13,12 +13,13 @@ use std::time::Duration;
 
 use order::{CommitRule, Config, Event, MessageKind, Order, Rule};
 
-use super::dice::Dice;
 use super::disk::Disk;
-use super::judge::{Violation, letter, require};
+use super::judge::letter;
 use super::machine::{EPOCH, Machine};
 use super::network::Link;
 use super::world::World;
+use crate::dice::Dice;
+use crate::{Violation, require};
 
 const DAY: i64 = 86_400_000_000_000;
 /// How long the survivors get to recover. The longest back-off alone is 8 s.

@@ -5,10 +5,11 @@ use std::time::Duration;
 use order::{Config, Order, Time};
 
 use super::disk::{Disk, encode_op};
-use super::judge::{Violation, millis, name};
+use super::judge::{millis, name};
 use super::machine::{Input, Process};
 use super::network::Link;
 use super::world::World;
+use crate::Violation;
 
 impl World {
     pub fn power_on(&mut self, index: usize) -> Result<(), Violation> {

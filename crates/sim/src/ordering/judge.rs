@@ -1,36 +1,12 @@
 //! The promises, checked from outside: only what a replica returns and what is on the disks count.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 
 use order::{Envelope, Position, Time};
 
 use super::disk::decode_op;
 use super::machine::{EPOCH, Machine, Process};
-
-/// A broken promise.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Violation {
-    /// Such as "agreement", "durability", "horizon", "barrier" or "progress".
-    pub promise: &'static str,
-    pub detail: String,
-}
-
-impl fmt::Display for Violation {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}: {}", self.promise, self.detail)
-    }
-}
-
-impl std::error::Error for Violation {}
-
-pub fn require(
-    holds: bool,
-    promise: &'static str,
-    detail: impl FnOnce() -> String,
-) -> Result<(), Violation> {
-    if holds { Ok(()) } else { Err(Violation { promise, detail: detail() }) }
-}
+use crate::{Violation, require};
 
 pub struct Op {
     pub lane: usize,

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use order::{Config, Event};
 
-use super::judge::Violation;
 use super::network::Link;
 use super::world::World;
+use crate::Violation;
 
 pub const REGIONS: [&str; 4] = ["us-east", "us-west", "eu", "ap"];
 /// Round trips in milliseconds between the regions above.

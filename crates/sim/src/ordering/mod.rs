@@ -7,7 +7,6 @@
 pub mod adversary;
 pub mod command;
 mod controls;
-pub mod dice;
 mod disk;
 mod judge;
 pub mod latency;
@@ -15,6 +14,5 @@ mod machine;
 mod network;
 mod world;
 
-pub use judge::{Violation, require};
 pub use network::Link;
 pub use world::World;

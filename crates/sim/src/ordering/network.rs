@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use order::MessageKind;
 
-use super::dice::Dice;
+use crate::dice::Dice;
 
 /// How one direction of a link treats what is sent over it.
 #[derive(Clone, Copy, Debug, Default)]

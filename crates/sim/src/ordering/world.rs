@@ -6,11 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use order::{Config, Cut, Event, MessageKind, Order, Outgoing};
 
-use super::dice::Dice;
 use super::disk::{Disk, decode_op};
-use super::judge::{Judge, Op, Violation, letter, millis, name, require};
+use super::judge::{Judge, Op, letter, millis, name};
 use super::machine::{Input, Machine, Process};
 use super::network::Link;
+use crate::dice::Dice;
+use crate::{Violation, require};
 
 /// One shard, and all that surrounds it. Machine `i` runs lane `i`, until a replacement is added.
 pub struct World {

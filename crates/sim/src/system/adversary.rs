@@ -9,8 +9,8 @@ use store::SimulatedDisk;
 use super::judge::{self, Tally};
 use super::workload::Workload;
 use super::{Crash, Plan, Verdict, World, promise};
-use crate::ordering::Violation;
-use crate::ordering::dice::Dice;
+use crate::Violation;
+use crate::dice::Dice;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Weather {

@@ -27,7 +27,7 @@ pub use node::Crash;
 pub use plan::Plan;
 pub use world::World;
 
-use crate::ordering::Violation;
+use crate::Violation;
 
 pub type Verdict<T = ()> = Result<T, Violation>;
 
@@ -35,7 +35,7 @@ pub type Verdict<T = ()> = Result<T, Violation>;
 macro_rules! promise {
     ($name:literal, $holds:expr, $($detail:tt)*) => {
         if !$holds {
-            return Err($crate::ordering::Violation { promise: $name, detail: format!($($detail)*) });
+            return Err($crate::Violation { promise: $name, detail: format!($($detail)*) });
         }
     };
 }

@@ -14,7 +14,7 @@ use gateway::ReplicaId;
 use super::Plan;
 use super::clients::Down;
 use super::node::Input;
-use crate::ordering::dice::Dice;
+use crate::dice::Dice;
 
 const RETRANSMIT: Duration = Duration::from_millis(120);
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::ordering::dice::Dice;
+use crate::dice::Dice;
 
 /// Round trips between five regions, in milliseconds.
 const ROUND_TRIPS: [[u64; 5]; 5] = [

@@ -12,7 +12,7 @@ use store::{Log, Options, SimulatedDisk};
 use super::Plan;
 use super::network::{Event, Network, ProcessId};
 use super::node::Input;
-use crate::ordering::dice::Dice;
+use crate::dice::Dice;
 
 const DISK: &str = "a simulated disk fails only with its node";
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::World;
 use super::history::{Answer, Ask, CallId, ConnectionId, PoolId, Reads};
-use crate::ordering::dice::Dice;
+use crate::dice::Dice;
 
 pub const SLOTS_PER_SHARD: usize = 2;
 pub const STRINGS: [&str; 2] = ["a", "b"];

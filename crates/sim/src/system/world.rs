@@ -12,7 +12,7 @@ use super::network::{End, Event, Frame, Network, ProcessId};
 use super::node::{Crash, Input, Node, Phase, Process, wall};
 use super::storage::Done;
 use super::{History, Plan, Verdict, promise, sockets};
-use crate::ordering::dice::Dice;
+use crate::dice::Dice;
 
 /// The most time that a node takes to notice its input.
 const REACTION: Duration = Duration::from_micros(100);

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use gateway::{Event, Gateway, ReplicaId};
 use order::{Now, Order};
 use replica::{Replica, Tables};
-use waybill_sim::ordering::dice::Dice;
+use waybill_sim::dice::Dice;
 use waybill_sim::seeds::sweep;
 use wire::{Cancel, Doubt, OpId, ReceiptId, Request, Response, Settlement};
 
