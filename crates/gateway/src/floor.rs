@@ -9,8 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use wire::{Status, Time, span};
 
-/// How far ahead of the wall clock a client's token may be.
-const TOKEN_TOLERANCE: Duration = Duration::from_secs(1);
+/// How far ahead of the wall clock a client's token may be. Shards wait for the wall to reach
+/// such a time, so a made-up token must not be able to cost them more than a commit does anyway.
+const TOKEN_TOLERANCE: Duration = Duration::from_millis(100);
 
 /// A reading of the wall clock that is this far below the estimate is doubted, for this long.
 const STEP_BACK: Duration = Duration::from_millis(200);

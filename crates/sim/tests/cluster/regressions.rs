@@ -61,22 +61,18 @@ fn an_item_that_a_repeated_once_can_still_deliver_is_never_called_undelivered() 
     script.end();
 }
 
+/// The simulator itself objects if a replica applies a write early.
 #[test]
-fn a_run_through_a_distant_replica_is_not_applied_before_its_time() {
-    let mut script = Script::new(Plan::new(2, 3));
-    let (client, near, far) = (script.client(1), script.tag(0), script.tag(1));
-    script.crash(4, Crash::Kill);
-    script.crash(3, Crash::Kill);
-    script.start(3);
-    script.cut(1, 3);
-    script.wait(3000);
-    for round in 0..10 {
-        let appends = [&near, &far, &near].into_iter().zip(0..);
-        let appends = appends.map(|(tag, n)| write(format!("APPEND {tag}a {round}.{n},")));
-        let calls = script.send(client, appends.collect());
-        script.finish(calls);
-    }
-    assert!(script.end().writes > 20);
+fn a_time_in_the_future_is_waited_for_and_no_token_can_make_that_long() {
+    let mut script = Script::new(Plan::new(1, 1));
+    script.history.has_faults = true;
+    let client = script.client(0);
+    let now: u64 = script.ask(client, Ask::Token).parse().unwrap();
+    let after = |ahead: u64| Ask::Setting(format!("WB.AFTER {}", now + ahead * 1_000_000));
+    assert_eq!(script.ask(client, after(400)), "TRYAGAIN");
+    assert_eq!(script.ask(client, after(90)), "OK");
+    assert_eq!(script.ask(client, write("APPEND {0}a 1,")), "2");
+    script.end();
 }
 
 #[test]

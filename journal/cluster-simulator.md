@@ -1,0 +1,80 @@
+# The cluster simulator, and what it found
+
+The gateway and the replica had been reasoned about and compiled, but never run. `waybill-sim
+cluster` runs them, with the order, the keyspace, the log, checkpoints and state transfer, on 1 to 4
+shards of 1 to 5 replicas, behind Redis clients on simulated TCP. Only the event loop and its threads
+are stand-ins. A seed is 3 to 12 virtual seconds and about 4,700 calls, and took about 0.7 s of a
+core on a busy machine.
+
+## How to judge a history
+
+Options considered; only the last was built.
+
+- **Search for a serial order.** General checkers give no verdict on a queue with 8 overlapping calls.
+- **Infer it from the values.** That works for strings that are only appended to. But a nil pop, a
+  timeout or a write whose reply was lost leaves no trace of its place, and those are the cases that
+  matter.
+- **Ask the replicas, and believe nothing.** Each reports the ops it ran (`Replica::take_trail`). The
+  judge runs the clients' own commands in that order on a small model that shares no code with the
+  keyspace, and every answer must come out. Then one graph joins key order, reads, connections, pools,
+  reconnects and tokens, and must have no cycle. The cost is one hook in the replica, and that no two
+  writes may be spelt alike: a pop names a second key that never exists.
+
+The model takes a replica's word for two things: that a `WATCH` aborted, and that a ledger entry was
+there. Two checks look inside: order times follow each connection's order, and with right clocks no
+replica stamps behind the wall or applies ahead of it. They were added because a misordering shows
+to clients only if a lagging reader happens to look. The clock bug in row 8 made one cycle in 600
+seeds; the inside check then found its relatives at 3 in 600.
+
+Every run ends by healing, demanding a write through every node, reading all lists and ledgers, and
+leaping the clocks until sessions, waiters and ids are gone.
+
+## Bugs
+
+| | What went wrong | How it showed | Fix |
+|---|---|---|---|
+| 1 | A pop that parked and was woken in one batch got its item *before* "parked". Its gateway then renewed and cancelled it for ever. | 5 of the first 60 calm seeds | Post the batch's outcomes before waking anyone (8d4ae37) |
+| 2 | After a leap of the clocks, a gateway's first batch looked older than a forgotten session, and was refused until it timed out. | The other 55, through the wind-down's leap | Replicas announce a clock that jumps; a session is forgotten in two steps; the gateway gives up on ancient batches (8d4ae37) |
+| 3 | A hole in a pipeline: a cut ended while refusals behind it were unreported, or not yet made. | 6 of 200 storms; a first fix still left 18 of 1,000 | The cut stays open, or reopens, until they have left (fe327b6) |
+| 4 | A link whose replica last said "starting" and then lost power was never pinged, so never dialled again. | 1 of 200 storms: `TRYAGAIN` a minute after the heal | Ping while a status is awaited (c86b137) |
+| 5 | **A read saw the second half of a run without the first.** Lanes that share a time get stamps a few ticks on, and an answer was called valid up to its stamp. | Suspected in review; 1 of 1,000 seeds once clocks could step back | Valid only up to the applied time (45c13a5) |
+| 6 | With right clocks, writes were applied up to 120 ms before their time, so a client could reconnect and write behind what it had seen. Runs through a distant replica and restarts both did it. | The inside check, 12 of 200 | Wait for the wall, up to 500 ms (1ed983e); wait out the ceiling after a long start too (76148e3) |
+| 7 | A `WB.ONCE` pop was listed as `undelivered`, which invites a requeue, and its repeat then delivered it. | Review; then 3 of 600 | Such pops are always `in-doubt` (47ddfe3) |
+| 8 | **A reconnected client's write was ordered before what it had read**, with right clocks. A replica that heard its peers 200 ms late took them for 200 ms behind, and set its own clock back. | A cycle, 1 of 600 | Overrule a clock only when no delay can explain the difference (76fdf6f, f2a4940) |
+| 9 | A pause that passed for a slow fsync put the ceiling 3.3 s ahead, beyond what a restart would wait for. | The inside check | Wait as long as a ceiling can be (76fdf6f) |
+| 10 | A rolling restart failed a write: reservations held a lane's promises until a peer called it silent. | One rolling seed in a sweep of 1,000 | Twice the patience while the owner still beats (50b8d54) |
+| 11 | A hole again: the node froze between queueing an error and writing it. | 1 of 400 storms | The cut ends when the error is written (e469fb9) |
+
+Two more: a blocked `WB.ONCE` that another copy had replaced was answered `UNKNOWN` without cutting its
+pipeline (4 of 400 storms). And, found in review, the fix for row 6 let a made-up token stall a shard for 500 ms at a time, so a token may
+now be only 100 ms ahead.
+
+Wrong guesses. For row 6 the first fix only made the gateway hold a run back; 3 of 1,000 seeds
+remained, so the wait moved into the replica. For row 8 the first fix bounded only one side, by the
+latest round trip, and needed two more. The price of row 8 is that a clock which is off by less than
+a one-way delay is now believed rather than corrected.
+
+Not every alarm was a bug. Four were the harness's: it did not heal a cut that no lane had noticed yet,
+demanded that the first write on a silently dead link succeed, overloaded its own audit, and skewed
+most of a shard's clocks by a day and then expected `WB.ONCE` ids to last. Now only one region's
+clocks are off by a day, and the others by up to 20 s. The judge also had to learn the promise's own
+limit: a connection that never pauses is refused for a second, not for ever.
+
+## Can it fail?
+
+`tests/cluster/planted.rs` gives a real history 18 flaws, and each must get the right verdict. Then 22
+rules were removed from the code, one at a time, and 250 or 300 seeds run:
+
+| Result | Rule removed (first failing seed) |
+|---|---|
+| Caught, 15 | Repeating stale parallel reads (0), looking at unapplied writes (0), a checkpointed counter (3), the cut (4), a run's time in the write floor (5), distinct stamps (5), a new connection's barrier (6), not resending pinned writes (6), refusing copies from before a stall (6), the pool's floor (8), the write floor (18), distinct run times (61), row 5's fix (88), the reservation check (108), repeating doubts (110) |
+| Caught later | A batch's deadline, once links could stall for 3 s (136, storms only). By scripts: taking a repeated `WB.ONCE` off the ledger, and not resending a write that is nearly out of time. |
+| **Not caught by seeds** | Refusing an older attempt, and a copy from before a skipped batch: both now have unit tests. Not running behind a resent write, and ending a read's validity at an expiry: **nothing tests these two.** |
+
+The bent-message test found no panic in 5,000 seeds; it does find a planted overflow.
+
+## Not covered
+
+The real event loop and sockets, `FLUSHALL` and `SCAN` beyond not panicking, replacing a machine,
+damaged disks, clients that stop reading, and anything about CPU. Rows 5, 9 and 10 have no script of
+their own: seeds guard them, and CI runs too few to be sure of that.
