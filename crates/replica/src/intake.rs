@@ -23,7 +23,7 @@ const WORTH_A_ROUND_BYTES: usize = 4 << 10;
 /// Room for the writes that are in flight when a shard becomes full.
 const MEMORY_SLACK: usize = 32 << 20;
 
-const MAX_LEAD: Duration = Duration::from_secs(1);
+pub const MAX_LEAD: Duration = Duration::from_secs(1);
 
 /// No honest floor is this far ahead, and the clock can never be brought back.
 const MAX_CLOCK_JUMP: Duration = Duration::from_secs(10 * 365 * 86_400);

@@ -27,7 +27,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use keyspace::Keyspace;
-use order::{Cut, Now, Order};
+use order::{Cut, Now, Order, Time};
 use wire::{Found, Malformed, Question, Request, Reservation, Response, Status, span};
 
 use intake::Intake;
@@ -48,7 +48,8 @@ const APPLY_BUDGET: usize = 4096;
 const DRAIN_LIMIT: Duration = Duration::from_secs(1);
 
 /// An order time that is further ahead than this comes from a wrong clock, and is not waited for.
-const COMMIT_WAIT: Duration = Duration::from_millis(500);
+/// With right clocks, the furthest is a run through a distant replica.
+const COMMIT_WAIT: Duration = intake::MAX_LEAD;
 
 /// Gateways are told when the clock has gained or lost this much.
 const CLOCK_SURPRISE: Duration = Duration::from_millis(200);
@@ -310,12 +311,11 @@ impl Replica {
     /// A run through a distant replica gets a time slightly in the future. If a client saw it
     /// early and then reconnected, its next write could be ordered before what it had seen.
     fn waits_for_wall(&mut self, now: Now) -> bool {
-        let ahead = self.order.applied_time().saturating_sub(self.order.wall(now));
-        let waits = (1..=span(COMMIT_WAIT)).contains(&ahead);
-        if waits {
-            self.wall_catches_up = now.mono + Duration::from_nanos(ahead);
+        let wait = wait_for_wall(now, self.order.applied_time(), &self.order);
+        if let Some(wait) = wait {
+            self.wall_catches_up = now.mono + wait;
         }
-        waits
+        wait.is_some()
     }
 
     /// Expiry and leases move only with envelopes, so a quiet shard writes empty ones when needed.
@@ -372,4 +372,10 @@ impl Replica {
     fn timed_status(&self, now: Now) -> Status {
         Status { clock: self.order.clock(now), wall: self.order.wall(now), ..self.status }
     }
+}
+
+/// How long no client may be shown what happens at `time`, since that is still in the future.
+fn wait_for_wall(now: Now, time: Time, order: &Order) -> Option<Duration> {
+    let ahead = Duration::from_nanos(time.saturating_sub(order.wall(now)));
+    Some(ahead).filter(|ahead| !ahead.is_zero() && *ahead <= COMMIT_WAIT)
 }

@@ -15,7 +15,7 @@ use wire::{Answer, Found, Malformed, Op, Question, Read, Response, WHOLE_SHARD};
 
 use crate::links::Links;
 use crate::state::{Footprint, Payload, State};
-use crate::{LinkId, intake};
+use crate::{LinkId, intake, wait_for_wall};
 
 /// After this long another replica is the better bet.
 const PATIENCE: Duration = Duration::from_millis(1200);
@@ -164,6 +164,11 @@ impl Reads {
     ) -> Option<Found> {
         let current_through = self.current_through(now, read, order, state)?;
         let reading = state.read(read.op, read.floor.max(order.applied_time()), self.answered);
+        // Order time can run ahead of the wall, and a key must not be seen to expire early. The
+        // first test spares nearly every read the second.
+        if reading.stamp > now.wall && wait_for_wall(now, reading.stamp, order).is_some() {
+            return None;
+        }
         self.answered += 1;
         self.turn_bytes += reading.reply.weight() + reading.strain;
         Some(Found {

@@ -4,7 +4,7 @@
 use waybill_sim::system::history::Ask;
 use waybill_sim::system::{Crash, Plan};
 
-use crate::script::{Script, millis, write};
+use crate::script::{Script, millis, read, write};
 
 #[test]
 fn a_pop_that_parks_and_is_woken_in_one_batch_leaves_nothing_behind() {
@@ -125,4 +125,31 @@ fn a_client_that_sends_again_on_reading_its_error_is_not_refused_for_that() {
     script.finish(refused.clone());
     assert!(!script.all_succeeded(refused));
     assert_eq!(script.ask(client, write("RPUSH {0}q i2")), "1");
+}
+
+/// The audit saw keys go up to 124 ms early. A node stamps its writes ahead for as long as it thinks
+/// that its links are slow, and order time follows it.
+#[test]
+fn a_key_does_not_expire_early_while_order_time_is_ahead() {
+    let mut script = Script::new(Plan::new(2, 4));
+    let (holder, far) = (script.client(0), script.client(7));
+    let tags = [0, 1].map(|shard| script.tag(shard));
+    let keep_busy = |script: &mut Script, time: u64| {
+        for _ in 0..time / 10 {
+            script.send(far, tags.iter().map(|tag| write(format!("INCR {tag}busy"))).collect());
+            script.wait(10);
+        }
+    };
+    for life in (2000..2600).step_by(50) {
+        let (key, set_at) = (format!("{}lock{life}", tags[0]), script.now());
+        script.ask(holder, write(format!("SET {key} held PX {life}")));
+        [6, 7].into_iter().for_each(|node| script.lag(node, millis(400)));
+        keep_busy(&mut script, 1700);
+        script.heal();
+        while script.ask(holder, read(format!("STRLEN {key}"))) == "4" {
+            keep_busy(&mut script, 10);
+        }
+        let lasted = script.now() - set_at;
+        assert!(lasted >= millis(life), "{key} lasted {lasted:?} of {life} ms");
+    }
 }
