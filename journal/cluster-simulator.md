@@ -44,6 +44,7 @@ leaping the clocks until sessions, waiters and ids are gone.
 | 9 | A pause that passed for a slow fsync put the ceiling 3.3 s ahead, beyond what a restart would wait for. | The inside check | Wait as long as a ceiling can be (76fdf6f) |
 | 10 | A rolling restart failed a write: reservations held a lane's promises until a peer called it silent. | One rolling seed in a sweep of 1,000 | Twice the patience while the owner still beats (50b8d54) |
 | 11 | A hole again: the node froze between queueing an error and writing it. | 1 of 400 storms | The cut ends when the error is written (e469fb9) |
+| 12 | A blocking pop whose lease lapsed after its timeout was given all its time again, and answered seconds late. | 3 of 4,000 (seeds 10390, 10496, 13192) | Its clock restarts only once |
 
 Two more: a blocked `WB.ONCE` that another copy had replaced was answered `UNKNOWN` without cutting its
 pipeline (4 of 400 storms). And, found in review, the fix for row 6 let a made-up token stall a shard for 500 ms at a time, so a token may
@@ -76,5 +77,8 @@ The bent-message test found no panic in 5,000 seeds; it does find a planted over
 ## Not covered
 
 The real event loop and sockets, `FLUSHALL` and `SCAN` beyond not panicking, replacing a machine,
-damaged disks, clients that stop reading, and anything about CPU. Rows 5, 9 and 10 have no script of
-their own: seeds guard them, and CI runs too few to be sure of that.
+damaged disks, clients that stop reading, and anything about CPU. Rows 3, 5, 9, 10 and 12 have no script
+of their own: seeds guard them, and CI runs too few to be sure of that.
+
+The largest sweep was seeds 10,000 to 13,999 at e469fb9: 18.9 million calls, 7.3 million writes and
+5,873 state transfers. It found row 12 and nothing else.

@@ -62,7 +62,7 @@ impl Client {
         if applied > 0 && applied < entry.parts.len() && entry.is_write() {
             return self.fail(number, Failure::Unknown, context);
         }
-        if entry.state == State::Parked {
+        if entry.state == State::Parked && entry.blocking().is_some_and(|it| !it.has_timed_out) {
             // If its lease lapsed, it goes back in line with all its time.
             entry.began = context.now;
         }

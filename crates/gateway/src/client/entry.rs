@@ -126,6 +126,8 @@ pub struct Blocking {
     /// Once sent, what to cancel.
     pub op: Option<OpId>,
     pub is_cancelled: bool,
+    /// Unlike `is_cancelled`, this stays set if the pop is sent again.
+    pub has_timed_out: bool,
     /// Its connection is being closed. Nil would say that its time is up, so like Redis, say nothing.
     pub is_dismissed: bool,
 }

@@ -120,7 +120,9 @@ impl Client {
             !blocking.is_cancelled && blocking.until.is_some_and(|until| until <= context.now)
         });
         let wants_nil = last.blocking().is_some_and(|blocking| !blocking.is_dismissed);
-        if is_due && state == State::Parked {
+        let blocking = last.blocking().filter(|_| is_due);
+        let is_first = blocking.is_some_and(|it| !std::mem::replace(&mut it.has_timed_out, true));
+        if is_first && state == State::Parked {
             last.began = context.now;
         }
         if is_due && state.awaits_outcome() {
