@@ -38,6 +38,8 @@ pub struct Cut {
     end: Option<u64>,
     /// It has lasted as long as a cut may.
     is_old: bool,
+    /// When the node last went back to reading a socket that it had left alone.
+    pub resumed: Duration,
 }
 
 impl Cut {
@@ -94,9 +96,9 @@ impl Client {
             return;
         }
         cut.is_old = now >= *cut.reported.get_or_insert(now) + OUTLAST_ERROR_BY;
-        if has_paused && cut.last < self.head && unwritten == 0
-            || cut.is_old && !self.is_parsing_blocked
-        {
+        // What waits in the input or in the socket may have arrived before the error left.
+        let has_backlog = self.is_parsing_blocked || now < cut.resumed + PAUSE;
+        if has_paused && cut.last < self.head && unwritten == 0 || cut.is_old && !has_backlog {
             cut.end.get_or_insert(tail);
         }
         self.cut.take_if(|cut| cut.end.is_some_and(|end| end <= self.head));

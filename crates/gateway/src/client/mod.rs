@@ -230,6 +230,9 @@ impl Client {
         if self.wants_input() && std::mem::take(&mut self.is_paused) {
             // The silence was ours, not the client's.
             self.last_input = context.now;
+            if let Some(cut) = &mut self.cut {
+                cut.resumed = context.now;
+            }
             context.outputs.events.push_back(Event::Resume(self.id));
         }
         self.is_paused = !self.wants_input();

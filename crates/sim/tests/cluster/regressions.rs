@@ -153,3 +153,21 @@ fn a_key_does_not_expire_early_while_order_time_is_ahead() {
         assert!(lasted >= millis(life), "{key} lasted {lasted:?} of {life} ms");
     }
 }
+
+#[test]
+fn a_cut_lasts_for_the_part_of_a_pipeline_that_the_node_left_in_the_socket() {
+    let mut script = Script::new(Plan::new(2, 1));
+    let (client, [sound, failing]) = (script.client(0), [0, 1].map(|shard| script.tag(shard)));
+    script.crash(1, Crash::Kill);
+    let first = script.send(client, vec![write(format!("APPEND {failing}a 1,")), Ask::Token]).start;
+    let backlog = format!("SET {sound}e1 {}", "0".repeat(100_000));
+    script.send(client, vec![write(format!("BLPOP {sound}q {sound}1 6")), write(backlog)]);
+    script.wait(10);
+    let last = script.send(client, vec![write(format!("APPEND {failing}a 2,"))]);
+    script.finish(first..first + 1);
+    script.start(1);
+    script.finish(last.clone());
+    for call in [first, last.start] {
+        assert_eq!(script.answer(call).unwrap().code(), Some("TRYAGAIN"));
+    }
+}
