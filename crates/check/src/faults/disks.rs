@@ -32,7 +32,14 @@ impl Act<'_> {
         let delay_ms = *[20, 100, 400, 2000].choose(&mut self.random).unwrap();
         self.shim()?.set(self.node, Knob::SyncDelayMicros, 1000 * delay_ms)?;
         self.shim()?.set(self.node, Knob::Disk, disk as i64)?;
-        self.hold();
+        self.hold_while(|act| {
+            // A node that recycles its log can go a long time without growing a file.
+            let later = if disk == Disk::Full { Disk::Exhausted } else { disk };
+            std::thread::sleep(act.strike.length / 2);
+            act.shim()?.set(act.node, Knob::Disk, later as i64)?;
+            std::thread::sleep(act.strike.length / 2);
+            anyhow::Ok(())
+        })?;
         self.shim()?.set(self.node, Knob::Disk, Disk::Sound as i64)?;
         if disk == Disk::Slow {
             self.window.remark = format!("{delay_ms} ms a sync");

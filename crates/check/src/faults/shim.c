@@ -14,7 +14,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { SOUND, SLOW, FULL, FAILING };
+enum { SOUND, SLOW, FULL, EXHAUSTED, FAILING };
 enum { SECTOR = 512, FILES = 1 << 20 };
 
 /* As in shim.rs. */
@@ -77,6 +77,7 @@ ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t offset) {
     if (control->power_is_off || has_lost_power) return write_torn(fd, bytes, count, offset);
     if (control->disk == FULL && fstat(fd, &file) == 0 && offset + (off64_t)count > file.st_size)
         return fail(ENOSPC);
+    if (control->disk == EXHAUSTED) return fail(ENOSPC);
     if (control->disk == FAILING && fd >= 0 && fd < FILES) {
         has_dropped[fd] = 1;
         return count;

@@ -30,6 +30,8 @@ pub enum Disk {
     Slow,
     /// Files cannot grow.
     Full,
+    /// Nor can they be overwritten, as on a full copy-on-write file system.
+    Exhausted,
     /// Writes are dropped, and the next sync fails.
     Failing,
 }
