@@ -73,3 +73,43 @@ Seeds deal other faults when a kind is added, so the first three belong to the c
 
 One alarm was the check's own (seed 466301154). A replacement ran under the old machine's library, so
 an overlapping power cut froze it, and nothing killed it. It now runs without.
+
+One fault had gone soft. Once log segments were recycled, a disk on which files cannot grow was not
+felt in any region, as the report said. For its second half that fault now refuses overwrites too.
+
+## Runs
+
+All on fresh seeds but the first tour, several at a time on one 32-core machine at a load of 90 to 190.
+Most lasted two or three minutes, on 1 to 15 shards, with round trips from none to twice the default.
+Four used the faster commit rules. The five short `clock-shard` runs of bug 4 are left out.
+
+| Commits | Runs | Minutes | Operations | Faults | Failed |
+|---|---|---|---|---|---|
+| Before 5c50837 | 13 | 50 | 22 million | 608 | 7: bugs 1 to 3, and the false alarm |
+| 5c50837 to e42dfbc | 33 | 70 | 38 million | 1,091 | 0 |
+| 76f9244 (the last fix) to cc90a62 | 24 | 65 | 36 million | 862 | 0 |
+
+No run lost, duplicated or misordered anything, and none needed the excuse for wrong clocks. In the runs
+that counted them, 280 of 3.8 million writes under `WB.HOLD` got `TRYAGAIN` or `UNKNOWN` all the same.
+
+The tour at 76f9244 (seed 623247510, 3 shards, about 10,000 operations a second, so not a peak) gave
+these slowest pops at the other nodes, in ms. Each is the worst of four regions. With no fault it was 303.
+
+| Fault | During | Rejoin | Other shards |
+|---|---|---|---|
+| Node killed | 505 | 332 | 164 |
+| Node paused | 443 | 343 | 185 |
+| Node stopped in good order | 386 | 287 | 177 |
+| Region killed, paused or cut, one way or both | 380 | 273 | |
+| Flapping links | 500 | 206 | |
+| Slow node or disk | 482 | 384 | 196 |
+| Failing, torn, flipped, old or empty disk | 541 | 385 | 351 once, else 218 |
+| Replacement | 541 | 353 | 206 |
+| One wrong clock | 211 | 181 | 199 |
+| A whole shard's clocks ahead, then set back | 221 | **690** | |
+| Memory limit | 412 | 170 | 215 |
+| Overload of one region | 563 | 196 | |
+
+Twelve nodes on one core sealed no lane in any of that tour's four tries. The first tour, on the code
+of 45 minutes before, was worse in three places: other shards' pops reached 200 to 370 ms while a node
+was down, overload took pops elsewhere to 2.5 s and failed some, and one cut took 942 ms.
