@@ -27,6 +27,19 @@ want that to be all that stands between a forgotten machine and its successor, n
 its disk too to pass for the replacement. The cluster file is where an operator says which machine
 is meant, so a node's table has a `generation`, the hello carries it, and a lower one is told to retire.
 
+## Leaving
+On SIGTERM the gateway goes first, since its clients' commands need the replicas, and then the
+replicas seal their own lanes. We restarted the hot list's node in each region in turn, with clients
+on the other shard's nodes of a two-shard cluster. No write was refused or left unknown in any run.
+
+| Load | The slowest pop of each run |
+|---|---|
+| 1,000 workers, 2,000 pops a second | 255, 262 and 308 ms; 463 in an early run, at a load average of 266 |
+| 5,000 workers, 25,000 pops a second | 392, 433, 462 and 534 ms |
+
+We wanted 350 ms. The machine was starved throughout: at the full rate, runs that restarted only
+nodes of the other shard had slowest pops of 257 and 283 ms. So the full rate is not shown.
+
 ## Bandwidth
 We leave socket buffers to the kernel, because setting a size turns its tuning off, and ship the
 `sysctl` settings that a long link needs. Through the delay proxy at 150 ms, `SET`s of 1 MB ran at

@@ -20,7 +20,7 @@ from its own clock. If the process is paused between the clock and the socket, a
 during the pause is dated before it was made, and an older round of beats passes for fresh. So input
 is stamped after it is read. This was seen on paper, before the code ran.
 
-## A read cost up to 1.5 times Redis's
+## A read cost about 1.5 times Redis's
 The node's own code was about 2% of the profile. The rest of the user time was cache misses in the
 keyspace, and the machinery that lets a read survive a failed replica: a queue entry, an encoded op,
 a ticket, an encoded answer. Rather than tune those, an idle connection now asks the replica next
@@ -57,4 +57,5 @@ The guess was too high. Percent of a core at one node, six alternating runs each
 The thread takes 8 to 14% of the work off the loop; the rest is commands and clients. On the starved
 machine it made latency worse more often than not (p50 in us-east at 25,000 a second: 116 to 129 ms
 without, 120 to 219 with), since each message waits for the scheduler twice more. It is therefore on
-only for a node with four cores of its own. These runs cannot show its effect on a quiet machine.
+only for a node with four cores of its own. These runs cannot show its effect on a quiet machine,
+and at 150,000 a second two of each six were overloaded, and refused some pops.
