@@ -41,5 +41,6 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 - [ordering-simulator.md](ordering-simulator.md): a simulator that can fail
 - [cluster-simulator.md](cluster-simulator.md): simulating a whole cluster, and what that found
 - [check.md](check.md): judging millions of operations from outside
+- [audit.md](audit.md): an audit from the documents alone, and what it found
 - [delay-proxy.md](delay-proxy.md): the wide-area network of a local cluster
 - [load-generator.md](load-generator.md): a load generator that cannot flatter

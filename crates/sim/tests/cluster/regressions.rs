@@ -171,3 +171,21 @@ fn a_cut_lasts_for_the_part_of_a_pipeline_that_the_node_left_in_the_socket() {
         assert_eq!(script.answer(call).unwrap().code(), Some("TRYAGAIN"));
     }
 }
+
+#[test]
+fn a_run_through_a_distant_replica_is_not_applied_before_its_time() {
+    let mut script = Script::new(Plan::new(2, 3));
+    let (client, near, far) = (script.client(1), script.tag(0), script.tag(1));
+    script.crash(4, Crash::Kill);
+    script.crash(3, Crash::Kill);
+    script.start(3);
+    script.cut(1, 3);
+    script.wait(3000);
+    for round in 0..10 {
+        let appends = [&near, &far, &near].into_iter().zip(0..);
+        let appends = appends.map(|(tag, n)| write(format!("APPEND {tag}a {round}.{n},")));
+        let calls = script.send(client, appends.collect());
+        script.finish(calls);
+    }
+    assert!(script.end().writes > 20);
+}

@@ -1,0 +1,120 @@
+# An audit from the documents alone
+
+The simulators and `waybill check` were written beside the system, and could share its authors' blind
+spots. So [the audit](../audit/README.md) was written in another language, with a stock client, by
+someone who had read only the documents. The code was opened only to explain a finding.
+
+## How to judge it all
+
+porcupine can search a few dozen overlapping commands, not a million, and it knows only
+linearizability, which reads here do not promise. So it gets short-lived keys, and the rest is shaped
+to need no search: keys that only grow, and queues of unique items. One graph then covers promises 3
+and 4 across shards, with no reliance on the server's own times.
+
+The first draft had only sessions that wait for their replies. They were all stuck within a moment of
+each fault, and in 60 s just 70 writes reached a minority. Short-lived sessions that arrive regardless
+made that 23,000 to 73,000 in 150 s.
+
+## Each promise, and its evidence
+
+These are three runs at commit cc90a62, before its last rebase: seeds 41 to 43, 20 minutes, 3 and 4
+shards, 489 faults, 9.1 million commands, on a 32-core machine at a load of over 100. Nothing broke.
+[The audit's page](../audit/README.md) defines each check, and lists what it leaves out.
+
+| Promise | Evidence |
+|---|---|
+| 1. Acknowledged means saved | 3,304,474 writes found at the end; 2,595,646 reads fit the final histories |
+| 2. No item is popped twice | 2,183,640 items returned |
+| 2. Every push is accounted for | 2,164,769 items; 42,172 ledger entries, with `undelivered` ones requeued |
+| Writes are linearizable | 3,024,126 against real time; 2,560,868 items and nils; 1,501 histories by porcupine, none undecided |
+| 3, 4. One order, sessions, causality, pipelines in order | no cycle in 25,309,216 dependencies |
+| A new connection sees all before it | 1,845,207 reads |
+| 5. A minority never writes | 240,222 writes sent to one |
+| A cut-off region refuses new connections | 9,861 reads |
+| No holes in a slot | 662,610 writes behind a failed one |
+| Nothing is half applied; `WATCH` | 808,686 transactions and pushes of several items; 7,401 watched |
+| `WB.ONCE` | 26,324 repeats answered |
+| A refusal is final; no other errors | 415,908 refused writes looked for; 1,049,038 errors |
+| `WB.HOLD` | 9,616 writes that waited over 2.5 s |
+| Keys do not expire early; `SCAN` | 74,719 reads; 889 scans |
+| Nodes come back and agree | 429 starts, 1,061 suspicions, 130 installed copies |
+
+Seeds 30 and 52 (110 s each) and a calm minute, which left the ledger empty, were clean at 5f31310,
+after the last fix below. Earlier runs also covered 1 and 6 shards, 6 ms round trips, three times the
+load, and both faster commit rules. In all there were some 40 million commands and 1,700 faults, and
+they showed only bugs 1 and 2.
+
+**Timings**, which the machine's load makes rough:
+
+- 1 of 548,646 writes and pipelines took over 2.6 s to be answered, at 2.61 s. The worst in an earlier
+  run was 2.82 s, for 16 at one moment. Neither was traced.
+- Parked workers were served out of turn in 0 of 75 pairs between faults, and 22 of 2,176 during them
+  (all runs).
+- In a cut-off region, with other faults overlapping, open connections got 76% to 99.6% of their reads,
+  and `READONLY` ones 60% to 99.9%. The worst earlier run gave 33% and 52%.
+- 36 of 26,347 held pipelines across slots were cut short, by a second fault or a full shard.
+
+**By hand, once each:** a `WB.ONCE` gave its first reply after 290 s, at a wiped node, with every node
+killed meanwhile. A pop whose node died was in the ledger after 5.1 s. Held writes whose client had left
+were dropped. A `WATCH` that was refused in a cut made its `EXEC` abort. Pops inside `MULTI` and by
+`LMPOP` reached the ledger.
+
+**Can it fail?** Each check has planted histories. And when every disk of a shard is rolled back at
+once (`--faults roll-back`), 13 checks object within 20 s of faults.
+
+## Bugs in the system
+
+None lost or repeated an item. Each now has a test.
+
+1. **A node that was stopping answered parked pops with nil**, even `BLPOP key 0`, to which Redis never
+   says nil. `WB.ONCE` then kept that nil as its first reply. The first fix answered `TRYAGAIN`, and broke
+   the simulator's rule that a rolling restart gives no errors. The rule stayed: now the pop is withdrawn
+   and the connection closed, as in Redis. (`sockets.rs`)
+2. **Keys expired up to 173 ms early, with right clocks**: 11 times in four runs. After a slow link heals,
+   order time is ahead of the wall for a moment. Writes waited for the wall, but reads judged expiry by
+   order time. Now a read waits if its answer dates from the future. Seed 30 showed it 7 times in 200 s,
+   and not in 110 s after the fix. The longest wait also went from 500 ms to the 1 s by which a run can
+   lead; that gap was found by reading, and never seen. (`regressions.rs`)
+3. **A pipeline could have a hole.** This one came from the cluster simulator, in 2 of 600 fresh seeds run
+   to check fix 2. Behind a blocking pop or a token, the node stops reading after 64 KiB. When it went
+   on, a cut that was over a second old ended as the parser ran dry, with the rest of the pipeline still
+   in the socket. The audit cannot see it, since it judges holes only in small pipelines.
+   (`regressions.rs`)
+
+## Documents that were false or unclear
+
+All are corrected.
+
+- "`TRYAGAIN`, `OOM`: not applied, and never will be" misleads for a repeated `WB.ONCE`, whose first
+  attempt may have applied. A full shard gave `OOM` to a repeat of a push that it had taken.
+- "The same id with another command is an error": of three in one pipeline, the *last* ran.
+- `READONLY` was said to work in a cut-off region. It gains a past as it reads, and can then be refused,
+  even in its first `MGET`.
+- "First come, first served" and "stays parked through an outage": such a worker loses its place, and a
+  timeout during the outage gives `UNKNOWN`.
+- The faster commit rules were said to keep every promise, but `saved-at-half` answers at two disks.
+- The monitoring page allowed twice the clock skew that the promises and the code do.
+
+## Mistakes in the audit
+
+- It ordered a `WB.ONCE` in doubt behind its pipeline, though the repeat may be what applied.
+- It took an item that was only moved for one that was popped. That raised false alarms, and would have
+  hidden a loss.
+- It did not allow `OOM` for a held write.
+
+The first two are now planted histories.
+
+## Tests that had been changed
+
+The history of the tests and judges was read for any that were replaced or loosened, up to 5f31310.
+
+| Change | Verdict |
+|---|---|
+| The ordering adversary lost no disk once a machine was replaced | Right in kind, but wider than the documents, which excuse only the time until it retires. Narrowed to that; 150,000 seeds are clean. |
+| The knock-quorum mutation runs on three replicas | As strict: the rule must still be caught. |
+| `check` runs a node's double outside the old machine's shim | As strict: it is another machine, and no verdict changed. |
+| The costly transaction is sent again after `TRYAGAIN` | As strict: the final state is still checked. |
+| A flooding client may be reset | It also let the node hang. Now only a reset passes. |
+| Four calm loads no longer had to leave the ledger empty | Looser. Restored, and it passes. |
+| A script for a run through a distant replica gave way to one with a token | The case was lost. Both are there now. |
+| The heal test reports before it asserts; disk tests wait for a restart's own log; a disk from before a recovery must retire; the skew bound is halved | As strict, or stricter. |
