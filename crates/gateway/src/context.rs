@@ -14,7 +14,6 @@ use crate::{Attempt, ClientId, Config, Event, ReplicaId, Stats};
 
 /// Held writes enter at most this fast after a heal, so that live traffic hardly notices them.
 const HELD_WRITE_SPACING: Duration = Duration::from_micros(8);
-const HELD_WRITE_BURST: Duration = Duration::from_millis(4);
 
 #[derive(Default)]
 pub struct Outputs {
@@ -109,12 +108,10 @@ impl Context {
         self.timers.first().map_or(Duration::MAX, |&(due, _)| due)
     }
 
-    /// Takes a turn for one held write, or says when to ask again.
-    pub fn pace_held_write(&mut self) -> Result<(), Duration> {
-        if self.next_held_write > self.now + HELD_WRITE_BURST {
-            return Err(self.next_held_write);
-        }
-        self.next_held_write = self.next_held_write.max(self.now) + HELD_WRITE_SPACING;
-        Ok(())
+    /// Books the next turn for `writes` held writes, and says when it begins.
+    pub fn book_held_writes(&mut self, writes: usize) -> Duration {
+        let begins = self.next_held_write.max(self.now);
+        self.next_held_write = begins + HELD_WRITE_SPACING * writes as u32;
+        begins
     }
 }

@@ -14,7 +14,6 @@ use wire::Time;
 
 use super::Client;
 use super::entry::{CLAIM, Entry, Failure, Path, State};
-use super::timeouts::ANSWER_WITHIN;
 use crate::context::Context;
 use crate::local::Consistency;
 use crate::shard::{COPY_LIFE, Owner, ReadRequest, Shard, Write};
@@ -38,9 +37,6 @@ impl ReadWindow {
 
 /// How far ahead a connection looks for the shards of a run.
 const RUN_ENTRIES: usize = 4096;
-
-/// How often held writes look whether the nearest replica has caught up.
-const HEALING_CHECK: Duration = Duration::from_millis(100);
 
 /// The entries that have been sent and not yet answered to the client. They are all reads outside
 /// the log, or all in the log.
@@ -117,7 +113,10 @@ impl Client {
         let entries = (self.cursor..self.writes_end).map_while(|number| self.entry(number));
         let mut shards = BTreeSet::new();
         let can_join = |shard| can_join(shard, &context.shards[shard]);
-        for entry in entries.take(RUN_ENTRIES).filter(|entry| entry.state == State::Unsent) {
+        for entry in entries
+            .take(self.turn.look_ahead(RUN_ENTRIES))
+            .filter(|entry| entry.state == State::Unsent)
+        {
             let needed = || self.in_flight.shards_for(entry);
             if entry.claim().is_some() || !needed().all(can_join) {
                 break;
@@ -188,19 +187,19 @@ impl Client {
         if self.refuse_if_hopeless(context) {
             return true;
         }
-        let entry = self.entry(self.cursor).expect("the caller found it");
-        if self.awaits_healing(entry, context) {
-            self.set_timer(context.now + HEALING_CHECK, context);
+        if !self.has_turn(context) {
             return false;
         }
+        let entry = self.entry(self.cursor).expect("the caller found it");
         if entry.claim().is_some() {
             return false;
         }
         let can_send =
             if run.is_some() { self.fits_run(entry, context) } else { self.fits_batch(context) };
-        if !can_send || !self.has_turn(context) {
+        if !can_send {
             return false;
         }
+        self.turn.spend();
         self.send_logged(run, context);
         true
     }
@@ -251,23 +250,6 @@ impl Client {
         let Some(failure) = failure else { return false };
         self.fail(self.cursor, failure, context);
         true
-    }
-
-    /// Writes that were held through an outage take no detour. A run that crosses regions just
-    /// after a heal often misses its reservation, and then they would have waited only to be refused.
-    fn awaits_healing(&self, entry: &Entry, context: &Context) -> bool {
-        context.now >= entry.began + ANSWER_WITHIN
-            && entry.parts.iter().any(|part| context.shards[part.shard].is_healing(context.now))
-    }
-
-    /// Writes that were held through an outage are paced.
-    fn has_turn(&mut self, context: &mut Context) -> bool {
-        if context.now < self.at(self.cursor).began + ANSWER_WITHIN {
-            return true;
-        }
-        let Err(due) = context.pace_held_write() else { return true };
-        self.set_timer(due, context);
-        false
     }
 
     fn send_logged(&mut self, run: Option<Time>, context: &mut Context) {

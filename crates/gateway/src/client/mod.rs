@@ -1,5 +1,6 @@
 //! One client connection: a queue of commands that are answered in the order sent.
 
+mod backlog;
 mod complete;
 mod cut;
 mod dispatch;
@@ -83,6 +84,7 @@ pub struct Client {
     /// Entries whose `WB.ONCE` claim is still to be sent.
     claims: VecDeque<u64>,
     in_flight: InFlight,
+    turn: backlog::Turn,
     read_window: ReadWindow,
     cut: Option<Box<Cut>>,
 
@@ -124,6 +126,7 @@ impl Client {
             writes_end: 0,
             claims: VecDeque::new(),
             in_flight: InFlight::default(),
+            turn: backlog::Turn::default(),
             read_window: ReadWindow::FIRST,
             cut: None,
             floor: 0,

@@ -132,6 +132,11 @@ impl Shard {
         self.reads.begin(now, request, &mut self.links, outputs);
     }
 
+    /// Whether some replica takes this gateway's writes.
+    pub fn is_open(&self) -> bool {
+        self.is_open
+    }
+
     /// Whether [`Shard::write`] may be called, outside a run.
     pub fn is_ready(&self) -> bool {
         self.is_open && self.reservation == Reservation::None && self.session.has_room()
