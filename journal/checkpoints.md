@@ -19,7 +19,8 @@ size.
 ## When to write one
 A fixed log size is wrong at both ends. Small, and a 5 GB shard rewrites itself for every few MB of
 log. Large, and 240 nodes on one disk keep gigabytes of log for megabytes of data. So a checkpoint
-is due when the log is twice what the last one wrote (16 MiB at least), or half of `log_size`.
+is due when the log is twice what the last one wrote (later eight times: see
+[peak-throughput.md](peak-throughput.md)) and 16 MiB at least, or half of `log_size`.
 
 Nothing slows the writers when checkpoints fall behind. Loading 5 GB into one node as fast as it
 would go left 3.0 GB of log against a `log_size` of 1 GiB. Holding up the log would keep the bound,

@@ -14,8 +14,9 @@ use super::plan::LoadKind;
 use crate::Client;
 use crate::system::Interrupt;
 
-const CONNECTIONS: usize = 32;
-const BATCH_KEYS: usize = 1000;
+/// Each batch takes a commit, so a large cluster needs more at once to be kept busy.
+const LEAST_CONNECTIONS: usize = 32;
+const BATCH_KEYS: usize = 2500;
 const BATCH_BYTES: usize = 2 << 20;
 const JOBS_IN_EACH_LIST: u64 = 500;
 /// How long a loader keeps trying without getting anything written.
@@ -27,9 +28,9 @@ pub(super) fn load_keys(setting: &Setting, interrupt: &Interrupt) -> Result<()> 
     let loader =
         Loader { setting, interrupt, keys: Keys::new(plan), next: 0.into(), bytes: 0.into() };
     thread::scope(|scope| {
-        let loader = &loader;
+        let (loader, connections) = (&loader, LEAST_CONNECTIONS.max(setting.nodes.len() / 2));
         let threads =
-            Vec::from_iter((0..CONNECTIONS).map(|node| scope.spawn(move || loader.run(node))));
+            Vec::from_iter((0..connections).map(|node| scope.spawn(move || loader.run(node))));
         let mut next_report = Duration::from_secs(5);
         while !threads.iter().all(|thread| thread.is_finished()) {
             thread::sleep(Duration::from_millis(20));
