@@ -52,7 +52,7 @@ they showed only bugs 1 and 2.
   (all runs).
 - In a cut-off region, with other faults overlapping, open connections got 76% to 99.6% of their reads,
   and `READONLY` ones 60% to 99.9%. The worst earlier run gave 33% and 52%.
-- 36 of 26,347 held pipelines across slots were cut short, by a second fault or a full shard.
+- 36 of 26,347 held pipelines across slots were cut short, which the documents allow after a second fault.
 
 **By hand, once each:** a `WB.ONCE` gave its first reply after 290 s, at a wiped node, with every node
 killed meanwhile. A pop whose node died was in the ledger after 5.1 s. Held writes whose client had left
@@ -92,6 +92,9 @@ All are corrected.
   even in its first `MGET`.
 - "First come, first served" and "stays parked through an outage": such a worker loses its place, and a
   timeout during the outage gives `UNKNOWN`.
+- "Everything else holds with any clocks": if most of a shard's clocks leap ahead, `WB.ONCE` ids go early.
+- The rule against holes read as if each refusal renewed it. Only a write that fails for a reason of its
+  own does, so a client that sends on for a second after an error can leave a hole.
 - The faster commit rules were said to keep every promise, but `saved-at-half` answers at two disks.
 - The monitoring page allowed twice the clock skew that the promises and the code do.
 
@@ -117,4 +120,8 @@ The history of the tests and judges was read for any that were replaced or loose
 | A flooding client may be reset | It also let the node hang. Now only a reset passes. |
 | Four calm loads no longer had to leave the ledger empty | Looser. Restored, and it passes. |
 | A script for a run through a distant replica gave way to one with a token | The case was lost. Both are there now. |
+| The cluster simulator puts only one region's clocks a day off | Sound only if the documents excuse the rest, and they did not. Now they do. |
+| Its judge lets a cut lapse a second after its cause | It counted from any earlier error on the connection, even a read's. Now it counts from the last failed write that the client had heard of. 1,000 stormy seeds are clean. |
+| It makes a probe write before its final reads, and paces those | As strict for safety, since the probe is judged like any write. It no longer demands that the very first write after a heal succeed, which is not promised. |
+| `check`'s full disk also refuses overwrites | Stricter. |
 | The heal test reports before it asserts; disk tests wait for a restart's own log; a disk from before a recovery must retire; the skew bound is halved | As strict, or stricter. |

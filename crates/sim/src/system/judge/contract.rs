@@ -95,9 +95,14 @@ fn has_lapsed(history: &History, refused: CallId, later: &Call) -> bool {
         }
         _ => None,
     };
-    let mut errors = history.calls[..refused].iter().filter_map(error);
+    let writes = || history.calls[..refused].iter().filter(|call| !call.ask.writes().is_empty());
+    let errors = || writes().filter_map(error);
+    // An OOM that is a cause looks like one that is a consequence.
+    let cause = errors().rfind(|&(at, is_consequence)| !is_consequence && at <= later.sent);
+    let cause = cause.or_else(|| errors().next());
     error(&history.calls[refused]).is_some_and(|(_, is_consequence)| is_consequence)
-        && errors.any(|(at, _)| later.success().is_none_or(|(done, _)| done >= at + CUT_LASTS))
+        && cause
+            .is_some_and(|(at, _)| later.success().is_none_or(|(done, _)| done >= at + CUT_LASTS))
 }
 
 fn check_waits(history: &History) -> Verdict {
