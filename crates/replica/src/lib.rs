@@ -41,8 +41,9 @@ pub use state::{Step, StepKind, Tables};
 /// Chosen by the caller: each link gets a higher one than the links opened before it.
 pub type LinkId = u64;
 
-/// Ops applied in one `advance`, so that a backlog cannot keep this replica from beating.
-const APPLY_BUDGET: usize = 4096;
+/// Applied in one `advance`, so that a backlog cannot keep this replica from beating.
+const APPLY_OPS: u64 = 4096;
+const APPLY_BYTES: usize = 4 << 20;
 
 /// How long a leaving replica waits for its gateways to move elsewhere.
 const DRAIN_LIMIT: Duration = Duration::from_secs(1);
@@ -284,13 +285,15 @@ impl Replica {
     }
 
     fn apply_commits(&mut self, now: Now) {
-        let stop_at = self.state.ops_applied + APPLY_BUDGET as u64;
+        let stop_at = self.state.ops_applied + APPLY_OPS;
+        let mut bytes = 0;
         (self.has_backlog, self.wall_catches_up) = (false, Duration::MAX);
         self.settle_moments(true);
         while !self.has_backlog
             && !self.waits_for_wall(now)
             && let Some(envelope) = self.order.poll_commit()
         {
+            bytes += envelope.ops.len();
             // Only the lane's owner passes verdicts on: the link that a batch came by leads there.
             let is_mine = envelope.lane == self.config.lane;
             for (session, verdict) in self.state.apply(envelope.time, envelope.ops) {
@@ -301,7 +304,7 @@ impl Replica {
                 }
             }
             self.settle_moments(true);
-            self.has_backlog = self.state.ops_applied >= stop_at;
+            self.has_backlog = self.state.ops_applied >= stop_at || bytes >= APPLY_BYTES;
         }
         for session in self.state.take_notified() {
             self.links.send_outcomes(session, &self.state.tables);
