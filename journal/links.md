@@ -38,7 +38,8 @@ on the other shard's nodes of a two-shard cluster. No write was refused or left 
 | 5,000 workers, 25,000 pops a second | 392, 433, 462 and 534 ms |
 
 We wanted 350 ms. The machine was starved throughout: at the full rate, runs that restarted only
-nodes of the other shard had slowest pops of 257 and 283 ms. So the full rate is not shown.
+nodes of the other shard had slowest pops of 257 and 283 ms. Later, on a calmer machine (`0c7154d`),
+three runs at the full rate had slowest pops of 310, 320 and 330 ms.
 
 ## Bandwidth
 We leave socket buffers to the kernel, because setting a size turns its tuning off, and ship the

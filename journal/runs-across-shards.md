@@ -36,3 +36,4 @@ vouches. The ordering simulator holds promises back at random for that reason.
   stalls for 40 ms between looking at the clock and writing to the socket.
 - **A replica in another region** (after a failure) would stall its lane for a whole wide-area trip. So
   a reservation carries a lead, the expected trip, and holds promises only above now plus the lead.
+  That still made healthy shards wait, which [scale.md](scale.md) takes up.

@@ -1,0 +1,69 @@
+# What grows with the cluster
+
+The numbers are in [docs/scale.md](../docs/scale.md). We meant to measure 16, 64 and 240 separate
+machines. After the rehearsal on 16, no more were to be had, so much of this entry is on paper, and says
+so.
+
+## Found on the way
+
+**Packets, not bytes or commands.** On a two-core VM at 8,300 operations a second, the node's and the
+generator's own code had 11% of the samples, the kernel on their behalf 25%, and the tunnel that carried
+their packets 19%. We guessed that beats and envelopes were most of the packets, and raised the time
+between them from 1 ms or less to 6 ms. Packets fell only from 7,900 to 7,500 a second, and the node's CPU did
+not move: it was forwarding. But the cost limits itself. At 3.6 times the load a node sent *fewer*
+packets, 5,500 a second, because longer turns gather larger batches.
+
+**Batches thin out.** A gateway's 8,300 operations a second are 140 for each of 60 links, so each goes
+alone. On one machine an operation costs 47, 67 and 75 µs at 16, 64 and 240 nodes, a ratio of 0.63 where
+we wanted 0.8. A first try at twice that rate and shorter intervals gave 82, 96 and 22 µs. The last
+figure is worthless: the machine was saturated, and reads took seconds. We weighed three remedies, and
+built none:
+
+| | Why not |
+|---|---|
+| Route through a grid, 8 by 8, so that each link is 7 times as busy | Twice the hops for two or three operations a packet, unless each hop also waits for milliseconds. It also makes one node's failure other shards' problem |
+| Cache hot keys' replies in gateways | A reply is valid up to some order time, and a client that writes passes that within milliseconds |
+| Let clients route, as with Redis Cluster | It would remove the hop, but floors live in a gateway, so a client would lose causality across shards unless it carried tokens |
+
+**A dead node slowed other shards.** `waybill check` showed their slowest pop rising from 160 ms to
+between 200 and 290. A pipeline that touched the dead node's shard reserved healthy shards too, for a
+whole trip to another region. A far shard is now reserved first, by itself. One before-and-after run on a
+starved machine was inconclusive (298, 258, 205 and 207 ms, then 332, 187, 165 and 174). A later tour of
+all faults kept other shards at or under 218 ms, but for one 351.
+
+**A stale clock after a pause** made a gateway refuse a valid token, on the VMs and on one machine alike.
+What it read first on waking was as old as the pause.
+
+**Replay in turns of a second.** A turn's work was bounded in ops, and 4,096 large values are tens of
+megabytes. It is now bounded in bytes too.
+
+## What breaks first at 1,000 nodes (on paper)
+
+Ordering does not grow: a replica still has three peers. In the order that we expect them:
+
+1. **The hottest shard.** With Zipf traffic the top key gets about 6% of everything, whatever the number
+   of shards. At 8 million operations a second that is 120,000 reads a second at one replica in each
+   region, from 250 links, on one thread. Reads of one shard would need several threads over a snapshot.
+2. **Links.** Each node has 500 within its region. A failed region makes each of its gateways dial 750
+   more. That fits the file limit, but TLS handshakes would take seconds of CPU.
+3. **Sessions.** Each shard keeps one for each of 1,000 gateways, and looks at all of them ten times a
+   second. Parked workers at every gateway renew 2,000 leases a second in their list's shard.
+4. **Commands on all shards**, such as `KEYS`, and pipelines over all of them, wait for the slowest of 250
+   replicas, and one of those is always restarting.
+5. **Slots** get coarse at 65 a shard, and a run's time has room for 4,096 gateways.
+
+## Adding shards to a running cluster (on paper)
+
+Most parts exist. Order times are comparable between shards, and a slot can be copied from a snapshot,
+then again for only what changed.
+
+1. Replace the fixed ranges by a map from slot to shard, with an epoch. A shard's own slots become part
+   of its replicated state, and it answers any other with a redirect.
+2. Form the new shard with no slots, and let it copy the moving ones until it is close behind.
+3. Commit *give(slots)* in the old shard, at time *t*. Later ops on them are void, which gateways already
+   handle by sending them again. Parked pops are dismissed, and park anew.
+4. Copy the last changes, with the slots' ledger entries and `WB.ONCE` ids, and commit *take(slots)* in
+   the new shard above *t*. Floors stay right, because stamps move with the keys.
+
+The slots would pause for about two commits. The hard part is that the copy must be durable on a majority
+of the new shard before *take* commits, and that unconfirmed receipts must reach the new ledger.
