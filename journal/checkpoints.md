@@ -47,6 +47,23 @@ The troughs rose from 183 to 228 MiB over the run; we did not trace how much of 
 and how much is dead space in packs, which may reach 64 MiB. This run was made before log segments were reused; spares now
 keep the disk near the log's high-water mark between checkpoints.
 
+## The slowest pop
+`scripts/measure-checkpoints`: four nodes of 2 GB on one disk, half of it one busy list of 10 million
+items, so every checkpoint writes everything. 10,000 pops a second from three regions, while the
+fourth is restarted and then rebuilt. The aim is 250 ms. One run of each:
+
+| Slowest pop, ms | Default log (1 GiB) | Log of 256 MiB | The same, machine overloaded 3-4 times |
+|---|---|---|---|
+| While checkpoints are written | 246 | 258 | 1,321 |
+| While a node restarts and rejoins | 171 | 814 | 543 |
+| While a node is rebuilt from empty | 194 | 478 | 1,239 |
+| The rebuild of 2 GB took | 16 s | 29 s | 28 s |
+
+The small log misses. There, checkpoints follow each other closely and drop their pacing to keep the
+log in bounds, and they overlapped both rejoins; with the default log none did, so that column does
+not show a rejoin *during* a checkpoint. We suspect the shared disk, since with one region down
+every remaining sync is waited for, but did not confirm it. Keep `log_size` generous.
+
 ## Restart
 `scripts/measure-restart` kills a node right after that 5 GB load and drops its files from the page
 cache. From the start to the first read took 9.4 and 9.7 s with all cores, and 10.8 and 12.0 s with
