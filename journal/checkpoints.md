@@ -44,7 +44,7 @@ The memory includes the 128 MiB of writes kept for the absent peer. Disk is a sa
 checkpoint every five minutes. Of 4.0 million jobs none was lost or duplicated. The machine was
 badly overloaded by other work, so 8,191 pops timed out and stayed in the unclaimed ledger.
 The troughs rose from 183 to 228 MiB over the run; we did not trace how much of that is the ledger
-and how much is dead space in packs, which may reach 64 MiB. This run was made before log segments were reused; spares now
+and how much is dead space in packs, which may reach 64 MiB. This run was made with the factor of two, and before log segments were reused; spares now
 keep the disk near the log's high-water mark between checkpoints.
 
 ## The slowest pop
@@ -59,7 +59,8 @@ fourth is restarted and then rebuilt. The aim is 250 ms. One run of each:
 | While a node is rebuilt from empty | 194 | 478 | 1,239 |
 | The rebuild of 2 GB took | 16 s | 29 s | 28 s |
 
-The small log misses. There, checkpoints follow each other closely and drop their pacing to keep the
+The small log misses, though a 20 GB bulk load shared the machine and its disk during both of its
+rejoins. With that log, checkpoints follow each other closely and drop their pacing to keep the
 log in bounds, and they overlapped both rejoins; with the default log none did, so that column does
 not show a rejoin *during* a checkpoint. We suspect the shared disk, since with one region down
 every remaining sync is waited for, but did not confirm it. Keep `log_size` generous.
