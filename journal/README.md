@@ -25,6 +25,12 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 - [links.md](links.md): links between nodes, and what to do when one goes silent
 - [delivery.md](delivery.md): knowing that a pop's reply arrived
 
+**Speed**
+
+- [baseline.md](baseline.md): the first working version, and its numbers
+- [peak-throughput.md](peak-throughput.md): half a million pops a second from one list
+- [pacing.md](pacing.md): waking less on a crowded machine, and not sleeping on a roomy one
+
 **Storage**
 
 - [log-format.md](log-format.md): what a sync costs, and telling a torn tail from damage

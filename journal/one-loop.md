@@ -38,7 +38,7 @@ five alternating runs of `redis-benchmark -t get -r 100000 -d 100`.
 
 Pipelined reads now cost less than Redis's. Single ones cost 1.07 times as much, and 1.27 times on
 one connection, where each read pays for a whole turn. Link-time optimisation bought little more
-than the noise, so the release build does without it.
+than the noise, so the release build did without it, until [thin LTO came in](peak-throughput.md).
 
 ## A thread for the links
 At 150,000 pops a second the loop spent much of its time in the kernel and in `memmove`, and we

@@ -1,0 +1,45 @@
+# Waking less on a crowded machine, and not sleeping on a roomy one
+
+## 240 nodes on 32 cores
+At `a3c32ad` they idled at 7.1 cores with their proxies. Under 150,000 ops/s and a hot queue they
+collapsed: 2 pops a second, and 836 seals in the logs. With 60 shards nothing batches by itself. Each
+write had its own envelope, four syncs and twelve acknowledgements, and each message woke a process.
+
+So the intervals now follow a node's share of the cores. One run each, with 0.3 to 2 million keys:
+
+| Commit | Change | Pop p99, worst region | Cores in nodes |
+|---|---|---|---|
+| `5821e81` | envelopes, syncs and beats 12 ms apart; a turn every 3 ms; proxies get priority and 1 ms rounds | 2294 | 22.0 |
+| `3b68f31` | turns up to 10 ms apart, sooner when they fill; no pings for ordinary slowness | 298 | 20.7 |
+| `38e3255` | a large batch waits a quarter as long; the gateway ticks every 30 ms; the generator gathers replies | 284 | 21.4 |
+| `bc1169b` | none that bears on it | 458 | 20.7 |
+| `95d5f4b` | 24 ms apart, an eighth of that when hot | 187 to 211 by the second, all regions together | not taken apart |
+
+Idle fell to 2.3 cores. With 40 million keys at `7ef2619`, the p99 was 1378 and the nodes took 19.3
+cores, while the host kept the machine's processors waiting for 273 s in all. So we cannot say how much
+of that miss is the keys. The price of all this on such a machine is reads of 15 ms.
+
+We expected longer turns and ticks to save several cores, and they saved about one. The profile is flat,
+and sending is the largest part, at 28%: an operation on another node's key is four messages, and a link
+that carries ten a second has nothing to batch. We also suspected the disk, with good reason (478 slow
+syncs in 8 s), but a run on a RAM disk met a busy host and was worse, so that stayed open.
+
+We chose a fixed rule over feedback from the run queue: 240 controllers that feel each other could
+oscillate, and a wait for the host's processor does not show there. That was reasoned, not tried.
+
+## Sixteen nodes on 32 cores
+Here the trouble is the sleeping. Read latency in `mixed`, in ms, a run each:
+
+| Commit | | p50 | p99 | Cores in nodes |
+|---|---|---|---|---|
+| `5821e81` | 2 ms batches | 0.41 | 20 | 12.2 |
+| | turns 100 us apart | 0.67 | 6.0 | 11.0 |
+| | 4 ms batches, three generator threads | 0.43 | 11 | 11.3 |
+| | spinning for 150 us | 0.33 | 4.9 | 16.0 |
+| `3b68f31` | 4 ms batches | 0.40 | 6.1 | 11.5 |
+| | spinning | 0.23 | 0.64 | 15.9 |
+| `7ef2619` | the run just before the next | 0.55 | 5.4 | 10.7 |
+| | spinning | 0.23 | 0.86 | 15.8 |
+
+Spinning won each time. It is still only a setting, since it makes a half-busy node look full, and
+would lose the comparison of CPU for a read with Redis.
