@@ -125,3 +125,49 @@ The history of the tests and judges was read for any that were replaced or loose
 | It makes a probe write before its final reads, and paces those | As strict for safety, since the probe is judged like any write. It no longer demands that the very first write after a heal succeed, which is not promised. |
 | `check`'s full disk also refuses overwrites | Stricter. |
 | The heal test reports before it asserts; disk tests wait for a restart's own log; a disk from before a recovery must retire; the skew bound is halved | As strict, or stricter. |
+
+## The closing check
+
+After the last change to the code, someone who had written neither the system nor the audit ran
+`scripts/audit --duration 9m` twice, side by side, at commit 360e015. The seeds were fresh, and these
+were the only runs. **All 22 checks held in both, and each had evidence.**
+
+| | Seed 751434997 | Seed 960323445 |
+|---|---|---|
+| Faults; copies of state installed | 235; 94 | 228; 20 |
+| Commands | 4,764,797 | 5,156,831 |
+| of them refused; in doubt | 367,507; 61,324 | 821,906; 65,937 |
+| 1. Acknowledged writes found at the end | 1,711,006 | 1,656,922 |
+| 2. Items returned, none twice | 1,184,023 | 1,190,679 |
+| 2. Acknowledged items accounted for | 1,171,245 | 1,178,505 |
+| 3, 4. Dependencies, with no cycle | 13,813,171 | 13,582,040 |
+| 5. Writes sent to a minority, none acknowledged | 220,516 | 253,294 |
+| Writes behind a failed one, with no hole | 275,857 | 606,223 |
+| Histories by porcupine, none undecided | 800 | 757 |
+
+**Measured, not judged.** Other checks shared the 32 cores, at a load of 30 to 75, mostly near 70.
+
+| | Seed 751434997 | Seed 960323445 |
+|---|---|---|
+| Writes and pipelines answered after over 2.6 s | 0 of 272,737 | 0 of 326,517 |
+| Parked workers served out of turn during faults | 4 of 224 | 2 of 219 |
+| Reads served in a cut-off region: open connections; `READONLY` | 68%; 89% | 68%; 80% |
+| Held pipelines across slots that were cut short | 28 of 13,247 | 22 of 12,856 |
+
+Only one pair of parked workers fell between faults, so these runs say nothing of fairness in calm.
+Like all of the audit, they cover neither power loss nor wrong clocks.
+
+The same person read the changes to tests that only their authors had seen.
+
+| Change | Verdict |
+|---|---|
+| The ordering adversary loses disks again once a replaced machine has retired | Stricter than what it replaced. It still spares that machine's own lane, so a replacement that later loses its disk is not drawn. |
+| Calm loads leave the ledger empty; a flooding client is answered or reset; the script for a distant replica is back | Stricter, and the script is the same, line for line. |
+| The simulator's judge counts a cut's lapse from its cause | Stricter: it excuses only histories that it excused before. |
+| The recovery test kills the survivor before the heal | Justified. Tried without the kill: the shard still refused writes at three nodes, and all four replicas ended with the write that the test means to lose, since the heal delivered it. |
+| It expects a disk from before the recovery to retire, rather than follow | A change of behaviour, which [the storage page](../docs/storage.md) states. As strict: the lost write must stay lost, and the rebuilt node must now hold every key alone. |
+| The catch-up test waits for the link to drop | Justified. Tried without the wait: no transfer was needed, and the node held every key alone. The limit on bytes is unchanged. |
+| Restarts wait for the new process's log line | Stricter: an old line can no longer pass. |
+| The peer fuzzer allows two deliberate stops | Justified, and so since it first landed: two named messages, between replicas only. It is a real limit, though. A committed envelope that does not decode stops each replica that applies it. That takes a member that lies or has bad memory. |
+| `status` is expected to tolerate 40 ms of skew, not 80 | As strict: still an exact figure, it matches the promises, and the warning comes sooner. The bound is that of the default commit rule; it was not checked for the two faster ones. |
+| Tests share their helpers for sockets and logs; new tests of expiry, cuts, tokens and failover | No assertion was lost. Some sockets gained a read limit, which turns a hang into a failure. |
