@@ -56,9 +56,8 @@ pub fn observe(now: Now, time: Time, order: &mut Order) -> Result<(), Malformed>
     if time > clock.saturating_add(span(MAX_CLOCK_JUMP)) {
         return Err(Malformed::Content("a time that is years ahead"));
     }
-    if time > clock {
-        order.observe(time);
-    }
+    // Even if the clock is above it now. That may be the wall's doing, and the wall can fall back.
+    order.observe(time);
     Ok(())
 }
 
@@ -94,8 +93,6 @@ impl Intake {
         if self.reservations.get(&link).is_none_or(|reservation| time <= reservation.time) {
             return Ok(false);
         }
-        // The link's next batch must be ordered after this one even if the wall clock steps back.
-        order.observe(time);
         self.stamped.entry(time).or_default().batches.push(submit.batch);
         Ok(true)
     }

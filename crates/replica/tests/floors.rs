@@ -1,0 +1,46 @@
+//! A lone replica, driven by hand.
+
+use std::time::Duration;
+
+use order::{Now, Order};
+use waybill_replica::{Config, Replica};
+use wire::{Attach, Batch, Op, Request, Response, Submit, push_op, span};
+
+/// Runs the replica for a while on a disk that syncs at once, and returns what it says.
+fn run(replica: &mut Replica, now: &mut Now, millis: u32) -> Vec<Response> {
+    let step = Duration::from_millis(1);
+    for _ in 0..millis {
+        replica.advance(*now);
+        while let Some(write) = replica.order_mut().poll_write() {
+            replica.order_mut().handle_synced(*now, write.id);
+        }
+        *now = Now { mono: now.mono + step, wall: now.wall + span(step) };
+    }
+    std::iter::from_fn(|| replica.poll_response()).map(|(_, response)| response).collect()
+}
+
+#[test]
+fn a_write_is_ordered_above_its_floor_even_if_the_clock_falls_back_before_it_is_stamped() {
+    let mut now = Now { mono: Duration::ZERO, wall: 1 << 60 };
+    let order = Order::recover(order::Config::new(0, 1, 1), None, [order::founding_record()], now);
+    let mut replica = Replica::new(Config::new(0, 0..16384), order.unwrap(), None);
+    replica.handle_link_opened(now, 1);
+    run(&mut replica, &mut now, 3000);
+
+    let ahead = Now { wall: now.wall + span(Duration::from_millis(50)), ..now };
+    let floor = ahead.wall - 1;
+    let mut ops = Vec::new();
+    let increment = Op::Command(["incr", "a"].into_iter().map(Into::into).collect());
+    push_op(&mut ops, &increment.encode(resp::Protocol::Resp2));
+    let batch = Batch { seq: 1, base: 1, born: floor, deadline: u64::MAX, ..Batch::default() };
+    let submit = Submit { batch: Batch { ops: ops.into(), ..batch }, floor, at: None };
+    for request in [Request::Attach(Attach::default()), Request::Submit(submit)] {
+        replica.handle_request(ahead, 1, request).unwrap();
+    }
+
+    let time = run(&mut replica, &mut now, 500).into_iter().find_map(|response| match response {
+        Response::Outcomes(outcomes) => Some(outcomes.time),
+        _ => None,
+    });
+    assert!(time > Some(floor), "{time:?} is not above {floor}");
+}
