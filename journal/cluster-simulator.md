@@ -82,3 +82,10 @@ of their own: seeds guard them, and CI runs too few to be sure of that.
 
 The largest sweep was seeds 10,000 to 13,999 at e469fb9: 18.9 million calls, 7.3 million writes and
 5,873 state transfers. It found row 12 and nothing else.
+
+## Found by the last seeds
+One of 5,000 fresh seeds at `c92020e` (7003205) had a pipelined write ordered before the one sent ahead of
+it, in another shard. A replica raised its clock to a write's floor only if the clock was below it. But the
+clock is partly the wall, whose correction can fall back before the write is stamped, a moment later. The
+floor is now always recorded. No run on real processes had shown it. `crates/replica/tests/floors.rs`
+keeps the case, and `crates/gateway/tests/pipelines.rs` now covers the rule about runs behind a re-sent write.

@@ -54,3 +54,9 @@ After these fixes, 300,000 seeds ran clean at commit 59137a6: 6.1 million commit
 It has blind spots. Its cuts let messages in flight arrive, which hid a slow failover
 ([failover.md](failover.md)). And it only asks that a wrong clock not move order time *ahead*; that a backlog
 of old messages could set a replica's wall clock *back* was found by `waybill check`.
+
+## Found by the last seeds
+A run of a million at `c92020e` stopped at seed 50810282, with a shard that never committed again. A
+replacement machine had restarted before hearing from anyone, and took its own boot 0 for one to leap
+over. It landed among the old machine's boot numbers, the old machine's next restart outbid it, and the
+wrong one retired. It now stays at 0 until it has heard of the boot that it replaces.
