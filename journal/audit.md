@@ -171,3 +171,8 @@ The same person read the changes to tests that only their authors had seen.
 | The peer fuzzer allows two deliberate stops | Justified, and so since it first landed: two named messages, between replicas only. It is a real limit, though. A committed envelope that does not decode stops each replica that applies it. That takes a member that lies or has bad memory. |
 | `status` is expected to tolerate 40 ms of skew, not 80 | As strict: still an exact figure, it matches the promises, and the warning comes sooner. The bound is that of the default commit rule; it was not checked for the two faster ones. |
 | Tests share their helpers for sockets and logs; new tests of expiry, cuts, tokens and failover | No assertion was lost. Some sockets gained a read limit, which turns a hang into a failure. |
+
+Two fixes followed, so the audit ran once more, for 7 minutes at commit 373a1c5, on seed 739701400. **All 22 checks held:**
+173 faults, 3,836,936 commands, 1,306,589 acknowledged writes found, 891,929 items returned and none twice. Each fix's test
+fails without it. But 373a1c5 leaves a gap: a restarted replacement still leaps blindly if a peer with an empty disk echoes
+its earlier boot 0 (43 of 100 hand-driven trials; 0 without the echo). The leap was seen; a wrong retirement after it was not tried.
