@@ -60,3 +60,8 @@ A run of a million at `c92020e` stopped at seed 50810282, with a shard that neve
 replacement machine had restarted before hearing from anyone, and took its own boot 0 for one to leap
 over. It landed among the old machine's boot numbers, the old machine's next restart outbid it, and the
 wrong one retired. It now stays at 0 until it has heard of the boot that it replaces.
+
+That fix is not complete. An independent review showed that a peer that is itself empty can echo the
+replacement's earlier boot 0, which still causes the blind leap. For the wrong machine to retire, the old
+one must also still run, with boot numbers from an earlier leap. It would cost progress, not an answer.
+Staying at number 0 with a higher nonce should close it; that is untried.
