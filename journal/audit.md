@@ -176,3 +176,7 @@ Two fixes followed, so the audit ran once more, for 7 minutes at commit 373a1c5,
 173 faults, 3,836,936 commands, 1,306,589 acknowledged writes found, 891,929 items returned and none twice. Each fix's test
 fails without it. But 373a1c5 leaves a gap: a restarted replacement still leaps blindly if a peer with an empty disk echoes
 its earlier boot 0 (43 of 100 hand-driven trials; 0 without the echo). The leap was seen; a wrong retirement after it was not tried.
+
+The project's own checks on the same code (`373a1c5`), each run once on fresh seeds, were clean too: a
+million ordering seeds from 60,000,000; 2,000 cluster seeds from 8,000,000; and an hour of `waybill check`,
+as six runs of ten minutes side by side, with 31 million operations and 919 faults.
