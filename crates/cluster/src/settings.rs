@@ -101,6 +101,10 @@ pub struct Tuning {
     /// steadier where wake-ups are slow, as on virtual machines, but keeps a core busy.
     #[serde(with = "humantime_serde")]
     pub spin: Option<Duration>,
+    /// How long the answer to a read of another node's key may also serve other connections that
+    /// ask the same. It spares a hot key's shard, and makes those reads up to that much older.
+    #[serde(with = "humantime_serde")]
+    pub share_reads_for: Option<Duration>,
     /// The silence after which a lane is suspected.
     #[serde(with = "humantime_serde")]
     pub suspect_after: Option<Duration>,

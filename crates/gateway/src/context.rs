@@ -9,7 +9,7 @@ use crate::floor::{Clock, Pools};
 use crate::latency::Latencies;
 use crate::local::info::NodeInfo;
 use crate::local::slowlog::SlowLog;
-use crate::shard::Shard;
+use crate::shard::{Completion, Shard};
 use crate::{Attempt, ClientId, Config, Event, ReplicaId, Stats};
 
 /// Held writes enter at most this fast after a heal, so that live traffic hardly notices them.
@@ -39,6 +39,8 @@ pub struct Context {
     pub awake: Vec<ClientId>,
     /// Clients whose next write needs a round.
     pub want_round: Vec<ClientId>,
+    /// Reads that were answered without being sent. Their clients are being served, and get them next.
+    pub recalled: Vec<Completion>,
     /// Shards to steer and flush in the next `advance`.
     pub touched: Vec<usize>,
     pub timers: BTreeSet<(Duration, ClientId)>,
@@ -47,8 +49,7 @@ pub struct Context {
 
 impl Context {
     pub fn new(config: Config, seed: u64) -> Context {
-        let shards = config.routes.iter().enumerate();
-        let shards = shards.map(|(index, lanes)| Shard::new(index, lanes, seed, &config.name));
+        let shards = (0..config.routes.len()).map(|index| Shard::new(index, &config, seed));
         Context {
             now: Duration::ZERO,
             shards: shards.collect(),
@@ -62,6 +63,7 @@ impl Context {
             is_leaving: false,
             awake: Vec::new(),
             want_round: Vec::new(),
+            recalled: Vec::new(),
             touched: Vec::new(),
             timers: BTreeSet::new(),
             next_held_write: Duration::ZERO,
@@ -102,7 +104,7 @@ impl Context {
     }
 
     pub fn next_wake(&self) -> Duration {
-        if !self.awake.is_empty() {
+        if !self.awake.is_empty() || !self.recalled.is_empty() {
             return Duration::ZERO;
         }
         self.timers.first().map_or(Duration::MAX, |&(due, _)| due)

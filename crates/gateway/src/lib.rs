@@ -69,6 +69,8 @@ pub struct Config {
     pub slow_after: Duration,
     /// How often links and sessions are looked at while work is outstanding.
     pub busy_tick: Duration,
+    /// How long a shard's answer may also serve other connections that ask the same.
+    pub share_reads_for: Duration,
     /// Limits that the node and the replicas enforce. They are here for `CONFIG GET`.
     pub max_clients: usize,
     pub max_memory: usize,
@@ -87,6 +89,7 @@ impl Config {
             max_output_bytes: 256 << 20,
             slow_after: Duration::from_millis(500),
             busy_tick: Duration::from_millis(10),
+            share_reads_for: Duration::from_millis(20),
             max_clients: 0,
             max_memory: 0,
         }
@@ -123,6 +126,8 @@ pub struct Stats {
     pub unknown: u64,
     /// Times that a shard's open batches were sent again.
     pub resends: u64,
+    /// Reads that got the answer to another connection's.
+    pub shared_reads: u64,
     pub queued_bytes: usize,
     pub held_bytes: usize,
     pub output_bytes: usize,
@@ -268,6 +273,9 @@ impl Gateway {
         }
         self.rounds.finish(&mut self.clients, &mut self.context);
         self.serve_clients();
+        if self.complete_recalled() {
+            self.serve_clients();
+        }
         if self.context.flush_shards() {
             self.next_tick = self.next_tick.min(now + self.context.config.busy_tick);
         }
@@ -397,6 +405,18 @@ impl Gateway {
                 None => self.context.shards[shard].disown(completion.result),
             }
         }
+    }
+
+    /// True if there were any.
+    fn complete_recalled(&mut self) -> bool {
+        let has_any = !self.context.recalled.is_empty();
+        while let Some(completion) = self.context.recalled.pop() {
+            let client = self.clients.get_mut(&completion.owner.client);
+            if let Some(client) = client.filter(|client| client.awaits(completion.owner)) {
+                client.complete(completion, &mut self.context);
+            }
+        }
+        has_any
     }
 
     fn serve_clients(&mut self) {

@@ -39,6 +39,8 @@ pub struct Reading {
     pub stamp: u64,
     /// The first expiry that would change the answer, or `u64::MAX`.
     pub expires: u64,
+    /// False if the reply would differ within that stretch: a draw, or the time left to live.
+    pub is_repeatable: bool,
     /// As [`Effects::strain`].
     pub strain: usize,
 }
@@ -80,6 +82,7 @@ pub(crate) struct Reader<'a> {
     random: u64,
     stamp: u64,
     expires: u64,
+    is_repeatable: bool,
 }
 
 impl<'a> Reader<'a> {
@@ -91,15 +94,18 @@ impl<'a> Reader<'a> {
             random: time ^ salt.rotate_left(32),
             stamp: 0,
             expires: u64::MAX,
+            is_repeatable: true,
         }
     }
 
     pub fn finish(self, reply: Reply) -> Reading {
         let strain = self.strain + strain_of_refusal(&reply);
-        Reading { reply, stamp: self.stamp, expires: self.expires, strain }
+        let Reader { stamp, expires, is_repeatable, .. } = self;
+        Reading { reply, stamp, expires, is_repeatable, strain }
     }
 
-    pub fn now_millis(&self) -> i64 {
+    pub fn now_millis(&mut self) -> i64 {
+        self.is_repeatable = false;
         unix_millis(self.time)
     }
 
@@ -143,6 +149,7 @@ impl<'a> Reader<'a> {
     /// fixed hash rather than a generator that a library might change.
     pub fn draw(&mut self, bound: usize) -> usize {
         self.strain += 200;
+        self.is_repeatable = false;
         self.random = position_of(&self.random.to_le_bytes());
         ((u128::from(self.random) * bound as u128) >> 64) as usize
     }

@@ -15,6 +15,9 @@ pub fn gateway(config: &Config, me: usize) -> gateway::Config {
         (config.limits.max_clients, config.limits.max_memory);
     gateway.slow_after = config.tuning.slow_after.unwrap_or(gateway.slow_after);
     gateway.busy_tick = gateway.busy_tick.max(pace(config).turn_interval * 3);
+    let forwards = config.nodes[me].shards.len() < config.shard_count();
+    let fitting = if forwards { gateway.share_reads_for } else { Duration::ZERO };
+    gateway.share_reads_for = config.tuning.share_reads_for.unwrap_or(fitting);
     gateway.requires_login = !config.users.is_empty();
     gateway
 }

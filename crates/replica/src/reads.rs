@@ -144,14 +144,15 @@ impl Reads {
         let mut question = Question { op: &read.op, floor: read.floor, since: read.since };
         let found = self.find(now, &mut question, order, state);
         (read.floor, read.since) = (question.floor, question.since);
-        let Some(Found { reply, stamp, valid_until }) = found else {
+        let Some(Found { reply, stamp, valid_until, is_repeatable }) = found else {
             let is_current = order.hears_majority() && order.is_caught_up();
             let is_hopeless = !is_current || now.mono >= read.arrived + PATIENCE;
             return is_hopeless.then_some(Response::Unanswerable(read.id));
         };
         let mut encoded = Vec::with_capacity(reply.weight());
         reply.encode(read.protocol, &mut encoded);
-        Some(Response::Answer(Answer { id: read.id, stamp, valid_until, reply: encoded.into() }))
+        let (id, reply) = (read.id, encoded.into());
+        Some(Response::Answer(Answer { id, stamp, valid_until, reply, is_repeatable }))
     }
 
     /// The answer, if the state is fit to give it.
@@ -177,6 +178,7 @@ impl Reads {
             // again, since the next of their envelopes may belong to a run that it has seen part of.
             valid_until: current_through.min(reading.expires.saturating_sub(1)),
             reply: reading.reply,
+            is_repeatable: reading.is_repeatable,
         })
     }
 

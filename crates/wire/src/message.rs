@@ -80,6 +80,9 @@ pub struct Answer {
     /// In the protocol version that the op asked for.
     #[prost(bytes = "bytes", tag = "4")]
     pub reply: Bytes,
+    /// The same op would get the same reply at any of those times.
+    #[prost(bool, tag = "5")]
+    pub is_repeatable: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -19,4 +19,5 @@ pub struct Found {
     pub reply: Reply,
     pub stamp: Time,
     pub valid_until: Time,
+    pub is_repeatable: bool,
 }

@@ -161,6 +161,10 @@ impl Client {
         let part = &mut entry.parts[part];
         part.reply = None;
         let request = ReadRequest { owner, op: part.op.clone(), floor, since };
+        if let Some(completion) = context.shards[part.shard].recall(context.now, &request) {
+            context.stats.shared_reads += 1;
+            return context.recalled.push(completion);
+        }
         context.shards[part.shard].read(context.now, request, &mut context.outputs);
         context.touch(part.shard);
     }

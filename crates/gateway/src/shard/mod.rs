@@ -6,6 +6,7 @@
 mod deliveries;
 mod link;
 mod reads;
+mod recent;
 mod session;
 mod window;
 
@@ -13,13 +14,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use wire::{Attach, OpId, ReceiptId, Request, Reserve, Response, SESSION_LIFE, Time};
+use wire::{Answer, Attach, OpId, ReceiptId, Request, Reserve, Response, SESSION_LIFE, Time};
 
 use crate::context::Outputs;
-use crate::{ClientId, Event, ReplicaId};
+use crate::{ClientId, Config, Event, ReplicaId};
 use link::Link;
 pub use reads::ReadRequest;
 use reads::Reads;
+use recent::Recent;
 use session::Session;
 pub use session::{COPY_LIFE, Write};
 
@@ -74,6 +76,12 @@ pub enum Completed {
     Forgotten,
 }
 
+impl Completed {
+    fn read(Answer { reply, stamp, valid_until, .. }: Answer) -> Completed {
+        Completed::Read { reply, stamp, valid_until }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Reservation {
     None,
@@ -89,6 +97,7 @@ pub struct Shard {
     links: Vec<Link>,
     session: Session,
     reads: Reads,
+    recent: Recent,
     /// The link to which the session is attached.
     route: Option<usize>,
     /// Batches sent on the route may have been dropped.
@@ -108,11 +117,13 @@ pub struct Shard {
 }
 
 impl Shard {
-    pub fn new(shard: usize, lanes: &[usize], session: u64, node: &str) -> Shard {
+    pub fn new(shard: usize, config: &Config, session: u64) -> Shard {
+        let lanes = &config.routes[shard];
         Shard {
             links: lanes.iter().map(|&lane| Link::new(ReplicaId { shard, lane })).collect(),
-            session: Session::new(session, node),
+            session: Session::new(session, &config.name),
             reads: Reads::default(),
+            recent: Recent::new(config.share_reads_for),
             route: None,
             must_resend: false,
             is_open: false,
@@ -127,6 +138,11 @@ impl Shard {
     }
 
     // What clients ask for.
+
+    /// The answer to a read that need not be sent, because another connection has just asked.
+    pub fn recall(&self, now: Duration, request: &ReadRequest) -> Option<Completion> {
+        Some(Completion { owner: request.owner, result: self.recent.find(now, request)? })
+    }
 
     pub fn read(&mut self, now: Duration, request: ReadRequest, outputs: &mut Outputs) {
         self.reads.begin(now, request, &mut self.links, outputs);
@@ -271,7 +287,10 @@ impl Shard {
         }
         match response {
             Response::Answer(answer) => {
-                completions.extend(self.reads.answer(answer, &mut self.links))
+                let Some(request) = self.reads.finish(answer.id, &mut self.links) else { return };
+                let owner = request.owner;
+                self.recent.note(now, request, &answer);
+                completions.push(Completion { owner, result: Completed::read(answer) });
             }
             Response::Unanswerable(id) => self.reads.refuse(now, id, position, &mut self.links),
             Response::Outcomes(outcomes) if outcomes.is_sound() => {
@@ -303,6 +322,7 @@ impl Shard {
     ) -> bool {
         self.session.drop_abandoned(now, is_awaited);
         self.reads.expire(now, self.is_out(now), completions);
+        self.recent.expire(now);
         if self.session.silent_for(now) > SESSION_LIFE * 3 / 4 {
             self.session.forget_waiters(completions);
         }

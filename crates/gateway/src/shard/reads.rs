@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use wire::{Answer, Read, Request, Time, span};
+use wire::{Read, Request, Time, span};
 
 use super::link::Link;
 use super::{Completed, Completion, Owner};
@@ -61,8 +61,8 @@ impl Reads {
         self.send(now, (now, Ticket { id: self.last_id, request, refused_by: 0 }), links, outputs);
     }
 
-    pub fn answer(&mut self, answer: Answer, links: &mut [Link]) -> Option<Completion> {
-        let Answer { id, reply, stamp, valid_until } = answer;
+    /// Returns the read that has been answered, unless it was given up.
+    pub fn finish(&mut self, id: u64, links: &mut [Link]) -> Option<ReadRequest> {
         let ticket = match self.sent.remove(&id) {
             Some((link, ticket)) => {
                 links[link].reads -= 1;
@@ -73,8 +73,7 @@ impl Reads {
                 self.stranded.swap_remove(position).1
             }
         };
-        let result = Completed::Read { reply, stamp, valid_until };
-        Some(Completion { owner: ticket.request.owner, result })
+        Some(ticket.request)
     }
 
     pub fn refuse(&mut self, now: Duration, id: u64, link: usize, links: &mut [Link]) {

@@ -55,6 +55,7 @@ impl Parts<'_> {
                 readable_shards: reach.readable as u64,
                 writable_shards: reach.writable as u64,
                 resends: stats.resends,
+                shared_reads: stats.shared_reads,
                 queued_bytes: stats.queued_bytes as u64,
                 held_bytes: stats.held_bytes as u64,
                 output_bytes: stats.output_bytes as u64,

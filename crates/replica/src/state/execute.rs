@@ -45,7 +45,13 @@ pub fn command_grows(args: &[Bytes]) -> bool {
 impl State {
     /// `salt` varies the answers of commands that pick at random.
     pub fn read(&self, op: &Op, time: Time, salt: u64) -> Reading {
-        let plain = |reply, stamp| Reading { reply, stamp, expires: Time::MAX, strain: 0 };
+        let plain = |reply, stamp| Reading {
+            reply,
+            stamp,
+            expires: Time::MAX,
+            is_repeatable: false,
+            strain: 0,
+        };
         let args = match op {
             Op::Command(args) => args,
             Op::Stamp(key) if self.owns(key) => {

@@ -88,6 +88,8 @@ impl Node {
         let routes = vec![net.plan.nearest_lanes(node); net.plan.shards];
         let config = gateway::Config {
             max_queued_bytes: net.plan.max_queued_bytes,
+            // No promise may rest on its being short.
+            share_reads_for: net.dice.millis(&[0, 20, 2000, 2000]),
             ..gateway::Config::new(node, format!("n{node}"), routes)
         };
         let process = self.process.insert(Process {
