@@ -108,7 +108,10 @@ pub struct Tuning {
     /// The silence after which a lane is suspected.
     #[serde(with = "humantime_serde")]
     pub suspect_after: Option<Duration>,
-    /// Whether links to other nodes get a thread of their own. By default with 4 cores or more.
+    /// Whether clients are served on another thread than the replicas. By default with 4 cores or
+    /// more.
+    pub gateway_thread: Option<bool>,
+    /// Whether the replicas' links get a thread of their own.
     pub link_thread: Option<bool>,
     /// How long a command must take to be recorded in `SLOWLOG`.
     #[serde(with = "humantime_serde")]

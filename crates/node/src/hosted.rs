@@ -10,7 +10,7 @@ use replica::Replica;
 use rustc_hash::FxHashMap;
 use wire::{Request, Response};
 
-use crate::links::{End, Errand, LinkId, Links};
+use crate::links::{End, Errand, LinkId, Links, is_gateway_link};
 use crate::net::hello::{Kind, Route};
 use crate::storage::Storage;
 use crate::story::Story;
@@ -24,7 +24,7 @@ pub struct Hosted {
     hosts: Vec<usize>,
     /// What the replica calls the link of each node's gateway, this node's included.
     gateways: FxHashMap<usize, replica::LinkId>,
-    /// The sockets behind those. This node's own gateway has none.
+    /// The node's ids for those. That of its own gateway stands for no socket.
     sockets: FxHashMap<replica::LinkId, LinkId>,
     last_link: replica::LinkId,
     story: Story,
@@ -45,11 +45,11 @@ impl Hosted {
 
     /// The gateway of `node` has a new link. Returns the socket of its older one, if any: a gateway
     /// has one link at a time, so that one is dead even if no reset came.
-    pub fn attach(&mut self, now: Now, node: usize, socket: Option<LinkId>) -> Option<LinkId> {
+    pub fn attach(&mut self, now: Now, node: usize, socket: LinkId) -> Option<LinkId> {
         let older = self.detach(node);
         self.last_link += 1;
         self.gateways.insert(node, self.last_link);
-        self.sockets.extend(socket.map(|socket| (self.last_link, socket)));
+        self.sockets.insert(self.last_link, socket);
         self.replica.handle_link_opened(now, self.last_link);
         older
     }
@@ -88,13 +88,17 @@ impl Hosted {
     }
 
     /// Passes each response to its link, or to `local` if it is for this node's gateway.
-    pub fn respond(&mut self, now: Duration, links: &mut Links, mut local: impl FnMut(Response)) {
-        let local_link = self.gateways.get(&self.hosts[self.lane]).copied();
+    pub fn respond(
+        &mut self,
+        now: Duration,
+        links: &mut Links,
+        mut local: impl FnMut(LinkId, Response),
+    ) {
         while let Some((link, response)) = self.replica.poll_response() {
-            if Some(link) == local_link {
-                local(response);
-            } else if let Some(&socket) = self.sockets.get(&link) {
-                links.send(now, socket, |out| response.encode(out));
+            match self.sockets.get(&link) {
+                Some(&own) if is_gateway_link(own) => local(own, response),
+                Some(&socket) => links.send(now, socket, |out| response.encode(out)),
+                None => {}
             }
         }
     }

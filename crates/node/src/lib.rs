@@ -1,13 +1,12 @@
 //! One Waybill process: the sockets, timers and files around a gateway and its replicas.
 //!
-//! One thread owns the gateway, every hosted replica and every client (see `event_loop`), so a
-//! read of a local key crosses no thread and takes no lock. Whatever can block has a thread of its
-//! own and wakes the loop when it is done: fsyncs, checkpoints, transfers, password hashes and
-//! name look-ups. So may the links to other nodes, if there are cores to spare.
+//! One event loop serves the gateway and the replicas, or one loop each if there are cores to spare
+//! (see `serve`). Whatever can block has a thread of its own and wakes a loop when it is done:
+//! fsyncs, checkpoints, transfers, password hashes and name look-ups.
 //!
 //! ```text
 //! start        listeners, limits and recovery, up to the first turn
-//! event_loop   a turn: read, advance, write
+//! serve        the gateway's side and the replicas', and the loops that run them
 //! clients      client sockets, and whether a pop's reply was delivered
 //! links        connections to other nodes
 //! hosted       one replica, with its storage and the gateways that use it
@@ -24,7 +23,6 @@ pub mod backup;
 pub mod certificates;
 mod clients;
 mod clock;
-mod event_loop;
 mod hosted;
 pub mod http;
 pub mod init;
@@ -32,6 +30,7 @@ mod links;
 pub mod net;
 mod passwords;
 mod poller;
+mod serve;
 mod settings;
 mod slow;
 mod start;
@@ -39,9 +38,9 @@ pub mod storage;
 mod story;
 mod transfer;
 
-pub use event_loop::Retired;
 pub use passwords::hash_password;
+pub use serve::Retired;
 pub use start::run;
 
-/// Makes the loop take a turn.
+/// Makes a loop take a turn.
 type Wake = std::sync::Arc<dyn Fn() + Send + Sync>;

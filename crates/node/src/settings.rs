@@ -30,8 +30,12 @@ fn cores() -> f64 {
 }
 
 /// With fewer than four cores, the loop and the disk need them all.
+pub fn gateway_thread(config: &Config) -> bool {
+    config.tuning.gateway_thread.unwrap_or(cores() >= 4.0)
+}
+
 pub fn link_thread(config: &Config) -> bool {
-    config.tuning.link_thread.unwrap_or(cores() >= 4.0)
+    config.tuning.link_thread.unwrap_or(false)
 }
 
 /// A round of envelope, sync and acknowledgements costs the same for one write as for a hundred,

@@ -18,15 +18,15 @@ use tracing::{error, info, warn};
 use crate::Wake;
 use crate::clients::Clients;
 use crate::clock::Clock;
-use crate::event_loop::{Command, EventLoop, Phase};
 use crate::hosted::Hosted;
 use crate::http;
-use crate::links::{Links, STRANGERS_MAX};
+use crate::links::{Links, STRANGERS_MAX, Table};
 use crate::net::hello::Identity;
 use crate::net::tls::ClientTls;
 use crate::net::{Listener, dial_transfer};
 use crate::passwords::Passwords;
 use crate::poller::{Poller, Source};
+use crate::serve::{Command, EventLoop, GatewaySide, ReplicaSide, Replicas, mailbox};
 use crate::settings;
 use crate::storage::{DataFolder, Hooks, Storage};
 
@@ -43,47 +43,68 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     let folder = DataFolder::open(config, name)?;
 
     let clock = Clock::start();
-    let (poller, waker) = Poller::new(clock, settings::pace(config))?;
-    let wake: Wake = Arc::new(move || waker.wake().expect("the poll outlives every thread"));
-    let passwords = Passwords::new(&config.users, wake.clone())?;
+    let (poller, wake_replicas) = new_poller(clock, config)?;
+    let gateway_thread = settings::gateway_thread(config);
+    let apart = gateway_thread.then(|| new_poller(clock, config)).transpose()?;
+    let (gateway_registry, wake_gateway) = match &apart {
+        Some((poller, wake)) => (poller.registry(), wake.clone()),
+        None => (poller.registry(), wake_replicas.clone()),
+    };
+    let passwords = Passwords::new(&config.users, wake_gateway.clone())?;
     let shared_identity = Arc::new(RwLock::new(identity.clone()));
     // Before recovery, so that a node that reads gigabytes is not taken for dead.
     let probe = http::start(shared_identity.clone(), clock)?;
-    let hooks = storage_hooks(clock, wake.clone(), shared_identity.clone());
+    let hooks = storage_hooks(clock, wake_replicas.clone(), shared_identity.clone());
     let hosted = node.shards.iter().map(|&shard| recover(&identity, &folder, shard, hooks.clone()));
-    let hosted = hosted.collect::<Result<_>>()?;
+    let replicas = Arc::new(Replicas::new(hosted.collect::<Result<_>>()?, clock.now()));
 
     // Only now: during a long recovery a refused connection sends everyone elsewhere at once.
-    let registry = poller.registry();
-    let listener = Listener::bind(client_address, registry, Source::ClientListener.token())
+    let listener = Listener::bind(client_address, gateway_registry, Source::ClientListener.token())
         .with_context(|| format!("cannot listen on {client_address}"))?;
-    let link_thread = settings::link_thread(config);
-    let links_in_loop = (!link_thread).then_some(registry);
-    let links = Links::start(clock, identity.clone(), peer_address, links_in_loop, wake.clone())
-        .with_context(|| format!("cannot listen on {peer_address}"))?;
-    let mut event_loop = EventLoop {
-        commands: watch_signals(signals, path.into(), identity.clone(), wake)?,
+    let links_in_loop = (!settings::link_thread(config)).then_some(poller.registry());
+    let links =
+        Links::start(clock, identity.clone(), peer_address, links_in_loop, wake_replicas.clone())
+            .with_context(|| format!("cannot listen on {peer_address}"))?;
+    let (to_replicas, from_gateway) = mailbox(gateway_thread.then_some(wake_replicas));
+    let (to_gateway, from_replicas) = mailbox(gateway_thread.then(|| wake_gateway.clone()));
+    let gateway = GatewaySide {
+        commands: watch_signals(signals, path.into(), identity.clone(), wake_gateway)?,
         gateway: Gateway::new(settings::gateway(config, *me), rand::random()),
-        clients: Clients::new(clock, registry.try_clone()?, client_tls, client_limit),
-        listener,
-        links,
+        clients: Clients::new(clock, gateway_registry.try_clone()?, client_tls, client_limit),
+        dialled: Table::new(identity.clone(), gateway_registry.try_clone()?),
         identity: identity.clone(),
-        replica_links: Default::default(),
-        phase: Phase::Serving,
+        replicas: replicas.clone(),
+        inbox: from_replicas,
+        outbox: to_replicas,
+        state: Default::default(),
         clock,
-        poller,
+        listener,
         shared_identity,
         passwords,
-        hosted,
         probe,
     };
+    let replicas =
+        ReplicaSide::new(clock, identity.clone(), replicas, links, (to_gateway, from_gateway));
     let (cluster, shards, tls) = (&config.cluster, &node.shards, identity.tls.is_some());
-    info!(name, cluster, ?shards, %client_address, %peer_address, tls, link_thread, "listening");
+    info!(name, cluster, ?shards, %client_address, %peer_address, tls, gateway_thread, "listening");
+    let mut event_loop =
+        EventLoop { clock, poller, gateway: Some(gateway), replicas: Some(replicas) };
+    if let Some((poller, _)) = apart {
+        let gateway = event_loop.gateway.take();
+        let mut apart = EventLoop { clock, poller, gateway, replicas: None };
+        let serve = move || apart.run().expect("only a replica's disk or peers can fail a loop");
+        thread::Builder::new().name("gateway".into()).spawn(serve)?;
+    }
     let outcome = event_loop.run();
     // Freeing gigabytes key by key would only delay the exit. The folder stays locked until then,
     // since the storage threads still run.
     std::mem::forget((event_loop, folder));
     outcome.inspect(|()| info!("left"))
+}
+
+fn new_poller(clock: Clock, config: &Config) -> io::Result<(Poller, Wake)> {
+    let (poller, waker) = Poller::new(clock, settings::pace(config))?;
+    Ok((poller, Arc::new(move || waker.wake().expect("the poll outlives every thread"))))
 }
 
 fn load(path: &Path, name: &str) -> Result<(Identity, Option<ClientTls>)> {

@@ -58,6 +58,17 @@ fn waybill_keeps_every_promise_under_overlapping_faults() {
 }
 
 #[test]
+fn so_it_does_with_each_gateway_on_a_thread_of_its_own() {
+    use Kind::*;
+    let report = run(|check| {
+        check.settings = vec!["tuning.gateway_thread = true".into()];
+        check.duration = Duration::from_secs(20);
+        check.faults = Some(vec![Kill, Pause, Stop, CutRegion, EmptyDisk]);
+    });
+    assert!(report.passed);
+}
+
+#[test]
 fn redis_with_asynchronous_replicas_fails() {
     let report = run(|check| {
         (check.redis, check.duration) = (Some(Redis::Replicas), Duration::from_secs(12));

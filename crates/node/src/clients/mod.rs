@@ -16,10 +16,10 @@ use rustc_hash::FxHashMap;
 
 use self::delivery::{Delivery, FIRST_LOOK, RESET_WINDOW};
 use crate::clock::Clock;
-use crate::hosted::Hosted;
 use crate::net::tls::ClientTls;
 use crate::net::{ReadBuffer, Socket};
 use crate::poller::Source;
+use crate::serve::Glance;
 
 /// However many clients are ready, peers get the loop back after about this long. Writing gets
 /// more because it costs more, and replies must not pile up behind requests.
@@ -166,11 +166,11 @@ impl Clients {
     }
 
     /// Reads once from each ready client, in order of arrival, until the budget is spent.
-    pub fn read(&mut self, gateway: &mut Gateway, hosted: &mut [Hosted], buffer: &mut ReadBuffer) {
+    pub fn read(&mut self, gateway: &mut Gateway, nearby: &mut Glance, buffer: &mut ReadBuffer) {
         let mut started = None;
         for _ in 0..self.reads.len() {
             let Some(id) = self.reads.pop_front() else { break };
-            let read = self.read_one(gateway, hosted, buffer, id).unwrap_or_else(|_| {
+            let read = self.read_one(gateway, nearby, buffer, id).unwrap_or_else(|_| {
                 let now = self.clock.mono();
                 self.abort(now, gateway, id);
                 now
@@ -185,7 +185,7 @@ impl Clients {
     fn read_one(
         &mut self,
         gateway: &mut Gateway,
-        hosted: &mut [Hosted],
+        nearby: &mut Glance,
         buffer: &mut ReadBuffer,
         id: ClientId,
     ) -> io::Result<Duration> {
@@ -204,12 +204,10 @@ impl Clients {
             return Ok(now);
         }
         let input = client.socket.read(buffer)?;
-        let time = self.clock.now();
-        let now = time.mono;
+        let now = self.clock.mono();
         if is_open && !input.is_empty() {
             gateway.handle_input_beside(now, id, input, &mut |shard, question| {
-                let hosted = hosted.iter_mut().find(|hosted| hosted.shard == shard)?;
-                hosted.replica.read_at_once(time, question)
+                nearby.read(shard, question)
             });
         }
         if is_open && client.socket.has_ended() {

@@ -5,7 +5,7 @@
 //! flood of requests costs the loop one copy a tick, and a loop that is stuck shows as such.
 //!
 //! ```text
-//! probe        the loop's side: copies the counters
+//! probe        the loops' side: copies the counters
 //! reporter     completes that copy with rates and the allocator's figures
 //! server       the endpoints
 //! survey       asks other nodes for their reports
@@ -28,7 +28,7 @@ use tracing::info;
 
 use crate::clock::Clock;
 use crate::net::hello::Identity;
-pub(crate) use probe::{Parts, Probe};
+pub(crate) use probe::{Probe, Sample};
 use reporter::Reporter;
 use server::Server;
 pub use survey::{SURVEY_TIMEOUT, survey};

@@ -1,4 +1,4 @@
-//! The event loop's side: copies its counters into a report when asked. Nothing here waits, or
+//! The event loops' side: copies their counters into a report when asked. Nothing here waits, or
 //! takes longer with more keys or clients.
 
 use std::sync::Arc;
@@ -23,58 +23,76 @@ pub struct Probe {
     pub(super) info: watch::Receiver<Sections>,
 }
 
-pub struct Parts<'a> {
-    pub config: &'a Config,
-    pub gateway: &'a mut Gateway,
-    pub hosted: &'a [Hosted],
-    pub links: &'a Links,
-    pub is_leaving: bool,
+/// A report that has the gateway's counters, and lacks the replicas'. Since it passes through both
+/// sides, either one that is stuck shows as such.
+pub struct Sample {
+    report: Report,
+    samples: watch::Sender<Option<Arc<Report>>>,
+}
+
+struct Parts<'a> {
+    config: &'a Config,
+    links: &'a Links,
 }
 
 impl Probe {
-    pub fn tick(&mut self, now: Now, parts: Parts) {
+    pub fn tick(
+        &mut self,
+        now: Duration,
+        config: &Config,
+        gateway: &mut Gateway,
+        is_leaving: bool,
+    ) -> Option<Sample> {
         if self.info.has_changed().is_ok_and(|has_changed| has_changed) {
-            parts.gateway.set_node_info(self.info.borrow_and_update().clone());
+            gateway.set_node_info(self.info.borrow_and_update().clone());
         }
-        if self.is_wanted.swap(false, Relaxed) {
-            self.samples.send_replace(Some(Arc::new(parts.sample(now))));
-        }
+        self.is_wanted.swap(false, Relaxed).then(|| Sample {
+            report: gateway_report(now, config, gateway, is_leaving),
+            samples: self.samples.clone(),
+        })
+    }
+}
+
+impl Sample {
+    pub fn complete(mut self, now: Now, config: &Config, hosted: &[Hosted], links: &Links) {
+        let parts = Parts { config, links };
+        self.report.replicas = hosted.iter().map(|hosted| parts.replica(now, hosted)).collect();
+        self.samples.send_replace(Some(Arc::new(self.report)));
+    }
+}
+
+fn gateway_report(now: Duration, config: &Config, gateway: &Gateway, is_leaving: bool) -> Report {
+    let (stats, reach) = (gateway.stats(), gateway.reach());
+    let latencies = gateway.latencies();
+    Report {
+        activity: if is_leaving { Activity::Leaving } else { Activity::Serving },
+        gateway: report::Gateway {
+            clients: stats.clients as u64,
+            connections: stats.connections,
+            shards: config.shard_count() as u64,
+            readable_shards: reach.readable as u64,
+            writable_shards: reach.writable as u64,
+            resends: stats.resends,
+            shared_reads: stats.shared_reads,
+            queued_bytes: stats.queued_bytes as u64,
+            held_bytes: stats.held_bytes as u64,
+            output_bytes: stats.output_bytes as u64,
+        },
+        total: Traffic {
+            seconds: now.as_secs_f64(),
+            commands: stats.commands,
+            refused: stats.refused,
+            unknown: stats.unknown,
+            parked_pops: latencies.parked_pops,
+            pops: copy(&latencies.pops),
+            writes: copy(&latencies.writes),
+            reads: copy(&latencies.reads),
+        },
+        ..Report::default()
     }
 }
 
 impl Parts<'_> {
-    fn sample(&self, now: Now) -> Report {
-        let (stats, reach) = (self.gateway.stats(), self.gateway.reach());
-        let latencies = self.gateway.latencies();
-        Report {
-            activity: if self.is_leaving { Activity::Leaving } else { Activity::Serving },
-            gateway: report::Gateway {
-                clients: stats.clients as u64,
-                connections: stats.connections,
-                shards: self.config.shard_count() as u64,
-                readable_shards: reach.readable as u64,
-                writable_shards: reach.writable as u64,
-                resends: stats.resends,
-                shared_reads: stats.shared_reads,
-                queued_bytes: stats.queued_bytes as u64,
-                held_bytes: stats.held_bytes as u64,
-                output_bytes: stats.output_bytes as u64,
-            },
-            total: Traffic {
-                seconds: now.mono.as_secs_f64(),
-                commands: stats.commands,
-                refused: stats.refused,
-                unknown: stats.unknown,
-                parked_pops: latencies.parked_pops,
-                pops: copy(&latencies.pops),
-                writes: copy(&latencies.writes),
-                reads: copy(&latencies.reads),
-            },
-            replicas: self.hosted.iter().map(|hosted| self.replica(now, hosted)).collect(),
-            ..Report::default()
-        }
-    }
-
     fn replica(&self, now: Now, hosted: &Hosted) -> report::Replica {
         let status = hosted.replica.order().status(now);
         let lane = |lane: &order::LaneStatus| report::Lane {

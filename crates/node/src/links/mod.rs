@@ -31,15 +31,23 @@ use mio::Registry;
 use rustc_hash::FxHashSet;
 
 use self::network::Network;
-pub use self::table::STRANGERS_MAX;
+pub use self::table::{STRANGERS_MAX, Table};
 use crate::Wake;
 use crate::clock::Clock;
 use crate::net::Stream;
 use crate::net::hello::{Identity, Kind, Route};
 use crate::poller::Source;
 
-/// Never reused. Those that the loop chooses are odd, and the others even.
+/// Never reused. Those that this node's gateway dials are odd, and the others even.
 pub type LinkId = u64;
+
+pub fn gateway_link(number: u64) -> LinkId {
+    number * 2 + 1
+}
+
+pub fn is_gateway_link(id: LinkId) -> bool {
+    id % 2 == 1
+}
 
 /// A link, as its events name it.
 #[derive(Clone, Copy)]
@@ -64,7 +72,6 @@ pub enum Errand {
     /// To a peer replica, if there is a link to it.
     SendToPeer(Route, Bytes),
     Send(LinkId, Bytes),
-    Dial(LinkId, Route),
     Close(LinkId),
     /// Something senseless came over the link.
     Reject(End, String),
@@ -74,7 +81,6 @@ pub enum Errand {
 
 pub struct Links {
     place: Place,
-    last_dial: LinkId,
     linked_peers: FxHashSet<Route>,
 }
 
@@ -97,7 +103,7 @@ impl Links {
             Some(registry) => Place::InLoop(Box::new(network(registry)?)),
             None => Place::OnThread(thread::spawn(clock, network, wake)?),
         };
-        Ok(Links { place, last_dial: 1, linked_peers: FxHashSet::default() })
+        Ok(Links { place, linked_peers: FxHashSet::default() })
     }
 
     pub fn run(&mut self, now: Duration, errand: Errand) {
@@ -105,12 +111,6 @@ impl Links {
             Place::InLoop(network) => network.run(now, errand),
             Place::OnThread(thread) => thread.gather(errand),
         }
-    }
-
-    pub fn dial(&mut self, now: Duration, route: Route) -> LinkId {
-        self.last_dial += 2;
-        self.run(now, Errand::Dial(self.last_dial, route));
-        self.last_dial
     }
 
     /// Queues the frame that `fill` appends, with no buffer in between where that is possible.

@@ -51,7 +51,6 @@ impl Network {
                 }
             }
             Errand::Send(id, body) => self.table.send(now, id, |outbox| outbox.push_shared(body)),
-            Errand::Dial(id, route) => self.table.dial(now, id, route),
             Errand::Close(id) => self.table.close(id),
             Errand::Reject(end, why) => self.table.reject(now, end, why),
             Errand::Become(identity) => self.table.set_identity(identity),

@@ -1,0 +1,125 @@
+//! A thread that serves one side of the node, or both. Each turn has three parts:
+//!
+//! 1. **Read** what is ready, peers first, a bounded amount from each socket.
+//! 2. **Advance** the state machines. If both sides are here, they talk until they are done.
+//! 3. **Write** once to each socket, peers first. Whatever a turn gathered goes out as one batch,
+//!    so the batches grow with the load and nothing waits on a timer to be batched.
+//!
+//! Input is stamped with a time taken after it was read. A read's freshness is judged from that
+//! stamp, and the process can be paused between any two instructions: an earlier stamp would let
+//! a request pass for older than it is, and be answered from older state.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use order::Now;
+
+use super::{GatewaySide, ReplicaSide};
+use crate::clock::Clock;
+use crate::links;
+use crate::net::ReadBuffer;
+use crate::poller::{PAUSE, Poller, Source, TICK};
+use crate::slow::Slowness;
+
+const EXCHANGES_MAX: usize = 8;
+
+pub struct EventLoop {
+    pub clock: Clock,
+    pub poller: Poller,
+    pub gateway: Option<GatewaySide>,
+    pub replicas: Option<ReplicaSide>,
+}
+
+impl EventLoop {
+    /// Returns once the replicas have left, so never without them.
+    pub fn run(&mut self) -> Result<()> {
+        let mut buffer = ReadBuffer::default();
+        let (mut wake, mut next_tick) = (Duration::ZERO, Duration::ZERO);
+        let mut slowness = Slowness::default();
+        loop {
+            let mut polled = self.wait(wake.min(next_tick));
+            let began = polled;
+            let mut now = self.read(polled, &mut buffer)?;
+            if now.mono - polled > PAUSE {
+                // No timer may fire on a silence that only our own pause made.
+                polled = self.wait(Duration::ZERO);
+                now = self.read(polled, &mut buffer)?;
+            }
+            self.advance(now)?;
+            if let Some(replicas) = &mut self.replicas {
+                replicas.write(polled, now.mono);
+                if replicas.has_left(now.mono) {
+                    return Ok(());
+                }
+            }
+            let is_tick = polled >= next_tick;
+            if is_tick {
+                next_tick = polled + TICK;
+            }
+            if let Some(gateway) = &mut self.gateway {
+                if is_tick {
+                    gateway.tick(polled, now.mono);
+                }
+                gateway.write(polled, now.mono);
+            }
+            slowness.note("turn", self.clock.mono() - began);
+            wake = self.next_wake();
+        }
+    }
+
+    fn next_wake(&self) -> Duration {
+        let gateway = self.gateway.iter().map(GatewaySide::next_wake);
+        let replicas = self.replicas.iter().map(ReplicaSide::next_wake);
+        gateway.chain(replicas).min().expect("a loop has a side")
+    }
+
+    fn wait(&mut self, due: Duration) -> Duration {
+        self.poller.wait(due, |now, source, event| {
+            let is_gateways = match source {
+                Source::Wake => return,
+                Source::Client(_) | Source::ClientListener => true,
+                Source::Link(id) => links::is_gateway_link(id),
+                Source::PeerListener => false,
+            };
+            match (&mut self.gateway, &mut self.replicas) {
+                (Some(gateway), _) if is_gateways => gateway.handle_ready(now, source, event),
+                (_, Some(replicas)) => replicas.handle_ready(source, event),
+                _ => unreachable!("a side registers only with its own loop"),
+            }
+        })
+    }
+
+    /// Returns the time after the last read.
+    fn read(&mut self, polled: Duration, buffer: &mut ReadBuffer) -> Result<Now> {
+        if let Some(replicas) = &mut self.replicas {
+            replicas.read(polled)?;
+        }
+        if let Some(gateway) = &mut self.gateway {
+            gateway.read(polled, buffer);
+        }
+        Ok(self.clock.now())
+    }
+
+    fn advance(&mut self, now: Now) -> Result<()> {
+        match (&mut self.gateway, &mut self.replicas) {
+            (Some(gateway), Some(replicas)) => {
+                // Only here may a note be stamped with a time from before it was taken: it was made
+                // at that very time.
+                for exchange in 0..EXCHANGES_MAX {
+                    if !gateway.advance(now.mono) && exchange > 0 {
+                        break;
+                    }
+                    replicas.take_notes(|| now)?;
+                    if !replicas.advance(now)? {
+                        break;
+                    }
+                    gateway.take_notes(|| now.mono);
+                }
+            }
+            (Some(gateway), None) => _ = gateway.advance(now.mono),
+            (None, Some(replicas)) => _ = replicas.advance(now)?,
+            (None, None) => {}
+        }
+        Ok(())
+    }
+}

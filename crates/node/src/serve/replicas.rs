@@ -1,0 +1,87 @@
+//! The hosted replicas, behind a lock so that the gateway side can read without waking anyone.
+//!
+//! The lock is the replica side's. The gateway side takes it for one read at a time, never while
+//! the replica side wants it, and never sleeps for it: if it is not to be had in a moment, the read
+//! goes by the usual path, as a note. So neither a beat nor a client waits for the other's backlog.
+
+use std::hint;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use order::Now;
+use wire::{Found, Question};
+
+use crate::hosted::Hosted;
+
+/// Most turns of the replica side are shorter than this, and a note there and back costs more.
+const SPIN: Duration = Duration::from_micros(25);
+
+pub struct Replicas {
+    shards: Vec<usize>,
+    is_wanted: AtomicBool,
+    held: Mutex<Held>,
+}
+
+pub struct Held {
+    pub hosted: Vec<Hosted>,
+    /// Of the replica side's last turn. A read happens as of then, so that only that side moves the
+    /// replicas' time, and only after it has looked at its sockets.
+    pub now: Now,
+}
+
+impl Replicas {
+    pub fn new(hosted: Vec<Hosted>, now: Now) -> Replicas {
+        let shards = hosted.iter().map(|hosted| hosted.shard).collect();
+        let held = Mutex::new(Held { hosted, now });
+        Replicas { shards, is_wanted: AtomicBool::new(false), held }
+    }
+
+    /// For the replica side. Waits for one read at most.
+    pub fn hold(&self) -> MutexGuard<'_, Held> {
+        self.held.try_lock().unwrap_or_else(|_| {
+            self.is_wanted.store(true, Relaxed);
+            let held = self.held.lock().expect("no holder panics");
+            self.is_wanted.store(false, Relaxed);
+            held
+        })
+    }
+
+    /// For one turn of the gateway side.
+    pub fn glance(&self) -> Glance<'_> {
+        Glance { replicas: self, has_patience: true }
+    }
+}
+
+pub struct Glance<'a> {
+    replicas: &'a Replicas,
+    /// False once it has spun in vain: the other side is at something long.
+    has_patience: bool,
+}
+
+impl Glance<'_> {
+    pub fn read(&mut self, shard: usize, question: Question) -> Option<Found> {
+        let position = self.replicas.shards.iter().position(|&hosted| hosted == shard)?;
+        let mut began = None;
+        loop {
+            if !self.replicas.is_wanted.load(Relaxed)
+                && let Ok(mut held) = self.replicas.held.try_lock()
+            {
+                let now = held.now;
+                return held.hosted[position].replica.read_at_once(now, question);
+            }
+            self.has_patience &= began.get_or_insert_with(Instant::now).elapsed() < SPIN;
+            if !self.has_patience {
+                return None;
+            }
+            hint::spin_loop();
+        }
+    }
+}
+
+impl Held {
+    pub fn shard(&mut self, shard: usize) -> &mut Hosted {
+        let hosted = self.hosted.iter_mut().find(|hosted| hosted.shard == shard);
+        hosted.expect("links lead only to hosted shards")
+    }
+}
