@@ -10,7 +10,18 @@ static CRC16: Crc<u16, Table<16>> = Crc::<u16, Table<16>>::new(&CRC_16_XMODEM);
 
 /// The slot of a key. If the key has a non-empty `{tag}`, only the tag counts.
 pub fn slot_of(key: &[u8]) -> u16 {
-    CRC16.checksum(hash_tag(key).unwrap_or(key)) % SLOTS as u16
+    // Sixteen bytes go as fast as three single ones, and leading zeroes do not change this CRC.
+    let (odd, blocks) = hash_tag(key).unwrap_or(key).as_rchunks::<16>();
+    let mut digest = CRC16.digest();
+    if odd.len() < 4 {
+        digest.update(odd);
+    } else {
+        let mut padded = [0; 16];
+        padded[16 - odd.len()..].copy_from_slice(odd);
+        digest.update(&padded);
+    }
+    digest.update(blocks.as_flattened());
+    digest.finalize() % SLOTS as u16
 }
 
 fn hash_tag(key: &[u8]) -> Option<&[u8]> {
@@ -39,6 +50,14 @@ mod tests {
         assert_eq!(slot_of(b"foo"), 12182);
         assert_eq!(slot_of(b"123456789"), 0x31C3);
         assert_eq!(slot_of(b""), 0);
+    }
+
+    #[test]
+    fn padding_changes_no_slot() {
+        let key = Vec::from_iter(1..100);
+        for key in (0..key.len()).map(|length| &key[..length]) {
+            assert_eq!(slot_of(key), CRC16.checksum(key) % SLOTS as u16);
+        }
     }
 
     #[test]

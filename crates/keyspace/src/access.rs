@@ -15,7 +15,7 @@ use resp::Reply;
 #[derive(Debug, Default, PartialEq)]
 pub struct Effects {
     /// Items that a pop, rather than a move, handed to the client.
-    pub taken: Vec<Taken>,
+    pub taken: Taken,
     /// Keys that became a list.
     pub ready: Vec<Bytes>,
     /// The lists that a blocking command found empty.
@@ -25,10 +25,40 @@ pub struct Effects {
     pub strain: usize,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+/// Items with their lists' keys, copied end to end: that costs less than sharing each.
+#[derive(Debug, Default, PartialEq)]
 pub struct Taken {
-    pub key: Bytes,
-    pub item: Bytes,
+    bytes: Vec<u8>,
+    lengths: Vec<(usize, usize)>,
+}
+
+impl Taken {
+    const KEPT_BYTES: usize = 64 << 10;
+
+    #[inline]
+    pub(crate) fn push(&mut self, key: &[u8], item: &[u8]) {
+        self.bytes.extend_from_slice(key);
+        self.bytes.extend_from_slice(item);
+        self.lengths.push((key.len(), item.len()));
+    }
+
+    /// Each key with its item.
+    #[inline]
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&[u8], &[u8])> {
+        let mut rest = &self.bytes[..];
+        self.lengths.iter().map(move |&(key, item)| {
+            let both;
+            (both, rest) = rest.split_at(key + item);
+            both.split_at(key)
+        })
+    }
+
+    #[inline]
+    pub fn clear(&mut self) {
+        self.lengths.clear();
+        self.bytes.clear();
+        self.bytes.shrink_to(Self::KEPT_BYTES);
+    }
 }
 
 /// A read's reply, and the stretch of order time for which it holds unless a write intervenes.

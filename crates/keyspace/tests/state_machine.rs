@@ -7,7 +7,7 @@ mod generate;
 use arbtest::arbtest;
 use bytes::Bytes;
 use generate::Generator;
-use keyspace::{Access, ChunkError, Effects, Keyspace, SlotBuilder, Taken, commands, lookup};
+use keyspace::{Access, ChunkError, Effects, Keyspace, SlotBuilder, commands, lookup};
 use rand::RngExt;
 use resp::Reply;
 use std::collections::BTreeSet;
@@ -239,18 +239,19 @@ fn expiry_follows_order_time_and_needs_no_read() {
 fn pops_report_what_they_took_and_moves_do_not() {
     let mut keyspace = whole();
     let mut effects = |line| execute(&mut keyspace, &words(line), START).1;
-    let taken = |items: &str| {
-        words(items).into_iter().map(|item| Taken { key: "q".into(), item }).collect::<Vec<_>>()
+    let taken = |effects: Effects| -> Vec<_> {
+        let strings = effects.taken.iter().flat_map(|(key, item)| [key, item]);
+        strings.map(Bytes::copy_from_slice).collect()
     };
     assert_eq!(effects("blpop p q 0").blocked_on, words("p q"));
     assert_eq!(effects("blmpop 0 2 p q left").blocked_on, words("p q"));
     assert_eq!(effects("blmove q p left left 0").blocked_on, words("q"));
     assert_eq!(effects("lpop q"), Effects::default());
     assert_eq!(effects("rpush q 1 2 3 4 5 6 7").ready, words("q"));
-    assert_eq!(effects("lpop q").taken, taken("1"));
-    assert_eq!(effects("rpop q 2").taken, taken("7 6"));
-    assert_eq!(effects("blpop p q 0").taken, taken("2"));
-    assert_eq!(effects("blmpop 0 2 p q left count 2").taken, taken("3 4"));
+    assert_eq!(taken(effects("lpop q")), words("q 1"));
+    assert_eq!(taken(effects("rpop q 2")), words("q 7 q 6"));
+    assert_eq!(taken(effects("blpop p q 0")), words("q 2"));
+    assert_eq!(taken(effects("blmpop 0 2 p q left count 2")), words("q 3 q 4"));
     assert_eq!(effects("brpoplpush q p 0"), Effects { ready: words("p"), ..Effects::default() });
 }
 

@@ -116,6 +116,47 @@ impl Op {
     }
 }
 
+/// Decodes a batch's ops in turn. Neighbours tend to share their name and key, or everything, and
+/// comparing a string costs less than counting another reference to it.
+pub struct OpDecoder<'a> {
+    ops: &'a Bytes,
+    previous: &'a [u8],
+    decoded: Result<(Op, Protocol), Malformed>,
+}
+
+impl<'a> OpDecoder<'a> {
+    pub fn new(ops: &'a Bytes) -> Self {
+        OpDecoder { ops, previous: &[], decoded: Op::decode(Bytes::new()) }
+    }
+
+    /// As [`Op::decode`], for an op that lies within the batch's.
+    #[inline]
+    pub fn decode(&mut self, op: &'a [u8]) -> &Result<(Op, Protocol), Malformed> {
+        if op != self.previous && self.amend(op).is_none() {
+            self.decoded = Op::decode(self.ops.slice_ref(op));
+        }
+        self.previous = op;
+        &self.decoded
+    }
+
+    /// Turns the previous command into this one, if they have the same form.
+    #[inline]
+    fn amend(&mut self, mut op: &'a [u8]) -> Option<()> {
+        let Ok((Op::Command(args), _)) = &mut self.decoded else { return None };
+        if op.split_off_first() != self.previous.first() || get_length(&mut op).ok()? != args.len() {
+            return None;
+        }
+        for arg in args {
+            let length = get_length(&mut op).ok()?;
+            let string = op.split_off(..length)?;
+            if string != &arg[..] {
+                *arg = self.ops.slice_ref(string);
+            }
+        }
+        op.is_empty().then_some(())
+    }
+}
+
 impl Once {
     fn put(&self, out: &mut Vec<u8>) {
         put_string(&self.id, out);
@@ -200,6 +241,26 @@ mod tests {
             for protocol in [Protocol::Resp2, Protocol::Resp3] {
                 assert_eq!(Op::decode(op.encode(protocol)).unwrap(), (op.clone(), protocol));
             }
+        }
+    }
+
+    #[test]
+    fn an_op_decodes_alike_whatever_came_before_it() {
+        let command = |words: [&'static str; 3]| Op::Command(words.map(Bytes::from)[..].into());
+        let mut ops = samples();
+        ops.extend([["rpush", "jobs", "1"], ["lpush", "other", "1"]].map(command));
+        let mut encoded = Vec::new();
+        for op in ops {
+            let whole = op.encode(Protocol::Resp2);
+            encoded.extend((0..=whole.len()).map(|length| whole[..length].to_vec()));
+            encoded.extend([op.encode(Protocol::Resp3).to_vec(), [&whole[..], b"!"].concat()]);
+        }
+        for (first, second) in encoded.iter().flat_map(|a| encoded.iter().map(move |b| (a, b))) {
+            let both = Bytes::from([&first[..], second].concat());
+            let mut decoder = OpDecoder::new(&both);
+            decoder.decode(&both[..first.len()]);
+            let found = decoder.decode(&both[first.len()..]).as_ref().ok();
+            assert_eq!(found, Op::decode(second.clone().into()).as_ref().ok());
         }
     }
 

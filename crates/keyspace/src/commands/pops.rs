@@ -6,7 +6,7 @@
 use super::args::{self, at_least, is};
 use super::float::Float;
 use super::lists::{self, check_reply};
-use crate::access::{Taken, Writer};
+use crate::access::Writer;
 use crate::collections::End;
 use crate::command::Outcome;
 use crate::errors::{self, SYNTAX, error};
@@ -25,7 +25,7 @@ fn remove_one(db: &mut Writer, key: &[u8], end: End) -> Result<Option<Bytes>, Re
 
 #[inline]
 fn hand_over(db: &mut Writer, key: &Bytes, item: Bytes) -> Reply {
-    db.effects.taken.push(Taken { key: key.clone(), item: item.clone() });
+    db.effects.taken.push(key, &item);
     Reply::Bulk(item)
 }
 

@@ -2,14 +2,13 @@
 
 use bytes::Bytes;
 use cluster::slot_of;
-use keyspace::{Access, Command, Reading, Taken};
+use keyspace::{Access, Command, Reading};
 use order::Time;
 use resp::{Protocol, Reply};
 use smallvec::SmallVec;
 use wire::{Cancel, LedgerCommand, Malformed, Once, Op, Outcome};
 
 use super::outcomes::OutcomesBuilder;
-use super::receipts::Receipt;
 use super::waiters::Waiter;
 use super::{State, StepKind};
 
@@ -116,10 +115,10 @@ impl State {
         }
         let once = if let Op::Once(once, _) = op { Some(&once.id) } else { None };
         reply.encode(protocol, &mut out.replies);
-        for Taken { key, item } in self.effects.taken.drain(..) {
-            let once = once.cloned().unwrap_or_default();
-            out.add_receipt(Receipt { key, item, once, ..Receipt::default() });
+        for (key, item) in self.effects.taken.iter() {
+            out.add_receipt(key, item, once.map_or(&[], |once| once));
         }
+        self.effects.taken.clear();
         out.push_reply(mark);
         out.has_loose_ends |= once.is_some() && out.mark().receipts > mark.receipts;
     }
@@ -240,7 +239,7 @@ impl State {
                 if let Some(earlier) = self.tables.sessions.get_mut(&record.session) {
                     receipts.extend(earlier.withdraw(&once.id, record.time));
                 }
-                receipts.into_iter().for_each(|receipt| out.add_receipt(receipt));
+                receipts.iter().for_each(|it| out.add_receipt(&it.key, &it.item, &it.once));
                 self.tables.once.record(once, record.reply.clone(), session, time);
                 let stored = Reply::decode(&record.reply).ok().flatten();
                 return stored.expect("a stored reply is whole").0;

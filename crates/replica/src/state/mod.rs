@@ -21,7 +21,7 @@ use bytes::Bytes;
 use keyspace::{Effects, Keyspace};
 use order::Time;
 use prost::Message;
-use wire::{Batch, Op, OpId, Outcome, Response, SESSION_LIFE, WAITER_LEASE, span, split_ops};
+use wire::{Batch, Op, OpDecoder, OpId, Outcome, Response, SESSION_LIFE, WAITER_LEASE, span, split_ops};
 
 pub use execute::Footprint;
 use outcomes::OutcomesBuilder;
@@ -183,16 +183,13 @@ impl State {
         let keyspace_limit = self.memory_limit.saturating_sub(self.tables.bytes());
         let mut is_stalled = false;
         self.effects.strain = 0;
-        // Workers on one list all send the same bytes, which need decoding only once.
-        let (mut previous, mut decoded): (&[u8], _) = (&[], Op::decode(Bytes::new()));
+        let mut decoder = OpDecoder::new(&ops);
         for op in split_ops(&ops) {
-            if op != previous {
-                (previous, decoded) = (op, Op::decode(ops.slice_ref(op)));
-            }
+            let decoded = decoder.decode(op);
             self.ops_applied += 1;
             is_stalled |= uncollected > self.outbox_limit
                 || self.effects.strain > BATCH_STRAIN
-                || self.keyspace.used_bytes() > keyspace_limit && execute::grows(&decoded);
+                || self.keyspace.used_bytes() > keyspace_limit && execute::grows(decoded);
             if op.is_empty() || is_stalled {
                 outcomes.push_silent(Outcome::Void);
             } else {
@@ -202,7 +199,7 @@ impl State {
                     uncollected = self.post(session, &mut outcomes);
                 }
                 let start = outcomes.replies.len();
-                self.run_op(session, op, &decoded, &mut outcomes);
+                self.run_op(session, op, decoded, &mut outcomes);
                 self.note(op, || StepKind::Ran(outcomes.replies[start..].to_vec().into()));
                 if outcomes.has_loose_ends && !self.effects.ready.is_empty() {
                     uncollected = self.post(session, &mut outcomes);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use order::Time;
 use wire::{OpId, Outcome, Outcomes};
 
-use super::receipts::{Receipt, Receipts};
+use super::receipts::{self, Receipts};
 
 /// Outcomes are cut about here, so that a frame never needs much more than one reply.
 const OUTCOMES_BYTES: usize = 1 << 20;
@@ -42,16 +42,15 @@ impl OutcomesBuilder {
 
     /// Adds a receipt to the op in progress. A lone pop's item ends the reply that was just
     /// written, so it need not be kept twice.
-    pub fn add_receipt(&mut self, mut receipt: Receipt) {
-        let end = self.replies.len().saturating_sub(b"\r\n".len());
+    pub fn add_receipt(&mut self, key: &[u8], mut item: &[u8], once: &[u8]) {
+        let (end, mut span) = (self.replies.len().saturating_sub(b"\r\n".len()), 0..0);
         if let Ok(item_end) = u32::try_from(end)
-            && self.replies[..end].ends_with(&receipt.item)
+            && self.replies[..end].ends_with(item)
         {
-            let bytes = take(&mut receipt.item).len();
-            (receipt.item_start, receipt.item_end) = (item_end - bytes as u32, item_end);
-            self.shared_bytes += bytes;
+            span = item_end - item.len() as u32..item_end;
+            self.shared_bytes += take(&mut item).len();
         }
-        Receipt { position: self.position(), ..receipt }.pack(&mut self.receipts);
+        receipts::pack(self.position(), [key, item, once], span, &mut self.receipts);
     }
 
     fn position(&self) -> u32 {

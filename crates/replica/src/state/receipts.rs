@@ -1,10 +1,12 @@
 //! A shard's copies of popped items, kept in case their replies never arrive.
 
 use std::mem::take;
+use std::ops::Range;
 
 use bytes::Bytes;
 use order::Time;
 use prost::Message;
+use prost::encoding::WireType;
 
 /// A popped item, kept until its client is known to have it.
 #[derive(Clone, Message)]
@@ -66,13 +68,69 @@ impl Receipts {
     /// Those that stay get their own copies of their items.
     pub fn retain(&mut self, keep: impl FnMut(&Receipt) -> bool) {
         let mut packed = Vec::new();
-        self.iter().filter(keep).for_each(|receipt| receipt.pack(&mut packed));
+        for Receipt { position, key, item, once, .. } in self.iter().filter(keep) {
+            pack(position, [&key, &item, &once], 0..0, &mut packed);
+        }
         (self.packed, self.replies) = (packed.into(), Bytes::new());
     }
 }
 
-impl Receipt {
-    pub fn pack(&self, packed: &mut Vec<u8>) {
-        self.encode_length_delimited(packed).expect("a Vec grows");
+/// Appends what a length-delimited [`Receipt`] encodes to, without making one for each pop.
+/// The strings are its key, item and `WB.ONCE` id.
+#[inline]
+pub fn pack(position: u32, strings: [&[u8]; 3], item_span: Range<u32>, packed: &mut Vec<u8>) {
+    let put_number = |tag: u8, number: u32, out: &mut Vec<u8>| {
+        if number != 0 {
+            out.push(tag << 3);
+            put_varint(number as usize, out);
+        }
+    };
+    let start = packed.len();
+    packed.push(0);
+    put_number(1, position, packed);
+    for (tag, string) in (2..).zip(strings).filter(|(_, string)| !string.is_empty()) {
+        packed.push(tag << 3 | WireType::LengthDelimited as u8);
+        put_varint(string.len(), packed);
+        packed.extend_from_slice(string);
+    }
+    put_number(6, item_span.start, packed);
+    put_number(7, item_span.end, packed);
+    match packed.len() - start - 1 {
+        short @ ..0x80 => packed[start] = short as u8,
+        long => {
+            let mut length = Vec::new();
+            put_varint(long, &mut length);
+            packed.splice(start..=start, length);
+        }
+    }
+}
+
+/// Several times as fast as prost's, which writes each byte as a slice.
+#[inline]
+fn put_varint(mut number: usize, out: &mut Vec<u8>) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn packing_is_the_receipts_own_encoding() {
+        let strings = [0, 1, 60, 127, 128, 20_000].map(|length| Bytes::from(vec![7; length]));
+        for (key, item) in strings.iter().flat_map(|a| strings.iter().map(move |b| (a, b))) {
+            for (number, once) in [(0, ""), (127, "id"), (128, ""), (u32::MAX, "id")] {
+                let (key, item, once) = (key.clone(), item.clone(), Bytes::from(once));
+                let mut packed = vec![9];
+                pack(number, [&key, &item, &once], number / 2..number, &mut packed);
+                let (position, item_start, item_end) = (number, number / 2, number);
+                let receipt = Receipt { position, key, item, once, item_start, item_end };
+                assert_eq!(packed[1..], receipt.encode_length_delimited_to_vec());
+            }
+        }
     }
 }

@@ -61,11 +61,11 @@ impl State {
         if self.used_bytes() > memory_limit && command_grows(args) {
             return Reply::error("OOM the transaction has grown far beyond 'maxmemory'");
         }
-        let taken = self.effects.taken.len();
+        let taken = self.effects.taken.iter().len();
         let reply = self.run_command(args);
         *bytes += reply.weight();
         // A pop's reply is always kept: it is no larger than the data that it removed.
-        let is_kept = *bytes <= TRANSACTION_REPLY_BYTES || self.effects.taken.len() > taken;
+        let is_kept = *bytes <= TRANSACTION_REPLY_BYTES || self.effects.taken.iter().len() > taken;
         if is_kept { reply } else { Reply::error(REPLY_TOO_LARGE) }
     }
 }
