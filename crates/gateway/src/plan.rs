@@ -60,7 +60,10 @@ impl Checked {
         if let Some(command) = keyspace::lookup(&args[0]) {
             return Some(command.check_arity(args).map(|()| Checked {
                 command: Some(command),
-                slots: command.keys(args).into_iter().map(slot).collect(),
+                slots: match command.keys(args)[..] {
+                    [key] => Slots::from_buf_and_len([slot(key); 2], 1),
+                    ref keys => keys.iter().map(|key| slot(key)).collect(),
+                },
                 is_write: command.access == Access::Write,
             }));
         }
@@ -94,6 +97,7 @@ pub struct Planner {
 }
 
 impl Planner {
+    #[inline]
     pub fn command(&self, checked: Checked, args: Args) -> Result<Plan, Reply> {
         let Checked { command, is_write, .. } = checked;
         let (steps, merge) = match checked.scope() {
@@ -173,6 +177,7 @@ impl Planner {
         Plan { steps: steps.collect(), merge: Some(Merge::Ok), traits, claim: None }
     }
 
+    #[inline]
     fn place(&self, checked: Checked, args: &[Bytes]) -> Result<(usize, Traits), Reply> {
         let blocks = checked.command.filter(|command| command.blocking);
         let blocks = blocks.map(|command| command.timeout(args)).transpose()?;
@@ -189,6 +194,7 @@ impl Planner {
     }
 
     /// The one shard in which these slots can change atomically. Leaves at least one, each once.
+    #[inline]
     fn confine(&self, slots: &mut Slots) -> Result<usize, Reply> {
         if slots.len() > 1 {
             *slots = BTreeSet::from_iter(slots.iter().copied()).into_iter().collect();
@@ -203,8 +209,9 @@ impl Planner {
         Ok(self.shard(slots[0]))
     }
 
+    #[inline]
     fn single(&self, shard: usize, op: Op, traits: Traits) -> Plan {
-        let steps = smallvec![Step { shard, op: op.encode(self.protocol) }];
+        let steps = SmallVec::from_buf([Step { shard, op: op.encode(self.protocol) }]);
         Plan { steps, merge: None, traits, claim: None }
     }
 

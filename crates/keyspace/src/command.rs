@@ -117,7 +117,10 @@ impl KeySpec {
                 (at + 1..count.saturating_add(at + 1), 1)
             }
         };
-        args.get(span).unwrap_or_default().iter().step_by(step).collect()
+        match args.get(span).unwrap_or_default() {
+            [key] => SmallVec::from_buf_and_len([key; 2], 1),
+            several => several.iter().step_by(step).collect(),
+        }
     }
 }
 

@@ -83,7 +83,9 @@ impl Parser {
         }
         let mut request = input.split_to(std::mem::take(&mut self.position)).freeze();
         let last = self.spans.pop();
-        let mut args: Args = self.spans.drain(..).map(|span| request.slice(span)).collect();
+        let mut args = Args::with_capacity(self.spans.len() + 1);
+        self.spans.iter().for_each(|span| args.push(request.slice(span.clone())));
+        self.spans.clear();
         // The last argument inherits the request's reference, which saves two atomic operations.
         if let Some(span) = last {
             request.truncate(span.end);

@@ -22,7 +22,7 @@ pub use batch::{
 pub use ledger::LedgerCommand;
 pub use message::{Answer, Attach, Read, Request, Reservation, Reserve, Response, Status, Submit};
 pub use nearby::{Found, Question};
-pub use op::{Once, Op, OpDecoder, Watch};
+pub use op::{Once, Op, OpDecoder, Watch, put_varint};
 
 use std::time::Duration;
 

@@ -143,7 +143,8 @@ impl<'a> OpDecoder<'a> {
     #[inline]
     fn amend(&mut self, mut op: &'a [u8]) -> Option<()> {
         let Ok((Op::Command(args), _)) = &mut self.decoded else { return None };
-        if op.split_off_first() != self.previous.first() || get_length(&mut op).ok()? != args.len() {
+        if op.split_off_first() != self.previous.first() || get_length(&mut op).ok()? != args.len()
+        {
             return None;
         }
         for arg in args {
@@ -172,13 +173,24 @@ fn length_bytes(length: usize) -> usize {
     encoded_len_varint(length as u64)
 }
 
+/// Several times as fast as prost's, which writes each byte as a slice.
+#[inline]
+pub fn put_varint(mut number: usize, out: &mut Vec<u8>) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+#[inline]
 pub(crate) fn put_string(string: &[u8], out: &mut Vec<u8>) {
-    encode_varint(string.len() as u64, out);
+    put_varint(string.len(), out);
     out.extend_from_slice(string);
 }
 
 fn put_args(args: &[Bytes], out: &mut Vec<u8>) {
-    encode_varint(args.len() as u64, out);
+    put_varint(args.len(), out);
     args.iter().for_each(|arg| put_string(arg, out));
 }
 

@@ -163,12 +163,16 @@ impl Entry {
         entry
     }
 
+    #[inline]
     pub fn planned(plan: Plan, protocol: Protocol, now: Duration) -> Entry {
         let Plan { steps, merge, traits, claim } = plan;
         let mut entry = Entry::empty(protocol, now);
         entry.bytes += steps.iter().map(|step| step.op.len()).sum::<usize>();
         entry.bytes += (steps.len() - 1) * size_of::<Part>();
-        entry.parts = steps.into_iter().map(Part::from).collect();
+        entry.parts = match steps.into_inner() {
+            Ok([only]) => SmallVec::from_buf([only.into()]),
+            Err(several) => several.into_iter().map(Part::from).collect(),
+        };
         (entry.merge, entry.slots, entry.grows) = (merge, traits.slots, traits.grows);
         entry.kind = match (traits.pops, entry.is_write()) {
             (true, _) => Kind::Pop,

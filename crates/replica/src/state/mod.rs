@@ -21,7 +21,9 @@ use bytes::Bytes;
 use keyspace::{Effects, Keyspace};
 use order::Time;
 use prost::Message;
-use wire::{Batch, Op, OpDecoder, OpId, Outcome, Response, SESSION_LIFE, WAITER_LEASE, span, split_ops};
+use wire::{
+    Batch, Op, OpDecoder, OpId, Outcome, Response, SESSION_LIFE, WAITER_LEASE, span, split_ops,
+};
 
 pub use execute::Footprint;
 use outcomes::OutcomesBuilder;

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use order::Time;
 use prost::Message;
 use prost::encoding::WireType;
+use wire::put_varint;
 
 /// A popped item, kept until its client is known to have it.
 #[derive(Clone, Message)]
@@ -103,16 +104,6 @@ pub fn pack(position: u32, strings: [&[u8]; 3], item_span: Range<u32>, packed: &
             packed.splice(start..=start, length);
         }
     }
-}
-
-/// Several times as fast as prost's, which writes each byte as a slice.
-#[inline]
-fn put_varint(mut number: usize, out: &mut Vec<u8>) {
-    while number >= 0x80 {
-        out.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    out.push(number as u8);
 }
 
 #[cfg(test)]
