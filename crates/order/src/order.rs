@@ -91,12 +91,6 @@ impl Order {
         if order.member == Some(Member { address: Some(order.config.address), retired: true }) {
             order.retire();
         } else {
-            if order.member.is_none() && order.boot().number == 0 {
-                // It has still heard of no boot that it replaces. A blind leap could land among
-                // the old machine's numbers, and that one's next restart would outbid it.
-                let me = order.config.me;
-                order.boots[me] = Default::default();
-            }
             order.begin_boot();
         }
         Ok(order)

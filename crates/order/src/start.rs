@@ -6,6 +6,7 @@
 //! its disk, and the record with it, between one answer and another's. Until all that is on disk
 //! the starter neither votes nor vouches, but it does answer other starters.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -24,8 +25,9 @@ use crate::{Error, MAX_REPLICAS, Rule, nanos};
 
 const HELLO_INTERVAL: Duration = Duration::from_millis(100);
 /// A replacement numbers its boots so far ahead that the replaced machine cannot overtake them by
-/// restarting.
-const REPLACEMENT_LEAP: u64 = 1 << 20;
+/// restarting. It may leap before it has heard of that machine, and from the very number that that
+/// one leapt from, so the length is drawn: it then lands far above it, or below it and leaps again.
+const REPLACEMENT_LEAP: Range<u64> = 1 << 20..1 << 24;
 
 pub(crate) enum Life {
     Asking(Box<Asking>),
@@ -78,7 +80,7 @@ impl Order {
             u64::from(self.member.is_some())
         } else {
             let continues = previous.address == address && previous.number > 0;
-            previous.number + if continues { 1 } else { REPLACEMENT_LEAP }
+            previous.number + if continues { 1 } else { self.rng.random_range(REPLACEMENT_LEAP) }
         };
         self.boots[me] = Boot { number, nonce: self.rng.random(), address };
         self.log_boots();

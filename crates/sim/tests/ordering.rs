@@ -34,11 +34,6 @@ fn promises_hold_under_the_faster_commit_rules() {
 }
 
 #[test]
-fn a_replacement_that_restarts_before_it_has_heard_anyone_still_wins_its_lane() {
-    adversary::run(50_810_282, Options::default()).0.unwrap();
-}
-
-#[test]
 fn a_seed_replays_exactly() {
     let options = Options { trace: true, ..Options::default() };
     for seed in 0..20 {

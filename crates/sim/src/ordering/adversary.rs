@@ -86,6 +86,7 @@ struct Climate {
     crash: f64,
     blackout: f64,
     bad_disk: f64,
+    replacement: f64,
     hung_disk: f64,
     stay_down: f64,
     pause: f64,
@@ -127,6 +128,7 @@ impl Climate {
             crash: dice.pick(&[0.0, 0.3, 0.6, 0.9]),
             blackout: dice.pick(&[0.0, 0.05, 0.3]),
             bad_disk: dice.pick(&[0.0, 0.4, 1.0]),
+            replacement: dice.pick(&[0.0, 0.02, 0.02, 0.3]),
             hung_disk: dice.pick(&[0.0, 0.1, 0.4]),
             stay_down: dice.pick(&[0.0, 0.0, 0.5]),
             pause: dice.pick(&[0.0, 0.0, 0.1]),
@@ -167,7 +169,7 @@ struct Adversary {
     dice: Dice,
     climate: Climate,
     lanes: usize,
-    /// Earlier states of each lane's disk.
+    /// Earlier states of each machine's disk.
     backups: Vec<Vec<Disk>>,
     disks_lost: u64,
 }
@@ -349,11 +351,10 @@ impl Adversary {
                 self.world.leave(machine);
             }
         }
-        let Machine { lane, ref disk, replaced, .. } = self.world.machines[victim];
-        if !replaced && self.dice.chance(0.3) {
-            self.backups[lane].push(disk.clone());
+        if self.dice.chance(0.3) {
+            self.backups[victim].push(self.world.machines[victim].disk.clone());
         }
-        if self.dice.chance(0.02) && self.world.machines.len() == self.lanes {
+        if self.dice.chance(self.climate.replacement) {
             self.replace(victim);
         }
         if self.dice.chance(0.3) {
@@ -362,20 +363,19 @@ impl Adversary {
     }
 
     /// A shard tolerates one bad disk at a time, and a lone replica none. A replaced machine is
-    /// such a disk until it has retired, and its lane keeps the disks that it has.
+    /// such a disk until it has retired, and then keeps the disk that says so.
     fn may_lose_disk(&self, index: usize) -> bool {
-        let machines = &self.world.machines;
-        let others_sound = machines.iter().enumerate().all(|(i, it)| i == index || !it.rebuilding);
-        let has_twin = machines.iter().position(|it| it.replaced).is_some_and(|twin| {
-            machines[twin].lane == machines[index].lane || !self.world.has_retired(twin)
-        });
-        self.world.copies_promised() > 1 && others_sound && !has_twin
+        let (world, lane) = (&self.world, self.world.machines[index].lane);
+        let mut others = world.machines.iter().enumerate().filter(|(_, it)| it.lane != lane);
+        let others_sound = others
+            .all(|(other, it)| if it.replaced { world.has_retired(other) } else { !it.rebuilding });
+        world.copies_promised() > 1 && others_sound && !world.machines[index].replaced
     }
 
     fn crash(&mut self, machine: usize) {
         self.world.crash(machine);
         if self.may_lose_disk(machine) && self.dice.chance(self.climate.bad_disk) {
-            let backups = &self.backups[self.world.machines[machine].lane];
+            let backups = &self.backups[machine];
             let old = &backups[self.dice.below(backups.len())];
             let disk = if self.dice.chance(0.5) { old.clone() } else { Disk::default() };
             self.world.swap_disk(machine, disk);
@@ -386,10 +386,8 @@ impl Adversary {
     /// Gives the lane to a new machine, and leaves the old one running.
     fn replace(&mut self, old: usize) {
         if self.may_lose_disk(old) && !self.world.machines[old].rebuilding {
-            let machines = &mut self.world.machines;
-            machines[old].replaced = true;
-            machines.push(Machine { rebuilding: true, ..Machine::new(old, 1, Disk::default()) });
-            self.world.note(old, || "is replaced".into());
+            self.world.replace(old);
+            self.backups.push(vec![Disk::default()]);
             self.disks_lost += 1;
         }
     }

@@ -6,7 +6,7 @@ use order::{Config, Order, Time};
 
 use super::disk::{Disk, encode_op};
 use super::judge::{millis, name};
-use super::machine::{Input, Process};
+use super::machine::{Input, Machine, Process};
 use super::network::Link;
 use super::world::World;
 use crate::Violation;
@@ -60,6 +60,16 @@ impl World {
         self.note(index, || format!("gets an {age} disk"));
     }
 
+    /// Gives the lane to a new machine with an empty disk, which is off. The old one is left as it is.
+    pub fn replace(&mut self, old: usize) -> usize {
+        let Machine { lane, address, .. } = self.machines[old];
+        self.machines[old].replaced = true;
+        let new = Machine::new(lane, address + 1, Disk::default());
+        self.machines.push(Machine { rebuilding: true, ..new });
+        self.note(old, || "is replaced".into());
+        self.machines.len() - 1
+    }
+
     pub fn pause(&mut self, index: usize) {
         if let Some(process) = self.machines[index].awake() {
             process.backlog = Some(Vec::new());
@@ -76,7 +86,7 @@ impl World {
     }
 
     /// Cuts a lane off from all others. What is already on its way still arrives.
-    pub(super) fn cut_off(&mut self, lane: usize) {
+    pub fn cut_off(&mut self, lane: usize) {
         for other in 0..self.links.len() {
             self.links[lane][other].blocked = Link::ALL_KINDS;
             self.links[other][lane].blocked = Link::ALL_KINDS;

@@ -66,8 +66,8 @@ impl World {
 
     pub(super) fn note(&mut self, machine: usize, line: impl FnOnce() -> String) {
         if let Some(trace) = &mut self.trace {
-            let lane = self.machines[machine].lane;
-            let mark = if machine == lane { "" } else { "'" };
+            let Machine { lane, address, .. } = self.machines[machine];
+            let mark = "'".repeat(address as usize);
             let time = self.now.as_secs_f64() * 1e3;
             trace.push(format!("{time:7.1} {}{mark} {}", letter(lane), line()));
         }
