@@ -36,6 +36,19 @@ the one that is down, so it has to hear all three peers.
 The default keeps its slack: a restart during an outage is just when an operator needs things to work. Both
 faster rules keep every promise, so they stay as settings.
 
+## How much skew each rule tolerates
+
+The promise of 40 ms was argued for the default rule, and we feared that the faster ones would shrink it. They
+do not: the horizon needs a majority's clocks under every rule, and those are 40 ms away at the least. But
+when the simulator was given clocks just that far apart, 5 of 200 seeds broke the bound, three of them under
+the *default* rule, and by the whole skew. The argument assumes that a write is stamped by the wall clock. A
+token, a run through a distant replica or a head start stamps it ahead, and then the replica waited only for
+its own wall: a client could be answered at the very time of its write, with no margin left.
+
+Now a replica waits until its wall is past the time by half the shard's shortest round trip to a majority.
+For any other write that has passed before it commits. `crates/sim/tests/cluster/clocks.rs` tries each rule,
+and three seeds in ten run at the limit.
+
 ## The prize that cannot be had
 
 We wanted a p99 within 1.1 times the majority round trip in all four regions, with no slack lost.

@@ -3,12 +3,15 @@
 //! No horizon passes what a majority has vouched for. So if a majority echoes a beat that I sent
 //! after some instant, one of them vouched for each horizon of that instant, and its clock is still
 //! at or above it. The beats are flowing anyway, and no clock needs to be right.
+//!
+//! A barrier is also at or above the wall clock of that instant, which with right clocks covers what
+//! other shards had applied. Beats alone would not see to that: they stop at the ceiling when disks stall.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::order::Order;
-use crate::{Now, Time, nth_highest};
+use crate::{Now, Time, nanos, nth_highest};
 
 /// Rounds older than this are merged into one, once applied.
 const ROUNDS_KEPT_FOR: Duration = Duration::from_secs(5);
@@ -38,7 +41,12 @@ impl Order {
             return Some(time);
         }
         if self.config.replicas == 1 {
-            return echoed.front().map(|&(_, first_time)| first_time.max(self.progress.horizon));
+            let covered = echoed.front()?.1.max(self.progress.horizon);
+            let wall = self.wall_at(since);
+            if wall > covered {
+                self.observe(wall);
+            }
+            return Some(covered.max(wall));
         }
         if self.rounds.hurried < Some(since) {
             self.rounds.hurried = Some(self.now.mono);
@@ -60,6 +68,10 @@ impl Order {
         self.is_started() && 1 + in_touch.count() >= self.config.majority()
     }
 
+    fn wall_at(&self, instant: Duration) -> Time {
+        self.wall(self.now).saturating_sub(nanos(self.now.mono.saturating_sub(instant)))
+    }
+
     pub(crate) fn advance_rounds(&mut self) {
         if self.config.replicas == 1 {
             // Alone, only the horizons of earlier boots can be above my own; my first beat is too.
@@ -77,6 +89,7 @@ impl Order {
         let peers = self.config.others().map(|peer| &self.peers[peer].word);
         let echoers = peers.filter(|word| word.echoed.is_some_and(|echo| echo.0 >= sent));
         let time = echoers.map(|word| word.time).fold(my_time.max(self.horizon()), Time::max);
+        let time = time.max(self.wall_at(sent).min(self.clock.latest));
 
         let rounds = &mut self.rounds.echoed;
         rounds.push_back((sent, time));

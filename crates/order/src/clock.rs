@@ -26,6 +26,7 @@ pub(crate) struct Clock {
     pub ceiling: Time,
     /// How far ahead of the wall this replica stamps and promises.
     head_start: Time,
+    tolerated_skew: Duration,
 }
 
 impl Clock {
@@ -67,6 +68,12 @@ impl Order {
         self.clock.latest.max(self.wall(now) + self.clock.head_start)
     }
 
+    /// Half the shard's shortest round trip to a majority, as last known. A write that is stamped by
+    /// the wall clock cannot commit sooner than this, so waiting as long costs it nothing.
+    pub fn tolerated_skew(&self) -> Duration {
+        self.clock.tolerated_skew
+    }
+
     /// Raises the clock to `time`, and tells the peers soon so that the horizon gets there.
     pub fn observe(&mut self, time: Time) {
         let time = time.min(MAX_NUMBER / 2);
@@ -80,6 +87,8 @@ impl Order {
     /// Moves the clock on, and returns as much of it as may be sent.
     pub(crate) fn tick(&mut self) -> Time {
         self.clock.head_start = nanos(self.remoteness().min(self.config.head_start));
+        let trips = (0..self.config.replicas).filter_map(|replica| self.majority_rtt(replica));
+        self.clock.tolerated_skew = trips.min().map_or(self.clock.tolerated_skew, |trip| trip / 2);
         self.clock.latest = (self.clock.latest + 1).max(self.clock(self.now));
         self.clock.latest.min(self.sendable())
     }

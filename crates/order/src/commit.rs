@@ -31,16 +31,33 @@ pub(crate) struct Progress {
 impl Order {
     /// The next envelope of the order, once it is final.
     pub fn poll_commit(&mut self) -> Option<Envelope> {
+        let (_, lane) = self.next_commit()?;
+        self.progress.applied_count += 1;
+        self.apply_next(lane)
+    }
+
+    /// The time of the envelope that [`Order::poll_commit`] would return.
+    pub fn next_commit_time(&mut self) -> Option<Time> {
+        self.next_commit().map(|(time, _)| time)
+    }
+
+    /// Passes over fillers, and returns the time and lane of the final envelope behind them.
+    fn next_commit(&mut self) -> Option<(Time, usize)> {
         loop {
-            let next = self.next_unapplied().filter(|next| self.is_final(next))?.lane;
-            let envelope = self.lanes[next].apply_next()?.clone();
-            self.progress.last_time = envelope.time;
-            self.raise_applied_time();
-            if !envelope.filler {
-                self.progress.applied_count += 1;
-                return Some(envelope);
+            let &Envelope { time, lane, filler, .. } =
+                self.next_unapplied().filter(|next| self.is_final(next))?;
+            if !filler {
+                return Some((time, lane));
             }
+            self.apply_next(lane)?;
         }
+    }
+
+    fn apply_next(&mut self, lane: usize) -> Option<Envelope> {
+        let envelope = self.lanes[lane].apply_next()?.clone();
+        self.progress.last_time = envelope.time;
+        self.raise_applied_time();
+        Some(envelope)
     }
 
     /// The time up to which every envelope that will ever commit is already held here.

@@ -314,7 +314,7 @@ impl Replica {
     /// A run through a distant replica gets a time slightly in the future. If a client saw it
     /// early and then reconnected, its next write could be ordered before what it had seen.
     fn waits_for_wall(&mut self, now: Now) -> bool {
-        let wait = wait_for_wall(now, self.order.applied_time(), &self.order);
+        let wait = self.order.next_commit_time().and_then(|it| wait_for_wall(now, it, &self.order));
         if let Some(wait) = wait {
             self.wall_catches_up = now.mono + wait;
         }
@@ -377,8 +377,10 @@ impl Replica {
     }
 }
 
-/// How long no client may be shown what happens at `time`, since that is still in the future.
+/// How long no client may be shown what happens at `time`, since some right clock may not be there.
 fn wait_for_wall(now: Now, time: Time, order: &Order) -> Option<Duration> {
-    let ahead = Duration::from_nanos(time.saturating_sub(order.wall(now)));
-    Some(ahead).filter(|ahead| !ahead.is_zero() && *ahead <= COMMIT_WAIT)
+    let skew = order.tolerated_skew();
+    let ahead =
+        Duration::from_nanos(time.saturating_add(span(skew)).saturating_sub(order.wall(now)));
+    Some(ahead).filter(|ahead| !ahead.is_zero() && *ahead <= COMMIT_WAIT + skew)
 }

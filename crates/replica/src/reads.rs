@@ -165,9 +165,10 @@ impl Reads {
     ) -> Option<Found> {
         let current_through = self.current_through(now, read, order, state)?;
         let reading = state.read(read.op, read.floor.max(order.applied_time()), self.answered);
-        // Order time can run ahead of the wall, and a key must not be seen to expire early. The
-        // first test spares nearly every read the second.
-        if reading.stamp > now.wall && wait_for_wall(now, reading.stamp, order).is_some() {
+        // Order time can run ahead of the wall, and a key must not be seen to expire early. Any
+        // other stamp was waited for before it was applied.
+        if reading.stamp > state.tables.stamp && wait_for_wall(now, reading.stamp, order).is_some()
+        {
             return None;
         }
         self.answered += 1;
