@@ -15,6 +15,7 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 
 - [sessions-not-op-ids.md](sessions-not-op-ids.md): exactly once by numbered batches
 - [runs-across-shards.md](runs-across-shards.md): one time for a pipeline that spans shards
+- [small-print.md](small-print.md): waiters that keep their place, and strict pipelines
 - [keyspace-structures.md](keyspace-structures.md): a B+ tree for keys, and packed blocks for lists
 - [redis-compatibility.md](redis-compatibility.md): matching Redis by asking it
 - [small-requests-large-costs.md](small-requests-large-costs.md): bounding what a short request can cause

@@ -70,15 +70,14 @@ rules were removed from the code, one at a time, and 250 or 300 seeds run:
 |---|---|
 | Caught, 15 | Repeating stale parallel reads (0), looking at unapplied writes (0), a checkpointed counter (3), the cut (4), a run's time in the write floor (5), distinct stamps (5), a new connection's barrier (6), not resending pinned writes (6), refusing copies from before a stall (6), the pool's floor (8), the write floor (18), distinct run times (61), row 5's fix (88), the reservation check (108), repeating doubts (110) |
 | Caught later | A batch's deadline, once links could stall for 3 s (136, storms only). By scripts: taking a repeated `WB.ONCE` off the ledger, and not resending a write that is nearly out of time. |
-| **Not caught by seeds** | Refusing an older attempt, and a copy from before a skipped batch: both now have unit tests. Not running behind a resent write, and ending a read's validity at an expiry: **nothing tests these two.** |
+| **Not caught by seeds** | Refusing an older attempt, and a copy from before a skipped batch: both now have unit tests. So do the last two since: not running behind a resent write, and ending a read's validity at an expiry. |
 
 The bent-message test found no panic in 5,000 seeds; it does find a planted overflow.
 
 ## Not covered
 
 The real event loop and sockets, `FLUSHALL` and `SCAN` beyond not panicking, replacing a machine,
-damaged disks, clients that stop reading, and anything about CPU. Rows 3, 5, 9, 10 and 12 have no script
-of their own: seeds guard them, and CI runs too few to be sure of that.
+damaged disks, and anything about CPU.
 
 The largest sweep was seeds 10,000 to 13,999 at e469fb9: 18.9 million calls, 7.3 million writes and
 5,873 state transfers. It found row 12 and nothing else.
@@ -89,3 +88,20 @@ it, in another shard. A replica raised its clock to a write's floor only if the 
 clock is partly the wall, whose correction can fall back before the write is stamped, a moment later. The
 floor is now always recorded. No run on real processes had shown it. `crates/replica/tests/floors.rs`
 keeps the case, and `crates/gateway/tests/pipelines.rs` now covers the rule about runs behind a re-sent write.
+
+## A wider net
+
+One bug in the last 5,000 seeds meant that there were more. The profile is flat (the order's `advance` is
+first, at 11%), so there was no cheap way to much more speed. Drawing what had never been drawn paid better:
+the faster commit rules, clocks as far apart as the promises allow, clients that stop reading, moves between
+slots, pipelines of 800, strict pipelines, and runs of up to 72 s with long faults and idle clients. The
+judge now also demands that held writes wait, and that a waiter keeps its place.
+
+| | What went wrong | How it showed | Fix |
+|---|---|---|---|
+| 13 | A write from the future was applied at once if a filler stood before it. The replica checked the filler's time, and the order skipped it and returned the next envelope. | Seed 20004158 of the old adversary: 29 ms early | Ask for the time of the envelope that will be returned |
+| 14 | The tolerated skew was nil for writes stamped ahead of the wall. | 5 of the first 200 seeds with such clocks | [commit-rules.md](commit-rules.md) |
+| 15 | **A reconnected client saw the second half of a pipeline and then missed the first**, with right clocks. A barrier was made of beats, which stop at the ceiling while disks stall. A lone replica's ignored the wall altogether. | A cycle, 1 of 500, with one region; the case with three came from reading | A barrier is never below the wall clock of its instant |
+
+Each has a script in `tests/cluster/clocks.rs`. Rows 3, 5, 9, 10 and 12, which only seeds had guarded, now
+have tests too. Each of these tests was run with its fix taken out, and failed.

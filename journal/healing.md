@@ -58,4 +58,5 @@ A lane that is sealed, or a gateway that stalls for tens of milliseconds, in the
 still cut a held pipeline that spans shards. Shards share no commit, so the ways out are to wait a
 commit at every change of shard (7,500 of them for a connection here, some twenty minutes), or to
 apply the missed write out of order. We prefer the honest error. Pipelines in one shard are sent
-again after any fault, and do not have this limit.
+again after any fault, and do not have this limit. A client can now choose the wait:
+[small-print.md](small-print.md).

@@ -61,7 +61,16 @@ replacement machine had restarted before hearing from anyone, and took its own b
 over. It landed among the old machine's boot numbers, the old machine's next restart outbid it, and the
 wrong one retired. It now stays at 0 until it has heard of the boot that it replaces.
 
-That fix is not complete. An independent review showed that a peer that is itself empty can echo the
-replacement's earlier boot 0, which still causes the blind leap. For the wrong machine to retire, the old
-one must also still run, with boot numbers from an earlier leap. It would cost progress, not an answer.
-Staying at number 0 with a higher nonce should close it; that is untried.
+That fix was not complete. An independent review showed that a peer that is itself empty can echo the
+replacement's earlier boot 0, which still caused the blind leap, and proposed staying at 0 with a higher nonce.
+
+Writing the test showed a third way, which that would not have closed: a peer that has been away tells the
+third machine of a lane about the *first*, and it leaps to exactly where the second did. The fault was never
+the blind leap, but that all leaps were equally long. Now the length is drawn, from 2^20 to 2^24, and the
+first fix is gone. A blind leap lands far above the old machine, or below it and is repeated. The chance
+of landing within reach is one in 15 million for each restart of the old machine. It cannot be much longer,
+because a recovery numbers its boots in microseconds and must outbid every leap before it.
+
+`crates/sim/tests/replacing.rs` tells the three stories. In two, the wrong machine retired before the fix.
+The adversary had missed them because it replaced at most one machine, and never took that one's disk. Now it
+does both, and found the third story by itself, at seed 29,899.

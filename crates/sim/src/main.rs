@@ -6,6 +6,9 @@ use std::process::ExitCode;
 use clap::Parser;
 use waybill_sim::{ordering, system};
 
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 /// Waybill's deterministic simulators
 #[derive(Parser)]
 enum Command {

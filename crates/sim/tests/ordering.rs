@@ -107,3 +107,19 @@ fn a_lane_that_comes_and_goes_leaves_no_growing_trace() {
     assert!(order.status(Now { mono: ms(0), wall: 0 }).lanes[3].term >= 100);
     assert!(order.restate().len() < 20, "{} records", order.restate().len());
 }
+
+#[test]
+fn an_owner_that_still_beats_may_hold_its_promises_for_twice_the_patience() {
+    let is_sealed_after = |hold| {
+        let mut world = World::new(Config { patience: ms(200), ..Config::new(0, 4, 1) });
+        (0..4).try_for_each(|machine| world.power_on(machine)).unwrap();
+        world.run_for(ms(2000)).unwrap();
+        let term = world.order(3).unwrap().open_term().unwrap();
+        for (holds, time) in [(true, hold), (false, 1000)] {
+            world.hold_promises(3, holds);
+            world.run_for(ms(time)).unwrap();
+        }
+        world.order(3).unwrap().open_term() != Some(term)
+    };
+    assert_eq!([300, 500].map(is_sealed_after), [false, true]);
+}

@@ -49,6 +49,9 @@ pub struct Batch {
     pub settlement: Option<Settlement>,
     #[prost(message, repeated, tag = "13")]
     pub cancels: Vec<Cancel>,
+    /// In the order of their ops.
+    #[prost(message, repeated, tag = "14")]
+    pub places: Vec<Place>,
 }
 
 /// Appends an encoded [`crate::Op`]. An empty one is a blank: it keeps its place and does nothing.
@@ -82,6 +85,17 @@ pub struct Cancel {
     /// Its client is still there and gets nil. Otherwise the pop never happened.
     #[prost(bool, tag = "2")]
     pub timed_out: bool,
+}
+
+/// The place in line of a blocking pop that is sent again because its lease lapsed.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Place {
+    /// Of the op in its batch.
+    #[prost(uint32, tag = "1")]
+    pub index: u32,
+    /// When it first parked.
+    #[prost(fixed64, tag = "2")]
+    pub since: Time,
 }
 
 /// Names a reply that carries popped items, by its place in the session's [`Outcomes`].

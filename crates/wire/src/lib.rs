@@ -16,8 +16,8 @@ mod nearby;
 mod op;
 
 pub use batch::{
-    Batch, Cancel, Doubt, OpId, Outcome, Outcomes, ReceiptId, Settlement, WHOLE_SHARD, push_op,
-    split_ops,
+    Batch, Cancel, Doubt, OpId, Outcome, Outcomes, Place, ReceiptId, Settlement, WHOLE_SHARD,
+    push_op, split_ops,
 };
 pub use ledger::LedgerCommand;
 pub use message::{Answer, Attach, Read, Request, Reservation, Reserve, Response, Status, Submit};
@@ -29,7 +29,7 @@ use std::time::Duration;
 /// Order time: nanoseconds since the Unix epoch, on a shard's hybrid logical clock.
 pub type Time = u64;
 
-/// How long a session's parked pops keep their place after its last batch.
+/// How long a session's parked pops can be served after its last batch.
 pub const WAITER_LEASE: Duration = Duration::from_secs(2);
 
 /// How long a shard remembers a silent session, and so how long a batch may be sent again.

@@ -39,7 +39,8 @@ impl Client {
                 (part.reply, part.stamp, part.receipt) = (Some(reply), time, receipt);
             }
             Completed::Void => part.reply = None,
-            Completed::Parked(_) => {
+            Completed::Parked { time, .. } => {
+                entry.blocking().into_iter().for_each(|it| _ = it.parked_at.get_or_insert(time));
                 (entry.state, entry.kind) = (State::Parked, Kind::ParkedPop);
                 return;
             }
@@ -63,7 +64,7 @@ impl Client {
             return self.fail(number, Failure::Unknown, context);
         }
         if entry.state == State::Parked && entry.blocking().is_some_and(|it| !it.has_timed_out) {
-            // If its lease lapsed, it goes back in line with all its time.
+            // If its lease lapsed, it goes back to its place in line with all its time.
             entry.began = context.now;
         }
         let is_whole = applied == entry.parts.len();
@@ -127,6 +128,7 @@ impl Client {
         (entry.state, entry.failure) = (State::Done, Some(failure));
         if entry.is_write() {
             self.cut.get_or_insert_default().add(number, &entry.slots, failure);
+            self.stop_if_strict(number);
         }
         match failure {
             Failure::Unknown => context.stats.unknown += 1,

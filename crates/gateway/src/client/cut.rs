@@ -98,7 +98,10 @@ impl Client {
         cut.is_old = now >= *cut.reported.get_or_insert(now) + OUTLAST_ERROR_BY;
         // What waits in the input or in the socket may have arrived before the error left.
         let has_backlog = self.is_parsing_blocked || now < cut.resumed + PAUSE;
-        if has_paused && cut.last < self.head && unwritten == 0 || cut.is_old && !has_backlog {
+        // A client that is in the middle of a command, or is not taking its replies, may be sending
+        // one long pipeline and know nothing of the error.
+        let may_know = unwritten == 0 && self.input.is_empty();
+        if may_know && (has_paused && cut.last < self.head || cut.is_old && !has_backlog) {
             cut.end.get_or_insert(tail);
         }
         self.cut.take_if(|cut| cut.end.is_some_and(|end| end <= self.head));

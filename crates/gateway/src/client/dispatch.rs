@@ -75,6 +75,10 @@ impl InFlight {
         }
     }
 
+    pub fn stays_in_shard(&self, entry: &Entry) -> bool {
+        matches!(&entry.parts[..], [part] if self.last_shard == Some(part.shard))
+    }
+
     /// The shards that must be in a round for the entry to join its run.
     fn shards_for(&self, entry: &Entry) -> impl Iterator<Item = usize> {
         let untimed = self.last_shard.filter(|_| self.is_untimed);
@@ -195,7 +199,7 @@ impl Client {
             return false;
         }
         let entry = self.entry(self.cursor).expect("the caller found it");
-        if entry.claim().is_some() {
+        if entry.claim().is_some() || self.must_await_commit(entry) {
             return false;
         }
         let can_send =
@@ -236,7 +240,8 @@ impl Client {
 
     fn refuse_if_hopeless(&mut self, context: &mut Context) -> bool {
         let entry = self.entry(self.cursor).expect("the caller found it");
-        if let Some(failure) = self.cut.as_ref().and_then(|cut| cut.stops(self.cursor, entry)) {
+        let cut = || self.cut.as_ref()?.stops(self.cursor, entry);
+        if let Some(failure) = self.is_stopped(entry).then_some(Failure::Stopped).or_else(cut) {
             self.fail_behind_cut(self.cursor, failure, context);
             return true;
         }
@@ -261,10 +266,11 @@ impl Client {
         let entry = &mut self.queue[(number - self.head) as usize];
         (entry.state, entry.path) = (State::Logged, Path::Log);
         entry.pending = entry.parts.len() as u32;
+        let parked_at = entry.blocking().and_then(|blocking| blocking.parked_at);
         let mut last_op = None;
         for (position, part) in (0..).zip(&entry.parts) {
             let owner = Owner { client: self.id, entry: number, part: position };
-            let write = Write { owner, op: &part.op, slots: &entry.slots, floor };
+            let write = Write { owner, op: &part.op, slots: &entry.slots, floor, parked_at };
             last_op =
                 Some(context.shards[part.shard].write(context.now, write, &mut context.outputs));
             context.touch(part.shard);
@@ -295,7 +301,7 @@ impl Client {
                     return shard.demand(context.now, Some(self.id));
                 }
                 let owner = Owner { client: self.id, entry: number, part: CLAIM };
-                let write = Write { owner, op: &claim.op, slots: &[], floor: 0 };
+                let write = Write { owner, op: &claim.op, slots: &[], floor: 0, parked_at: None };
                 shard.write(context.now, write, &mut context.outputs);
             }
             self.claims.pop_front();

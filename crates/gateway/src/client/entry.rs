@@ -53,6 +53,8 @@ pub enum Failure {
     /// A later command of the connection has taken effect.
     Overtaken,
     BehindCut,
+    /// Behind a failed write of a strict pipeline.
+    Stopped,
     Unreadable,
     /// A read whose reply, or its connection's replies together, cannot be held.
     TooLarge,
@@ -74,6 +76,9 @@ impl Failure {
             }
             Failure::BehindCut => {
                 "TRYAGAIN not applied: an earlier write of this pipeline to the same slot failed"
+            }
+            Failure::Stopped => {
+                "TRYAGAIN not applied: an earlier write failed; send WB.WRITES STRICT to go on"
             }
             Failure::Unreadable => {
                 "TRYAGAIN no replica in reach is known to have all that this connection may have \
@@ -125,6 +130,8 @@ pub struct Blocking {
     pub until: Option<Duration>,
     /// Once sent, what to cancel.
     pub op: Option<OpId>,
+    /// When it first parked, which is its place in line if it has to park again.
+    pub parked_at: Option<Time>,
     pub is_cancelled: bool,
     /// Unlike `is_cancelled`, this stays set if the pop is sent again.
     pub has_timed_out: bool,

@@ -9,6 +9,7 @@ mod entry;
 mod output;
 mod parse;
 mod shortcut;
+mod strict;
 mod timeouts;
 
 use std::collections::VecDeque;
@@ -87,6 +88,8 @@ pub struct Client {
     turn: backlog::Turn,
     read_window: ReadWindow,
     cut: Option<Box<Cut>>,
+    /// The first write of a strict pipeline that failed.
+    stopped_at: Option<u64>,
 
     /// The highest time that this connection has written or read.
     floor: Time,
@@ -129,6 +132,7 @@ impl Client {
             turn: backlog::Turn::default(),
             read_window: ReadWindow::FIRST,
             cut: None,
+            stopped_at: None,
             floor: 0,
             pool: context.pools.join(peer.ip(), &Bytes::new()),
             inherited_floor: context.pools.highest,

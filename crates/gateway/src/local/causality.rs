@@ -33,6 +33,16 @@ pub fn reads(client: &mut Client, args: &[Bytes], _: &mut Context) -> Handled {
     }
 }
 
+pub fn writes(client: &mut Client, args: &[Bytes], _: &mut Context) -> Handled {
+    client.settings.is_strict = match &args[1] {
+        word if is(word, "overlapped") => false,
+        word if is(word, "strict") => true,
+        _ => return Err(Reply::error("ERR WB.WRITES takes OVERLAPPED or STRICT")),
+    };
+    client.begin_pipeline();
+    Ok(Reply::OK.into())
+}
+
 fn choose(client: &mut Client, consistency: Consistency) -> Handled {
     client.settings.consistency = consistency;
     Ok(Reply::OK.into())

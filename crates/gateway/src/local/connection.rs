@@ -33,6 +33,7 @@ pub fn reset(client: &mut Client, _: &[Bytes], context: &mut Context) -> Handled
     client.set_name(b"", context);
     client.settings = Settings::default();
     client.transaction = Transaction::default();
+    client.begin_pipeline();
     client.login = Login::new(context);
     Ok(Reply::simple("RESET").into())
 }

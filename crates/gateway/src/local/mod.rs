@@ -66,6 +66,8 @@ pub struct Settings {
     pub consistency: Consistency,
     /// How long its writes may wait out an outage.
     pub hold: Duration,
+    /// Its writes stop at the first that fails: see [`crate::client::strict`].
+    pub is_strict: bool,
 }
 
 /// An `Err` is a reply like any other, so that `?` can return one.

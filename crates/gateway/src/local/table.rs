@@ -91,6 +91,8 @@ pub const COMMANDS: &[LocalCommand] = &[
         .doc("<CAUSAL | LINEARIZABLE>", "Chooses how fresh this connection's reads must be."),
     row(OURS, "wb.token", 1, Refused, causality::token).in_turn()
         .doc("", "Returns a token for all that this connection has written or read."),
+    row(OURS, "wb.writes", 2, Refused, causality::writes).in_turn()
+        .doc("<OVERLAPPED | STRICT>", "Begins a pipeline. A STRICT one ends at its first failed write."),
 ];
 
 const fn row(

@@ -69,7 +69,10 @@ pub enum Completed {
         time: Time,
         receipt: Option<ReceiptId>,
     },
-    Parked(OpId),
+    Parked {
+        op: OpId,
+        time: Time,
+    },
     /// It did nothing, and never will.
     Void,
     /// The shard has been out of reach for so long that it may have forgotten.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use wire::{
-    Batch, Cancel, OpId, Outcome, Outcomes, ReceiptId, Request, SESSION_LIFE, Submit, Time,
+    Batch, Cancel, OpId, Outcome, Outcomes, Place, ReceiptId, Request, SESSION_LIFE, Submit, Time,
     WAITER_LEASE, push_op, span,
 };
 
@@ -38,6 +38,8 @@ pub struct Write<'a> {
     pub op: &'a [u8],
     pub slots: &'a [u32],
     pub floor: Time,
+    /// When it first parked, if it has.
+    pub parked_at: Option<Time>,
 }
 
 #[derive(Default)]
@@ -47,6 +49,7 @@ struct OpenBatch {
     /// How many of its ops have had their first outcome.
     answered: usize,
     slots: Vec<u32>,
+    places: Vec<Place>,
     floor: Time,
     bytes: usize,
     born: Time,
@@ -146,14 +149,16 @@ impl Session {
 
     pub fn push(&mut self, write: Write) -> OpId {
         let next = &mut self.next;
+        let index = next.owners.len() as u32;
         next.owners.push(write.owner);
+        next.places.extend(write.parked_at.map(|since| Place { index, since }));
         if !next.slots.ends_with(write.slots) {
             next.slots.extend_from_slice(write.slots);
         }
         next.floor = next.floor.max(write.floor);
         next.bytes += write.op.len() + OP_BYTES;
         push_op(&mut self.next_ops, write.op);
-        OpId { seq: next.seq, index: next.owners.len() as u32 - 1 }
+        OpId { seq: next.seq, index }
     }
 
     pub fn cancel(&mut self, op: OpId, timed_out: bool) {
@@ -166,7 +171,7 @@ impl Session {
             Completed::Applied { receipt: Some(receipt), .. } => {
                 self.deliveries.doubt(receipt, true)
             }
-            Completed::Parked(op) => self.cancel(op, false),
+            Completed::Parked { op, .. } => self.cancel(op, false),
             _ => {}
         }
     }
@@ -257,7 +262,7 @@ impl Session {
                     self.deliveries.expect(now, receipt);
                     Completed::Applied { reply, time, receipt: Some(receipt) }
                 }
-                Outcome::Parked => Completed::Parked(op),
+                Outcome::Parked => Completed::Parked { op, time },
                 Outcome::Void => Completed::Void,
             };
             if outcome == Outcome::Parked {
@@ -327,9 +332,10 @@ impl Session {
     fn copy(&mut self, now: Duration, position: usize, ops: Vec<u8>, link: &Link) -> Submit {
         let settle = self.deliveries.has_news() && now >= self.last_settlement + SETTLE_EVERY;
         let header = self.header(now, settle, link);
-        let OpenBatch { seq, born, floor, ref slots, .. } = self.open[position];
+        let OpenBatch { seq, born, floor, ref slots, ref places, .. } = self.open[position];
+        let (ops, slots, places) = (ops.into(), slots.clone(), places.clone());
         let deadline = header.deadline.max(floor.saturating_add(span(COPY_LIFE)));
-        let batch = Batch { seq, born, deadline, ops: ops.into(), slots: slots.clone(), ..header };
+        let batch = Batch { seq, born, deadline, ops, slots, places, ..header };
         Submit { batch, floor, at: None }
     }
 

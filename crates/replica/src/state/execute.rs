@@ -180,11 +180,14 @@ impl State {
         };
         let command = keyspace::lookup(&args[0]).expect("it has just run");
         let keys = command.keys(args);
+        let id = out.next_op();
+        let place = self.places.binary_search_by_key(&id.index, |place| place.index);
         // Copied, or each waiter would keep a whole envelope alive.
         self.tables.waiters.park(Waiter {
             ticket: 0,
             session,
-            id: out.next_op(),
+            id,
+            since: place.map_or(self.tables.stamp, |found| self.places[found].since),
             op: Bytes::copy_from_slice(encoded),
             keys: self.effects.blocked_on.drain(..).map(|k| Bytes::copy_from_slice(&k)).collect(),
             once: Bytes::copy_from_slice(once),

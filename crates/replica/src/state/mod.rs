@@ -22,7 +22,8 @@ use keyspace::{Effects, Keyspace};
 use order::Time;
 use prost::Message;
 use wire::{
-    Batch, Op, OpDecoder, OpId, Outcome, Response, SESSION_LIFE, WAITER_LEASE, span, split_ops,
+    Batch, Op, OpDecoder, OpId, Outcome, Place, Response, SESSION_LIFE, WAITER_LEASE, span,
+    split_ops,
 };
 
 pub use execute::Footprint;
@@ -67,6 +68,8 @@ pub struct State {
     /// Of the envelope being applied.
     memory_limit: usize,
     outbox_limit: usize,
+    /// Of the batch being applied.
+    places: Vec<Place>,
     /// Sessions with new outcomes. Like the count below, it is not replicated.
     notified: Vec<u64>,
     pub ops_applied: u64,
@@ -84,6 +87,7 @@ impl State {
             outcomes: OutcomesBuilder::default(),
             memory_limit: usize::MAX,
             outbox_limit: usize::MAX,
+            places: Vec::new(),
             notified: Vec::new(),
             ops_applied: 0,
             trail: None,
@@ -167,6 +171,7 @@ impl State {
             let is_awaited = batch.ops.is_empty() || !settlement.doubts.is_empty();
             verdict = is_awaited.then_some(Response::Settled(batch.serial));
         }
+        self.places = batch.places;
         match admission {
             Admission::Next => self.run_ops(batch.session, batch.seq, batch.ops),
             Admission::Nothing => {}
@@ -200,9 +205,9 @@ impl State {
                 if outcomes.has_loose_ends && Op::is_once(op) {
                     uncollected = self.post(session, &mut outcomes);
                 }
-                let start = outcomes.replies.len();
+                let (id, start) = (outcomes.next_op(), outcomes.replies.len());
                 self.run_op(session, op, decoded, &mut outcomes);
-                self.note(op, || StepKind::Ran(outcomes.replies[start..].to_vec().into()));
+                self.note_run(op, session, id, &outcomes.replies[start..]);
                 if outcomes.has_loose_ends && !self.effects.ready.is_empty() {
                     uncollected = self.post(session, &mut outcomes);
                 }

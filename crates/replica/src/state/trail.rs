@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use order::Time;
+use wire::OpId;
 
 /// One thing that an envelope did, on a client's behalf. Waking a waiter follows from a push, and
 /// is not listed.
@@ -16,14 +17,23 @@ pub struct Step {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum StepKind {
-    /// With its reply, which is empty if it parked.
+    /// With its reply.
     Ran(Bytes),
+    /// It took its place in line as one that has waited since this time.
+    Parked(Time),
     TimedOut,
     /// It was parked, and its client or its gateway has gone.
     Withdrawn,
 }
 
 impl super::State {
+    pub(super) fn note_run(&mut self, op: &[u8], session: u64, id: OpId, reply: &[u8]) {
+        if self.trail.is_some() {
+            let parked = self.tables.waiters.get(session, id).map(|it| StepKind::Parked(it.since));
+            self.note(op, || parked.unwrap_or_else(|| StepKind::Ran(reply.to_vec().into())));
+        }
+    }
+
     pub(super) fn note(&mut self, op: &[u8], kind: impl FnOnce() -> StepKind) {
         if let Some(trail) = &mut self.trail {
             trail.push(Step {

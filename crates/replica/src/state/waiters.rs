@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use imbl::OrdMap;
+use order::Time;
 use prost::Message;
 use wire::OpId;
 
 #[derive(Clone, Message)]
 pub struct Waiter {
-    /// Its place in line.
+    /// Orders those that have waited equally long.
     #[prost(uint64, tag = "1")]
     pub ticket: u64,
     #[prost(fixed64, tag = "2")]
@@ -28,19 +29,22 @@ pub struct Waiter {
     /// Waking it may change a slot other than the one that was pushed to.
     #[prost(bool, tag = "7")]
     pub crosses_slots: bool,
+    /// When it first parked. It may have been dismissed since, while its gateway was out of touch.
+    #[prost(fixed64, tag = "8")]
+    pub since: Time,
 }
 
 #[derive(Clone, Default)]
 pub struct Waiters {
     by_op: OrdMap<(u64, OpId), Arc<Waiter>>,
-    lines: OrdMap<(Bytes, u64), Arc<Waiter>>,
+    lines: OrdMap<(Bytes, Time, u64), Arc<Waiter>>,
     by_once: OrdMap<Bytes, Arc<Waiter>>,
     pub last_ticket: u64,
     crossing: usize,
 }
 
 impl Waiters {
-    /// Puts the waiter at the back of its lines.
+    /// Puts the waiter behind all that have waited at least as long.
     pub fn park(&mut self, waiter: Waiter) {
         self.last_ticket += 1;
         self.restore(Waiter { ticket: self.last_ticket, ..waiter });
@@ -49,7 +53,7 @@ impl Waiters {
     pub fn restore(&mut self, waiter: Waiter) {
         let waiter = Arc::new(waiter);
         for key in &waiter.keys {
-            self.lines.insert((key.clone(), waiter.ticket), waiter.clone());
+            self.lines.insert((key.clone(), waiter.since, waiter.ticket), waiter.clone());
         }
         if !waiter.once.is_empty() {
             self.by_once.insert(waiter.once.clone(), waiter.clone());
@@ -61,15 +65,19 @@ impl Waiters {
     pub fn remove(&mut self, session: u64, id: OpId) -> Option<Arc<Waiter>> {
         let waiter = self.by_op.remove(&(session, id))?;
         for key in &waiter.keys {
-            self.lines.remove(&(key.clone(), waiter.ticket));
+            self.lines.remove(&(key.clone(), waiter.since, waiter.ticket));
         }
         self.by_once.remove(&waiter.once);
         self.crossing -= usize::from(waiter.crosses_slots);
         Some(waiter)
     }
 
+    pub fn get(&self, session: u64, id: OpId) -> Option<&Waiter> {
+        self.by_op.get(&(session, id)).map(Arc::as_ref)
+    }
+
     pub fn first_for(&self, key: &Bytes) -> Option<Arc<Waiter>> {
-        let (found, waiter) = self.lines.get_next(&(key.clone(), 0))?;
+        let (found, waiter) = self.lines.get_next(&(key.clone(), 0, 0))?;
         (found.0 == key).then(|| waiter.clone())
     }
 

@@ -324,10 +324,7 @@ impl Adversary {
             self.world.ask_barrier(machine);
         }
         if self.dice.chance(0.1) {
-            let holds = self.dice.chance(0.3);
-            self.world.call(machine, |order, now| {
-                order.hold_promises(holds.then(|| order.clock(now)));
-            });
+            self.world.hold_promises(machine, self.dice.chance(0.3));
         }
         if self.climate.clocks == Clocks::Wild && self.dice.chance(0.03) {
             let ahead = self.dice.up_to(Duration::from_secs(5)).as_nanos() as u64;
@@ -406,7 +403,7 @@ impl Adversary {
         self.world.links.iter_mut().for_each(|links| links.fill(calm));
         for index in 0..self.world.machines.len() {
             self.world.resume(index);
-            self.world.call(index, |order, _| order.hold_promises(None));
+            self.world.hold_promises(index, false);
             let machine = &mut self.world.machines[index];
             (machine.disk_hung, machine.sync_time) = (false, Duration::from_millis(1));
         }

@@ -129,6 +129,11 @@ impl World {
         }
     }
 
+    /// Stops the lane's promises where they are, as a reservation does, or lets them go on.
+    pub fn hold_promises(&mut self, index: usize, holds: bool) {
+        self.call(index, |order, now| order.hold_promises(holds.then(|| order.clock(now))));
+    }
+
     pub fn leave(&mut self, index: usize) {
         self.note(index, || "is told to leave".into());
         self.call(index, Order::leave);

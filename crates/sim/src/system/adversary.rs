@@ -40,6 +40,7 @@ enum Fault {
     ResetLinks,
     StallLinks,
     StallDisk,
+    StallClients,
     Lag,
     Skew,
     /// Order time then moves by single ticks, and lanes often share a time.
@@ -59,6 +60,8 @@ struct Adversary {
     /// The kinds that this run uses. With all at once, the subtle ones would never get a chance.
     faults: Vec<Fault>,
     gap: Duration,
+    /// Stretches the faults.
+    slowness: u32,
     next_fault: Duration,
     sequels: Vec<(Duration, Sequel)>,
 }
@@ -78,6 +81,16 @@ pub fn play(seed: u64, weather: Option<Weather>, is_traced: bool) -> Verdict<Wor
         Ticking => (plan.shards, plan.distance) = (plan.shards.max(2), 0.1),
         _ => {}
     }
+    if plan.regions == 4 {
+        use order::CommitRule::*;
+        plan.commit_rule =
+            dice.pick(&[SavedAtMajority, SavedAtMajority, OrderedAtHalf, SavedAtHalf]);
+    }
+    if dice.chance(0.3) {
+        plan.draw_drifts(&mut dice);
+    }
+    // Long enough for idle links to be dropped, and for held writes to give up on the nearest replica.
+    let slowness = if weather == Stormy && dice.chance(0.03) { 6 } else { 1 };
     let mut world = World::new(plan, dice.bits());
     if is_traced {
         println!("{weather:?} {:?}", world.plan());
@@ -90,9 +103,10 @@ pub fn play(seed: u64, weather: Option<Weather>, is_traced: bool) -> Verdict<Wor
     if weather == Ticking {
         (0..world.plan().nodes()).for_each(|node| world.skew(node, -20_000));
     }
-    let mut workload = Workload::new(&world, weather == Stormy, Dice::new(dice.bits()));
-    let mut adversary = Adversary::new(Dice::new(dice.bits()));
-    let end = world.now() + dice.millis(&[3000, 6000, 12_000]);
+    let mut workload =
+        Workload::new(&world, weather == Stormy, slowness * slowness, Dice::new(dice.bits()));
+    let mut adversary = Adversary::new(slowness, Dice::new(dice.bits()));
+    let end = world.now() + dice.millis(&[3000, 6000, 12_000]) * slowness;
     while world.now() < end {
         workload.poll(&mut world);
         match weather {
@@ -115,7 +129,7 @@ pub fn run(seed: u64, weather: Option<Weather>, is_traced: bool) -> Verdict<Tall
 }
 
 impl Adversary {
-    fn new(mut dice: Dice) -> Adversary {
+    fn new(slowness: u32, mut dice: Dice) -> Adversary {
         use Fault::*;
         let all = [
             Crash,
@@ -137,14 +151,15 @@ impl Adversary {
             StallLinks,
             StallLinks,
             StallDisk,
+            StallClients,
             Lag,
             Lag,
             Skew,
             ClocksBack,
         ];
         let faults = (0..dice.pick(&[1, 2, 4, 8])).map(|_| dice.pick(&all)).collect();
-        let gap = dice.millis(&[300, 1000, 3000]);
-        Adversary { dice, faults, gap, next_fault: Duration::ZERO, sequels: Vec::new() }
+        let gap = dice.millis(&[300, 1000, 3000]) * slowness;
+        Adversary { dice, faults, gap, slowness, next_fault: Duration::ZERO, sequels: Vec::new() }
     }
 
     fn roll(&mut self, world: &mut World) -> Verdict {
@@ -195,7 +210,7 @@ impl Adversary {
         let plan = world.plan().clone();
         let nodes = 0..plan.nodes();
         let (node, other) = (self.dice.below(plan.nodes()), self.dice.below(plan.nodes()));
-        let longest = self.dice.millis(&[50, 300, 1000, 2500, 7000]);
+        let longest = self.dice.millis(&[50, 300, 1000, 2500, 7000]) * self.slowness;
         let length = self.dice.up_to(longest);
         let is_hit = |it: usize| match fault {
             Fault::CrashAll => true,
@@ -242,6 +257,7 @@ impl Adversary {
             Fault::ResetLinks => world.reset_links(node, self.dice.below(plan.shards)),
             Fault::StallLinks => world.stall_links(node, longest.min(Duration::from_secs(3))),
             Fault::StallDisk => world.stall_disk(node, length),
+            Fault::StallClients => world.stall_clients(node, length),
             Fault::Lag => {
                 world.lag(node, self.dice.millis(&[20, 80, 200, 600]));
                 sequels.push(Sequel::EndLag(node));

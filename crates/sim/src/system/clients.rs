@@ -47,7 +47,15 @@ impl World {
         let (Pool { node, address, .. }, now) = (self.history.pools[pool], self.net.now);
         let id = self.clients.len();
         self.net.trace(|| format!("c{id} connects to n{node} in pool {pool}"));
-        let connection = Connection { pool, reads, hold, opened: now, ended: None, is_torn: false };
+        let connection = Connection {
+            pool,
+            reads,
+            hold,
+            opened: now,
+            stopped_sending: None,
+            ended: None,
+            is_torn: false,
+        };
         self.history.connections.push(connection);
         self.clients.push(ClientEnd {
             server: ProcessId { node, boot: self.net.boots[node] },
@@ -104,6 +112,7 @@ impl World {
     /// Sends a FIN, but goes on reading.
     pub fn stop_sending(&mut self, connection: ConnectionId) {
         self.net.trace(|| format!("c{connection} stops sending"));
+        self.history.connections[connection].stopped_sending = Some(self.net.now);
         self.send_up(connection, Up::Fin, Duration::ZERO);
     }
 

@@ -12,6 +12,8 @@ pub type CallId = usize;
 pub type ConnectionId = usize;
 pub type PoolId = usize;
 
+const STRICT: &str = "WB.WRITES STRICT";
+
 /// One request. A command is its words with spaces between; no two writes are the same.
 #[derive(Clone, Debug)]
 pub enum Ask {
@@ -35,6 +37,14 @@ pub enum Ask {
 }
 
 impl Ask {
+    pub fn begin_strict_pipeline() -> Ask {
+        Ask::Setting(STRICT.into())
+    }
+
+    pub fn begins_strict_pipeline(&self) -> bool {
+        matches!(self, Ask::Setting(command) if command == STRICT)
+    }
+
     pub fn commands(&self) -> Vec<String> {
         match self {
             Ask::Read(command) | Ask::Write(command) | Ask::Setting(command) => {
@@ -157,6 +167,8 @@ pub struct Connection {
     pub reads: Reads,
     pub hold: Duration,
     pub opened: Duration,
+    /// When it sent a FIN but went on reading.
+    pub stopped_sending: Option<Duration>,
     pub ended: Option<Duration>,
     /// It ended with a reset, or with calls unanswered.
     pub is_torn: bool,
@@ -179,7 +191,7 @@ pub struct History {
     pub pools: Vec<Pool>,
     /// For each shard, the order in which its replicas say that they ran the writes.
     pub trails: Vec<BTreeMap<Time, Vec<Step>>>,
-    /// Each node that stood still, from when to when.
+    /// Each node that stood still, or whose clients did not read, from when to when.
     pub pauses: Vec<(usize, Duration, Duration)>,
     /// Each node that was asked to leave, and when.
     pub leaves: Vec<(usize, Duration)>,

@@ -71,6 +71,8 @@ pub struct Network {
     pub lags: Vec<Duration>,
     /// No write to a node's disk completes before this.
     pub disk_stalls: Vec<Duration>,
+    /// A node's sockets to its clients take nothing before this.
+    pub socket_stalls: Vec<Duration>,
     /// The current boot of each node.
     pub boots: Vec<u64>,
     pub is_traced: bool,
@@ -90,6 +92,7 @@ impl Network {
             cuts: vec![vec![0; nodes]; nodes],
             lags: vec![Duration::ZERO; nodes],
             disk_stalls: vec![Duration::ZERO; nodes],
+            socket_stalls: vec![Duration::ZERO; nodes],
             boots: vec![0; nodes],
             is_traced: false,
             last_arrivals: vec![vec![Duration::ZERO; nodes]; nodes],

@@ -82,7 +82,8 @@ impl Node {
 
     pub fn launch(&mut self, node: usize, net: &mut Network) {
         net.boots[node] += 1;
-        let now = Now { mono: Duration::ZERO, wall: wall(net.now, self.skew) };
+        let now =
+            Now { mono: Duration::ZERO, wall: wall(net.now + net.plan.drift(node), self.skew) };
         let hosted = self.disks.iter().map(|(&shard, it)| Hosted::open(shard, node, it, now, net));
         let hosted = hosted.collect();
         let routes = vec![net.plan.nearest_lanes(node); net.plan.shards];
@@ -148,7 +149,8 @@ pub fn wall(now: Duration, skew: i64) -> Time {
 
 impl Process {
     pub fn clocks(&self, net: &Network) -> Now {
-        Now { mono: net.now - self.launched, wall: wall(net.now, self.skew) }
+        let drifted = net.now + net.plan.drift(self.id.node);
+        Now { mono: net.now - self.launched, wall: wall(drifted, self.skew) }
     }
 
     pub fn wake_at(&mut self, time: Duration, net: &mut Network) {
@@ -321,7 +323,7 @@ impl Process {
     }
 
     fn finish_turn(&mut self, now: Now, net: &mut Network) {
-        let sockets = self.sockets.write(now.mono, &mut self.gateway, net);
+        let sockets = self.sockets.write(now.mono, self.id.node, &mut self.gateway, net);
         if self.phase == Phase::GatewayLeaving && self.gateway.has_left() {
             self.hosted.iter_mut().for_each(|hosted| hosted.replica.leave(now));
             self.phase = Phase::ReplicasLeaving;

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use order::CommitRule;
+
 use crate::dice::Dice;
 
 /// Round trips between five regions, in milliseconds.
@@ -12,6 +14,8 @@ const ROUND_TRIPS: [[u64; 5]; 5] = [
     [150, 100, 150, 0, 110],
     [120, 150, 130, 110, 0],
 ];
+
+const INSIDE_A_REGION: Duration = Duration::from_micros(100);
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -24,6 +28,10 @@ pub struct Plan {
     pub distance: f64,
     pub jitter: Duration,
     pub sync_time: Duration,
+    pub commit_rule: CommitRule,
+    /// By node, how far its clock is ahead of the true time, though not so far as to count as wrong.
+    /// Empty if all are exact.
+    pub drifts: Vec<Duration>,
     pub max_memory: usize,
     pub max_outbox_bytes: usize,
     pub max_queued_bytes: usize,
@@ -41,6 +49,8 @@ impl Plan {
             distance: 1.0,
             jitter: Duration::ZERO,
             sync_time: Duration::from_millis(1),
+            commit_rule: CommitRule::default(),
+            drifts: Vec::new(),
             max_memory: usize::MAX,
             max_outbox_bytes: usize::MAX,
             max_queued_bytes: usize::MAX,
@@ -58,6 +68,31 @@ impl Plan {
             retained_bytes: dice.pick(&[2 << 10, 16 << 10, 1 << 20]),
             checkpoint_every: dice.millis(&[1000, 3000, 20_000]),
             ..Plan::new(dice.pick(&[1, 2, 2, 2, 3, 4]), dice.pick(&[1, 2, 3, 3, 3, 4, 4, 4, 5]))
+        }
+    }
+
+    /// Sets the clocks as far apart as the promises allow: by shard, by region, or by node.
+    pub fn draw_drifts(&mut self, dice: &mut Dice) {
+        let (most, pattern, sides) = (self.tolerated_skew(), dice.below(3), dice.bits());
+        let group = |node| [node / self.regions, self.region(node), node][pattern];
+        self.drifts = (0..self.nodes()).map(|it| most * (sides >> group(it) & 1) as u32).collect();
+    }
+
+    pub fn drift(&self, node: usize) -> Duration {
+        self.drifts.get(node).copied().unwrap_or_default()
+    }
+
+    /// Just under half the shortest round trip to a majority.
+    pub fn tolerated_skew(&self) -> Duration {
+        let to_majority = |from| self.delay(from, self.nearest_lanes(from)[self.regions / 2]);
+        (0..self.regions).map(to_majority).min().unwrap_or_default() - INSIDE_A_REGION
+    }
+
+    /// The disks that an acknowledged write is on.
+    pub fn copies(&self) -> usize {
+        match self.commit_rule {
+            CommitRule::SavedAtMajority => self.regions / 2 + 1,
+            _ => self.regions.div_ceil(2),
         }
     }
 
@@ -80,7 +115,7 @@ impl Plan {
 
     pub fn delay(&self, from: usize, to: usize) -> Duration {
         let round_trip = Duration::from_millis(ROUND_TRIPS[self.region(from)][self.region(to)]);
-        round_trip.mul_f64(self.distance / 2.0) + Duration::from_micros(100)
+        round_trip.mul_f64(self.distance / 2.0) + INSIDE_A_REGION
     }
 
     pub fn nearest_lanes(&self, node: usize) -> Vec<usize> {

@@ -89,11 +89,20 @@ impl Sockets {
     }
 
     /// Writes what the sockets will take. Returns when to do so again.
-    pub fn write(&mut self, now: Duration, gateway: &mut Gateway, net: &mut Network) -> Duration {
+    pub fn write(
+        &mut self,
+        now: Duration,
+        node: usize,
+        gateway: &mut Gateway,
+        net: &mut Network,
+    ) -> Duration {
         let mut wake = Duration::MAX;
+        let full_for = net.socket_stalls[node].saturating_sub(net.now);
         self.0.retain(|&connection, socket| {
             let output = gateway.output(socket.client);
-            if !output.is_empty() {
+            if !output.is_empty() && !full_for.is_zero() {
+                wake = wake.min(now + full_for);
+            } else if !output.is_empty() {
                 let is_partial = net.dice.chance(0.1);
                 let length = if is_partial { net.dice.below(output.len()) } else { output.len() };
                 send(connection, Down::Bytes(output[..length].to_vec()), net);

@@ -68,6 +68,7 @@ impl Hosted {
             .expect("a crash leaves a disk readable");
         let saved = found.cut.is_some().then(|| found.checkpointer.load().expect(DISK));
         let config = order::Config {
+            commit_rule: net.plan.commit_rule,
             retained_bytes: net.plan.retained_bytes,
             sync_gap: std::time::Duration::from_millis(4),
             ..order::Config::new(lane, net.plan.regions, net.dice.bits())

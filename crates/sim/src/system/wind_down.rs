@@ -28,8 +28,15 @@ impl World {
     pub fn wind_down(&mut self) -> Verdict {
         self.heal();
         let links = self.net.links.iter().flat_map(|link| &link.stalled_until);
-        let stalled_until =
-            self.net.disk_stalls.iter().chain(links).copied().max().unwrap_or_default();
+        let stalled_until = self
+            .net
+            .disk_stalls
+            .iter()
+            .chain(&self.net.socket_stalls)
+            .chain(links)
+            .copied()
+            .max()
+            .unwrap_or_default();
         self.run_for(stalled_until.saturating_sub(self.now()))?;
         self.wait_until_whole()?;
         // An idle link to a machine that lost power is found dead only when it is used.

@@ -32,6 +32,7 @@ struct Line {
     next_at: Duration,
     /// It does not wait for answers before it sends more.
     streams: bool,
+    is_strict: bool,
     last_call: Option<CallId>,
 }
 
@@ -49,6 +50,10 @@ pub struct Workload {
     tags: Vec<String>,
     /// Clients hang up in the middle of their calls.
     is_rude: bool,
+    /// Stretches the pauses between calls.
+    slowness: u32,
+    /// A command may name keys of several slots.
+    has_one_shard: bool,
     largest_value: usize,
     number: u64,
     expiring: Vec<String>,
@@ -56,7 +61,7 @@ pub struct Workload {
 }
 
 impl Workload {
-    pub fn new(world: &World, is_rude: bool, mut dice: Dice) -> Workload {
+    pub fn new(world: &World, is_rude: bool, slowness: u32, mut dice: Dice) -> Workload {
         let (plan, slots) = (world.plan(), dice.pick(&[1, SLOTS_PER_SHARD]));
         let tags = (0..plan.shards).flat_map(|shard| plan.tags(shard).take(slots)).collect();
         let app = |_| App { pool: None, lines: Vec::new(), moves_at: world.now(), onces: vec![] };
@@ -64,7 +69,19 @@ impl Workload {
         // Large values split batches and fill windows.
         let largest_value = if is_rude && dice.chance(0.03) { 300 << 10 } else { 1 };
         let (expiring, tokens) = (Vec::new(), Vec::new());
-        Workload { dice, apps, tags, is_rude, largest_value, number: 0, expiring, tokens }
+        let has_one_shard = plan.shards == 1;
+        Workload {
+            dice,
+            apps,
+            tags,
+            is_rude,
+            slowness,
+            has_one_shard,
+            largest_value,
+            number: 0,
+            expiring,
+            tokens,
+        }
     }
 
     /// Lets every application act on what it has heard.
@@ -105,7 +122,8 @@ impl Workload {
         }
         let pool = world.new_pool(self.dice.below(world.plan().nodes()), app.pool);
         app.pool = Some(pool);
-        app.moves_at = world.now() + self.dice.millis(&[300, 1000, 3000, 9000]);
+        app.moves_at =
+            world.now() + self.dice.millis(&[300, 1000, 3000, 9000]) * self.slowness.isqrt();
         let is_read_only = self.dice.chance(0.1);
         for _ in 0..self.dice.pick(&[1, 2, 3]) {
             use Role::*;
@@ -116,8 +134,12 @@ impl Workload {
             let rare = self.dice.chance(0.15);
             let role =
                 if rare { self.dice.pick(&[Watcher, Janitor]) } else { self.dice.pick(&roles) };
+            // It takes a commit for each change of shard, so it may fail for want of time alone, as when
+            // its node leaves.
+            let is_strict = self.is_rude && self.dice.chance(0.2);
             app.lines.push(Line {
                 connection: world.connect(pool, reads, hold),
+                is_strict,
                 role,
                 next_at: world.now(),
                 streams: matches!(role, Mixer | Producer) && self.dice.chance(0.4),
@@ -138,7 +160,12 @@ impl Workload {
             asks.extend(is_sent.then(|| call.ask.clone()));
             !is_sent && (is_due || !is_over)
         });
-        let depth = self.dice.pick(&[1, 1, 2, 3, 6, 20]);
+        if line.is_strict && (line.last_call.is_none() || self.dice.chance(0.1)) {
+            asks.insert(0, Ask::begin_strict_pipeline());
+        }
+        // More than one turn of held writes.
+        let is_deep = self.is_rude && !line.is_strict && self.dice.chance(0.001);
+        let depth = if is_deep { 800 } else { self.dice.pick(&[1, 1, 2, 3, 6, 20]) };
         match line.role {
             Role::Mixer => asks.extend((0..depth).map(|_| self.anything())),
             Role::Reader => asks.extend((0..depth.min(6)).map(|_| self.read())),
@@ -161,7 +188,7 @@ impl Workload {
         }
         let longest =
             if line.streams { self.dice.millis(&[10, 200]) } else { self.dice.millis(&[2, 60]) };
-        line.next_at = world.now() + self.dice.up_to(longest);
+        line.next_at = world.now() + self.dice.up_to(longest) * self.slowness;
     }
 
     /// Sometimes takes up the newest token of any application.
@@ -235,8 +262,9 @@ impl Workload {
     fn blocking_pop(&mut self) -> String {
         let (tag, number) = (self.tag(), self.next_number());
         let timeout = self.dice.pick(&["0.020", "0.150", "0.600", "3.000"]);
+        let other = if self.has_one_shard { self.tag() } else { tag.clone() };
         match self.dice.below(6) {
-            0 | 1 => format!("BLMOVE {tag}q {tag}r LEFT RIGHT {timeout}{number:07}"),
+            0 | 1 => format!("BLMOVE {tag}q {other}r LEFT RIGHT {timeout}{number:07}"),
             2 => format!("BLPOP {tag}r {tag}q {tag}{number} {timeout}"),
             3 if self.is_rude => format!("BLPOP {tag}q {tag}{number} 0"),
             _ => format!("BLPOP {tag}q {tag}{number} {timeout}"),

@@ -191,6 +191,13 @@ impl World {
         self.net.disk_stalls[node] = self.net.now + length;
     }
 
+    /// The node's clients stop reading, and their sockets are full at once.
+    pub fn stall_clients(&mut self, node: usize, length: Duration) {
+        self.fault(|| format!("n{node}'s clients do not read for {length:?}"));
+        self.net.socket_stalls[node] = self.net.now + length;
+        self.history.pauses.push((node, self.net.now, self.net.now + length));
+    }
+
     pub fn skew(&mut self, node: usize, millis: i64) {
         self.fault(|| format!("n{node}'s clock is off by {millis} ms"));
         self.history.has_skew = true;
@@ -205,7 +212,7 @@ impl World {
     pub fn swap_disks(&mut self, node: usize, old: Option<BTreeMap<usize, SimulatedDisk>>) {
         let shards = self.plan().shards_on(node);
         let rebuilding = self.nodes.iter().flat_map(|node| &node.rebuilding);
-        if self.plan().regions == 1 || rebuilding.into_iter().any(|it| shards.contains(it)) {
+        if self.plan().copies() == 1 || rebuilding.into_iter().any(|it| shards.contains(it)) {
             return;
         }
         self.crash(node, Crash::PowerLoss);
@@ -271,13 +278,14 @@ impl World {
             self.history.pauses.push((id.node, now, process.paused_until));
         }
         let clocks = process.clocks(&self.net);
+        let most_lead = if self.net.plan.drifts.is_empty() { MOST_LEAD } else { REACTION };
         for hosted in &mut process.hosted {
             if hosted.replica.order().is_started() {
                 node.rebuilding.remove(&hosted.shard);
             }
             let order = hosted.replica.order();
             if order.open_term().is_some() && !self.history.has_skew && node.skew == 0 {
-                let behind = Duration::from_nanos(clocks.wall.saturating_sub(order.clock(clocks)));
+                let behind = Duration::from_nanos(wall(now, 0).saturating_sub(order.clock(clocks)));
                 promise!(
                     "clocks",
                     behind < MOST_LEAD,
@@ -291,7 +299,7 @@ impl World {
                 // A client that reconnects has only the wall clock to keep its place in the order.
                 let lead =
                     Duration::from_nanos(steps[0].stamp.saturating_sub(wall(now, node.skew)));
-                let is_timely = self.history.has_skew || node.skew != 0 || lead < MOST_LEAD;
+                let is_timely = self.history.has_skew || node.skew != 0 || lead < most_lead;
                 promise!(
                     "clocks",
                     is_timely,

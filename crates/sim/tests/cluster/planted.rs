@@ -1,6 +1,6 @@
 //! Each verdict can fail: a real history is given one flaw, and the judge must name it.
 
-use replica::Step;
+use replica::{Step, StepKind};
 use waybill_sim::system::history::{Answer, Ask, Reads};
 use waybill_sim::system::judge::judge_history;
 use waybill_sim::system::{History, Plan};
@@ -109,6 +109,26 @@ const FLAWS: &[(&str, Flaw)] = &[
     ("waiters", |it| {
         let call = find(it, "BLPOP {0}q {0}3");
         it.calls[call].answer.as_mut().unwrap().0 -= millis(500);
+    }),
+    // The later waiter claims to have waited longest.
+    ("waiters", |it| {
+        let step = steps(it, 1).into_iter().find(|step| holds(step, "{0}2"));
+        step.unwrap().kind = StepKind::Parked(0);
+    }),
+    ("strict pipelines", |it| {
+        let strict = find(it, "APPEND {0}b");
+        forget(it, 1, "{0}b");
+        it.calls[strict].ask = Ask::begin_strict_pipeline();
+        forget(it, 0, "1,");
+        it.has_faults = true;
+        answer(it, "APPEND {2}a", Answer::Error("TRYAGAIN".into()));
+    }),
+    ("holding", |it| {
+        let (strict, held) = (find(it, "MGET {0}a {2}a"), find(it, "MGET {0}a {0}a"));
+        it.calls[strict].ask = Ask::begin_strict_pipeline();
+        it.calls[held].ask = Ask::Write("APPEND {0}a never,".into());
+        it.calls[held].answer.as_mut().unwrap().1 = Answer::Error("TRYAGAIN".into());
+        (it.has_faults, it.connections[it.calls[held].connection].hold) = (true, millis(60_000));
     }),
     ("accounting", |it| {
         it.has_faults = true;

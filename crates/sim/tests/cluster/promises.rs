@@ -211,3 +211,52 @@ fn a_write_that_is_nearly_out_of_time_is_not_sent_again() {
     assert_eq!(script.answer(calls.start).unwrap().code(), Some("TRYAGAIN"));
     script.end();
 }
+
+#[test]
+fn a_worker_whose_region_was_cut_off_gets_its_place_in_line_back() {
+    let mut script = Script::new(Plan::new(1, 4));
+    let pops = [3, 0, 3, 1].map(|node| {
+        let worker = script.client(node);
+        let pop = script.send(worker, vec![write(format!("BLPOP {{0}}q {{0}}{worker} 60"))]);
+        script.wait(300);
+        pop
+    });
+    script.cut_off(3);
+    script.wait(4000);
+    assert_eq!(script.replicas().next().unwrap().1.stats().waiters, 2);
+    script.heal();
+    script.wait(3000);
+    let producer = script.client(0);
+    script.send(producer, (0..4).map(|job| write(format!("RPUSH {{0}}q i{job}"))).collect());
+    for (job, pop) in pops.into_iter().enumerate() {
+        script.finish(pop.clone());
+        assert_eq!(script.answer(pop.start).unwrap().to_string(), format!("[{{0}}q i{job}]"));
+    }
+    script.end();
+}
+
+#[test]
+fn a_fault_can_cut_a_held_pipeline_across_shards_short_unless_it_is_strict() {
+    let times_cut_short = |is_strict: bool| {
+        let is_cut_short = |&head_start: &u64| {
+            let mut script = Script::new(Plan::new(2, 3));
+            let client = script.client_with(0, Reads::Causal, millis(60_000));
+            if is_strict {
+                script.ask(client, Ask::begin_strict_pipeline());
+            }
+            let tags = [0, 1].map(|shard| script.tag(shard));
+            // The replica of shard 1 still takes writes, but none will get out.
+            [4, 5].into_iter().for_each(|peer| script.cut(3, peer));
+            script.wait(head_start);
+            let pushes = (0..6).map(|n| write(format!("RPUSH {}q i{n}", tags[n % 2])));
+            let calls = script.send(client, pushes.collect());
+            script.finish(calls.clone());
+            let is_whole = script.all_succeeded(calls);
+            script.end();
+            !is_whole
+        };
+        [0, 30, 100].iter().filter(|it| is_cut_short(it)).count()
+    };
+    assert!(times_cut_short(false) > 0);
+    assert_eq!(times_cut_short(true), 0);
+}

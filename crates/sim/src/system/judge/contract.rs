@@ -19,6 +19,8 @@ const CUT_LASTS: Duration = Duration::from_secs(1);
 pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     check_errors(history, model, plan)?;
     check_holes(history, model)?;
+    check_strict_pipelines(history, model)?;
+    check_holds(history)?;
     check_waits(history)?;
     let steps = || history.trails.iter().flat_map(|trail| trail.values().flatten());
     let is_quiet = !history.has_faults && history.connections.iter().all(|it| !it.is_torn);
@@ -58,8 +60,11 @@ fn was_starting(history: &History, call: &Call) -> bool {
 
 /// After a write that did not apply, no later one of its pipeline does in the same slot.
 fn check_holes(history: &History, model: &Model) -> Verdict {
-    let mut failed: HashMap<_, Vec<CallId>> = HashMap::new();
+    let mut failed: HashMap<(usize, u16), Vec<CallId>> = HashMap::new();
     for (id, call) in history.calls.iter().enumerate() {
+        if call.ask.begins_strict_pipeline() {
+            failed.retain(|&(connection, _), _| connection != call.connection);
+        }
         let Some(key) = call.ask.key() else { continue };
         let failed = failed.entry((call.connection, cluster::slot_of(key.as_bytes()))).or_default();
         if model.effect_of(id).is_none() {
@@ -103,6 +108,49 @@ fn has_lapsed(history: &History, refused: CallId, later: &Call) -> bool {
     error(&history.calls[refused]).is_some_and(|(_, is_consequence)| is_consequence)
         && cause
             .is_some_and(|(at, _)| later.success().is_none_or(|(done, _)| done >= at + CUT_LASTS))
+}
+
+/// After a write that did not apply, no later one of a strict pipeline does, in any shard.
+fn check_strict_pipelines(history: &History, model: &Model) -> Verdict {
+    let mut first_missing: HashMap<usize, Option<CallId>> = HashMap::new();
+    for (id, call) in history.calls.iter().enumerate() {
+        if call.ask.begins_strict_pipeline() {
+            first_missing.insert(call.connection, None);
+        }
+        let Some(missing) = first_missing.get_mut(&call.connection) else { continue };
+        if model.effect_of(id).is_none() {
+            let is_missing = !call.ask.writes().is_empty() && call.success().is_none();
+            *missing = missing.or(is_missing.then_some(id));
+        } else if let Some(missing) = missing.filter(|_| model.is_sole(id)) {
+            let (first, second) = (history.describe(missing), history.describe(id));
+            promise!("strict pipelines", false, "{first} was skipped, but not {second}");
+        }
+    }
+    Ok(())
+}
+
+/// Held writes wait out any fault, if they are strict or all in one shard.
+fn check_holds(history: &History) -> Verdict {
+    let mut is_covered = vec![history.trails.len() == 1; history.connections.len()];
+    let mut has_failed = vec![false; history.connections.len()];
+    for (id, call) in history.calls.iter().enumerate() {
+        let connection = history.connections[call.connection];
+        is_covered[call.connection] |= call.ask.begins_strict_pipeline();
+        let Some((at, Answer::Error(text))) = &call.answer else { continue };
+        if call.ask.writes().is_empty() || std::mem::replace(&mut has_failed[call.connection], true)
+        {
+            continue;
+        }
+        let node = history.node_of(call);
+        let is_excused = *at + ANSWER_WITHIN >= call.sent + connection.hold
+            || text.starts_with("OOM")
+            || connection.stopped_sending.is_some_and(|stopped| stopped <= *at)
+            || history.leaves.iter().any(|&(left, since)| left == node && since <= *at)
+            || history.has_skew && text.starts_with("UNKNOWN")
+            || matches!(call.ask, Ask::Once(..)) && text.starts_with("UNKNOWN");
+        promise!("holding", !is_covered[call.connection] || is_excused, "{}", history.describe(id));
+    }
+    Ok(())
 }
 
 fn check_waits(history: &History) -> Verdict {

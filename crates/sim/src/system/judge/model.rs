@@ -49,8 +49,11 @@ pub struct Model {
 
     strings: HashMap<String, String>,
     lists: HashMap<String, VecDeque<String>>,
-    /// Oldest first.
-    waiters: Vec<WriteId>,
+    /// Oldest first, each with the envelope that gave it its place.
+    waiters: Vec<(usize, WriteId)>,
+    /// Each time at which a write has parked, with the envelope.
+    parkings: HashMap<WriteId, Vec<(Time, usize)>>,
+    envelope: usize,
     shard: usize,
     stamp: Time,
     took: Vec<String>,
@@ -75,7 +78,9 @@ impl Model {
         }
         for (shard, trail) in history.trails.iter().enumerate() {
             model.shard = shard;
-            for step in trail.values().flatten() {
+            let steps = trail.values().enumerate();
+            for (envelope, step) in steps.flat_map(|(n, all)| all.iter().map(move |it| (n, it))) {
+                model.envelope = envelope;
                 // Whatever else is in the log changes no key.
                 if let Some(&write) = by_text.get(&text(&step.op)) {
                     model.step(write, step, history)?;
@@ -100,15 +105,19 @@ impl Model {
     fn step(&mut self, write: WriteId, step: &Step, history: &History) -> Verdict {
         let (ask, described) = (&history.calls[write].ask, || history.describe(write));
         self.stamp = step.stamp;
-        let was_waiting = self.waiters.contains(&write);
-        self.waiters.retain(|&waiter| waiter != write);
-        let StepKind::Ran(reply) = &step.kind else {
-            promise!("waiters", was_waiting, "the wait of {} ended twice", described());
-            if step.kind == StepKind::TimedOut {
-                self.run(write, history, None);
-                self.conclude(write, Answer::Nil);
+        let was_waiting = self.waiters.iter().any(|&(_, waiter)| waiter == write);
+        self.waiters.retain(|&(_, waiter)| waiter != write);
+        let (reply, since) = match &step.kind {
+            StepKind::Ran(reply) => (&reply[..], None),
+            StepKind::Parked(since) => (&[][..], Some(*since)),
+            StepKind::TimedOut | StepKind::Withdrawn => {
+                promise!("waiters", was_waiting, "the wait of {} ended twice", described());
+                if step.kind == StepKind::TimedOut {
+                    self.run(write, history, None);
+                    self.conclude(write, Answer::Nil);
+                }
+                return Ok(());
             }
-            return Ok(());
         };
         if self.effects.contains_key(&write) || was_waiting {
             promise!("exactly once", matches!(ask, Ask::Once(..)), "{} ran twice", described());
@@ -120,14 +129,27 @@ impl Model {
         let claimed = Reply::decode(reply).ok().flatten().map(|(reply, _)| Answer::from(reply));
         match self.run(write, history, claimed.as_ref()) {
             Some(answer) => self.conclude(write, answer),
-            None => self.waiters.push(write),
+            None => self.park(write, since, history)?,
         }
-        while let Some(place) = self.waiters.iter().position(|&it| self.can_wake(it, history)) {
-            let waiter = self.waiters.remove(place);
+        while let Some(place) = self.waiters.iter().position(|it| self.can_wake(it.1, history)) {
+            let (_, waiter) = self.waiters.remove(place);
             let answer = self.run(waiter, history, None).expect("its list has an item");
             self.conclude(waiter, answer);
             self.woken += 1;
         }
+        Ok(())
+    }
+
+    /// A pop that parks again keeps its first place. Each copy of a `WB.ONCE` has a place of its own.
+    fn park(&mut self, write: WriteId, claimed: Option<Time>, history: &History) -> Verdict {
+        let is_sole = self.is_sole(write);
+        let parkings = self.parkings.entry(write).or_default();
+        parkings.push((self.stamp, self.envelope));
+        let places = if is_sole { &parkings[..1] } else { &parkings[..] };
+        let since = places.iter().find(|place| Some(place.0) == claimed).map(|place| place.1);
+        promise!("waiters", since.is_some(), "not in its place: {}", history.describe(write));
+        let place = self.waiters.partition_point(|&(earlier, _)| Some(earlier) <= since);
+        self.waiters.splice(place..place, since.map(|since| (since, write)));
         Ok(())
     }
 

@@ -1,0 +1,103 @@
+//! A gateway of two shards, with its time in the test's hands.
+
+use std::time::Duration;
+
+use waybill_gateway::{ClientId, Config, Gateway, ReplicaId};
+use wire::{OpId, Outcome, Outcomes, Request, Response, Status};
+
+/// In shards 0 and 1 of two.
+pub const FIRST: &str = "bar";
+pub const SECOND: &str = "foo";
+
+pub const NEAR: [ReplicaId; 2] = [ReplicaId { shard: 0, lane: 0 }, ReplicaId { shard: 1, lane: 0 }];
+pub const FAR: ReplicaId = ReplicaId { shard: 0, lane: 1 };
+
+fn open() -> Status {
+    Status { serving: true, term: Some(1), ..Status::default() }
+}
+
+pub struct Rig {
+    pub gateway: Gateway,
+    pub now: Duration,
+}
+
+impl Rig {
+    pub fn new() -> Rig {
+        let gateway = Gateway::new(Config::new(0, "node".into(), vec![vec![0, 1]; 2]), 1);
+        let mut rig = Rig { gateway, now: Duration::ZERO };
+        NEAR.into_iter().for_each(|replica| rig.open(replica, Duration::ZERO));
+        rig.requests();
+        rig
+    }
+
+    pub fn open(&mut self, replica: ReplicaId, round_trip: Duration) {
+        self.gateway.handle_link_up(self.now, replica);
+        self.now += round_trip;
+        self.gateway.handle_response(self.now, replica, Response::Pong(open()));
+    }
+
+    pub fn fail_over(&mut self) {
+        self.gateway.handle_link_down(self.now, NEAR[0]);
+        assert_eq!(self.requests(), []);
+        self.open(FAR, Duration::from_millis(60));
+    }
+
+    pub fn client(&mut self) -> ClientId {
+        self.gateway.handle_connect(self.now, ([127, 0, 0, 1], 1).into())
+    }
+
+    pub fn increment(&mut self, client: ClientId, key: &str) {
+        self.gateway.handle_input(self.now, client, format!("INCR {key}\r\n").as_bytes());
+    }
+
+    /// The writes and reservations that the gateway sends now.
+    pub fn requests(&mut self) -> Vec<(ReplicaId, &'static str)> {
+        self.gateway.advance(self.now);
+        let all = std::iter::from_fn(|| self.gateway.poll_request());
+        let named = all.filter_map(|(replica, request)| match request {
+            Request::Submit(submit) if submit.at.is_some() => Some((replica, "run")),
+            Request::Submit(_) => Some((replica, "write")),
+            Request::Reserve(_) => Some((replica, "reserve")),
+            _ => None,
+        });
+        named.collect()
+    }
+
+    pub fn respond(&mut self, replica: ReplicaId, response: Response) {
+        self.gateway.handle_response(self.now, replica, response);
+    }
+
+    pub fn send(&mut self, client: ClientId, text: &str) {
+        self.gateway.handle_input(self.now, client, text.as_bytes());
+    }
+
+    pub fn set_full(&mut self, replica: ReplicaId, full: bool) {
+        self.respond(replica, Response::Status(Status { full, ..open() }));
+    }
+
+    /// Tells the outcome of the first op of batch `seq`, which has no reply.
+    pub fn tell(&mut self, replica: ReplicaId, number: u64, seq: u64, outcome: Outcome) {
+        let (first, codes) = (OpId { seq, index: 0 }, vec![outcome.code(0)]);
+        let outcomes = Outcomes { number, first, time: 1, codes, ..Outcomes::default() };
+        self.respond(replica, Response::Outcomes(outcomes));
+    }
+
+    /// Lets time pass, in which replicas answer only pings and the client reads all its replies.
+    /// Returns the first word of each.
+    pub fn wait(&mut self, client: ClientId, millis: u64) -> Vec<String> {
+        let mut replies = String::new();
+        for _ in 0..millis {
+            self.gateway.advance(self.now);
+            while let Some((replica, request)) = self.gateway.poll_request() {
+                if request == Request::Ping(()) {
+                    self.respond(replica, Response::Pong(open()));
+                }
+            }
+            let output = self.gateway.output(client);
+            replies += str::from_utf8(output).unwrap();
+            self.gateway.handle_written(self.now, client, output.len());
+            self.now += Duration::from_millis(1);
+        }
+        replies.lines().filter_map(|line| line.split(' ').next()).map(String::from).collect()
+    }
+}

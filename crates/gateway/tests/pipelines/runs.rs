@@ -1,0 +1,40 @@
+//! When a pipeline that spans shards may go on.
+
+use wire::{OpId, Outcome, Outcomes, Reservation, Response};
+
+use crate::rig::{FAR, FIRST, NEAR, Rig, SECOND};
+
+/// The first copy may still be stamped, at any time, so no reservation can bound it.
+#[test]
+fn a_write_that_was_sent_twice_commits_before_the_pipeline_enters_another_shard() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    rig.increment(client, FIRST);
+    assert_eq!(rig.requests(), [(NEAR[0], "write")]);
+    rig.fail_over();
+    assert_eq!(rig.requests(), [(FAR, "write")]);
+    rig.increment(client, SECOND);
+    assert_eq!(rig.requests(), []);
+
+    let (first, codes) = (OpId { seq: 1, index: 0 }, vec![Outcome::Replied.code(4)]);
+    let outcomes = Outcomes { number: 1, first, time: 1, codes, replies: ":1\r\n".into() };
+    rig.respond(FAR, Response::Outcomes(outcomes));
+    assert_eq!(rig.requests(), [(NEAR[1], "write")]);
+}
+
+#[test]
+fn a_healthy_shard_takes_writes_while_a_far_one_is_being_reserved() {
+    let mut rig = Rig::new();
+    rig.fail_over();
+    let (spanning, other) = (rig.client(), rig.client());
+    rig.increment(spanning, FIRST);
+    rig.increment(spanning, SECOND);
+    assert_eq!(rig.requests(), [(FAR, "write"), (FAR, "reserve")]);
+    rig.increment(other, SECOND);
+    assert_eq!(rig.requests(), [(NEAR[1], "write")]);
+
+    rig.respond(FAR, Response::Reserved(Reservation { round: 1, time: 10 }));
+    assert_eq!(rig.requests(), [(NEAR[1], "reserve")]);
+    rig.respond(NEAR[1], Response::Reserved(Reservation { round: 2, time: 20 }));
+    assert_eq!(rig.requests(), [(NEAR[1], "run")]);
+}

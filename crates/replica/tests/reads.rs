@@ -1,0 +1,113 @@
+//! Up to when an answer says that it holds. A gateway puts a pipeline's reads in order by that alone.
+
+use std::time::Duration;
+
+use order::{Now, Order, Time};
+use resp::{Protocol, Reply};
+use waybill_replica::{Config, Replica};
+use wire::{Batch, Found, Op, Question, Request, Reserve, Submit, push_op};
+
+const LINK: u64 = 1;
+const MILLISECOND: Time = 1_000_000;
+
+/// Replicas on perfect links, driven by hand.
+struct Shard {
+    replicas: Vec<Replica>,
+    now: Now,
+    are_disks_hung: bool,
+}
+
+fn command(text: &'static str) -> Op {
+    Op::Command(text.split(' ').map(Into::into).collect())
+}
+
+impl Shard {
+    fn new(lanes: usize) -> Shard {
+        let now = Now { mono: Duration::ZERO, wall: 1 << 60 };
+        let start = |lane| {
+            let config = order::Config::new(lane, lanes, lane as u64);
+            let order = Order::recover(config, None, [order::founding_record()], now).unwrap();
+            let mut replica = Replica::new(Config::new(lane, 0..16384), order, None);
+            replica.handle_link_opened(now, LINK);
+            replica
+        };
+        let mut shard =
+            Shard { replicas: (0..lanes).map(start).collect(), now, are_disks_hung: false };
+        shard.run(3000);
+        shard
+    }
+
+    /// Every replica takes one turn in each millisecond.
+    fn run(&mut self, millis: u32) {
+        for _ in 0..millis {
+            let now = self.now;
+            for lane in 0..self.replicas.len() {
+                self.replicas[lane].advance(now);
+                while let Some(message) = self.replicas[lane].order_mut().poll_message() {
+                    let peer = self.replicas[message.to].order_mut();
+                    peer.handle_message(now, lane, message.bytes).unwrap();
+                }
+                let order = self.replicas[lane].order_mut();
+                while let Some(write) = order.poll_write().filter(|_| !self.are_disks_hung) {
+                    order.handle_synced(now, write.id);
+                }
+            }
+            self.now =
+                Now { mono: now.mono + Duration::from_millis(1), wall: now.wall + MILLISECOND };
+        }
+    }
+
+    /// Writes through a lane as a new session, in a run if `at` is given.
+    fn write(&mut self, lane: usize, session: u64, commands: &[&'static str], at: Option<Time>) {
+        let (mut ops, mut slots) = (Vec::new(), Vec::new());
+        for text in commands {
+            push_op(&mut ops, &command(text).encode(Protocol::Resp2));
+            slots.push(cluster::slot_of(text.split(' ').nth(1).unwrap().as_bytes()).into());
+        }
+        let (born, deadline, ops) = (self.now.wall, Time::MAX, ops.into());
+        let batch =
+            Batch { session, seq: 1, base: 1, born, deadline, ops, slots, ..Batch::default() };
+        let submit = Request::Submit(Submit { batch, floor: 0, at });
+        for request in [Request::Reserve(Reserve::default()), submit, Request::Release(())] {
+            self.replicas[lane].handle_request(self.now, LINK, request).unwrap();
+        }
+    }
+
+    fn read(&mut self, text: &'static str, floor: Time) -> Found {
+        let question = Question { op: &command(text), floor, since: None };
+        self.replicas[0].read_at_once(self.now, question).expect("nothing stands in its way")
+    }
+}
+
+#[test]
+fn an_answer_from_between_two_envelopes_of_one_time_does_not_hold_at_that_time() {
+    let mut shard = Shard::new(2);
+    let time = shard.now.wall + 5 * MILLISECOND;
+    // So many that the replica takes a break before the second envelope.
+    shard.write(0, 1, &["incr a"; 5000], Some(time));
+    shard.write(1, 2, &["incr a"], Some(time));
+    while shard.read("get a", 0).reply == Reply::Nil {
+        shard.run(1);
+    }
+    let found = shard.read("get a", 0);
+    assert_eq!((found.reply, found.stamp), (Reply::bulk("5000"), time));
+    assert!(found.valid_until < time);
+}
+
+#[test]
+fn an_answer_holds_only_until_its_key_expires() {
+    let mut shard = Shard::new(1);
+    shard.write(0, 1, &["set a alive px 50"], None);
+    shard.run(10);
+    // The applied time stays behind this write, while the horizon passes the expiry.
+    shard.are_disks_hung = true;
+    shard.write(0, 2, &["incr b"], None);
+    shard.run(100);
+    let order = shard.replicas[0].order();
+    let (applied, horizon) = (order.applied_time(), order.horizon());
+    assert_eq!(shard.read("get a", horizon).reply, Reply::Nil);
+
+    let found = shard.read("get a", applied + 1);
+    assert_eq!(found.reply, Reply::bulk("alive"));
+    assert_eq!(shard.read("get a", found.valid_until).reply, Reply::bulk("alive"));
+}

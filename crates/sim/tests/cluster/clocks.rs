@@ -1,0 +1,94 @@
+//! Order across a reconnect, which is the one thing that leans on clocks. The simulator itself objects
+//! if a replica applies a write before the slowest clock has reached its time.
+
+use order::CommitRule::{OrderedAtHalf, SavedAtHalf, SavedAtMajority};
+use waybill_sim::system::history::{Ask, ConnectionId};
+use waybill_sim::system::{Crash, Plan, World};
+
+use crate::script::{Script, millis, read, write};
+
+/// Gives the connection a floor that is nearly as far ahead of its node's clock as a token may be.
+fn run_ahead(script: &mut Script, client: ConnectionId) {
+    let now: u64 = script.ask(client, Ask::Token).parse().unwrap();
+    assert_eq!(script.ask(client, Ask::Setting(format!("WB.AFTER {}", now + 90_000_000))), "OK");
+}
+
+#[test]
+fn the_tolerated_skew_reorders_nothing_under_any_commit_rule() {
+    for commit_rule in [SavedAtMajority, OrderedAtHalf, SavedAtHalf] {
+        let plan = Plan { commit_rule, ..Plan::new(2, 4) };
+        assert_eq!(plan.tolerated_skew(), millis(40));
+        let drifts = (0..8).map(|node| millis(if node < 4 { 40 } else { 0 })).collect();
+        let mut script = Script::new(Plan { drifts, ..plan });
+        let [fast, slow] = [0, 1].map(|shard| script.tag(shard));
+        for (region, is_ahead) in (0..4).flat_map(|region| [(region, false), (region, true)]) {
+            let before = script.client(region);
+            if is_ahead {
+                run_ahead(&mut script, before);
+            }
+            script.ask(before, write(format!("APPEND {fast}a {before},")));
+            let after = script.client(4 + region);
+            script.ask(after, write(format!("APPEND {slow}a {after},")));
+            let [first, second] = [0, 1].map(|shard| script.history.trails[shard].keys().last());
+            assert!(first < second, "{commit_rule:?} in region {region}");
+            script.wait(300);
+        }
+        script.end();
+    }
+}
+
+#[test]
+fn a_new_connection_does_not_miss_the_half_of_a_pipeline_that_stalled_disks_hold_up() {
+    for regions in [1, 3] {
+        let mut script = Script::new(Plan::new(2, regions));
+        let [writer, before] = [(); 2].map(|()| script.client(0));
+        let [sound, stalled] = [0, 1].map(|shard| script.tag(shard));
+        (regions..2 * regions).for_each(|node| script.stall_disk(node, millis(1600)));
+        // The shard's beats have now reached their ceilings.
+        script.wait(800);
+        script
+            .send(writer, [&stalled, &sound].map(|tag| write(format!("APPEND {tag}a 1,"))).into());
+        script.wait(300);
+        assert_eq!(script.ask(before, read(format!("GET {sound}a"))), "1,");
+        let after = script.client(0);
+        assert_ne!(script.ask(after, read(format!("GET {stalled}a"))), "nil", "{regions} regions");
+        script.end();
+    }
+}
+
+#[test]
+fn a_restart_waits_out_a_ceiling_that_a_slow_fsync_has_put_seconds_ahead() {
+    let mut script = Script::new(Plan::new(1, 3));
+    script.stall_disk(0, millis(1200));
+    script.wait(1250);
+    script.crash(0, Crash::Kill);
+    script.start(0);
+    script.wait_until_whole().unwrap();
+    let client = script.client(0);
+    assert_eq!(script.ask(client, write("APPEND {0}a 1,")), "2");
+    script.end();
+}
+
+#[test]
+fn a_write_from_the_future_is_waited_for_behind_a_filler_too() {
+    let mut script = Script::new(Plan { distance: 0.02, ..Plan::new(1, 3) });
+    let first = |world: &World, is_so: fn(&order::Order) -> bool| {
+        is_so(world.replicas().next().unwrap().1.order())
+    };
+    // The fourth empty term begins with a filler.
+    for term in 2..=4 {
+        script.crash(0, Crash::Kill);
+        script.start(0);
+        if term < 4 {
+            script.wait_until_whole().unwrap();
+        }
+    }
+    assert!(script.run_until(millis(9000), |it| first(it, order::Order::is_started)).unwrap());
+    // It will find the filler and the write final at the same moment.
+    script.pause(2, 0, millis(50));
+    assert!(script.run_until(millis(30), |it| first(it, |it| it.open_term() == Some(4))).unwrap());
+    let client = script.client(1);
+    run_ahead(&mut script, client);
+    assert_eq!(script.ask(client, write("APPEND {0}a 1,")), "2");
+    script.end();
+}

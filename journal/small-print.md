@@ -1,0 +1,38 @@
+# Closing the small print
+
+The audit held every promise, but measured four places where the documents excused less than one would
+expect. Only the options marked as chosen were built; the others were weighed on paper.
+
+## Workers served out of turn
+
+About 1% of parked workers lost their turn during faults. A gateway that is silent for 2 s has its waiters
+dismissed, and it parked them again at the back.
+
+| Option | |
+|---|---|
+| A longer lease, or none counted during an outage of the whole shard | After a crash, dead workers would be handed jobs for that long. A job in the ledger is worse than a job out of turn. |
+| Suspend waiters in the shard, and resume them at the next renewal | A renewal would then pop, though it names no slot, so reads could not tell what it touches. |
+| **The pop is sent again with the time at which it first parked** | Chosen. One optional field in a batch; lines are ordered by that time. |
+
+Jobs that are pushed *while* a worker is out of touch still pass it by, and so do those that it races for
+just after an outage of its whole shard. We want the first, and the second cannot be told from it.
+
+## Held pipelines cut short, and holes after a second
+
+These looked like two problems. A run across shards can be applied in one and void in another, which cut
+0.2% of the audit's held pipelines short. And a cut ended a second after its error, so a client that sent on
+could leave a hole. Neither can be closed for a stock client:
+
+- Once one shard has applied its half at time *T* and the other's horizon has passed *T*, the missing write
+  can only be refused or misordered. Avoiding that takes a commit across shards, so that one shard's trouble
+  would stop the others, or a commit's wait at each change of shard.
+- One endless pipeline and an application that shares one connection send the same bytes. The first must be
+  refused for ever, and the second must not.
+
+Both are a choice that only the client can make, so it now can: `WB.WRITES STRICT` waits at each change of
+shard, and marks where a pipeline begins. Making `WB.HOLD` imply it was rejected: three million held writes
+would drain in twenty minutes rather than eight seconds.
+
+The default got what the node *can* know. A client that is in the middle of a command, or whose replies are
+backing up, is probably sending one long pipeline and has not read the error, as redis-py does. Its cut no
+longer lapses. A slow sender whose replies fit in the socket's buffer still cannot be told apart.
