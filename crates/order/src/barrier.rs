@@ -68,8 +68,9 @@ impl Order {
         self.is_started() && 1 + in_touch.count() >= self.config.majority()
     }
 
+    /// The instant can be after `now`, for a caller on another thread.
     fn wall_at(&self, instant: Duration) -> Time {
-        self.wall(self.now).saturating_sub(nanos(self.now.mono.saturating_sub(instant)))
+        (self.wall(self.now) + nanos(instant)).saturating_sub(nanos(self.now.mono))
     }
 
     pub(crate) fn advance_rounds(&mut self) {
