@@ -130,6 +130,11 @@ impl Keyspace {
         self.weight
     }
 
+    /// One slot's part of [`Keyspace::used_bytes`].
+    pub fn slot_bytes(&self, slot: u16) -> usize {
+        self.slot(slot).weight
+    }
+
     /// The time of the slot's last change of any kind, sweeps included.
     pub fn slot_changed(&self, slot: u16) -> u64 {
         self.slot(slot).changed

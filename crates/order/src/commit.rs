@@ -11,6 +11,8 @@ use crate::{CommitRule, MAX_REPLICAS, Rule, Time, nanos, nth_highest};
 const HORIZON_LAG_MAX: Duration = Duration::from_millis(100);
 /// The same for the applied time, which also waits for every disk.
 const APPLY_LAG_MAX: Duration = Duration::from_secs(1);
+/// How far the horizon may trail for want of disk, before a replica gives up its lane.
+const OUTRUN_BY: Duration = Duration::from_millis(500);
 /// A replica that has caught up counts as such until it is this far behind.
 const FALLEN_BEHIND: Duration = Duration::from_secs(3);
 
@@ -74,6 +76,11 @@ impl Order {
     /// A seal may yet make some of them void.
     pub fn unapplied(&self, above: Time, up_to: Time) -> impl Iterator<Item = &Envelope> {
         self.lanes.iter().flat_map(move |lane| lane.unapplied(above, up_to)).filter(|it| !it.filler)
+    }
+
+    /// The memory held by envelopes that are not yet applied.
+    pub fn unapplied_bytes(&self) -> usize {
+        self.lanes.iter().map(|lane| lane.unapplied_bytes).sum()
     }
 
     /// Whether this replica has started and is not far behind the majority, as last heard.
@@ -145,6 +152,18 @@ impl Order {
         let before_next = self.next_unapplied().map_or(Time::MAX, |it| it.time.saturating_sub(1));
         let progress = &mut self.progress;
         progress.applied_time = progress.applied_time.max(progress.horizon.min(before_next));
+    }
+
+    /// Whether the others are saving envelopes without me, and my disk has put them off for long.
+    pub(crate) fn is_outrun(&self) -> bool {
+        let Progress { vouched, horizon, .. } = self.progress;
+        let is_saved_without_me = |lane: usize| {
+            let seen = self.peers.iter().map(|peer| peer.word.seen[lane]);
+            !self.lanes[lane].holds(nth_highest(seen, self.config.majority()))
+        };
+        self.is_disk_behind()
+            && horizon + nanos(self.widest_rtt() + OUTRUN_BY) < vouched
+            && self.config.others().any(is_saved_without_me)
     }
 
     /// Whether this replica is close enough behind the majority for others to wait on its lane.

@@ -25,6 +25,23 @@ pub struct Write {
     pub records: Vec<Bytes>,
 }
 
+/// How many more bytes the log can take, beyond those that are synced. By default, any number.
+///
+/// Envelopes wait while there is no room. Votes and other small records never do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LogRoom {
+    /// For other lanes' envelopes. Putting those off slows the shard only if most replicas do.
+    pub paced: usize,
+    /// For this replica's own. Putting those off holds its promises back, and everyone waits.
+    pub most: usize,
+}
+
+impl Default for LogRoom {
+    fn default() -> LogRoom {
+        LogRoom { paced: usize::MAX, most: usize::MAX }
+    }
+}
+
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct DurableLane {
     pub top: u64,
@@ -71,6 +88,7 @@ pub(crate) struct Disk {
     last_began: Duration,
     gap: Duration,
     sync_times: Peak,
+    room: LogRoom,
 }
 
 impl Disk {
@@ -121,6 +139,21 @@ pub fn hurried(gap: Duration) -> Duration {
 }
 
 impl Order {
+    /// Says how much more the log can take. Call it again whenever that changes.
+    pub fn limit_log(&mut self, room: LogRoom) {
+        self.disk.room = room;
+    }
+
+    /// Whether other lanes' envelopes must wait.
+    pub(crate) fn is_disk_behind(&self) -> bool {
+        self.disk.unsynced_bytes() >= self.disk.room.paced.min(self.config.unsynced_bytes)
+    }
+
+    /// Whether this replica's own must wait too.
+    pub(crate) fn is_log_full(&self) -> bool {
+        self.disk.unsynced_bytes() >= self.disk.room.most.min(self.config.unsynced_bytes)
+    }
+
     /// The next batch of records, unless one is still in flight or began a moment ago.
     pub fn poll_write(&mut self) -> Option<Write> {
         self.disk.next_write().filter(|&due| due <= self.now.mono)?;

@@ -60,7 +60,7 @@ mod watch;
 use std::time::Duration;
 
 pub use config::{CommitRule, Config, MAX_REPLICAS, Rule};
-pub use disk::{Write, hurried};
+pub use disk::{LogRoom, Write, hurried};
 pub use envelope::{Envelope, Position};
 pub use link::Outgoing;
 pub use message::{MessageKind, message_kind};

@@ -268,10 +268,6 @@ impl Order {
         self.boots[self.config.me]
     }
 
-    pub(crate) fn is_disk_behind(&self) -> bool {
-        self.disk.unsynced_bytes() > self.config.unsynced_bytes
-    }
-
     pub(crate) fn learn_envelope(&mut self, envelope: Envelope) {
         let lane = envelope.lane;
         self.learn_term(lane, envelope.term);

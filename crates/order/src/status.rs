@@ -181,7 +181,7 @@ impl Order {
             lag: Duration::from_nanos(clock.saturating_sub(self.progress.applied_time)),
             patience: self.shared_patience(),
             retained_bytes: self.retained_bytes(),
-            unapplied_bytes: self.lanes.iter().map(|lane| lane.unapplied_bytes).sum(),
+            unapplied_bytes: self.unapplied_bytes(),
             lanes: (0..self.lanes.len()).map(|lane| self.lane_status(lane, clock)).collect(),
             peers: self.config.others().map(|peer| self.peer_status(peer, now)).collect(),
             counters: self.counters,

@@ -100,7 +100,7 @@ impl Order {
 
     fn write(&mut self, time: Time, ops: Bytes, filler: bool) -> bool {
         self.clock.raise(time.min(MAX_NUMBER / 2));
-        if time > self.sendable() || self.is_disk_behind() {
+        if time > self.sendable() || self.is_log_full() {
             self.renew_ceiling();
             return false;
         }
@@ -173,6 +173,8 @@ impl Order {
                 }
             }
             Some(running) if !running.open => self.count_answers(running),
+            // Through another lane, this replica's gateways get the majority's pace.
+            Some(_) if self.is_outrun() => self.ask_for_seal(),
             Some(_) => {}
             None if self.lanes[me].is_closed() => self.knock_if_fit(),
             // A term left over from an earlier boot: no need for the others to wait for silence.
@@ -194,6 +196,7 @@ impl Order {
         // Backing off spares the open lanes. If there are none, someone has to write.
         let may_try = now >= self.tenure.next_knock || self.lanes.iter().all(|it| it.is_closed());
         let disk_works = self.sendable() > self.clock(self.now)
+            && !self.is_log_full()
             && self.disk.waiting(now) <= self.config.patience + self.disk.sync_time(now);
         if !may_try || !disk_works || self.tenure.is_leaving() {
             return;

@@ -36,6 +36,13 @@ pub struct Capture {
     pub log_position: Position,
 }
 
+/// A chunk that [`Checkpointer::save`] has just written.
+pub struct Written {
+    pub bytes: usize,
+    /// Roughly how much of the checkpoint is done, from 0 to 1.
+    pub progress: f64,
+}
+
 pub struct Checkpointer {
     checkpoints: Checkpoints,
     slots: Range<u16>,
@@ -88,10 +95,10 @@ impl Checkpointer {
     }
 
     /// Writes the slots that changed since the last checkpoint, commits, and cuts the log. Calls
-    /// `pace` with the size of each chunk, and returns the bytes written in all.
+    /// `pace` after each chunk, and returns the bytes written in all.
     ///
     /// After [`Error::is_disk_full`] the previous checkpoint stands, and saving may be tried again.
-    pub fn save(&mut self, capture: Capture, pace: impl FnMut(usize)) -> Result<u64> {
+    pub fn save(&mut self, capture: Capture, pace: impl FnMut(Written)) -> Result<u64> {
         let time = capture.snapshot.cut.time();
         let outcome = self.write(capture, pace);
         match &outcome {
@@ -115,7 +122,7 @@ impl Checkpointer {
         self.checkpoints.log_position()
     }
 
-    fn write(&mut self, capture: Capture, mut pace: impl FnMut(usize)) -> Result<u64> {
+    fn write(&mut self, capture: Capture, mut pace: impl FnMut(Written)) -> Result<u64> {
         let Snapshot { cut, keyspace, tables } = capture.snapshot;
         let since = self.saved_time;
         let changed =
@@ -123,15 +130,27 @@ impl Checkpointer {
         let (mut draft, wanted) =
             self.checkpoints.begin(changed.map(PartId::from).chain([TABLES_PART]))?;
         let slots = wanted.into_iter().filter_map(|part| u16::try_from(part).ok());
-        for slot in slots.filter(|&slot| keyspace.slot_changed(slot) > 0) {
+        let slots = Vec::from_iter(slots.filter(|&slot| keyspace.slot_changed(slot) > 0));
+        let tables = tables.encode();
+        // A slot's size is known only as it is in memory, so progress is reckoned in those terms.
+        let weight = |slot: u16| keyspace.slot_bytes(slot) + 1;
+        let total = slots.iter().copied().map(weight).sum::<usize>() + tables.len();
+        let mut done = 0;
+        let mut report =
+            |bytes, done| pace(Written { bytes, progress: done as f64 / total as f64 });
+        for slot in slots {
+            let end = done + weight(slot);
             for chunk in keyspace.slot_chunks(slot, 0) {
                 draft.write(slot.into(), &chunk)?;
-                pace(chunk.len());
+                done = end.min(done + chunk.len());
+                report(chunk.len(), done);
             }
+            done = end;
         }
-        for chunk in tables.encode().chunks(TABLES_CHUNK_BYTES) {
+        for chunk in tables.chunks(TABLES_CHUNK_BYTES) {
             draft.write(TABLES_PART, chunk)?;
-            pace(chunk.len());
+            done += chunk.len();
+            report(chunk.len(), done);
         }
         let head = [cut.encode()].into_iter().chain(capture.restated).collect();
         draft.commit(head, capture.log_position)

@@ -275,6 +275,10 @@ impl Replica {
         self.phase == Phase::Leaving && self.order.has_left()
     }
 
+    pub fn used_bytes(&self) -> usize {
+        self.state.used_bytes()
+    }
+
     pub fn stats(&self) -> Stats {
         Stats { waiting_reads: self.reads.waiting(), ..self.state.stats() }
     }

@@ -66,15 +66,15 @@ fn compare_spares(path: &Path, usual: Options) {
         }
         times
     };
-    for spare_segments in [0, usual.spare_segments] {
+    for spare_bytes in [0, usual.spare_bytes] {
         let (folder, options) =
-            (tempfile::tempdir_in(path).unwrap(), Options { spare_segments, ..usual });
+            (tempfile::tempdir_in(path).unwrap(), Options { spare_bytes, ..usual });
         let times = thread::scope(|scope| {
             let paths = ["a", "b", "c", "d"].map(|name| folder.path().join(name));
             let threads = paths.map(|path| scope.spawn(move || run(path, options)));
             threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
         });
-        report(&format!("{:7} {batch:8} {spare_segments:22} spares", 4), batch, times);
+        report(&format!("{:7} {batch:8} {spare_bytes:17} spare bytes", 4), batch, times);
     }
 }
 

@@ -39,13 +39,15 @@ pub use log::{Log, Position};
 /// The version of every file format in this crate.
 pub const FORMAT: u32 = 1;
 
+const GARBAGE_DIVISOR: u64 = 16;
+
 /// File sizes. They may change from one start to the next.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
     /// A log segment is closed once it holds this much.
     pub segment_bytes: u64,
-    /// How many replaced segments are kept to be written over; 0 turns that off.
-    pub spare_segments: usize,
+    /// Replaced segments are kept, to be written over, while they and the log take no more than this.
+    pub spare_bytes: u64,
     /// How far a small append zeroes the file ahead of itself; 0 turns that off.
     pub zero_ahead_bytes: usize,
     /// A pack is closed at the first part boundary past this size.
@@ -61,17 +63,27 @@ pub struct Options {
 impl Options {
     /// Sizes for a replica that may use `log_bytes` of disk beyond two copies of its data.
     pub fn new(log_bytes: u64, salt: u64) -> Options {
-        let segment_bytes = (log_bytes / 16).clamp(1, 16 << 20);
+        let segment_bytes = segment_bytes(log_bytes);
         Options {
             segment_bytes,
-            spare_segments: (log_bytes / 2 / segment_bytes) as usize,
+            spare_bytes: log_limit(log_bytes) / 4 * 3,
             zero_ahead_bytes: (segment_bytes / 16).min(256 << 10) as usize,
             pack_bytes: (log_bytes / 16).clamp(1, 64 << 20),
-            garbage_bytes: log_bytes / 16,
+            garbage_bytes: log_bytes / GARBAGE_DIVISOR,
             flush_bytes: 4 << 20,
             salt,
         }
     }
+}
+
+/// How much of `log_bytes` is for the log since the checkpoint. The rest is for dead bytes: in packs,
+/// at the front of the first segment, and at the end of the last.
+pub fn log_limit(log_bytes: u64) -> u64 {
+    log_bytes.saturating_sub(log_bytes / GARBAGE_DIVISOR + 3 * segment_bytes(log_bytes)).max(2)
+}
+
+fn segment_bytes(log_bytes: u64) -> u64 {
+    (log_bytes / 16).clamp(1, 16 << 20)
 }
 
 /// A replica's files after recovery.

@@ -11,7 +11,7 @@ use waybill_store::{Disk, Error, Opened, Options, PartId, Result, SimulatedDisk}
 
 const OPTIONS: Options = Options {
     segment_bytes: 3000,
-    spare_segments: 1,
+    spare_bytes: 15_000,
     zero_ahead_bytes: 2048,
     pack_bytes: 2000,
     garbage_bytes: 1500,

@@ -1,7 +1,7 @@
 //! The thread that owns the checkpoint: it saves the replica's own state, or a peer's.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -10,7 +10,7 @@ use replica::Snapshot;
 use replica::checkpoint::{Capture, Checkpointer};
 use tracing::{debug, error, info, warn};
 
-use super::{Host, Pacer};
+use super::{Host, Pacer, data_bytes};
 use crate::transfer::Fetcher;
 
 /// Quicker checkpoints can come several a second, and would drown the log.
@@ -21,21 +21,28 @@ pub(super) enum Job {
     CatchUp { lane: usize },
 }
 
+#[derive(Default)]
+struct Signals {
+    hurry: AtomicBool,
+    /// The bits of the share of the checkpoint that has been written.
+    progress: AtomicU64,
+}
+
 /// The loop's handle on the thread.
 pub(super) struct Keeper {
     jobs: mpsc::Sender<Job>,
     busy: bool,
-    hurry: Arc<AtomicBool>,
+    signals: Arc<Signals>,
 }
 
 impl Keeper {
     pub fn spawn(checkpointer: Checkpointer, host: &Host) -> io::Result<Keeper> {
         let (jobs, queue) = mpsc::channel();
-        let hurry = Arc::new(AtomicBool::new(false));
+        let signals = Arc::<Signals>::default();
         let fetcher = Fetcher::new(host.clone());
-        let worker = Worker { host: host.clone(), checkpointer, fetcher, hurry: hurry.clone() };
+        let worker = Worker { host: host.clone(), checkpointer, fetcher, signals: signals.clone() };
         host.spawn_background("keeper", move || worker.run(queue))?;
-        Ok(Keeper { jobs, busy: false, hurry })
+        Ok(Keeper { jobs, busy: false, signals })
     }
 
     pub fn is_busy(&self) -> bool {
@@ -50,7 +57,11 @@ impl Keeper {
     }
 
     pub fn hurry(&self, hurry: bool) {
-        self.hurry.store(hurry, Ordering::Relaxed);
+        self.signals.hurry.store(hurry, Ordering::Relaxed);
+    }
+
+    pub fn progress(&self) -> f64 {
+        f64::from_bits(self.signals.progress.load(Ordering::Relaxed))
     }
 }
 
@@ -58,7 +69,7 @@ struct Worker {
     host: Host,
     checkpointer: Checkpointer,
     fetcher: Fetcher,
-    hurry: Arc<AtomicBool>,
+    signals: Arc<Signals>,
 }
 
 impl Worker {
@@ -88,6 +99,7 @@ impl Worker {
             }
             self.host.remote.post(|turn| {
                 turn.storage.keeper.busy = false;
+                turn.storage.budget.abandon_checkpoint();
                 turn.storage.status.transfer = None;
             });
         }
@@ -141,10 +153,14 @@ impl Worker {
     fn save(&mut self, capture: Capture) -> anyhow::Result<()> {
         let began = Instant::now();
         let log_freed = capture.log_position - self.checkpointer.log_position();
+        let data = data_bytes(&capture.snapshot.keyspace, &capture.snapshot.tables);
+        self.signals.progress.store(0, Ordering::Relaxed);
+        self.host.remote.post(move |turn| turn.storage.budget.begin_checkpoint(data, log_freed));
         let mut pacer = Pacer::new(self.host.settings.checkpoint_rate);
-        let written = self.checkpointer.save(capture, |bytes| {
-            if !self.hurry.load(Ordering::Relaxed) {
-                pacer.spend(bytes);
+        let written = self.checkpointer.save(capture, |chunk| {
+            self.signals.progress.store(chunk.progress.to_bits(), Ordering::Relaxed);
+            if !self.signals.hurry.load(Ordering::Relaxed) {
+                pacer.spend(chunk.bytes);
             }
         })?;
         let bytes = self.checkpointer.bytes();
@@ -158,6 +174,7 @@ impl Worker {
             status.checkpoint_bytes = bytes;
             status.checkpoints += 1;
             status.disk_full = false;
+            turn.storage.budget.finish_checkpoint();
             turn.storage.schedule.note_checkpoint(turn.now.mono, Some(written));
         });
         Ok(())

@@ -8,6 +8,7 @@
 //! Only the loop touches the replica. A thread that needs it sends a closure through its
 //! [`Remote`], and [`Storage::collect`] runs that in the next turn.
 
+mod budget;
 mod folder;
 mod keeper;
 mod log_thread;
@@ -23,16 +24,17 @@ use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
 use keyspace::Keyspace;
-use order::{Now, Order};
+use order::{LogRoom, Now, Order};
 use replica::{Replica, Tables};
 
 use crate::transfer::{self, Acceptor};
+use budget::Budget;
 pub use folder::{DataFolder, form};
 use keeper::Keeper;
 use log_thread::LogThread;
 pub(crate) use pacer::Pacer;
 pub(crate) use remote::{Remote, Turn};
-use schedule::Schedule;
+use schedule::{Schedule, Usage};
 pub use status::{Progress, Status};
 
 /// A blocking transfer link, past its handshake, whose reads and writes time out.
@@ -69,6 +71,7 @@ pub struct Storage {
     log: LogThread,
     keeper: Keeper,
     schedule: Schedule,
+    budget: Budget,
     acceptor: Acceptor,
     pub(crate) loans: transfer::Loans,
     pub(crate) status: Status,
@@ -109,9 +112,12 @@ impl Storage {
             repairs: restarted.repaired.into(),
             ..Status::default()
         };
+        let log_limit = store::log_limit(host.settings.log_size as u64);
+        let saved = restarted.state.as_ref().map_or(0, |(keys, tables)| data_bytes(keys, tables));
         let storage = Storage {
             tasks,
-            schedule: Schedule::new(host.settings.log_size as u64, status.checkpoint_bytes),
+            schedule: Schedule::new(log_limit, status.checkpoint_bytes),
+            budget: Budget::new(log_limit, saved, status.log_bytes),
             log: LogThread::spawn(restarted.log, &host)?,
             keeper: Keeper::spawn(restarted.checkpointer, &host)?,
             acceptor: Acceptor::new(host.clone()),
@@ -128,6 +134,10 @@ impl Storage {
         while let Ok(task) = self.tasks.try_recv() {
             task(Turn { now, replica, storage: self })?;
         }
+        let unapplied_bytes = replica.order().unapplied_bytes() as u64;
+        self.budget.note_state(replica.used_bytes() as u64, unapplied_bytes);
+        self.budget.note_progress(self.keeper.progress());
+        replica.order_mut().limit_log(self.log_room());
         Ok(())
     }
 
@@ -138,13 +148,26 @@ impl Storage {
         }
         self.loans.deliver_snapshots(replica);
         let source = replica.order().wants_checkpoint();
-        let log_bytes = self.status.log_bytes;
+        let usage = Usage {
+            log_bytes: self.status.log_bytes,
+            shrinkage: self.budget.shrinkage(replica.used_bytes() as u64),
+            unapplied_bytes: replica.order().unapplied_bytes() as u64,
+            is_log_full: self.log_room().most == 0,
+        };
         if self.keeper.is_busy() {
-            self.keeper.hurry(source.is_some() || self.schedule.is_urgent(log_bytes));
+            self.keeper.hurry(source.is_some() || self.budget.is_urgent(usage.log_bytes));
         } else if let Some(lane) = source.filter(|_| self.schedule.may_fetch(now.mono)) {
             self.keeper.start(keeper::Job::CatchUp { lane });
-        } else if self.schedule.is_due(now.mono, log_bytes) {
+        } else if self.schedule.is_due(now.mono, usage) {
             self.keeper.start(keeper::Job::Checkpoint);
+        }
+    }
+
+    /// With no room for a checkpoint, waiting for one would stop the deletes that could make room.
+    fn log_room(&self) -> LogRoom {
+        match self.status.disk_full {
+            true => LogRoom::default(),
+            false => self.budget.room(self.status.log_bytes),
         }
     }
 
@@ -155,6 +178,10 @@ impl Storage {
     pub fn status(&self) -> Status {
         self.status.clone()
     }
+}
+
+fn data_bytes(keyspace: &Keyspace, tables: &Tables) -> u64 {
+    (keyspace.used_bytes() + tables.bytes()) as u64
 }
 
 impl Host {

@@ -2,17 +2,32 @@
 //!
 //! A short log makes a quick restart, but each checkpoint may rewrite all the data. So we wait
 //! until the log is eight times what the last checkpoint wrote, which keeps small shards' logs
-//! short and large shards' checkpoints rare. Half the configured log size forces one regardless:
+//! short and large shards' checkpoints rare. Half the log's limit forces one regardless:
 //! the other half is room for what arrives while it is being written.
+//!
+//! A checkpoint must restate every envelope that is not yet applied, so none is taken while much of
+//! the log is still being replayed: it would copy that log, on disk and in memory, and free nothing.
 
 use std::time::Duration;
 
 const LEAST_LOG_BYTES: u64 = 16 << 20;
+const UNAPPLIED_BYTES_MAX: u64 = 64 << 20;
 const LEAST_GAP: Duration = Duration::from_secs(5);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
 
+/// What a checkpoint now would free, and what it would have to carry along.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Usage {
+    pub log_bytes: u64,
+    /// Data that is in the last checkpoint, and has since been deleted.
+    pub shrinkage: u64,
+    pub unapplied_bytes: u64,
+    /// Nothing more can be logged, and so perhaps nothing more applied, until there is a checkpoint.
+    pub is_log_full: bool,
+}
+
 pub(super) struct Schedule {
-    log_size: u64,
+    log_limit: u64,
     last_written_bytes: u64,
     last_attempt: Duration,
     failed: bool,
@@ -20,9 +35,9 @@ pub(super) struct Schedule {
 }
 
 impl Schedule {
-    pub fn new(log_size: u64, checkpoint_bytes: u64) -> Schedule {
+    pub fn new(log_limit: u64, checkpoint_bytes: u64) -> Schedule {
         Schedule {
-            log_size,
+            log_limit,
             last_written_bytes: checkpoint_bytes,
             last_attempt: Duration::ZERO,
             failed: false,
@@ -30,16 +45,15 @@ impl Schedule {
         }
     }
 
-    pub fn is_due(&self, now: Duration, log_bytes: u64) -> bool {
+    pub fn is_due(&self, now: Duration, usage: Usage) -> bool {
+        let Usage { log_bytes, shrinkage, unapplied_bytes, is_log_full } = usage;
+        if unapplied_bytes > UNAPPLIED_BYTES_MAX.max(log_bytes / 32) && !is_log_full {
+            return false;
+        }
         let rested = now >= self.last_attempt + LEAST_GAP;
         let worthwhile = log_bytes >= LEAST_LOG_BYTES.max(8 * self.last_written_bytes);
-        let forced = log_bytes >= self.log_size / 2;
+        let forced = log_bytes + shrinkage >= self.log_limit / 2;
         (rested && (worthwhile || forced)) || (forced && !self.failed)
-    }
-
-    /// Whether the checkpoint under way must stop pacing itself, to keep the log within its size.
-    pub fn is_urgent(&self, log_bytes: u64) -> bool {
-        log_bytes >= self.log_size / 8 * 5
     }
 
     /// `written_bytes` is `None` if the checkpoint found no room.
@@ -64,21 +78,40 @@ mod tests {
 
     const MIB: u64 = 1 << 20;
 
+    fn log(mebibytes: u64) -> Usage {
+        Usage { log_bytes: mebibytes * MIB, ..Usage::default() }
+    }
+
+    #[test]
+    fn a_log_is_replayed_before_it_is_checkpointed_unless_it_is_full() {
+        let schedule = Schedule::new(1024 * MIB, 0);
+        let replaying = Usage { unapplied_bytes: 1000 * MIB, ..log(4000) };
+        assert!(!schedule.is_due(LEAST_GAP, replaying));
+        assert!(schedule.is_due(LEAST_GAP, Usage { is_log_full: true, ..replaying }));
+        assert!(schedule.is_due(LEAST_GAP, Usage { unapplied_bytes: 100 * MIB, ..replaying }));
+    }
+
+    #[test]
+    fn deleted_data_gives_its_room_back_without_more_writes() {
+        let schedule = Schedule::new(1024 * MIB, 5000 * MIB);
+        assert!(schedule.is_due(LEAST_GAP, Usage { shrinkage: 5000 * MIB, ..log(0) }));
+    }
+
     #[test]
     fn a_checkpoint_waits_until_it_is_worth_its_cost_or_the_log_is_half_full() {
         let mut schedule = Schedule::new(1024 * MIB, 0);
-        assert!(!schedule.is_due(LEAST_GAP, 15 * MIB));
-        assert!(schedule.is_due(LEAST_GAP, 16 * MIB));
+        assert!(!schedule.is_due(LEAST_GAP, log(15)));
+        assert!(schedule.is_due(LEAST_GAP, log(16)));
         schedule.note_checkpoint(LEAST_GAP, Some(5000 * MIB));
-        assert!(!schedule.is_due(9 * LEAST_GAP, 511 * MIB));
-        assert!(schedule.is_due(LEAST_GAP, 512 * MIB));
+        assert!(!schedule.is_due(9 * LEAST_GAP, log(511)));
+        assert!(schedule.is_due(LEAST_GAP, log(512)));
     }
 
     #[test]
     fn a_full_disk_is_not_hammered() {
         let mut schedule = Schedule::new(1024 * MIB, 0);
         schedule.note_checkpoint(LEAST_GAP, None);
-        assert!(!schedule.is_due(LEAST_GAP, 2000 * MIB));
-        assert!(schedule.is_due(2 * LEAST_GAP, 2000 * MIB));
+        assert!(!schedule.is_due(LEAST_GAP, log(2000)));
+        assert!(schedule.is_due(2 * LEAST_GAP, log(2000)));
     }
 }

@@ -121,7 +121,7 @@ impl Tables {
     }
 
     /// Of the parts that clients can make grow.
-    pub(super) fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         self.ledger.bytes() + self.once.bytes()
     }
 

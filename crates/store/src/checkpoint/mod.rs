@@ -115,7 +115,7 @@ impl Checkpoints {
             }
         }
         Manifest::remove_unfinished(&*self.disk)?;
-        log::cut_before(&*self.disk, self.manifest.log_position, self.options.spare_segments)
+        log::cut_before(&*self.disk, self.manifest.log_position, self.options)
     }
 }
 

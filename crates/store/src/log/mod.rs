@@ -147,15 +147,27 @@ fn make_segment(
 }
 
 /// Retires the segments that lie wholly before `position`. Safe while another thread appends.
-pub(crate) fn cut_before(disk: &dyn Disk, position: Position, most_spares: usize) -> Result<()> {
+pub(crate) fn cut_before(disk: &dyn Disk, position: Position, options: Options) -> Result<()> {
     let starts = list_numbered(disk, PREFIX)?;
     // Strictly before: a segment that begins right at `position` may still be in the making.
-    let replaced = starts.windows(2).take_while(|pair| pair[1] < position).map(|pair| pair[0]);
-    for (spares, start) in (list_numbered(disk, SPARE_PREFIX)?.len()..).zip(replaced) {
-        let name = numbered(PREFIX, start);
-        let retired = match spares < most_spares {
-            true => disk.rename(&name, &numbered(SPARE_PREFIX, start)),
-            false => disk.remove(&name),
+    let replaced = starts.windows(2).take_while(|pair| pair[1] < position).count();
+    if replaced == 0 {
+        return Ok(());
+    }
+    // A spare may have just become a segment. Its size only decides what is kept.
+    let size = |prefix: &str, start: Position| {
+        disk.open(&numbered(prefix, start)).and_then(|file| file.size()).unwrap_or(0)
+    };
+    let spares = list_numbered(disk, SPARE_PREFIX)?.into_iter().map(|it| size(SPARE_PREFIX, it));
+    let mut kept: u64 = starts[replaced..].iter().map(|&it| size(PREFIX, it)).chain(spares).sum();
+    for &start in &starts[..replaced] {
+        let (name, bytes) = (numbered(PREFIX, start), size(PREFIX, start));
+        // A segment that a huge frame stretched would stay that long, however little it then held.
+        let retired = if kept + bytes <= options.spare_bytes && bytes <= 2 * options.segment_bytes {
+            kept += bytes;
+            disk.rename(&name, &numbered(SPARE_PREFIX, start))
+        } else {
+            disk.remove(&name)
         };
         retired.map_err(Error::io("retire", &name))?;
     }

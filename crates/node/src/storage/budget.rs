@@ -1,0 +1,158 @@
+//! How much more the log may take, if the disk is to stay within twice the data plus the log size.
+//!
+//! At its fullest the disk holds the last checkpoint, the next one, and the log since the last. The
+//! last checkpoint lacks whatever the data has grown by since, so the log may use that room as well:
+//! a bulk load is never slowed, and only writes that replace data count against the limit.
+//!
+//! Stopping at the limit would stall every write until the checkpoint is done. So while one is being
+//! written, the room that is left is handed out in step with its progress. Commits then take longer,
+//! and the gateways' windows shrink to what the disks can sustain.
+
+use order::LogRoom;
+
+/// The part of a checkpoint's share that the log may use before any of it is written.
+const ADVANCE: f64 = 0.25;
+
+/// The size of the data in some checkpoint, and the most that it has been since.
+#[derive(Clone, Copy)]
+struct Growth {
+    from: u64,
+    peak: u64,
+}
+
+impl Growth {
+    fn new(data_bytes: u64) -> Growth {
+        Growth { from: data_bytes, peak: data_bytes }
+    }
+
+    fn bytes(self) -> u64 {
+        self.peak - self.from
+    }
+}
+
+/// The checkpoint that is being written.
+struct Draft {
+    growth: Growth,
+    /// The part of the log that it will replace.
+    replaces: u64,
+    /// What the log may take until it is done.
+    share: u64,
+    progress: f64,
+}
+
+impl Draft {
+    fn log_allowed(&self) -> u64 {
+        self.replaces + (self.share as f64 * (ADVANCE + (1.0 - ADVANCE) * self.progress)) as u64
+    }
+}
+
+pub(super) struct Budget {
+    limit: u64,
+    saved: Growth,
+    draft: Option<Draft>,
+    /// Of the log that the start found, what has yet to be applied and so to show as growth.
+    unreplayed: u64,
+}
+
+impl Budget {
+    pub fn new(limit: u64, saved_data_bytes: u64, log_bytes: u64) -> Budget {
+        Budget { limit, saved: Growth::new(saved_data_bytes), draft: None, unreplayed: log_bytes }
+    }
+
+    pub fn note_state(&mut self, data_bytes: u64, unapplied_bytes: u64) {
+        self.saved.peak = self.saved.peak.max(data_bytes);
+        if let Some(draft) = &mut self.draft {
+            draft.growth.peak = draft.growth.peak.max(data_bytes);
+        }
+        self.unreplayed = self.unreplayed.min(unapplied_bytes);
+    }
+
+    pub fn begin_checkpoint(&mut self, data_bytes: u64, replaces: u64) {
+        // No more than half, so that as much is left for the checkpoint after it.
+        let share = self.log_limit().saturating_sub(replaces).min(self.limit / 2);
+        self.draft =
+            Some(Draft { growth: Growth::new(data_bytes), replaces, share, progress: 0.0 });
+    }
+
+    pub fn note_progress(&mut self, progress: f64) {
+        if let Some(draft) = &mut self.draft {
+            draft.progress = progress;
+        }
+    }
+
+    pub fn finish_checkpoint(&mut self) {
+        let draft = self.draft.take().expect("a checkpoint was begun");
+        (self.saved, self.unreplayed) = (draft.growth, 0);
+    }
+
+    pub fn abandon_checkpoint(&mut self) {
+        self.draft = None;
+    }
+
+    pub fn room(&self, log_bytes: u64) -> LogRoom {
+        let paced = self.draft.as_ref().map_or(u64::MAX, |it| it.log_allowed() + it.growth.bytes());
+        let left = |allowed: u64| allowed.min(self.log_limit()).saturating_sub(log_bytes) as usize;
+        LogRoom { paced: left(paced), most: left(u64::MAX) }
+    }
+
+    /// Whether the checkpoint under way must stop pacing itself, since the log is gaining on it.
+    pub fn is_urgent(&self, log_bytes: u64) -> bool {
+        self.draft.as_ref().is_some_and(|it| log_bytes + it.share / 8 >= it.log_allowed())
+    }
+
+    /// What the last checkpoint holds of data that has since gone.
+    pub fn shrinkage(&self, data_bytes: u64) -> u64 {
+        self.saved.from.saturating_sub(data_bytes)
+    }
+
+    fn log_limit(&self) -> u64 {
+        self.limit + self.saved.bytes() + self.unreplayed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn writers_that_outrun_the_disk_are_slowed_evenly_and_never_pass_the_limit() {
+        let (limit, data, steps) = (10_000, 1_000_000, 50);
+        let mut budget = Budget::new(limit, data, 0);
+        let mut log = limit / 2;
+        for _ in 0..5 {
+            let replaces = log;
+            budget.begin_checkpoint(data, replaces);
+            for step in 0..=steps {
+                budget.note_progress(f64::from(step) / f64::from(steps));
+                let room = budget.room(log).paced as u64;
+                assert!((74..=limit / 8).contains(&room), "{room} at step {step}");
+                log += room;
+                assert!(log <= limit && budget.is_urgent(log));
+            }
+            budget.finish_checkpoint();
+            log -= replaces;
+        }
+    }
+
+    #[test]
+    fn new_data_is_not_counted_even_if_it_is_then_deleted() {
+        let mut budget = Budget::new(1000, 0, 0);
+        budget.note_state(500, 0);
+        budget.begin_checkpoint(500, 500);
+        budget.note_state(9000, 0);
+        budget.note_state(0, 0);
+        assert_eq!(budget.room(9000), LogRoom { paced: 125, most: 1000 });
+        budget.finish_checkpoint();
+        assert_eq!((budget.room(8500).most, budget.shrinkage(0)), (1000, 500));
+    }
+
+    #[test]
+    fn a_long_log_found_at_a_start_is_judged_as_it_is_replayed() {
+        let mut budget = Budget::new(1000, 0, 5000);
+        budget.note_state(0, 5000);
+        assert_eq!(budget.room(5000).most, 1000);
+        budget.note_state(4400, 0);
+        budget.note_state(4400, 3000);
+        assert_eq!(budget.room(5000).most, 400);
+    }
+}
