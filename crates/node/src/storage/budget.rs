@@ -13,26 +13,29 @@ use order::LogRoom;
 /// The part of a checkpoint's share that the log may use before any of it is written.
 const ADVANCE: f64 = 0.25;
 
-/// The size of the data in some checkpoint, and the most that it has been since.
 #[derive(Clone, Copy)]
-struct Growth {
-    from: u64,
-    peak: u64,
+struct Checkpoint {
+    data_bytes: u64,
+    /// The most data that there has been since.
+    peak_bytes: u64,
+    /// The writes that were in flight, which it holds as they were logged.
+    restated_bytes: u64,
 }
 
-impl Growth {
-    fn new(data_bytes: u64) -> Growth {
-        Growth { from: data_bytes, peak: data_bytes }
+impl Checkpoint {
+    fn new(data_bytes: u64, restated_bytes: u64) -> Checkpoint {
+        Checkpoint { data_bytes, peak_bytes: data_bytes, restated_bytes }
     }
 
-    fn bytes(self) -> u64 {
-        self.peak - self.from
+    fn growth(self) -> u64 {
+        self.peak_bytes - self.data_bytes
     }
 }
 
 /// The checkpoint that is being written.
+#[derive(Clone, Copy)]
 struct Draft {
-    growth: Growth,
+    checkpoint: Checkpoint,
     /// The part of the log that it will replace.
     replaces: u64,
     /// What the log may take until it is done.
@@ -48,7 +51,7 @@ impl Draft {
 
 pub(super) struct Budget {
     limit: u64,
-    saved: Growth,
+    saved: Checkpoint,
     draft: Option<Draft>,
     /// Of the log that the start found, what has yet to be applied and so to show as growth.
     unreplayed: u64,
@@ -56,22 +59,29 @@ pub(super) struct Budget {
 
 impl Budget {
     pub fn new(limit: u64, saved_data_bytes: u64, log_bytes: u64) -> Budget {
-        Budget { limit, saved: Growth::new(saved_data_bytes), draft: None, unreplayed: log_bytes }
+        Budget {
+            limit,
+            saved: Checkpoint::new(saved_data_bytes, 0),
+            draft: None,
+            unreplayed: log_bytes,
+        }
     }
 
     pub fn note_state(&mut self, data_bytes: u64, unapplied_bytes: u64) {
-        self.saved.peak = self.saved.peak.max(data_bytes);
+        self.saved.peak_bytes = self.saved.peak_bytes.max(data_bytes);
         if let Some(draft) = &mut self.draft {
-            draft.growth.peak = draft.growth.peak.max(data_bytes);
+            draft.checkpoint.peak_bytes = draft.checkpoint.peak_bytes.max(data_bytes);
         }
         self.unreplayed = self.unreplayed.min(unapplied_bytes);
     }
 
-    pub fn begin_checkpoint(&mut self, data_bytes: u64, replaces: u64) {
+    pub fn begin_checkpoint(&mut self, data_bytes: u64, restated_bytes: u64, replaces: u64) {
+        let checkpoint = Checkpoint::new(data_bytes, restated_bytes);
+        let draft = Draft { checkpoint, replaces, share: 0, progress: 0.0 };
+        self.draft = Some(draft);
         // No more than half, so that as much is left for the checkpoint after it.
-        let share = self.log_limit().saturating_sub(replaces).min(self.limit / 2);
-        self.draft =
-            Some(Draft { growth: Growth::new(data_bytes), replaces, share, progress: 0.0 });
+        let share = self.log_limit().saturating_sub(replaces).min(self.net_limit() / 2);
+        self.draft = Some(Draft { share, ..draft });
     }
 
     pub fn note_progress(&mut self, progress: f64) {
@@ -82,7 +92,7 @@ impl Budget {
 
     pub fn finish_checkpoint(&mut self) {
         let draft = self.draft.take().expect("a checkpoint was begun");
-        (self.saved, self.unreplayed) = (draft.growth, 0);
+        (self.saved, self.unreplayed) = (draft.checkpoint, 0);
     }
 
     pub fn abandon_checkpoint(&mut self) {
@@ -90,7 +100,8 @@ impl Budget {
     }
 
     pub fn room(&self, log_bytes: u64) -> LogRoom {
-        let paced = self.draft.as_ref().map_or(u64::MAX, |it| it.log_allowed() + it.growth.bytes());
+        let paced =
+            self.draft.as_ref().map_or(u64::MAX, |it| it.log_allowed() + it.checkpoint.growth());
         let left = |allowed: u64| allowed.min(self.log_limit()).saturating_sub(log_bytes) as usize;
         LogRoom { paced: left(paced), most: left(u64::MAX) }
     }
@@ -102,11 +113,17 @@ impl Budget {
 
     /// What the last checkpoint holds of data that has since gone.
     pub fn shrinkage(&self, data_bytes: u64) -> u64 {
-        self.saved.from.saturating_sub(data_bytes)
+        self.saved.data_bytes.saturating_sub(data_bytes)
     }
 
     fn log_limit(&self) -> u64 {
-        self.limit + self.saved.bytes() + self.unreplayed
+        self.net_limit() + self.saved.growth() + self.unreplayed
+    }
+
+    /// Writes in flight never take all the room, since they are applied only once more is logged.
+    fn net_limit(&self) -> u64 {
+        let drafted = self.draft.map_or(0, |it| it.checkpoint.restated_bytes);
+        self.limit - (self.saved.restated_bytes + drafted).min(self.limit / 3)
     }
 }
 
@@ -121,7 +138,7 @@ mod tests {
         let mut log = limit / 2;
         for _ in 0..5 {
             let replaces = log;
-            budget.begin_checkpoint(data, replaces);
+            budget.begin_checkpoint(data, 0, replaces);
             for step in 0..=steps {
                 budget.note_progress(f64::from(step) / f64::from(steps));
                 let room = budget.room(log).paced as u64;
@@ -138,7 +155,7 @@ mod tests {
     fn new_data_is_not_counted_even_if_it_is_then_deleted() {
         let mut budget = Budget::new(1000, 0, 0);
         budget.note_state(500, 0);
-        budget.begin_checkpoint(500, 500);
+        budget.begin_checkpoint(500, 0, 500);
         budget.note_state(9000, 0);
         budget.note_state(0, 0);
         assert_eq!(budget.room(9000), LogRoom { paced: 125, most: 1000 });

@@ -155,7 +155,10 @@ impl Worker {
         let log_freed = capture.log_position - self.checkpointer.log_position();
         let data = data_bytes(&capture.snapshot.keyspace, &capture.snapshot.tables);
         self.signals.progress.store(0, Ordering::Relaxed);
-        self.host.remote.post(move |turn| turn.storage.budget.begin_checkpoint(data, log_freed));
+        let restated = capture.restated.iter().map(|record| record.len() as u64).sum();
+        self.host
+            .remote
+            .post(move |turn| turn.storage.budget.begin_checkpoint(data, restated, log_freed));
         let mut pacer = Pacer::new(self.host.settings.checkpoint_rate);
         let written = self.checkpointer.save(capture, |chunk| {
             self.signals.progress.store(chunk.progress.to_bits(), Ordering::Relaxed);

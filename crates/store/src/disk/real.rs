@@ -5,6 +5,9 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use bytes::Bytes;
+use memmap2::MmapMut;
+
 use super::{Disk, File};
 
 pub struct RealDisk {
@@ -55,6 +58,15 @@ impl Disk for RealDisk {
 
     fn sync_folder(&self) -> io::Result<()> {
         fs::File::open(&self.path)?.sync_all()
+    }
+
+    /// Into memory that goes straight back to the system. A start may read gigabytes of log, and
+    /// an allocator would hold on to them for a while, beside the data that they have become.
+    fn read(&self, name: &str) -> io::Result<Bytes> {
+        let file = self.open(name)?;
+        let mut bytes = MmapMut::map_anon(file.size()? as usize)?;
+        file.read_at(0, &mut bytes)?;
+        Ok(Bytes::from_owner(bytes))
     }
 }
 

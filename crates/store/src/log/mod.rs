@@ -149,8 +149,11 @@ fn make_segment(
 /// Retires the segments that lie wholly before `position`. Safe while another thread appends.
 pub(crate) fn cut_before(disk: &dyn Disk, position: Position, options: Options) -> Result<()> {
     let starts = list_numbered(disk, PREFIX)?;
-    // Strictly before: a segment that begins right at `position` may still be in the making.
-    let replaced = starts.windows(2).take_while(|pair| pair[1] < position).count();
+    // The last segment, if it begins right at `position`, may still be in the making.
+    let takes_over = |start: &&Position| {
+        **start < position || **start == position && starts.last() != Some(start)
+    };
+    let replaced = starts.iter().skip(1).take_while(takes_over).count();
     if replaced == 0 {
         return Ok(());
     }

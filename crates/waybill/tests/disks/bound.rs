@@ -1,0 +1,71 @@
+//! The disk stays within twice the data plus the log size.
+
+use std::path::Path;
+use std::thread;
+
+use lab::Client;
+use resp::Reply;
+
+use crate::common::{call, eventually, text};
+use crate::rig;
+
+const LOG_SIZE: u64 = 2 << 20;
+const ITEMS: usize = 3000;
+const ITEM_BYTES: usize = 10_000;
+/// The bound needs the writes in flight to be under an eighth of the log size.
+const BATCH: usize = 6;
+
+/// The names are listed first, so a file that replaces another meanwhile is not counted beside it.
+fn disk_bytes(data: &Path) -> u64 {
+    let sizes = rig::files(data, "").into_iter().filter_map(|path| path.metadata().ok());
+    sizes.map(|file| file.len()).sum()
+}
+
+fn data_bytes(client: &mut Client) -> u64 {
+    let info = text(&call(client, "INFO memory"));
+    let used = info.lines().find_map(|line| line.strip_prefix("used_memory_dataset:"));
+    used.unwrap().parse().unwrap()
+}
+
+fn overwrite(mut client: Client, item: &str) {
+    for _ in 0..50 {
+        eventually("a batch of writes", || {
+            (0..BATCH).for_each(|_| client.queue(&["LSET", "list", "0", item]));
+            let replies = Vec::from_iter((0..BATCH).map(|_| client.receive().unwrap()));
+            replies.iter().all(|reply| *reply == Reply::OK).then_some(())
+        });
+    }
+}
+
+/// Every checkpoint has to write the whole list, which takes far longer than to fill the log.
+#[test]
+fn writers_that_outrun_checkpoints_are_slowed_even_with_a_peer_away() {
+    let cluster = rig::start(1, "storage.log_size = '2 MiB'");
+    cluster.kill("ap").unwrap();
+    let (mut client, data) = (cluster.client("eu"), cluster.data_dir("eu-0"));
+    let item = "x".repeat(ITEM_BYTES);
+    for _ in 0..ITEMS / 100 {
+        call(&mut client, &format!("RPUSH list {}", vec![&item[..]; 100].join(" ")));
+    }
+    let used = eventually("the list to be reported", || {
+        Some(data_bytes(&mut client)).filter(|&used| used >= (ITEMS * ITEM_BYTES) as u64)
+    });
+
+    let mut fullest = 0;
+    thread::scope(|scope| {
+        let writers = ["eu", "eu", "us-east", "us-west"].map(|region| {
+            let (client, item) = (cluster.client(region), &item);
+            scope.spawn(move || overwrite(client, item))
+        });
+        while !writers.iter().all(|writer| writer.is_finished()) {
+            fullest = fullest.max(disk_bytes(&data));
+            thread::yield_now();
+        }
+    });
+    println!("at most {fullest} bytes on disk, for {used} of data");
+    assert!(fullest <= 2 * used + LOG_SIZE);
+    assert_eq!(call(&mut client, "LLEN list"), Reply::Integer(ITEMS as i64));
+
+    call(&mut client, "DEL list");
+    eventually("the room to be given back", || (disk_bytes(&data) <= LOG_SIZE).then_some(()));
+}
