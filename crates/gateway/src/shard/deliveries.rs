@@ -23,7 +23,7 @@ pub struct Deliveries {
     /// has them, since a later settlement that left one out would confirm it.
     doubts: Vec<(Doubt, Option<u64>)>,
     has_news: bool,
-    /// The serial of the last settlement, until the shard is known to have applied it.
+    /// The serial of the last settlement with news, until the shard has applied it or a repeat.
     unconfirmed: Option<u64>,
 }
 
@@ -81,13 +81,36 @@ impl Deliveries {
             first_serial.get_or_insert(serial);
             settlement.doubts.push(*doubt);
         }
-        self.has_news = settlement.through < received;
-        self.unconfirmed = Some(serial);
+        if std::mem::replace(&mut self.has_news, settlement.through < received) {
+            self.unconfirmed = Some(serial);
+        }
         settlement
     }
 
     pub fn settled(&mut self, serial: u64) {
         self.doubts.retain(|(_, first_serial)| first_serial.is_none_or(|first| first > serial));
         self.unconfirmed.take_if(|last| *last <= serial);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Otherwise a gateway whose commits take longer than its repeats would never be done.
+    #[test]
+    fn a_settlement_is_confirmed_by_any_copy_of_it_but_not_by_one_with_older_news() {
+        let (deliveries, now) = (&mut Deliveries::default(), Duration::ZERO);
+        for number in [1, 2] {
+            let receipt = ReceiptId { number, position: 0 };
+            deliveries.expect(now, receipt);
+            deliveries.confirm(receipt);
+            deliveries.settlement(now, number, number);
+        }
+        deliveries.settlement(now, 2, 3);
+        deliveries.settled(1);
+        assert!(!deliveries.is_settled());
+        deliveries.settled(2);
+        assert!(deliveries.is_settled());
     }
 }

@@ -27,16 +27,10 @@ impl World {
 
     pub fn wind_down(&mut self) -> Verdict {
         self.heal();
+        self.end_pauses();
         let links = self.net.links.iter().flat_map(|link| &link.stalled_until);
-        let stalled_until = self
-            .net
-            .disk_stalls
-            .iter()
-            .chain(&self.net.socket_stalls)
-            .chain(links)
-            .copied()
-            .max()
-            .unwrap_or_default();
+        let stalled_until =
+            self.net.disk_stalls.iter().chain(links).copied().max().unwrap_or_default();
         self.run_for(stalled_until.saturating_sub(self.now()))?;
         self.wait_until_whole()?;
         // An idle link to a machine that lost power is found dead only when it is used.
@@ -46,6 +40,16 @@ impl World {
         self.audit()?;
         self.compare_states()?;
         self.expect_drained()
+    }
+
+    fn end_pauses(&mut self) {
+        let now = self.now();
+        for process in self.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
+            (process.paused_until, process.coming_pause) = (now, None);
+            process.wake_at(now, &mut self.net);
+        }
+        self.net.socket_stalls.fill(now);
+        self.history.pauses.iter_mut().for_each(|(_, _, end)| *end = now.min(*end));
     }
 
     fn finish_calls(&mut self) -> Verdict {
