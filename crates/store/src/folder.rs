@@ -11,11 +11,16 @@ use std::collections::BTreeMap;
 use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use prost::Message;
 
 use crate::disk::{Disk, RealDisk};
 use crate::{Error, sealed};
+
+/// A process that was just killed keeps its lock until all its memory has been freed.
+const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 
 const MAGIC: &[u8; 4] = b"WBID";
 /// The second is a spare, so that one flipped bit does not make the folder nobody's.
@@ -74,12 +79,7 @@ impl Folder {
     /// Locks the folder and checks that it is `identity`'s. An absent or empty one becomes so.
     pub fn open(path: &Path, identity: &Identity) -> Result<Folder, FolderError> {
         let disk = RealDisk::new(path)?;
-        let lock = fs::File::options().create(true).append(true).open(path.join("lock"))?;
-        lock.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => FolderError::InUse,
-            TryLockError::Error(error) => error.into(),
-        })?;
-        let folder = Folder { path: path.to_owned(), disk, _lock: lock };
+        let folder = Folder { path: path.to_owned(), disk, _lock: lock(&path.join("lock"))? };
         folder.claim(identity)?;
         Ok(folder)
     }
@@ -159,5 +159,20 @@ fn remove_if_present(folder: &Path) -> io::Result<()> {
     match fs::remove_dir_all(folder) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         outcome => outcome,
+    }
+}
+
+fn lock(path: &Path) -> Result<fs::File, FolderError> {
+    let file = fs::File::options().create(true).append(true).open(path)?;
+    let deadline = Instant::now() + LOCK_PATIENCE;
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::Error(error)) => return Err(error.into()),
+            Err(TryLockError::WouldBlock) if Instant::now() > deadline => {
+                return Err(FolderError::InUse);
+            }
+            Err(TryLockError::WouldBlock) => thread::sleep(Duration::from_millis(10)),
+        }
     }
 }

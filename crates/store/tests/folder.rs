@@ -1,6 +1,7 @@
 //! The data folder's refusals, on the real file system.
 
-use std::fs;
+use std::time::Duration;
+use std::{fs, thread};
 
 use waybill_store::{Disk, Folder, FolderError, Identity};
 
@@ -49,4 +50,15 @@ fn only_the_latest_copy_stays_set_aside() {
         assert_eq!(fs::read_dir(aside).unwrap().count(), 1);
         assert!(folder.shard(0).unwrap().list().unwrap().is_empty());
     }
+}
+
+#[test]
+fn a_process_that_is_just_ending_is_waited_for() {
+    let path = tempfile::tempdir().unwrap();
+    let first = Folder::open(path.path(), &identity()).unwrap();
+    thread::spawn(move || {
+        thread::sleep(Duration::from_millis(50));
+        drop(first);
+    });
+    Folder::open(path.path(), &identity()).unwrap();
 }
