@@ -85,7 +85,8 @@ pub struct Clock {
 }
 
 impl Clock {
-    pub fn observe(&mut self, now: Duration, status: &Status) {
+    /// `trip` is how long ago the status was asked for, if it was.
+    pub fn observe(&mut self, now: Duration, status: &Status, trip: Option<Duration>) {
         if !status.serving {
             return;
         }
@@ -97,7 +98,11 @@ impl Clock {
         let since = doubt.map_or(now, |(since, _)| since);
         self.doubt = Some((since, now)).filter(|_| is_lower && now < since + STEP_BACK_LASTS);
         if self.doubt.is_none() {
-            self.wall = Some((status.wall, now));
+            // A reading that may only be late must not lower the estimate, or a token could fall
+            // below what its client has seen.
+            let most = trip.map_or(Time::MAX, |trip| status.wall.saturating_add(span(trip)));
+            let kept = self.wall_at(now).filter(|_| !is_lower).unwrap_or(0);
+            self.wall = Some((kept.clamp(status.wall, most), now));
         }
     }
 
@@ -122,10 +127,22 @@ mod tests {
         let mut clock = Clock::default();
         let mut hear = |now: u64, wall: u64| {
             let (now, wall) = (Duration::from_secs(now), span(Duration::from_secs(wall)));
-            clock.observe(now, &Status { serving: true, wall, ..Status::default() });
+            clock.observe(now, &Status { serving: true, wall, ..Status::default() }, None);
             Duration::from_nanos(clock.wall_at(now).unwrap()).as_secs()
         };
         assert_eq!([hear(0, 100), hear(5, 101), hear(5, 105)], [100, 105, 105]);
         assert_eq!([hear(6, 56), hear(7, 57), hear(8, 58)], [106, 107, 58]);
+    }
+
+    #[test]
+    fn a_small_step_back_is_believed_only_if_lateness_cannot_explain_it() {
+        let (mut clock, millis) = (Clock::default(), Duration::from_millis);
+        let mut hear = |wall: u64, trip: Option<u64>| {
+            let status = Status { serving: true, wall: span(millis(wall)), ..Status::default() };
+            clock.observe(Duration::ZERO, &status, trip.map(millis));
+            Duration::from_nanos(clock.wall_at(Duration::ZERO).unwrap()).as_millis()
+        };
+        let heard = [hear(1000, None), hear(900, None), hear(900, Some(150)), hear(900, Some(1))];
+        assert_eq!(heard, [1000, 1000, 1000, 901]);
     }
 }

@@ -246,8 +246,10 @@ impl Gateway {
     pub fn handle_response(&mut self, now: Duration, replica: ReplicaId, response: Response) {
         self.context.now = now;
         match &response {
-            Response::Status(status) | Response::Pong(status) => {
-                self.context.clock.observe(now, status);
+            Response::Status(status) => self.context.clock.observe(now, status, None),
+            Response::Pong(status) => {
+                let trip = self.context.shards[replica.shard].pinged_for(now, replica.lane);
+                self.context.clock.observe(now, status, trip);
             }
             Response::Reserved(reservation) => self.rounds.note(replica.shard, reservation),
             _ => {}

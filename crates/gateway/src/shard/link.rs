@@ -45,7 +45,7 @@ pub struct Link {
     /// When something was last heard, or nothing was expected.
     quiet_since: Duration,
     /// When the unanswered ping was sent, and since when nothing else has come either.
-    ping_sent: Option<Duration>,
+    pub ping_sent: Option<Duration>,
     doubted_since: Option<Duration>,
     is_silent: bool,
     reserve_sent: Option<(u64, Duration)>,
