@@ -94,14 +94,18 @@ keeps the case, and `crates/gateway/tests/pipelines.rs` now covers the rule abou
 One bug in the last 5,000 seeds meant that there were more. The profile is flat (the order's `advance` is
 first, at 11%), so there was no cheap way to much more speed. Drawing what had never been drawn paid better:
 the faster commit rules, clocks as far apart as the promises allow, clients that stop reading, moves between
-slots, pipelines of 800, strict pipelines, and runs of up to 72 s with long faults and idle clients. The
-judge now also demands that held writes wait, and that a waiter keeps its place.
+slots, one of a node's two threads stalling, pipelines of 800, strict pipelines, and runs of up to 72 s with long faults and idle clients. The
+judge now also demands that held writes wait, that a waiter keeps its place, that no key expires early, and
+that a connection's writes and tokens are above all that was answered before it opened.
 
 | | What went wrong | How it showed | Fix |
 |---|---|---|---|
 | 13 | A write from the future was applied at once if a filler stood before it. The replica checked the filler's time, and the order skipped it and returned the next envelope. | Seed 20004158 of the old adversary: 29 ms early | Ask for the time of the envelope that will be returned |
 | 14 | The tolerated skew was nil for writes stamped ahead of the wall. | 5 of the first 200 seeds with such clocks | [commit-rules.md](commit-rules.md) |
 | 15 | **A reconnected client saw the second half of a pipeline and then missed the first**, with right clocks. A barrier was made of beats, which stop at the ceiling while disks stall. A lone replica's ignored the wall altogether. | A cycle, 1 of 500, with one region; the case with three came from reading | A barrier is never below the wall clock of its instant |
+| 16 | While commits took over 500 ms, a gateway repeated its settlement for ever: only the latest copy counted as confirmed. | A gateway that never went idle, 1 of 7,000 | Any copy confirms it |
+| 17 | A token could fall below what its client had written on an earlier connection. The gateway believed the last reading of the time, even one that had been held up for 200 ms. | Found by reading; a script then showed it | A reading lowers the estimate only as far as its round trip proves |
 
-Each has a script in `tests/cluster/clocks.rs`. Rows 3, 5, 9, 10 and 12, which only seeds had guarded, now
+Each has a test, most in `tests/cluster/clocks.rs`. Two more alarms were the harness's: the long runs drew
+pauses that outlasted the wind-down, which now ends them. Rows 3, 5, 9, 10 and 12, which only seeds had guarded, now
 have tests too. Each of these tests was run with its fix taken out, and failed.

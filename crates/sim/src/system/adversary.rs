@@ -8,7 +8,7 @@ use store::SimulatedDisk;
 
 use super::judge::{self, Tally};
 use super::workload::Workload;
-use super::{Crash, Plan, Verdict, World, promise};
+use super::{Crash, Plan, Side, Verdict, World, promise};
 use crate::Violation;
 use crate::dice::Dice;
 
@@ -41,6 +41,7 @@ enum Fault {
     StallLinks,
     StallDisk,
     StallClients,
+    StallThread,
     Lag,
     Skew,
     /// Order time then moves by single ticks, and lanes often share a time.
@@ -152,6 +153,8 @@ impl Adversary {
             StallLinks,
             StallDisk,
             StallClients,
+            StallThread,
+            StallThread,
             Lag,
             Lag,
             Skew,
@@ -258,6 +261,10 @@ impl Adversary {
             Fault::StallLinks => world.stall_links(node, longest.min(Duration::from_secs(3))),
             Fault::StallDisk => world.stall_disk(node, length),
             Fault::StallClients => world.stall_clients(node, length),
+            Fault::StallThread => {
+                let side = self.dice.pick(&[Side::Gateway, Side::Replicas]);
+                world.stall_thread(node, side, length / self.dice.pick(&[1, 16]));
+            }
             Fault::Lag => {
                 world.lag(node, self.dice.millis(&[20, 80, 200, 600]));
                 sequels.push(Sequel::EndLag(node));

@@ -23,7 +23,7 @@ pub mod workload;
 mod world;
 
 pub use history::History;
-pub use node::Crash;
+pub use node::{Crash, Side};
 pub use plan::Plan;
 pub use world::World;
 

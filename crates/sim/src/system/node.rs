@@ -42,6 +42,24 @@ pub enum Phase {
     Left,
 }
 
+/// The gateway can have a thread of its own, and then either side can stall while the other runs.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Side {
+    Gateway,
+    Replicas,
+}
+
+impl Input {
+    fn side(&self) -> Side {
+        match self {
+            Input::Peer { .. } | Input::Link(_, End::Replica, _) | Input::Disk(..) => {
+                Side::Replicas
+            }
+            _ => Side::Gateway,
+        }
+    }
+}
+
 pub struct Node {
     /// By shard.
     pub disks: BTreeMap<usize, SimulatedDisk>,
@@ -64,6 +82,10 @@ pub struct Process {
     pub paused_until: Duration,
     /// A pause that begins after this many more steps.
     pub coming_pause: Option<(usize, Duration)>,
+    /// A side that does not run, and until when.
+    pub stall: Option<(Side, Duration)>,
+    /// Of the replicas' last turn, as of which they answer the gateway's thread.
+    replicas_ran: Now,
     /// States to fetch: the shard, and the lane that has it.
     pub fetches: Vec<(usize, usize)>,
     launched: Duration,
@@ -102,6 +124,8 @@ impl Node {
             next_turn: Duration::MAX,
             paused_until: Duration::ZERO,
             coming_pause: None,
+            stall: None,
+            replicas_ran: now,
             fetches: Vec::new(),
             launched: net.now,
             skew: self.skew,
@@ -168,30 +192,46 @@ impl Process {
     /// One pass of the event loop. A pause can come between any two of its steps; what the state
     /// machines had to say by then goes out late.
     pub fn turn(&mut self, net: &mut Network) {
-        const STEPS: [fn(&mut Process, Now, &mut Network); 6] = [
-            Process::take_input,
-            |process, now, _| process.gateway.advance(now.mono),
-            Process::follow_gateway,
-            |process, now, _| process.hosted.iter_mut().for_each(|it| it.replica.advance(now)),
-            Process::follow_replicas,
-            Process::finish_turn,
+        type Step = fn(&mut Process, Now, &mut Network);
+        const STEPS: [(Option<Side>, Step); 6] = [
+            (None, Process::take_input),
+            (Some(Side::Gateway), |process, now, _| process.gateway.advance(now.mono)),
+            (Some(Side::Gateway), Process::follow_gateway),
+            (Some(Side::Replicas), Process::advance_replicas),
+            (Some(Side::Replicas), Process::follow_replicas),
+            (None, Process::finish_turn),
         ];
         let now = self.clocks(net);
         self.next_turn = Duration::MAX;
-        self.follow_gateway(now, net);
-        for step in STEPS {
+        self.stall.take_if(|(_, until)| *until <= net.now);
+        if self.runs(Side::Gateway) {
+            self.follow_gateway(now, net);
+        }
+        for (side, step) in STEPS {
             if let Some((_, length)) = self.coming_pause.take_if(|(steps, _)| *steps == 0) {
                 self.paused_until = net.now + length;
                 return self.wake_at(net.now, net);
             }
             self.coming_pause.iter_mut().for_each(|(steps, _)| *steps -= 1);
-            step(self, now, net);
+            if side.is_none_or(|side| self.runs(side)) {
+                step(self, now, net);
+            }
         }
     }
 
+    fn runs(&self, side: Side) -> bool {
+        self.stall.is_none_or(|(stalled, _)| stalled != side)
+    }
+
+    fn advance_replicas(&mut self, now: Now, _: &mut Network) {
+        self.hosted.iter_mut().for_each(|it| it.replica.advance(now));
+        self.replicas_ran = now;
+    }
+
     fn take_input(&mut self, now: Now, net: &mut Network) {
-        while let Some(input) = self.inbox.pop_front() {
+        for input in std::mem::take(&mut self.inbox) {
             match input {
+                _ if !self.runs(input.side()) => self.inbox.push_back(input),
                 Input::Peer { shard, lane, bytes } => {
                     let order = self.replica(shard).replica.order_mut();
                     order.handle_message(now, lane, bytes).expect("peers follow the protocol");
@@ -216,9 +256,13 @@ impl Process {
                 }
             }
         }
+        if !self.runs(Side::Gateway) {
+            return;
+        }
+        let as_of = if net.plan.is_threaded { self.replicas_ran } else { now };
         self.sockets.read(now.mono, &mut self.gateway, &mut |shard, question| {
             let hosted = self.hosted.iter_mut().find(|hosted| hosted.shard == shard)?;
-            hosted.replica.read_at_once(now, question)
+            hosted.replica.read_at_once(as_of, question)
         });
     }
 
@@ -323,16 +367,21 @@ impl Process {
     }
 
     fn finish_turn(&mut self, now: Now, net: &mut Network) {
-        let sockets = self.sockets.write(now.mono, self.id.node, &mut self.gateway, net);
-        if self.phase == Phase::GatewayLeaving && self.gateway.has_left() {
-            self.hosted.iter_mut().for_each(|hosted| hosted.replica.leave(now));
-            self.phase = Phase::ReplicasLeaving;
+        let mut wake = self.stall.map_or(Duration::MAX, |(_, until)| until - self.launched);
+        if self.runs(Side::Gateway) {
+            wake = wake.min(self.sockets.write(now.mono, self.id.node, &mut self.gateway, net));
+            wake = wake.min(self.gateway.next_wake());
         }
-        if self.hosted.iter().all(|hosted| hosted.replica.has_left()) {
-            self.phase = Phase::Left;
+        if self.runs(Side::Replicas) {
+            if self.phase == Phase::GatewayLeaving && self.gateway.has_left() {
+                self.hosted.iter_mut().for_each(|hosted| hosted.replica.leave(now));
+                self.phase = Phase::ReplicasLeaving;
+            }
+            if self.hosted.iter().all(|hosted| hosted.replica.has_left()) {
+                self.phase = Phase::Left;
+            }
+            wake = self.hosted.iter().map(|it| it.replica.next_wake()).fold(wake, Duration::min);
         }
-        let replicas = self.hosted.iter().map(|hosted| hosted.replica.next_wake());
-        let wake = replicas.fold(sockets.min(self.gateway.next_wake()), Duration::min);
         self.wake_at(self.launched + wake.max(now.mono + Duration::from_micros(10)), net);
     }
 }

@@ -24,6 +24,8 @@ pub struct Plan {
     pub regions: usize,
     /// One node in each region hosts all shards. Otherwise each replica has a node of its own.
     pub is_packed: bool,
+    /// Each gateway has a thread of its own.
+    pub is_threaded: bool,
     /// Scales the round trips between regions.
     pub distance: f64,
     pub jitter: Duration,
@@ -46,6 +48,7 @@ impl Plan {
             shards,
             regions,
             is_packed: false,
+            is_threaded: false,
             distance: 1.0,
             jitter: Duration::ZERO,
             sync_time: Duration::from_millis(1),
@@ -62,6 +65,7 @@ impl Plan {
     pub fn draw(dice: &mut Dice) -> Plan {
         Plan {
             is_packed: dice.chance(0.4),
+            is_threaded: dice.chance(0.5),
             distance: dice.pick(&[1.0, 1.0, 1.0, 0.3, 0.02]),
             jitter: dice.millis(&[0, 0, 1, 10]),
             sync_time: dice.millis(&[0, 1, 1, 8]),

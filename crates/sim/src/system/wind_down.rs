@@ -45,7 +45,7 @@ impl World {
     fn end_pauses(&mut self) {
         let now = self.now();
         for process in self.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
-            (process.paused_until, process.coming_pause) = (now, None);
+            (process.paused_until, process.coming_pause, process.stall) = (now, None, None);
             process.wake_at(now, &mut self.net);
         }
         self.net.socket_stalls.fill(now);

@@ -9,7 +9,7 @@ use store::SimulatedDisk;
 
 use super::clients::{ClientEnd, Down};
 use super::network::{End, Event, Frame, Network, ProcessId};
-use super::node::{Crash, Input, Node, Phase, Process, wall};
+use super::node::{Crash, Input, Node, Phase, Process, Side, wall};
 use super::storage::Done;
 use super::{History, Plan, Verdict, promise, sockets};
 use crate::dice::Dice;
@@ -140,6 +140,22 @@ impl World {
         self.fault(|| format!("n{node} will pause for {length:?}"));
         if let Some(process) = &mut self.nodes[node].process {
             process.coming_pause = Some((steps, length));
+        }
+    }
+
+    /// Stops one of the node's two threads, if it has two.
+    pub fn stall_thread(&mut self, node: usize, side: Side, length: Duration) {
+        self.fault(|| format!("n{node}'s thread for the {side:?} stalls for {length:?}"));
+        let (now, process) = (self.net.now, self.nodes[node].process.as_mut());
+        if let Some(process) = process.filter(|it| self.net.plan.is_threaded && it.stall.is_none())
+        {
+            process.stall = Some((side, now + length));
+            process.wake_at(now, &mut self.net);
+            self.history.pauses.extend((side == Side::Gateway).then_some((
+                node,
+                now,
+                now + length,
+            )));
         }
     }
 

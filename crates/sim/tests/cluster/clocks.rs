@@ -92,3 +92,24 @@ fn a_write_from_the_future_is_waited_for_behind_a_filler_too() {
     assert_eq!(script.ask(client, write("APPEND {0}a 1,")), "2");
     script.end();
 }
+
+#[test]
+fn a_token_covers_an_earlier_connection_though_its_node_last_heard_the_time_late() {
+    let mut script = Script::new(Plan::new(2, 1));
+    let [near, other] = [0, 1].map(|shard| script.tag(shard));
+    // The gateway pings the replica, and the answer is held up on its way.
+    let pinger = script.client(0);
+    script.wait(500);
+    script.cut(1, 0);
+    script.send(pinger, vec![read(format!("GET {other}a"))]);
+    script.wait(60);
+    script.heal();
+    script.wait(500);
+
+    let before = script.client(1);
+    script.ask(before, write(format!("APPEND {near}a 1,")));
+    let after = script.client(0);
+    let token: u64 = script.ask(after, Ask::Token).parse().unwrap();
+    assert!(Some(&token) >= script.history.trails[0].keys().last());
+    script.end();
+}

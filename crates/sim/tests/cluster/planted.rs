@@ -30,6 +30,8 @@ fn sound_history() -> (History, Plan) {
     script.ask(reader, read("MGET {0}a {0}a"));
     script.ask(first, write("LMPOP 2 {2}r {2}4 LEFT COUNT 1"));
     script.ask(second, write("LMPOP 2 {2}q {2}5 LEFT COUNT 1"));
+    script.ask(first, write("SET {0}e1 x PX 60000"));
+    script.ask(first, read("GET {0}e1"));
     let newcomer = script.client_with(4, Reads::Causal, millis(0));
     script.ask(newcomer, read("MGET {0}b"));
     script.wind_down().unwrap();
@@ -130,6 +132,12 @@ const FLAWS: &[(&str, Flaw)] = &[
         it.calls[held].answer.as_mut().unwrap().1 = Answer::Error("TRYAGAIN".into());
         (it.has_faults, it.connections[it.calls[held].connection].hold) = (true, millis(60_000));
     }),
+    ("reconnects", |it| {
+        let token = find(it, "MGET {0}b");
+        it.calls[token].ask = Ask::Token;
+        it.calls[token].answer.as_mut().unwrap().1 = text("1");
+    }),
+    ("expiry", |it| answer(it, "GET {0}e1", Answer::Nil)),
     ("accounting", |it| {
         it.has_faults = true;
         answer(it, "BLPOP {0}q {0}1", Answer::Error("UNKNOWN".into()));

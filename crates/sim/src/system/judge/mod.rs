@@ -7,6 +7,7 @@
 //! fit the shards' orders and the reads into one ([`serial`]), to find every item ([`jobs`]), and
 //! to check the errors and the waits ([`contract`]).
 
+mod clocks;
 mod contract;
 mod jobs;
 mod model;

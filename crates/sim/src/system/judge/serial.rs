@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 
+use super::clocks;
 use super::model::{Model, WriteId, fingerprint};
 use crate::system::history::{Ask, CallId, Reads};
 use crate::system::{History, Verdict, promise};
@@ -45,7 +46,18 @@ pub fn check(history: &History, model: &Model) -> Verdict {
     graph.order_pools();
     let cycle = graph.find_cycle();
     promise!("serial order", cycle.is_empty(), "each must come before the next:{cycle}");
-    check_times(history, model)
+    check_times(history, model)?;
+    if history.has_skew {
+        return Ok(());
+    }
+    for sighting in sightings.iter().filter(|it| it.first > 0) {
+        if let [.., set, gone] = model.versions[sighting.key][..=sighting.first]
+            && let (Some(set), None) = (set.writer, gone.writer)
+        {
+            clocks::check_expiry(history, set, sighting.call)?;
+        }
+    }
+    clocks::check_reconnects(history, model)
 }
 
 /// Two writes in the wrong order make a cycle only if some reader happens to look between them.
