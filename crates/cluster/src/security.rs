@@ -15,6 +15,8 @@ pub struct Security {
     pub certificates: Option<PathBuf>,
     /// The client port speaks TLS, and nothing else.
     pub client_tls: bool,
+    /// More names for each certificate that `init` or `certify` issues, such as a balancer's.
+    pub client_names: Vec<String>,
     /// Lets a node listen beyond loopback without users or certificates.
     pub trust_everyone_on_the_network: bool,
 }

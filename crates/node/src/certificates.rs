@@ -9,8 +9,10 @@ use anyhow::{Context, Result};
 use cluster::Config;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PublicKeyData,
 };
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use time::{Duration, OffsetDateTime};
 
 const AUTHORITY_DAYS: i64 = 20 * 365;
@@ -19,7 +21,7 @@ const NODE_DAYS: i64 = 5 * 365;
 const BACKDATED_DAYS: i64 = 7;
 
 /// Writes `ca.pem` and `ca.key` into the cluster's certificate folder, and a pair for each node.
-pub fn create(config: &Config, names: &[String]) -> Result<()> {
+pub fn create(config: &Config) -> Result<()> {
     let folder = folder(config)?;
     anyhow::ensure!(
         !folder.join("ca.pem").exists(),
@@ -32,23 +34,18 @@ pub fn create(config: &Config, names: &[String]) -> Result<()> {
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     let key = new_key()?;
     write_pair(folder, "ca", &params.self_signed(&key)?.pem(), &key)?;
-    (0..config.nodes.len()).try_for_each(|node| issue(config, node, names))
+    (0..config.nodes.len()).try_for_each(|node| issue(config, node))
 }
 
-/// Writes a new pair for one node, valid for its hosts and for `names`, such as a balancer's.
-pub fn issue(config: &Config, node: usize, names: &[String]) -> Result<()> {
+/// Writes a new pair for one node, valid for its hosts and for the cluster's `client_names`.
+pub fn issue(config: &Config, node: usize) -> Result<()> {
     let folder = folder(config)?;
-    let read = |file: &str| {
-        let path = folder.join(file);
-        fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
-    };
-    let issuer = Issuer::from_ca_cert_pem(&read("ca.pem")?, KeyPair::from_pem(&read("ca.key")?)?)?;
-
+    let issuer = issuer(folder)?;
     let (identity, node) = (config.certified_name(node), &config.nodes[node]);
     anyhow::ensure!(node.name != "ca", "a node named ca would overwrite the authority; rename it");
     let mut all = vec![identity.clone(), node.client.host().into(), node.peer.host().into()];
     all.dedup();
-    all.extend_from_slice(names);
+    all.extend_from_slice(&config.security.client_names);
     let mut params = params(&identity, all, NODE_DAYS)?;
     params.use_authority_key_identifier_extension = true;
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -56,6 +53,23 @@ pub fn issue(config: &Config, node: usize, names: &[String]) -> Result<()> {
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
     let key = new_key()?;
     write_pair(folder, &node.name, &params.signed_by(&key, &issuer)?.pem(), &key)
+}
+
+/// While the authority is being changed `ca.pem` holds two, and only one of them is the key's.
+fn issuer(folder: &Path) -> Result<Issuer<'static, KeyPair>> {
+    let read = |file: &str| {
+        let path = folder.join(file);
+        fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
+    };
+    let key = KeyPair::from_pem(&read("ca.key")?).context("ca.key holds no private key")?;
+    let public = key.der_bytes();
+    for authority in CertificateDer::pem_slice_iter(read("ca.pem")?.as_bytes()) {
+        let authority = authority.context("ca.pem is damaged")?;
+        if authority.windows(public.len()).any(|bytes| bytes == public) {
+            return Ok(Issuer::from_ca_cert_der(&authority, key)?);
+        }
+    }
+    anyhow::bail!("in {}, ca.key belongs to no certificate in ca.pem", folder.display())
 }
 
 /// The library's default curve, P-384, makes each handshake several times dearer.

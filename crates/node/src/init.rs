@@ -44,7 +44,7 @@ pub fn write(plan: &Plan, folder: &Path) -> Result<(Config, Vec<Login>)> {
     let text = render(plan, &logins)?;
     let mut config = Config::parse(&text).context("these arguments make no valid cluster")?;
     config.security.certificates = Some(folder.join("certs"));
-    certificates::create(&config, &plan.client_names)?;
+    certificates::create(&config)?;
     fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
     Ok((Config::load(&path)?, logins.into()))
 }
@@ -55,6 +55,9 @@ fn render(plan: &Plan, logins: &[Login]) -> Result<String> {
          cluster = {:?}\n\n[security]\ncertificates = \"certs\"\nclient_tls = true\n",
         format!("{}-{:08x}", plan.cluster, rand::random::<u32>())
     );
+    if !plan.client_names.is_empty() {
+        writeln!(text, "client_names = {:?}", plan.client_names)?;
+    }
     for Login { name, role, password } in logins {
         let hash = hash_password(password.as_bytes())?;
         writeln!(text, "\n[[user]]\nname = {name:?}\nrole = {role:?}\npassword_hash = {hash:?}")?;

@@ -7,7 +7,7 @@ use std::sync::{Arc, RwLock, mpsc};
 use std::{process, thread};
 
 use anyhow::{Context, Result, ensure};
-use cluster::{Address, Config};
+use cluster::{Address, Config, Security};
 use gateway::Gateway;
 use replica::Replica;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -206,8 +206,11 @@ fn reload(path: &Path, running: &Identity) -> Result<Command> {
     let (old, new) = (&running.config, &identity.config);
     ensure!(running.has_same_placement(&identity), "its nodes or shards differ from those in use");
     ensure!(new.nodes[identity.me] == *before, "this node's own table changed; restart it instead");
+    // Only `certify` reads the client names.
+    let security =
+        Security { client_names: old.security.client_names.clone(), ..new.security.clone() };
     ensure!(
-        new.security == old.security && new.users.is_empty() == old.users.is_empty(),
+        security == old.security && new.users.is_empty() == old.users.is_empty(),
         "turning TLS or passwords on or off takes a restart"
     );
     if (&new.limits, &new.tuning, &new.storage) != (&old.limits, &old.tuning, &old.storage) {

@@ -42,9 +42,6 @@ pub struct Certify {
     config: PathBuf,
     #[arg(long, value_name = "NODE")]
     name: String,
-    /// Another name by which clients reach the node, such as a balancer's
-    #[arg(long, value_name = "HOST")]
-    client_name: Vec<String>,
 }
 
 fn region(text: &str) -> Result<(String, Vec<String>)> {
@@ -88,7 +85,7 @@ impl Init {
 impl Certify {
     pub fn run(self) -> Result<()> {
         let config = cluster::Config::load(&self.config)?;
-        node::certificates::issue(&config, config.node_index(&self.name)?, &self.client_name)?;
+        node::certificates::issue(&config, config.node_index(&self.name)?)?;
         println!("Wrote {0}.pem and {0}.key.", self.name);
         Ok(())
     }

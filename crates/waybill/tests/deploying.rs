@@ -31,8 +31,9 @@ impl Site {
             Site { folder, port, passwords: BTreeMap::new(), processes: BTreeMap::new() };
         let hosts = ["a=127.0.0.2", "b=127.0.0.3", "c=127.0.0.4", "d=127.0.0.5"];
         let regions = hosts[..regions].join(" --region ");
-        let printed =
-            site.run(&format!("init --dir . --data data --port {port} --region {regions}"));
+        let printed = site.run(&format!(
+            "init --dir . --data data --port {port} --client-name balancer --region {regions}"
+        ));
         for line in printed.unwrap().lines() {
             if let [user, _role, password] = line.split_whitespace().collect::<Vec<_>>()[..] {
                 site.passwords.insert(user.into(), password.into());
@@ -232,6 +233,33 @@ fn a_reload_changes_users_and_keeps_the_old_settings_if_it_is_wrong() {
     set(&mut site.connect(2, Some("new")), "k");
     set(&mut app, "k");
     assert!(viewer.call(&["PING"]).is_err());
+}
+
+#[test]
+fn the_authority_is_changed_and_certificates_keep_the_balancers_name() {
+    let site = Site::found(1);
+    site.run("init --dir spare --region a=127.0.0.2").unwrap();
+    let read = |file| fs::read_to_string(site.path(file)).unwrap();
+    let certify = || site.run("certify --config cluster.toml --name a-0");
+
+    fs::copy(site.path("spare/certs/ca.key"), site.path("certs/ca.key")).unwrap();
+    assert!(certify().unwrap_err().contains("belongs to no certificate"));
+
+    let both = read("certs/ca.pem") + &read("spare/certs/ca.pem");
+    fs::write(site.path("certs/ca.pem"), both).unwrap();
+    set(&mut site.connect(2, Some("app")), "k");
+    site.edit(|file| file.replace("[\"balancer\"]", "[\"balancer\", \"another\"]"));
+    certify().unwrap();
+    site.reload("a-0", "reloaded addresses");
+
+    let login = Login {
+        user: Some("app".into()),
+        password: Some(site.passwords["app"].clone()),
+        cacert: Some(Authority::load(&site.path("spare/certs/ca.pem")).unwrap()),
+        tls_name: Some("balancer".try_into().unwrap()),
+    };
+    let mut client = Client::connect_as(site.address(2), &login).unwrap();
+    assert_eq!(call(&mut client, "GET k"), Reply::bulk("1"));
 }
 
 #[test]

@@ -140,7 +140,7 @@ impl Cluster {
                     fs::remove_file(self.authority_path())?;
                 }
                 if !self.authority_path().exists() {
-                    node::certificates::create(&config, &[])?;
+                    node::certificates::create(&config)?;
                 }
             }
             let founders = if state.formed { Vec::new() } else { self.select("all")? };

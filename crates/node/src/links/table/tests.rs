@@ -87,7 +87,7 @@ impl Rig {
         listener.set_nonblocking(true).unwrap();
         let config = config("ours", &listener, tls.then_some(folder.path()));
         if tls {
-            certificates::create(&config, &[]).unwrap();
+            certificates::create(&config).unwrap();
         }
         let [a, b] = [A, B].map(|me| Side::new(Identity::new(config.clone(), me).unwrap()));
         Rig { listener, folder, config, a, b }
@@ -211,7 +211,7 @@ fn tls_refuses_a_stranger_without_a_certificate_or_with_its_own_authority() {
     // It trusts our authority, so that the refusal is the acceptor's.
     let folder = TempDir::new().unwrap();
     let forged = config("ours", &rig.listener, Some(folder.path()));
-    certificates::create(&forged, &[]).unwrap();
+    certificates::create(&forged).unwrap();
     fs::copy(rig.folder.path().join("ca.pem"), folder.path().join("ca.pem")).unwrap();
     let logged = rig.refusals_of(Identity::new(forged, A).unwrap());
     assert_has(&logged, "127.0.0.1: TLS failed: invalid peer certificate");
@@ -231,7 +231,7 @@ fn a_certificate_counts_only_for_its_own_node_and_cluster() {
     let mut rig = Rig::new(true);
     let mut impostor = Identity::new(rig.config.clone(), A).unwrap();
     let sibling = config("theirs", &rig.listener, Some(rig.folder.path()));
-    certificates::issue(&sibling, A, &[]).unwrap();
+    certificates::issue(&sibling, A).unwrap();
     impostor.tls = Identity::new(sibling, A).unwrap().tls;
     assert_has(&rig.refusals_of(impostor), "the certificate is not that of a");
     let own_refusal = Identity::new(rig.config.clone(), A).err().unwrap().to_string();
