@@ -97,8 +97,8 @@ pub struct Tuning {
     /// short of cores, and adds about as much to each hop of a command.
     #[serde(with = "humantime_serde")]
     pub turn_interval: Option<Duration>,
-    /// How long a node looks for more work before it sleeps. "150us" makes reads quicker and
-    /// steadier where wake-ups are slow, as on virtual machines, but keeps a core busy.
+    /// How long a node looks for more work before it sleeps, while it forwards many reads and the
+    /// machine has a core to spare. "0s" saves that CPU, and makes reads slower and less steady.
     #[serde(with = "humantime_serde")]
     pub spin: Option<Duration>,
     /// How long the answer to a read of another node's key may also serve other connections that

@@ -88,19 +88,25 @@ impl Hosted {
     }
 
     /// Passes each response to its link, or to `local` if it is for this node's gateway.
+    /// Returns whether it has answered another node's read.
     pub fn respond(
         &mut self,
         now: Duration,
         links: &mut Links,
         mut local: impl FnMut(LinkId, Response),
-    ) {
+    ) -> bool {
+        let mut has_answered = false;
         while let Some((link, response)) = self.replica.poll_response() {
             match self.sockets.get(&link) {
                 Some(&own) if is_gateway_link(own) => local(own, response),
-                Some(&socket) => links.send(now, socket, |out| response.encode(out)),
+                Some(&socket) => {
+                    has_answered |= matches!(response, Response::Answer(_));
+                    links.send(now, socket, |out| response.encode(out));
+                }
                 None => {}
             }
         }
+        has_answered
     }
 
     /// Hands the turn's output to the disk, the peers and the log.

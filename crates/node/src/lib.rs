@@ -33,6 +33,7 @@ mod poller;
 mod serve;
 mod settings;
 mod slow;
+mod spin;
 mod start;
 pub mod storage;
 mod story;

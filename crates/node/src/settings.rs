@@ -52,7 +52,9 @@ pub fn pace(config: &Config) -> Pace {
     let sharers = if cores() < 0.5 { (1.0 / cores()).min(8.0) } else { 0.0 };
     let fitting = Duration::from_micros(1250).mul_f64(sharers);
     let turn_interval = config.tuning.turn_interval.unwrap_or(fitting);
-    Pace { turn_interval, spin: config.tuning.spin.unwrap_or_default() }
+    let has_a_core = turn_interval.is_zero() && cores() >= 1.5;
+    let fitting = if has_a_core { Duration::from_micros(200) } else { Duration::ZERO };
+    Pace { turn_interval, spin: config.tuning.spin.unwrap_or(fitting) }
 }
 
 pub fn replica(config: &Config, shard: usize, lane: usize) -> replica::Config {

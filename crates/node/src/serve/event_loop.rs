@@ -9,6 +9,7 @@
 //! stamp, and the process can be paused between any two instructions: an earlier stamp would let
 //! a request pass for older than it is, and be answered from older state.
 
+use std::mem;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -63,7 +64,16 @@ impl EventLoop {
                 gateway.write(polled, now.mono);
             }
             slowness.note("turn", self.clock.mono() - began);
+            self.count_hop();
             wake = self.next_wake();
+        }
+    }
+
+    fn count_hop(&mut self) {
+        let asked = self.gateway.as_mut().is_some_and(|it| mem::take(&mut it.state.has_hopped));
+        let answered = self.replicas.as_mut().is_some_and(|it| mem::take(&mut it.has_hopped));
+        if asked || answered {
+            self.poller.spin.count_hop();
         }
     }
 
@@ -76,7 +86,7 @@ impl EventLoop {
     fn wait(&mut self, due: Duration) -> Duration {
         self.poller.wait(due, |now, source, event| {
             let is_gateways = match source {
-                Source::Wake => return,
+                Source::Wake => return self.replicas.iter_mut().for_each(ReplicaSide::handle_wake),
                 Source::Client(_) | Source::ClientListener => true,
                 Source::Link(id) => links::is_gateway_link(id),
                 Source::PeerListener => false,

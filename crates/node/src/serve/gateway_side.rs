@@ -62,6 +62,8 @@ pub struct State {
     phase: Phase,
     /// The gateway has had input since it last advanced.
     has_input: bool,
+    /// Whether another node has answered a read since this was last taken.
+    pub has_hopped: bool,
     /// Scratch space, empty between calls.
     notes: Vec<ToGateway>,
 }
@@ -257,7 +259,10 @@ impl GatewaySide {
         match event {
             Up(_) => return self.gateway.handle_link_up(now, id),
             Frame(_, frame) => match Response::decode(frame) {
-                Ok(response) => return self.gateway.handle_response(now, id, response),
+                Ok(response) => {
+                    self.state.has_hopped |= matches!(response, Response::Answer(_));
+                    return self.gateway.handle_response(now, id, response);
+                }
                 Err(error) => self.dialled.reject(now, end, error.to_string()),
             },
             _ => {}

@@ -36,6 +36,8 @@ pub struct ReplicaSide {
     around: Around,
     /// When the replicas must advance next.
     wake: Duration,
+    /// Whether another node's read has been answered since this was last taken.
+    pub has_hopped: bool,
     /// Scratch space, empty between calls.
     events: VecDeque<links::Event>,
     notes: Vec<ToReplicas>,
@@ -59,12 +61,17 @@ impl ReplicaSide {
         (outbox, inbox): (Sender<ToGateway>, Receiver<ToReplicas>),
     ) -> ReplicaSide {
         let around = Around { clock, identity, links, outbox, phase: Phase::Serving };
-        let (wake, events, notes) = Default::default();
-        ReplicaSide { replicas, inbox, around, wake, events, notes }
+        let (wake, has_hopped, events, notes) = Default::default();
+        ReplicaSide { replicas, inbox, around, wake, has_hopped, events, notes }
     }
 
     pub fn handle_ready(&mut self, source: Source, event: &mio::event::Event) {
         self.around.links.handle_ready(source, event);
+    }
+
+    /// Some thread may have left work for the replicas.
+    pub fn handle_wake(&mut self) {
+        self.wake = Duration::ZERO;
     }
 
     pub fn read(&mut self, polled: Duration) -> Result<()> {
@@ -72,7 +79,7 @@ impl ReplicaSide {
         self.around.links.read(polled, &mut self.events);
         if !self.events.is_empty() {
             let mut held = self.replicas.hold();
-            held.now = clock.now();
+            (held.now, self.wake) = (clock.now(), Duration::ZERO);
             let mut events = self.events.drain(..);
             events.try_for_each(|event| self.around.handle_link_event(&mut held, event))?;
         }
@@ -85,7 +92,7 @@ impl ReplicaSide {
             return Ok(());
         }
         let mut held = self.replicas.hold();
-        held.now = stamp();
+        (held.now, self.wake) = (stamp(), Duration::ZERO);
         self.notes.drain(..).try_for_each(|note| self.around.handle_note(&mut held, note))
     }
 
@@ -93,12 +100,17 @@ impl ReplicaSide {
     pub fn advance(&mut self, now: Now) -> Result<bool> {
         let Around { links, outbox, phase, .. } = &mut self.around;
         let mut held = self.replicas.hold();
-        (held.now, self.wake) = (now, Duration::MAX);
+        held.now = now;
+        // Most turns of a loop that runs both sides bring nothing for this one.
+        if now.mono < self.wake {
+            return Ok(false);
+        }
+        self.wake = now.mono + TICK;
         for hosted in &mut held.hosted {
             hosted.collect(now)?;
             hosted.replica.advance(now);
             let id = ReplicaId { shard: hosted.shard, lane: hosted.lane };
-            hosted.respond(now.mono, links, |link, response| {
+            self.has_hopped |= hosted.respond(now.mono, links, |link, response| {
                 outbox.gather(ToGateway::Response(id, link, response));
             });
             hosted.submit(now, links);

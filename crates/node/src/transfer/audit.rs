@@ -19,6 +19,8 @@ use crate::storage::Host;
 
 const ROUNDS_KEPT: usize = 4;
 const BYTES_PER_ROUND: usize = 512 << 20;
+/// A key costs a cache miss, which takes as long as summing this many bytes.
+const BYTES_PER_KEY: usize = 2 << 10;
 const SLOTS_PER_DIGEST: usize = 16;
 
 #[derive(Clone, Default)]
@@ -73,7 +75,8 @@ fn await_round(host: &Host) -> anyhow::Result<Option<(Time, Snapshot)>> {
 
 /// Digests all runs of slots, or of a large shard this round's share.
 fn digest(host: &Host, time: Time, snapshot: Snapshot) -> Digests {
-    let shares = (snapshot.keyspace.used_bytes() / BYTES_PER_ROUND + 1).next_power_of_two();
+    let work = snapshot.keyspace.used_bytes() + snapshot.keyspace.key_count() * BYTES_PER_KEY;
+    let shares = (work / BYTES_PER_ROUND + 1).next_power_of_two();
     let round = (time / interval(host)) as usize;
     let digest_run = |(run, first): (usize, u16)| {
         let slots = first..host.slots.end.min(first + SLOTS_PER_DIGEST as u16);
@@ -96,9 +99,11 @@ fn compare(host: &Host, peer: usize, ours: &[Digests]) -> anyhow::Result<()> {
     let Some((ours, theirs)) = pairs.find(|(ours, theirs)| ours.time == theirs.time) else {
         return Ok(());
     };
-    let differs = ours != theirs;
+    // A run that was not due is zero, and another version may take other shares.
+    let mut runs = ours.slots.iter().zip(&theirs.slots);
+    let run = runs.position(|(&ours, &theirs)| ours != theirs && ours != 0 && theirs != 0);
+    let differs = run.is_some() || ours.tables != theirs.tables;
     if differs {
-        let run = ours.slots.iter().zip(&theirs.slots).position(|(ours, theirs)| ours != theirs);
         error!(
             peer = host.names[peer],
             time = ours.time,
