@@ -105,6 +105,7 @@ that a connection's writes and tokens are above all that was answered before it 
 | 15 | **A reconnected client saw the second half of a pipeline and then missed the first**, with right clocks. A barrier was made of beats, which stop at the ceiling while disks stall. A lone replica's ignored the wall altogether. | A cycle, 1 of 500, with one region; the case with three came from reading | A barrier is never below the wall clock of its instant |
 | 16 | While commits took over 500 ms, a gateway repeated its settlement for ever: only the latest copy counted as confirmed. | A gateway that never went idle, 1 of 7,000 | Any copy confirms it |
 | 17 | A token could fall below what its client had written on an earlier connection. The gateway believed the last reading of the time, even one that had been held up for 200 ms. | Found by reading; a script then showed it | A reading lowers the estimate only as far as its round trip proves |
+| 18 | With wrong clocks, a pipelined write that got `UNKNOWN` took effect after the one behind it, in another shard. Only its deadline kept it in place, and that was in its own shard's time. | 1 of 5,000 | That deadline becomes the floor of the connection's later writes. The judge's excuse for wrong clocks now covers only parked pops |
 
 Each has a test, most in `tests/cluster/clocks.rs`. Two more alarms were the harness's: the long runs drew
 pauses that outlasted the wind-down, which now ends them. Rows 3, 5, 9, 10 and 12, which only seeds had guarded, now

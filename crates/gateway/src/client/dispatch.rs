@@ -16,7 +16,7 @@ use super::Client;
 use super::entry::{CLAIM, Entry, Failure, Path, State};
 use crate::context::Context;
 use crate::local::Consistency;
-use crate::shard::{COPY_LIFE, Owner, ReadRequest, Shard, Write};
+use crate::shard::{Owner, ReadRequest, Shard, Write};
 
 /// How many reads of one connection may be out at once. It opens as small replies come back, and
 /// closes on a large one, so that a pipeline of large values cannot flood a link that all share.
@@ -144,7 +144,7 @@ impl Client {
             return entry.claim().map(|claim| claim.op.clone());
         }
         let op = entry.parts[owner.part as usize].op.clone();
-        let is_late = now + COPY_LIFE > entry.began + self.patience();
+        let is_late = self.is_too_late_to_send(entry, now);
         let in_flight = &mut self.in_flight;
         in_flight.is_broken |= is_late || owner.entry < in_flight.pinned_below;
         (in_flight.is_resent, in_flight.is_untimed) = (true, true);
@@ -245,7 +245,8 @@ impl Client {
             self.fail_behind_cut(self.cursor, failure, context);
             return true;
         }
-        let mut failure = None;
+        let is_late = entry.is_write() && self.is_too_late_to_send(entry, context.now);
+        let mut failure = is_late.then_some(Failure::Unavailable);
         for part in &entry.parts {
             let shard = &mut context.shards[part.shard];
             if entry.grows && shard.is_full() {

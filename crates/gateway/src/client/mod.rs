@@ -94,8 +94,9 @@ pub struct Client {
     /// The highest time that this connection has written or read.
     floor: Time,
     pool: PoolId,
-    /// What earlier connections to this node may have shown the same client.
-    inherited_floor: Time,
+    /// Binds only writes: what earlier connections to this node may have shown the same client, and
+    /// the last time at which a write in doubt can take effect.
+    unseen_floor: Time,
 
     is_awake: bool,
     timer: Option<Duration>,
@@ -135,7 +136,7 @@ impl Client {
             stopped_at: None,
             floor: 0,
             pool: context.pools.join(peer.ip(), &Bytes::new()),
-            inherited_floor: context.pools.highest,
+            unseen_floor: context.pools.highest,
             is_awake: false,
             timer: None,
         }
@@ -271,7 +272,7 @@ impl Client {
 
     /// What a write must be ordered after.
     pub fn write_floor(&self, context: &Context) -> Time {
-        self.read_floor(context).max(self.inherited_floor).max(self.in_flight.run_time)
+        self.read_floor(context).max(self.unseen_floor).max(self.in_flight.run_time)
     }
 
     pub fn raise_floor(&mut self, time: Time, context: &mut Context) {

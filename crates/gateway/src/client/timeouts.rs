@@ -5,9 +5,11 @@
 
 use std::time::Duration;
 
+use wire::Time;
+
 use super::Client;
 use super::cut::PAUSE;
-use super::entry::{Failure, State};
+use super::entry::{Entry, Failure, State};
 use crate::context::Context;
 use crate::shard::COPY_LIFE;
 
@@ -27,6 +29,11 @@ impl Client {
     /// How long a command may go unanswered.
     pub(super) fn patience(&self) -> Duration {
         ANSWER_WITHIN.max(self.settings.hold)
+    }
+
+    /// Whether a copy sent now could still be valid when the entry times out.
+    pub(super) fn is_too_late_to_send(&self, entry: &Entry, now: Duration) -> bool {
+        now + COPY_LIFE > entry.began + self.patience()
     }
 
     pub(super) fn expire(&mut self, context: &mut Context) {
@@ -52,6 +59,9 @@ impl Client {
             if failure != Failure::Unknown {
                 entry.parts.iter().for_each(|part| context.shards[part.shard].forget(self.id));
             } else {
+                // It must not come after later writes. With right clocks this time has passed anyway.
+                let times = entry.parts.iter().map(|it| context.shards[it.shard].lapsed_by(now));
+                self.unseen_floor = times.fold(self.unseen_floor, Time::max);
                 self.cancel(number, false, context);
             }
             self.fail(number, failure, context);

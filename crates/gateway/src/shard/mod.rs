@@ -212,6 +212,11 @@ impl Shard {
         self.session.cancel(op, timed_out);
     }
 
+    /// A write that has timed out takes effect by this order time, or never.
+    pub fn lapsed_by(&mut self, now: Duration) -> Time {
+        self.session.lapsed_by(now)
+    }
+
     pub fn confirm(&mut self, receipt: ReceiptId) {
         self.session.deliveries.confirm(receipt);
     }

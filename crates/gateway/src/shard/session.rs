@@ -69,6 +69,9 @@ pub struct Session {
     /// Sent and not fully answered, with consecutive seqs.
     open: VecDeque<OpenBatch>,
     pub window: Window,
+    /// When each recent copy was sent, with its deadline, and the latest deadline of all older ones.
+    deadlines: VecDeque<(Duration, Time)>,
+    lapsed_by: Time,
     parked: BTreeMap<OpId, Owner>,
     /// Repeated until the op's last outcome comes, each with whether it timed out.
     cancels: BTreeMap<OpId, bool>,
@@ -95,6 +98,8 @@ impl Session {
             run_time: None,
             open: VecDeque::new(),
             window: Window::default(),
+            deadlines: VecDeque::new(),
+            lapsed_by: 0,
             parked: BTreeMap::new(),
             cancels: BTreeMap::new(),
             new_cancels: Vec::new(),
@@ -145,6 +150,14 @@ impl Session {
     /// Whether a rejection of this serial calls for a resend that has not been made yet.
     pub fn is_current(&self, serial: u64) -> bool {
         serial > self.attempt_began_at_serial
+    }
+
+    /// The order time after which no copy that was sent at least [`COPY_LIFE`] ago can be applied.
+    pub fn lapsed_by(&mut self, now: Duration) -> Time {
+        while let Some((_, deadline)) = self.deadlines.pop_front_if(|it| now >= it.0 + COPY_LIFE) {
+            self.lapsed_by = self.lapsed_by.max(deadline);
+        }
+        self.lapsed_by
     }
 
     pub fn push(&mut self, write: Write) -> OpId {
@@ -336,6 +349,8 @@ impl Session {
         let (ops, slots, places) = (ops.into(), slots.clone(), places.clone());
         let deadline = header.deadline.max(floor.saturating_add(span(COPY_LIFE)));
         let batch = Batch { seq, born, deadline, ops, slots, places, ..header };
+        self.lapsed_by(now);
+        self.deadlines.push_back((now, deadline));
         Submit { batch, floor, at: None }
     }
 

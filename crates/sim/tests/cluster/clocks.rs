@@ -113,3 +113,20 @@ fn a_token_covers_an_earlier_connection_though_its_node_last_heard_the_time_late
     assert!(Some(&token) >= script.history.trails[0].keys().last());
     script.end();
 }
+
+#[test]
+fn a_write_in_doubt_stays_before_the_next_one_though_its_shard_is_seconds_ahead() {
+    let mut script = Script::new(Plan::new(2, 1));
+    let (client, [sound, ahead]) = (script.client(0), [0, 1].map(|shard| script.tag(shard)));
+    script.skew(1, 20_000);
+    script.wait(1000);
+    script.stall_disk(1, millis(4000));
+    let [first, second] = [ahead, sound].map(|tag| write(format!("APPEND {tag}a 1,")));
+    let calls = script.send(client, vec![first, Ask::Token, second]);
+    script.finish(calls.clone());
+    assert_eq!(script.answer(calls.start).unwrap().code(), Some("UNKNOWN"));
+    assert!(script.all_succeeded(calls.start + 1..calls.end));
+    script.wait(2000);
+    assert_eq!(script.history.trails[1].len(), 1);
+    script.end();
+}

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::clocks;
 use super::model::{Model, WriteId, fingerprint};
-use crate::system::history::{Ask, CallId, Reads};
+use crate::system::history::{Ask, Call, CallId, Reads};
 use crate::system::{History, Verdict, promise};
 
 /// The first points are the calls. The rest stand for expiries, moments, and repeated writes.
@@ -70,7 +70,9 @@ fn check_times(history: &History, model: &Model) -> Verdict {
         let Some((_, effect)) = model.effect_of(id) else { continue };
         if let Some((last, stamp)) = lasts.insert(call.connection, (id, effect.stamp)) {
             let earlier = &history.calls[last];
-            let leans_on_clocks = earlier.success().is_none() && earlier.pipeline != call.pipeline;
+            let leans_on_clocks = earlier.success().is_none()
+                && earlier.ask.timeout().is_some()
+                && earlier.pipeline != call.pipeline;
             let is_fine = stamp <= effect.stamp + DRIFT || history.has_skew && leans_on_clocks;
             let (first, second) = (|| history.describe(last), || history.describe(id));
             promise!("order times", is_fine, "{} is ordered after {}", first(), second());
@@ -219,9 +221,10 @@ impl Graph<'_> {
             let is_applied = self.model.is_sole(id) && self.model.effect_of(id).is_some();
             if is_applied {
                 // A write in doubt has no place among later reads, but it has among later writes.
-                // Once its client has been told, only its deadline sees to that, and so the clocks.
-                let is_pipelined = |it: &CallId| self.history.calls[*it].pipeline == call.pipeline;
-                doubtful.retain(|earlier| !self.history.has_skew || is_pipelined(earlier));
+                // For a parked pop whose client has been told, only its lease sees to that, and so the clocks.
+                let is_bound =
+                    |it: &Call| it.pipeline == call.pipeline || it.ask.timeout().is_none();
+                doubtful.retain(|&it| !self.history.has_skew || is_bound(&self.history.calls[it]));
                 self.add(doubtful.last().copied(), id, "the pipeline's order");
             }
             if call.success().is_some() {
