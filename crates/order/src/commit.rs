@@ -11,6 +11,8 @@ use crate::{CommitRule, MAX_REPLICAS, Rule, Time, nanos, nth_highest};
 const HORIZON_LAG_MAX: Duration = Duration::from_millis(100);
 /// The same for the applied time, which also waits for every disk.
 const APPLY_LAG_MAX: Duration = Duration::from_secs(1);
+/// How late anything may be, beyond a round trip and the beats, in a replica that keeps pace.
+const PACE_SLACK: Duration = Duration::from_millis(30);
 /// How far the horizon may trail for want of disk, before a replica gives up its lane.
 const OUTRUN_BY: Duration = Duration::from_millis(500);
 /// A replica that has caught up counts as such until it is this far behind.
@@ -164,6 +166,16 @@ impl Order {
         self.is_disk_behind()
             && horizon + nanos(self.widest_rtt() + OUTRUN_BY) < vouched
             && self.config.others().any(is_saved_without_me)
+    }
+
+    /// Whether this replica applies as promptly as the network allows, and no backlog lies on its
+    /// links. One would make it seem current with what it has heard, but its echoes come late.
+    pub(crate) fn keeps_pace(&self) -> bool {
+        let Progress { vouched, applied_time, .. } = self.progress;
+        let allowed = self.widest_rtt() + self.beat_interval() * 2 + PACE_SLACK;
+        let echoes = self.peers.iter().filter_map(|peer| peer.word.echoed);
+        let prompt = echoes.filter(|&(sent, _)| sent + allowed >= self.now.mono);
+        applied_time + nanos(allowed) >= vouched && prompt.count() >= self.config.majority()
     }
 
     /// Whether this replica is close enough behind the majority for others to wait on its lane.

@@ -155,7 +155,7 @@ impl Order {
     fn ask(&mut self, source: usize, lane: usize, goal: Position) -> Asked {
         self.fetches.last_id += 1;
         let (id, after) = (self.fetches.last_id, self.lanes[lane].head);
-        let until = self.lanes[lane].first_early().filter(|&it| it > after).unwrap_or(goal);
+        let until = self.lanes[lane].fetch_end().unwrap_or(goal);
         let bytes = self.config.fetch_window_bytes as u64;
         self.send(source, Body::Fetch(Fetch { lane: lane as u32, id, after, until, bytes }));
         Asked { source, id, after, expires: self.fetch_deadline(source) }

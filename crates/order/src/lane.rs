@@ -192,8 +192,14 @@ impl Lane {
         Some(envelope)
     }
 
-    pub fn first_early(&self) -> Option<Position> {
+    fn first_early(&self) -> Option<Position> {
         self.early.first_key_value().map(|(&position, _)| position)
+    }
+
+    /// Where a fetch can stop and leave the rest to the early envelopes. Nowhere if those are piling
+    /// up: the oldest would be dropped before the fetch got to them, again and again.
+    pub fn fetch_end(&self) -> Option<Position> {
+        self.first_early().filter(|&it| it > self.head && self.early_bytes < EARLY_BYTES_MAX / 2)
     }
 
     pub fn next_unapplied(&self) -> Option<&Envelope> {

@@ -3,6 +3,9 @@
 //! A term belongs to one boot. To open it, the owner *knocks* by promising in it, and waits until a
 //! majority has the term on disk. Their answers raise its clock above every horizon that was worked
 //! out in ignorance of the term, and everything it then writes is stamped above that.
+//!
+//! Everyone waits for an open lane, and its region's writes wait for its owner to apply them. So a
+//! replica that has been behind knocks only once it has *kept pace* for a few round trips.
 
 use std::time::Duration;
 
@@ -19,6 +22,9 @@ use crate::{MAX_NUMBER, Now, Rule, Time};
 const STEADY_AFTER: Duration = Duration::from_secs(10);
 const BACKOFF_MIN: Duration = Duration::from_millis(500);
 const BACKOFF_MAX: Duration = Duration::from_secs(8);
+const KEEP_PACE_FOR_TRIPS: u32 = 4;
+/// On a rough network or a starved machine no one keeps pace, and nearly doing so has to do.
+const AWAIT_PACE_MAX: Duration = Duration::from_secs(5);
 /// Seals are dropped only behind an applied envelope, so a lane that has had this many terms with
 /// nothing to say writes an empty one.
 const EMPTY_TERMS_MAX: u64 = 3;
@@ -41,6 +47,9 @@ pub(crate) struct Tenure {
     limit: Option<Time>,
     backoff: Duration,
     next_knock: Duration,
+    /// While the lane is closed: since when this replica has been current, and has kept pace.
+    current_since: Option<Duration>,
+    paced_since: Option<Duration>,
     leaving_since: Option<Duration>,
 }
 
@@ -187,14 +196,16 @@ impl Order {
         if self.now.mono >= ended.since + STEADY_AFTER {
             tenure.backoff = Duration::ZERO;
         }
+        (tenure.current_since, tenure.paced_since) = (None, None);
         tenure.next_knock = self.now.mono + tenure.backoff;
         tenure.backoff = (tenure.backoff * 2).clamp(BACKOFF_MIN, BACKOFF_MAX);
     }
 
     fn knock_if_fit(&mut self) {
         let (me, now) = (self.config.me, self.now.mono);
-        // Backing off spares the open lanes. If there are none, someone has to write.
-        let may_try = now >= self.tenure.next_knock || self.lanes.iter().all(|it| it.is_closed());
+        // Holding back spares the open lanes. If there are none, someone has to write.
+        let is_rested = self.has_kept_pace() && now >= self.tenure.next_knock;
+        let may_try = is_rested || self.lanes.iter().all(|it| it.is_closed());
         let disk_works = self.sendable() > self.clock(self.now)
             && !self.is_log_full()
             && self.disk.waiting(now) <= self.config.patience + self.disk.sync_time(now);
@@ -208,6 +219,17 @@ impl Order {
             self.beats.wanted = true;
             self.emit(Event::Knocked { term });
         }
+    }
+
+    fn has_kept_pace(&mut self) -> bool {
+        let (now, span) = (self.now.mono, self.widest_rtt() * KEEP_PACE_FOR_TRIPS);
+        let (is_current, keeps_pace) = (self.is_current(), self.keeps_pace());
+        let has_lasted = |since: &mut Option<Duration>, holds: bool, span: Duration| {
+            *since = holds.then(|| since.unwrap_or(now));
+            since.is_some_and(|since| now >= since + span)
+        };
+        let paced = has_lasted(&mut self.tenure.paced_since, keeps_pace, span);
+        has_lasted(&mut self.tenure.current_since, is_current, AWAIT_PACE_MAX) || paced
     }
 
     fn count_answers(&mut self, running: Running) {

@@ -1,0 +1,140 @@
+//! Replicas that are slow, or short of disk, on a network with a delay and in virtual time.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use waybill_order::{Config, LogRoom, Now, Order, founding_record};
+
+const DELAY_MS: u64 = 40;
+const SLOW: usize = 3;
+const NO_ROOM: LogRoom = LogRoom { paced: 0, most: 1 << 20 };
+
+struct Shard {
+    millis: u64,
+    replicas: Vec<Order>,
+    /// When each arrives, from whom, and at whom.
+    flying: VecDeque<(u64, usize, usize, Bytes)>,
+    /// What lane 0 writes every millisecond.
+    op: Bytes,
+    is_cut: bool,
+    /// Envelopes that the slow replica can apply in a millisecond.
+    slow_applies: usize,
+}
+
+impl Shard {
+    fn start(op_bytes: usize) -> Shard {
+        let (flying, op) = (VecDeque::new(), vec![0; op_bytes].into());
+        let mut shard =
+            Shard { millis: 0, replicas: vec![], flying, op, is_cut: false, slow_applies: 1000 };
+        for me in 0..4 {
+            let order = Order::recover(
+                Config { retained_bytes: 1 << 30, ..Config::new(me, 4, 0) },
+                None,
+                [founding_record()],
+                shard.now(),
+            );
+            shard.replicas.push(order.unwrap());
+        }
+        shard.run_until(2000, |shard| shard.replicas.iter().all(|it| it.open_term().is_some()));
+        shard.run(300);
+        shard
+    }
+
+    fn now(&self) -> Now {
+        let mono = Duration::from_millis(self.millis);
+        Now { mono, wall: 1_800_000_000_000_000_000 + mono.as_nanos() as u64 }
+    }
+
+    fn run(&mut self, millis: u64) {
+        (0..millis).for_each(|_| self.step());
+    }
+
+    fn run_until(&mut self, within_millis: u64, is_done: impl Fn(&Shard) -> bool) {
+        let deadline = self.millis + within_millis;
+        while !is_done(self) {
+            assert!(self.millis < deadline, "it did not happen in time");
+            self.step();
+        }
+    }
+
+    fn step(&mut self) {
+        self.millis += 1;
+        let now = self.now();
+        while let Some((_, from, to, bytes)) = self.flying.pop_front_if(|it| it.0 <= self.millis) {
+            self.replicas[to].handle_message(now, from, bytes).unwrap();
+        }
+        for (me, order) in self.replicas.iter_mut().enumerate() {
+            if me == 0 && order.open_term().is_some() {
+                order.append(now, order.clock(now).max(order.promised() + 1), self.op.clone());
+            }
+            order.advance(now);
+            let applies = if me == SLOW { self.slow_applies } else { usize::MAX };
+            std::iter::from_fn(|| order.poll_commit()).take(applies).for_each(drop);
+            if let Some(write) = order.poll_write() {
+                order.handle_synced(now, write.id);
+            }
+            while let Some(out) = order.poll_message() {
+                if !(self.is_cut && [me, out.to].contains(&SLOW)) {
+                    self.flying.push_back((self.millis + DELAY_MS, me, out.to, out.bytes));
+                }
+            }
+        }
+    }
+
+    fn cut_for(&mut self, millis: u64) {
+        self.is_cut = true;
+        self.run(millis);
+        self.is_cut = false;
+    }
+
+    fn has_reopened(&self) -> bool {
+        self.replicas[SLOW].open_term().is_some_and(|term| term > 1)
+    }
+
+    fn lag_millis(&self, replica: usize) -> u128 {
+        self.replicas[replica].status(self.now()).lag.as_millis()
+    }
+}
+
+#[test]
+fn a_lane_reopens_only_once_its_owner_has_worked_off_its_backlog() {
+    let mut shard = Shard::start(10);
+    shard.cut_for(2000);
+    shard.slow_applies = 2;
+    shard.run_until(5000, Shard::has_reopened);
+    assert!(shard.lag_millis(SLOW) <= shard.lag_millis(1) + 5, "{}", shard.lag_millis(SLOW));
+}
+
+/// What arrives during the first fetches is more than a replica sets aside.
+#[test]
+fn a_replica_catches_up_with_a_lane_that_writes_faster_than_it_can_set_aside() {
+    let mut shard = Shard::start(60_000);
+    shard.cut_for(3000);
+    shard.run_until(5000, Shard::has_reopened);
+}
+
+#[test]
+fn a_replica_with_no_room_gives_up_its_lane_and_holds_up_no_one() {
+    let mut shard = Shard::start(10);
+    shard.replicas[SLOW].limit_log(NO_ROOM);
+    for _ in 0..1500 {
+        shard.step();
+        assert!(shard.lag_millis(0) < 3 * u128::from(DELAY_MS));
+    }
+    assert_eq!(shard.replicas[SLOW].open_term(), None);
+    shard.replicas[SLOW].limit_log(LogRoom::default());
+    shard.run_until(2000, Shard::has_reopened);
+}
+
+#[test]
+fn a_shard_with_no_room_waits_with_its_lanes_open() {
+    let mut shard = Shard::start(10);
+    shard.replicas.iter_mut().for_each(|order| order.limit_log(NO_ROOM));
+    shard.run(2000);
+    assert!(shard.lag_millis(0) > 1500);
+    shard.replicas.iter_mut().for_each(|order| order.limit_log(LogRoom::default()));
+    shard.run(500);
+    assert!(shard.lag_millis(0) < 3 * u128::from(DELAY_MS));
+    assert!(shard.replicas.iter().all(|order| order.open_term() == Some(1)));
+}
