@@ -16,6 +16,7 @@ use crate::system::Interrupt;
 
 /// Each batch takes a commit, so a large cluster needs more at once to be kept busy.
 const LEAST_CONNECTIONS: usize = 32;
+const LEAST_CONNECTIONS_OF_A_PART: usize = 8;
 const BATCH_KEYS: usize = 2500;
 const BATCH_BYTES: usize = 2 << 20;
 const JOBS_IN_EACH_LIST: u64 = 500;
@@ -27,8 +28,10 @@ pub(super) fn load_keys(setting: &Setting, interrupt: &Interrupt) -> Result<()> 
     let (plan, began) = (setting.plan, Instant::now());
     let loader =
         Loader { setting, interrupt, keys: Keys::new(plan), next: 0.into(), bytes: 0.into() };
+    let share = LEAST_CONNECTIONS / plan.part.count as usize;
+    let connections = share.max(LEAST_CONNECTIONS_OF_A_PART).max(setting.nodes.len() / 2);
     thread::scope(|scope| {
-        let (loader, connections) = (&loader, LEAST_CONNECTIONS.max(setting.nodes.len() / 2));
+        let loader = &loader;
         let threads =
             Vec::from_iter((0..connections).map(|node| scope.spawn(move || loader.run(node))));
         let mut next_report = Duration::from_secs(5);
@@ -66,10 +69,12 @@ impl Loader<'_> {
             if batch.is_empty() {
                 return Ok(());
             }
-            let deadline = Instant::now() + PATIENCE;
+            let (mut left, mut deadline) = (batch.len(), Instant::now() + PATIENCE);
             // These writes can be repeated without harm, so any failure is simply tried again.
             while let Err(error) = self.write(&mut client, node, &mut batch) {
-                if Instant::now() > deadline {
+                if batch.len() < left {
+                    (left, deadline) = (batch.len(), Instant::now() + PATIENCE);
+                } else if Instant::now() > deadline {
                     return Err(error).context("cannot preload");
                 }
                 self.interrupt.check()?;
@@ -80,13 +85,15 @@ impl Loader<'_> {
         }
     }
 
-    /// Parts take keys in turn, not in ranges, because the big keys are all at one end.
+    /// Parts take keys in turn, not in ranges, because the big keys are all at one end. The order
+    /// of the parts shifts, because the biggest keys come at a fixed stride.
     fn next_batch(&self) -> Vec<u32> {
         let part = self.setting.plan.part;
         let (mut batch, mut bytes) = (Vec::new(), 0);
         while batch.len() < BATCH_KEYS && bytes < BATCH_BYTES {
             let turn = self.next.fetch_add(1, Ordering::Relaxed);
-            let key = turn * u64::from(part.count) + u64::from(part.index);
+            let count = u64::from(part.count);
+            let key = turn * count + (u64::from(part.index) + turn) % count;
             if key >= self.keys.count.into() {
                 break;
             }
