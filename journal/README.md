@@ -43,6 +43,7 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 
 - [tls-and-passwords.md](tls-and-passwords.md): binding links to a cluster, and checking passwords
 - [seeing.md](seeing.md): one picture of a cluster that has no centre
+- [following-the-guide.md](following-the-guide.md): the operations guide on real machines, and a balancer that split a pool
 - [scale.md](scale.md): what grows with the cluster, what breaks at 1,000 nodes, and adding shards
 
 **Testing and measuring**
