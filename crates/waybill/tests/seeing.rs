@@ -195,13 +195,14 @@ fn metrics_and_info_count_what_clients_did_and_show_none_of_it() {
 }
 
 #[test]
-#[ignore = "needs chromium, which is too large to install for every run"]
 fn a_browser_draws_the_page() {
     let cluster = TestCluster::start(2);
     cluster.cut("ap", None).unwrap();
     await_status(&cluster, 1, &["all of ap: hears no peer", "eu:ap down"]);
     let profile = tempfile::tempdir().unwrap();
-    let output = Command::new("chromium")
+    let is_installed = |name: &&str| Command::new(name).arg("--version").output().is_ok();
+    let browser = ["chromium", "google-chrome"].into_iter().find(is_installed);
+    let output = Command::new(browser.expect("this test needs chromium; scripts/test installs it"))
         .args(["--headless", "--no-sandbox", "--disable-background-networking", "--dump-dom"])
         .args([
             "--virtual-time-budget=2500",
