@@ -60,6 +60,7 @@ func connect(recorder *record.Recorder, node cluster.Node, name string, mode rec
 		record.Linearizable: {"WB.READS", "LINEARIZABLE"},
 		record.ReadOnly:     {"READONLY"},
 		record.Held:         {"WB.HOLD", fmt.Sprint(record.HoldLimit.Milliseconds())},
+		record.Strict:       {"WB.HOLD", fmt.Sprint(record.HoldLimit.Milliseconds())},
 	}[mode]
 	op := command(greeting...)
 	if c.exchange(time.Second, op); op.Error != "" {
@@ -104,6 +105,9 @@ func (c *connection) exchange(patience time.Duration, ops ...*record.Op) {
 			args[index] = word
 		}
 		return pipeline.Do(ctx, args...)
+	}
+	if c.mode == record.Strict {
+		queue("WB.WRITES", "STRICT")
 	}
 	results := make([]*redis.Cmd, len(ops))
 	for index, op := range ops {

@@ -39,6 +39,8 @@ var roles = []role{
 	{(*session).mix, 8, writingStyles},
 	{(*session).mix, 4, []style{holding, impatient}},
 	{(*session).pipelineAcrossShards, 12, []style{streaming}},
+	{(*session).pipelineAcrossShards, 6, []style{strict}},
+	{(*session).mix, 4, []style{strict}},
 	{(*session).read, 4, []style{steady, roaming, pooled, tokens, spread, readOnly}},
 	{(*session).writeOneSlot, 4, []style{steady, holding, streaming}},
 	{(*session).produce, 3, []style{steady, roaming, pooled, holding}},

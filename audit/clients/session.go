@@ -23,6 +23,7 @@ const (
 	spread                 // connections to several nodes, all with linearizable reads
 	readOnly               // a READONLY connection, which starts with no past
 	holding                // one connection under WB.HOLD
+	strict                 // the same, with strict pipelines
 	streaming              // sends its pipelines a little at a time
 	impatient              // hangs up in the middle of commands
 )
@@ -63,6 +64,8 @@ func (s *session) dial() {
 		mode, s.id = record.ReadOnly, s.next()
 	case holding:
 		mode = record.Held
+	case strict:
+		mode = record.Strict
 	case streaming:
 		mode = record.Trickled
 	}
@@ -121,7 +124,7 @@ func (s *session) send(ops ...*record.Op) *record.Op {
 // sendHere runs a pipeline on the current connection.
 func (s *session) sendHere(ops ...*record.Op) *record.Op {
 	c, limit := s.current, patience
-	if s.style == holding {
+	if c.mode.Holds() {
 		limit += record.HoldLimit
 	} else if s.style == impatient && s.chance(50) {
 		limit = time.Duration(1+s.random.IntN(300)) * time.Millisecond

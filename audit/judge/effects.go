@@ -108,6 +108,9 @@ func (c *court) judgeHoles() {
 				continue
 			}
 			e, slot := c.of[op], record.Tag(op.Key())
+			if op.Mode == record.Strict {
+				slot = "any"
+			}
 			applied, traced := c.applied[e]
 			if earlier := failed[slot]; earlier != nil {
 				c.Evidence[NoHoles]++

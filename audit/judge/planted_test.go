@@ -142,6 +142,9 @@ var planted = []struct {
 	{"a hole after a refusal", NoHoles, `
 		1 0-1: APPEND c{1}x a -> TRYAGAIN; APPEND c{[2|1]}y b -> 6
 		c{[2|1]}y = b`},
+	{"a hole across the slots of a strict pipeline", NoHoles, `
+		1 0-91 [held|strict]: APPEND c{1}x a -> TRYAGAIN; APPEND c{2}y b -> 6
+		c{2}y = b`},
 	{"a hole among writes in doubt", NoHoles, `
 		1 0-1: APPEND c1 a -> UNKNOWN; APPEND c1 b -> UNKNOWN
 		c1 = [a|b]`},
@@ -175,6 +178,8 @@ var planted = []struct {
 		1 0-1: APPEND c1 a -> [TRYAGAIN|ERR]`},
 	{"a held write that did not wait", Hold, `
 		1 0-[91|3] held: APPEND c1 a -> TRYAGAIN`},
+	{"a strict pipeline that was cut short", Hold, `
+		1 0-3 [held|strict]: APPEND c{1}x a -> TRYAGAIN; APPEND c{2}y b -> TRYAGAIN`},
 	{"a write in a minority", Minority, `
 		cut 1-[3|9]
 		1 2-4: APPEND c1 a -> 6

@@ -59,11 +59,16 @@ const (
 	Linearizable Mode = "linearizable"
 	ReadOnly     Mode = "readonly"
 	Held         Mode = "held"
+	// Strict is Held, with WB.WRITES STRICT at the head of each pipeline.
+	Strict Mode = "strict"
 	// Trickled asks for nothing, but its pipelines leave in pieces, with pauses between them.
 	Trickled Mode = "trickled"
 )
 
-// HoldLimit is the argument of WB.HOLD on a Held connection.
+// Holds says whether the connection's writes wait out an outage.
+func (m Mode) Holds() bool { return m == Held || m == Strict }
+
+// HoldLimit is the argument of WB.HOLD on such a connection.
 const HoldLimit = 90 * time.Second
 
 func (op *Op) Outcome() Outcome {
