@@ -94,7 +94,7 @@ keeps the case, and `crates/gateway/tests/pipelines.rs` now covers the rule abou
 One bug in the last 5,000 seeds meant that there were more. The profile is flat (the order's `advance` is
 first, at 11%), so there was no cheap way to much more speed. Drawing what had never been drawn paid better:
 the faster commit rules, clocks as far apart as the promises allow, clients that stop reading, moves between
-slots, one of a node's two threads stalling, pipelines of 800, strict pipelines, and runs of up to 72 s with long faults and idle clients. The
+slots, one of a node's two threads stalling, full logs, the batching of small machines, pipelines of 800, strict pipelines, and runs of up to 72 s with long faults and idle clients. The
 judge now also demands that held writes wait, that a waiter keeps its place, that no key expires early, and
 that a connection's writes and tokens are above all that was answered before it opened.
 

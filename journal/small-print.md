@@ -36,3 +36,15 @@ would drain in twenty minutes rather than eight seconds.
 The default got what the node *can* know. A client that is in the middle of a command, or whose replies are
 backing up, is probably sending one long pipeline and has not read the error, as redis-py does. Its cut no
 longer lapses. A slow sender whose replies fit in the socket's buffer still cannot be told apart.
+
+## What an audit then showed
+
+Eight minutes and 216 faults (seed 325394326), at a load of about 45. We read the three pairs, of 181, that it
+counted as out of turn. In two, both workers had been reconnecting, and sent their pops within 0.11 s of each
+other. In the third, the worker's node had been paused until 0.4 s before the push.
+
+Of 258,362 writes and pipelines none took over 2.6 s. Those that timed out did so between 2.34 and 2.39 s,
+which is what the timers add up to, and the simulator holds every write to 2.5 s of virtual time. So the rare
+later answers of earlier audits, at a load of over 100, leave 110 ms or more in which the node or the audit
+was not run. That is an inference: those records were not kept. We left the timers alone, since a wider margin
+would refuse writes sooner in every outage, and the worst answer seen, at 2.82 s, still beat any client's re-send.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anstream::println;
+use order::LogRoom;
 use store::SimulatedDisk;
 
 use super::judge::{self, Tally};
@@ -42,6 +43,7 @@ enum Fault {
     StallDisk,
     StallClients,
     StallThread,
+    FillLog,
     Lag,
     Skew,
     /// Order time then moves by single ticks, and lanes often share a time.
@@ -53,6 +55,7 @@ enum Sequel {
     Start(usize),
     Mend(usize, usize),
     EndLag(usize),
+    FreeLog(usize),
     SwapDisks(usize, BTreeMap<usize, SimulatedDisk>),
 }
 
@@ -86,6 +89,9 @@ pub fn play(seed: u64, weather: Option<Weather>, is_traced: bool) -> Verdict<Wor
         use order::CommitRule::*;
         plan.commit_rule =
             dice.pick(&[SavedAtMajority, SavedAtMajority, OrderedAtHalf, SavedAtHalf]);
+    }
+    if weather != Ticking {
+        plan.batch_interval = dice.millis(&[1, 1, 4, 4, 24]);
     }
     if dice.chance(0.3) {
         plan.draw_drifts(&mut dice);
@@ -152,6 +158,7 @@ impl Adversary {
             StallLinks,
             StallLinks,
             StallDisk,
+            FillLog,
             StallClients,
             StallThread,
             StallThread,
@@ -189,6 +196,7 @@ impl Adversary {
                 Sequel::Start(node) => world.start(node),
                 Sequel::Mend(from, to) => world.mend(from, to),
                 Sequel::EndLag(node) => world.lag(node, Duration::ZERO),
+                Sequel::FreeLog(node) => world.limit_logs(node, LogRoom::default()),
                 Sequel::SwapDisks(node, disks) => {
                     world.swap_disks(node, Some(disks));
                     self.sequels.push((now + self.dice.millis(&[0, 300]), Sequel::Start(node)));
@@ -264,6 +272,11 @@ impl Adversary {
             Fault::StallThread => {
                 let side = self.dice.pick(&[Side::Gateway, Side::Replicas]);
                 world.stall_thread(node, side, length / self.dice.pick(&[1, 16]));
+            }
+            Fault::FillLog => {
+                let (paced, most) = self.dice.pick(&[(0, 0), (0, 2000), (300, usize::MAX)]);
+                world.limit_logs(node, LogRoom { paced, most });
+                sequels.push(Sequel::FreeLog(node));
             }
             Fault::Lag => {
                 world.lag(node, self.dice.millis(&[20, 80, 200, 600]));

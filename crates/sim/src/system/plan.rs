@@ -30,6 +30,8 @@ pub struct Plan {
     pub distance: f64,
     pub jitter: Duration,
     pub sync_time: Duration,
+    /// Nodes with less than eight cores batch for longer, and beat less often.
+    pub batch_interval: Duration,
     pub commit_rule: CommitRule,
     /// By node, how far its clock is ahead of the true time, though not so far as to count as wrong.
     /// Empty if all are exact.
@@ -52,6 +54,7 @@ impl Plan {
             distance: 1.0,
             jitter: Duration::ZERO,
             sync_time: Duration::from_millis(1),
+            batch_interval: Duration::from_millis(1),
             commit_rule: CommitRule::default(),
             drifts: Vec::new(),
             max_memory: usize::MAX,

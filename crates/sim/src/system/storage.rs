@@ -67,16 +67,24 @@ impl Hosted {
         let found = checkpoint::open(Arc::new(disk.clone()), options(), slots.clone())
             .expect("a crash leaves a disk readable");
         let saved = found.cut.is_some().then(|| found.checkpointer.load().expect(DISK));
+        let Plan { max_memory, max_outbox_bytes, batch_interval, .. } = net.plan;
+        let usual = order::Config::new(lane, net.plan.regions, net.dice.bits());
         let config = order::Config {
             commit_rule: net.plan.commit_rule,
             retained_bytes: net.plan.retained_bytes,
-            sync_gap: std::time::Duration::from_millis(4),
-            ..order::Config::new(lane, net.plan.regions, net.dice.bits())
+            sync_gap: batch_interval.max(Duration::from_millis(4)),
+            beat_gap: batch_interval.max(usual.beat_gap),
+            active_beat: usual.active_beat.max(batch_interval * 2),
+            idle_beat: usual.idle_beat.max(batch_interval * 3),
+            ..usual
         };
         let order = Order::recover(config, found.cut, found.records, now).expect(DISK);
-        let Plan { max_memory, max_outbox_bytes, .. } = net.plan;
-        let config =
-            replica::Config { max_memory, max_outbox_bytes, ..replica::Config::new(lane, slots) };
+        let config = replica::Config {
+            max_memory,
+            max_outbox_bytes,
+            batch_interval,
+            ..replica::Config::new(lane, slots)
+        };
         let mut replica = Replica::new(config, order, saved);
         replica.take_trail();
         Hosted {

@@ -27,7 +27,7 @@ impl World {
 
     pub fn wind_down(&mut self) -> Verdict {
         self.heal();
-        self.end_pauses();
+        self.end_holdups();
         let links = self.net.links.iter().flat_map(|link| &link.stalled_until);
         let stalled_until =
             self.net.disk_stalls.iter().chain(links).copied().max().unwrap_or_default();
@@ -42,10 +42,13 @@ impl World {
         self.expect_drained()
     }
 
-    fn end_pauses(&mut self) {
+    fn end_holdups(&mut self) {
         let now = self.now();
         for process in self.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
             (process.paused_until, process.coming_pause, process.stall) = (now, None, None);
+            for hosted in &mut process.hosted {
+                hosted.replica.order_mut().limit_log(order::LogRoom::default());
+            }
             process.wake_at(now, &mut self.net);
         }
         self.net.socket_stalls.fill(now);

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
+use order::LogRoom;
 use replica::Replica;
 use store::SimulatedDisk;
 
@@ -205,6 +206,15 @@ impl World {
     pub fn stall_disk(&mut self, node: usize, length: Duration) {
         self.fault(|| format!("n{node}'s disk stalls for {length:?}"));
         self.net.disk_stalls[node] = self.net.now + length;
+    }
+
+    /// Limits the node's logs until it restarts, as when its checkpoints fall behind.
+    pub fn limit_logs(&mut self, node: usize, room: LogRoom) {
+        self.fault(|| format!("n{node}'s logs have {room:?}"));
+        if let Some(process) = &mut self.nodes[node].process {
+            process.hosted.iter_mut().for_each(|it| it.replica.order_mut().limit_log(room));
+            process.wake_at(self.net.now, &mut self.net);
+        }
     }
 
     /// The node's clients stop reading, and their sockets are full at once.
