@@ -37,7 +37,10 @@ impl Order {
     pub fn barrier(&mut self, now: Now, since: Duration) -> Option<Time> {
         self.set_now(now);
         let echoed = &self.rounds.echoed;
-        if let Some(&(_, time)) = echoed.get(echoed.partition_point(|round| round.0 < since)) {
+        // Nearly every connection is older than all the rounds.
+        let oldest = echoed.front().filter(|round| round.0 >= since);
+        let search = || echoed.get(echoed.partition_point(|round| round.0 < since));
+        if let Some(&(_, time)) = oldest.or_else(search) {
             return Some(time);
         }
         if self.config.replicas == 1 {

@@ -6,6 +6,7 @@ use crate::errors::WRONG_TYPE;
 use bytes::{Bytes, BytesMut};
 use resp::Reply;
 use smallvec::SmallVec;
+use std::hint::black_box;
 use triomphe::Arc;
 
 /// Two words in its tree, and one shared allocation if the value is small.
@@ -257,6 +258,10 @@ fn unpack(bytes: &[u8]) -> (Label<'_>, &[u8]) {
 impl Named for Entry {
     #[inline]
     fn name(&self) -> &[u8] {
+        // Whoever compares the name wants the value next. Its cache misses can overlap with this one.
+        if let Form::Packed(bytes) = &self.0 {
+            black_box([bytes[bytes.len() / 2], bytes[bytes.len() - 1]]);
+        }
         self.label().key
     }
 }

@@ -14,8 +14,9 @@ use wire::{Found, Question};
 
 use crate::hosted::Hosted;
 
-/// Most turns of the replica side are shorter than this, and a note there and back costs more.
-const SPIN: Duration = Duration::from_micros(25);
+/// A turn of the replica side is shorter than this even with cold caches. Giving up sooner feeds on
+/// itself: the reads that go as notes make that side's next turn long.
+const SPIN: Duration = Duration::from_micros(150);
 
 pub struct Replicas {
     shards: Vec<usize>,
