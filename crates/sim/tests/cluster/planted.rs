@@ -137,6 +137,11 @@ const FLAWS: &[(&str, Flaw)] = &[
         it.calls[token].ask = Ask::Token;
         it.calls[token].answer.as_mut().unwrap().1 = text("1");
     }),
+    ("order times", |it| {
+        let token = find(it, "MGET {0}a {0}a");
+        (it.calls[token].ask, it.has_skew) = (Ask::Token, true);
+        it.calls[token].answer.as_mut().unwrap().1 = text("1");
+    }),
     ("expiry", |it| answer(it, "GET {0}e1", Answer::Nil)),
     ("accounting", |it| {
         it.has_faults = true;

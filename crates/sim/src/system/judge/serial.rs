@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 
 use super::clocks;
-use super::model::{Model, WriteId, fingerprint};
+use super::model::{Model, Version, WriteId, fingerprint};
 use crate::system::history::{Ask, Call, CallId, Reads};
 use crate::system::{History, Verdict, promise};
 
@@ -47,6 +47,7 @@ pub fn check(history: &History, model: &Model) -> Verdict {
     let cycle = graph.find_cycle();
     promise!("serial order", cycle.is_empty(), "each must come before the next:{cycle}");
     check_times(history, model)?;
+    check_pool_times(history, model, &sightings)?;
     if history.has_skew {
         return Ok(());
     }
@@ -76,6 +77,45 @@ fn check_times(history: &History, model: &Model) -> Verdict {
             let is_fine = stamp <= effect.stamp + DRIFT || history.has_skew && leans_on_clocks;
             let (first, second) = (|| history.describe(last), || history.describe(id));
             promise!("order times", is_fine, "{} is ordered after {}", first(), second());
+        }
+    }
+    Ok(())
+}
+
+/// Likewise for a pool, with any clocks: its writes and tokens are above all that it had been answered,
+/// the writes that its reads saw and the tokens that it took included.
+fn check_pool_times(history: &History, model: &Model, sightings: &[Sighting]) -> Verdict {
+    let stamp = |id| model.effect_of(id).filter(|_| model.is_sole(id)).map(|(_, it)| it.stamp);
+    let time = |id: CallId| match (&history.calls[id].ask, history.calls[id].success()) {
+        (Ask::Token, Some((_, token))) => token.to_string().parse().ok(),
+        _ => stamp(id),
+    };
+    let taken = |id: CallId| match &history.calls[id].ask {
+        Ask::After(token, _) => token.parse().ok(),
+        _ => stamp(id),
+    };
+    // Of the versions that have this value, the reader may have seen the very first.
+    let seen = sightings.iter().filter_map(|it| {
+        let versions = &model.versions[it.key];
+        let is_same = |version: &&Version| version.fingerprint == versions[it.first].fingerprint;
+        let version = versions.iter().find(is_same)?;
+        Some((it.call, model.effects.get(&version.writer?)?.stamp))
+    });
+    let pool_of = |id: CallId| history.connections[history.calls[id].connection].pool;
+    let mut pasts = vec![Vec::new(); history.pools.len()];
+    for (id, past) in (0..history.calls.len()).filter_map(|id| Some((id, taken(id)?))).chain(seen) {
+        pasts[pool_of(id)].extend(history.calls[id].success().map(|(at, _)| (at, past, id)));
+    }
+    for past in &mut pasts {
+        past.sort();
+        past.dedup_by(|later, earlier| later.1 <= earlier.1);
+    }
+    for (id, call) in history.calls.iter().enumerate() {
+        let past = &pasts[pool_of(id)];
+        let before = past[..past.partition_point(|it| it.0 < call.sent)].last();
+        if let Some((time, &(_, floor, earlier))) = time(id).zip(before) {
+            let (call, earlier) = (|| history.describe(id), || history.describe(earlier));
+            promise!("order times", time >= floor, "{} is below {}", call(), earlier());
         }
     }
     Ok(())
