@@ -86,21 +86,25 @@ impl Order {
 
     /// Moves the clock on, and returns as much of it as may be sent.
     pub(crate) fn tick(&mut self) -> Time {
-        self.clock.head_start = nanos(self.remoteness().min(self.config.head_start));
-        let trips = (0..self.config.replicas).filter_map(|replica| self.majority_rtt(replica));
-        self.clock.tolerated_skew = trips.min().map_or(self.clock.tolerated_skew, |trip| trip / 2);
+        self.review_distances();
         self.clock.latest = (self.clock.latest + 1).max(self.clock(self.now));
         self.clock.latest.min(self.sendable())
     }
 
-    /// How much farther this replica is from a majority than any other is.
-    ///
-    /// Its own writes take that long whatever it does. By stamping them that much ahead, it has
-    /// them saved before anyone else's writes come to wait for them.
-    fn remoteness(&self) -> Duration {
-        let others = self.config.others().filter_map(|peer| self.majority_rtt(peer)).max();
-        let both = self.majority_rtt(self.config.me).zip(others);
-        both.map_or(Duration::ZERO, |(mine, others)| mine.saturating_sub(others + REMOTE_BEYOND))
+    /// A replica that is farther from a majority than any other takes that much longer over its own
+    /// writes whatever it does. By stamping them that much ahead, it has them saved before anyone
+    /// else's writes come to wait for them.
+    fn review_distances(&mut self) {
+        let mine = self.majority_rtt(self.config.me);
+        let (mut shortest, mut farthest_other) = (mine, None);
+        for trip in self.config.others().filter_map(|peer| self.majority_rtt(peer)) {
+            shortest = Some(shortest.map_or(trip, |shortest| shortest.min(trip)));
+            farthest_other = farthest_other.max(Some(trip));
+        }
+        let both = mine.zip(farthest_other);
+        let remoteness = both.map(|(mine, other)| mine.saturating_sub(other + REMOTE_BEYOND));
+        self.clock.head_start = nanos(remoteness.unwrap_or_default().min(self.config.head_start));
+        self.clock.tolerated_skew = shortest.map_or(self.clock.tolerated_skew, |trip| trip / 2);
     }
 
     /// The highest time that may leave this replica.
