@@ -33,11 +33,11 @@ mod poller;
 mod serve;
 mod settings;
 mod slow;
-mod spin;
 mod start;
 pub mod storage;
 mod story;
 mod transfer;
+mod waiting;
 
 pub use passwords::hash_password;
 pub use serve::Retired;

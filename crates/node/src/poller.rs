@@ -7,7 +7,7 @@ use mio::event::Event;
 use mio::{Events, Poll, Registry, Token, Waker};
 
 use crate::clock::Clock;
-use crate::spin::{Spin, Usage};
+use crate::waiting::{Manner, Usage, Waiting};
 
 /// How often sockets are checked for their deadlines, and the longest sleep.
 pub const TICK: Duration = Duration::from_millis(50);
@@ -24,14 +24,16 @@ const FULL_TURN: u32 = 16;
 pub struct Pace {
     /// How long a lightly loaded thread lets input gather between two turns.
     pub turn_interval: Duration,
-    /// How long to keep looking before sleeping, when [`Spin`] finds that worth it.
+    /// The same, while [`Waiting`] finds the machine full.
+    pub gather: Duration,
+    /// How long to keep looking before sleeping, while [`Waiting`] finds that worth it.
     pub spin: Duration,
 }
 
 pub struct Poller {
-    pub spin: Spin,
+    pub waiting: Waiting,
     clock: Clock,
-    turn_interval: Duration,
+    pace: Pace,
     last_turn: Duration,
     /// From then to the next turn, when turns are paced.
     rest: Duration,
@@ -45,8 +47,10 @@ impl Poller {
         let waker = Waker::new(poll.registry(), Source::Wake.token())?;
         let (last_turn, rest) = (Duration::ZERO, pace.turn_interval);
         let events = Events::with_capacity(1024);
-        let (spin, turn_interval) = (Spin::new(pace.spin), pace.turn_interval);
-        Ok((Poller { spin, clock, turn_interval, last_turn, rest, poll, events }, waker))
+        Ok((
+            Poller { waiting: Waiting::default(), clock, pace, last_turn, rest, poll, events },
+            waker,
+        ))
     }
 
     pub fn registry(&self) -> &Registry {
@@ -59,15 +63,18 @@ impl Poller {
         mut due: Duration,
         mut note: impl FnMut(Duration, Source, &Event),
     ) -> Duration {
-        if !due.is_zero() && !self.turn_interval.is_zero() {
-            let next_turn = self.last_turn + self.rest;
-            std::thread::sleep(next_turn.saturating_sub(self.clock.mono()));
+        let began = self.clock.mono();
+        let (interval, spin) = match self.waiting.manner(began, Usage::now) {
+            Manner::Sleep => (self.pace.turn_interval, Duration::ZERO),
+            Manner::Spin => (self.pace.turn_interval, self.pace.spin),
+            Manner::Gather => (self.pace.gather, Duration::ZERO),
+        };
+        if !due.is_zero() && !interval.is_zero() {
+            std::thread::sleep((self.last_turn + self.rest).saturating_sub(began));
         }
-        let mut spin_until = None;
         loop {
             let before = self.clock.mono();
-            let spin_end = || before + self.spin.length(before, Usage::now);
-            let spins = before < due.min(*spin_until.get_or_insert_with(spin_end));
+            let spins = before < due.min(began + spin);
             let timeout = if spins { Duration::ZERO } else { due.saturating_sub(before) };
             let result = self.poll.poll(&mut self.events, Some(timeout));
             if spins && self.events.is_empty() {
@@ -75,8 +82,8 @@ impl Poller {
                 continue;
             }
             let now = self.clock.mono();
-            if !due.is_zero() && !self.turn_interval.is_zero() {
-                self.pace_turns(now);
+            if !due.is_zero() && !interval.is_zero() {
+                self.pace_turns(now, interval);
             }
             self.events.iter().for_each(|event| note(now, Source::of(event.token()), event));
             let is_whole = self.events.iter().count() < self.events.capacity();
@@ -91,8 +98,8 @@ impl Poller {
     }
 
     /// A node that fills its turns sooner takes them sooner, so a hot shard pays less for the pacing.
-    fn pace_turns(&mut self, now: Duration) {
-        let (most, ready) = (self.turn_interval, self.events.iter().count().max(1) as u32);
+    fn pace_turns(&mut self, now: Duration, most: Duration) {
+        let ready = self.events.iter().count().max(1) as u32;
         let filling = (now - self.last_turn).min(most * 2) * FULL_TURN / ready;
         (self.last_turn, self.rest) = (now, (self.rest * 3 + filling.clamp(most / 8, most)) / 4);
     }

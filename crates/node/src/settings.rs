@@ -7,6 +7,8 @@ use cluster::{CommitRule, Config, slots_of};
 
 use crate::poller::Pace;
 
+const GATHER: Duration = Duration::from_millis(2);
+
 pub fn gateway(config: &Config, me: usize) -> gateway::Config {
     let mut gateway = gateway::Config::new(me, config.nodes[me].name.clone(), config.routes(me));
     gateway.limits.max_bulk_bytes = config.limits.max_value;
@@ -46,15 +48,16 @@ fn batch_interval(config: &Config) -> Duration {
     config.tuning.batch_interval.unwrap_or(fitting)
 }
 
-/// Waking for each message costs several times what the message does. Only nodes that crowd a core
-/// are better off letting messages gather.
+/// Waking for each message costs several times what the message does. Nodes that crowd a core are
+/// always better off letting messages gather, and others while their machine is full.
 pub fn pace(config: &Config) -> Pace {
     let sharers = if cores() < 0.5 { (1.0 / cores()).min(8.0) } else { 0.0 };
     let fitting = Duration::from_micros(1250).mul_f64(sharers);
     let turn_interval = config.tuning.turn_interval.unwrap_or(fitting);
     let has_a_core = turn_interval.is_zero() && cores() >= 1.5;
     let fitting = if has_a_core { Duration::from_micros(200) } else { Duration::ZERO };
-    Pace { turn_interval, spin: config.tuning.spin.unwrap_or(fitting) }
+    let gather = config.tuning.turn_interval.unwrap_or(turn_interval.max(GATHER));
+    Pace { turn_interval, gather, spin: config.tuning.spin.unwrap_or(fitting) }
 }
 
 pub fn replica(config: &Config, shard: usize, lane: usize) -> replica::Config {

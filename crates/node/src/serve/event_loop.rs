@@ -73,7 +73,7 @@ impl EventLoop {
         let asked = self.gateway.as_mut().is_some_and(|it| mem::take(&mut it.state.has_hopped));
         let answered = self.replicas.as_mut().is_some_and(|it| mem::take(&mut it.has_hopped));
         if asked || answered {
-            self.poller.spin.count_hop();
+            self.poller.waiting.count_hop();
         }
     }
 
