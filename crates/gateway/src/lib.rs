@@ -128,6 +128,8 @@ pub struct Stats {
     pub resends: u64,
     /// Reads that got the answer to another connection's.
     pub shared_reads: u64,
+    /// Reads that were asked again, because another of their pipeline had made them stale.
+    pub repeated_reads: u64,
     pub queued_bytes: usize,
     pub held_bytes: usize,
     pub output_bytes: usize,

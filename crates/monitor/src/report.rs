@@ -64,6 +64,7 @@ pub struct Gateway {
     pub writable_shards: u64,
     pub resends: u64,
     pub shared_reads: u64,
+    pub repeated_reads: u64,
     pub queued_bytes: u64,
     /// Of commands under `WB.HOLD`.
     pub held_bytes: u64,

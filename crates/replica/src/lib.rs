@@ -217,7 +217,8 @@ impl Replica {
     /// Answers a read of this node's own gateway, if that needs no waiting.
     pub fn read_at_once(&mut self, now: Now, mut question: Question) -> Option<Found> {
         let is_ready = self.status.serving && self.order.is_started() && self.reads.has_turn();
-        is_ready.then(|| self.reads.find(now, &mut question, &mut self.order, &self.state))?
+        is_ready
+            .then(|| self.reads.find(now, &mut question, false, &mut self.order, &self.state))?
     }
 
     pub fn advance(&mut self, now: Now) {
@@ -293,10 +294,9 @@ impl Replica {
         let mut bytes = 0;
         (self.has_backlog, self.wall_catches_up) = (false, Duration::MAX);
         self.settle_moments(true);
-        while !self.has_backlog
-            && !self.waits_for_wall(now)
-            && let Some(envelope) = self.order.poll_commit()
-        {
+        while !self.has_backlog && !self.waits_for_wall(now) {
+            self.reads.meet_aims(now, &mut self.order, &self.state, &mut self.links);
+            let Some(envelope) = self.order.poll_commit() else { break };
             bytes += envelope.ops.len();
             // Only the lane's owner passes verdicts on: the link that a batch came by leads there.
             let is_mine = envelope.lane == self.config.lane;

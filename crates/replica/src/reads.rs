@@ -4,7 +4,7 @@
 //! the floor, this replica holds every write up to it, and can see whether any that is not yet
 //! applied touches the key's slot. Nearly always none does.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use order::{Now, Order, Time};
@@ -19,6 +19,9 @@ use crate::{LinkId, intake, wait_for_wall};
 
 /// After this long another replica is the better bet.
 const PATIENCE: Duration = Duration::from_millis(1200);
+
+/// How long reads wait for their aims while nothing is applied.
+const AIM_PATIENCE: Duration = Duration::from_millis(400);
 
 /// Waiting reads are looked at no more often than this, however many there are.
 const RESUME_INTERVAL: Duration = Duration::from_micros(250);
@@ -38,12 +41,16 @@ struct Pending {
     floor: Time,
     /// It must see what was committed by this instant. Folded into `floor` once that is known.
     since: Option<Duration>,
+    has_company: bool,
     arrived: Duration,
 }
 
 #[derive(Default)]
 pub struct Reads {
     waiting: Vec<Pending>,
+    /// Waiting for the applied time to reach their aim, and then in order of arrival.
+    aimed: BTreeMap<(Time, u64), Pending>,
+    aims_taken: u64,
     /// Put off by [`TURN_BYTES`]. They get what newer reads leave of each turn.
     paced: VecDeque<Pending>,
     turn_bytes: usize,
@@ -68,9 +75,13 @@ impl Reads {
             intake::observe(now, read.floor, order)?;
         }
         let since = read.age.map(|age| now.mono.saturating_sub(Duration::from_nanos(age)));
-        let Read { id, floor, .. } = read;
-        let mut read = Pending { link, id, op, protocol, floor, since, arrived: now.mono };
+        let Read { id, floor, aim, has_company, .. } = read;
+        let arrived = now.mono;
+        let mut read = Pending { link, id, op, protocol, floor, since, has_company, arrived };
         let has_turn = self.has_turn();
+        if has_turn && aim > floor.max(order.applied_time()) && is_current(order) {
+            return Ok(self.begin_aimed(now, read, aim, order, state));
+        }
         let response = if has_turn { self.attempt(now, &mut read, order, state) } else { None };
         if response.is_none() {
             if self.waiting() >= MAX_WAITING {
@@ -81,7 +92,47 @@ impl Reads {
         Ok(response)
     }
 
+    /// An aim is only a wish, so it is never made the read's own floor.
+    fn begin_aimed(
+        &mut self,
+        now: Now,
+        read: Pending,
+        aim: Time,
+        order: &mut Order,
+        state: &State,
+    ) -> Option<Response> {
+        let mut question = Question { op: &read.op, floor: aim, since: read.since };
+        if let Some(found) = self.find(now, &mut question, true, order, state) {
+            return Some(read.answer(found));
+        }
+        if self.waiting() >= MAX_WAITING {
+            return Some(Response::Unanswerable(read.id));
+        }
+        self.aims_taken += 1;
+        self.aimed.insert((aim, self.aims_taken), read);
+        None
+    }
+
+    /// Answers the reads whose aims have been reached. Call it before applying each envelope.
+    pub fn meet_aims(&mut self, now: Now, order: &mut Order, state: &State, links: &mut Links) {
+        while let Some(first) = self.aimed.first_entry() {
+            let is_in_vain = !is_current(order) || now.mono >= first.get().arrived + AIM_PATIENCE;
+            if first.key().0 > order.applied_time() && !is_in_vain {
+                return;
+            }
+            let mut read = first.remove();
+            if !self.has_turn() {
+                self.paced.push_back(read);
+            } else if let Some(response) = self.attempt(now, &mut read, order, state) {
+                links.send(read.link, response);
+            } else {
+                self.waiting.push(read);
+            }
+        }
+    }
+
     pub fn resume(&mut self, now: Now, order: &mut Order, state: &State, links: &mut Links) {
+        self.meet_aims(now, order, state, links);
         self.unapplied.forget_through(order.applied_time());
         self.resume_waiting(now, order, state, links);
         while let Some(mut read) = self.paced.pop_front() {
@@ -128,7 +179,7 @@ impl Reads {
     }
 
     pub fn waiting(&self) -> usize {
-        self.waiting.len() + self.paced.len()
+        self.waiting.len() + self.aimed.len() + self.paced.len()
     }
 
     fn attempt(
@@ -142,28 +193,26 @@ impl Reads {
             return Some(Response::Unanswerable(read.id));
         }
         let mut question = Question { op: &read.op, floor: read.floor, since: read.since };
-        let found = self.find(now, &mut question, order, state);
+        let found = self.find(now, &mut question, read.has_company, order, state);
         (read.floor, read.since) = (question.floor, question.since);
-        let Some(Found { reply, stamp, valid_until, is_repeatable }) = found else {
-            let is_current = order.hears_majority() && order.is_caught_up();
-            let is_hopeless = !is_current || now.mono >= read.arrived + PATIENCE;
-            return is_hopeless.then_some(Response::Unanswerable(read.id));
-        };
-        let mut encoded = Vec::with_capacity(reply.weight());
-        reply.encode(read.protocol, &mut encoded);
-        let (id, reply) = (read.id, encoded.into());
-        Some(Response::Answer(Answer { id, stamp, valid_until, reply, is_repeatable }))
+        if let Some(found) = found {
+            return Some(read.answer(found));
+        }
+        let is_hopeless = !is_current(order) || now.mono >= read.arrived + PATIENCE;
+        is_hopeless.then_some(Response::Unanswerable(read.id))
     }
 
-    /// The answer, if the state is fit to give it.
+    /// The answer, if the state is fit to give it. With `looks_ahead`, it is shown to hold for as
+    /// long as can be known, and not only up to the floor.
     pub fn find(
         &mut self,
         now: Now,
         read: &mut Question,
+        looks_ahead: bool,
         order: &mut Order,
         state: &State,
     ) -> Option<Found> {
-        let current_through = self.current_through(now, read, order, state)?;
+        let current_through = self.current_through(now, read, looks_ahead, order, state)?;
         let reading = state.read(read.op, read.floor.max(order.applied_time()), self.answered);
         // Order time can run ahead of the wall, and a key must not be seen to expire early. Any
         // other stamp was waited for before it was applied.
@@ -188,6 +237,7 @@ impl Reads {
         &mut self,
         now: Now,
         read: &mut Question,
+        looks_ahead: bool,
         order: &mut Order,
         state: &State,
     ) -> Option<Time> {
@@ -196,18 +246,31 @@ impl Reads {
             read.since = None;
         }
         let applied = order.applied_time();
-        if read.floor <= applied {
-            return Some(applied);
+        let wanted = if looks_ahead { order.horizon() } else { read.floor.min(order.horizon()) };
+        let mut through = applied;
+        if wanted > applied
+            && wanted >= read.floor
+            && let Footprint::Slots(slots) = state.footprint(read.op)
+        {
+            self.unapplied.extend_to(wanted, order);
+            let slots = slots.into_iter().map(u32::from).chain([WHOLE_SHARD]);
+            through = slots.map(|slot| self.unapplied.untouched_through(slot)).min()?;
         }
-        if read.floor > order.horizon() {
-            return None;
-        }
-        let Footprint::Slots(slots) = state.footprint(read.op) else { return None };
-        self.unapplied.extend_to(read.floor, order);
-        let slots = slots.into_iter().map(u32::from).chain([WHOLE_SHARD]);
-        let through = slots.map(|slot| self.unapplied.untouched_through(slot)).min()?;
         (through >= read.floor).then_some(through)
     }
+}
+
+impl Pending {
+    fn answer(&self, Found { reply, stamp, valid_until, is_repeatable }: Found) -> Response {
+        let mut encoded = Vec::with_capacity(reply.weight());
+        reply.encode(self.protocol, &mut encoded);
+        let (id, reply) = (self.id, encoded.into());
+        Response::Answer(Answer { id, stamp, valid_until, reply, is_repeatable })
+    }
+}
+
+fn is_current(order: &Order) -> bool {
+    order.hears_majority() && order.is_caught_up()
 }
 
 /// The slots touched by envelopes between the applied time and some floor below the horizon.

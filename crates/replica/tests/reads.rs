@@ -5,7 +5,7 @@ use std::time::Duration;
 use order::{Now, Order, Time};
 use resp::{Protocol, Reply};
 use waybill_replica::{Config, Replica};
-use wire::{Batch, Found, Op, Question, Request, Reserve, Submit, push_op};
+use wire::{Answer, Batch, Found, Op, Question, Read, Request, Reserve, Response, Submit, push_op};
 
 const LINK: u64 = 1;
 const MILLISECOND: Time = 1_000_000;
@@ -48,7 +48,9 @@ impl Shard {
                     peer.handle_message(now, lane, message.bytes).unwrap();
                 }
                 let order = self.replicas[lane].order_mut();
-                while let Some(write) = order.poll_write().filter(|_| !self.are_disks_hung) {
+                while !self.are_disks_hung
+                    && let Some(write) = order.poll_write()
+                {
                     order.handle_synced(now, write.id);
                 }
             }
@@ -76,6 +78,31 @@ impl Shard {
     fn read(&mut self, text: &'static str, floor: Time) -> Found {
         let question = Question { op: &command(text), floor, since: None };
         self.replicas[0].read_at_once(self.now, question).expect("nothing stands in its way")
+    }
+
+    /// Sends a read of a pipeline, as another node's gateway would.
+    fn ask(&mut self, text: &'static str, aim: Time) {
+        let op = command(text).encode(Protocol::Resp2);
+        let read = Request::Read(Read { op, aim, has_company: true, ..Read::default() });
+        self.replicas[0].handle_request(self.now, LINK, read).unwrap();
+    }
+
+    fn answer(&mut self) -> Option<Answer> {
+        std::iter::from_fn(|| self.replicas[0].poll_response()).find_map(|(_, it)| match it {
+            Response::Answer(answer) => Some(answer),
+            _ => None,
+        })
+    }
+
+    /// Increments `a` three times while the disks hang, and returns a time after the second.
+    fn pile_up_writes(&mut self) -> Time {
+        self.are_disks_hung = true;
+        let times = [1, 2, 3].map(|session| {
+            self.write(0, session, &["incr a"], None);
+            self.run(10);
+            self.now.wall - 5 * MILLISECOND
+        });
+        times[1]
     }
 }
 
@@ -110,4 +137,39 @@ fn an_answer_holds_only_until_its_key_expires() {
     let found = shard.read("get a", applied + 1);
     assert_eq!(found.reply, Reply::bulk("alive"));
     assert_eq!(shard.read("get a", found.valid_until).reply, Reply::bulk("alive"));
+}
+
+#[test]
+fn an_aimed_read_is_answered_as_its_time_is_passed() {
+    let mut shard = Shard::new(1);
+    let aim = shard.pile_up_writes();
+    shard.ask("get a", aim);
+    assert_eq!(shard.answer(), None);
+    // All three writes are then applied in one turn.
+    shard.are_disks_hung = false;
+    shard.run(10);
+    let answer = shard.answer().unwrap();
+    assert_eq!(answer.reply, "$1\r\n2\r\n");
+    assert!((answer.stamp..=answer.valid_until).contains(&aim));
+}
+
+#[test]
+fn an_aim_that_is_never_reached_is_given_up() {
+    let mut shard = Shard::new(1);
+    let aim = shard.pile_up_writes();
+    shard.ask("get a", aim);
+    shard.run(500);
+    let answer = shard.answer().unwrap();
+    assert_eq!(answer.reply, "$-1\r\n");
+    assert!(answer.valid_until < aim);
+}
+
+#[test]
+fn a_read_in_company_holds_until_the_next_write_to_its_key() {
+    let mut shard = Shard::new(1);
+    let later = shard.pile_up_writes();
+    shard.ask("get b", 0);
+    assert!(shard.answer().unwrap().valid_until > later);
+    shard.ask("get a", 0);
+    assert!(shard.answer().unwrap().valid_until < later - 10 * MILLISECOND);
 }

@@ -7,7 +7,6 @@ use crate::{Batch, Malformed, Outcomes, Time};
 
 /// From a gateway to a replica.
 #[derive(Clone, PartialEq, Oneof)]
-#[expect(clippy::large_enum_variant, reason = "a box would cost every batch an allocation")]
 pub enum Request {
     #[prost(message, tag = "1")]
     Read(Read),
@@ -67,6 +66,12 @@ pub struct Read {
     /// An encoded [`crate::Op`].
     #[prost(bytes = "bytes", tag = "4")]
     pub op: Bytes,
+    /// A wish, or zero: that the answer hold at exactly this time, even if that means waiting.
+    #[prost(fixed64, tag = "5")]
+    pub aim: Time,
+    /// The answer must agree with other shards', so it is worth finding out how long it holds.
+    #[prost(bool, tag = "6")]
+    pub has_company: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -18,23 +18,6 @@ use crate::context::Context;
 use crate::local::Consistency;
 use crate::shard::{Owner, ReadRequest, Shard, Write};
 
-/// How many reads of one connection may be out at once. It opens as small replies come back, and
-/// closes on a large one, so that a pipeline of large values cannot flood a link that all share.
-pub struct ReadWindow(usize);
-
-impl ReadWindow {
-    pub const FIRST: ReadWindow = ReadWindow(16);
-    const READS: usize = 256;
-    const BYTES: usize = 8 << 20;
-
-    pub fn observe(&mut self, reply_bytes: usize) {
-        self.0 = (self.0 + 1).min(Self::READS);
-        if self.0 * reply_bytes > Self::BYTES {
-            self.0 = (Self::BYTES / reply_bytes).max(1);
-        }
-    }
-}
-
 /// How far ahead a connection looks for the shards of a run.
 const RUN_ENTRIES: usize = 4096;
 
@@ -151,10 +134,12 @@ impl Client {
         (!in_flight.is_broken).then_some(op)
     }
 
-    pub(super) fn send_read(&mut self, number: u64, part: usize, context: &mut Context) {
+    pub(super) fn send_read(&mut self, number: u64, part: usize, aim: Time, context: &mut Context) {
         let floor = self.read_floor(context);
         let owner = Owner { client: self.id, entry: number, part: part as u32 };
         let (consistency, opened) = (self.settings.consistency, self.opened);
+        let has_company = self.queue.len() > 1 || self.at(number).parts.len() > 1;
+        let has_company = has_company && context.shards.len() > 1;
         let entry = self.at(number);
         let since = match consistency {
             Consistency::Causal => Some(opened),
@@ -164,7 +149,7 @@ impl Client {
         (entry.state, entry.pending) = (State::Reading, entry.pending + 1);
         let part = &mut entry.parts[part];
         part.reply = None;
-        let request = ReadRequest { owner, op: part.op.clone(), floor, since };
+        let request = ReadRequest { owner, op: part.op.clone(), floor, since, aim, has_company };
         if let Some(completion) = context.shards[part.shard].recall(context.now, &request) {
             context.stats.shared_reads += 1;
             return context.recalled.push(completion);
@@ -174,14 +159,14 @@ impl Client {
     }
 
     fn try_read(&mut self, context: &mut Context) -> bool {
-        if self.in_flight.reads >= self.read_window.0 {
+        if self.in_flight.reads >= self.read_window.size() {
             return false;
         }
         self.in_flight.reads += 1;
         let entry = self.at(self.cursor);
         entry.path = Path::Read;
         for part in 0..entry.parts.len() {
-            self.send_read(self.cursor, part, context);
+            self.send_read(self.cursor, part, 0, context);
         }
         true
     }

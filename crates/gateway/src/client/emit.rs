@@ -50,11 +50,13 @@ impl Client {
             return false;
         }
         self.raise_floor(time, context);
-        for number in self.head..self.cursor {
+        let (aim, end) = self.read_window.aim(self.head, self.cursor, context.pools.highest);
+        for number in self.head..end {
             if is_read(self.at(number)) {
                 for part in 0..self.at(number).parts.len() {
-                    if self.at(number).parts[part].valid_until < time {
-                        self.send_read(number, part, context);
+                    if self.at(number).parts[part].valid_until < aim {
+                        context.stats.repeated_reads += 1;
+                        self.send_read(number, part, aim, context);
                     }
                 }
             }
@@ -70,7 +72,10 @@ impl Client {
         *context.stats.bytes_mut(entry.is_held) -= entry.bytes;
         match entry.path {
             Path::None => {}
-            Path::Read => self.in_flight.reads -= 1,
+            Path::Read => {
+                self.in_flight.reads -= 1;
+                self.read_window.widen();
+            }
             Path::Log if self.in_flight.logged == 1 => self.in_flight.reset(),
             Path::Log => self.in_flight.logged -= 1,
         }

@@ -8,6 +8,7 @@ mod emit;
 mod entry;
 mod output;
 mod parse;
+mod read_window;
 mod shortcut;
 mod strict;
 mod timeouts;
@@ -26,9 +27,10 @@ use crate::local::login::{self, Login};
 use crate::local::{Settings, Transaction};
 use crate::{ClientId, Event, Nearby};
 use cut::Cut;
-use dispatch::{InFlight, ReadWindow};
+use dispatch::InFlight;
 use entry::Entry;
 use output::Output;
+use read_window::ReadWindow;
 
 /// Input that is accepted while no more of it can be parsed.
 const BACKLOG_BYTES: usize = 64 << 10;
@@ -131,7 +133,7 @@ impl Client {
             claims: VecDeque::new(),
             in_flight: InFlight::default(),
             turn: backlog::Turn::default(),
-            read_window: ReadWindow::FIRST,
+            read_window: ReadWindow::NEW,
             cut: None,
             stopped_at: None,
             floor: 0,

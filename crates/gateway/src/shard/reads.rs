@@ -21,6 +21,9 @@ pub struct ReadRequest {
     pub floor: Time,
     /// It must see every write that was committed by this instant.
     pub since: Option<Duration>,
+    /// As in [`Read`].
+    pub aim: Time,
+    pub has_company: bool,
 }
 
 struct Ticket {
@@ -134,10 +137,10 @@ impl Reads {
         let Some(link) = ticket.choose(links) else {
             return self.stranded.push((stranded_since, ticket));
         };
-        let ReadRequest { op, floor, since, .. } = &ticket.request;
+        let ReadRequest { ref op, floor, since, aim, has_company, .. } = ticket.request;
         // A duration, not a time, so that no two clocks need to agree.
         let age = since.map(|since| span(now.saturating_sub(since)));
-        let read = Read { id: ticket.id, floor: *floor, age, op: op.clone() };
+        let read = Read { id: ticket.id, floor, age, op: op.clone(), aim, has_company };
         links[link].send(Request::Read(read), outputs);
         links[link].reads += 1;
         self.sent.insert(ticket.id, (link, ticket));

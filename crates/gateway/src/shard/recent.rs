@@ -60,7 +60,7 @@ impl Recent {
         };
         // A connection that asks again is polling, and wants news.
         let fits = *asker != request.owner.client
-            && answer.valid_until >= request.floor.max(barrier).max(answer.stamp);
+            && answer.valid_until >= request.floor.max(request.aim).max(barrier).max(answer.stamp);
         fits.then(|| Completed::read(answer.clone()))
     }
 
@@ -85,7 +85,14 @@ mod tests {
 
     fn read(client: ClientId, op: &'static str, floor: Time, since: Option<u64>) -> ReadRequest {
         let owner = Owner { client, entry: 0, part: 0 };
-        ReadRequest { owner, op: op.into(), floor, since: since.map(at) }
+        ReadRequest {
+            owner,
+            op: op.into(),
+            floor,
+            since: since.map(at),
+            aim: 0,
+            has_company: false,
+        }
     }
 
     fn answer(valid_until: Time) -> Answer {

@@ -74,6 +74,7 @@ fn gateway_report(now: Duration, config: &Config, gateway: &Gateway, is_leaving:
             writable_shards: reach.writable as u64,
             resends: stats.resends,
             shared_reads: stats.shared_reads,
+            repeated_reads: stats.repeated_reads,
             queued_bytes: stats.queued_bytes as u64,
             held_bytes: stats.held_bytes as u64,
             output_bytes: stats.output_bytes as u64,
