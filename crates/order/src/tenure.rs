@@ -7,6 +7,7 @@
 //! Everyone waits for an open lane, and its region's writes wait for its owner to apply them. So a
 //! replica that has been behind knocks only once it has *kept pace* for a few round trips.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,7 +23,8 @@ use crate::{MAX_NUMBER, Now, Rule, Time};
 const STEADY_AFTER: Duration = Duration::from_secs(10);
 const BACKOFF_MIN: Duration = Duration::from_millis(500);
 const BACKOFF_MAX: Duration = Duration::from_secs(8);
-const KEEP_PACE_FOR_TRIPS: u32 = 4;
+const KEEP_PACE_TRIPS: u32 = 4;
+const LAPSE_TRIPS: u32 = 2;
 /// On a rough network or a starved machine no one keeps pace, and nearly doing so has to do.
 const AWAIT_PACE_MAX: Duration = Duration::from_secs(5);
 /// Seals are dropped only behind an applied envelope, so a lane that has had this many terms with
@@ -47,9 +49,9 @@ pub(crate) struct Tenure {
     limit: Option<Time>,
     backoff: Duration,
     next_knock: Duration,
-    /// While the lane is closed: since when this replica has been current, and has kept pace.
+    /// While the lane is closed: since when this replica has been current, and when it has kept pace.
     current_since: Option<Duration>,
-    paced_since: Option<Duration>,
+    paced: Option<Range<Duration>>,
     leaving_since: Option<Duration>,
 }
 
@@ -196,7 +198,7 @@ impl Order {
         if self.now.mono >= ended.since + STEADY_AFTER {
             tenure.backoff = Duration::ZERO;
         }
-        (tenure.current_since, tenure.paced_since) = (None, None);
+        (tenure.current_since, tenure.paced) = (None, None);
         tenure.next_knock = self.now.mono + tenure.backoff;
         tenure.backoff = (tenure.backoff * 2).clamp(BACKOFF_MIN, BACKOFF_MAX);
     }
@@ -222,14 +224,18 @@ impl Order {
     }
 
     fn has_kept_pace(&mut self) -> bool {
-        let (now, span) = (self.now.mono, self.widest_rtt() * KEEP_PACE_FOR_TRIPS);
+        let (now, rtt) = (self.now.mono, self.widest_rtt());
         let (is_current, keeps_pace) = (self.is_current(), self.keeps_pace());
-        let has_lasted = |since: &mut Option<Duration>, holds: bool, span: Duration| {
-            *since = holds.then(|| since.unwrap_or(now));
-            since.is_some_and(|since| now >= since + span)
-        };
-        let paced = has_lasted(&mut self.tenure.paced_since, keeps_pace, span);
-        has_lasted(&mut self.tenure.current_since, is_current, AWAIT_PACE_MAX) || paced
+        let tenure = &mut self.tenure;
+        tenure.current_since = is_current.then(|| tenure.current_since.unwrap_or(now));
+        // Jitter makes short lapses. A backlog makes long ones.
+        tenure.paced.take_if(|paced| now > paced.end + rtt * LAPSE_TRIPS);
+        if keeps_pace {
+            tenure.paced.get_or_insert(now..now).end = now;
+        }
+        let has_lasted = |paced: &Range<Duration>| now >= paced.start + rtt * KEEP_PACE_TRIPS;
+        (keeps_pace && tenure.paced.as_ref().is_some_and(has_lasted))
+            || tenure.current_since.is_some_and(|since| now >= since + AWAIT_PACE_MAX)
     }
 
     fn count_answers(&mut self, running: Running) {
