@@ -49,6 +49,8 @@ struct LaneWatch {
     usable_moved: Duration,
     /// When it was last seen not to trail the majority.
     kept_up: Duration,
+    /// Silence before this does not count.
+    forgiven: Duration,
 }
 
 #[derive(Default)]
@@ -66,6 +68,7 @@ impl Watch {
     fn forgive(&mut self, now: Duration) {
         for lane in &mut self.lanes {
             (lane.promise_moved, lane.usable_moved, lane.kept_up) = (now, now, now);
+            lane.forgiven = now;
         }
     }
 }
@@ -83,9 +86,17 @@ impl Order {
     /// One peer's own stutter earns it only a little more, since everyone waits for it meanwhile.
     fn patience_for(&self, lane: usize, shared: Duration) -> Duration {
         let stutter = self.peers[lane].gaps.get(self.now.mono) * 2;
-        // Long enough for promises to come round by a third replica when one link stalls.
-        let detour = self.detour(lane) + self.beat_interval() * 3;
-        shared.max(detour).max(stutter.min(self.config.patience * 3))
+        shared.max(stutter.min(self.config.patience * 3))
+    }
+
+    /// Whether no replica hears a lane's owner, so that nothing new can come round by any of them.
+    /// What they pass on until then is old, and must not start the wait afresh.
+    fn is_heard_by_none(&mut self, lane: usize, patience: Duration) -> bool {
+        let is_deaf = |peer| self.is_present(peer) && self.peers[peer].is_deaf_to(lane);
+        let deaf = self.config.others().filter(|&peer| peer != lane && is_deaf(peer)).count();
+        let ticked = self.peers[lane].ticked.unwrap_or_default();
+        let since = ticked.max(self.watch.lanes[lane].forgiven);
+        deaf > 0 && deaf + 2 == self.config.replicas && self.is_due(since + patience)
     }
 
     pub(crate) fn advance_watch(&mut self) {
@@ -121,6 +132,9 @@ impl Order {
 
     fn examine(&mut self, index: usize, patience: Duration) -> Option<Suspicion> {
         let (now, rtt) = (self.now.mono, self.widest_rtt());
+        let is_unheard = self.is_heard_by_none(index, patience);
+        // Long enough for promises to come round by a third replica when one link stalls.
+        let patience = patience.max(self.detour(index) + self.beat_interval() * 3);
         let lane = &self.lanes[index];
         let heard = self.peers[index].word.promise.filter(|it| it.last.term == lane.top);
         let promise = (lane.top, heard.map_or(0, |promise| promise.time).max(lane.head_time));
@@ -136,6 +150,9 @@ impl Order {
         let trails = promise.1 + nanos(rtt / 2 + self.config.trail_limit) < self.progress.vouched;
 
         let watch = &mut self.watch.lanes[index];
+        if settled {
+            watch.forgiven = now;
+        }
         if promise > watch.promise || settled {
             (watch.promise, watch.promise_moved) = (promise, now);
         }
@@ -148,7 +165,9 @@ impl Order {
         let LaneWatch { promise_moved, usable_moved, kept_up, .. } = *watch;
         // An owner that still beats may be holding its promises back for overlapping reservations.
         let ticked = self.peers[index].ticked.unwrap_or_default();
-        if self.is_due(ticked.clamp(promise_moved, promise_moved + patience) + patience) {
+        if is_unheard
+            || self.is_due(ticked.clamp(promise_moved, promise_moved + patience) + patience)
+        {
             Some(Suspicion::Silent)
         } else if now >= kept_up + patience * 2 {
             Some(Suspicion::Trailing)
