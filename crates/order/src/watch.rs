@@ -96,7 +96,7 @@ impl Order {
         let deaf = self.config.others().filter(|&peer| peer != lane && is_deaf(peer)).count();
         let ticked = self.peers[lane].ticked.unwrap_or_default();
         let since = ticked.max(self.watch.lanes[lane].forgiven);
-        deaf > 0 && self.is_due(since + patience)
+        deaf > 0 && deaf + 2 == self.config.replicas && self.is_due(since + patience)
     }
 
     pub(crate) fn advance_watch(&mut self) {
