@@ -228,14 +228,16 @@ impl Order {
         let (is_current, keeps_pace) = (self.is_current(), self.keeps_pace());
         let tenure = &mut self.tenure;
         tenure.current_since = is_current.then(|| tenure.current_since.unwrap_or(now));
-        // Jitter makes short lapses. A backlog makes long ones.
-        tenure.paced.take_if(|paced| now > paced.end + rtt * LAPSE_TRIPS);
-        if keeps_pace {
-            tenure.paced.get_or_insert(now..now).end = now;
+        let is_overdue = tenure.current_since.is_some_and(|since| now >= since + AWAIT_PACE_MAX);
+        if !keeps_pace {
+            // Jitter makes short lapses. A backlog makes long ones.
+            tenure.paced.take_if(|paced| now > paced.end + rtt * LAPSE_TRIPS);
+            return is_overdue;
         }
-        let has_lasted = |paced: &Range<Duration>| now >= paced.start + rtt * KEEP_PACE_TRIPS;
-        (keeps_pace && tenure.paced.as_ref().is_some_and(has_lasted))
-            || tenure.current_since.is_some_and(|since| now >= since + AWAIT_PACE_MAX)
+        let paced = tenure.paced.get_or_insert(now..now);
+        paced.end = now;
+        let due = paced.start + rtt * KEEP_PACE_TRIPS;
+        self.is_due(due) || is_overdue
     }
 
     fn count_answers(&mut self, running: Running) {
