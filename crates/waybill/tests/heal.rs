@@ -41,9 +41,13 @@ fn held_writes_apply_once_and_in_order_after_a_short_cut() {
         holders: 10,
         writes_each: 3000,
     });
-    let during = &report["phases"][1]["latency"];
-    assert!(during["pop"]["eu"]["ok"].as_u64().unwrap() > 0, "pops went on elsewhere");
-    assert!(during["read"][CUT_OFF]["ok"].as_u64().unwrap() > 0, "reads went on in the region");
+    // The cut and the heal. What came before may be too short to be a phase of its own.
+    for phase in report["phases"].as_array().unwrap().last_chunk::<2>().unwrap() {
+        let ok =
+            |class: &str, region: &str| phase["latency"][class][region]["ok"].as_u64().unwrap();
+        assert!(ok("pop", "eu") > 0, "pops went on elsewhere");
+        assert!(ok("read", CUT_OFF) > 0, "reads went on in the region");
+    }
 }
 
 #[test]
@@ -180,6 +184,11 @@ fn print_report(cluster: &TestCluster, report: &Value, applied_at: SystemTime) {
             println!("  {class:4} {region:7} {}", Value::Object(row));
         }
     }
+    let healed = report["faults"][1]["second"].as_u64().unwrap() as usize;
+    let seconds =
+        report["timeline"].as_array().unwrap().iter().skip(healed.saturating_sub(5)).take(35);
+    let p99s = seconds.map(|it| it["pop"]["us-east"]["p99_ms"].as_f64().unwrap_or(0.0).round());
+    println!("us-east's pop p99, from 5 s before the heal: {:?}", Vec::from_iter(p99s));
     println!("jobs {}\ngenerator {}", report["jobs"], report["generator"]);
     println!(
         "the last held write was answered at {}",
