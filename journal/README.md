@@ -36,6 +36,8 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 
 - [log-format.md](log-format.md): what a sync costs, and telling a torn tail from damage
 - [checkpoints.md](checkpoints.md): writing only changed slots, within twice the data
+- [disk-bound.md](disk-bound.md): slowing writers to keep the disk in bounds, and a restart that took 20 GB
+- [rejoining.md](rejoining.md): a catch-up that never ended, and keeping pace before reopening
 - [healing.md](healing.md): ten minutes away, and three million held writes
 - [backup-and-recovery.md](backup-and-recovery.md): backups at one point of the order, and recovery from one disk
 

@@ -24,7 +24,8 @@ is due when the log is twice what the last one wrote (later eight times: see
 
 Nothing slows the writers when checkpoints fall behind. Loading 5 GB into one node as fast as it
 would go left 3.0 GB of log against a `log_size` of 1 GiB. Holding up the log would keep the bound,
-by stalling every pop for the length of a checkpoint. We chose to overshoot, and the guide says so.
+by stalling every pop for the length of a checkpoint. We chose to overshoot. (Later we found
+a way between: [disk-bound.md](disk-bound.md).)
 
 ## Flat over 30 minutes, with a peer away for good
 `scripts/measure-churn`: three of four replicas, 8,000 operations a second (30% writes) on 150 MB of

@@ -65,3 +65,20 @@ a load of 95 to 180 from other work.
 
 **300 ms is about met for a kill, and missed for a cut.** After a cut the last promises still travel on by
 third replicas, so the farthest survivor starts its wait one trip later.
+
+## Not waiting for a detour that cannot come
+
+What a third replica passes on after a cut is old, yet it started the wait afresh. Every message already
+says whom its author does not hear. So a replica now also suspects a lane when it has had no beat from the
+owner for its patience, and *all* the others say that they hear nothing either. `waybill-sim latency`, the
+worst of six seeds, and the seals of all six together:
+
+| | Cut that loses what is in flight, ms | Seals with 0.1% loss | Seals in the 12 other rough networks |
+|---|---|---|---|
+| Before | 355 to 366 | 1 | 64 |
+| **All the others hear nothing** | 315 to 331 | 1 | 64 |
+| Any one other hears nothing | 285 to 307 | 5 | 64 |
+
+The last row nearly meets 300 ms, but takes two stalled links for a dead node, so `a28ced4` removed it.
+On real processes at 400,000 pops a second, a cut of us-east cost 338 ms in each of three runs. **300 ms is
+still missed for a cut.**
