@@ -40,6 +40,20 @@ Pipelined reads now cost less than Redis's. Single ones cost 1.07 times as much,
 one connection, where each read pays for a whole turn. Link-time optimisation bought little more
 than the noise, so the release build did without it, until [thin LTO came in](peak-throughput.md).
 
+### Later, with two threads
+Once the gateway had a thread of its own, pipelined reads cost *more* than Redis's again. The profile
+showed the slow path. A read waited 25 us for the replicas' lock, and then it and the rest of its pipeline
+went as notes. Answering those held the lock for long, so the next clients' reads went as notes too. The
+wait is now 150 us. With that, and with a small value's cache lines fetched together rather than one after
+another, pipelines of 32 went from 2.49 us a read (1.98 to 3.47) to 1.42 (1.31 to 1.81), beside Redis's 1.70
+(1.46 to 2.22): nine alternating runs on a busy machine. We did not measure the two changes apart.
+
+Where one loop runs both sides, it now leaves the replicas alone in turns that bring them nothing.
+
+What remains of a single read is three system calls, the same as Redis makes, and a sleep. They are three
+quarters of the profile, and a third of the rest is cache misses in the keyspace. So the two will stay
+within the noise of each other.
+
 ## A thread for the links
 At 150,000 pops a second the loop spent much of its time in the kernel and in `memmove`, and we
 guessed that nearly all of that was envelopes to and from peers. Two changes followed. Large frames

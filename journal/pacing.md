@@ -41,5 +41,37 @@ Here the trouble is the sleeping. Read latency in `mixed`, in ms, a run each:
 | `7ef2619` | the run just before the next | 0.55 | 5.4 | 10.7 |
 | | spinning | 0.23 | 0.86 | 15.8 |
 
-Spinning won each time. It is still only a setting, since it makes a half-busy node look full, and
+Spinning won each time. At first it was only a setting, since it makes a half-busy node look full, and
 would lose the comparison of CPU for a read with Redis.
+
+### What the reads were waiting for
+We suspected the guest's scheduler, the generator, long turns, and reads that wait for their floor. So
+`scripts/measure` learned to report two more things: how long threads queue for a core, and how long the
+host keeps a core from the guest. One run each, at `3b7de22`, in this order:
+
+| | p50 | p99 | Cores withheld by the host | Serving threads queued |
+|---|---|---|---|---|
+| Defaults | 0.43 | 1.8 | 0.6 | 0.08 |
+| Defaults again | 0.44 | 2.3 | 1.0 | 0.06 |
+| Time slices of 100 us for nodes and generator | 0.57 | 5.8 | 2.6 | 0.05 |
+| Each thread pinned to a core | 0.86 | 8.1 | 4.3 | 0.04 |
+| A busy loop of idle priority on every core | 6.7 | 83 | 2.3 | 4.85 |
+| Ten generator threads, not five | 0.43 | 2.0 | 0.7 | 0.06 |
+| Spinning | 0.27 | 1.2 | 0.2 | 0.02 |
+
+The busy loops were meant to keep the cores awake, and got in the way instead. Leaving that run out, the
+p99 follows the host and nothing else: it is about twice the cores withheld. A core whose thread sleeps
+goes back to the host, and a wake-up must queue there, where no setting of the guest reaches. Sleeping
+is not cheap either. The loops were two-thirds busy without spinning, 110 us for each operation, and a
+fifth of all the nodes' samples were at the end of the kernel's wake-up of another core.
+
+### Spinning by default, but only where it pays
+A rule of "spin whenever the gaps are short", as the kernel's own halt polling has, would also spin for
+one client that reads local keys, and charge that client's thinking time to each read. But a local read
+wakes one thread, as Redis's does. It is the forwarded read that wakes three. So a thread spins only while
+over 2,000 of its turns a second handle one (`node/src/spin.rs`), and a hot queue alone, an idle node or
+a single shard never does. It also stops for a second when the machine has under 0.75 idle cores, or the
+thread itself queues. We use both signs, because a container sees idle cores that are not its own, and a
+spinning thread does not see who queues on the next core.
+
+The price stands: under `mixed` a node shows a whole core where it showed 0.7.

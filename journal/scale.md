@@ -25,6 +25,11 @@ built none:
 | Cache hot keys' replies in gateways | A reply is valid up to some order time, and a client that writes passes that within milliseconds |
 | Let clients route, as with Redis Cluster | It would remove the hop, but floors live in a gateway, so a client would lose causality across shards unless it carried tokens |
 
+A later profile at 60 shards says why cheaper system calls would not help either. Sending is 40% of a
+node's CPU, receiving 9%, polling 4% and sleeping 5%. But entering the kernel and finding the socket, which
+is what batches through io_uring would save, are about 4% in all. The rest is TCP itself, on sockets that
+have left the cache since their last message. We did not build it. No function of ours has over 1.3%.
+
 **A dead node slowed other shards.** `waybill check` showed their slowest pop rising from 160 ms to
 between 200 and 290. A pipeline that touched the dead node's shard reserved healthy shards too, for a
 whole trip to another region. A far shard is now reserved first, by itself. One before-and-after run on a
