@@ -26,6 +26,8 @@ use crate::serve::Glance;
 const READ_BUDGET: Duration = Duration::from_millis(1);
 const WRITE_BUDGET: Duration = Duration::from_millis(3);
 const WRITE_BYTES_MAX: usize = 256 << 10;
+/// In a long turn, writing may take as long as making the replies did, up to this.
+const CATCH_UP_MAX: Duration = Duration::from_millis(10);
 const LOOKS_MAX: usize = 256;
 /// A connection that is being closed, and takes no bytes for this long, is reset.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -227,12 +229,14 @@ impl Clients {
 
     /// Writes once to each client with output, until the budget is spent.
     pub fn write(&mut self, now: Duration, gateway: &mut Gateway) {
+        let started = self.clock.mono();
+        let catching_up = started + (started - now).min(CATCH_UP_MAX);
         for _ in 0..self.writes.len() {
             let Some(id) = self.writes.pop_front() else { break };
             if self.write_one(now, gateway, id).is_err() {
                 self.abort(now, gateway, id);
             }
-            if !self.writes.is_empty() && self.clock.mono() - now > WRITE_BUDGET {
+            if !self.writes.is_empty() && self.clock.mono() > catching_up + WRITE_BUDGET {
                 break;
             }
         }

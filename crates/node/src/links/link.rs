@@ -12,6 +12,8 @@ use crate::net::{ReadBuffer, Socket};
 
 /// Reads and writes of one link in one turn: about 1 MiB each way, or a millisecond.
 const READS_MAX: usize = 16;
+/// A gateway's requests cost far more for each byte than anything else.
+const READS_OF_REQUESTS_MAX: usize = 2;
 const WRITE_BYTES_MAX: usize = 1 << 20;
 
 /// A link that is this far behind is dropped. One frame may exceed it.
@@ -136,7 +138,8 @@ impl Link {
         self.outbox.bytes() > limit
     }
 
-    fn carries_responses(&self) -> bool {
+    /// It was dialled by a gateway, whose requests it brings.
+    pub fn carries_responses(&self) -> bool {
         !self.dialled && self.route.is_some_and(|route| route.kind == Kind::Gateway)
     }
 
@@ -164,7 +167,7 @@ impl Link {
         buffer: &mut ReadBuffer,
         mut arrive: impl FnMut(Route, Arrival),
     ) -> Result<(), Fault> {
-        for _ in 0..READS_MAX {
+        for _ in 0..if self.carries_responses() { READS_OF_REQUESTS_MAX } else { READS_MAX } {
             if !self.wants_read() {
                 break;
             }

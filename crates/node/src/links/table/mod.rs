@@ -23,6 +23,8 @@ use crate::poller::Source;
 
 /// Accepted links that have not said who they are. The oldest makes way for the next.
 pub const STRANGERS_MAX: usize = 256;
+/// Requests taken from all gateways in one turn. However many they send, the beats must go out.
+const REQUESTS_MAX: usize = 1024;
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 const COMPLAINTS_MAX: usize = 64;
 
@@ -168,16 +170,22 @@ impl Table {
         !(self.reads.is_empty() && self.writes.is_empty() && self.events.is_empty())
     }
 
-    /// Gives each readable link one bounded turn.
+    /// Gives each readable link one bounded turn. Gateways that must wait are first in the next.
     pub fn read(&mut self, now: Duration, buffer: &mut ReadBuffer) {
-        let ready = self.reads.len();
+        let (ready, mut put_off, mut requests) = (self.reads.len(), 0, 0);
         for index in 0..ready {
             let id = self.reads[index];
             let Some(link) = self.links.get_mut(&id) else { continue };
+            let (dialled, brings_requests) = (link.dialled, link.carries_responses());
+            if brings_requests && requests >= REQUESTS_MAX {
+                self.reads[put_off] = id;
+                put_off += 1;
+                continue;
+            }
             link.in_reads = false;
-            let dialled = link.dialled;
             let result = link.read(now, &self.identity, buffer, |route, arrival| {
                 let end = End { id, route, dialled };
+                requests += usize::from(brings_requests);
                 self.events.push_back(match arrival {
                     Arrival::Up => Event::Up(end),
                     Arrival::Frame(frame) => Event::Frame(end, frame),
@@ -185,7 +193,7 @@ impl Table {
             });
             self.settle(now, id, result);
         }
-        self.reads.drain(..ready);
+        self.reads.drain(put_off..ready);
     }
 
     /// Gives each link with output one bounded turn.

@@ -147,6 +147,30 @@ fn frames_arrive_whole_and_in_order() {
 }
 
 #[test]
+fn a_flood_from_gateways_is_read_over_several_turns_and_holds_up_no_peer() {
+    let mut rig = Rig::new(false);
+    let kinds = [[Kind::Gateway; 8].as_slice(), &[Kind::Live]].concat();
+    let ids =
+        Vec::from_iter(kinds.iter().map(|&kind| rig.a.dial(Route { kind, shard: 0, node: B })));
+    let is_up = |side: &Side| side.events.len() == kinds.len();
+    rig.run_until(|rig| is_up(&rig.a) && is_up(&rig.b));
+    rig.b.events.clear();
+    for &id in &ids {
+        for _ in 0..REQUESTS_MAX {
+            rig.a.links.send(Duration::ZERO, id, |outbox| outbox.push(|out| out.push(1)));
+        }
+    }
+    rig.a.turn();
+    rig.b.turn();
+    let count = |kind| {
+        let is_of_kind = |it: &&Event| matches!(it, Event::Frame(end, _) if end.route.kind == kind);
+        rig.b.events.iter().filter(is_of_kind).count()
+    };
+    assert_eq!([count(Kind::Gateway), count(Kind::Live)], [REQUESTS_MAX; 2]);
+    rig.run_until(|rig| rig.b.events.len() == ids.len() * REQUESTS_MAX);
+}
+
+#[test]
 fn a_transfer_link_passes_to_a_thread() {
     for tls in [false, true] {
         let mut rig = Rig::new(tls);
