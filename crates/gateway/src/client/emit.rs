@@ -50,8 +50,12 @@ impl Client {
             return false;
         }
         self.raise_floor(time, context);
-        let (aim, end) = self.read_window.aim(self.head, self.cursor, context.pools.highest);
-        for number in self.head..end {
+        // One that is still out would miss the aim, and could spoil it for all behind it.
+        let sent = self.queue.range(..(self.cursor - self.head) as usize);
+        let answered = sent.take_while(|entry| entry.state == State::Done).count() as u64;
+        let answered = self.head..self.head + answered;
+        let (aim, repeated) = self.read_window.aim(answered, time, context.pools.highest);
+        for number in repeated {
             if is_read(self.at(number)) {
                 for part in 0..self.at(number).parts.len() {
                     if self.at(number).parts[part].valid_until < aim {

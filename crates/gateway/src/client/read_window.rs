@@ -6,6 +6,7 @@
 //! *aim* at one time, a little ahead of what the shards have applied, and each replica answers as
 //! it passes that time.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use wire::{Time, span};
@@ -21,12 +22,13 @@ const LEAD_MAX: Duration = Duration::from_millis(256);
 pub struct ReadWindow {
     size: usize,
     lead: Duration,
-    /// Entries below this number have been repeated with an aim.
+    /// The last aim, and the end of the entries that were repeated with it.
+    aim: Time,
     aimed_below: u64,
 }
 
 impl ReadWindow {
-    pub const NEW: ReadWindow = ReadWindow { size: FIRST, lead: LEAD_MIN, aimed_below: 0 };
+    pub const NEW: ReadWindow = ReadWindow { size: FIRST, lead: LEAD_MIN, aim: 0, aimed_below: 0 };
 
     pub fn size(&self) -> usize {
         self.size
@@ -44,17 +46,34 @@ impl ReadWindow {
         }
     }
 
-    /// The entry `head` is stale, and `latest` is the newest time known. Returns the time to aim
-    /// at, and the end of the entries to repeat, which is at most `sent_below`.
-    pub fn aim(&mut self, head: u64, sent_below: u64, latest: Time) -> (Time, u64) {
-        if head < self.aimed_below {
-            // Some replica had already passed the last aim.
-            self.lead = (self.lead * 2).min(LEAD_MAX);
+    /// Chooses the time at which to repeat the `answered` entries, the first of which does not hold
+    /// at `needed`. `latest` is the newest time known. Also says how many of them to repeat.
+    pub fn aim(&mut self, answered: Range<u64>, needed: Time, latest: Time) -> (Time, Range<u64>) {
+        let was_passed = answered.start < self.aimed_below && needed > self.aim;
+        if was_passed && self.lead == LEAD_MAX {
+            // Repeats are in vain for now, so there had better be few.
             self.size = self.size.min(FIRST.max(self.size / 2));
-        } else {
-            self.lead = (self.lead * 7 / 8).max(LEAD_MIN);
         }
-        self.aimed_below = sent_below.min(head + self.size as u64);
-        (latest.saturating_add(span(self.lead)), self.aimed_below)
+        let lead = if was_passed { self.lead * 2 } else { self.lead * 3 / 4 };
+        self.lead = lead.clamp(LEAD_MIN, LEAD_MAX);
+        self.aim = latest.saturating_add(span(self.lead));
+        self.aimed_below = answered.end.min(answered.start + self.size as u64);
+        (self.aim, answered.start..self.aimed_below)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lead_grows_only_when_a_replica_had_passed_the_aim() {
+        let mut window = ReadWindow::NEW;
+        let mut lead = |answered, needed| window.aim(answered, needed, 0).0;
+        let first = lead(0..8, 0);
+        assert_eq!(lead(4..8, first), first, "a replica gave the aim up");
+        assert_eq!(lead(8..12, first + 1), first, "these were never aimed");
+        assert_eq!(lead(9..12, first + 1), first * 2);
+        assert!(lead(12..16, 0) < first * 2);
     }
 }
