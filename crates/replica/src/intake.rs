@@ -166,7 +166,7 @@ impl Intake {
     }
 
     fn push(&mut self, now: Now, batch: Batch, order: &mut Order) {
-        self.unstamped_bytes += batch.encoded_len();
+        self.unstamped_bytes += batch.encoded_len() + batch.repeated_bytes();
         self.unstamped.get_or_insert_default().batches.push(batch);
         if self.unstamped_bytes >= WORTH_A_ROUND_BYTES {
             self.next_append = self.next_append.min(self.next_hurried_append);

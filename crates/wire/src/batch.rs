@@ -4,7 +4,6 @@ use bytes::Bytes;
 use prost::Message;
 
 use crate::Time;
-use crate::op::{get_length, put_string};
 
 /// Stands in [`Batch::slots`] for an op that may change any key.
 pub const WHOLE_SHARD: u32 = u32::MAX;
@@ -38,7 +37,7 @@ pub struct Batch {
     /// The gateway has every [`Outcomes`] up to this number.
     #[prost(uint64, tag = "9")]
     pub received: u64,
-    /// Written by [`push_op`] and read by [`split_ops`]. They stay one string until they are
+    /// Written by [`crate::OpsWriter`] and read by [`Batch::whole_ops`]. They stay one string until they are
     /// applied, so that passing a batch on costs nothing for each op.
     #[prost(bytes = "bytes", tag = "10")]
     pub ops: Bytes,
@@ -52,20 +51,9 @@ pub struct Batch {
     /// In the order of their ops.
     #[prost(message, repeated, tag = "14")]
     pub places: Vec<Place>,
-}
-
-/// Appends an encoded [`crate::Op`]. An empty one is a blank: it keeps its place and does nothing.
-pub fn push_op(ops: &mut Vec<u8>, op: &[u8]) {
-    put_string(op, ops);
-}
-
-/// Ends early if `ops` is malformed.
-pub fn split_ops(mut ops: &[u8]) -> impl Iterator<Item = &[u8]> {
-    let next = move || {
-        let length = if ops.is_empty() { None } else { get_length(&mut ops).ok() }?;
-        ops.split_off(..length)
-    };
-    std::iter::from_fn(next).fuse()
+    /// For each op, how many bytes it leaves out because the one before begins with them too.
+    #[prost(bytes = "bytes", tag = "15")]
+    pub repeats: Bytes,
 }
 
 /// An op's name within its session.

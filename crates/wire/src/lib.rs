@@ -14,15 +14,16 @@ mod ledger;
 mod message;
 mod nearby;
 mod op;
+mod ops;
 
 pub use batch::{
     Batch, Cancel, Doubt, OpId, Outcome, Outcomes, Place, ReceiptId, Settlement, WHOLE_SHARD,
-    push_op, split_ops,
 };
 pub use ledger::LedgerCommand;
 pub use message::{Answer, Attach, Read, Request, Reservation, Reserve, Response, Status, Submit};
 pub use nearby::{Found, Question};
 pub use op::{Once, Op, OpDecoder, Watch, put_varint};
+pub use ops::{OpsWriter, push_op, split_ops};
 
 use std::time::Duration;
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use wire::{
-    Batch, Cancel, OpId, Outcome, Outcomes, Place, ReceiptId, Request, SESSION_LIFE, Submit, Time,
-    WAITER_LEASE, push_op, span,
+    Batch, Cancel, OpId, OpsWriter, Outcome, Outcomes, Place, ReceiptId, Request, SESSION_LIFE,
+    Submit, Time, WAITER_LEASE, span,
 };
 
 use super::deliveries::Deliveries;
@@ -63,7 +63,7 @@ pub struct Session {
     node: Bytes,
     /// The batch being gathered, and its ops.
     next: OpenBatch,
-    next_ops: Vec<u8>,
+    next_ops: OpsWriter,
     /// Set while the batches being gathered belong to a run.
     pub run_time: Option<Time>,
     /// Sent and not fully answered, with consecutive seqs.
@@ -94,7 +94,7 @@ impl Session {
             id,
             node: Bytes::copy_from_slice(node.as_bytes()),
             next: OpenBatch { seq: 1, ..OpenBatch::default() },
-            next_ops: Vec::new(),
+            next_ops: OpsWriter::default(),
             run_time: None,
             open: VecDeque::new(),
             window: Window::default(),
@@ -170,7 +170,7 @@ impl Session {
         }
         next.floor = next.floor.max(write.floor);
         next.bytes += write.op.len() + OP_BYTES;
-        push_op(&mut self.next_ops, write.op);
+        self.next_ops.push(write.op);
         OpId { seq: next.seq, index }
     }
 
@@ -202,7 +202,7 @@ impl Session {
         (batch.born, batch.sent, batch.attempt) = (link.clock(now), now, self.attempt);
         self.window.open(batch.bytes);
         self.open.push_back(batch);
-        let ops = std::mem::take(&mut self.next_ops);
+        let ops = self.next_ops.finish();
         let submit = Submit { at: self.run_time, ..self.copy(now, self.open.len() - 1, ops, link) };
         link.send(Request::Submit(submit), outputs);
     }
@@ -219,11 +219,11 @@ impl Session {
         self.attempt += 1;
         self.attempt_began_at_serial = self.serial;
         for position in 0..self.open.len() {
-            let mut ops = Vec::new();
+            let mut ops = OpsWriter::default();
             for &owner in &self.open[position].owners {
-                push_op(&mut ops, &op_for(owner).unwrap_or_default());
+                ops.push(&op_for(owner).unwrap_or_default());
             }
-            let submit = self.copy(now, position, ops, link);
+            let submit = self.copy(now, position, ops.finish(), link);
             link.send(Request::Submit(submit), outputs);
         }
         !self.open.is_empty()
@@ -342,13 +342,19 @@ impl Session {
         self.window.close(oldest.bytes, oldest.sent, now, oldest.attempt == self.attempt);
     }
 
-    fn copy(&mut self, now: Duration, position: usize, ops: Vec<u8>, link: &Link) -> Submit {
+    fn copy(
+        &mut self,
+        now: Duration,
+        position: usize,
+        (ops, repeats): (Bytes, Bytes),
+        link: &Link,
+    ) -> Submit {
         let settle = self.deliveries.has_news() && now >= self.last_settlement + SETTLE_EVERY;
         let header = self.header(now, settle, link);
         let OpenBatch { seq, born, floor, ref slots, ref places, .. } = self.open[position];
-        let (ops, slots, places) = (ops.into(), slots.clone(), places.clone());
+        let (slots, places) = (slots.clone(), places.clone());
         let deadline = header.deadline.max(floor.saturating_add(span(COPY_LIFE)));
-        let batch = Batch { seq, born, deadline, ops, slots, places, ..header };
+        let batch = Batch { seq, born, deadline, ops, repeats, slots, places, ..header };
         self.lapsed_by(now);
         self.deadlines.push_back((now, deadline));
         Submit { batch, floor, at: None }

@@ -151,7 +151,7 @@ impl State {
         }
     }
 
-    fn apply_batch(&mut self, batch: Batch) -> Option<Response> {
+    fn apply_batch(&mut self, mut batch: Batch) -> Option<Response> {
         let time = self.tables.stamp;
         let rejected = Some(Response::Rejected(batch.serial));
         if time > batch.deadline {
@@ -171,9 +171,9 @@ impl State {
             let is_awaited = batch.ops.is_empty() || !settlement.doubts.is_empty();
             verdict = is_awaited.then_some(Response::Settled(batch.serial));
         }
-        self.places = batch.places;
+        self.places = std::mem::take(&mut batch.places);
         match admission {
-            Admission::Next => self.run_ops(batch.session, batch.seq, batch.ops),
+            Admission::Next => self.run_ops(batch.session, batch.seq, batch.whole_ops()),
             Admission::Nothing => {}
             Admission::OutOfOrder => verdict = rejected,
         }
