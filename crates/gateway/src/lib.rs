@@ -24,7 +24,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use wire::{Found, Question, Request, Response};
+use wire::{Found, Op, Question, Request, Response};
 
 use client::Client;
 use context::Context;
@@ -292,6 +292,25 @@ impl Gateway {
 
     pub fn poll_request(&mut self) -> Option<(ReplicaId, Request)> {
         self.context.outputs.requests.pop_front()
+    }
+
+    /// Takes a request for a replica on this node back, if it is a read that `nearby` can answer.
+    /// It may then pass earlier requests, since a read depends on its floor and age alone. Returns
+    /// whether it did, and so needs another [`Self::advance`].
+    pub fn answer_beside(
+        &mut self,
+        now: Duration,
+        replica: ReplicaId,
+        request: &Request,
+        nearby: Nearby,
+    ) -> bool {
+        let Request::Read(read) = request else { return false };
+        let Ok((op, protocol)) = Op::decode(read.op.clone()) else { return false };
+        let since = read.age.map(|age| now.saturating_sub(Duration::from_nanos(age)));
+        let question = Question { op: &op, floor: read.floor, since };
+        let Some(found) = nearby(replica.shard, question) else { return false };
+        self.handle_response(now, replica, Response::Answer(found.into_answer(read.id, protocol)));
+        true
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {

@@ -11,7 +11,7 @@ use order::{Now, Order, Time};
 use prost::Message;
 use resp::Protocol;
 use rustc_hash::FxHashMap;
-use wire::{Answer, Found, Malformed, Op, Question, Read, Response, WHOLE_SHARD};
+use wire::{Found, Malformed, Op, Question, Read, Response, WHOLE_SHARD};
 
 use crate::links::Links;
 use crate::state::{Footprint, Payload, State};
@@ -261,11 +261,8 @@ impl Reads {
 }
 
 impl Pending {
-    fn answer(&self, Found { reply, stamp, valid_until, is_repeatable }: Found) -> Response {
-        let mut encoded = Vec::with_capacity(reply.weight());
-        reply.encode(self.protocol, &mut encoded);
-        let (id, reply) = (self.id, encoded.into());
-        Response::Answer(Answer { id, stamp, valid_until, reply, is_repeatable })
+    fn answer(&self, found: Found) -> Response {
+        Response::Answer(found.into_answer(self.id, self.protocol))
     }
 }
 

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use resp::Reply;
+use resp::{Protocol, Reply};
 
-use crate::{Op, Time};
+use crate::{Answer, Op, Time};
 
 /// As a [`crate::Read`], with an instant on the clock that the two share in place of an age.
 #[derive(Clone, Copy)]
@@ -20,4 +20,13 @@ pub struct Found {
     pub stamp: Time,
     pub valid_until: Time,
     pub is_repeatable: bool,
+}
+
+impl Found {
+    pub fn into_answer(self, id: u64, protocol: Protocol) -> Answer {
+        let Found { reply, stamp, valid_until, is_repeatable } = self;
+        let mut encoded = Vec::with_capacity(reply.weight());
+        reply.encode(protocol, &mut encoded);
+        Answer { id, stamp, valid_until, reply: encoded.into(), is_repeatable }
+    }
 }

@@ -9,7 +9,7 @@ use std::mem;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use gateway::{ClientId, Gateway};
+use gateway::{ClientId, Gateway, Nearby};
 use mio::Registry;
 use mio::net::TcpStream;
 use rustc_hash::FxHashMap;
@@ -19,7 +19,6 @@ use crate::clock::Clock;
 use crate::net::tls::ClientTls;
 use crate::net::{ReadBuffer, Socket};
 use crate::poller::Source;
-use crate::serve::Glance;
 
 /// However many clients are ready, peers get the loop back after about this long. Writing gets
 /// more because it costs more, and replies must not pile up behind requests.
@@ -168,7 +167,7 @@ impl Clients {
     }
 
     /// Reads once from each ready client, in order of arrival, until the budget is spent.
-    pub fn read(&mut self, gateway: &mut Gateway, nearby: &mut Glance, buffer: &mut ReadBuffer) {
+    pub fn read(&mut self, gateway: &mut Gateway, nearby: Nearby, buffer: &mut ReadBuffer) {
         let mut started = None;
         for _ in 0..self.reads.len() {
             let Some(id) = self.reads.pop_front() else { break };
@@ -187,7 +186,7 @@ impl Clients {
     fn read_one(
         &mut self,
         gateway: &mut Gateway,
-        nearby: &mut Glance,
+        nearby: Nearby,
         buffer: &mut ReadBuffer,
         id: ClientId,
     ) -> io::Result<Duration> {
@@ -208,9 +207,7 @@ impl Clients {
         let input = client.socket.read(buffer)?;
         let now = self.clock.mono();
         if is_open && !input.is_empty() {
-            gateway.handle_input_beside(now, id, input, &mut |shard, question| {
-                nearby.read(shard, question)
-            });
+            gateway.handle_input_beside(now, id, input, nearby);
         }
         if is_open && client.socket.has_ended() {
             client.delivery.hold_later_replies();

@@ -6,9 +6,10 @@ use std::time::Duration;
 use gateway::{Attempt, Gateway, ReplicaId};
 use rustc_hash::FxHashMap;
 use tracing::{debug, error, info};
-use wire::Response;
+use wire::{Question, Response};
 
 use super::notes::{Receiver, Sender, ToGateway, ToReplicas};
+use super::replicas::Patience;
 use super::{LEAVE_TIMEOUT, Replicas, is_over};
 use crate::clients::Clients;
 use crate::clock::Clock;
@@ -86,7 +87,10 @@ impl GatewaySide {
             self.hear_replica(*stamp.get_or_insert_with(|| clock.mono()), event);
         }
         self.accept();
-        self.clients.read(&mut self.gateway, &mut self.replicas.glance(), buffer);
+        let mut patience = Patience::default();
+        let glance =
+            &mut |shard, question: Question| self.replicas.glance(shard, question, &mut patience);
+        self.clients.read(&mut self.gateway, glance, buffer);
         while let Ok(command) = self.commands.try_recv() {
             self.handle_command(clock.mono(), command);
         }
@@ -121,9 +125,17 @@ impl GatewaySide {
 
     /// Returns whether it has left notes for the replicas.
     pub fn advance(&mut self, now: Duration) -> bool {
-        self.state.has_input = false;
-        self.gateway.advance(now);
-        self.follow_gateway(now)
+        let mut has_notes = false;
+        // The second time, it takes in the reads that were answered at a glance.
+        for _ in 0..2 {
+            self.state.has_input = false;
+            self.gateway.advance(now);
+            has_notes |= self.follow_gateway(now);
+            if !self.state.has_input {
+                break;
+            }
+        }
+        has_notes
     }
 
     /// Deadlines are judged at `polled`, up to when all that had arrived was noticed.
@@ -175,6 +187,7 @@ impl GatewaySide {
 
     /// Carries out all that the gateway asks. Returns whether that left notes for the replicas.
     fn follow_gateway(&mut self, now: Duration) -> bool {
+        let mut patience = Patience::default();
         loop {
             while let Some(event) = self.gateway.poll_event() {
                 self.handle_gateway_event(now, event);
@@ -189,7 +202,14 @@ impl GatewaySide {
             };
             match self.state.links.get(&id) {
                 Some(_) if self.is_local(id) => {
-                    self.outbox.gather(ToReplicas::Request(id.shard, request));
+                    let glance = &mut |shard, question: Question| {
+                        self.replicas.glance(shard, question, &mut patience)
+                    };
+                    if self.gateway.answer_beside(now, id, &request, glance) {
+                        self.state.has_input = true;
+                    } else {
+                        self.outbox.gather(ToReplicas::Request(id.shard, request));
+                    }
                 }
                 Some(&link) => {
                     self.dialled.send(now, link, |outbox| outbox.push(|out| request.encode(out)));

@@ -36,7 +36,7 @@ pub use event_loop::EventLoop;
 pub use gateway_side::{Command, GatewaySide};
 pub use notes::mailbox;
 pub use replica_side::{ReplicaSide, Retired};
-pub use replicas::{Glance, Replicas};
+pub use replicas::Replicas;
 
 /// How long the gateway, and then the replicas, may take to leave.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(4);

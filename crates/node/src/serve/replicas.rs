@@ -48,36 +48,35 @@ impl Replicas {
         })
     }
 
-    /// For one turn of the gateway side.
-    pub fn glance(&self) -> Glance<'_> {
-        Glance { replicas: self, has_patience: true }
-    }
-}
-
-pub struct Glance<'a> {
-    replicas: &'a Replicas,
-    /// False once it has spun in vain: the other side is at something long.
-    has_patience: bool,
-}
-
-impl Glance<'_> {
-    pub fn read(&mut self, shard: usize, question: Question) -> Option<Found> {
-        let position = self.replicas.shards.iter().position(|&hosted| hosted == shard)?;
+    /// For the gateway side. `None` if the read must go as a note.
+    pub fn glance(
+        &self,
+        shard: usize,
+        question: Question,
+        patience: &mut Patience,
+    ) -> Option<Found> {
+        let position = self.shards.iter().position(|&hosted| hosted == shard)?;
         let mut began = None;
         loop {
-            if !self.replicas.is_wanted.load(Relaxed)
-                && let Ok(mut held) = self.replicas.held.try_lock()
+            if !self.is_wanted.load(Relaxed)
+                && let Ok(mut held) = self.held.try_lock()
             {
                 let now = held.now;
                 return held.hosted[position].replica.read_at_once(now, question);
             }
-            self.has_patience &= began.get_or_insert_with(Instant::now).elapsed() < SPIN;
-            if !self.has_patience {
+            if patience.is_spent || began.get_or_insert_with(Instant::now).elapsed() > SPIN {
+                patience.is_spent = true;
                 return None;
             }
             hint::spin_loop();
         }
     }
+}
+
+/// For a series of glances. Once one has spun in vain, the other side is at something long.
+#[derive(Default)]
+pub struct Patience {
+    is_spent: bool,
 }
 
 impl Held {
