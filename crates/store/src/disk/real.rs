@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -12,6 +12,18 @@ use super::{Disk, File};
 
 pub struct RealDisk {
     path: PathBuf,
+}
+
+fn shrink_in_steps(unlinked: &fs::File) -> io::Result<()> {
+    const STEP_BYTES: u64 = 8 << 20;
+    let metadata = unlinked.metadata()?;
+    // Someone may have linked it elsewhere, as a backup.
+    let steps = if metadata.nlink() == 0 { metadata.len() / STEP_BYTES } else { 0 };
+    for step in (0..steps).rev() {
+        unlinked.set_len(step * STEP_BYTES)?;
+        unlinked.sync_all()?;
+    }
+    Ok(())
 }
 
 impl RealDisk {
@@ -52,8 +64,15 @@ impl Disk for RealDisk {
         fs::rename(self.path.join(from), self.path.join(to))
     }
 
+    /// A large file's space is given back in steps. Where freed blocks are discarded, the log's
+    /// syncs wait behind each step.
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        let path = self.path.join(name);
+        let file = fs::OpenOptions::new().write(true).open(&path);
+        fs::remove_file(path)?;
+        // It is gone whatever happens now: closing it frees the rest.
+        let _ = file.and_then(|file| shrink_in_steps(&file));
+        Ok(())
     }
 
     fn sync_folder(&self) -> io::Result<()> {
