@@ -16,7 +16,7 @@ use signal_hook::iterator::Signals;
 use tracing::{error, info, warn};
 
 use crate::Wake;
-use crate::clients::Clients;
+use crate::clients::{Clients, Slices};
 use crate::clock::Clock;
 use crate::hosted::Hosted;
 use crate::http;
@@ -70,7 +70,13 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     let gateway = GatewaySide {
         commands: watch_signals(signals, path.into(), identity.clone(), wake_gateway)?,
         gateway: Gateway::new(settings::gateway(config, *me), rand::random()),
-        clients: Clients::new(clock, gateway_registry.try_clone()?, client_tls, client_limit),
+        clients: Clients::new(
+            clock,
+            gateway_registry.try_clone()?,
+            client_tls,
+            client_limit,
+            Slices::new(gateway_thread),
+        ),
         dialled: Table::new(identity.clone(), gateway_registry.try_clone()?),
         identity: identity.clone(),
         replicas: replicas.clone(),

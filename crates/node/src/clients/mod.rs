@@ -1,6 +1,7 @@
 //! Client sockets: moves bytes between them and the gateway, a bounded amount in each turn.
 
 mod delivery;
+mod slices;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -15,15 +16,12 @@ use mio::net::TcpStream;
 use rustc_hash::FxHashMap;
 
 use self::delivery::{Delivery, FIRST_LOOK, RESET_WINDOW};
+pub use self::slices::Slices;
 use crate::clock::Clock;
 use crate::net::tls::ClientTls;
 use crate::net::{ReadBuffer, Socket};
 use crate::poller::Source;
 
-/// However many clients are ready, peers get the loop back after about this long. Writing gets
-/// more because it costs more, and replies must not pile up behind requests.
-const READ_BUDGET: Duration = Duration::from_millis(1);
-const WRITE_BUDGET: Duration = Duration::from_millis(3);
 const WRITE_BYTES_MAX: usize = 256 << 10;
 /// In a long turn, writing may take as long as making the replies did, up to this.
 const CATCH_UP_MAX: Duration = Duration::from_millis(10);
@@ -36,6 +34,7 @@ pub struct Clients {
     registry: Registry,
     tls: Option<ClientTls>,
     limit: usize,
+    slices: Slices,
     clients: FxHashMap<ClientId, Client>,
     reads: VecDeque<ClientId>,
     writes: VecDeque<ClientId>,
@@ -53,9 +52,15 @@ struct Client {
 }
 
 impl Clients {
-    pub fn new(clock: Clock, registry: Registry, tls: Option<ClientTls>, limit: usize) -> Clients {
+    pub fn new(
+        clock: Clock,
+        registry: Registry,
+        tls: Option<ClientTls>,
+        limit: usize,
+        slices: Slices,
+    ) -> Clients {
         let (clients, reads, writes, looks) = Default::default();
-        Clients { clock, registry, tls, limit, clients, reads, writes, looks }
+        Clients { clock, registry, tls, limit, slices, clients, reads, writes, looks }
     }
 
     pub fn set_tls(&mut self, tls: Option<ClientTls>) {
@@ -64,6 +69,10 @@ impl Clients {
 
     pub fn has_work(&self) -> bool {
         !(self.reads.is_empty() && self.writes.is_empty())
+    }
+
+    pub fn end_turn(&mut self, began: Duration, now: Duration) {
+        self.slices.end_turn(began, now, self.has_work());
     }
 
     pub fn accept(
@@ -166,7 +175,7 @@ impl Clients {
         }
     }
 
-    /// Reads once from each ready client, in order of arrival, until the budget is spent.
+    /// Reads once from each ready client, in order of arrival, until the slice is spent.
     pub fn read(&mut self, gateway: &mut Gateway, nearby: Nearby, buffer: &mut ReadBuffer) {
         let mut started = None;
         for _ in 0..self.reads.len() {
@@ -176,7 +185,7 @@ impl Clients {
                 self.abort(now, gateway, id);
                 now
             });
-            if read - *started.get_or_insert(read) > READ_BUDGET {
+            if read - *started.get_or_insert(read) > self.slices.read() {
                 break;
             }
         }
@@ -224,7 +233,7 @@ impl Clients {
         Ok(now)
     }
 
-    /// Writes once to each client with output, until the budget is spent.
+    /// Writes once to each client with output, until the slice is spent.
     pub fn write(&mut self, now: Duration, gateway: &mut Gateway) {
         let started = self.clock.mono();
         let catching_up = started + (started - now).min(CATCH_UP_MAX);
@@ -233,7 +242,7 @@ impl Clients {
             if self.write_one(now, gateway, id).is_err() {
                 self.abort(now, gateway, id);
             }
-            if !self.writes.is_empty() && self.clock.mono() > catching_up + WRITE_BUDGET {
+            if !self.writes.is_empty() && self.clock.mono() > catching_up + self.slices.write() {
                 break;
             }
         }

@@ -155,6 +155,7 @@ impl GatewaySide {
         self.clients.write(now, &mut self.gateway);
         self.clients.look(polled, &mut self.gateway);
         let ended = self.clock.mono();
+        self.clients.end_turn(polled, ended);
         if let Phase::Leaving(deadline) = self.state.phase
             && is_over(self.gateway.has_left(), ended, deadline)
         {
