@@ -89,9 +89,10 @@ impl Context {
         is_busy
     }
 
-    /// Wakes the clients that waited for a shard, if it now has an answer for them.
+    /// Wakes the clients that waited for a shard, if it now has an answer for them. They go
+    /// ahead of those that have only just asked.
     pub fn unblock(&mut self, shard: usize) {
-        self.awake.extend(self.shards[shard].take_unblocked(self.now));
+        self.awake.splice(..0, self.shards[shard].take_unblocked(self.now));
     }
 
     pub fn pop_due_timer(&mut self) -> Option<ClientId> {

@@ -7,6 +7,7 @@ use crate::{Batch, Malformed, Outcomes, Time};
 
 /// From a gateway to a replica.
 #[derive(Clone, PartialEq, Oneof)]
+#[expect(clippy::large_enum_variant, reason = "a request is taken as soon as it is made")]
 pub enum Request {
     #[prost(message, tag = "1")]
     Read(Read),

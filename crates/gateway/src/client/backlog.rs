@@ -50,7 +50,7 @@ impl Client {
         if self.turn.writes_left == 0 {
             // Turns that were booked during the outage would all begin at the heal.
             if let Some(part) = entry.parts.iter().find(|it| !context.shards[it.shard].is_open()) {
-                context.shards[part.shard].demand(context.now, Some(self.id));
+                context.shards[part.shard].demand(context.now, Some((self.id, self.last_logged)));
                 context.touch(part.shard);
                 return false;
             }

@@ -193,6 +193,7 @@ impl Client {
             return false;
         }
         self.turn.spend();
+        self.last_logged = context.now;
         self.send_logged(run, context);
         true
     }
@@ -213,7 +214,7 @@ impl Client {
         }
         let busy = self.in_flight.shards_for(entry).find(|&it| !context.shards[it].is_ready());
         if let Some(shard) = busy {
-            context.shards[shard].demand(context.now, Some(self.id));
+            context.shards[shard].demand(context.now, Some((self.id, self.last_logged)));
             context.touch(shard);
             return false;
         }
@@ -284,7 +285,7 @@ impl Client {
                 context.touch(claim.shard);
                 let shard = &mut context.shards[claim.shard];
                 if !shard.is_ready() {
-                    return shard.demand(context.now, Some(self.id));
+                    return shard.demand(context.now, Some((self.id, self.last_logged)));
                 }
                 let owner = Owner { client: self.id, entry: number, part: CLAIM };
                 let write = Write { owner, op: &claim.op, slots: &[], floor: 0, parked_at: None };

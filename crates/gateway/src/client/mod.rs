@@ -87,6 +87,7 @@ pub struct Client {
     /// Entries whose `WB.ONCE` claim is still to be sent.
     claims: VecDeque<u64>,
     in_flight: InFlight,
+    last_logged: Duration,
     turn: backlog::Turn,
     read_window: ReadWindow,
     cut: Option<Box<Cut>>,
@@ -132,6 +133,7 @@ impl Client {
             writes_end: 0,
             claims: VecDeque::new(),
             in_flight: InFlight::default(),
+            last_logged: Duration::ZERO,
             turn: backlog::Turn::default(),
             read_window: ReadWindow::NEW,
             cut: None,

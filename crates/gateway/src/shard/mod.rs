@@ -10,7 +10,7 @@ mod recent;
 mod session;
 mod window;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -109,8 +109,8 @@ pub struct Shard {
     reservation: Reservation,
     /// Batches below this one may hold ops that could not be sent again.
     pinned_below: u64,
-    /// Clients whose next write waits for this shard.
-    blocked: BTreeSet<ClientId>,
+    /// Clients whose next write waits for this shard, and when each last sent one.
+    blocked: BTreeMap<ClientId, Duration>,
     last_demand: Option<Duration>,
     /// Since when writes have been wanted and impossible.
     closed_since: Option<Duration>,
@@ -132,7 +132,7 @@ impl Shard {
             is_open: false,
             reservation: Reservation::None,
             pinned_below: 0,
-            blocked: BTreeSet::new(),
+            blocked: BTreeMap::new(),
             last_demand: None,
             closed_since: None,
             detoured_since: None,
@@ -180,7 +180,7 @@ impl Shard {
     }
 
     /// Notes that a write was wanted. The client, if any, is woken when there is news for it.
-    pub fn demand(&mut self, now: Duration, client: Option<ClientId>) {
+    pub fn demand(&mut self, now: Duration, client: Option<(ClientId, Duration)>) {
         self.last_demand = Some(now);
         self.blocked.extend(client);
     }
@@ -193,11 +193,17 @@ impl Shard {
         self.reads.abandon(is_awaited, &mut self.links);
     }
 
-    pub fn take_unblocked(&mut self, now: Duration) -> BTreeSet<ClientId> {
+    /// There may be room for only a few, so those that have gone longest without come first.
+    pub fn take_unblocked(&mut self, now: Duration) -> impl Iterator<Item = ClientId> {
         if !self.blocked.is_empty() {
             self.last_demand = Some(now);
         }
-        if self.is_ready() { std::mem::take(&mut self.blocked) } else { BTreeSet::new() }
+        let mut unblocked = Vec::new();
+        if self.is_ready() {
+            unblocked.extend(std::mem::take(&mut self.blocked));
+        }
+        unblocked.sort_by_key(|&(_, last_sent)| last_sent);
+        unblocked.into_iter().map(|(client, _)| client)
     }
 
     pub fn write(&mut self, now: Duration, write: Write, outputs: &mut Outputs) -> OpId {

@@ -4,3 +4,4 @@ mod cuts;
 mod rig;
 mod runs;
 mod timeouts;
+mod turns;

@@ -1,0 +1,38 @@
+//! Who goes first when a shard's window is full.
+
+use std::time::Duration;
+
+use wire::{Outcome, Request};
+
+use crate::rig::{FIRST, NEAR, Rig};
+
+/// The first letters of the values that the gateway sends now.
+fn sent(rig: &mut Rig) -> String {
+    rig.now += Duration::from_millis(1);
+    rig.gateway.advance(rig.now);
+    let requests = std::iter::from_fn(|| rig.gateway.poll_request());
+    let letters = requests.filter_map(|(_, request)| match request {
+        Request::Submit(submit) => submit.batch.ops.last().copied().map(char::from),
+        _ => None,
+    });
+    letters.collect()
+}
+
+#[test]
+fn clients_take_turns_at_a_full_window_whichever_connected_first() {
+    const BYTES: usize = 10 << 20;
+    let mut rig = Rig::new();
+    let clients = ["a", "b", "c"].map(|letter| (rig.client(), letter));
+    for (client, letter) in clients {
+        let value = letter.repeat(BYTES);
+        let set = format!("*3\r\n$3\r\nSET\r\n$3\r\n{FIRST}\r\n${BYTES}\r\n{value}\r\n");
+        rig.send(client, &set.repeat(2));
+    }
+    let mut order = sent(&mut rig);
+    assert_eq!(order, "a", "one such write fills the window");
+    for number in 1..=3 {
+        rig.tell(NEAR[0], number, number, Outcome::Replied);
+        order += &sent(&mut rig);
+    }
+    assert!(order.starts_with("ab") && order.rfind('a') > order.find('c'), "{order}");
+}
