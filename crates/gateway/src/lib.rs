@@ -24,7 +24,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use wire::{Found, Op, Question, Request, Response};
+use wire::{Found, Op, Question, Read, Request, Response};
 
 use client::Client;
 use context::Context;
@@ -304,10 +304,12 @@ impl Gateway {
         request: &Request,
         nearby: Nearby,
     ) -> bool {
-        let Request::Read(read) = request else { return false };
+        // One with an aim would rather wait than be answered at once.
+        let Request::Read(read @ Read { aim: 0, .. }) = request else { return false };
         let Ok((op, protocol)) = Op::decode(read.op.clone()) else { return false };
         let since = read.age.map(|age| now.saturating_sub(Duration::from_nanos(age)));
-        let question = Question { op: &op, floor: read.floor, since };
+        let question =
+            Question { op: &op, floor: read.floor, since, looks_ahead: read.has_company };
         let Some(found) = nearby(replica.shard, question) else { return false };
         self.handle_response(now, replica, Response::Answer(found.into_answer(read.id, protocol)));
         true

@@ -217,8 +217,7 @@ impl Replica {
     /// Answers a read of this node's own gateway, if that needs no waiting.
     pub fn read_at_once(&mut self, now: Now, mut question: Question) -> Option<Found> {
         let is_ready = self.status.serving && self.order.is_started() && self.reads.has_turn();
-        is_ready
-            .then(|| self.reads.find(now, &mut question, false, &mut self.order, &self.state))?
+        is_ready.then(|| self.reads.find(now, &mut question, &mut self.order, &self.state))?
     }
 
     pub fn advance(&mut self, now: Now) {

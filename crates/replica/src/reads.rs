@@ -101,8 +101,9 @@ impl Reads {
         order: &mut Order,
         state: &State,
     ) -> Option<Response> {
-        let mut question = Question { op: &read.op, floor: aim, since: read.since };
-        if let Some(found) = self.find(now, &mut question, true, order, state) {
+        let mut question =
+            Question { op: &read.op, floor: aim, since: read.since, looks_ahead: true };
+        if let Some(found) = self.find(now, &mut question, order, state) {
             return Some(read.answer(found));
         }
         if self.waiting() >= MAX_WAITING {
@@ -192,8 +193,13 @@ impl Reads {
         if !order.is_started() {
             return Some(Response::Unanswerable(read.id));
         }
-        let mut question = Question { op: &read.op, floor: read.floor, since: read.since };
-        let found = self.find(now, &mut question, read.has_company, order, state);
+        let mut question = Question {
+            op: &read.op,
+            floor: read.floor,
+            since: read.since,
+            looks_ahead: read.has_company,
+        };
+        let found = self.find(now, &mut question, order, state);
         (read.floor, read.since) = (question.floor, question.since);
         if let Some(found) = found {
             return Some(read.answer(found));
@@ -202,17 +208,15 @@ impl Reads {
         is_hopeless.then_some(Response::Unanswerable(read.id))
     }
 
-    /// The answer, if the state is fit to give it. With `looks_ahead`, it is shown to hold for as
-    /// long as can be known, and not only up to the floor.
+    /// The answer, if the state is fit to give it.
     pub fn find(
         &mut self,
         now: Now,
         read: &mut Question,
-        looks_ahead: bool,
         order: &mut Order,
         state: &State,
     ) -> Option<Found> {
-        let current_through = self.current_through(now, read, looks_ahead, order, state)?;
+        let current_through = self.current_through(now, read, order, state)?;
         let reading = state.read(read.op, read.floor.max(order.applied_time()), self.answered);
         // Order time can run ahead of the wall, and a key must not be seen to expire early. Any
         // other stamp was waited for before it was applied.
@@ -237,7 +241,6 @@ impl Reads {
         &mut self,
         now: Now,
         read: &mut Question,
-        looks_ahead: bool,
         order: &mut Order,
         state: &State,
     ) -> Option<Time> {
@@ -246,7 +249,8 @@ impl Reads {
             read.since = None;
         }
         let applied = order.applied_time();
-        let wanted = if looks_ahead { order.horizon() } else { read.floor.min(order.horizon()) };
+        let wanted =
+            if read.looks_ahead { order.horizon() } else { read.floor.min(order.horizon()) };
         let mut through = applied;
         if wanted > applied
             && wanted >= read.floor

@@ -76,7 +76,7 @@ impl Shard {
     }
 
     fn read(&mut self, text: &'static str, floor: Time) -> Found {
-        let question = Question { op: &command(text), floor, since: None };
+        let question = Question { op: &command(text), floor, since: None, looks_ahead: false };
         self.replicas[0].read_at_once(self.now, question).expect("nothing stands in its way")
     }
 

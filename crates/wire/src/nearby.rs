@@ -12,6 +12,8 @@ pub struct Question<'a> {
     pub op: &'a Op,
     pub floor: Time,
     pub since: Option<Duration>,
+    /// The answer must be shown to hold for as long as can be known, and not only up to the floor.
+    pub looks_ahead: bool,
 }
 
 /// As an [`crate::Answer`].
