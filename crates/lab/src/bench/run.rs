@@ -165,6 +165,9 @@ fn spawn_generators<'s>(
 fn thread_count(plan: &Plan, kind: LoadKind, rate: u64) -> Result<u32> {
     let (clients, work) = match kind {
         LoadKind::HotQueue => {
+            // A closed loop has no set rate. Across regions, each pop in flight makes several a second.
+            let in_flight = u64::from(plan.workers) * u64::from(plan.pipeline);
+            let rate = if plan.closed { rate.max(5 * in_flight) } else { rate };
             (plan.workers, 2 * rate / u64::from(plan.pipeline).min(PIPELINE_GAIN_MAX))
         }
         LoadKind::Dispatch => (plan.workers, 6 * rate),
