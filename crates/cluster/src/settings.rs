@@ -111,8 +111,6 @@ pub struct Tuning {
     /// Whether clients are served on another thread than the replicas. By default with 4 cores or
     /// more.
     pub gateway_thread: Option<bool>,
-    /// Whether the replicas' links get a thread of their own.
-    pub link_thread: Option<bool>,
     /// How long a command must take to be recorded in `SLOWLOG`.
     #[serde(with = "humantime_serde")]
     pub slow_after: Option<Duration>,

@@ -10,7 +10,7 @@ use replica::Replica;
 use rustc_hash::FxHashMap;
 use wire::{Request, Response};
 
-use crate::links::{End, Errand, LinkId, Links, is_gateway_link};
+use crate::links::{End, LinkId, Links, is_gateway_link};
 use crate::net::hello::{Kind, Route};
 use crate::storage::Storage;
 use crate::story::Story;
@@ -101,7 +101,7 @@ impl Hosted {
                 Some(&own) if is_gateway_link(own) => local(own, response),
                 Some(&socket) => {
                     has_answered |= matches!(response, Response::Answer(_));
-                    links.send(now, socket, |out| response.encode(out));
+                    links.table.send(now, socket, |outbox| outbox.push(|out| response.encode(out)));
                 }
                 None => {}
             }
@@ -116,7 +116,7 @@ impl Hosted {
         while let Some(message) = order.poll_message() {
             let kind = if message.bulk { Kind::Bulk } else { Kind::Live };
             let route = Route { kind, shard: self.shard, node: self.hosts[message.to] };
-            links.run(now.mono, Errand::SendToPeer(route, message.bytes));
+            links.send_to_peer(now.mono, route, message.bytes);
         }
         self.story.follow(now, order);
     }

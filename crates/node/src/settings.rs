@@ -36,10 +36,6 @@ pub fn gateway_thread(config: &Config) -> bool {
     config.tuning.gateway_thread.unwrap_or(cores() >= 4.0)
 }
 
-pub fn link_thread(config: &Config) -> bool {
-    config.tuning.link_thread.unwrap_or(false)
-}
-
 /// A round of envelope, sync and acknowledgements costs the same for one write as for a hundred,
 /// so the fewer cores a node has, the fewer rounds it makes.
 fn batch_interval(config: &Config) -> Duration {

@@ -61,10 +61,8 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     // Only now: during a long recovery a refused connection sends everyone elsewhere at once.
     let listener = Listener::bind(client_address, gateway_registry, Source::ClientListener.token())
         .with_context(|| format!("cannot listen on {client_address}"))?;
-    let links_in_loop = (!settings::link_thread(config)).then_some(poller.registry());
-    let links =
-        Links::start(clock, identity.clone(), peer_address, links_in_loop, wake_replicas.clone())
-            .with_context(|| format!("cannot listen on {peer_address}"))?;
+    let links = Links::new(clock, identity.clone(), peer_address, poller.registry())
+        .with_context(|| format!("cannot listen on {peer_address}"))?;
     let (to_replicas, from_gateway) = mailbox(gateway_thread.then_some(wake_replicas));
     let (to_gateway, from_replicas) = mailbox(gateway_thread.then(|| wake_gateway.clone()));
     let gateway = GatewaySide {

@@ -1,4 +1,4 @@
-//! The peer port and all links, on whichever thread serves them.
+//! The peer port, and the links that lead to this node's replicas.
 
 use std::collections::VecDeque;
 use std::io;
@@ -6,55 +6,56 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use mio::Registry;
+use rustc_hash::FxHashSet;
 use tracing::debug;
 
+use super::Event;
 use super::mesh::Mesh;
 use super::table::Table;
-use super::{Errand, Event};
 use crate::clock::Clock;
-use crate::net::hello::{Identity, Kind};
+use crate::net::hello::{Identity, Kind, Route};
 use crate::net::{Listener, ReadBuffer};
 use crate::poller::{ACCEPTS_MAX, Source, TICK};
 
-pub struct Network {
+pub struct Links {
     pub table: Table,
     clock: Clock,
     listener: Listener,
     mesh: Mesh,
+    linked_peers: FxHashSet<Route>,
     buffer: ReadBuffer,
     next_tick: Duration,
 }
 
-impl Network {
+impl Links {
     pub fn new(
         clock: Clock,
         identity: Arc<Identity>,
         address: SocketAddr,
         registry: &Registry,
-    ) -> io::Result<Network> {
-        Ok(Network {
+    ) -> io::Result<Links> {
+        Ok(Links {
             clock,
             listener: Listener::bind(address, registry, Source::PeerListener.token())?,
             mesh: Mesh::new(&identity.config, identity.me),
             table: Table::new(identity, registry.try_clone()?),
+            linked_peers: FxHashSet::default(),
             buffer: ReadBuffer::default(),
             next_tick: Duration::ZERO,
         })
     }
 
-    pub fn run(&mut self, now: Duration, errand: Errand) {
-        match errand {
-            Errand::SendToPeer(route, body) => {
-                for id in self.mesh.links(route) {
-                    self.table.send(now, id, |outbox| outbox.push_shared(body.clone()));
-                }
-            }
-            Errand::Send(id, body) => self.table.send(now, id, |outbox| outbox.push_shared(body)),
-            Errand::Close(id) => self.table.close(id),
-            Errand::Reject(end, why) => self.table.reject(now, end, why),
-            Errand::Become(identity) => self.table.set_identity(identity),
+    /// To a peer replica, if there is a link to it.
+    pub fn send_to_peer(&mut self, now: Duration, route: Route, body: Bytes) {
+        for id in self.mesh.links(route) {
+            self.table.send(now, id, |outbox| outbox.push_shared(body.clone()));
         }
+    }
+
+    pub fn is_linked(&self, shard: usize, node: usize) -> bool {
+        self.linked_peers.contains(&Route { kind: Kind::Live, shard, node })
     }
 
     pub fn handle_ready(&mut self, source: Source, event: &mio::event::Event) {
@@ -90,6 +91,13 @@ impl Network {
                 _ => true,
             };
             if is_news {
+                match &event {
+                    Event::Up(end) if end.route.kind == Kind::Live => {
+                        _ = self.linked_peers.insert(end.route)
+                    }
+                    Event::Down(end, _) => _ = self.linked_peers.remove(&end.route),
+                    _ => {}
+                }
                 events.push_back(event);
             }
         }

@@ -13,7 +13,7 @@ use super::notes::{Receiver, Sender, ToGateway, ToReplicas};
 use super::replicas::Held;
 use super::{LEAVE_TIMEOUT, Replicas, is_over};
 use crate::clock::Clock;
-use crate::links::{self, End, Errand, Links};
+use crate::links::{self, End, Links};
 use crate::net::hello::{Identity, Kind};
 use crate::poller::{Source, TICK};
 
@@ -161,7 +161,7 @@ impl Around {
                 sample.complete(now, &self.identity.config, &held.hosted, &self.links);
             }
             ToReplicas::Become(identity) => {
-                self.links.run(now.mono, Errand::Become(identity.clone()));
+                self.links.table.set_identity(identity.clone());
                 self.identity = identity;
             }
             ToReplicas::Leave => {
@@ -185,7 +185,7 @@ impl Around {
             }
             Frame(end, frame) => {
                 if let Err(error) = held.shard(end.route.shard).handle_frame(now, end, frame) {
-                    self.links.run(now.mono, Errand::Reject(end, error.to_string()));
+                    self.links.table.reject(now.mono, end, error.to_string());
                 }
             }
             Up(_) | Down(..) => {}
@@ -197,17 +197,20 @@ impl Around {
     fn hear_gateway(&mut self, held: &mut Held, end: End, event: links::Event) {
         let (now, node) = (held.now, end.route.node);
         let hosted = held.shard(end.route.shard);
-        let errand = match event {
-            links::Event::Up(_) => hosted.attach(now, node, end.id).map(Errand::Close),
-            _ if !hosted.is_attached(end) => None,
-            links::Event::Frame(_, frame) => {
-                hosted.handle_frame(now, end, frame).err().map(|error| {
-                    hosted.detach(node);
-                    Errand::Reject(end, error.to_string())
-                })
+        match event {
+            links::Event::Up(_) => {
+                if let Some(older) = hosted.attach(now, node, end.id) {
+                    self.links.table.close(older);
+                }
             }
-            _ => hosted.detach(node).and(None),
-        };
-        errand.into_iter().for_each(|errand| self.links.run(now.mono, errand));
+            _ if !hosted.is_attached(end) => {}
+            links::Event::Frame(_, frame) => {
+                if let Err(error) = hosted.handle_frame(now, end, frame) {
+                    hosted.detach(node);
+                    self.links.table.reject(now.mono, end, error.to_string());
+                }
+            }
+            _ => _ = hosted.detach(node),
+        }
     }
 }
