@@ -115,7 +115,8 @@ pub struct Tuning {
     #[serde(with = "humantime_serde")]
     pub slow_after: Option<Duration>,
     /// Bytes of applied envelopes that a replica keeps for a peer that is behind. A peer that is
-    /// further behind copies the changed slots instead.
+    /// further behind copies the changed slots instead. By default an eighth of the shard's data,
+    /// and at least 128 MiB.
     #[serde(deserialize_with = "some_size")]
     pub retain_for_peers: Option<usize>,
 }

@@ -7,6 +7,8 @@ use cluster::{CommitRule, Config, slots_of};
 
 use crate::poller::Pace;
 
+/// With 5 GB, about a minute of a hot queue. A restart takes 20 s.
+const RETAINED_SHARE: f64 = 0.125;
 const GATHER: Duration = Duration::from_millis(2);
 
 pub fn gateway(config: &Config, me: usize) -> gateway::Config {
@@ -82,6 +84,9 @@ pub fn order(config: &Config, shard: usize, lane: usize) -> order::Config {
         CommitRule::SavedAtHalf => order::CommitRule::SavedAtHalf,
     };
     order.patience = config.tuning.suspect_after.unwrap_or(order.patience);
-    order.retained_bytes = config.tuning.retain_for_peers.unwrap_or(order.retained_bytes);
+    match config.tuning.retain_for_peers {
+        Some(bytes) => order.retained_bytes = bytes,
+        None => order.retained_share = RETAINED_SHARE,
+    }
     order
 }

@@ -74,6 +74,8 @@ pub struct Config {
     pub ceiling_lead: Duration,
     /// Applied envelopes kept in memory for peers that lack them.
     pub retained_bytes: usize,
+    /// Or this share of the state's size, if that is more: a large replica takes longer to restart.
+    pub retained_share: f64,
     /// Envelopes are refused while this much waits for the disk.
     pub unsynced_bytes: usize,
     /// How much of one lane a fetch asks for at a time.
@@ -104,6 +106,7 @@ impl Config {
             repair_after: Duration::from_millis(30),
             ceiling_lead: Duration::from_secs(1),
             retained_bytes: 128 << 20,
+            retained_share: 0.0,
             unsynced_bytes: 256 << 20,
             fetch_window_bytes: 16 << 20,
             fetch_bytes_per_second: 400 << 20,

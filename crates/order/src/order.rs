@@ -55,6 +55,7 @@ pub struct Order {
     pub(crate) sealings: Sealings,
     pub(crate) fetches: Fetches,
     pub(crate) retention: Retention,
+    pub(crate) state_bytes: usize,
 
     // Output.
     pub(crate) disk: Disk,
@@ -117,6 +118,7 @@ impl Order {
             sealings: Sealings::default(),
             fetches: Fetches::default(),
             retention: Retention::default(),
+            state_bytes: 0,
             disk: Disk::default(),
             outbox: VecDeque::new(),
             counters: Counters::default(),

@@ -16,8 +16,8 @@ use crate::{Error, MAX_NUMBER, MAX_REPLICAS, Now, Time, ensure};
 
 /// Seals of applied terms that are kept for an absent peer, however empty those terms were.
 const OLD_TERMS_MAX: u64 = 64;
-/// How many times the usual limit is retained for a peer that is loading a checkpoint.
-const PINNED_FACTOR: usize = 4;
+/// How many times the least limit is retained on top, for a peer that is loading a checkpoint.
+const PINNED_FACTOR: usize = 3;
 /// A peer that has loaded its checkpoint has yet to fetch what came after.
 const PIN_LINGERS: Duration = Duration::from_secs(20);
 
@@ -154,6 +154,11 @@ impl Order {
         progress.applied_count = cut.count;
     }
 
+    /// Says how large the state is that the envelopes are applied to.
+    pub fn note_state(&mut self, bytes: usize) {
+        self.state_bytes = bytes;
+    }
+
     pub(crate) fn prune(&mut self) {
         if self.retention.released_at.is_some_and(|at| self.now.mono >= at + PIN_LINGERS) {
             self.retention = Retention::default();
@@ -163,13 +168,17 @@ impl Order {
             let ancient = Position::new(lane.cursor.term.saturating_sub(OLD_TERMS_MAX), 0);
             lane.drop_through(held.min().unwrap_or(lane.cursor).max(ancient));
         }
-        while self.retained_bytes() > self.config.retained_bytes {
+        let share = (self.state_bytes as f64 * self.config.retained_share) as usize;
+        let limit = self.config.retained_bytes.max(share);
+        while self.retained_bytes() > limit {
             let fronts = self.lanes.iter().filter_map(|lane| lane.oldest_applied());
             let Some(oldest) = fronts.min_by_key(|it| (it.time, it.lane)) else { return };
             let (lane, position) = (oldest.lane, oldest.position());
             let pinned =
                 self.retention.pin.as_ref().is_some_and(|it| position > it.positions[lane]);
-            if pinned && self.retained_bytes() / PINNED_FACTOR <= self.config.retained_bytes {
+            if pinned
+                && (self.retained_bytes() - limit) / PINNED_FACTOR <= self.config.retained_bytes
+            {
                 return;
             }
             self.lanes[lane].drop_through(position);

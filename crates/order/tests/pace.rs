@@ -24,12 +24,16 @@ struct Shard {
 
 impl Shard {
     fn start(op_bytes: usize) -> Shard {
+        Shard::retaining(op_bytes, 1 << 30)
+    }
+
+    fn retaining(op_bytes: usize, retained_bytes: usize) -> Shard {
         let (flying, op) = (VecDeque::new(), vec![0; op_bytes].into());
         let mut shard =
             Shard { millis: 0, replicas: vec![], flying, op, is_cut: false, slow_applies: 1000 };
         for me in 0..4 {
             let order = Order::recover(
-                Config { retained_bytes: 1 << 30, ..Config::new(me, 4, 0) },
+                Config { retained_bytes, retained_share: 0.125, ..Config::new(me, 4, 0) },
                 None,
                 [founding_record()],
                 shard.now(),
@@ -112,6 +116,17 @@ fn a_replica_catches_up_with_a_lane_that_writes_faster_than_it_can_set_aside() {
     let mut shard = Shard::start(60_000);
     shard.cut_for(3000);
     shard.run_until(5000, Shard::has_reopened);
+}
+
+#[test]
+fn a_large_state_keeps_more_for_a_peer_that_is_away() {
+    for (state_bytes, must_copy) in [(0, true), (64 << 20, false)] {
+        let mut shard = Shard::retaining(1000, 1 << 20);
+        shard.replicas.iter_mut().for_each(|order| order.note_state(state_bytes));
+        shard.cut_for(3000);
+        shard.run(3000);
+        assert_eq!(shard.has_reopened(), !must_copy);
+    }
 }
 
 #[test]

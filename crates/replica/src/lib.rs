@@ -227,6 +227,7 @@ impl Replica {
         }
         self.intake.append_due(now, &mut self.order);
         self.continue_leaving(now);
+        self.order.note_state(self.state.used_bytes());
         self.order.advance(now);
         self.apply_commits(now);
         self.publish_status(now);
