@@ -110,3 +110,6 @@ that a connection's writes and tokens are above all that was answered before it 
 Each has a test, most in `tests/cluster/clocks.rs`. Two more alarms were the harness's: the long runs drew
 pauses that outlasted the wind-down, which now ends them. Rows 3, 5, 9, 10 and 12, which only seeds had guarded, now
 have tests too. Each of these tests was run with its fix taken out, and failed.
+
+After row 18, 68,000 seeds from 24,000,000 up ran clean, on four successive commits. The last 28,000 were all
+stormy, at `5c37846`. Still not drawn: `FLUSHALL`, `DEL`, a change of a key's expiry, and a replaced machine.

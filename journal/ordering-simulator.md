@@ -74,3 +74,5 @@ because a recovery numbers its boots in microseconds and must outbid every leap 
 `crates/sim/tests/replacing.rs` tells the three stories. In two, the wrong machine retired before the fix.
 The adversary had missed them because it replaced at most one machine, and never took that one's disk. Now it
 does both, and found the third story by itself, at seed 29,899.
+
+After the fix, 400,000 seeds from 30,000,000 were clean, and 100,000 under each faster commit rule.

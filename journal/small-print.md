@@ -48,3 +48,8 @@ which is what the timers add up to, and the simulator holds every write to 2.5 s
 later answers of earlier audits, at a load of over 100, leave 110 ms or more in which the node or the audit
 was not run. That is an inference: those records were not kept. We left the timers alone, since a wider margin
 would refuse writes sooner in every outage, and the worst answer seen, at 2.82 s, still beat any client's re-send.
+
+A second audit (seed 155957752, 201 faults) also sent 44,017 commands in strict pipelines, and found no hole in
+them and none cut short by a fault. It cut 19 of 11,681 other held pipelines short. Of 192 pairs of workers 3
+were out of turn: one's region was cut off until after the push, and two had sent their pops to nodes that were
+still starting.
