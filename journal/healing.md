@@ -60,3 +60,18 @@ commit at every change of shard (7,500 of them for a connection here, some twent
 apply the missed write out of order. We prefer the honest error. Pipelines in one shard are sent
 again after any fault, and do not have this limit. A client can now choose the wait:
 [small-print.md](small-print.md).
+
+## Where the 12% comes from
+We took it for the drain of the held writes, and tried a third of the pace. At `5c37846`, on a quiet machine,
+with the same three million writes but `CUT_SECONDS=40`. One run each; ms for us-east / us-west / eu.
+
+| Between two held writes of a gateway | Pop p99 in the cut | In the 60 s after the heal | Slowest pop | Last held write, after ap's lanes opened |
+|---|---|---|---|---|
+| **8 µs** | 125 / 154 / 154 | 153 / 160 / 153 | 206 / 238 / 166 | 6 s |
+| 24 µs | 125 / 154 / 154 | 156 / 168 / 153 | 188 / 223 / 161 | 18 s |
+
+The guess was wrong, so the pace stays. Second by second, us-east's p99 is 168 to 198 ms for the first two or
+three seconds, while ap copies its peers, and then 121 to 129 all through the drain. Against this quieter
+baseline **the miss is 22%**, not 12. Read p99 stayed under 1 ms. us-west, which is nearest to ap and serves
+its catch-up, has the slowest pops, and eu, which has 70 ms to spare when it waits for us-west, notices nothing.
+That points at the donor, as [a rejoin](rejoining.md) does. What holds it up is not yet known.
