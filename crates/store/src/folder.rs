@@ -128,12 +128,20 @@ impl Folder {
         if has_data && unreadable.len() == IDENTITY_NAMES.len() {
             return Err(FolderError::Anonymous);
         }
-        for name in &unreadable {
-            let mut file = self.disk.create(name)?;
-            file.write_at(0, &sealed::seal(MAGIC, &wanted.encode_to_vec()))?;
-            file.sync()?;
+        // An older format is raised before anything is logged, so that an older release refuses the
+        // folder. Sound copies come last, and one at a time, so that a crash always leaves one.
+        let current = sealed::seal(MAGIC, &wanted.encode_to_vec());
+        let mut names = IDENTITY_NAMES;
+        names.sort_by_key(|name| !unreadable.contains(name));
+        for name in names {
+            if !self.disk.read(name).is_ok_and(|found| found == current) {
+                let mut file = self.disk.create(name)?;
+                file.write_at(0, &current)?;
+                file.sync()?;
+            }
+            self.disk.sync_folder()?;
         }
-        Ok(self.disk.sync_folder()?)
+        Ok(())
     }
 
     fn read_identity(&self, name: &str) -> crate::Result<Identity> {

@@ -36,8 +36,9 @@ pub use error::{Error, Result};
 pub use folder::{Folder, FolderError, Identity};
 pub use log::{Log, Position};
 
-/// The version of every file format in this crate.
-pub const FORMAT: u32 = 1;
+/// The version of every file format in this crate, and of what the records in them mean. Earlier
+/// ones are read too. Since 2, a logged op may leave out what it shares with the one before.
+pub const FORMAT: u32 = 2;
 
 const GARBAGE_DIVISOR: u64 = 16;
 

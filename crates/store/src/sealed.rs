@@ -24,7 +24,7 @@ pub(crate) fn unseal(magic: &[u8; 4], file: &str, mut sealed: Bytes) -> Result<B
         return Err(Error::damaged(file, "its checksum does not match"));
     }
     match sealed.get_u32_le() {
-        FORMAT => Ok(sealed),
+        1..=FORMAT => Ok(sealed),
         found => Err(Error::Newer { file: file.to_owned(), found }),
     }
 }
