@@ -51,7 +51,8 @@ pub struct Reads {
     /// Waiting for the applied time to reach their aim, and then in order of arrival.
     aimed: BTreeMap<(Time, u64), Pending>,
     aims_taken: u64,
-    /// Put off by [`TURN_BYTES`]. They get what newer reads leave of each turn.
+    next_aim_review: Duration,
+    /// Put off by [`TURN_BYTES`], or by an aim. They get what newer reads leave of each turn.
     paced: VecDeque<Pending>,
     turn_bytes: usize,
     unapplied: UnappliedWrites,
@@ -132,8 +133,18 @@ impl Reads {
         }
     }
 
+    /// A distant aim never comes first while nearer ones keep arriving, so all get a look.
+    fn give_up_old_aims(&mut self, now: Now) {
+        if now.mono >= self.next_aim_review {
+            self.next_aim_review = now.mono + AIM_PATIENCE / 8;
+            let old = self.aimed.extract_if(.., |_, read| now.mono >= read.arrived + AIM_PATIENCE);
+            self.paced.extend(old.map(|(_, read)| read));
+        }
+    }
+
     pub fn resume(&mut self, now: Now, order: &mut Order, state: &State, links: &mut Links) {
         self.meet_aims(now, order, state, links);
+        self.give_up_old_aims(now);
         self.unapplied.forget_through(order.applied_time());
         self.resume_waiting(now, order, state, links);
         while let Some(mut read) = self.paced.pop_front() {

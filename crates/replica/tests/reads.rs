@@ -173,3 +173,30 @@ fn a_read_in_company_holds_until_the_next_write_to_its_key() {
     shard.ask("get a", 0);
     assert!(shard.answer().unwrap().valid_until < later - 10 * MILLISECOND);
 }
+
+/// A gateway that has seen a shard with a fast clock aims far ahead, and waits as long as it takes.
+#[test]
+fn a_distant_aim_is_given_up_while_nearer_ones_keep_coming() {
+    let mut shard = Shard::new(1);
+    shard.write(0, 1, &["incr a"], None);
+    shard.run(10);
+    shard.ask("get a", shard.now.wall + 3_600_000 * MILLISECOND);
+    let mut answers = (0..1000).flat_map(|_| {
+        shard.ask("get b", shard.now.wall + 100 * MILLISECOND);
+        shard.run(1);
+        Vec::from_iter(std::iter::from_fn(|| shard.answer()))
+    });
+    assert!(answers.any(|answer| answer.reply == "$1\r\n1\r\n"));
+}
+
+#[test]
+fn a_batch_that_would_expand_a_hundredfold_is_kept_out_of_the_log() {
+    let mut shard = Shard::new(1);
+    let mut ops = Vec::new();
+    push_op(&mut ops, &[7; 255]);
+    ops.resize(1 << 20, 0);
+    let repeats = [vec![0], vec![255; 1 << 20]].concat().into();
+    let batch = Batch { ops: ops.into(), repeats, ..Batch::default() };
+    let submit = Request::Submit(Submit { batch, floor: 0, at: None });
+    assert!(shard.replicas[0].handle_request(shard.now, LINK, submit).is_err());
+}
