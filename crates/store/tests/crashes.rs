@@ -19,6 +19,9 @@ const OPTIONS: Options = Options {
     salt: 0x5eed_5a17_0bad_cafe,
 };
 
+/// With the first, nearly every replaced segment becomes a spare. With the second, most are removed.
+const SPARE_BYTES: [u64; 2] = [OPTIONS.spare_bytes, 7000];
+
 /// The state that the log describes: each record replaces the part named by its first byte.
 type State = BTreeMap<PartId, Vec<u8>>;
 
@@ -27,7 +30,11 @@ fn apply(state: &mut State, records: &[Bytes]) {
 }
 
 fn recover(disk: &SimulatedDisk) -> Result<(Opened, State)> {
-    let opened = waybill_store::open(Arc::new(disk.clone()), OPTIONS)?;
+    recover_with(disk, OPTIONS.spare_bytes)
+}
+
+fn recover_with(disk: &SimulatedDisk, spare_bytes: u64) -> Result<(Opened, State)> {
+    let opened = waybill_store::open(Arc::new(disk.clone()), Options { spare_bytes, ..OPTIONS })?;
     let mut state = State::new();
     for part in opened.checkpoints.parts() {
         opened.checkpoints.read(part, |chunk| {
@@ -40,15 +47,20 @@ fn recover(disk: &SimulatedDisk) -> Result<(Opened, State)> {
 }
 
 /// What a reader may find: all that was reported durable, with or without the append under way.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 struct Writer {
+    spare_bytes: u64,
     durable: State,
     in_flight: Vec<Bytes>,
 }
 
 impl Writer {
+    fn new(spare_bytes: u64) -> Writer {
+        Writer { spare_bytes, durable: State::new(), in_flight: Vec::new() }
+    }
+
     fn recover(&mut self, disk: &SimulatedDisk) -> Result<Opened> {
-        let (opened, found) = recover(disk).inspect_err(|error| {
+        let (opened, found) = recover_with(disk, self.spare_bytes).inspect_err(|error| {
             assert!(matches!(error, Error::Io { .. }), "a crash passed for damage: {error}");
         })?;
         let in_flight = std::mem::take(&mut self.in_flight);
@@ -90,17 +102,21 @@ fn record(random: &mut ChaCha8Rng) -> Bytes {
     record.into()
 }
 
+fn with_each_spare_limit(seeds: impl Iterator<Item = u64>) -> impl Iterator<Item = (u64, u64)> {
+    seeds.flat_map(|seed| SPARE_BYTES.map(|spare_bytes| (seed, spare_bytes)))
+}
+
 fn filled(seed: u64) -> (SimulatedDisk, Writer) {
-    let (disk, mut writer) = (SimulatedDisk::default(), Writer::default());
+    let (disk, mut writer) = (SimulatedDisk::default(), Writer::new(OPTIONS.spare_bytes));
     writer.run(&disk, seed, 30).unwrap();
     (disk, writer)
 }
 
 #[test]
 fn a_power_cut_at_any_step_loses_nothing_durable() {
-    for seed in 0..12 {
+    for (seed, spare_bytes) in with_each_spare_limit(0..12) {
         for step in 0.. {
-            let (disk, mut writer) = (SimulatedDisk::default(), Writer::default());
+            let (disk, mut writer) = (SimulatedDisk::default(), Writer::new(spare_bytes));
             disk.fail_after(Some(step));
             if writer.run(&disk, seed, 30).is_ok() {
                 assert!(step > 100);
@@ -119,9 +135,9 @@ fn a_power_cut_at_any_step_loses_nothing_durable() {
 /// A killed process leaves its unsynced writes visible, and the power may go only later.
 #[test]
 fn kills_failed_syncs_and_power_cuts_in_any_mix_lose_nothing() {
-    for seed in 0..400 {
+    for (seed, spare_bytes) in with_each_spare_limit(0..400) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let (disk, mut writer) = (SimulatedDisk::default(), Writer::default());
+        let (disk, mut writer) = (SimulatedDisk::default(), Writer::new(spare_bytes));
         for _ in 0..40 {
             let most_steps = [8, 60][random.random_range(0..2)];
             disk.fail_after(Some(random.random_range(0..most_steps)));
@@ -137,8 +153,8 @@ fn kills_failed_syncs_and_power_cuts_in_any_mix_lose_nothing() {
 
 #[test]
 fn a_full_disk_loses_nothing_and_works_again_with_room() {
-    for capacity in (0..16_000).step_by(53) {
-        let (disk, mut writer) = (SimulatedDisk::default(), Writer::default());
+    for (capacity, spare_bytes) in with_each_spare_limit((0..16_000).step_by(53)) {
+        let (disk, mut writer) = (SimulatedDisk::default(), Writer::new(spare_bytes));
         disk.set_capacity(Some(capacity));
         assert!(writer.run(&disk, capacity, 1000).unwrap_err().is_disk_full());
         assert!(writer.run(&disk, capacity, 1000).unwrap_err().is_disk_full());

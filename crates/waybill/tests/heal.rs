@@ -41,12 +41,16 @@ fn held_writes_apply_once_and_in_order_after_a_short_cut() {
         holders: 10,
         writes_each: 3000,
     });
-    // The cut and the heal. What came before may be too short to be a phase of its own.
-    for phase in report["phases"].as_array().unwrap().last_chunk::<2>().unwrap() {
-        let ok =
-            |class: &str, region: &str| phase["latency"][class][region]["ok"].as_u64().unwrap();
-        assert!(ok("pop", "eu") > 0, "pops went on elsewhere");
-        assert!(ok("read", CUT_OFF) > 0, "reads went on in the region");
+    // Not by the report's phases: each begins a second before its fault, and counts a request that
+    // was only answered after its end.
+    let timeline = report["timeline"].as_array().unwrap();
+    let [cut, heal] = [0, 1].map(|it| report["faults"][it]["second"].as_u64().unwrap() as usize);
+    for seconds in [&timeline[cut + 1..heal - 1], &timeline[heal..]] {
+        let went_on = |class: &str, region: &str| {
+            seconds.iter().any(|second| second[class][region]["per_second"].as_f64() > Some(0.0))
+        };
+        assert!(went_on("pop", "eu"), "pops went on elsewhere");
+        assert!(went_on("read", CUT_OFF), "reads went on in the region");
     }
 }
 

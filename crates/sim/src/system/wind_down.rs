@@ -11,6 +11,9 @@ const SECOND: Duration = Duration::from_secs(1);
 /// A lane that has flapped backs off for 8 s, and a transfer may come before that.
 const RECOVERY: Duration = Duration::from_secs(25);
 
+/// The longest pause of an ordinary run. One that is under way goes on into the recovery.
+const PAUSE_MAX: Duration = Duration::from_secs(7);
+
 /// Longer than any table remembers anything.
 const LEAP: i64 = 3 * 86_400 * 1_000_000_000;
 
@@ -43,16 +46,21 @@ impl World {
     }
 
     fn end_holdups(&mut self) {
-        let now = self.now();
+        let (now, last) = (self.now(), self.now() + PAUSE_MAX);
         for process in self.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
-            (process.paused_until, process.coming_pause, process.stall) = (now, None, None);
+            process.paused_until = process.paused_until.min(last);
+            process
+                .coming_pause
+                .iter_mut()
+                .for_each(|(_, length)| *length = PAUSE_MAX.min(*length));
+            process.stall.iter_mut().for_each(|(_, until)| *until = last.min(*until));
             for hosted in &mut process.hosted {
                 hosted.replica.order_mut().limit_log(order::LogRoom::default());
             }
             process.wake_at(now, &mut self.net);
         }
-        self.net.socket_stalls.fill(now);
-        self.history.pauses.iter_mut().for_each(|(_, _, end)| *end = now.min(*end));
+        self.net.socket_stalls.iter_mut().for_each(|until| *until = last.min(*until));
+        self.history.pauses.iter_mut().for_each(|(_, _, end)| *end = last.min(*end));
     }
 
     fn finish_calls(&mut self) -> Verdict {

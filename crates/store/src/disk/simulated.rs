@@ -196,8 +196,15 @@ impl Disk for SimulatedDisk {
 
     fn remove(&self, name: &str) -> io::Result<()> {
         let mut state = self.state();
-        state.find(name)?;
-        state.change_folder(vec![(name.to_owned(), None)])
+        let id = state.find(name)?;
+        state.change_folder(vec![(name.to_owned(), None)])?;
+        // The real disk frees a file in synced steps, so a name that comes back may have less in it.
+        if !state.names.values().any(|&other| other == id) {
+            let file = state.file(id)?;
+            file.seen.truncate(file.seen.len() / 2);
+            file.write_back(file.seen.len());
+        }
+        Ok(())
     }
 
     fn sync_folder(&self) -> io::Result<()> {
