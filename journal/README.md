@@ -15,6 +15,7 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 
 - [sessions-not-op-ids.md](sessions-not-op-ids.md): exactly once by numbered batches
 - [runs-across-shards.md](runs-across-shards.md): one time for a pipeline that spans shards
+- [hot-reads.md](hot-reads.md): reads that made each other stale for ever, and sharing a hot key's answers
 - [small-print.md](small-print.md): waiters that keep their place, and strict pipelines
 - [keyspace-structures.md](keyspace-structures.md): a B+ tree for keys, and packed blocks for lists
 - [redis-compatibility.md](redis-compatibility.md): matching Redis by asking it
@@ -30,6 +31,7 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 
 - [baseline.md](baseline.md): the first working version, and its numbers
 - [peak-throughput.md](peak-throughput.md): half a million pops a second from one list
+- [overload.md](overload.md): a fault at full load, and four reasons why the cluster did not recover
 - [pacing.md](pacing.md): waking less on a crowded machine, and not sleeping on a roomy one
 
 **Storage**

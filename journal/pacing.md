@@ -69,9 +69,27 @@ fifth of all the nodes' samples were at the end of the kernel's wake-up of anoth
 A rule of "spin whenever the gaps are short", as the kernel's own halt polling has, would also spin for
 one client that reads local keys, and charge that client's thinking time to each read. But a local read
 wakes one thread, as Redis's does. It is the forwarded read that wakes three. So a thread spins only while
-over 2,000 of its turns a second handle one (`node/src/spin.rs`), and a hot queue alone, an idle node or
+over 2,000 of its turns a second handle one (`node/src/waiting.rs`), and a hot queue alone, an idle node or
 a single shard never does. It also stops for a second when the machine has under 0.75 idle cores, or the
 thread itself queues. We use both signs, because a container sees idle cores that are not its own, and a
 spinning thread does not see who queues on the next core.
 
 The price stands: under `mixed` a node shows a whole core where it showed 0.7.
+
+## Two-core VMs that are full
+There the spin never starts, and being woken for each packet is at its worst: the node, the generator and the
+network's tunnel queued for two cores. Sixteen VMs at 8,333 operations a second each, two runs of each in turn:
+
+| `turn_interval` | Read p50 | Read p99 | Generator's lag, p99 | Cores busy | Packets a second |
+|---|---|---|---|---|---|
+| none | 4.4, 4.0 | 38, 33 | 14, 14 | 1.25 | 7,600 |
+| 1 ms | 4.5, 4.6 | 25, 33 | 3.9, 4.9 | 1.07 | 5,300 |
+| 3 ms | 5.1, 5.9 | 23, 43 | 3.4, 6.2 | 0.96 | 4,200 |
+
+The gain in CPU is clear, and that in latency is within the noise. So the same signs that stop the spin now
+start a gathering of up to 2 ms, when the thread queues *and* the machine has under 1.5 idle cores. This is the
+feedback that we had feared above. It is reviewed once a second and has only one step, and we saw no swinging.
+With 64 shards it saves next to nothing, since a link then has nothing to gather, and longer waits were no
+better: 2, 4 and 8 ms gave a read p50 of 20 to 33, 22 to 31 and 25 to 43 ms, against 16 to 27. Time slices of
+100 us did nothing here either. Pinning the node to one core and the generator to the other gave a read p99
+of 46 and 37 ms against 178 and 57, in runs too noisy to be sure of.
