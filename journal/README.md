@@ -32,6 +32,7 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 - [baseline.md](baseline.md): the first working version, and its numbers
 - [peak-throughput.md](peak-throughput.md): half a million pops a second from one list
 - [overload.md](overload.md): a fault at full load, and four reasons why the cluster did not recover
+- [two-sides.md](two-sides.md): a thread for the gateway, and what the peak ran into next
 - [pacing.md](pacing.md): waking less on a crowded machine, and not sleeping on a roomy one
 
 **Storage**

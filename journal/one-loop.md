@@ -73,3 +73,5 @@ machine it made latency worse more often than not (p50 in us-east at 25,000 a se
 without, 120 to 219 with), since each message waits for the scheduler twice more. It is therefore on
 only for a node with four cores of its own. These runs cannot show its effect on a quiet machine,
 and at 150,000 a second two of each six were overloaded, and refused some pops.
+
+The gateway later got a thread instead, and this one went: see [two-sides.md](two-sides.md).

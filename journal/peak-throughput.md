@@ -45,3 +45,5 @@ we wrote to the fresh virtual machine's memory beforehand, its lag fell to 2 to 
 With the loop at 0.9 there is no slack, and trimming will not make it. The next step is to give the
 gateway a thread of its own on nodes with many cores. We did not build it, because a local read would
 then cost a wake-up: see [one-loop.md](one-loop.md).
+
+It was built later, without that wake-up: see [two-sides.md](two-sides.md).
