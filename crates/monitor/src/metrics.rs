@@ -7,7 +7,7 @@ use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, 
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge, Histogram};
 use prometheus_client::registry::Registry;
 
-use crate::report::{Activity, Peer, Phase, Replica, Report};
+use crate::report::{Activity, Need, Peer, Phase, Replica, Report};
 use crate::traffic::Latencies;
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -23,7 +23,7 @@ type Metric<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
 
 #[rustfmt::skip]
 const OF_PROCESS: &[Metric<Report>] = &[
-    ("ready", Gauge, "Whether /ready says yes", |it| flag(it.readiness(true).is_ok())),
+    ("ready", Gauge, "Whether /ready says yes", |it| flag(it.readiness(Need::Writes).is_ok())),
     ("stalled", Gauge, "Whether the serving thread failed to answer", |it| flag(it.activity == Activity::Stalled)),
     ("uptime_seconds", Gauge, "Since the process began", |it| it.uptime_s),
     ("allocated_bytes", Gauge, "Handed out by the allocator", |it| it.process.allocated_bytes as f64),

@@ -152,19 +152,25 @@ pub struct Ordering {
     pub unapplied_bytes: u64,
 }
 
+/// A replica's disk and its transfers. Counts are since the start.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Disk {
+    /// The log since the last checkpoint: what a restart would replay.
     pub log_bytes: u64,
     pub syncs: u64,
+    /// The time that all those syncs took.
     pub sync_s: f64,
     pub checkpoints: u64,
     pub checkpoint_bytes: u64,
+    /// The last checkpoint found no room, so the log is growing past its size.
     pub is_full: bool,
     pub transfer: Option<Transfer>,
     pub transfers: u64,
+    /// 1 if this start found its files damaged and set them aside.
     pub repairs: u64,
     pub digest_checks: u64,
+    /// Comparisons in which a peer's state differed from ours. Anything but 0 is serious.
     pub digest_mismatches: u64,
 }
 
@@ -172,10 +178,18 @@ pub struct Disk {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Transfer {
+    /// The name of the node that is sending.
     pub from: String,
     pub slots_done: u32,
     pub slots_total: u32,
     pub bytes: u64,
+}
+
+/// What a balancer wants a node for.
+#[derive(Clone, Copy, Debug)]
+pub enum Need {
+    Reads,
+    Writes,
 }
 
 /// A replica that trails by more than this is behind. A healthy one trails by about a round trip.
@@ -186,10 +200,12 @@ impl Report {
     ///
     /// It does not ask for every shard: one that has lost its majority is as dead through any other
     /// node, and would empty the balancer's whole pool.
-    pub fn readiness(&self, for_writes: bool) -> Result<(), String> {
+    pub fn readiness(&self, need: Need) -> Result<(), String> {
         let Gateway { shards, readable_shards, writable_shards, .. } = self.gateway;
-        let (verb, usable) =
-            if for_writes { ("write", writable_shards) } else { ("read", readable_shards) };
+        let (verb, usable) = match need {
+            Need::Reads => ("read", readable_shards),
+            Need::Writes => ("write", writable_shards),
+        };
         match self.activity {
             Activity::Recovering => Err("reading its disk".into()),
             Activity::Leaving => Err("leaving".into()),

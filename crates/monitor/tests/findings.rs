@@ -1,7 +1,7 @@
 //! Made-up reports from 240 nodes, for troubles that are hard to stage with real processes.
 
 use cluster::Config;
-use waybill_monitor::report::{Activity, Data, Lane, Peer, Phase, Replica, Transfer};
+use waybill_monitor::report::{Activity, Data, Lane, Need, Peer, Phase, Replica, Transfer};
 use waybill_monitor::{Answer, Kind, Overview, Reached, Report, Severity, StopVerdict};
 
 const REGIONS: [&str; 4] = ["us-east", "us-west", "eu", "ap"];
@@ -291,10 +291,10 @@ fn one_dead_shard_does_not_take_a_node_out_of_its_balancer() {
     let mut report = Report::default();
     (report.gateway.shards, report.gateway.readable_shards) = (60, 60);
     report.gateway.writable_shards = 59;
-    assert_eq!(report.readiness(true), Ok(()));
+    assert_eq!(report.readiness(Need::Writes), Ok(()));
     report.gateway.writable_shards = 0;
-    assert_eq!(report.readiness(true), Err("can write 0 of 60 shards".into()));
-    assert_eq!(report.readiness(false), Ok(()));
+    assert_eq!(report.readiness(Need::Writes), Err("can write 0 of 60 shards".into()));
+    assert_eq!(report.readiness(Need::Reads), Ok(()));
     report.activity = Activity::Leaving;
-    assert!(report.readiness(false).is_err());
+    assert!(report.readiness(Need::Reads).is_err());
 }

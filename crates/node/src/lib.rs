@@ -6,7 +6,10 @@
 //!
 //! ```text
 //! start        listeners, limits and recovery, up to the first turn
+//! signals      leaving, and reloading the cluster file
 //! serve        the gateway's side and the replicas', and the loops that run them
+//! poller       sleeping until a socket is ready; `waiting` chooses to sleep, spin or gather
+//! settings     from the cluster file to each state machine's settings
 //! clients      client sockets, and whether a pop's reply was delivered
 //! links        connections to other nodes
 //! hosted       one replica, with its storage and the gateways that use it
@@ -32,6 +35,7 @@ mod passwords;
 mod poller;
 mod serve;
 mod settings;
+mod signals;
 mod slow;
 mod start;
 pub mod storage;

@@ -1,15 +1,26 @@
 //! From the cluster file to the settings of each state machine.
 
+use std::path::Path;
 use std::time::Duration;
 use std::{env, thread};
 
+use anyhow::Result;
 use cluster::{CommitRule, Config, slots_of};
 
+use crate::net::hello::Identity;
+use crate::net::tls::ClientTls;
 use crate::poller::Pace;
 
 /// With 5 GB, about a minute of a hot queue. A restart takes 20 s.
 const RETAINED_SHARE: f64 = 0.125;
 const GATHER: Duration = Duration::from_millis(2);
+
+pub fn load(path: &Path, name: &str) -> Result<(Identity, Option<ClientTls>)> {
+    let config = Config::load(path)?;
+    let me = config.node_index(name)?;
+    let client_tls = ClientTls::load(&config, me)?;
+    Ok((Identity::new(config, me)?, client_tls))
+}
 
 pub fn gateway(config: &Config, me: usize) -> gateway::Config {
     let mut gateway = gateway::Config::new(me, config.nodes[me].name.clone(), config.routes(me));

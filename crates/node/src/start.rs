@@ -1,19 +1,16 @@
-//! From a cluster file to the first turn of the loop, and the signals that come after.
+//! From a cluster file to the first turn of the loop.
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, RwLock, mpsc};
-use std::{process, thread};
+use std::path::Path;
+use std::sync::{Arc, RwLock};
 
 use anyhow::{Context, Result, ensure};
-use cluster::{Address, Config, Security};
+use cluster::{Address, Config};
 use gateway::Gateway;
 use replica::Replica;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use signal_hook::iterator::Signals;
-use tracing::{error, info, warn};
+use tracing::{info, warn};
 
 use crate::Wake;
 use crate::clients::{Clients, Slices};
@@ -22,19 +19,17 @@ use crate::hosted::Hosted;
 use crate::http;
 use crate::links::{Links, STRANGERS_MAX, Table};
 use crate::net::hello::Identity;
-use crate::net::tls::ClientTls;
 use crate::net::{Listener, dial_transfer};
 use crate::passwords::Passwords;
 use crate::poller::{Poller, Source};
-use crate::serve::{Command, EventLoop, GatewaySide, ReplicaSide, Replicas, mailbox};
-use crate::settings;
+use crate::serve::{EventLoop, GatewaySide, ReplicaSide, Replicas, mailbox};
 use crate::storage::{DataFolder, Hooks, Storage};
+use crate::{settings, signals};
 
 /// Runs the node until it has left on SIGTERM, or cannot go on.
 pub fn run(path: &Path, name: &str) -> Result<()> {
-    // First, so that a SIGHUP during recovery does not kill the process.
-    let signals = Signals::new([SIGHUP])?;
-    let (identity, client_tls) = load(path, name)?;
+    let signals = signals::hold_reloads()?;
+    let (identity, client_tls) = settings::load(path, name)?;
     let identity = Arc::new(identity);
     let Identity { config, me, .. } = &*identity;
     let node = &config.nodes[*me];
@@ -66,7 +61,7 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     let (to_replicas, from_gateway) = mailbox(gateway_thread.then_some(wake_replicas));
     let (to_gateway, from_replicas) = mailbox(gateway_thread.then(|| wake_gateway.clone()));
     let gateway = GatewaySide {
-        commands: watch_signals(signals, path.into(), identity.clone(), wake_gateway)?,
+        commands: signals::watch(signals, path.into(), identity.clone(), wake_gateway)?,
         gateway: Gateway::new(settings::gateway(config, *me), rand::random()),
         clients: Clients::new(
             clock,
@@ -94,10 +89,7 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     let mut event_loop =
         EventLoop { clock, poller, gateway: Some(gateway), replicas: Some(replicas) };
     if let Some((poller, _)) = apart {
-        let gateway = event_loop.gateway.take();
-        let mut apart = EventLoop { clock, poller, gateway, replicas: None };
-        let serve = move || apart.run().expect("only a replica's disk or peers can fail a loop");
-        thread::Builder::new().name("gateway".into()).spawn(serve)?;
+        event_loop.spawn_gateway(poller)?;
     }
     let outcome = event_loop.run();
     // Freeing gigabytes key by key would only delay the exit. The folder stays locked until then,
@@ -109,13 +101,6 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
 fn new_poller(clock: Clock, config: &Config) -> io::Result<(Poller, Wake)> {
     let (poller, waker) = Poller::new(clock, settings::pace(config))?;
     Ok((poller, Arc::new(move || waker.wake().expect("the poll outlives every thread"))))
-}
-
-fn load(path: &Path, name: &str) -> Result<(Identity, Option<ClientTls>)> {
-    let config = Config::load(path)?;
-    let me = config.node_index(name)?;
-    let client_tls = ClientTls::load(&config, me)?;
-    Ok((Identity::new(config, me)?, client_tls))
 }
 
 /// The client and peer addresses, if it is safe to listen on them.
@@ -173,52 +158,4 @@ fn recover(identity: &Identity, folder: &DataFolder, shard: usize, hooks: Hooks)
         Storage::open(folder, shard, settings::order(config, shard, lane), hooks)?;
     let replica = Replica::new(settings::replica(config, shard, lane), order, saved);
     Ok(Hosted::new(config, shard, lane, replica, storage))
-}
-
-/// SIGTERM and SIGINT leave, and a second one exits at once. SIGHUP reloads the cluster file.
-fn watch_signals(
-    mut signals: Signals,
-    path: PathBuf,
-    running: Arc<Identity>,
-    wake: Wake,
-) -> io::Result<mpsc::Receiver<Command>> {
-    signals.add_signal(SIGTERM)?;
-    signals.add_signal(SIGINT)?;
-    let (sender, commands) = mpsc::channel();
-    thread::Builder::new().name("signals".into()).spawn(move || {
-        let mut is_leaving = false;
-        for signal in signals.forever() {
-            let command = match signal {
-                SIGHUP => reload(&path, &running),
-                _ if is_leaving => process::exit(128 + signal),
-                _ => Ok(Command::Leave),
-            };
-            is_leaving |= signal != SIGHUP;
-            match command {
-                Ok(command) => drop(sender.send(command)),
-                Err(error) => error!("the cluster file was not reloaded: {error:#}"),
-            }
-            wake();
-        }
-    })?;
-    Ok(commands)
-}
-
-fn reload(path: &Path, running: &Identity) -> Result<Command> {
-    let before = &running.config.nodes[running.me];
-    let (identity, client_tls) = load(path, &before.name)?;
-    let (old, new) = (&running.config, &identity.config);
-    ensure!(running.has_same_placement(&identity), "its nodes or shards differ from those in use");
-    ensure!(new.nodes[identity.me] == *before, "this node's own table changed; restart it instead");
-    // Only `certify` reads the client names.
-    let security =
-        Security { client_names: old.security.client_names.clone(), ..new.security.clone() };
-    ensure!(
-        security == old.security && new.users.is_empty() == old.users.is_empty(),
-        "turning TLS or passwords on or off takes a restart"
-    );
-    if (&new.limits, &new.tuning, &new.storage) != (&old.limits, &old.tuning, &old.storage) {
-        warn!("changed limits, tuning and storage settings take effect at the next start");
-    }
-    Ok(Command::Reload(Box::new(identity), client_tls))
 }

@@ -15,7 +15,6 @@ use tokio::sync::watch;
 
 use crate::hosted::Hosted;
 use crate::links::Links;
-use crate::storage;
 
 pub struct Probe {
     pub(super) is_wanted: Arc<AtomicBool>,
@@ -126,7 +125,7 @@ impl Parts<'_> {
                 retained_bytes: status.retained_bytes as u64,
                 unapplied_bytes: status.unapplied_bytes as u64,
             },
-            disk: disk(hosted.storage.status()),
+            disk: hosted.storage.status(),
         }
     }
 
@@ -161,27 +160,6 @@ impl Parts<'_> {
             once_ids: stats.once_ids as u64,
             ops_applied: stats.ops_applied,
         }
-    }
-}
-
-fn disk(status: storage::Status) -> report::Disk {
-    report::Disk {
-        log_bytes: status.log_bytes,
-        syncs: status.syncs,
-        sync_s: status.sync_micros as f64 / 1e6,
-        checkpoints: status.checkpoints,
-        checkpoint_bytes: status.checkpoint_bytes,
-        is_full: status.disk_full,
-        transfer: status.transfer.map(|progress| report::Transfer {
-            from: progress.from,
-            slots_done: progress.slots_done,
-            slots_total: progress.slots_total,
-            bytes: progress.bytes,
-        }),
-        transfers: status.transfers,
-        repairs: status.repairs,
-        digest_checks: status.digest_checks,
-        digest_mismatches: status.digest_mismatches,
     }
 }
 

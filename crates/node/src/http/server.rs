@@ -11,7 +11,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use monitor::report::Activity;
+use monitor::report::{Activity, Need};
 use monitor::{Overview, StopVerdict, metrics};
 use serde::Serialize;
 use tokio::net::{TcpListener, TcpStream};
@@ -107,8 +107,8 @@ impl Server {
                 Activity::Stalled => yes_or_no(Err("stalled".into())),
                 _ => yes_or_no(Ok(())),
             },
-            "/ready" => yes_or_no(self.reporter.report().await.readiness(true)),
-            "/ready/reads" => yes_or_no(self.reporter.report().await.readiness(false)),
+            "/ready" => yes_or_no(self.reporter.report().await.readiness(Need::Writes)),
+            "/ready/reads" => yes_or_no(self.reporter.report().await.readiness(Need::Reads)),
             "/can-stop" => self.can_stop().await,
             _ => respond(StatusCode::NOT_FOUND, TEXT, "no such page\n"),
         }

@@ -9,8 +9,8 @@
 //! stamp, and the process can be paused between any two instructions: an earlier stamp would let
 //! a request pass for older than it is, and be answered from older state.
 
-use std::mem;
 use std::time::Duration;
+use std::{io, mem, thread};
 
 use anyhow::Result;
 use order::Now;
@@ -32,6 +32,14 @@ pub struct EventLoop {
 }
 
 impl EventLoop {
+    /// Moves the gateway side to a loop and a thread of its own. It must be registered with `poller`.
+    pub fn spawn_gateway(&mut self, poller: Poller) -> io::Result<()> {
+        let gateway = self.gateway.take();
+        let mut apart = EventLoop { clock: self.clock, poller, gateway, replicas: None };
+        let serve = move || apart.run().expect("only a replica's disk or peers can fail a loop");
+        thread::Builder::new().name("gateway".into()).spawn(serve).map(drop)
+    }
+
     /// Returns once the replicas have left, so never without them.
     pub fn run(&mut self) -> Result<()> {
         let mut buffer = ReadBuffer::default();

@@ -84,7 +84,7 @@ impl Worker {
                 Err(Ok(full)) if full.is_disk_full() => {
                     error!("no room for a checkpoint, so the log keeps growing: {full}");
                     self.host.remote.post(|turn| {
-                        turn.storage.status.disk_full = true;
+                        turn.storage.status.is_full = true;
                         turn.storage.schedule.note_checkpoint(turn.now.mono, None);
                         turn.storage.schedule.note_failed_fetch(turn.now.mono);
                     });
@@ -176,7 +176,7 @@ impl Worker {
             status.log_bytes -= log_freed;
             status.checkpoint_bytes = bytes;
             status.checkpoints += 1;
-            status.disk_full = false;
+            status.is_full = false;
             turn.storage.budget.finish_checkpoint();
             turn.storage.schedule.note_checkpoint(turn.now.mono, Some(written));
         });

@@ -57,7 +57,10 @@ fn run(mut log: Log, jobs: mpsc::Receiver<Job>, remote: &Remote) -> store::Resul
                 slowness.note("sync", took);
                 remote.post(move |turn| {
                     turn.replica.order_mut().handle_synced(turn.now, id);
-                    turn.storage.status.count_sync(bytes, took);
+                    let status = &mut turn.storage.status;
+                    status.log_bytes += bytes;
+                    status.syncs += 1;
+                    status.sync_s += took.as_secs_f64();
                 });
             }
             Job::Report(sender) => drop(sender.send(log.end())),

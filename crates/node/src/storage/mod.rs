@@ -5,7 +5,7 @@
 //!   behind. One thread does both, so the two can never race for the manifest.
 //! - The **auditor**, and a thread for each peer that we serve, are in [`crate::transfer`].
 //!
-//! Only the loop touches the replica. A thread that needs it sends a closure through its
+//! None of them touches the replica. One that needs it sends a closure through its
 //! [`Remote`], and [`Storage::collect`] runs that in the next turn.
 
 mod budget;
@@ -16,7 +16,6 @@ mod pacer;
 mod remote;
 pub(crate) mod restart;
 mod schedule;
-mod status;
 
 use std::io::{self, Read, Write};
 use std::ops::Range;
@@ -24,6 +23,7 @@ use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
 use keyspace::Keyspace;
+use monitor::report;
 use order::{LogRoom, Now, Order};
 use replica::{Replica, Tables};
 
@@ -35,7 +35,6 @@ use log_thread::LogThread;
 pub(crate) use pacer::Pacer;
 pub(crate) use remote::{Remote, Turn};
 use schedule::{Schedule, Usage};
-pub use status::{Progress, Status};
 
 /// A blocking transfer link, past its handshake, whose reads and writes time out.
 pub trait Stream: Read + Write + Send {}
@@ -74,7 +73,7 @@ pub struct Storage {
     budget: Budget,
     acceptor: Acceptor,
     pub(crate) loans: transfer::Loans,
-    pub(crate) status: Status,
+    pub(crate) status: report::Disk,
 }
 
 /// What [`Storage::open`] found: the order, and the state at its cut.
@@ -106,11 +105,11 @@ impl Storage {
             dial: hooks.dial,
             remote,
         };
-        let status = Status {
+        let status = report::Disk {
             log_bytes: restarted.log.end() - restarted.checkpointer.log_position(),
             checkpoint_bytes: restarted.checkpointer.bytes(),
             repairs: restarted.repaired.into(),
-            ..Status::default()
+            ..report::Disk::default()
         };
         let log_limit = store::log_limit(host.settings.log_size as u64);
         let saved = restarted.state.as_ref().map_or(0, |(keys, tables)| data_bytes(keys, tables));
@@ -165,7 +164,7 @@ impl Storage {
 
     /// With no room for a checkpoint, waiting for one would stop the deletes that could make room.
     fn log_room(&self) -> LogRoom {
-        match self.status.disk_full {
+        match self.status.is_full {
             true => LogRoom::default(),
             false => self.budget.room(self.status.log_bytes),
         }
@@ -175,7 +174,7 @@ impl Storage {
         self.acceptor.clone()
     }
 
-    pub fn status(&self) -> Status {
+    pub fn status(&self) -> report::Disk {
         self.status.clone()
     }
 }

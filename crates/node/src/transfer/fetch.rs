@@ -4,12 +4,13 @@ use std::io::BufReader;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use monitor::report::Transfer;
 use replica::Snapshot;
 use replica::transfer::{Piece, Receiver};
 use tracing::{error, info};
 
 use super::message::{self, Ask, Changes};
-use crate::storage::{Host, Progress, Remote, Stream};
+use crate::storage::{Host, Remote, Stream};
 
 const REPORT_EVERY: Duration = Duration::from_millis(100);
 const FIRST_LOG_AFTER: Duration = Duration::from_secs(1);
@@ -26,7 +27,7 @@ pub(crate) struct Fetcher {
 pub(crate) struct Fetched {
     pub snapshot: Snapshot,
     pub is_whole: bool,
-    pub progress: Progress,
+    pub progress: Transfer,
     /// While this is open, the peer keeps the envelopes that follow the snapshot.
     _link: Box<dyn Stream>,
 }
@@ -60,10 +61,10 @@ impl Fetcher {
         let since = receiver.since().to_vec();
         message::ask(&mut link, Ask::Changes(Changes { applied, since }))?;
         let mut input = BufReader::with_capacity(64 << 10, link);
-        let mut progress = Progress {
+        let mut progress = Transfer {
             from: names[lane].clone(),
             slots_total: slots.len() as u32,
-            ..Progress::default()
+            ..Transfer::default()
         };
         let mut reporter = Reporter::new();
         loop {
@@ -89,7 +90,7 @@ impl Fetcher {
     }
 }
 
-fn count(progress: &mut Progress, piece: &Piece) {
+fn count(progress: &mut Transfer, piece: &Piece) {
     progress.bytes += piece.encoded_len() as u64;
     if let Piece::Proof(proof) = piece {
         progress.slots_done = progress.slots_done.saturating_add(proof.slots);
@@ -107,9 +108,9 @@ impl Reporter {
         Reporter { next_status: Instant::now(), next_log: Instant::now() + FIRST_LOG_AFTER }
     }
 
-    fn report(&mut self, remote: &Remote, progress: &Progress) {
+    fn report(&mut self, remote: &Remote, progress: &Transfer) {
         let now = Instant::now();
-        let Progress { from, slots_done, slots_total, bytes } = progress;
+        let Transfer { from, slots_done, slots_total, bytes } = progress;
         if now >= self.next_log {
             info!(from, slots_done, slots_total, bytes, "still copying");
             self.next_log = now + LOG_EVERY;
