@@ -12,6 +12,7 @@
 //! [`Gateway::poll_event`]. It calls `advance` again no later than [`Gateway::next_wake`].
 
 mod client;
+mod config;
 mod context;
 mod floor;
 mod latency;
@@ -19,6 +20,7 @@ mod local;
 mod plan;
 mod round;
 mod shard;
+mod stats;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -27,6 +29,7 @@ use rustc_hash::FxHashMap;
 use wire::{Found, Op, Question, Read, Request, Response};
 
 use client::Client;
+pub use config::Config;
 use context::Context;
 pub use latency::{Histogram, Latencies};
 pub use local::catalog::{Description, catalog};
@@ -34,6 +37,7 @@ pub use local::info::NodeInfo;
 pub use local::login::{Attempt, Verdict};
 use round::Rounds;
 use shard::Completion;
+pub use stats::{Reach, Stats};
 
 pub type ClientId = u64;
 
@@ -47,53 +51,6 @@ const IDLE_TICK: Duration = Duration::from_millis(100);
 pub struct ReplicaId {
     pub shard: usize,
     pub lane: usize,
-}
-
-#[derive(Clone, Debug)]
-pub struct Config {
-    /// The node's position in the cluster. No two gateways give a run the same time.
-    pub index: usize,
-    pub name: String,
-    /// For each shard, its lanes from the nearest to the farthest.
-    pub routes: Vec<Vec<usize>>,
-    pub limits: resp::Limits,
-    /// Connections start as strangers. The caller must then serve [`Gateway::poll_attempt`].
-    pub requires_login: bool,
-    /// Bytes of unanswered commands above which new writes are refused.
-    pub max_queued_bytes: usize,
-    /// Bytes of commands under `WB.HOLD` above which their connections are not read.
-    pub max_held_bytes: usize,
-    /// Bytes of replies that one client may leave unread before it is disconnected.
-    pub max_output_bytes: usize,
-    /// A command that takes this long to answer goes in `SLOWLOG`.
-    pub slow_after: Duration,
-    /// How often links and sessions are looked at while work is outstanding.
-    pub busy_tick: Duration,
-    /// How long a shard's answer may also serve other connections that ask the same.
-    pub share_reads_for: Duration,
-    /// Limits that the node and the replicas enforce. They are here for `CONFIG GET`.
-    pub max_clients: usize,
-    pub max_memory: usize,
-}
-
-impl Config {
-    pub fn new(index: usize, name: String, routes: Vec<Vec<usize>>) -> Config {
-        Config {
-            index,
-            name,
-            routes,
-            limits: resp::Limits::default(),
-            requires_login: false,
-            max_queued_bytes: 256 << 20,
-            max_held_bytes: 2 << 30,
-            max_output_bytes: 256 << 20,
-            slow_after: Duration::from_millis(500),
-            busy_tick: Duration::from_millis(10),
-            share_reads_for: Duration::from_millis(20),
-            max_clients: 0,
-            max_memory: 0,
-        }
-    }
 }
 
 /// What the gateway needs its caller to do.
@@ -113,40 +70,6 @@ pub enum Event {
     Dial(ReplicaId),
     /// Close the link. The gateway already counts it as down.
     HangUp(ReplicaId),
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Stats {
-    pub clients: usize,
-    pub connections: u64,
-    pub commands: u64,
-    /// Answered with `TRYAGAIN` or `OOM`.
-    pub refused: u64,
-    /// Answered with `UNKNOWN`.
-    pub unknown: u64,
-    /// Times that a shard's open batches were sent again.
-    pub resends: u64,
-    /// Reads that got the answer to another connection's.
-    pub shared_reads: u64,
-    /// Reads that were asked again, because another of their pipeline had made them stale.
-    pub repeated_reads: u64,
-    pub queued_bytes: usize,
-    pub held_bytes: usize,
-    pub output_bytes: usize,
-}
-
-impl Stats {
-    /// Where a command's bytes are counted.
-    fn bytes_mut(&mut self, is_held: bool) -> &mut usize {
-        if is_held { &mut self.held_bytes } else { &mut self.queued_bytes }
-    }
-}
-
-/// In how many shards the nearest replica can be used.
-#[derive(Clone, Copy, Debug)]
-pub struct Reach {
-    pub readable: usize,
-    pub writable: usize,
 }
 
 pub struct Gateway {
@@ -308,8 +231,7 @@ impl Gateway {
         let Request::Read(read @ Read { aim: 0, .. }) = request else { return false };
         let Ok((op, protocol)) = Op::decode(read.op.clone()) else { return false };
         let since = read.age.map(|age| now.saturating_sub(Duration::from_nanos(age)));
-        let question =
-            Question { op: &op, floor: read.floor, since, looks_ahead: read.has_company };
+        let question = Question { op: &op, floor: read.floor, since, validity: read.validity() };
         let Some(found) = nearby(replica.shard, question) else { return false };
         self.handle_response(now, replica, Response::Answer(found.into_answer(read.id, protocol)));
         true

@@ -22,6 +22,7 @@ mod reads;
 mod salvage;
 mod state;
 pub mod transfer;
+mod unapplied;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -259,7 +260,7 @@ impl Replica {
         if !self.order.install(now, snapshot.cut) {
             return None;
         }
-        self.settle_moments(false);
+        self.skip_moments();
         let replaced = self.state.replace(snapshot.keyspace, snapshot.tables);
         self.links.send_all_outcomes(&self.state.tables);
         Some(replaced)
@@ -293,7 +294,7 @@ impl Replica {
         let stop_at = self.state.ops_applied + APPLY_OPS;
         let mut bytes = 0;
         (self.has_backlog, self.wall_catches_up) = (false, Duration::MAX);
-        self.settle_moments(true);
+        self.meet_moments();
         while !self.has_backlog && !self.waits_for_wall(now) {
             self.reads.meet_aims(now, &mut self.order, &self.state, &mut self.links);
             let Some(envelope) = self.order.poll_commit() else { break };
@@ -307,7 +308,7 @@ impl Replica {
                     self.links.send_to_session(session, [status, verdict]);
                 }
             }
-            self.settle_moments(true);
+            self.meet_moments();
             self.has_backlog = self.state.ops_applied >= stop_at || bytes >= APPLY_BYTES;
         }
         for session in self.state.take_notified() {

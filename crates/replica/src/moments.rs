@@ -30,13 +30,22 @@ impl Replica {
         self.moments.settled.pop()
     }
 
-    /// Call this before each envelope is applied, and with `false` after a jump.
-    pub(crate) fn settle_moments(&mut self, is_exact: bool) {
+    /// Call this before each envelope is applied.
+    pub(crate) fn meet_moments(&mut self) {
+        self.settle_moments(|replica| Some(replica.snapshot()));
+    }
+
+    /// Call this after a jump.
+    pub(crate) fn skip_moments(&mut self) {
+        self.settle_moments(|_| None);
+    }
+
+    fn settle_moments(&mut self, snapshot: impl Fn(&Self) -> Option<Snapshot>) {
         while let Some(&time) = self.moments.awaited.first()
             && time <= self.order.applied_time()
         {
             self.moments.awaited.remove(&time);
-            self.moments.settled.push((time, is_exact.then(|| self.snapshot())));
+            self.moments.settled.push((time, snapshot(self)));
         }
     }
 }

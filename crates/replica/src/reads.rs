@@ -8,13 +8,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use order::{Now, Order, Time};
-use prost::Message;
 use resp::Protocol;
-use rustc_hash::FxHashMap;
-use wire::{Found, Malformed, Op, Question, Read, Response, WHOLE_SHARD};
+use wire::{Found, Malformed, Op, Question, Read, Response, Validity, WHOLE_SHARD};
 
 use crate::links::Links;
-use crate::state::{Footprint, Payload, State};
+use crate::state::{Footprint, State};
+use crate::unapplied::UnappliedWrites;
 use crate::{LinkId, intake, wait_for_wall};
 
 /// After this long another replica is the better bet.
@@ -41,7 +40,7 @@ struct Pending {
     floor: Time,
     /// It must see what was committed by this instant. Folded into `floor` once that is known.
     since: Option<Duration>,
-    has_company: bool,
+    validity: Validity,
     arrived: Duration,
 }
 
@@ -71,14 +70,15 @@ impl Reads {
         order: &mut Order,
         state: &State,
     ) -> Result<Option<Response>, Malformed> {
+        let validity = read.validity();
         let (op, protocol) = Op::decode(read.op)?;
         if read.floor > order.horizon() {
             intake::observe(now, read.floor, order)?;
         }
         let since = read.age.map(|age| now.mono.saturating_sub(Duration::from_nanos(age)));
-        let Read { id, floor, aim, has_company, .. } = read;
+        let Read { id, floor, aim, .. } = read;
         let arrived = now.mono;
-        let mut read = Pending { link, id, op, protocol, floor, since, has_company, arrived };
+        let mut read = Pending { link, id, op, protocol, floor, since, validity, arrived };
         let has_turn = self.has_turn();
         if has_turn && aim > floor.max(order.applied_time()) && is_current(order) {
             return Ok(self.begin_aimed(now, read, aim, order, state));
@@ -103,7 +103,7 @@ impl Reads {
         state: &State,
     ) -> Option<Response> {
         let mut question =
-            Question { op: &read.op, floor: aim, since: read.since, looks_ahead: true };
+            Question { op: &read.op, floor: aim, since: read.since, validity: Validity::ToHorizon };
         if let Some(found) = self.find(now, &mut question, order, state) {
             return Some(read.answer(found));
         }
@@ -208,7 +208,7 @@ impl Reads {
             op: &read.op,
             floor: read.floor,
             since: read.since,
-            looks_ahead: read.has_company,
+            validity: read.validity,
         };
         let found = self.find(now, &mut question, order, state);
         (read.floor, read.since) = (question.floor, question.since);
@@ -260,8 +260,10 @@ impl Reads {
             read.since = None;
         }
         let applied = order.applied_time();
-        let wanted =
-            if read.looks_ahead { order.horizon() } else { read.floor.min(order.horizon()) };
+        let wanted = match read.validity {
+            Validity::ToFloor => read.floor.min(order.horizon()),
+            Validity::ToHorizon => order.horizon(),
+        };
         let mut through = applied;
         if wanted > applied
             && wanted >= read.floor
@@ -283,50 +285,4 @@ impl Pending {
 
 fn is_current(order: &Order) -> bool {
     order.hears_majority() && order.is_caught_up()
-}
-
-/// The slots touched by envelopes between the applied time and some floor below the horizon.
-/// It is filled only when a read needs it, so a shard that is only written to pays nothing.
-#[derive(Default)]
-struct UnappliedWrites {
-    complete_through: Time,
-    times_by_slot: FxHashMap<u32, VecDeque<Time>>,
-    oldest_first: VecDeque<(Time, u32)>,
-}
-
-impl UnappliedWrites {
-    fn extend_to(&mut self, time: Time, order: &Order) {
-        self.forget_through(order.applied_time());
-        if time <= self.complete_through {
-            return;
-        }
-        let mut touches = Vec::new();
-        for envelope in order.unapplied(self.complete_through, time) {
-            let batches = Payload::decode(envelope.ops.clone()).unwrap_or_default().batches;
-            let slots = batches.into_iter().flat_map(|batch| batch.slots);
-            touches.extend(slots.map(|slot| (envelope.time, slot)));
-        }
-        touches.sort_unstable();
-        touches.dedup();
-        for &(time, slot) in &touches {
-            self.times_by_slot.entry(slot).or_default().push_back(time);
-        }
-        self.oldest_first.extend(touches);
-        self.complete_through = time;
-    }
-
-    fn forget_through(&mut self, applied: Time) {
-        self.complete_through = self.complete_through.max(applied);
-        while let Some((_, slot)) = self.oldest_first.pop_front_if(|(time, _)| *time <= applied) {
-            let times = self.times_by_slot.get_mut(&slot).expect("both lists hold each touch");
-            times.pop_front();
-            if times.is_empty() {
-                self.times_by_slot.remove(&slot);
-            }
-        }
-    }
-
-    fn untouched_through(&self, slot: u32) -> Time {
-        self.times_by_slot.get(&slot).map_or(self.complete_through, |times| times[0] - 1)
-    }
 }

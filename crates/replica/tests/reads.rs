@@ -5,7 +5,9 @@ use std::time::Duration;
 use order::{Now, Order, Time};
 use resp::{Protocol, Reply};
 use waybill_replica::{Config, Replica};
-use wire::{Answer, Batch, Found, Op, Question, Read, Request, Reserve, Response, Submit, push_op};
+use wire::{
+    Answer, Batch, Found, Op, Question, Read, Request, Reserve, Response, Submit, Validity, push_op,
+};
 
 const LINK: u64 = 1;
 const MILLISECOND: Time = 1_000_000;
@@ -76,7 +78,8 @@ impl Shard {
     }
 
     fn read(&mut self, text: &'static str, floor: Time) -> Found {
-        let question = Question { op: &command(text), floor, since: None, looks_ahead: false };
+        let question =
+            Question { op: &command(text), floor, since: None, validity: Validity::ToFloor };
         self.replicas[0].read_at_once(self.now, question).expect("nothing stands in its way")
     }
 

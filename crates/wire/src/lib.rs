@@ -21,7 +21,7 @@ pub use batch::{
 };
 pub use ledger::LedgerCommand;
 pub use message::{Answer, Attach, Read, Request, Reservation, Reserve, Response, Status, Submit};
-pub use nearby::{Found, Question};
+pub use nearby::{Found, Question, Validity};
 pub use op::{Once, Op, OpDecoder, Watch, put_varint};
 pub use ops::{OpsWriter, push_op, split_ops};
 

@@ -4,19 +4,32 @@ use std::time::Duration;
 
 use resp::{Protocol, Reply};
 
-use crate::{Answer, Op, Time};
+use crate::{Answer, Op, Read, Time};
 
-/// As a [`crate::Read`], with an instant on the clock that the two share in place of an age.
+/// As a [`Read`], with an instant on the clock that the two share in place of an age.
 #[derive(Clone, Copy)]
 pub struct Question<'a> {
     pub op: &'a Op,
     pub floor: Time,
     pub since: Option<Duration>,
-    /// The answer must be shown to hold for as long as can be known, and not only up to the floor.
-    pub looks_ahead: bool,
+    pub validity: Validity,
 }
 
-/// As an [`crate::Answer`].
+/// How far the replica must show that its answer holds.
+#[derive(Clone, Copy)]
+pub enum Validity {
+    ToFloor,
+    /// As far as can be known, which costs a look at the writes that are not yet applied.
+    ToHorizon,
+}
+
+impl Read {
+    pub fn validity(&self) -> Validity {
+        if self.has_company { Validity::ToHorizon } else { Validity::ToFloor }
+    }
+}
+
+/// As an [`Answer`].
 pub struct Found {
     pub reply: Reply,
     pub stamp: Time,

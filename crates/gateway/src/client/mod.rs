@@ -1,4 +1,18 @@
 //! One client connection: a queue of commands that are answered in the order sent.
+//!
+//! ```text
+//! parse        from bytes to the queue's entries
+//! shortcut     a read of this node's own shard, which skips the queue
+//! dispatch     sends entries as early as their order allows
+//! complete     takes in their results
+//! emit         replies in order, and repeats reads that went stale
+//! output       the replies' bytes, and which popped items they hold
+//! timeouts     entries that wait too long
+//! cut          what follows a failed write in its pipeline
+//! strict       the same, under `WB.WRITES STRICT`
+//! read_window  how many reads may be out at once
+//! backlog      paces the writes that were held through an outage
+//! ```
 
 mod backlog;
 mod complete;

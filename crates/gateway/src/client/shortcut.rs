@@ -8,7 +8,7 @@
 
 use keyspace::Access;
 use resp::Args;
-use wire::{Op, Question};
+use wire::{Op, Question, Validity};
 
 use super::{Client, Life};
 use crate::context::Context;
@@ -48,7 +48,7 @@ impl Client {
         let Some(shard) = shard_of_read(&args, context.shards.len()) else { return Some(args) };
         let (op, floor) = (Op::Command(args), self.read_floor(context));
         let since = (self.settings.consistency == Consistency::Causal).then_some(self.opened);
-        let found = nearby(shard, Question { op: &op, floor, since, looks_ahead: false });
+        let found = nearby(shard, Question { op: &op, floor, since, validity: Validity::ToFloor });
         let Some(found) = found.filter(|it| it.valid_until >= it.stamp.max(self.floor)) else {
             let Op::Command(args) = op else { unreachable!("made just above") };
             return Some(args);

@@ -1,0 +1,50 @@
+//! A gateway's settings, and their defaults.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The node's position in the cluster. No two gateways give a run the same time.
+    pub index: usize,
+    pub name: String,
+    /// For each shard, its lanes from the nearest to the farthest.
+    pub routes: Vec<Vec<usize>>,
+    pub limits: resp::Limits,
+    /// Connections start as strangers. The caller must then serve [`Gateway::poll_attempt`].
+    pub requires_login: bool,
+    /// Bytes of unanswered commands above which new writes are refused.
+    pub max_queued_bytes: usize,
+    /// Bytes of commands under `WB.HOLD` above which their connections are not read.
+    pub max_held_bytes: usize,
+    /// Bytes of replies that one client may leave unread before it is disconnected.
+    pub max_output_bytes: usize,
+    /// A command that takes this long to answer goes in `SLOWLOG`.
+    pub slow_after: Duration,
+    /// How often links and sessions are looked at while work is outstanding.
+    pub busy_tick: Duration,
+    /// How long a shard's answer may also serve other connections that ask the same.
+    pub share_reads_for: Duration,
+    /// Limits that the node and the replicas enforce. They are here for `CONFIG GET`.
+    pub max_clients: usize,
+    pub max_memory: usize,
+}
+
+impl Config {
+    pub fn new(index: usize, name: String, routes: Vec<Vec<usize>>) -> Config {
+        Config {
+            index,
+            name,
+            routes,
+            limits: resp::Limits::default(),
+            requires_login: false,
+            max_queued_bytes: 256 << 20,
+            max_held_bytes: 2 << 30,
+            max_output_bytes: 256 << 20,
+            slow_after: Duration::from_millis(500),
+            busy_tick: Duration::from_millis(10),
+            share_reads_for: Duration::from_millis(20),
+            max_clients: 0,
+            max_memory: 0,
+        }
+    }
+}
