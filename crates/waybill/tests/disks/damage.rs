@@ -158,8 +158,8 @@ fn a_folder_that_is_in_use_or_someone_elses_or_newer_is_refused() {
     is_refused(waybill("node", &config, "us-east-0", ""), "is intact, but");
 
     let identity = cluster.data_dir("eu-0").join("identity");
-    let mut newer = [&b"WBID"[..], &2u32.to_le_bytes()].concat();
+    let mut newer = [&b"WBID"[..], &(store::FORMAT + 1).to_le_bytes()].concat();
     newer.extend(crc32fast::hash(&newer).to_le_bytes());
     fs::write(identity, newer).unwrap();
-    is_refused(waybill("node", &config, "eu-0", ""), "has format 2");
+    is_refused(waybill("node", &config, "eu-0", ""), &format!("has format {}", store::FORMAT + 1));
 }
