@@ -209,6 +209,9 @@ impl Cluster {
         if self.layout.is_crowded() {
             // A real network and real clients would not have to queue for the nodes' cores.
             process.yield_to_others();
+            // Neither a busy region nor a busy shard ends up in one group.
+            #[cfg(target_os = "linux")]
+            process.confine(self.layout.region(node) + node % self.layout.shards);
         }
         state.nodes.insert(name, process);
         Ok(())

@@ -55,6 +55,27 @@ impl Process {
         }
     }
 
+    /// Keeps it, and the threads that it starts later, to one group of the cores that we may use.
+    /// Hundreds of busy processes that are free to go anywhere were seen to queue for tens of
+    /// milliseconds while cores were idle.
+    #[cfg(target_os = "linux")]
+    pub fn confine(&self, turn: usize) {
+        use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+        const GROUP_CORES: usize = 8;
+        let (Some(pid), Ok(ours)) = (Pid::from_raw(self.pid as i32), sched_getaffinity(None))
+        else {
+            return;
+        };
+        let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| ours.is_set(core)));
+        let groups = (cores.len() / GROUP_CORES).max(1);
+        let edge = |group| group * cores.len() / groups;
+        let mut group = CpuSet::new();
+        cores[edge(turn % groups)..edge(turn % groups + 1)]
+            .iter()
+            .for_each(|&core| group.set(core));
+        let _ = sched_setaffinity(Some(pid), &group);
+    }
+
     pub fn signal(&self, signal: Signal) {
         if let (true, Some(pid)) = (self.is_running(), Pid::from_raw(self.pid as i32)) {
             // It may have ended just now.
