@@ -27,6 +27,39 @@ syncs in 8 s), but a run on a RAM disk met a busy host and was worse, so that st
 We chose a fixed rule over feedback from the run queue: 240 controllers that feel each other could
 oscillate, and a wait for the host's processor does not show there. That was reasoned, not tried.
 
+### Why 40 million keys were worse than one
+We guessed checkpoints, expiry or page faults. CPU by thread showed another cause: **the digests** that replicas
+compare took 1.4 cores. A round was bounded in bytes, but a small key costs a cache miss, so each node
+digested all of its 667,000 every minute. A key now counts as 2 KiB, and they fell under 0.4 cores.
+
+That little matters because the machine is nearly full, and a full machine shares itself evenly. The hot
+list's replicas need 0.33 cores each. With 84 threads queued they got 0.23, and the pops took the whole
+shortfall: p99 1,985 ms. The other cause is the loading itself, some 20 GB of logs. The first run after it was
+always a bad one, with slow syncs and cores withheld by the host. We take that for the host still writing,
+but could not see it.
+
+Then there were 30 to 50 threads queued while five cores idled, so we tried to help the scheduler. Each cell is a run
+of 8 to 20 s: the worst region's pop p99, and in brackets the cores that the host withheld. A star marks
+the first run after loading. Each column is one machine, on the code of that hour.
+
+| Nodes are | First | Second | Third |
+|---|---|---|---|
+| free to run anywhere | 590* (2.2) | 353 (0.6), 323 (0.6) | 1,796 (1.2) |
+| the same, as `SCHED_BATCH` | 629 (1.2) | | |
+| free, restarted with huge pages | 199 (0.4) | | |
+| on 8 cores for each region | 215 (0.6) | 389* (1.8), 231 (1.4) | |
+| **on 8 cores, regions and shards mixed** | | | 854* (3.0), 227 (0.5) |
+| the same, restarted with turns of 15 ms | | | 387 (1.7) |
+| on 4 cores | | | 1,368 (3.1) |
+| on one core | | 1,083 (0.2) | |
+
+The host's noise is as large as any effect, so this is a lead and no proof. Groups of eight cost nothing,
+and were better than their unconfined neighbour except straight after loading, so `waybill local` now
+uses them. They mix the regions, so that a load on one region can still use every core. Huge pages may be as
+good, but added 20 MB to each node, which would break the bound on memory in `mixed`.
+
+The target is still missed. Room would have to come from sending fewer messages: see [scale.md](scale.md).
+
 ## Sixteen nodes on 32 cores
 Here the trouble is the sleeping. Read latency in `mixed`, in ms, a run each:
 
