@@ -87,7 +87,7 @@ One of 5,000 fresh seeds at `c92020e` (7003205) had a pipelined write ordered be
 it, in another shard. A replica raised its clock to a write's floor only if the clock was below it. But the
 clock is partly the wall, whose correction can fall back before the write is stamped, a moment later. The
 floor is now always recorded. No run on real processes had shown it. `crates/replica/tests/floors.rs`
-keeps the case, and `crates/gateway/tests/pipelines.rs` now covers the rule about runs behind a re-sent write.
+keeps the case, and `crates/gateway/tests/pipelines/runs.rs` now covers the rule about runs behind a re-sent write.
 
 ## A wider net
 
