@@ -180,3 +180,33 @@ its earlier boot 0 (43 of 100 hand-driven trials; 0 without the echo). The leap 
 The project's own checks on the same code (`373a1c5`), each run once on fresh seeds, were clean too: a
 million ordering seeds from 60,000,000; 2,000 cluster seeds from 8,000,000; and an hour of `waybill check`,
 as six runs of ten minutes side by side, with 31 million operations and 919 faults.
+
+## An independent check of the next round
+
+Someone who wrote none of it read the changes from `3b7de22` to `e0f0b99`, and first those to fault tests.
+
+| Change | Verdict |
+|---|---|
+| Ordering seed 50810282 gave way to three scripts of a replacement | Stricter. With a fixed leap all three fail. With the old guard put back as well, the one for the seed's story passes and the other two still fail. The seed still passes, but now means another run. |
+| Both adversaries draw more, so every seed means another run | They draw all the faults that they drew, and no other test names a seed. Each of the eight removed rules is still caught, the slowest by seed 2411. Half the cluster runs with four regions now use a faster commit rule. |
+| The script of a rejoin waits 140 ms for the lane, not 60 | As strict: it is still exact, and the wait is the new rule of keeping pace. |
+| The store's crash tests count spares in bytes | **Weaker.** Segments were removed 354 times under power cuts, where it had been 4,678. They now run under two limits: 8,287. |
+| The real disk shrinks a removed file in synced steps | **The simulated one did not.** Now a name that a power cut brings back has half its bytes. Nothing broke. |
+| The heal test judges the cut too | No weaker, but **that half could not fail**, since a phase begins a second before its fault. It now counts answers given inside the cut. |
+| The replica tests' hung disk keeps its write, where it dropped it | As strict. The one older test that uses it still fails if an answer outlives its key. |
+| The cluster simulator's wind-down ended all pauses | **Weaker**: a pause of ordinary length used to run on into the recovery. It does again; only the new, longer ones are cut to 7 s. |
+| Strict clients were kept to stormy seeds, after rolling ones failed | **Weaker.** They are back in all weathers. They failed 70 of 400 calm and rolling seeds, and all pass once the judge excuses what the promises state: a strict pipeline that ran out of time, or whose node was stopped. |
+| The model orders waiters by first parking | Follows the new promise, and works the place out for itself. A planted flaw shows that it can fail. |
+| The judges' rules for strict pipelines, pools, reconnects, expiry and writes in doubt, and the audit's strict sessions | Stricter: new rules or narrower excuses. Only a connection that sends `WB.WRITES STRICT` gains an excuse. |
+| The disk's bound is tested with 240 KB in flight, after 400 KB failed | **Not as strict: the promise was narrowed**, as the guide says. With 0.4, 0.8 and 2 MB in flight it was passed by 0.13, 0.9 and 4.1 MB, and nothing hung. Letting the restated writes take half the limit still failed 2 runs of 8, and was not kept. The first workload is back as a second test, allowed twice what is in flight. |
+
+The code had three faults, each fixed with a test.
+
+- **Going back a release lost acknowledged writes, silently.** Ops now leave out what they share, but the format's
+  number had stayed. `3b7de22` started on a new folder and had 41 of 1,000 pushes. It now refuses the folder; the
+  other way round, all 1,000 are there.
+- **A read with a distant aim was never given up** while nearer aims kept coming, since only the nearest was looked at.
+- **A batch from a lying member could expand 128 times** at every replica and every replay. It is refused on arrival.
+
+After the fixes, 1,200 cluster seeds from 41,000,000 were clean. So were three minutes of `waybill check` with the
+gateway on its own thread and a 1 MiB log: 44 faults and 1,654,110 operations.

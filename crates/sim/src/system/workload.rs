@@ -134,9 +134,7 @@ impl Workload {
             let rare = self.dice.chance(0.15);
             let role =
                 if rare { self.dice.pick(&[Watcher, Janitor]) } else { self.dice.pick(&roles) };
-            // It takes a commit for each change of shard, so it may fail for want of time alone, as when
-            // its node leaves.
-            let is_strict = self.is_rude && self.dice.chance(0.2);
+            let is_strict = self.dice.chance(0.2);
             app.lines.push(Line {
                 connection: world.connect(pool, reads, hold),
                 is_strict,

@@ -12,8 +12,7 @@ use crate::rig;
 const LOG_SIZE: u64 = 2 << 20;
 const ITEMS: usize = 3000;
 const ITEM_BYTES: usize = 10_000;
-/// The bound needs the writes in flight to be under an eighth of the log size.
-const BATCH: usize = 6;
+const WRITERS: [&str; 4] = ["eu", "eu", "us-east", "us-west"];
 
 /// The names are listed first, so a file that replaces another meanwhile is not counted beside it.
 fn disk_bytes(data: &Path) -> u64 {
@@ -27,19 +26,30 @@ fn data_bytes(client: &mut Client) -> u64 {
     used.unwrap().parse().unwrap()
 }
 
-fn overwrite(mut client: Client, item: &str) {
+fn overwrite(mut client: Client, item: &str, batch: usize) {
     for _ in 0..50 {
         eventually("a batch of writes", || {
-            (0..BATCH).for_each(|_| client.queue(&["LSET", "list", "0", item]));
-            let replies = Vec::from_iter((0..BATCH).map(|_| client.receive().unwrap()));
+            (0..batch).for_each(|_| client.queue(&["LSET", "list", "0", item]));
+            let replies = Vec::from_iter((0..batch).map(|_| client.receive().unwrap()));
             replies.iter().all(|reply| *reply == Reply::OK).then_some(())
         });
     }
 }
 
-/// Every checkpoint has to write the whole list, which takes far longer than to fill the log.
+/// The bound needs the writes in flight to be under an eighth of the log size.
 #[test]
 fn writers_that_outrun_checkpoints_are_slowed_even_with_a_peer_away() {
+    outrun_checkpoints(6, 0);
+}
+
+/// Each of two checkpoints restates them.
+#[test]
+fn more_writes_in_flight_pass_the_bound_by_twice_their_size_at_most() {
+    outrun_checkpoints(10, 2 * WRITERS.len() * 10 * ITEM_BYTES);
+}
+
+/// Every checkpoint has to write the whole list, which takes far longer than to fill the log.
+fn outrun_checkpoints(batch: usize, excess_bytes: usize) {
     let cluster = rig::start(1, "storage.log_size = '2 MiB'");
     cluster.kill("ap").unwrap();
     let (mut client, data) = (cluster.client("eu"), cluster.data_dir("eu-0"));
@@ -53,9 +63,9 @@ fn writers_that_outrun_checkpoints_are_slowed_even_with_a_peer_away() {
 
     let mut fullest = 0;
     thread::scope(|scope| {
-        let writers = ["eu", "eu", "us-east", "us-west"].map(|region| {
+        let writers = WRITERS.map(|region| {
             let (client, item) = (cluster.client(region), &item);
-            scope.spawn(move || overwrite(client, item))
+            scope.spawn(move || overwrite(client, item, batch))
         });
         while !writers.iter().all(|writer| writer.is_finished()) {
             fullest = fullest.max(disk_bytes(&data));
@@ -63,7 +73,7 @@ fn writers_that_outrun_checkpoints_are_slowed_even_with_a_peer_away() {
         }
     });
     println!("at most {fullest} bytes on disk, for {used} of data");
-    assert!(fullest <= 2 * used + LOG_SIZE);
+    assert!(fullest <= 2 * used + LOG_SIZE + excess_bytes as u64);
     assert_eq!(call(&mut client, "LLEN list"), Reply::Integer(ITEMS as i64));
 
     call(&mut client, "DEL list");

@@ -16,6 +16,9 @@ const CROSSING: Duration = Duration::from_millis(12);
 
 const CUT_LASTS: Duration = Duration::from_secs(1);
 
+/// No write is sent so near the end of its time: a copy's life, and the margin for its error.
+const TOO_LATE_TO_SEND: Duration = Duration::from_millis(1050);
+
 pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     check_errors(history, model, plan)?;
     check_holes(history, model)?;
@@ -34,7 +37,21 @@ fn is_refusal(call: &Call) -> bool {
 }
 
 fn check_errors(history: &History, model: &Model, plan: &Plan) -> Verdict {
+    // By strict connection, whether a write of its pipeline has failed.
+    let mut is_stopped: HashMap<usize, bool> = HashMap::new();
     for (id, call) in history.calls.iter().enumerate() {
+        if call.ask.begins_strict_pipeline() {
+            is_stopped.insert(call.connection, false);
+        }
+        if let Some(is_stopped) = is_stopped.get_mut(&call.connection)
+            && call.error_code() == Some("TRYAGAIN")
+        {
+            let is_write = !call.ask.writes().is_empty();
+            if is_write && *is_stopped || ran_out_of_time(history, call) {
+                *is_stopped |= is_write;
+                continue;
+            }
+        }
         let is_allowed = match call.error_code() {
             None => true,
             Some("OOM") => plan.max_memory < usize::MAX,
@@ -49,6 +66,18 @@ fn check_errors(history: &History, model: &Model, plan: &Plan) -> Verdict {
         promise!("refusals", !is_refused, "applied {}", history.describe(*write));
     }
     Ok(())
+}
+
+/// A strict pipeline takes a commit for each change of shard, so it can fail for want of time alone.
+fn ran_out_of_time(history: &History, call: &Call) -> bool {
+    let Some((at, _)) = call.answer else { return false };
+    let patience = ANSWER_WITHIN.max(history.connections[call.connection].hold);
+    let node = history.node_of(call);
+    at + TOO_LATE_TO_SEND >= call.sent + patience
+        || history
+            .leaves
+            .iter()
+            .any(|&(left, since)| left == node && (call.sent..=at).contains(&since))
 }
 
 /// A node that has only just come back has no clock yet, to make or judge a token by.
