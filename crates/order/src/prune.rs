@@ -98,14 +98,17 @@ impl Order {
         }
     }
 
-    /// Records that replace all earlier ones, together with a checkpoint at [`Order::cut`] taken at
-    /// the same moment and every later write.
-    pub fn restate(&self) -> Vec<Bytes> {
+    /// Records that replace all earlier ones, together with a checkpoint at `cut` and every later
+    /// write. That is the present [`Order::cut`], or a peer's that is further along.
+    ///
+    /// Envelopes within the cut are left out. For a replica that restarted too far behind, and so
+    /// has applied nothing, those are its whole log.
+    pub fn restate(&self, cut: &Cut) -> Vec<Bytes> {
         let boots = Record::Boots(Boots { boots: self.boots.clone() });
         let mut records = vec![boots.to_bytes(), Record::Ceiling(self.clock.ceiling).to_bytes()];
-        for lane in &self.lanes {
+        for (lane, &covered) in self.lanes.iter().zip(&cut.positions) {
             records.extend(lane.live_terms().map(|term| Record::Term(term).to_bytes()));
-            records.extend(lane.after(lane.cursor).map(|envelope| envelope.record.clone()));
+            records.extend(lane.after(covered).map(|envelope| envelope.record.clone()));
         }
         records.extend(self.member.map(|member| Record::Member(member).to_bytes()));
         records

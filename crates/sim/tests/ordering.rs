@@ -105,7 +105,8 @@ fn a_lane_that_comes_and_goes_leaves_no_growing_trace() {
     }
     let order = world.order(0).unwrap();
     assert!(order.status(Now { mono: ms(0), wall: 0 }).lanes[3].term >= 100);
-    assert!(order.restate().len() < 20, "{} records", order.restate().len());
+    let records = order.restate(&order.cut()).len();
+    assert!(records < 20, "{records} records");
 }
 
 #[test]

@@ -144,7 +144,8 @@ impl Worker {
             let snapshot = fetched.unwrap_or_else(|| turn.replica.snapshot());
             let order = turn.replica.order();
             let is_ahead = order.is_behind(&snapshot.cut);
-            (snapshot, is_ahead, order.restate(), turn.storage.log.position())
+            let restated = order.restate(&snapshot.cut);
+            (snapshot, is_ahead, restated, turn.storage.log.position())
         })?;
         let log_position = position.recv().context("the log has stopped")?;
         Ok((Capture { snapshot, restated, log_position }, is_ahead))

@@ -177,7 +177,8 @@ impl World {
     pub fn checkpoint(&mut self, index: usize) {
         let Some(process) = self.machines[index].awake() else { return };
         if process.checkpoint.is_none() && !process.loading {
-            let next = Disk { checkpoint: Some(process.order.cut()), log: process.order.restate() };
+            let cut = process.order.cut();
+            let next = Disk { log: process.order.restate(&cut), checkpoint: Some(cut) };
             process.checkpoint = Some((next, process.last_write + 1));
             let input = Input::Checkpointed { process: process.id };
             let done = self.now + self.dice.up_to(Duration::from_millis(50));

@@ -183,7 +183,7 @@ impl Hosted {
         me: ProcessId,
         net: &mut Network,
     ) {
-        let restated = self.replica.order().restate();
+        let restated = self.replica.order().restate(&snapshot.cut);
         let capture = Capture { snapshot, restated, log_position: self.log.end() };
         self.saving = Some(Saving { capture, awaits_sync: self.writing.is_some(), is_peers });
         if self.writing.is_none() {
