@@ -53,6 +53,14 @@ fn longest_trip(shards: &BTreeSet<usize>, context: &Context) -> Duration {
     shards.iter().map(|&shard| context.shards[shard].lead()).max().unwrap_or_default()
 }
 
+/// A far replica holds its promises back for what the lead lacks of the trip, and its whole shard
+/// waits. So the lead is as long as it can be with the run's time not in the future when the run
+/// reaches the nearest shard. If this whole region takes a detour, that is all of the trip.
+fn far_lead(trip: Duration, context: &Context) -> Duration {
+    let nearest = context.shards.iter().map(Shard::lead).min().unwrap_or_default();
+    ((trip + nearest) / 2).max(trip.saturating_sub(FAR_STALL))
+}
+
 struct Round {
     /// Each shard's answer.
     reserved: BTreeMap<usize, Option<Time>>,
@@ -145,7 +153,7 @@ impl Rounds {
         } else if !far.shards.is_empty() {
             let (distant, close) = far.shards.iter().partition(|&&it| context.shards[it].is_far());
             let trip = longest_trip(&distant, context);
-            let lead = (trip / 2).max(trip.saturating_sub(FAR_STALL));
+            let lead = far_lead(trip, context);
             let both_trips = trip + longest_trip(&close, context);
             self.far = Some(self.ask(Party { shards: distant, ..far }, lead, both_trips, context));
         }
