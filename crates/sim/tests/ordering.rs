@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use order::{CommitRule, Config, Now};
+use order::{CommitRule, Config, Now, Order, Time};
 use waybill_sim::ordering::World;
 use waybill_sim::ordering::adversary::{self, Options, Tally};
 use waybill_sim::ordering::latency::{DEFAULT_RTTS, Experiment, Outcome, Trouble};
@@ -107,6 +107,31 @@ fn a_lane_that_comes_and_goes_leaves_no_growing_trace() {
     assert!(order.status(Now { mono: ms(0), wall: 0 }).lanes[3].term >= 100);
     let records = order.restate(&order.cut()).len();
     assert!(records < 20, "{records} records");
+}
+
+#[test]
+fn a_peers_checkpoint_carries_only_the_envelopes_that_it_does_not_cover() {
+    let mut world = World::new(Config::new(0, 4, 1));
+    (0..4).try_for_each(|machine| world.power_on(machine)).unwrap();
+    world.run_for(ms(2000)).unwrap();
+    let [halfway, _] = [(); 2].map(|()| {
+        for machine in (0..4).cycle().take(100) {
+            world.write(machine).unwrap().expect("its lane is open");
+            world.run_for(ms(10)).unwrap();
+        }
+        world.order(0).unwrap().cut()
+    });
+    // Until it has heard from its peers, it applies none of its log.
+    world.crash(3);
+    world.power_on(3).unwrap();
+    let restarted = world.order(3).unwrap();
+    assert_eq!(restarted.unapplied(0, Time::MAX).count(), 200);
+
+    let records = restarted.restate(&halfway);
+    assert!(records.len() < 120, "{} records", records.len());
+    let now = Now { mono: ms(0), wall: 0 };
+    let recovered = Order::recover(Config::new(3, 4, 1), Some(halfway), records, now).unwrap();
+    assert_eq!(recovered.unapplied(0, Time::MAX).count(), 100);
 }
 
 #[test]

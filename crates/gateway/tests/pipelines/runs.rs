@@ -1,6 +1,9 @@
 //! When a pipeline that spans shards may go on.
 
-use wire::{OpId, Outcome, Outcomes, Reservation, Response};
+use std::time::Duration;
+
+use waybill_gateway::ReplicaId;
+use wire::{OpId, Outcome, Outcomes, Request, Reservation, Response, span};
 
 use crate::rig::{FAR, FIRST, NEAR, Rig, SECOND};
 
@@ -37,4 +40,33 @@ fn a_healthy_shard_takes_writes_while_a_far_one_is_being_reserved() {
     assert_eq!(rig.requests(), [(NEAR[1], "reserve")]);
     rig.respond(NEAR[1], Response::Reserved(Reservation { round: 2, time: 20 }));
     assert_eq!(rig.requests(), [(NEAR[1], "run")]);
+}
+
+/// The far lane stalls for what the lead lacks of the trip. Only a near shard is worth that.
+#[test]
+fn a_region_with_no_near_shard_reserves_a_whole_trip_ahead() {
+    let trip = Duration::from_millis(60);
+    let leads = |mut rig: Rig| {
+        let client = rig.client();
+        rig.increment(client, FIRST);
+        rig.increment(client, SECOND);
+        rig.gateway.advance(rig.now);
+        let requests = std::iter::from_fn(|| rig.gateway.poll_request());
+        Vec::from_iter(requests.filter_map(|(_, request)| match request {
+            Request::Reserve(reserve) => Some(reserve.lead),
+            _ => None,
+        }))
+    };
+    let [mut one_far, mut both_far] = [Rig::new(), Rig::new()];
+    one_far.fail_over();
+    assert_eq!(leads(one_far), [span(trip / 2)]);
+
+    both_far.fail_over();
+    both_far.gateway.handle_link_down(both_far.now, NEAR[1]);
+    let (other, far) = (both_far.client(), ReplicaId { shard: 1, ..FAR });
+    both_far.increment(other, SECOND);
+    assert_eq!(both_far.requests(), []);
+    both_far.open(far, trip);
+    assert_eq!(both_far.requests(), [(far, "write")]);
+    assert_eq!(leads(both_far), [span(trip); 2]);
 }
