@@ -134,7 +134,7 @@ impl Client {
         (!in_flight.is_broken).then_some(op)
     }
 
-    pub(super) fn send_read(&mut self, number: u64, part: usize, aim: Time, context: &mut Context) {
+    pub(super) fn send_read(&mut self, number: u64, part: usize, context: &mut Context) {
         let floor = self.read_floor(context);
         let owner = Owner { client: self.id, entry: number, part: part as u32 };
         let (consistency, opened) = (self.settings.consistency, self.opened);
@@ -147,7 +147,7 @@ impl Client {
             Consistency::ReadOnly => None,
         };
         (entry.state, entry.pending) = (State::Reading, entry.pending + 1);
-        let part = &mut entry.parts[part];
+        let (aim, part) = (entry.aim, &mut entry.parts[part]);
         part.reply = None;
         let request = ReadRequest { owner, op: part.op.clone(), floor, since, aim, has_company };
         if let Some(completion) = context.shards[part.shard].recall(context.now, &request) {
@@ -159,14 +159,15 @@ impl Client {
     }
 
     fn try_read(&mut self, context: &mut Context) -> bool {
-        if self.in_flight.reads >= self.read_window.size() {
+        if !self.read_window.has_room(self.head, self.in_flight.reads) {
             return false;
         }
         self.in_flight.reads += 1;
+        let aim = self.read_window.first_aim(context.now, context.pools.highest);
         let entry = self.at(self.cursor);
-        entry.path = Path::Read;
+        (entry.path, entry.aim) = (Path::Read, aim);
         for part in 0..entry.parts.len() {
-            self.send_read(self.cursor, part, 0, context);
+            self.send_read(self.cursor, part, context);
         }
         true
     }

@@ -49,18 +49,19 @@ impl Client {
         if !is_read(head) || head.parts.iter().all(|part| part.valid_until >= time) {
             return false;
         }
+        self.read_window.note_stale(context.now, head.aim, time);
         self.raise_floor(time, context);
         // One that is still out would miss the aim, and could spoil it for all behind it.
         let sent = self.queue.range(..(self.cursor - self.head) as usize);
         let answered = sent.take_while(|entry| entry.state == State::Done).count() as u64;
-        let answered = self.head..self.head + answered;
-        let (aim, repeated) = self.read_window.aim(answered, time, context.pools.highest);
-        for number in repeated {
+        let aim = self.read_window.repeat_aim(context.now, context.pools.highest, self.cursor);
+        for number in self.head..self.head + answered {
             if is_read(self.at(number)) {
+                self.at(number).aim = aim;
                 for part in 0..self.at(number).parts.len() {
                     if self.at(number).parts[part].valid_until < aim {
                         context.stats.repeated_reads += 1;
-                        self.send_read(number, part, aim, context);
+                        self.send_read(number, part, context);
                     }
                 }
             }
@@ -77,11 +78,14 @@ impl Client {
         match entry.path {
             Path::None => {}
             Path::Read => {
-                self.in_flight.reads -= 1;
                 self.read_window.widen();
+                self.in_flight.reads -= 1;
             }
             Path::Log if self.in_flight.logged == 1 => self.in_flight.reset(),
             Path::Log => self.in_flight.logged -= 1,
+        }
+        if self.queue.is_empty() {
+            self.read_window.rest();
         }
         if let Some(time) = entry.parts.iter().map(|part| part.stamp).max() {
             self.raise_floor(time, context);

@@ -146,6 +146,8 @@ pub struct Entry {
     pub merge: Option<Merge>,
     /// Parts whose result is outstanding.
     pub pending: u32,
+    /// The time at which a read was last asked to hold, or zero.
+    pub aim: Time,
     /// That it may change. Empty for a read.
     pub slots: Slots,
     pub grows: bool,
@@ -203,6 +205,7 @@ impl Entry {
             parts: SmallVec::new(),
             merge: None,
             pending: 0,
+            aim: 0,
             slots: Slots::new(),
             grows: false,
             kind: Kind::Local,

@@ -40,7 +40,7 @@ fn an_mget_of_hot_keys_finds_one_time_for_them() {
 }
 
 #[test]
-fn a_long_pipeline_of_hot_keys_is_asked_only_about_twice() {
+fn a_long_pipeline_of_hot_keys_is_asked_little_more_than_once() {
     let asked = reads_for(&format!("GET {FIRST}\r\nGET {SECOND}\r\n").repeat(1000), 2000);
-    assert!(asked < 2000 * 3, "{asked}");
+    assert!(asked < 3000, "{asked}");
 }
