@@ -204,9 +204,7 @@ impl Client {
             self.life = Life::InputEnded;
         }
         // Nobody is there to wait for a job, or through an outage.
-        if !std::mem::take(&mut self.settings.hold).is_zero() {
-            self.expire(context);
-        }
+        self.end_hold(context);
         self.abandon_blocking_pop(context);
         self.wake(context);
     }
@@ -220,7 +218,7 @@ impl Client {
     /// The node is stopping, or the connection is no longer welcome.
     pub fn dismiss(&mut self, context: &mut Context) {
         self.stop_parsing();
-        self.settings.hold = Duration::ZERO;
+        self.end_hold(context);
         if let Some(blocking) = self.queue.back_mut().and_then(Entry::blocking) {
             blocking.is_dismissed = true;
         }

@@ -36,6 +36,18 @@ impl Client {
         now + COPY_LIFE > entry.began + self.patience()
     }
 
+    /// What was sent under the hold may have left only just now, so it gets a copy's life more.
+    pub(super) fn end_hold(&mut self, context: &mut Context) {
+        if std::mem::take(&mut self.settings.hold).is_zero() {
+            return;
+        }
+        let earliest = (context.now + COPY_LIFE).saturating_sub(ANSWER_WITHIN);
+        for entry in self.queue.iter_mut().filter(|entry| entry.state == State::Logged) {
+            entry.began = entry.began.max(earliest);
+        }
+        self.expire(context);
+    }
+
     pub(super) fn expire(&mut self, context: &mut Context) {
         let (now, patience) = (context.now, self.patience());
         self.cancel_if_due(context);

@@ -1,6 +1,6 @@
 //! A blocking pop is answered within 2.5 s of its timeout, whatever becomes of its lease.
 
-use wire::Outcome;
+use wire::{OpId, Outcome, Outcomes, Response};
 
 use crate::rig::{NEAR, Rig};
 
@@ -19,5 +19,25 @@ fn a_pop_whose_lease_lapses_after_its_timeout_gets_no_more_time() {
             rig.tell(NEAR[0], 3, 2, Outcome::Parked);
         }
         assert_eq!(rig.wait(client, 1500), ["-UNKNOWN"], "parks again: {parks_again}");
+    }
+}
+
+#[test]
+fn a_held_write_that_is_out_when_its_hold_ends_has_time_to_commit() {
+    for commits in [true, false] {
+        let mut rig = Rig::new();
+        let client = rig.client();
+        rig.send(client, "WB.HOLD 60000\r\n");
+        assert_eq!(rig.wait(client, 1), ["+OK"]);
+        rig.increment(client, "bar");
+        assert!(rig.wait(client, 3000).is_empty());
+        rig.gateway.leave(rig.now);
+        assert!(rig.wait(client, 800).is_empty());
+        if commits {
+            let (first, codes) = (OpId { seq: 1, index: 0 }, vec![Outcome::Replied.code(4)]);
+            let outcomes = Outcomes { number: 1, first, time: 1, codes, replies: ":1\r\n".into() };
+            rig.respond(NEAR[0], Response::Outcomes(outcomes));
+        }
+        assert_eq!(rig.wait(client, 300), [if commits { ":1" } else { "-UNKNOWN" }]);
     }
 }
