@@ -42,6 +42,7 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 - [disk-bound.md](disk-bound.md): slowing writers to keep the disk in bounds, and a restart that took 20 GB
 - [rejoining.md](rejoining.md): a catch-up that never ended, and keeping pace before reopening
 - [healing.md](healing.md): ten minutes away, and three million held writes
+- [catching-up.md](catching-up.md): a log copied three times, and a donor that was innocent
 - [backup-and-recovery.md](backup-and-recovery.md): backups at one point of the order, and recovery from one disk
 
 **Operating**

@@ -74,4 +74,4 @@ The guess was wrong, so the pace stays. Second by second, us-east's p99 is 168 t
 three seconds, while ap copies its peers, and then 121 to 129 all through the drain. Against this quieter
 baseline **the miss is 22%**, not 12. Read p99 stayed under 1 ms. us-west, which is nearest to ap and serves
 its catch-up, has the slowest pops, and eu, which has 70 ms to spare when it waits for us-west, notices nothing.
-That points at the donor, as [a rejoin](rejoining.md) does. What holds it up is not yet known.
+That pointed at the donor, and was wrong too: it was [the reservations of ap's detour](catching-up.md).

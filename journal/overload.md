@@ -28,7 +28,7 @@ No run that could be accounted for lost or repeated a job. Four things were wron
    now takes about 1,024 requests from all of them, and those left over are first in the next.
 4. **A restart outlasted what peers keep.** 128 MiB is under 20 s of this load, and a 5 GB node needs that
    long to read its disk and replay its log. It then copied its changed slots instead, which is slower, and
-   holds two states in memory. Peers now keep an eighth of the data's size. That is memory which is used only
+   took [far more memory than it needed](catching-up.md). Peers now keep an eighth of the data's size. That is memory which is used only
    while a peer is away.
 
 2 and 3 went in together, with a correction to 1, so their effects were not measured apart.

@@ -49,5 +49,5 @@ of [failover.md](failover.md).
 
 So four rejoins of six met 250 ms. Both misses were in the region nearest to the returning one, which
 serves its catch-up; the other two stayed under 215 ms. We suspect the donor's loop, which sends fetched
-envelopes at up to 400 MB a second beside its own work, but did not confirm it. The returning region's own
+envelopes at up to 400 MB a second beside its own work, but [a later trace](catching-up.md) did not bear that out. The returning region's own
 pops take about 250 ms by their detour, and up to 1 s just after their node has started.
