@@ -2,6 +2,7 @@
 
 use keyspace::limits::REPLY_BYTES_MAX;
 use resp::Reply;
+use wire::WHOLE_SHARD;
 
 use super::Client;
 use super::entry::{CLAIM, Entry, Failure, Path, State};
@@ -127,7 +128,10 @@ impl Client {
         }
         (entry.state, entry.failure) = (State::Done, Some(failure));
         if entry.is_write() {
-            self.cut.get_or_insert_default().add(number, &entry.slots, failure);
+            // A pop that may still be parked could be served after any later write, in any shard.
+            let is_adrift = failure == Failure::Unknown && entry.blocking().is_some();
+            let slots = if is_adrift { &[WHOLE_SHARD] } else { &entry.slots[..] };
+            self.cut.get_or_insert_default().add(number, slots, failure);
             self.stop_if_strict(number);
         }
         match failure {

@@ -41,3 +41,16 @@ fn a_held_write_that_is_out_when_its_hold_ends_has_time_to_commit() {
         assert_eq!(rig.wait(client, 300), [if commits { ":1" } else { "-UNKNOWN" }]);
     }
 }
+
+/// It may still be parked, and nothing but the clocks bounds when it is served.
+#[test]
+fn a_blocking_pop_in_doubt_stops_its_pipeline_in_every_shard() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    rig.send(client, "BLPOP bar 1\r\nINCR foo\r\n");
+    assert_eq!(rig.requests(), [(NEAR[0], "write")]);
+    rig.tell(NEAR[0], 1, 1, Outcome::Parked);
+    assert_eq!(rig.wait(client, 3600), ["-UNKNOWN", "-TRYAGAIN"]);
+    rig.increment(client, "foo");
+    assert!(rig.requests().contains(&(NEAR[1], "write")));
+}
