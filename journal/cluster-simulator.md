@@ -113,3 +113,13 @@ have tests too. Each of these tests was run with its fix taken out, and failed.
 
 After row 18, 68,000 seeds from 24,000,000 up ran clean, on four successive commits. The last 28,000 were all
 stormy, at `5c37846`. Still not drawn: `FLUSHALL`, `DEL`, a change of a key's expiry, and a replaced machine.
+
+## After the faster reads
+22,000 fresh seeds found two more, and a third in the first fix. Each but that one has a test in
+`gateway/tests/pipelines/timeouts.rs`.
+
+| Seed | What broke | Fix |
+|---|---|---|
+| 30005780 | A node that was stopping ended its clients' holds, and at once answered `UNKNOWN` to a held write that had just been sent and would have committed. | Such a write gets a copy's life more. |
+| 31014180, and two like it | That extra time could outlast the hold itself. | It is capped by the hold. |
+| 31013473 | With all clocks set back, a blocking pop got `UNKNOWN`, stayed parked, and was served after the next write of its pipeline, in another shard. | A blocking pop in doubt stops its pipeline in every slot. |

@@ -42,6 +42,22 @@ the lead climbed to its limit of 256 ms and stayed: after a fault, reads took ov
 also in those where nothing was overloaded. Now only the answered reads at the front are repeated, and
 only a stamp above the aim counts as a miss. [overload.md](overload.md) has the runs.
 
+**Twice is still too often.** A connection with a backlog asked everything once, found it stale, and asked
+again. That doubles the load just when there is too much, and kept 32 VMs slow at rates that they could
+carry. So after a repeat a connection now aims its reads from the start, until it is next idle. New reads wait
+until those that were out have been settled, or each straggler's later aim would spoil them in turn. Our first
+rule for shrinking the lead, by a share for each reply, halved it in every burst; it now halves each second.
+Zipf keys, 15,000 operations a second for each of 32 VMs, three runs of each in turn:
+
+| | Repeats a second, each node | Read p50, ms | Read p99 |
+|---|---|---|---|
+| `e0f0b99` | 13,400; 14,000; 16,400 | 149, 210, 348 | 724, 918, 1374 |
+| `5396619` | 1,100; 1,200; 1,500 | 66, 134, 113 | 363, 1032, 540 |
+
+The new side also had the other changes between those commits. One VM was lost before the third pair, so its
+share of the keys was never loaded, and the generator rightly reported those as wrong answers. The price
+of the slower decay shows on one machine: the `MGET` above now takes 8.9 ms at the median.
+
 ## One replica for all of a key's reads
 
 On paper the top key gets 5.5% of 1.8 million reads a second: 25,000 at one replica in each region, three
@@ -55,3 +71,8 @@ and covers their age. The connection that asked is never given its own answer ag
 Draws and times to live are not shared. The simulator also runs with a period of 2 s, so that nothing can
 rest on its being short: without the test of the age, 59 of 200 seeds break, and without that of the floor
 they break too.
+
+On 32 VMs at 15,000 operations a second each, it answered a fifth of all reads. In two runs of each in turn, the read
+p50 was 158 and 190 ms with it, and 174 and 290 without. That is overload either way, and too few runs to call
+a gain. With eight gateways in a region the hot shard was not yet the limit; the case for sharing is the sixty of
+the fleet, and is still on paper.

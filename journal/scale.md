@@ -1,8 +1,8 @@
 # What grows with the cluster
 
 The numbers are in [docs/scale.md](../docs/scale.md). We meant to measure 16, 64 and 240 separate
-machines. After the rehearsal on 16, no more were to be had, so much of this entry is on paper, and says
-so.
+machines, and could never get more than 33 at once in time to use them. So some of this entry is on paper,
+and says so.
 
 ## Found on the way
 
@@ -22,7 +22,7 @@ built none:
 | | Why not |
 |---|---|
 | Route through a grid, 8 by 8, so that each link is 7 times as busy | Twice the hops for two or three operations a packet, unless each hop also waits for milliseconds. It also makes one node's failure other shards' problem |
-| Cache hot keys' replies in gateways | A reply is valid up to some order time, and a client that writes passes that within milliseconds |
+| Cache hot keys' replies in gateways | A reply is valid up to some order time, and a client that writes passes that within milliseconds. This was wrong, and we [built it later](hot-reads.md) |
 | Let clients route, as with Redis Cluster | It would remove the hop, but floors live in a gateway, so a client would lose causality across shards unless it carried tokens |
 
 A later profile at 60 shards says why cheaper system calls would not help either. Sending is 40% of a
@@ -42,13 +42,46 @@ What it read first on waking was as old as the pause.
 **Replay in turns of a second.** A turn's work was bounded in ops, and 4,096 large values are tens of
 megabytes. It is now bounded in bytes too.
 
+**The VMs' own floor.** We wanted reads at p99 10 ms, and got 25 to 60. To learn how much of that was ours,
+the same generator read from one Redis on each VM of its region, at the same rate, with no writes and no
+forwarding. In three runs each, in turn, Redis had a p99 of 28, 28 and 20 ms, and Waybill 39, 31 and 28. So no
+design of ours reaches 10 ms there, which is why we did not go on to build the grid.
+
+**Thin batches, on real links.** Eight VMs hosting 64 shards in one region have the fleet's 56 to 59 links
+for each gateway. They sent 12,800 packets a second at the fleet's rate, against 5,300 with four shards, and
+were full: a read took 16 to 27 ms at the median, against 4 to 8. We tried making each link wait 2, 4 and 8 ms
+for company. Packets fell by 5%, 12% and 25%, and reads got no quicker ([pacing.md](pacing.md)).
+
+**BBR.** The VMs' default congestion control left gaps of 40 to 60 ms between pops, where CUBIC left 12 to
+28. Our reading is its pause to measure the round trip, every ten seconds on each of a shard's twelve
+directed links, since the horizon waits for the slowest. Eight VMs, 6,000 pops a second, two runs of each in turn:
+
+| Pop p99, us-east / us-west / eu / ap | CUBIC | BBR |
+|---|---|---|
+| No loss | 137 / 132 / 156 / 190; 140 / 134 / 159 / 203 | 158 / 151 / 163 / 215; 150 / 158 / 172 / 215 |
+| 1% loss from eu | 179 / 171 / 233 / 205; 186 / 177 / 213 / 285 | 188 / 188 / 226 / 245; 182 / 182 / 223 / 249 |
+
+Under loss there was nothing to choose, but these links take packets of 60,000 bytes, and at 1,500 CUBIC
+would suffer far more. So `deploy/90-waybill.conf` recommends CUBIC, and the node does not force it.
+
+**A fault at full load** made the cluster collapse, for four reasons: [overload.md](overload.md).
+
+**The load that would not load.** With 64 MB in flight at each gateway, writes queued for longer than their
+2.5 s and were refused, as promised. The loader then gave up on batches that were making progress. And
+with 240 parts, 36 of them would have had all the 1 MB keys. Both were the generator's faults.
+
+**Two mistakes of ours that looked like the system's.** A script founded three replicas anew while the fourth
+still ran the old cluster, and that shard never committed; `form` is for when *all* are stopped. And a node
+started right after `kill -9` found its folder still locked, since the dead process was still freeing its
+memory. It now waits two seconds for the lock.
+
 ## What breaks first at 1,000 nodes (on paper)
 
 Ordering does not grow: a replica still has three peers. In the order that we expect them:
 
 1. **The hottest shard.** With Zipf traffic the top key gets about 6% of everything, whatever the number
-   of shards. At 8 million operations a second that is 120,000 reads a second at one replica in each
-   region, from 250 links, on one thread. Reads of one shard would need several threads over a snapshot.
+   of shards. Shared answers cap its reads at some 50 a second from each of 250 gateways, but its writes,
+   40,000 a second at 8 million operations, all go through one thread at every replica.
 2. **Links.** Each node has 500 within its region. A failed region makes each of its gateways dial 750
    more. That fits the file limit, but TLS handshakes would take seconds of CPU.
 3. **Sessions.** Each shard keeps one for each of 1,000 gateways, and looks at all of them ten times a
