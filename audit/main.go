@@ -31,7 +31,7 @@ var (
 	port     = flag.Int("port", 0, "the cluster's first port, or 0 for any free ones")
 	faults   = flag.String("faults", strings.Join(cluster.FaultNames(), ","), "the faults to draw from, or none, or "+cluster.RollBack+" to see the audit fail")
 	rtt      = flag.String("rtt", "60,80,150,140,100,150", "the round trips, as for waybill local up")
-	setting  = flag.String("set", "", "one more line for the cluster file")
+	setting  = flag.String("set", "", "more lines for the cluster file, with ; between them")
 	keep     = flag.Bool("keep", false, "keep the record, logs and disks even if all is well")
 	again    = flag.String("judge", "", "only judge this record.jsonl again")
 )
@@ -88,7 +88,7 @@ func audit() (passed bool, err error) {
 }
 
 // settings make checkpoints, digests and full shards frequent. Most seeds also make nearly every return a slow
-// copy of state; the rest leave it to the log.
+// copy of state; the rest leave it to the log. Odd seeds give the gateway its own thread.
 func settings() []string {
 	options := []string{"--port", fmt.Sprint(*port), "--rtt", *rtt, "--jitter", "4",
 		"--set", `limits.max_memory = "32 MiB"`,
@@ -96,8 +96,11 @@ func settings() []string {
 	if *seed%3 != 0 {
 		options = append(options, "--set", `tuning.retain_for_peers = "256 KiB"`, "--set", `storage.transfer_rate = "8 MiB"`)
 	}
-	if *setting != "" {
-		options = append(options, "--set", *setting)
+	if !strings.Contains(*setting, "gateway_thread") {
+		options = append(options, "--set", fmt.Sprint("tuning.gateway_thread = ", *seed%2 == 1))
+	}
+	for line := range strings.FieldsFuncSeq(*setting, func(r rune) bool { return r == ';' }) {
+		options = append(options, "--set", strings.TrimSpace(line))
 	}
 	return options
 }
@@ -119,6 +122,8 @@ func run(dir string, faults []string, report io.Writer) (_ *record.History, err 
 	loading, stopLoad := context.WithCancel(interrupted)
 	defer stopLoad()
 	load := clients.Start(loading, recorder, c.Nodes, *seed, *scale, faults == nil)
+	counted := make(chan map[string]float64, 1)
+	go func() { counted <- c.Count(loading) }()
 	striking, stopFaults := context.WithTimeout(interrupted, *duration)
 	defer stopFaults()
 	cluster.Strike(striking, c, recorder, *seed, faults, report)
@@ -134,6 +139,12 @@ func run(dir string, faults []string, report io.Writer) (_ *record.History, err 
 	load.Wait(30 * time.Second)
 	time.Sleep(ledgerDelay)
 	inspect(c, recorder, report)
+	counters := <-counted
+	fmt.Fprint(report, "In their metrics, at least:")
+	for _, name := range []string{"shared_reads", "repeated_reads", "checkpoints"} {
+		fmt.Fprintf(report, " %.0f %s", counters[name], name)
+	}
+	fmt.Fprintln(report)
 	return &recorder.History, nil
 }
 

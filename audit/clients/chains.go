@@ -64,6 +64,21 @@ func (s *session) read() {
 	s.rest(30 * time.Millisecond)
 }
 
+// readHotKeys sends a long pipeline of reads, across shards, of keys that are written all the time.
+// Their answers make each other stale, and many connections ask for the same ones.
+func (s *session) readHotKeys() {
+	generation := s.hotAppends.Load() / (2 * hotSlots * tokensPerKey)
+	key := func() string { return fmt.Sprintf("%c{%d}%da", record.Chain, s.random.IntN(hotSlots), generation) }
+	ops := make([]*record.Op, 2+s.random.IntN(20))
+	for index := range ops {
+		if ops[index] = command("STRLEN", key()); s.chance(10) {
+			ops[index] = command("MGET", key(), key(), key())
+		}
+	}
+	s.send(ops...)
+	s.rest(100 * time.Millisecond)
+}
+
 func (s *session) mix() {
 	switch s.random.IntN(8) {
 	case 0, 1:

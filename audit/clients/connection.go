@@ -47,7 +47,7 @@ func connect(recorder *record.Recorder, node cluster.Node, name string, mode rec
 				return nil, errors.New("the connection is gone")
 			}
 			socket, err := new(net.Dialer).DialContext(ctx, network, address)
-			if err == nil && mode == record.Trickled {
+			if err == nil && mode.Trickles() {
 				socket = trickle{socket}
 			}
 			return socket, err
@@ -55,12 +55,13 @@ func connect(recorder *record.Recorder, node cluster.Node, name string, mode rec
 	})
 	c.conn = c.client.Conn()
 	greeting := map[record.Mode][]string{
-		record.Causal:       {"PING"},
-		record.Trickled:     {"PING"},
-		record.Linearizable: {"WB.READS", "LINEARIZABLE"},
-		record.ReadOnly:     {"READONLY"},
-		record.Held:         {"WB.HOLD", fmt.Sprint(record.HoldLimit.Milliseconds())},
-		record.Strict:       {"WB.HOLD", fmt.Sprint(record.HoldLimit.Milliseconds())},
+		record.Causal:         {"PING"},
+		record.Trickled:       {"PING"},
+		record.StrictTrickled: {"PING"},
+		record.Linearizable:   {"WB.READS", "LINEARIZABLE"},
+		record.ReadOnly:       {"READONLY"},
+		record.Held:           {"WB.HOLD", fmt.Sprint(record.HoldLimit.Milliseconds())},
+		record.Strict:         {"WB.HOLD", fmt.Sprint(record.HoldLimit.Milliseconds())},
 	}[mode]
 	op := command(greeting...)
 	if c.exchange(time.Second, op); op.Error != "" {
@@ -106,7 +107,7 @@ func (c *connection) exchange(patience time.Duration, ops ...*record.Op) {
 		}
 		return pipeline.Do(ctx, args...)
 	}
-	if c.mode == record.Strict {
+	if c.mode.IsStrict() {
 		queue("WB.WRITES", "STRICT")
 	}
 	results := make([]*redis.Cmd, len(ops))

@@ -38,10 +38,11 @@ var writingStyles = []style{steady, roaming, pooled, tokens, spread}
 var roles = []role{
 	{(*session).mix, 8, writingStyles},
 	{(*session).mix, 4, []style{holding, impatient}},
-	{(*session).pipelineAcrossShards, 12, []style{streaming}},
+	{(*session).pipelineAcrossShards, 12, []style{streaming, strictStreaming}},
 	{(*session).pipelineAcrossShards, 6, []style{strict}},
 	{(*session).mix, 4, []style{strict}},
 	{(*session).read, 4, []style{steady, roaming, pooled, tokens, spread, readOnly}},
+	{(*session).readHotKeys, 3, []style{steady, roaming, pooled, tokens, spread, readOnly}},
 	{(*session).writeOneSlot, 4, []style{steady, holding, streaming}},
 	{(*session).produce, 3, []style{steady, roaming, pooled, holding}},
 	{(*session).work, 8, writingStyles},
@@ -55,6 +56,7 @@ var roles = []role{
 	{(*session).takeTurns, 1, []style{steady}},
 	{(*session).watchExpiry, 2, []style{steady, roaming, spread}},
 	{(*session).fillShard, 1, []style{steady}},
+	{(*session).outrunDisk, 1, []style{steady}},
 	{(*session).addBallast, 2, []style{steady}},
 }
 

@@ -86,6 +86,16 @@ func (s *session) addBallast() {
 	s.send(ops...)
 }
 
+// outrunDisk overwrites one key with more than the log may hold, so that its shard must slow writers.
+func (s *session) outrunDisk() {
+	s.rest(20 * time.Second)
+	ops, key := make([]*record.Op, 384), fmt.Sprintf("%c%d", record.Ballast, s.random.IntN(300))
+	for index := range ops {
+		ops[index] = command("SET", key, ballast)
+	}
+	s.send(ops...)
+}
+
 // fillShard keeps some shard at its memory limit for a second.
 func (s *session) fillShard() {
 	s.rest(20 * time.Second)

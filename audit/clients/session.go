@@ -16,16 +16,17 @@ const patience = 7 * time.Second
 type style int
 
 const (
-	steady    style = iota // one connection, until it breaks
-	roaming                // a new connection to any node, every few commands
-	pooled                 // connections with one name to one node
-	tokens                 // connections to several nodes, with WB.TOKEN and WB.AFTER between them
-	spread                 // connections to several nodes, all with linearizable reads
-	readOnly               // a READONLY connection, which starts with no past
-	holding                // one connection under WB.HOLD
-	strict                 // the same, with strict pipelines
-	streaming              // sends its pipelines a little at a time
-	impatient              // hangs up in the middle of commands
+	steady          style = iota // one connection, until it breaks
+	roaming                      // a new connection to any node, every few commands
+	pooled                       // connections with one name to one node
+	tokens                       // connections to several nodes, with WB.TOKEN and WB.AFTER between them
+	spread                       // connections to several nodes, all with linearizable reads
+	readOnly                     // a READONLY connection, which starts with no past
+	holding                      // one connection under WB.HOLD
+	strict                       // the same, with strict pipelines
+	streaming                    // sends its pipelines a little at a time
+	strictStreaming              // the same, with strict pipelines
+	impatient                    // hangs up in the middle of commands
 )
 
 // session is one application thread, which waits for each pipeline before it sends the next.
@@ -68,6 +69,8 @@ func (s *session) dial() {
 		mode = record.Strict
 	case streaming:
 		mode = record.Trickled
+	case strictStreaming:
+		mode = record.StrictTrickled
 	}
 	// Connections with one name share their past, which would hide a session that lost its own.
 	node, name := s.anyNode(), fmt.Sprint("audit-", s.next())

@@ -99,7 +99,7 @@ func grows(op *record.Op) bool {
 }
 
 // judgeHoles relies on each pipeline leaving its client in one write, so that all of it reaches the
-// node before any error leaves.
+// node before any error leaves. A strict one may have no hole whatever the timing.
 func (c *court) judgeHoles() {
 	for _, batch := range c.batches {
 		failed := map[string]*record.Op{}
@@ -108,7 +108,7 @@ func (c *court) judgeHoles() {
 				continue
 			}
 			e, slot := c.of[op], record.Tag(op.Key())
-			if op.Mode == record.Strict {
+			if op.Mode.IsStrict() {
 				slot = "any"
 			}
 			applied, traced := c.applied[e]

@@ -78,14 +78,20 @@ func (c *court) disturbed(op *record.Op, kind string) bool {
 // judgeHeldWrites lets only pipelines that span slots and are not strict be cut short, as the documents do.
 func (c *court) judgeHeldWrites() {
 	spanning, cutShort := 0, 0
-	failedLast := map[int]bool{} // by session: a failure also refuses what closely follows it
+	stoppedEnds := map[string]int{} // by the error's first word
+	failedLast := map[int]bool{}    // by session: a failure also refuses what closely follows it
 	for _, batch := range c.batches {
 		first := batch[0]
 		if !first.Mode.Holds() {
 			continue
 		}
 		failure := slices.IndexFunc(batch, func(op *record.Op) bool { return op.IsWrite() && op.Error != "" })
-		excused := failedLast[first.Session] || c.disturbed(first, "stop") || first.Return-first.Call >= record.HoldLimit
+		stopped := c.disturbed(first, "stop")
+		if stopped && failure >= 0 {
+			stoppedEnds[strings.Fields(batch[failure].Error)[0]]++
+		}
+		// Each strict pipeline starts afresh.
+		excused := failedLast[first.Session] && first.Mode == record.Held || stopped || first.Return-first.Call >= record.HoldLimit
 		failedLast[first.Session] = failure >= 0
 		failed := failure >= 0 && !excused && !batch[failure].Broke() && !strings.HasPrefix(batch[failure].Error, "OOM")
 		if first.Mode == record.Held && slices.ContainsFunc(batch, func(op *record.Op) bool { return record.Tag(op.Key()) != record.Tag(first.Key()) }) {
@@ -99,4 +105,5 @@ func (c *court) judgeHeldWrites() {
 		}
 	}
 	c.note("held pipelines across slots that were cut short: %d of %d", cutShort, spanning)
+	c.note("held pipelines that ended as their node was stopped: %v", stoppedEnds)
 }

@@ -145,6 +145,9 @@ var planted = []struct {
 	{"a hole across the slots of a strict pipeline", NoHoles, `
 		1 0-91 [held|strict]: APPEND c{1}x a -> TRYAGAIN; APPEND c{2}y b -> 6
 		c{2}y = b`},
+	{"a hole in a strict pipeline that came in pieces", NoHoles, `
+		1 0-1 [trickled|strict-trickled]: APPEND c1 a -> TRYAGAIN; APPEND c1 b -> 6
+		c1 = b`},
 	{"a hole among writes in doubt", NoHoles, `
 		1 0-1: APPEND c1 a -> UNKNOWN; APPEND c1 b -> UNKNOWN
 		c1 = [a|b]`},
@@ -180,6 +183,9 @@ var planted = []struct {
 		1 0-[91|3] held: APPEND c1 a -> TRYAGAIN`},
 	{"a strict pipeline that was cut short", Hold, `
 		1 0-3 [held|strict]: APPEND c{1}x a -> TRYAGAIN; APPEND c{2}y b -> TRYAGAIN`},
+	{"a strict pipeline that was refused for the one before it", Hold, `
+		1 0-91 [held|strict]: APPEND c1 a -> TRYAGAIN
+		1 92-93 [held|strict]: APPEND c1 b -> TRYAGAIN`},
 	{"a write in a minority", Minority, `
 		cut 1-[3|9]
 		1 2-4: APPEND c1 a -> 6

@@ -63,7 +63,13 @@ const (
 	Strict Mode = "strict"
 	// Trickled asks for nothing, but its pipelines leave in pieces, with pauses between them.
 	Trickled Mode = "trickled"
+	// StrictTrickled is Trickled with strict pipelines, which nothing holds, so faults cut them short.
+	StrictTrickled Mode = "strict-trickled"
 )
+
+func (m Mode) IsStrict() bool { return m == Strict || m == StrictTrickled }
+
+func (m Mode) Trickles() bool { return m == Trickled || m == StrictTrickled }
 
 // Holds says whether the connection's writes wait out an outage.
 func (m Mode) Holds() bool { return m == Held || m == Strict }
