@@ -125,6 +125,14 @@ const FLAWS: &[(&str, Flaw)] = &[
         it.has_faults = true;
         answer(it, "APPEND {2}a", Answer::Error("TRYAGAIN".into()));
     }),
+    // A strict write is refused late, though no change of shard stood in its way.
+    ("no errors", |it| {
+        let (strict, late) = (find(it, "MGET {0}a {2}a"), find(it, "MGET {0}a {0}a"));
+        it.calls[strict].ask = Ask::begin_strict_pipeline();
+        it.calls[late].ask = Ask::Write("APPEND {0}a never,".into());
+        let at = it.calls[late].sent + millis(2000);
+        it.calls[late].answer = Some((at, Answer::Error("TRYAGAIN".into())));
+    }),
     ("holding", |it| {
         let (strict, held) = (find(it, "MGET {0}a {2}a"), find(it, "MGET {0}a {0}a"));
         it.calls[strict].ask = Ask::begin_strict_pipeline();

@@ -19,6 +19,9 @@ const CUT_LASTS: Duration = Duration::from_secs(1);
 /// No write is sent so near the end of its time: a copy's life, and the margin for its error.
 const TOO_LATE_TO_SEND: Duration = Duration::from_millis(1050);
 
+/// With no fault: the longest round trip, its jitter and the syncs.
+const LONGEST_COMMIT: Duration = Duration::from_millis(200);
+
 pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     check_errors(history, model, plan)?;
     check_holes(history, model)?;
@@ -47,7 +50,7 @@ fn check_errors(history: &History, model: &Model, plan: &Plan) -> Verdict {
             && call.error_code() == Some("TRYAGAIN")
         {
             let is_write = !call.ask.writes().is_empty();
-            if is_write && *is_stopped || ran_out_of_time(history, call) {
+            if is_write && *is_stopped || ran_out_of_time(history, plan, id) {
                 *is_stopped |= is_write;
                 continue;
             }
@@ -68,16 +71,38 @@ fn check_errors(history: &History, model: &Model, plan: &Plan) -> Verdict {
     Ok(())
 }
 
-/// A strict pipeline takes a commit for each change of shard, so it can fail for want of time alone.
-fn ran_out_of_time(history: &History, call: &Call) -> bool {
+/// A strict pipeline takes a commit for each change of shard, so it can fail for want of time alone,
+/// but only behind enough of them. A node that stops ends the hold.
+fn ran_out_of_time(history: &History, plan: &Plan, id: CallId) -> bool {
+    let call = &history.calls[id];
     let Some((at, _)) = call.answer else { return false };
-    let patience = ANSWER_WITHIN.max(history.connections[call.connection].hold);
     let node = history.node_of(call);
-    at + TOO_LATE_TO_SEND >= call.sent + patience
-        || history
-            .leaves
-            .iter()
-            .any(|&(left, since)| left == node && (call.sent..=at).contains(&since))
+    let has_left = history
+        .leaves
+        .iter()
+        .any(|&(left, since)| left == node && (call.sent..=at).contains(&since));
+    let hold = if has_left { Duration::ZERO } else { history.connections[call.connection].hold };
+    let needed = (at - call.sent).min(LONGEST_COMMIT * commits_ahead(history, plan, id));
+    needed + TOO_LATE_TO_SEND >= ANSWER_WITHIN.max(hold)
+}
+
+/// The commits that a strict connection's unanswered calls need, up to and with this one.
+fn commits_ahead(history: &History, plan: &Plan, id: CallId) -> u32 {
+    let Call { connection, sent, .. } = history.calls[id];
+    let is_ahead = |call: &&Call| {
+        call.connection == connection && call.answer.as_ref().is_none_or(|(at, _)| *at > sent)
+    };
+    let (mut commits, mut last_shard) = (0, None);
+    for call in history.calls[..=id].iter().filter(is_ahead) {
+        let words = call.ask.commands().join(" ");
+        let mut shards =
+            words.split(' ').filter(|word| word.starts_with('{')).map(|key| plan.shard_of(key));
+        let shard = shards.next().filter(|&first| shards.all(|other| other == first));
+        commits += u32::from(shard.is_none() || shard != last_shard);
+        commits += u32::from(matches!(call.ask, Ask::Once(..)));
+        last_shard = shard;
+    }
+    commits
 }
 
 /// A node that has only just come back has no clock yet, to make or judge a token by.
