@@ -4,6 +4,8 @@ The simulators and `waybill check` were written beside the system, and could sha
 spots. So [the audit](../audit/README.md) was written in another language, with a stock client, by
 someone who had read only the documents. The code was opened only to explain a finding.
 
+The latest evidence for each promise is in [the last section](#each-promise-on-the-final-code).
+
 ## How to judge it all
 
 porcupine can search a few dozen overlapping commands, not a million, and it knows only
@@ -210,3 +212,80 @@ The code had three faults, each fixed with a test.
 
 After the fixes, 1,200 cluster seeds from 41,000,000 were clean. So were three minutes of `waybill check` with the
 gateway on its own thread and a 1 MiB log: 44 faults and 1,654,110 operations.
+
+## Each promise, on the final code
+
+Someone who wrote none of it listed the promises from the documents again, and audited `bc5867a`. First the audit's
+load was held against what had been added since `3b7de22`:
+
+- Nothing showed whether reads were shared or repeated, or chose the gateway's thread. The report now counts both,
+  the seed chooses the thread, and 18 sessions read the hottest keys in long pipelines across shards.
+- Every strict session also held its writes and sent each pipeline whole. So faults seldom cut one short, and
+  "whatever the timing" was not tried. Twelve now hold nothing and send in pieces.
+- The judge let a held strict pipeline fail if the one before it had. Each starts afresh, so that excuse is gone.
+- Nothing was meant to outrun a disk. One session now overwrites a key with 6 MiB at once, against a log of 4 MiB.
+  No metric says that writers were slowed, so that is inferred from the sizes.
+
+After 20 calm seconds to try the additions, it ran twice, side by side, for ten minutes on fresh seeds. These were
+the only runs with faults. Other checks shared the 32 cores, at a load of 38 to 81. **All 22 checks held in both,
+and each had evidence.**
+
+| | Seed 662487499 | Seed 146185356 |
+|---|---|---|
+| `gateway_thread`; `share_reads_for` | on; 20 ms | off; 500 ms |
+| Faults; copies of state installed | 237; 110 | 245; 21 |
+| Commands | 6,484,321 | 6,659,152 |
+| of them refused; in doubt | 748,872; 83,547 | 766,419; 85,702 |
+| Reads shared; repeated, at least | 151,458; 308,271 | 381,140; 420,504 |
+
+| Promise | Evidence | Seed 662487499 | Seed 146185356 |
+|---|---|---|---|
+| 1. Acknowledged means saved; nothing is evicted; a bad disk catches up first | writes found at the end | 1,814,746 | 1,889,218 |
+| | reads that fit the final histories | 2,879,735 | 3,056,674 |
+| 2. No item is popped twice | items returned | 1,252,400 | 1,255,069 |
+| 2. Every push is accounted for | items traced | 1,239,162 | 1,248,491 |
+| `undelivered` is safe to requeue | ledger entries | 29,601 | 33,732 |
+| Writes are linearizable, and reads that ask | held against real time | 1,709,677 | 1,790,563 |
+| | items and nils placed | 1,424,730 | 1,368,964 |
+| | histories by porcupine, none undecided | 782 | 837 |
+| 3, 4. One order; sessions, pools and tokens; causality; pipelines in order; `MGET` at one point | dependencies, with no cycle | 17,874,231 | 18,401,773 |
+| A new connection sees all before it | reads | 2,093,277 | 2,220,811 |
+| 5. A minority never writes | writes sent to one | 212,790 | 291,558 |
+| A cut-off region refuses new connections | reads | 17,013 | 22,330 |
+| No hole in a slot, nor anywhere if strict | writes behind a failed one | 454,931 | 529,638 |
+| Nothing is half applied | transactions and pushes of several items | 463,047 | 458,343 |
+| `WATCH` misses no change | watched transactions that ran | 3,974 | 4,201 |
+| `WB.ONCE` | repeats answered | 14,195 | 15,001 |
+| A refusal is final | refused writes looked for | 300,568 | 278,391 |
+| No other errors; a full shard takes pops | errors | 832,419 | 852,121 |
+| `WB.HOLD`, also for strict pipelines | writes that waited over 2.5 s | 12,029 | 10,242 |
+| Keys do not expire early | reads | 42,372 | 42,298 |
+| `SCAN` | whole scans | 369 | 402 |
+| Nodes come back and agree | starts; four regions equal at the end | 210 | 224 |
+
+| Measured, not judged | Seed 662487499 | Seed 146185356 |
+|---|---|---|
+| Writes and pipelines answered after over 2.6 s | 0 of 329,809 | 0 of 323,753 |
+| Parked workers served out of turn: between faults; during them | 0 of 2; 4 of 222 | 0 of 3; 3 of 247 |
+| Reads served in a cut-off region: open connections; `READONLY` | 61%; 76% | 75%; 81% |
+| Held pipelines across slots, not strict, that were cut short | 34 of 13,630 | 17 of 14,190 |
+| Held pipelines that ended as their node stopped: `TRYAGAIN`; `UNKNOWN`; `OOM`; closed | 88; 29; 7; 102 | 22; 12; 45; 80 |
+
+The audit cannot tell a worker that was rightly passed over from one that lost its place, so two things were tried
+**by hand, once**:
+
+- On 16 lists, the first of three workers was in a region that was cut off or paused for 5 s. On all 16 it was first
+  again afterwards. On the eight that got an item meanwhile, that went to the second.
+- A node was stopped in a cut, with 24 held writes. Each got `UNKNOWN` or `TRYAGAIN` before its connection closed, and
+  none was there after the heal. The stop took 4.1 s.
+
+These runs say nothing of power loss, wrong clocks, the size of the disk, or the rest that
+[the audit's page](../audit/README.md) leaves out.
+
+The last section's own changes to tests got their second look.
+
+| Change | Verdict |
+|---|---|
+| The cluster judge excuses a strict pipeline that ran out of time | **Looser than the promise.** With no fault, it excused any `TRYAGAIN` after 1.45 s, even with no change of shard, and any at all if the node was stopped meanwhile. Now enough commits must stand ahead of it, at 200 ms each, and a stop only ends the hold. A planted flaw holds it to that. The rule was drawn from the excuses in 360 seeds; 3,200 calm, rolling and ticking seeds, those among them, are clean. |
+| The second test of the disk's bound allows twice what is in flight | Stricter than the guide, which promises nothing with 400 KB in flight. In four runs the disk peaked from 92 KB under the bound to 86 KB over it, of 800 KB allowed. The first test allows nothing, and was at least 212 KB under. "Twice" is this workload's allowance and no law: 2 MB in flight gave 4.1 MB above. |
+| The test of a newer folder uses `FORMAT + 1` | As strict: it is the nearest format that must be refused, with a sound checksum, and the error must name it. It cannot notice a change of layout that leaves the number alone, as the old one could not. |
