@@ -17,6 +17,9 @@ const TOKEN_TOLERANCE: Duration = Duration::from_millis(100);
 const STEP_BACK: Duration = Duration::from_millis(200);
 const STEP_BACK_LASTS: Duration = Duration::from_secs(2);
 
+/// A reading that took longer than this to fetch may have waited out a pause or a cut.
+const PROMPT_TRIP: Duration = Duration::from_millis(500);
+
 pub type PoolId = usize;
 
 struct Pool {
@@ -82,6 +85,7 @@ pub struct Clock {
     /// When the latest unbroken series of lower readings began, and when it last grew.
     doubt: Option<(Duration, Duration)>,
     highest_clock: Time,
+    is_checked: bool,
 }
 
 impl Clock {
@@ -91,6 +95,7 @@ impl Clock {
             return;
         }
         self.highest_clock = self.highest_clock.max(status.clock);
+        self.is_checked |= trip.is_some_and(|trip| trip <= PROMPT_TRIP);
         // After a pause or a cut, what arrives first is as old as the outage. So a step back is
         // believed only once it has lasted.
         let is_lower = self.wall_at(now) > Some(status.wall.saturating_add(span(STEP_BACK)));
@@ -104,6 +109,11 @@ impl Clock {
             let kept = self.wall_at(now).filter(|_| !is_lower).unwrap_or(0);
             self.wall = Some((kept.clamp(status.wall, most), now));
         }
+    }
+
+    /// Whether some reading is known to have been fresh. Until then the time may be far too early.
+    pub fn is_checked(&self) -> bool {
+        self.is_checked
     }
 
     /// `None` until some replica has started.

@@ -179,9 +179,13 @@ impl Gateway {
             Response::Reserved(reservation) => self.rounds.note(replica.shard, reservation),
             _ => {}
         }
-        let Context { shards, outputs, .. } = &mut self.context;
+        let has_time = matches!(&response, Response::Status(it) | Response::Pong(it) if it.serving);
+        let Context { shards, outputs, clock, .. } = &mut self.context;
         let shard = &mut shards[replica.shard];
         shard.handle_response(now, replica.lane, response, outputs, &mut self.completions);
+        if has_time && !clock.is_checked() {
+            shard.ping(now, replica.lane, outputs);
+        }
         self.context.touch(replica.shard);
         self.complete(replica.shard);
     }

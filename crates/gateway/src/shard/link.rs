@@ -197,7 +197,7 @@ impl Link {
         (self.round_trip.unwrap_or_default() * 3).min(MAX_SLOWNESS)
     }
 
-    fn ping(&mut self, now: Duration, outputs: &mut Outputs) {
+    pub fn ping(&mut self, now: Duration, outputs: &mut Outputs) {
         self.doubted_since.get_or_insert(now);
         if self.ping_sent.is_none() {
             self.ping_sent = Some(now);

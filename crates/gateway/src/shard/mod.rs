@@ -281,6 +281,13 @@ impl Shard {
         self.links[link].connected(now, outputs);
     }
 
+    pub fn ping(&mut self, now: Duration, lane: usize, outputs: &mut Outputs) {
+        let link = self.position(lane);
+        if self.links[link].is_up() {
+            self.links[link].ping(now, outputs);
+        }
+    }
+
     pub fn handle_link_down(&mut self, now: Duration, lane: usize) {
         self.lose_link(now, self.position(lane));
     }

@@ -1,0 +1,32 @@
+//! A token stands for all that its client did before it connected, so it needs the right time.
+
+use std::time::Duration;
+
+use waybill_gateway::{Config, Gateway, ReplicaId};
+use wire::{Request, Response, Status, span};
+
+const REPLICA: ReplicaId = ReplicaId { shard: 0, lane: 0 };
+
+#[test]
+fn a_first_reading_that_waited_out_a_pause_makes_no_token() {
+    let seconds = Duration::from_secs;
+    let reading = |wall| Status { serving: true, wall: span(seconds(wall)), ..Status::default() };
+    let mut gateway = Gateway::new(Config::new(0, "node".into(), vec![vec![0]]), 1);
+    gateway.handle_link_up(seconds(0), REPLICA);
+    let client = gateway.handle_connect(seconds(0), ([127, 0, 0, 1], 1).into());
+    let now = seconds(4);
+    let mut token_after = |response| {
+        while gateway.poll_request().is_some() {}
+        gateway.handle_response(now, REPLICA, response);
+        let asks_again = matches!(gateway.poll_request(), Some((_, Request::Ping(()))));
+        gateway.handle_input(now, client, b"WB.TOKEN\r\n");
+        gateway.advance(now);
+        let reply = String::from_utf8(gateway.output(client).to_vec()).unwrap();
+        gateway.handle_written(now, client, reply.len());
+        (reply, asks_again)
+    };
+    let (reply, asks_again) = token_after(Response::Pong(reading(100)));
+    assert!(reply.starts_with("-TRYAGAIN") && asks_again, "{reply}");
+    let (reply, asks_again) = token_after(Response::Pong(reading(104)));
+    assert_eq!((reply.as_str(), asks_again), ("$12\r\n100000000000\r\n", false));
+}
