@@ -457,7 +457,7 @@ impl Shard {
     fn dial(&mut self, now: Duration, outputs: &mut Outputs) {
         let nearest = &self.links[0];
         let is_fine = nearest.takes_writes() && !nearest.status.leaving && !nearest.is_late(now);
-        if !is_fine && self.is_busy() || self.reads.has_stranded() {
+        if !is_fine && self.is_busy() || nearest.status.leaving || self.reads.has_stranded() {
             self.last_demand = Some(now);
         }
         let needs_others = self.is_wanted(now) && (!is_fine || self.reads.has_stranded());

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use waybill_gateway::Event;
 use waybill_gateway::ReplicaId;
-use wire::{OpId, Outcome, Outcomes, Request, Reservation, Response, span};
+use wire::{OpId, Outcome, Outcomes, Request, Reservation, Response, Status, span};
 
 use crate::rig::{FAR, FIRST, NEAR, Rig, SECOND};
 
@@ -69,4 +70,15 @@ fn a_region_with_no_near_shard_reserves_a_whole_trip_ahead() {
     both_far.open(far, trip);
     assert_eq!(both_far.requests(), [(far, "write")]);
     assert_eq!(leads(both_far), [span(trip); 2]);
+}
+
+/// A replica that is leaving waits only so long, and a run that it is given last would be cut short.
+#[test]
+fn other_replicas_are_dialled_as_soon_as_the_nearest_is_leaving() {
+    let mut rig = Rig::new();
+    let leaving = Status { serving: true, term: Some(1), leaving: true, ..Status::default() };
+    rig.respond(NEAR[0], Response::Status(leaving));
+    rig.requests();
+    let mut events = std::iter::from_fn(|| rig.gateway.poll_event());
+    assert!(events.any(|event| event == Event::Dial(FAR)));
 }
