@@ -123,3 +123,10 @@ stormy, at `5c37846`. Still not drawn: `FLUSHALL`, `DEL`, a change of a key's ex
 | 30005780 | A node that was stopping ended its clients' holds, and at once answered `UNKNOWN` to a held write that had just been sent and would have committed. | Such a write gets a copy's life more. |
 | 31014180, and two like it | That extra time could outlast the hold itself. | It is capped by the hold. |
 | 31013473 | With all clocks set back, a blocking pop got `UNKNOWN`, stayed parked, and was served after the next write of its pipeline, in another shard. | A blocking pop in doubt stops its pipeline in every slot. |
+
+The next 20,000, at `bc5867a`, found two more. Both have a test in `gateway/tests`.
+
+| Seed | What broke | Fix |
+|---|---|---|
+| 90012692 | A node paused for 4 s before it first heard a serving replica. It took that old reading for the present, and gave a token below its client's past. | No token until a ping has fetched the time promptly. |
+| 90016366 | In a rolling restart, an idle gateway had dialled no other replica, and gave a run to the leaving one 3 ms before it stopped waiting. The pipeline was cut short. | The others are dialled as soon as the nearest says that it is leaving. |

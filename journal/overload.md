@@ -15,6 +15,7 @@ same replica is killed again at 103 s, and started with an empty disk. One run e
 | `145199a` | 32 | Reads stayed above 1 s in all regions, also between faults. Replies took up to 22 s. |
 | `4731dc2` | 32 | Recovered between faults. But the restart took 67 s, so the cut left the hot shard two lanes of four, and its pops stopped for 22 s. The restarted node peaked at 7.9 GB of 8. |
 | `e0f0b99` | 32 | Recovered after each fault. The restart took 28 s and 5.9 GB. The slowest reply took 2.9 s. |
+| `bc5867a` | 32 | The same, with a restart of 23 s. The slowest reply took 2.4 s, and read p99 over the run was 263 ms, not 725. |
 
 No run that could be accounted for lost or repeated a job. Four things were wrong.
 
