@@ -289,3 +289,17 @@ The last section's own changes to tests got their second look.
 | The cluster judge excuses a strict pipeline that ran out of time | **Looser than the promise.** With no fault, it excused any `TRYAGAIN` after 1.45 s, even with no change of shard, and any at all if the node was stopped meanwhile. Now enough commits must stand ahead of it, at 200 ms each, and a stop only ends the hold. A planted flaw holds it to that. The rule was drawn from the excuses in 360 seeds; 3,200 calm, rolling and ticking seeds, those among them, are clean. |
 | The second test of the disk's bound allows twice what is in flight | Stricter than the guide, which promises nothing with 400 KB in flight. In four runs the disk peaked from 92 KB under the bound to 86 KB over it, of 800 KB allowed. The first test allows nothing, and was at least 212 KB under. "Twice" is this workload's allowance and no law: 2 MB in flight gave 4.1 MB above. |
 | The test of a newer folder uses `FORMAT + 1` | As strict: it is the nearest format that must be refused, with a sound checksum, and the error must name it. It cannot notice a change of layout that leaves the number alone, as the old one could not. |
+
+## Once more, after two gateway fixes
+
+Another reader who wrote none of it audited `f3fe161` once: eight minutes on the fresh seed 150113409, with the gateway
+on its own thread, at a load of about 60. **All 22 checks held, and each had evidence**, through 197 faults and
+5,617,588 commands (909,536 refused, 74,695 in doubt). This seed leaves most returns to the log: 15 copies of state
+were installed. Not judged: 3 of 163 parked workers were served out of turn during faults, and none of 3 between them.
+
+| Change | Verdict |
+|---|---|
+| `4f5d0d4`: no token before a fresh reading of the time | **Narrows the bug, and leaves some of it.** A first reading that took up to 500 ms counts as fresh, and nothing asks again. Driven alone, a gateway that read it 450 ms late gave a token 450 ms before its connection opened, even after 60 idle seconds. That can be below the client's past. Any later status puts it right, and one comes with each verdict. No stale read was seen in a cluster. |
+| `f3fe161`: dial the others once the nearest is leaving | No mistake found. The demand ends with the link, and unused links are closed as before. |
+| `fbfb2b2`: the cluster judge's excuse for strict pipelines | Stricter: whatever it excuses, the old rule did too, and the old rule excused the new planted flaw. |
+| `257b5fe`: the audit's load and strict rules | Stricter: one excuse is gone, and no session or check is. The new sessions are judged for holes. Like the others that send in pieces, they are left out of the count of slow answers, which is not judged. |
