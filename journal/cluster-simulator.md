@@ -128,5 +128,5 @@ The next 20,000, at `bc5867a`, found two more. Both have a test in `gateway/test
 
 | Seed | What broke | Fix |
 |---|---|---|
-| 90012692 | A node paused for 4 s before it first heard a serving replica. It took that old reading for the present, and gave a token below its client's past. | No token until a ping has fetched the time promptly. |
+| 90012692 | A node paused for 4 s before it first heard a serving replica. It took that old reading for the present, and gave a token below its client's past. | No token until a ping has fetched the time promptly. An independent check then showed the same with a pause of 450 ms, so a token also allows for that ping's whole trip. |
 | 90016366 | In a rolling restart, an idle gateway had dialled no other replica, and gave a run to the leaving one 3 ms before it stopped waiting. The pipeline was cut short. | The others are dialled as soon as the nearest says that it is leaving. |

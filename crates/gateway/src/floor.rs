@@ -19,6 +19,9 @@ const STEP_BACK_LASTS: Duration = Duration::from_secs(2);
 
 /// A reading that took longer than this to fetch may have waited out a pause or a cut.
 const PROMPT_TRIP: Duration = Duration::from_millis(500);
+/// Until a trip is this short, the time is asked for again, but not for ever: it may be far.
+const SHORT_TRIP: Duration = Duration::from_millis(10);
+const TRIPS_MAX: u32 = 8;
 
 pub type PoolId = usize;
 
@@ -85,7 +88,9 @@ pub struct Clock {
     /// When the latest unbroken series of lower readings began, and when it last grew.
     doubt: Option<(Duration, Duration)>,
     highest_clock: Time,
-    is_checked: bool,
+    /// The shortest prompt trip, which is the most by which `wall` can be early, and their number.
+    shortest_trip: Option<Duration>,
+    trips: u32,
 }
 
 impl Clock {
@@ -95,7 +100,10 @@ impl Clock {
             return;
         }
         self.highest_clock = self.highest_clock.max(status.clock);
-        self.is_checked |= trip.is_some_and(|trip| trip <= PROMPT_TRIP);
+        if let Some(trip) = trip.filter(|&trip| trip <= PROMPT_TRIP) {
+            self.shortest_trip = Some(self.shortest_trip.map_or(trip, |old| old.min(trip)));
+            self.trips = self.trips.saturating_add(1);
+        }
         // After a pause or a cut, what arrives first is as old as the outage. So a step back is
         // believed only once it has lasted.
         let is_lower = self.wall_at(now) > Some(status.wall.saturating_add(span(STEP_BACK)));
@@ -111,9 +119,13 @@ impl Clock {
         }
     }
 
-    /// Whether some reading is known to have been fresh. Until then the time may be far too early.
-    pub fn is_checked(&self) -> bool {
-        self.is_checked
+    pub fn wants_reading(&self) -> bool {
+        self.trips < TRIPS_MAX && self.shortest_trip.is_none_or(|trip| trip > SHORT_TRIP)
+    }
+
+    /// A time that `instant` was not after. `None` until some reading is known to have been fresh.
+    pub fn latest_wall_at(&self, instant: Duration) -> Option<Time> {
+        self.wall_at(instant + self.shortest_trip?)
     }
 
     /// `None` until some replica has started.

@@ -183,7 +183,7 @@ impl Gateway {
         let Context { shards, outputs, clock, .. } = &mut self.context;
         let shard = &mut shards[replica.shard];
         shard.handle_response(now, replica.lane, response, outputs, &mut self.completions);
-        if has_time && !clock.is_checked() {
+        if has_time && clock.wants_reading() {
             shard.ping(now, replica.lane, outputs);
         }
         self.context.touch(replica.shard);

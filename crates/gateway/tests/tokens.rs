@@ -30,3 +30,18 @@ fn a_first_reading_that_waited_out_a_pause_makes_no_token() {
     let (reply, asks_again) = token_after(Response::Pong(reading(104)));
     assert_eq!((reply.as_str(), asks_again), ("$12\r\n100000000000\r\n", false));
 }
+
+#[test]
+fn a_token_allows_for_the_whole_trip_of_its_reading() {
+    let (now, wall) = (Duration::from_millis(450), span(Duration::from_secs(100)));
+    let mut gateway = Gateway::new(Config::new(0, "node".into(), vec![vec![0]]), 1);
+    gateway.handle_link_up(Duration::ZERO, REPLICA);
+    while gateway.poll_request().is_some() {}
+    let client = gateway.handle_connect(now, ([127, 0, 0, 1], 1).into());
+    let reading = Status { serving: true, wall, ..Status::default() };
+    gateway.handle_response(now, REPLICA, Response::Pong(reading));
+    assert!(matches!(gateway.poll_request(), Some((_, Request::Ping(())))));
+    gateway.handle_input(now, client, b"WB.TOKEN\r\n");
+    gateway.advance(now);
+    assert_eq!(gateway.output(client), b"$12\r\n100450000000\r\n");
+}
