@@ -76,3 +76,8 @@ The adversary had missed them because it replaced at most one machine, and never
 does both, and found the third story by itself, at seed 29,899.
 
 After the fix, 400,000 seeds from 30,000,000 were clean, and 100,000 under each faster commit rule.
+
+## Still open
+A million fresh seeds were clean at `f3fe161`. A further run of the same ordering code stopped at seed 92121950, on
+progress and not on safety. One lane had been replaced twice, and *both* replacements retired, while another
+replica was down, so the shard had no majority. We have not traced why the newer one gave way, and it is **not fixed**.
