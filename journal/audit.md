@@ -303,3 +303,8 @@ were installed. Not judged: 3 of 163 parked workers were served out of turn duri
 | `f3fe161`: dial the others once the nearest is leaving | No mistake found. The demand ends with the link, and unused links are closed as before. |
 | `fbfb2b2`: the cluster judge's excuse for strict pipelines | Stricter: whatever it excuses, the old rule did too, and the old rule excused the new planted flaw. |
 | `257b5fe`: the audit's load and strict rules | Stricter: one excuse is gone, and no session or check is. The new sessions are judged for holes. Like the others that send in pieces, they are left out of the count of slow answers, which is not judged. |
+
+The rest of the token's bug was then fixed in `763b8af`. On that commit the authors ran the audit once more, for five
+minutes (seed 194629340, 127 faults, 3.4 million commands), and no promise was broken. Twelve five-minute runs of
+`waybill check` passed too, over 10.6 million operations and 959 faults. The simulators found two faults that are still
+open: see the ends of [their](cluster-simulator.md#still-open) [entries](ordering-simulator.md#still-open).
