@@ -77,7 +77,26 @@ does both, and found the third story by itself, at seed 29,899.
 
 After the fix, 400,000 seeds from 30,000,000 were clean, and 100,000 under each faster commit rule.
 
-## Still open
-A million fresh seeds were clean at `f3fe161`. A further run of the same ordering code stopped at seed 92121950, on
-progress and not on safety. One lane had been replaced twice, and *both* replacements retired, while another
-replica was down, so the shard had no majority. We have not traced why the newer one gave way, and it is **not fixed**.
+## Leaps were the wrong idea
+A million fresh seeds were clean at `f3fe161`. A further run stopped at seed 92121950, on progress. A lane's second
+machine had leapt to boot 10441152, said so, and lost power before that was on its disk. It then drew a shorter
+leap and started as 6920516, and the third machine as 8050298. Then the first message arrived. The third machine
+took it for a successor and retired, and the second had already retired for the third.
+
+All four bugs had one cause: a machine picked a large number *before* enough peers had told it what was taken. Drawn
+lengths only made collisions rare, and made this one possible. Options:
+
+| Option | Why not, or why |
+|---|---|
+| Sync a boot before announcing it | The disk can be lost after that, and the boot turn up from a peer that was away. |
+| Order boots by the cluster file's `generation` | Exact, but only if the operator raises it, and a recovery knows none. Links already check it. |
+| Stay at boot 0 until a quorum has answered | Peers answer only the highest boot, so this needs a new kind of message. |
+| **Claim first, with a boot that can never start** | Chosen: no new message or field, and no chance involved. |
+
+Boot numbers now come in eras of 2^20 (`order/src/succession.rs`). A newcomer takes the next odd era, and only when a start's
+quorum has answered that claim does it enter the even era above. That quorum meets the one with which its predecessor
+started, so whatever the predecessor ever announced is in a lower era. A replacement's start takes two more round trips.
+
+`replacing.rs` has the story, with a wiped disk and a peer that was away; it fails with drawn leaps. What remains is two machines
+that claim one lane at once, as when a replacement is replaced before it has started. Either may then win,
+unless `generation` tells them apart.

@@ -12,7 +12,8 @@
 //!   *term* is **sealed** by a vote on where it ends (`seal`). Its owner later *knocks* to open the
 //!   next term (`tenure`).
 //! - A replica cannot tell that its disk is old, so each start is a new **boot** that relearns
-//!   from its peers whatever it may have voted for, before it votes again (`start`).
+//!   from its peers whatever it may have voted for, before it votes again (`start`). A machine
+//!   that replaces another takes boots that the old one cannot reach (`succession`).
 //!
 //! Lost envelopes are fetched (`fetch`), broken links are bridged (`link`), and history is dropped
 //! once applied (`prune`). `docs/protocol.md` tells the whole story.
@@ -54,6 +55,7 @@ mod record;
 mod seal;
 mod start;
 mod status;
+mod succession;
 mod tenure;
 mod watch;
 

@@ -6,10 +6,7 @@
 //! its disk, and the record with it, between one answer and another's. Until all that is on disk
 //! the starter neither votes nor vouches, but it does answer other starters.
 
-use std::ops::Range;
 use std::time::Duration;
-
-use rand::RngExt;
 
 use crate::barrier::Rounds;
 use crate::disk::{Deferred, SYNC_TIME_MAX};
@@ -24,10 +21,6 @@ use crate::watch::Watch;
 use crate::{Error, MAX_REPLICAS, Rule, nanos};
 
 const HELLO_INTERVAL: Duration = Duration::from_millis(100);
-/// A replacement numbers its boots so far ahead that the replaced machine cannot overtake them by
-/// restarting. It may leap before it has heard of that machine, and from the very number that that
-/// one leapt from, so the length is drawn: it then lands far above it, or below it and leaps again.
-const REPLACEMENT_LEAP: Range<u64> = 1 << 20..1 << 24;
 
 pub(crate) enum Life {
     Asking(Box<Asking>),
@@ -73,16 +66,12 @@ impl Order {
 
     /// Begins a boot above the highest one known.
     pub(crate) fn begin_boot(&mut self) {
-        let (me, address) = (self.config.me, self.config.address);
-        let previous = self.boot();
-        let number = if previous == Boot::default() {
-            // An empty disk begins below every founder, so that it hears of the boot it replaces.
-            u64::from(self.member.is_some())
-        } else {
-            let continues = previous.address == address && previous.number > 0;
-            previous.number + if continues { 1 } else { self.rng.random_range(REPLACEMENT_LEAP) }
-        };
-        self.boots[me] = Boot { number, nonce: self.rng.random(), address };
+        let boot = self.boot().successor(self.config.address, self.member.is_some(), &mut self.rng);
+        self.ask_as(boot);
+    }
+
+    fn ask_as(&mut self, boot: Boot) {
+        self.boots[self.config.me] = boot;
         self.log_boots();
         self.life = Life::Asking(Box::default());
         for peer in &mut self.peers {
@@ -91,7 +80,7 @@ impl Order {
         self.tenure.abandon();
         (self.sealings, self.rounds) = (Sealings::default(), Rounds::default());
         (self.watch, self.progress.caught_up) = (Watch::default(), false);
-        self.emit(Event::Starting { boot: number });
+        self.emit(Event::Starting { boot: boot.number });
     }
 
     fn log_boots(&mut self) {
@@ -208,13 +197,17 @@ impl Order {
     }
 
     pub(crate) fn advance_start(&mut self) {
+        let needed = self.config.start_quorum();
         let Life::Asking(asking) = &self.life else { return };
-        if self.is_witnessed(asking) && self.has_waited_out_clock() {
-            // No one knew of an earlier boot, but a founder may yet turn up with boot 1.
-            return if self.boot().number == 0 { self.begin_boot() } else { self.flush_start() };
+        if !self.boot().is_tentative() {
+            if self.is_witnessed(asking) && self.has_waited_out_clock() {
+                return self.flush_start();
+            }
+        } else if asking.witnesses.iter().flatten().count() >= needed {
+            let boot = self.boot().promoted(&mut self.rng);
+            self.ask_as(boot);
         }
         let Life::Asking(asking) = &self.life else { return };
-        let needed = self.config.start_quorum();
         let witnesses = || asking.witnesses.iter().flatten();
         let confirmable = witnesses().filter(|it| it.first_heard < asking.round).count();
         let can_confirm = confirmable < needed && witnesses().count() >= needed;

@@ -1,7 +1,7 @@
 //! A replacement must win its lane, whatever it heard first and however the old machine restarts.
 //!
-//! In each story lane `d` is on its second machine, whose boots therefore follow a leap, when it is
-//! given to a third. That one makes its own leap before it has heard of the second.
+//! In each story lane `d` is on its second machine, when it is given to a third. One of the two
+//! has to number a boot before it has heard all that its peers know.
 
 use std::time::Duration;
 
@@ -89,4 +89,30 @@ fn after_a_peer_that_was_away_has_told_it_of_the_first_machine() {
         },
         |world| run(world, &[C, THIRD]),
     );
+}
+
+#[test]
+fn after_the_second_machine_has_told_one_peer_of_a_boot_and_forgotten_it() {
+    for seed in 0..50 {
+        let ceiling_lead = Duration::from_millis(100);
+        let mut world = World::new(Config { ceiling_lead, ..Config::new(0, 4, seed) });
+        run(&mut world, &[0, 1, C, D]);
+        world.crash(D);
+        world.replace(D);
+        isolate_pair(&mut world);
+        run(&mut world, &[SECOND]);
+        world.crash(C);
+        world.wipe(SECOND);
+
+        heal(&mut world);
+        run(&mut world, &[SECOND]);
+        assert!(world.order(SECOND).unwrap().is_started());
+        world.replace(SECOND);
+        run(&mut world, &[THIRD]);
+        assert!(world.order(THIRD).unwrap().is_started());
+
+        run(&mut world, &[C]);
+        let retired = [SECOND, THIRD].map(|machine| world.has_retired(machine));
+        assert_eq!(retired, [true, false], "seed {seed}");
+    }
 }

@@ -42,6 +42,8 @@ pub struct Options {
     pub commit_rule: CommitRule,
     /// A safety rule to break. Needs the `mutations` feature.
     pub without: Option<Rule>,
+    /// The chance that a scene ends with a machine being replaced.
+    pub replacement: Option<f64>,
     pub trace: bool,
 }
 
@@ -179,7 +181,8 @@ impl Adversary {
         let mut dice = Dice::new(seed);
         let config = draw_config(&mut dice, options);
         let lanes = config.replicas;
-        let climate = Climate::draw(&mut dice, lanes);
+        let mut climate = Climate::draw(&mut dice, lanes);
+        climate.replacement = options.replacement.unwrap_or(climate.replacement);
         let mut world = World::new(config);
         world.trace = options.trace.then(|| vec![format!("{:?}\n{climate:?}", world.config)]);
         let backups = vec![vec![Disk::founding()]; lanes];

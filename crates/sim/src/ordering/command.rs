@@ -68,6 +68,9 @@ pub struct Faults {
     /// Break one safety rule, to see it caught
     #[arg(long, value_name = "RULE", value_parser = parse_rule)]
     without: Option<Rule>,
+    /// The chance that a scene ends with a machine being replaced [default: each seed chooses]
+    #[arg(long, value_name = "0..1")]
+    replacement: Option<f64>,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -79,6 +82,7 @@ impl Faults {
             replicas: self.replicas.map(usize::from),
             commit_rule: self.commit.into(),
             without: self.without,
+            replacement: self.replacement,
             trace: self.replay.is_some(),
         };
         let seeds = self.replay.map_or(self.from..self.from + self.seeds, |seed| seed..seed + 1);
