@@ -306,5 +306,5 @@ were installed. Not judged: 3 of 163 parked workers were served out of turn duri
 
 The rest of the token's bug was then fixed in `763b8af`. On that commit the authors ran the audit once more, for five
 minutes (seed 194629340, 127 faults, 3.4 million commands), and no promise was broken. Twelve five-minute runs of
-`waybill check` passed too, over 10.6 million operations and 959 faults. The simulators found two faults that are still
-open: see the ends of [their](cluster-simulator.md#still-open) [entries](ordering-simulator.md#still-open).
+`waybill check` passed too, over 10.6 million operations and 959 faults. The simulators found two more faults. The cluster
+simulator's is [fixed](leases.md). For the other, see the end of [its entry](ordering-simulator.md).

@@ -131,12 +131,7 @@ The next 20,000, at `bc5867a`, found two more. Both have a test in `gateway/test
 | 90012692 | A node paused for 4 s before it first heard a serving replica. It took that old reading for the present, and gave a token below its client's past. | No token until a ping has fetched the time promptly. An independent check then showed the same with a pause of 450 ms, so a token also allows for that ping's whole trip. |
 | 90016366 | In a rolling restart, an idle gateway had dialled no other replica, and gave a run to the leaving one 3 ms before it stopped waiting. The pipeline was cut short. | The others are dialled as soon as the nearest says that it is leaving. |
 
-## Still open
-19,800 fresh seeds were clean at `f3fe161`. Of 10,500 more at `763b8af`, one was not, and it is **not fixed**.
-
-Seed 93007534: a `BLPOP` got `UNKNOWN` while links were stalled. Its connection then popped in another shard.
-Half a second later a push served the first pop, so it took effect after a later write of its connection. The
-clocks were within their bound. From the trace, and not yet from a test: the pop had been parked, its withdrawal
-had not committed, and a waiter's lease outlasts the deadline that bounds any other write in doubt. Two cures
-suggest themselves: hold the connection's next write until the lease has run out, or give a waiter a deadline
-of its own until its gateway has heard that it is parked.
+## A pop in doubt
+19,800 fresh seeds were clean at `f3fe161`. Of 10,500 more at `763b8af`, one was not. In seed 93007534 a `BLPOP` got
+`UNKNOWN` while links were stalled, and was served after its connection's next write, with right clocks. Seed 31013473
+above had the same cause. [leases.md](leases.md) has the cure for both, which also ends the judge's last excuse in row 18.

@@ -54,6 +54,14 @@ pub struct Batch {
     /// For each op, how many bytes it leaves out because the one before begins with them too.
     #[prost(bytes = "bytes", tag = "15")]
     pub repeats: Bytes,
+    /// The pops that it parks can take effect only by `deadline`, until a renewal covers them. False
+    /// only in logs from before format 3, which must replay as they first ran.
+    #[prost(bool, tag = "16")]
+    pub has_leases: bool,
+    /// Lets the pops that were parked in outcomes up to `received` take effect until this time. Such a
+    /// batch repeats all the session's `cancels`, so it covers no pop that its client has given up.
+    #[prost(fixed64, optional, tag = "17")]
+    pub renewal: Option<Time>,
 }
 
 /// An op's name within its session.

@@ -30,7 +30,7 @@ use std::time::Duration;
 /// Order time: nanoseconds since the Unix epoch, on a shard's hybrid logical clock.
 pub type Time = u64;
 
-/// How long a session's parked pops can be served after its last batch.
+/// How long a session's parked pops can be served after their last renewal.
 pub const WAITER_LEASE: Duration = Duration::from_secs(2);
 
 /// How long a shard remembers a silent session, and so how long a batch may be sent again.

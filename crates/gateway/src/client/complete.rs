@@ -2,7 +2,6 @@
 
 use keyspace::limits::REPLY_BYTES_MAX;
 use resp::Reply;
-use wire::WHOLE_SHARD;
 
 use super::Client;
 use super::entry::{CLAIM, Entry, Failure, Path, State};
@@ -46,7 +45,10 @@ impl Client {
                 return;
             }
             Completed::Unanswerable => return self.fail(number, Failure::Unreadable, context),
-            Completed::Forgotten => return self.fail(number, Failure::Unknown, context),
+            Completed::Forgotten { lapses_at } => {
+                self.unseen_floor = self.unseen_floor.max(lapses_at);
+                return self.fail(number, Failure::Unknown, context);
+            }
         }
         let arrived = part.reply.as_ref().map_or(0, |reply| reply.len());
         self.read_window.observe(arrived);
@@ -128,10 +130,7 @@ impl Client {
         }
         (entry.state, entry.failure) = (State::Done, Some(failure));
         if entry.is_write() {
-            // A pop that may still be parked could be served after any later write, in any shard.
-            let is_adrift = failure == Failure::Unknown && entry.blocking().is_some();
-            let slots = if is_adrift { &[WHOLE_SHARD] } else { &entry.slots[..] };
-            self.cut.get_or_insert_default().add(number, slots, failure);
+            self.cut.get_or_insert_default().add(number, &entry.slots, failure);
             self.stop_if_strict(number);
         }
         match failure {

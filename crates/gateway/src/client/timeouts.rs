@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use wire::Time;
+use wire::{Time, WAITER_LEASE};
 
 use super::Client;
 use super::cut::PAUSE;
@@ -15,6 +15,9 @@ use crate::shard::COPY_LIFE;
 
 /// Leaves room, within the promised 2.5 s, for an error to wait for the end of its pipeline.
 pub const ANSWER_WITHIN: Duration = Duration::from_millis(2350);
+
+// A parked pop's time runs from its cancel, and its lease must be over when it is answered.
+const _: () = assert!(ANSWER_WITHIN.as_nanos() > WAITER_LEASE.as_nanos());
 
 /// How often a connection with overdue commands is looked at.
 const RECHECK: Duration = Duration::from_millis(25);

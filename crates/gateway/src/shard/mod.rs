@@ -4,6 +4,7 @@
 //! the nearest is kept connected; the others are dialled when it falters and there is work.
 
 mod deliveries;
+mod grants;
 mod link;
 mod reads;
 mod recent;
@@ -75,8 +76,11 @@ pub enum Completed {
     },
     /// It did nothing, and never will.
     Void,
-    /// The shard has been out of reach for so long that it may have forgotten.
-    Forgotten,
+    /// The shard has been out of reach for so long that it may have forgotten. If the op takes
+    /// effect, it is by this time.
+    Forgotten {
+        lapses_at: Time,
+    },
 }
 
 impl Completed {

@@ -11,6 +11,7 @@ use wire::{
 };
 
 use super::deliveries::Deliveries;
+use super::grants::Grants;
 use super::link::Link;
 use super::window::Window;
 use super::{Completed, Completion, Owner};
@@ -27,7 +28,9 @@ const OP_BYTES: usize = 128;
 
 const SETTLE_EVERY: Duration = Duration::from_millis(250);
 const RENEW_EVERY: Duration = WAITER_LEASE.checked_div(4).unwrap();
-/// A settlement or cancel that may have been lost is repeated this often.
+/// A pop that has just parked has only its copy's life, so its first renewal comes sooner.
+const FIRST_RENEWAL: Duration = COPY_LIFE.checked_div(4).unwrap();
+/// A settlement that may have been lost is repeated this often.
 const REPEAT_EVERY: Duration = Duration::from_millis(500);
 /// Outcomes are acknowledged with the next batch, or alone after this long or this many bytes.
 const ACKNOWLEDGE_AFTER: Duration = Duration::from_secs(10);
@@ -69,11 +72,10 @@ pub struct Session {
     /// Sent and not fully answered, with consecutive seqs.
     open: VecDeque<OpenBatch>,
     pub window: Window,
-    /// When each recent copy was sent, with its deadline, and the latest deadline of all older ones.
-    deadlines: VecDeque<(Duration, Time)>,
-    lapsed_by: Time,
+    deadlines: Grants,
+    leases: Grants,
     parked: BTreeMap<OpId, Owner>,
-    /// Repeated until the op's last outcome comes, each with whether it timed out.
+    /// Repeated in each renewal until the op's last outcome comes, each with whether it timed out.
     cancels: BTreeMap<OpId, bool>,
     new_cancels: Vec<Cancel>,
     pub deliveries: Deliveries,
@@ -85,7 +87,7 @@ pub struct Session {
     unacknowledged_bytes: usize,
     last_sent: Duration,
     last_settlement: Duration,
-    last_cancels: Duration,
+    next_renewal: Duration,
 }
 
 impl Session {
@@ -98,8 +100,8 @@ impl Session {
             run_time: None,
             open: VecDeque::new(),
             window: Window::default(),
-            deadlines: VecDeque::new(),
-            lapsed_by: 0,
+            deadlines: Grants::new(COPY_LIFE),
+            leases: Grants::new(WAITER_LEASE),
             parked: BTreeMap::new(),
             cancels: BTreeMap::new(),
             new_cancels: Vec::new(),
@@ -111,7 +113,7 @@ impl Session {
             unacknowledged_bytes: 0,
             last_sent: Duration::ZERO,
             last_settlement: Duration::ZERO,
-            last_cancels: Duration::ZERO,
+            next_renewal: Duration::ZERO,
         }
     }
 
@@ -133,10 +135,11 @@ impl Session {
     }
 
     pub fn awaits_outcomes(&self) -> bool {
-        !self.open.is_empty()
-            || !self.parked.is_empty()
-            || !self.cancels.is_empty()
-            || self.deliveries.is_unconfirmed()
+        !self.open.is_empty() || self.has_waiters() || self.deliveries.is_unconfirmed()
+    }
+
+    fn has_waiters(&self) -> bool {
+        !self.parked.is_empty() || !self.cancels.is_empty()
     }
 
     pub fn is_settled(&self) -> bool {
@@ -152,12 +155,9 @@ impl Session {
         serial > self.attempt_began_at_serial
     }
 
-    /// The order time after which no copy that was sent at least [`COPY_LIFE`] ago can be applied.
+    /// The order time after which nothing takes effect whose copies and lease have run out.
     pub fn lapsed_by(&mut self, now: Duration) -> Time {
-        while let Some((_, deadline)) = self.deadlines.pop_front_if(|it| now >= it.0 + COPY_LIFE) {
-            self.lapsed_by = self.lapsed_by.max(deadline);
-        }
-        self.lapsed_by
+        self.deadlines.lapsed_by(now).max(self.leases.lapsed_by(now))
     }
 
     pub fn push(&mut self, write: Write) -> OpId {
@@ -217,6 +217,8 @@ impl Session {
         outputs: &mut Outputs,
     ) -> bool {
         self.attempt += 1;
+        // The last one may have been dropped too.
+        self.next_renewal = now;
         self.attempt_began_at_serial = self.serial;
         for position in 0..self.open.len() {
             let mut ops = OpsWriter::default();
@@ -241,9 +243,8 @@ impl Session {
         let must_repeat = now >= self.last_settlement + REPEAT_EVERY;
         let must_settle = self.deliveries.is_unconfirmed() && must_repeat
             || self.deliveries.has_news() && now >= self.last_settlement + SETTLE_EVERY;
-        let must_cancel = !self.new_cancels.is_empty()
-            || !self.cancels.is_empty() && now >= self.last_cancels + REPEAT_EVERY;
-        let must_renew = !self.parked.is_empty() && silence >= RENEW_EVERY;
+        let must_cancel = !self.new_cancels.is_empty();
+        let must_renew = self.has_waiters() && now >= self.next_renewal;
         let must_acknowledge = self.unacknowledged_bytes >= ACKNOWLEDGE_BYTES
             || self.unacknowledged_bytes > 0 && (silence >= ACKNOWLEDGE_AFTER || is_leaving);
         if !(must_settle || must_cancel || must_renew || must_acknowledge) {
@@ -251,9 +252,12 @@ impl Session {
         }
         let mut batch = self.header(now, must_settle, link);
         batch.cancels = std::mem::take(&mut self.new_cancels);
-        if now >= self.last_cancels + REPEAT_EVERY {
+        if must_renew {
             let all = self.cancels.iter().map(|(&op, &timed_out)| Cancel { op, timed_out });
-            (batch.cancels, self.last_cancels) = (all.collect(), now);
+            let until = link.clock(now).saturating_add(span(WAITER_LEASE));
+            (batch.cancels, batch.renewal) = (all.collect(), Some(until));
+            self.leases.add(now, until);
+            self.next_renewal = now + RENEW_EVERY;
         }
         link.send(Request::Submit(Submit { batch, floor: 0, at: None }), outputs);
     }
@@ -279,6 +283,9 @@ impl Session {
                 Outcome::Void => Completed::Void,
             };
             if outcome == Outcome::Parked {
+                let due = now + FIRST_RENEWAL;
+                self.next_renewal =
+                    if self.has_waiters() { due.min(self.next_renewal) } else { due };
                 self.parked.extend(owner.map(|owner| (op, owner)));
             } else {
                 self.cancels.remove(&op);
@@ -306,10 +313,7 @@ impl Session {
         while let Some(oldest) = self.open.front()
             && clock.saturating_sub(oldest.born) >= span(SESSION_LIFE)
         {
-            let unanswered = oldest.owners[oldest.answered..].iter();
-            done.extend(
-                unanswered.map(|&owner| Completion { owner, result: Completed::Forgotten }),
-            );
+            self.forget(oldest.owners[oldest.answered..].iter().copied(), done);
             self.give_up_oldest(now);
         }
     }
@@ -323,7 +327,13 @@ impl Session {
     pub fn forget_waiters(&mut self, done: &mut Vec<Completion>) {
         self.cancels.clear();
         let owners = std::mem::take(&mut self.parked).into_values();
-        done.extend(owners.map(|owner| Completion { owner, result: Completed::Forgotten }));
+        self.forget(owners, done);
+    }
+
+    fn forget(&self, owners: impl Iterator<Item = Owner>, done: &mut Vec<Completion>) {
+        let lapses_at = self.deadlines.latest().max(self.leases.latest());
+        let forgotten = |owner| Completion { owner, result: Completed::Forgotten { lapses_at } };
+        done.extend(owners.map(forgotten));
     }
 
     /// Outcomes come in order, so only the oldest batch can be the one.
@@ -355,8 +365,7 @@ impl Session {
         let (slots, places) = (slots.clone(), places.clone());
         let deadline = header.deadline.max(floor.saturating_add(span(COPY_LIFE)));
         let batch = Batch { seq, born, deadline, ops, repeats, slots, places, ..header };
-        self.lapsed_by(now);
-        self.deadlines.push_back((now, deadline));
+        self.deadlines.add(now, deadline);
         Submit { batch, floor, at: None }
     }
 
@@ -377,6 +386,7 @@ impl Session {
             deadline: link.clock(now).saturating_add(span(COPY_LIFE)),
             received: self.received,
             settlement,
+            has_leases: true,
             ..Batch::default()
         }
     }

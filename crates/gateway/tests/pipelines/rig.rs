@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use waybill_gateway::{ClientId, Config, Gateway, ReplicaId};
-use wire::{OpId, Outcome, Outcomes, Request, Response, Status};
+use wire::{OpId, Outcome, Outcomes, Request, Response, Status, Submit};
 
 /// In shards 0 and 1 of two.
 pub const FIRST: &str = "bar";
@@ -19,12 +19,14 @@ fn open() -> Status {
 pub struct Rig {
     pub gateway: Gateway,
     pub now: Duration,
+    /// What the gateway has sent during [`Rig::wait`].
+    pub submits: Vec<(ReplicaId, Submit)>,
 }
 
 impl Rig {
     pub fn new() -> Rig {
         let gateway = Gateway::new(Config::new(0, "node".into(), vec![vec![0, 1]; 2]), 1);
-        let mut rig = Rig { gateway, now: Duration::ZERO };
+        let mut rig = Rig { gateway, now: Duration::ZERO, submits: Vec::new() };
         NEAR.into_iter().for_each(|replica| rig.open(replica, Duration::ZERO));
         rig.requests();
         rig
@@ -89,8 +91,10 @@ impl Rig {
         for _ in 0..millis {
             self.gateway.advance(self.now);
             while let Some((replica, request)) = self.gateway.poll_request() {
-                if request == Request::Ping(()) {
-                    self.respond(replica, Response::Pong(open()));
+                match request {
+                    Request::Ping(()) => self.respond(replica, Response::Pong(open())),
+                    Request::Submit(submit) => self.submits.push((replica, submit)),
+                    _ => {}
                 }
             }
             let output = self.gateway.output(client);

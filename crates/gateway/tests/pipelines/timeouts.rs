@@ -42,15 +42,21 @@ fn a_held_write_that_is_out_when_its_hold_ends_has_time_to_commit() {
     }
 }
 
-/// It may still be parked, and nothing but the clocks bounds when it is served.
+/// It may still be parked, so the next write must be ordered after the last lease that it was given.
 #[test]
-fn a_blocking_pop_in_doubt_stops_its_pipeline_in_every_shard() {
+fn a_blocking_pop_in_doubt_is_renewed_no_more_and_its_lease_is_the_next_writes_floor() {
     let mut rig = Rig::new();
     let client = rig.client();
     rig.send(client, "BLPOP bar 1\r\nINCR foo\r\n");
     assert_eq!(rig.requests(), [(NEAR[0], "write")]);
     rig.tell(NEAR[0], 1, 1, Outcome::Parked);
-    assert_eq!(rig.wait(client, 3600), ["-UNKNOWN", "-TRYAGAIN"]);
-    rig.increment(client, "foo");
-    assert!(rig.requests().contains(&(NEAR[1], "write")));
+    assert_eq!(rig.wait(client, 3600), ["-UNKNOWN"]);
+
+    let cancel = rig.submits.iter().position(|(_, it)| !it.batch.cancels.is_empty()).unwrap();
+    let (before, after) = rig.submits.split_at(cancel);
+    let lease = before.iter().filter_map(|(_, it)| it.batch.renewal).max().unwrap();
+    assert!(after.iter().any(|(_, it)| it.batch.renewal.is_some()));
+    assert!(after.iter().all(|(_, it)| it.batch.renewal.is_none() || it.batch.cancels.len() == 1));
+    let (_, next_write) = after.iter().find(|(replica, _)| *replica == NEAR[1]).unwrap();
+    assert!(next_write.floor >= lease);
 }

@@ -11,8 +11,8 @@ use sha2::{Digest, Sha256};
 use super::tls;
 
 /// The newest and the oldest version of the protocols between nodes that this build speaks.
-const VERSION: u32 = 2;
-const VERSION_MIN: u32 = 2;
+const VERSION: u32 = 3;
+const VERSION_MIN: u32 = 3;
 /// All that a stranger can make us buffer.
 pub const HELLO_BYTES_MAX: usize = 1024;
 

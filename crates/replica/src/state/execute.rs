@@ -130,6 +130,11 @@ impl State {
             while let Some(waiter) = self.tables.waiters.first_for(&key)
                 && self.keyspace.has_list(&key, self.tables.stamp)
             {
+                if !self.has_lease(&waiter) {
+                    self.cancel_waiter(waiter.session, Cancel { op: waiter.id, timed_out: false });
+                    self.note_before_push();
+                    continue;
+                }
                 self.tables.waiters.remove(waiter.session, waiter.id);
                 let mut out = OutcomesBuilder::new(waiter.id);
                 self.run_op(waiter.session, &waiter.op, &Op::decode(waiter.op.clone()), &mut out);
@@ -143,20 +148,26 @@ impl State {
     pub(super) fn cancel_waiter(&mut self, session: u64, cancel: Cancel) {
         if let Some(waiter) = self.tables.waiters.remove(session, cancel.op) {
             let (op, protocol) = Op::decode(waiter.op.clone()).expect("it has run before");
-            if let (Op::Once(once, _), true) = (&op, cancel.timed_out) {
+            // Its nil is an effect too: it says that the list is empty at this place in the order.
+            let timed_out = cancel.timed_out && self.has_lease(&waiter);
+            if let (Op::Once(once, _), true) = (&op, timed_out) {
                 self.remember(session, once, &Reply::NilArray);
             }
-            let kind = if cancel.timed_out { StepKind::TimedOut } else { StepKind::Withdrawn };
+            let kind = if timed_out { StepKind::TimedOut } else { StepKind::Withdrawn };
             self.note(&waiter.op, || kind);
-            self.end_wait(&waiter, cancel.timed_out.then_some((Reply::NilArray, protocol)));
+            self.end_wait(&waiter, timed_out.then_some((Reply::NilArray, protocol)));
         }
     }
 
-    /// Ends the waits of a gateway that has stopped renewing its lease.
+    /// Ends the waits of a gateway that has fallen silent.
     pub(super) fn dismiss_waiters(&mut self, session: u64) {
         while let Some(op) = self.tables.waiters.first_of(session) {
             self.cancel_waiter(session, Cancel { op, timed_out: false });
         }
+    }
+
+    fn has_lease(&self, waiter: &Waiter) -> bool {
+        self.tables.sessions[&waiter.session].has_lease(waiter, self.tables.stamp)
     }
 
     fn end_wait(&mut self, waiter: &Waiter, reply: Option<(Reply, Protocol)>) {
@@ -188,6 +199,8 @@ impl State {
             session,
             id,
             since: place.map_or(self.tables.stamp, |found| self.places[found].since),
+            deadline: self.first_lease,
+            parked_in: self.tables.sessions[&session].next_number(),
             op: Bytes::copy_from_slice(encoded),
             keys: self.effects.blocked_on.drain(..).map(|k| Bytes::copy_from_slice(&k)).collect(),
             once: Bytes::copy_from_slice(once),

@@ -70,6 +70,7 @@ pub struct State {
     outbox_limit: usize,
     /// Of the batch being applied.
     places: Vec<Place>,
+    first_lease: Option<Time>,
     /// Sessions with new outcomes. Like the count below, it is not replicated.
     notified: Vec<u64>,
     pub ops_applied: u64,
@@ -88,6 +89,7 @@ impl State {
             memory_limit: usize::MAX,
             outbox_limit: usize::MAX,
             places: Vec::new(),
+            first_lease: None,
             notified: Vec::new(),
             ops_applied: 0,
             trail: None,
@@ -172,6 +174,7 @@ impl State {
             verdict = is_awaited.then_some(Response::Settled(batch.serial));
         }
         self.places = std::mem::take(&mut batch.places);
+        self.first_lease = batch.has_leases.then_some(batch.deadline);
         match admission {
             Admission::Next => self.run_ops(batch.session, batch.seq, batch.whole_ops()),
             Admission::Nothing => {}
@@ -179,6 +182,10 @@ impl State {
         }
         for cancel in batch.cancels {
             self.cancel_waiter(batch.session, cancel);
+        }
+        // After the cancels, which it must not cover.
+        if let Some(until) = batch.renewal {
+            self.session(batch.session).renew(batch.received, until);
         }
         verdict
     }

@@ -13,6 +13,7 @@ use wire::{Batch, Outcomes, ReceiptId, Settlement, span};
 use super::ledger::{Ledger, Unclaimed};
 use super::outcomes::OutcomesBuilder;
 use super::receipts::{Receipt, Receipts};
+use super::waiters::Waiter;
 
 /// A pop that is not confirmed by then goes to the ledger.
 const CONFIRM_WITHIN: Duration = Duration::from_secs(5);
@@ -48,6 +49,11 @@ pub struct Counters {
     /// It has been silent for one [`wire::SESSION_LIFE`] already.
     #[prost(bool, tag = "6")]
     is_reprieved: bool,
+    /// The pops that were parked in outcomes up to this number may take effect until that time.
+    #[prost(uint64, tag = "7")]
+    renewed_through: u64,
+    #[prost(fixed64, tag = "8")]
+    renewed_until: Time,
 }
 
 #[derive(Clone)]
@@ -110,6 +116,24 @@ impl Session {
         Admission::Next
     }
 
+    pub fn renew(&mut self, through: u64, until: Time) {
+        let counters = &mut self.counters;
+        counters.renewed_through = counters.renewed_through.max(through);
+        counters.renewed_until = counters.renewed_until.max(until);
+    }
+
+    /// Whether the waiter may take effect at `time`.
+    pub fn has_lease(&self, waiter: &Waiter, time: Time) -> bool {
+        let Counters { renewed_through, renewed_until, .. } = self.counters;
+        waiter.deadline.is_none_or(|deadline| time <= deadline)
+            || waiter.parked_in <= renewed_through && time <= renewed_until
+    }
+
+    /// Of the outcomes that will be posted next.
+    pub fn next_number(&self) -> u64 {
+        self.counters.last_number.saturating_add(1)
+    }
+
     /// Gives a silent session a second life, once. The silence may be a mere leap of the clocks,
     /// and its gateway in the middle of a batch.
     pub fn reprieve(&mut self, time: Time) -> bool {
@@ -124,7 +148,7 @@ impl Session {
 
     /// Takes the outcomes so far. The builder goes on with the next op.
     pub fn post(&mut self, built: &mut OutcomesBuilder, time: Time) {
-        let number = self.counters.last_number.saturating_add(1);
+        let number = self.next_number();
         let Some((outcomes, receipts)) = built.finish(number, time) else { return };
         self.counters.last_number = number;
         self.outbox_bytes += outcomes.replies.len();

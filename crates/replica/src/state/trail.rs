@@ -22,7 +22,7 @@ pub enum StepKind {
     /// It took its place in line as one that has waited since this time.
     Parked(Time),
     TimedOut,
-    /// It was parked, and its client or its gateway has gone.
+    /// It was parked, and its client has gone or its lease has lapsed.
     Withdrawn,
 }
 
@@ -31,6 +31,13 @@ impl super::State {
         if self.trail.is_some() {
             let parked = self.tables.waiters.get(session, id).map(|it| StepKind::Parked(it.since));
             self.note(op, || parked.unwrap_or_else(|| StepKind::Ran(reply.to_vec().into())));
+        }
+    }
+
+    /// A lease is found to have lapsed only when a push comes, but it lapsed before that.
+    pub(super) fn note_before_push(&mut self) {
+        if let Some([.., push, lapse]) = self.trail.as_deref_mut() {
+            std::mem::swap(push, lapse);
         }
     }
 

@@ -1,5 +1,9 @@
 //! Blocked pops, waiting their turn. They are replicated so that a push finds the longest-waiting
 //! worker of any region within its own commit.
+//!
+//! A waiter takes effect only under a *lease*. That is its batch's deadline at first, and is renewed
+//! only by a gateway that knows of it and still wants it. So the gateway can always name a time after
+//! which a pop that it has given up does nothing, whatever has become of the cancel.
 
 use std::sync::Arc;
 
@@ -32,6 +36,12 @@ pub struct Waiter {
     /// When it first parked. It may have been dismissed since, while its gateway was out of touch.
     #[prost(fixed64, tag = "8")]
     pub since: Time,
+    /// Of the copy that parked it. Only a renewal lets it take effect later.
+    #[prost(fixed64, optional, tag = "9")]
+    pub deadline: Option<Time>,
+    /// The number of the outcomes that say that it is parked.
+    #[prost(uint64, tag = "10")]
+    pub parked_in: u64,
 }
 
 #[derive(Clone, Default)]

@@ -3,6 +3,7 @@
 
 mod clocks;
 mod garbage;
+mod in_doubt;
 mod planted;
 mod promises;
 mod regressions;

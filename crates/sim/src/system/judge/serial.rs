@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::clocks;
 use super::model::{Model, Version, WriteId, fingerprint};
-use crate::system::history::{Ask, Call, CallId, Reads};
+use crate::system::history::{Ask, CallId, Reads};
 use crate::system::{History, Verdict, promise};
 
 /// The first points are the calls. The rest stand for expiries, moments, and repeated writes.
@@ -70,11 +70,7 @@ fn check_times(history: &History, model: &Model) -> Verdict {
     for (id, call) in history.calls.iter().enumerate().filter(|&(id, _)| model.is_sole(id)) {
         let Some((_, effect)) = model.effect_of(id) else { continue };
         if let Some((last, stamp)) = lasts.insert(call.connection, (id, effect.stamp)) {
-            let earlier = &history.calls[last];
-            let leans_on_clocks = earlier.success().is_none()
-                && earlier.ask.timeout().is_some()
-                && earlier.pipeline != call.pipeline;
-            let is_fine = stamp <= effect.stamp + DRIFT || history.has_skew && leans_on_clocks;
+            let is_fine = stamp <= effect.stamp + DRIFT;
             let (first, second) = (|| history.describe(last), || history.describe(id));
             promise!("order times", is_fine, "{} is ordered after {}", first(), second());
         }
@@ -254,24 +250,20 @@ impl Graph<'_> {
     }
 
     fn order_connections(&mut self) {
-        // The last call that succeeded, and the writes in doubt since.
-        let mut lasts = vec![(None, Vec::new()); self.history.connections.len()];
+        // The last call that succeeded, and the last write in doubt that took effect.
+        let mut lasts = vec![(None, None); self.history.connections.len()];
         for (id, call) in self.history.calls.iter().enumerate() {
-            let (last, doubtful): &mut (Option<CallId>, Vec<CallId>) = &mut lasts[call.connection];
+            let (last, doubtful) = &mut lasts[call.connection];
             let is_applied = self.model.is_sole(id) && self.model.effect_of(id).is_some();
             if is_applied {
                 // A write in doubt has no place among later reads, but it has among later writes.
-                // For a parked pop whose client has been told, only its lease sees to that, and so the clocks.
-                let is_bound =
-                    |it: &Call| it.pipeline == call.pipeline || it.ask.timeout().is_none();
-                doubtful.retain(|&it| !self.history.has_skew || is_bound(&self.history.calls[it]));
-                self.add(doubtful.last().copied(), id, "the pipeline's order");
+                self.add(*doubtful, id, "the pipeline's order");
             }
             if call.success().is_some() {
                 self.add(last.replace(id), id, "the connection's order");
             } else if is_applied {
                 self.add(*last, id, "the connection's order");
-                doubtful.push(id);
+                *doubtful = Some(id);
             }
             if let (Ask::After(_, token), Some(_)) = (&call.ask, call.success()) {
                 self.add(Some(*token), id, "its token");
