@@ -105,6 +105,8 @@ pub struct Tuning {
     /// ask the same. It spares a hot key's shard, and makes those reads up to that much older.
     #[serde(with = "humantime_serde")]
     pub share_reads_for: Option<Duration>,
+    /// How a gateway's messages reach the other nodes of its region.
+    pub forwarding: Forwarding,
     /// The silence after which a lane is suspected.
     #[serde(with = "humantime_serde")]
     pub suspect_after: Option<Duration>,
@@ -119,6 +121,18 @@ pub struct Tuning {
     /// and at least 128 MiB.
     #[serde(deserialize_with = "some_size")]
     pub retain_for_peers: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Forwarding {
+    /// Over a connection from each gateway to each replica.
+    #[default]
+    Direct,
+    /// Over one connection for each pair of nodes.
+    Pairs,
+    /// Along the rows and columns of a grid, through one other node at most.
+    Grid,
 }
 
 fn size<'de, D: Deserializer<'de>>(input: D) -> Result<usize, D::Error> {

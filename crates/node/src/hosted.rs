@@ -10,7 +10,7 @@ use replica::Replica;
 use rustc_hash::FxHashMap;
 use wire::{Request, Response};
 
-use crate::links::{End, LinkId, Links, is_gateway_link};
+use crate::links::{End, LinkId, Links, Way, is_gateway_link};
 use crate::net::hello::{Kind, Route};
 use crate::storage::Storage;
 use crate::story::Story;
@@ -101,7 +101,8 @@ impl Hosted {
                 Some(&own) if is_gateway_link(own) => local(own, response),
                 Some(&socket) => {
                     has_answered |= matches!(response, Response::Answer(_));
-                    links.table.send(now, socket, |outbox| outbox.push(|out| response.encode(out)));
+                    let message = (response.encoded_len(), |out: &mut _| response.encode(out));
+                    links.table.send_message(now, socket, Way::Grid, message);
                 }
                 None => {}
             }

@@ -16,9 +16,6 @@ pub const PAUSE: Duration = Duration::from_millis(20);
 /// Connections accepted in one turn.
 pub const ACCEPTS_MAX: usize = 32;
 
-/// This many ready sockets make a wake-up worth its cost.
-const FULL_TURN: u32 = 16;
-
 /// How a thread trades its latency against its wake-ups.
 #[derive(Clone, Copy, Default)]
 pub struct Pace {
@@ -28,6 +25,8 @@ pub struct Pace {
     pub gather: Duration,
     /// How long to keep looking before sleeping, while [`Waiting`] finds that worth it.
     pub spin: Duration,
+    /// This many ready sockets make a wake-up worth its cost.
+    pub full_turn: u32,
 }
 
 pub struct Poller {
@@ -100,7 +99,7 @@ impl Poller {
     /// A node that fills its turns sooner takes them sooner, so a hot shard pays less for the pacing.
     fn pace_turns(&mut self, now: Duration, most: Duration) {
         let ready = self.events.iter().count().max(1) as u32;
-        let filling = (now - self.last_turn).min(most * 2) * FULL_TURN / ready;
+        let filling = (now - self.last_turn).min(most * 2) * self.pace.full_turn / ready;
         (self.last_turn, self.rest) = (now, (self.rest * 3 + filling.clamp(most / 8, most)) / 4);
     }
 }

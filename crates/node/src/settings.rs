@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{env, thread};
 
 use anyhow::Result;
-use cluster::{CommitRule, Config, slots_of};
+use cluster::{CommitRule, Config, Forwarding, slots_of};
 
 use crate::net::hello::Identity;
 use crate::net::tls::ClientTls;
@@ -66,7 +66,8 @@ pub fn pace(config: &Config) -> Pace {
     let has_a_core = turn_interval.is_zero() && cores() >= 1.5;
     let fitting = if has_a_core { Duration::from_micros(200) } else { Duration::ZERO };
     let gather = config.tuning.turn_interval.unwrap_or(turn_interval.max(GATHER));
-    Pace { turn_interval, gather, spin: config.tuning.spin.unwrap_or(fitting) }
+    let full_turn = if config.tuning.forwarding == Forwarding::Direct { 16 } else { 64 };
+    Pace { turn_interval, gather, full_turn, spin: config.tuning.spin.unwrap_or(fitting) }
 }
 
 pub fn replica(config: &Config, shard: usize, lane: usize) -> replica::Config {

@@ -17,7 +17,7 @@ use crate::clients::{Clients, Slices};
 use crate::clock::Clock;
 use crate::hosted::Hosted;
 use crate::http;
-use crate::links::{Links, STRANGERS_MAX, Table};
+use crate::links::{Layout, Links, STRANGERS_MAX, Table};
 use crate::net::hello::Identity;
 use crate::net::{Listener, dial_transfer};
 use crate::passwords::Passwords;
@@ -130,7 +130,11 @@ fn fit_clients_to_files(config: &Config, me: usize) -> Result<usize> {
 
     let outgoing: usize = (0..config.shard_count()).map(|shard| config.hosts(shard).len()).sum();
     let for_each_replica = config.nodes.len() + 64;
-    let for_the_node = 64 + STRANGERS_MAX + outgoing + http::files_needed(config);
+    let for_the_node = 64
+        + 2 * Layout::new(config, me).neighbours().count()
+        + STRANGERS_MAX
+        + outgoing
+        + http::files_needed(config);
     let reserve = for_the_node + config.nodes[me].shards.len() * for_each_replica;
     ensure!(files > reserve, "this process may open {files} files, and needs over {reserve}");
     let limit = config.limits.max_clients.min(files - reserve);

@@ -1,4 +1,5 @@
-//! Keeps a live and a bulk link up between each hosted replica and each of its peers.
+//! Keeps a live and a bulk link up between each hosted replica and each of its peers, and one
+//! link to each neighbour in the grid.
 //!
 //! Both ends dial, and a link carries both directions. So a restarted node is back as soon as it
 //! can dial, and one at a new address is heard before the others have been told where it is.
@@ -9,13 +10,12 @@
 
 use std::time::Duration;
 
-use cluster::Config;
 use rustc_hash::FxHashMap;
 use tracing::info;
 
 use super::table::Table;
 use super::{End, LinkId};
-use crate::net::hello::{Kind, Route};
+use crate::net::hello::{Identity, Kind, Route};
 
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 const SPARE_LIFETIME: Duration = Duration::from_millis(500);
@@ -35,8 +35,10 @@ struct Pair {
 }
 
 impl Mesh {
-    pub fn new(config: &Config, me: usize) -> Mesh {
-        let mut pairs = FxHashMap::default();
+    pub fn new(identity: &Identity) -> Mesh {
+        let &Identity { ref config, me, ref grid, .. } = identity;
+        let neighbours = grid.neighbours().map(|node| (Route::grid(node), Pair::default()));
+        let mut pairs: FxHashMap<_, _> = neighbours.collect();
         for &shard in &config.nodes[me].shards {
             for &node in config.hosts(shard).iter().filter(|&&node| node != me) {
                 for kind in [Kind::Live, Kind::Bulk] {
@@ -56,8 +58,8 @@ impl Mesh {
     }
 
     /// The link that will last.
-    fn link(&self, route: Route) -> Option<LinkId> {
-        let Pair { dialled, accepted, .. } = self.pairs[&route];
+    pub fn link(&self, route: Route) -> Option<LinkId> {
+        let Pair { dialled, accepted, .. } = *self.pairs.get(&route)?;
         if self.me < route.node { dialled.or(accepted) } else { accepted.or(dialled) }
     }
 
@@ -126,6 +128,6 @@ impl Mesh {
     }
 
     fn pair(&mut self, route: Route) -> &mut Pair {
-        self.pairs.get_mut(&route).expect("the hello admits only peers")
+        self.pairs.entry(route).or_default()
     }
 }

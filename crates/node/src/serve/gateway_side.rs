@@ -6,7 +6,7 @@ use std::time::Duration;
 use gateway::{Attempt, Gateway, ReplicaId};
 use rustc_hash::FxHashMap;
 use tracing::{debug, error, info};
-use wire::{Question, Response};
+use wire::{Question, Request, Response, Submit};
 
 use super::notes::{Receiver, Sender, ToGateway, ToReplicas};
 use super::replicas::Patience;
@@ -14,7 +14,7 @@ use super::{LEAVE_TIMEOUT, Replicas, is_over};
 use crate::clients::Clients;
 use crate::clock::Clock;
 use crate::http::Probe;
-use crate::links::{self, End, LinkId, Table};
+use crate::links::{self, End, LinkId, Table, Way};
 use crate::net::hello::{Identity, Kind, Route};
 use crate::net::tls::ClientTls;
 use crate::net::{Listener, ReadBuffer};
@@ -86,6 +86,7 @@ impl GatewaySide {
         while let Some(event) = self.dialled.poll_event() {
             self.hear_replica(*stamp.get_or_insert_with(|| clock.mono()), event);
         }
+        self.dialled.review_parcels(polled);
         self.accept();
         let mut patience = Patience::default();
         let glance =
@@ -118,6 +119,7 @@ impl GatewaySide {
                     links.remove(&id);
                     self.gateway.handle_link_down(now, id);
                 }
+                ToGateway::Parcel(parcel) => self.dialled.handle_parcel(now, parcel),
                 _ => {}
             }
         }
@@ -143,8 +145,9 @@ impl GatewaySide {
         self.listener.retry();
         self.dialled.tick(polled);
         let is_leaving = self.state.phase != Phase::Serving;
+        let grid = self.dialled.grid_counts();
         if let Some(sample) =
-            self.probe.tick(now, &self.identity.config, &mut self.gateway, is_leaving)
+            self.probe.tick(now, &self.identity.config, &mut self.gateway, grid, is_leaving)
         {
             self.outbox.gather(ToReplicas::Sample(Box::new(sample)));
         }
@@ -167,12 +170,11 @@ impl GatewaySide {
     }
 
     pub fn next_wake(&self) -> Duration {
-        let has_socket_work =
-            self.listener.is_ready() || self.dialled.has_work() || self.clients.has_work();
+        let has_socket_work = self.listener.is_ready() || self.clients.has_work();
         if self.state.has_input || has_socket_work || !self.inbox.is_empty() {
             return Duration::ZERO;
         }
-        self.gateway.next_wake()
+        self.gateway.next_wake().min(self.dialled.next_wake())
     }
 
     fn accept(&mut self) {
@@ -199,6 +201,9 @@ impl GatewaySide {
                 }
             }
             let Some((id, request)) = self.gateway.poll_request() else {
+                while let Some(parcel) = self.dialled.poll_parcel() {
+                    self.outbox.gather(ToReplicas::Parcel(parcel));
+                }
                 return self.outbox.hand_over();
             };
             match self.state.links.get(&id) {
@@ -213,7 +218,8 @@ impl GatewaySide {
                     }
                 }
                 Some(&link) => {
-                    self.dialled.send(now, link, |outbox| outbox.push(|out| request.encode(out)));
+                    let message = (request.encoded_len(), |out: &mut _| request.encode(out));
+                    self.dialled.send_message(now, link, way_for(&request), message);
                 }
                 None => {}
             }
@@ -270,7 +276,7 @@ impl GatewaySide {
         let end @ End { route: Route { shard, node, .. }, .. } = match event {
             Up(end) | Frame(end, _) | Down(end, _) => end,
             Replaced => return self.outbox.gather(ToReplicas::Retire),
-            Transfer(..) => unreachable!("a transfer is accepted, not dialled"),
+            Parcel(_) | Transfer(..) => unreachable!("only the replica side has such links"),
         };
         let lane = self.identity.config.lane_of(shard, node).expect("the gateway dials only hosts");
         let id = ReplicaId { shard, lane };
@@ -314,5 +320,13 @@ impl GatewaySide {
                 info!("reloaded addresses, users and certificates");
             }
         }
+    }
+}
+
+/// No third node may make a replica seem dead, or a run miss its reservation and be refused.
+fn way_for(request: &Request) -> Way {
+    match request {
+        Request::Ping(()) | Request::Submit(Submit { at: Some(_), .. }) => Way::Link,
+        _ => Way::Grid,
     }
 }

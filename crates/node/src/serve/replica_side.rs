@@ -82,6 +82,8 @@ impl ReplicaSide {
             (held.now, self.wake) = (clock.now(), Duration::ZERO);
             let mut events = self.events.drain(..);
             events.try_for_each(|event| self.around.handle_link_event(&mut held, event))?;
+            drop(held);
+            self.around.outbox.hand_over();
         }
         self.take_notes(|| clock.now())
     }
@@ -137,8 +139,11 @@ impl ReplicaSide {
     }
 
     pub fn next_wake(&self) -> Duration {
-        let is_idle = !self.around.links.has_work() && self.inbox.is_empty();
-        if is_idle { self.wake } else { Duration::ZERO }
+        if self.inbox.is_empty() {
+            self.wake.min(self.around.links.next_wake())
+        } else {
+            Duration::ZERO
+        }
     }
 }
 
@@ -157,6 +162,7 @@ impl Around {
                 }
             }
             ToReplicas::Close(shard) => _ = held.shard(shard).detach(me),
+            ToReplicas::Parcel(parcel) => self.links.post(now.mono, parcel),
             ToReplicas::Sample(sample) => {
                 sample.complete(now, &self.identity.config, &held.hosted, &self.links);
             }
@@ -179,6 +185,7 @@ impl Around {
         let now = held.now;
         match event {
             Replaced => bail!(Retired),
+            Parcel(parcel) => self.outbox.gather(ToGateway::Parcel(parcel)),
             Transfer(route, stream) => held.shard(route.shard).storage.acceptor().serve(stream),
             Up(end) | Frame(end, _) | Down(end, _) if end.route.kind == Kind::Gateway => {
                 self.hear_gateway(held, end, event);

@@ -1,5 +1,6 @@
 //! All links of one node: which are ready, and what becomes of one that fails.
 
+mod parcels;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,7 @@ use mio::net::TcpStream;
 use rustc_hash::FxHashMap;
 use tracing::{debug, warn};
 
+use super::grid::{Parcel, Strands};
 use super::link::{Arrival, Fault, Link};
 use super::{End, Event, LinkId};
 use crate::net::frame::Outbox;
@@ -40,6 +42,11 @@ pub struct Table {
     reads: Vec<LinkId>,
     writes: Vec<LinkId>,
     events: VecDeque<Event>,
+    strands: Strands,
+    /// For the owner to take to the grid.
+    parcels: VecDeque<Parcel>,
+    /// Scratch space, empty between calls.
+    arrivals: Vec<(Route, Arrival)>,
     /// When each complaint was last logged: a refused node dials several times a second.
     complaints: HashMap<String, Duration>,
 }
@@ -57,6 +64,9 @@ impl Table {
             reads: Vec::new(),
             writes: Vec::new(),
             events: VecDeque::new(),
+            strands: Strands::default(),
+            parcels: VecDeque::new(),
+            arrivals: Vec::new(),
             complaints: HashMap::new(),
         }
     }
@@ -124,10 +134,11 @@ impl Table {
         if let Some(link) = self.links.remove(&id) {
             link.socket.abort();
         }
+        self.strands.close(id);
         self.unresolved.retain(|(end, _)| end.id != id);
         self.events.retain(|event| match event {
             Event::Up(end) | Event::Frame(end, _) | Event::Down(end, _) => end.id != id,
-            Event::Transfer(..) | Event::Replaced => true,
+            Event::Parcel(_) | Event::Transfer(..) | Event::Replaced => true,
         });
     }
 
@@ -166,17 +177,19 @@ impl Table {
         }
     }
 
-    pub fn has_work(&self) -> bool {
-        !(self.reads.is_empty() && self.writes.is_empty() && self.events.is_empty())
+    pub fn next_wake(&self) -> Duration {
+        let is_idle = self.reads.is_empty() && self.writes.is_empty() && self.events.is_empty();
+        if is_idle && self.parcels.is_empty() { self.strands.next_review() } else { Duration::ZERO }
     }
 
     /// Gives each readable link one bounded turn. Gateways that must wait are first in the next.
     pub fn read(&mut self, now: Duration, buffer: &mut ReadBuffer) {
         let (ready, mut put_off, mut requests) = (self.reads.len(), 0, 0);
+        let mut arrivals = mem::take(&mut self.arrivals);
         for index in 0..ready {
             let id = self.reads[index];
             let Some(link) = self.links.get_mut(&id) else { continue };
-            let (dialled, brings_requests) = (link.dialled, link.carries_responses());
+            let (dialled, brings_requests) = (link.dialled, link.brings_requests());
             if brings_requests && requests >= REQUESTS_MAX {
                 self.reads[put_off] = id;
                 put_off += 1;
@@ -184,16 +197,18 @@ impl Table {
             }
             link.in_reads = false;
             let result = link.read(now, &self.identity, buffer, |route, arrival| {
-                let end = End { id, route, dialled };
-                requests += usize::from(brings_requests);
-                self.events.push_back(match arrival {
-                    Arrival::Up => Event::Up(end),
-                    Arrival::Frame(frame) => Event::Frame(end, frame),
-                });
+                arrivals.push((route, arrival));
             });
-            self.settle(now, id, result);
+            // Of what the grid brings, the rest are responses or only pass through.
+            let share = if link.carries_responses() { 1 } else { 4 };
+            requests += if brings_requests { arrivals.len().div_ceil(share) } else { 0 };
+            let taken = arrivals.drain(..).try_for_each(|(route, arrival)| {
+                self.take_arrival(now, End { id, route, dialled }, arrival)
+            });
+            self.settle(now, id, taken.and(result));
         }
         self.reads.drain(put_off..ready);
+        self.arrivals = arrivals;
     }
 
     /// Gives each link with output one bounded turn.
@@ -256,6 +271,7 @@ impl Table {
 
     fn fail(&mut self, now: Duration, id: LinkId, fault: Fault) {
         let Some(link) = self.links.remove(&id) else { return };
+        self.strands.close(id);
         let (route, dialled, was_up) = (link.route, link.dialled, link.is_up());
         let peer = match route {
             Some(route) => self.identity.config.nodes[route.node].name.clone(),
