@@ -62,15 +62,11 @@ impl Client {
         if entry.pending > 0 {
             return;
         }
-        let applied = entry.parts.iter().filter(|part| part.reply.is_some()).count();
-        if applied > 0 && applied < entry.parts.len() && entry.is_write() {
-            return self.fail(number, Failure::Unknown, context);
-        }
         if entry.state == State::Parked && entry.blocking().is_some_and(|it| !it.has_timed_out) {
             // If its lease lapsed, it goes back to its place in line with all its time.
             entry.began = context.now;
         }
-        let is_whole = applied == entry.parts.len();
+        let is_whole = entry.parts.iter().all(|part| part.reply.is_some());
         let is_dismissed = entry.blocking().is_some_and(|blocking| blocking.is_dismissed);
         entry.state = if is_whole || is_dismissed { State::Done } else { State::Void };
         if entry.path == Path::Log {
@@ -124,6 +120,7 @@ impl Client {
 
     pub(super) fn fail_behind_cut(&mut self, number: u64, failure: Failure, context: &mut Context) {
         let entry = &mut self.queue[(number - self.head) as usize];
+        let failure = if entry.has_taken_effect() { Failure::Unknown } else { failure };
         if entry.state.awaits_outcome() {
             self.in_flight.awaited -= 1;
             self.in_flight.is_broken = true;
@@ -143,14 +140,11 @@ impl Client {
     /// Decides about the unapplied entry at the head, once all behind it have their outcomes.
     /// Unapplied entries behind the last write that took effect are simply sent again.
     pub(super) fn resolve_void(&mut self, context: &mut Context) {
-        let sent = self.head..self.cursor;
-        let last_effect = sent.clone().rev().find(|&number| {
+        let last_effect = (self.head + 1..self.cursor).rev().find(|&number| {
             let entry = self.at(number);
             let may_be_applied = entry.failure.is_none_or(|failure| failure == Failure::Unknown);
-            entry.path == Path::Log
-                && entry.state == State::Done
-                && entry.is_write()
-                && may_be_applied
+            let is_done = entry.path == Path::Log && entry.state == State::Done;
+            is_done && entry.is_write() && may_be_applied || entry.has_taken_effect()
         });
         if let Some(last_effect) = last_effect {
             for number in self.head..last_effect {
@@ -160,7 +154,7 @@ impl Client {
             }
             return;
         }
-        for number in sent {
+        for number in self.head..self.cursor {
             let entry = self.at(number);
             if std::mem::replace(&mut entry.path, Path::None) == Path::Log
                 && entry.failure.is_none()

@@ -253,10 +253,13 @@ impl Client {
         let (number, floor) = (self.cursor, self.write_floor(context));
         let entry = &mut self.queue[(number - self.head) as usize];
         (entry.state, entry.path) = (State::Logged, Path::Log);
-        entry.pending = entry.parts.len() as u32;
+        entry.pending = 0;
         let parked_at = entry.blocking().and_then(|blocking| blocking.parked_at);
         let mut last_op = None;
-        for (position, part) in (0..).zip(&entry.parts) {
+        let is_write = entry.is_write();
+        let parts = (0..).zip(&entry.parts);
+        for (position, part) in parts.filter(|(_, part)| !is_write || part.reply.is_none()) {
+            entry.pending += 1;
             let owner = Owner { client: self.id, entry: number, part: position };
             let write = Write { owner, op: &part.op, slots: &entry.slots, floor, parked_at };
             last_op =

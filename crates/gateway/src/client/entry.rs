@@ -24,7 +24,7 @@ pub enum State {
     Logged,
     /// A blocking pop that waits for a push.
     Parked,
-    /// It came back unapplied. Whether it may be sent again depends on the entries behind it.
+    /// It came back unapplied, or part of it. Whether it may be sent again depends on the entries behind it.
     Void,
     /// Every part has its reply, or there is a `verdict`.
     Done,
@@ -220,6 +220,11 @@ impl Entry {
 
     pub fn is_write(&self) -> bool {
         !self.slots.is_empty()
+    }
+
+    /// Whether some shard has run this write. Of a `FLUSHALL`, others may not have.
+    pub fn has_taken_effect(&self) -> bool {
+        self.is_write() && self.parts.iter().any(|part| part.reply.is_some())
     }
 
     pub fn reply_bytes(&self) -> usize {

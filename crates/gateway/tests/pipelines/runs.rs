@@ -82,3 +82,23 @@ fn other_replicas_are_dialled_as_soon_as_the_nearest_is_leaving() {
     let mut events = std::iter::from_fn(|| rig.gateway.poll_event());
     assert!(events.any(|event| event == Event::Dial(FAR)));
 }
+
+#[test]
+fn a_flush_that_one_shard_has_run_is_not_called_refused() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    rig.send(client, "FLUSHALL\r\n");
+    assert_eq!(rig.requests(), NEAR.map(|replica| (replica, "reserve")));
+    for replica in NEAR {
+        rig.respond(replica, Response::Reserved(Reservation { round: 1, time: 10 }));
+    }
+    assert_eq!(rig.requests(), NEAR.map(|replica| (replica, "run")));
+
+    let (first, codes) = (OpId { seq: 1, index: 0 }, vec![Outcome::Replied.code(5)]);
+    let outcomes = Outcomes { number: 1, first, time: 11, codes, replies: "+OK\r\n".into() };
+    rig.respond(NEAR[0], Response::Outcomes(outcomes));
+    // Until it is too late to send the other shard's part again.
+    assert!(rig.wait(client, 1500).is_empty());
+    rig.tell(NEAR[1], 1, 1, Outcome::Void);
+    assert_eq!(rig.wait(client, 100), ["-UNKNOWN"]);
+}
