@@ -32,6 +32,7 @@ enum Fault {
     CrashAll,
     EmptyDisk,
     OldDisk,
+    Replace,
     Leave,
     Pause,
     Stutter,
@@ -113,6 +114,11 @@ pub fn play(seed: u64, weather: Option<Weather>, is_traced: bool) -> Verdict<Wor
     let mut workload =
         Workload::new(&world, weather == Stormy, slowness * slowness, Dice::new(dice.bits()));
     let mut adversary = Adversary::new(slowness, Dice::new(dice.bits()));
+    // Dice of their own, so that a seed which draws none of these runs as it did without them.
+    let mut extras = Dice::new(!seed);
+    workload.deletes = extras.pick(&[0.0, 0.0, 0.0, 0.02, 0.15]);
+    workload.flushes = extras.pick(&[0.0, 0.0, 0.0, 0.0, 0.01, 0.1]);
+    adversary.faults.extend(extras.chance(0.15).then_some(Fault::Replace));
     let end = world.now() + dice.millis(&[3000, 6000, 12_000]) * slowness;
     while world.now() < end {
         workload.poll(&mut world);
@@ -242,6 +248,13 @@ impl Adversary {
                 sequels.push(Sequel::Start(node));
             }
             Fault::OldDisk => sequels.push(Sequel::SwapDisks(node, world.copy_disks(node))),
+            Fault::Replace => {
+                if self.dice.chance(0.3) {
+                    world.crash(node, Crash::PowerLoss);
+                }
+                world.replace(node, self.dice.pick(&[Duration::ZERO, length]));
+                world.start(node);
+            }
             Fault::Leave => {
                 world.leave(node);
                 self.sequels.push((world.now() + length + longest, Sequel::Start(node)));

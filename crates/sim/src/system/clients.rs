@@ -155,13 +155,11 @@ impl World {
             Reply::decode(&client.input[start..]).expect("a node speaks RESP")
         {
             start += length;
-            let (id, left) = client.expected.front_mut().expect("no reply comes unasked");
-            *left -= 1;
-            if *left == 0 {
-                let answer = reply.into();
+            client.expected.front_mut().expect("no reply comes unasked").1 -= 1;
+            while let Some((id, _)) = client.expected.pop_front_if(|(_, left)| *left == 0) {
+                let answer = reply.clone().into();
                 self.net.trace(|| format!("c{connection} gets #{id} {answer}"));
-                self.history.calls[*id].answer = Some((now, answer));
-                client.expected.pop_front();
+                self.history.calls[id].answer = Some((now, answer));
             }
         }
         client.input.drain(..start);

@@ -25,6 +25,11 @@ pub enum Ask {
         guard: Option<CallId>,
         commands: Vec<String>,
     },
+    /// One shard's part of a `FLUSHALL`. Only the first is sent, and the others share its answer.
+    Flush {
+        command: String,
+        is_first: bool,
+    },
     /// An id and a command. The same pair may be sent any number of times.
     Once(String, String),
     Watch(String),
@@ -41,6 +46,12 @@ impl Ask {
         Ask::Setting(STRICT.into())
     }
 
+    pub fn flush(command: &str, shards: usize) -> Vec<Ask> {
+        (0..shards)
+            .map(|part| Ask::Flush { command: command.into(), is_first: part == 0 })
+            .collect()
+    }
+
     pub fn begins_strict_pipeline(&self) -> bool {
         matches!(self, Ask::Setting(command) if command == STRICT)
     }
@@ -53,6 +64,7 @@ impl Ask {
             Ask::Transaction { commands, .. } => {
                 [&["MULTI".into()], &commands[..], &["EXEC".into()]].concat()
             }
+            Ask::Flush { command, is_first } => vec![command.clone(); usize::from(*is_first)],
             Ask::Once(id, command) => vec![format!("WB.ONCE {id} {command}")],
             Ask::Watch(key) => vec![format!("WATCH {key}")],
             Ask::Token => vec!["WB.TOKEN".into()],
@@ -64,7 +76,9 @@ impl Ask {
     /// The commands that go through a shard's log. Empty unless it is a write.
     pub fn writes(&self) -> &[String] {
         match self {
-            Ask::Write(command) | Ask::Once(_, command) => std::slice::from_ref(command),
+            Ask::Write(command) | Ask::Once(_, command) | Ask::Flush { command, .. } => {
+                std::slice::from_ref(command)
+            }
             Ask::Transaction { commands, .. } => commands,
             _ => &[],
         }
@@ -214,7 +228,11 @@ impl History {
             Some((at, answer)) => format!("{answer} at {at:.4?}"),
             None => "no answer".into(),
         };
-        let (connection, commands) = (call.connection, call.ask.commands().join("; "));
+        let commands = match &call.ask {
+            Ask::Flush { command, is_first: false } => format!("{command}, in another shard"),
+            ask => ask.commands().join("; "),
+        };
+        let connection = call.connection;
         let (node, pool) = (self.node_of(call), self.connections[connection].pool);
         format!("#{id} c{connection} p{pool} n{node} `{commands}` at {:.4?} -> {answer}", call.sent)
     }

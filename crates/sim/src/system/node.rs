@@ -61,6 +61,9 @@ impl Input {
 }
 
 pub struct Node {
+    pub address: u64,
+    /// Once it is replaced, it hears from its replicas' peers only after this.
+    pub forgotten_until: Duration,
     /// By shard.
     pub disks: BTreeMap<usize, SimulatedDisk>,
     /// Shards whose disk is old or empty, and has not seen a start finish since.
@@ -99,15 +102,23 @@ pub struct Process {
 impl Node {
     pub fn new(shards: Vec<usize>) -> Node {
         let disks = shards.into_iter().map(|shard| (shard, founding_disk())).collect();
-        Node { disks, rebuilding: BTreeSet::new(), skew: 0, has_power: true, process: None }
+        Node {
+            address: 0,
+            forgotten_until: Duration::ZERO,
+            disks,
+            rebuilding: BTreeSet::new(),
+            skew: 0,
+            has_power: true,
+            process: None,
+        }
     }
 
     pub fn launch(&mut self, node: usize, net: &mut Network) {
         net.boots[node] += 1;
         let now =
             Now { mono: Duration::ZERO, wall: wall(net.now + net.plan.drift(node), self.skew) };
-        let hosted = self.disks.iter().map(|(&shard, it)| Hosted::open(shard, node, it, now, net));
-        let hosted = hosted.collect();
+        let open = |(&shard, disk)| Hosted::open(shard, node, self.address, disk, now, net);
+        let hosted = self.disks.iter().map(open).collect();
         let routes = vec![net.plan.nearest_lanes(node); net.plan.shards];
         let config = gateway::Config {
             max_queued_bytes: net.plan.max_queued_bytes,
@@ -398,7 +409,8 @@ impl Process {
                 self.hosted.iter_mut().for_each(|hosted| hosted.replica.leave(now));
                 self.phase = Phase::ReplicasLeaving;
             }
-            if self.hosted.iter().all(|hosted| hosted.replica.has_left()) {
+            let has_retired = self.hosted.iter().any(|it| it.replica.order().is_retired());
+            if has_retired || self.hosted.iter().all(|hosted| hosted.replica.has_left()) {
                 self.phase = Phase::Left;
             }
             wake = self.hosted.iter().map(|it| it.replica.next_wake()).fold(wake, Duration::min);

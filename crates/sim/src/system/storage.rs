@@ -59,6 +59,7 @@ impl Hosted {
     pub fn open(
         shard: usize,
         node: usize,
+        address: u64,
         disk: &SimulatedDisk,
         now: Now,
         net: &mut Network,
@@ -70,6 +71,7 @@ impl Hosted {
         let Plan { max_memory, max_outbox_bytes, batch_interval, .. } = net.plan;
         let usual = order::Config::new(lane, net.plan.regions, net.dice.bits());
         let config = order::Config {
+            address,
             commit_rule: net.plan.commit_rule,
             retained_bytes: net.plan.retained_bytes,
             sync_gap: batch_interval.max(Duration::from_millis(4)),

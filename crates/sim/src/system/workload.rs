@@ -1,7 +1,8 @@
 //! Applications that use a cluster in every way that it allows.
 //!
 //! Each slot has two strings that are only appended to, two lists of numbered items, and keys that
-//! are set once and expire. A value therefore says exactly which writes its reader saw.
+//! are set once and expire. A value therefore says exactly which writes its reader saw. In some runs
+//! keys are also deleted, flushed and given other expiries, so that their absence recurs.
 
 use std::time::Duration;
 
@@ -50,6 +51,11 @@ pub struct Workload {
     tags: Vec<String>,
     /// Clients hang up in the middle of their calls.
     is_rude: bool,
+    /// The share of a pipeline's commands that delete a key or change its expiry.
+    pub deletes: f64,
+    /// The share of pipelines with a `FLUSHALL`.
+    pub flushes: f64,
+    flushes_sent: usize,
     /// Stretches the pauses between calls.
     slowness: u32,
     /// A command may name keys of several slots.
@@ -75,6 +81,9 @@ impl Workload {
             apps,
             tags,
             is_rude,
+            deletes: 0.0,
+            flushes: 0.0,
+            flushes_sent: 0,
             slowness,
             has_one_shard,
             largest_value,
@@ -165,7 +174,14 @@ impl Workload {
         let is_deep = self.is_rude && !line.is_strict && self.dice.chance(0.001);
         let depth = if is_deep { 800 } else { self.dice.pick(&[1, 1, 2, 3, 6, 20]) };
         match line.role {
-            Role::Mixer => asks.extend((0..depth).map(|_| self.anything())),
+            Role::Mixer => {
+                let start = asks.len();
+                asks.extend((0..depth).map(|_| self.anything()));
+                if self.dice.chance(self.flushes) {
+                    let place = start + self.dice.below(depth + 1);
+                    asks.splice(place..place, self.flush(world.plan().shards));
+                }
+            }
             Role::Reader => asks.extend((0..depth.min(6)).map(|_| self.read())),
             Role::Producer => asks.extend((0..depth.min(3)).flat_map(|_| self.job())),
             Role::Worker => {
@@ -201,6 +217,9 @@ impl Workload {
 
     fn anything(&mut self) -> Ask {
         let tag = self.tag();
+        if self.dice.chance(self.deletes) {
+            return self.delete_or_expire(&tag);
+        }
         let write = match self.dice.below(20) {
             0..=5 => return self.read(),
             6 if self.dice.chance(0.3) => return Ask::Token,
@@ -212,6 +231,40 @@ impl Workload {
             _ => self.append(&tag),
         };
         self.maybe_once(write)
+    }
+
+    fn delete_or_expire(&mut self, tag: &str) -> Ask {
+        let key = match self.dice.below(3) {
+            0 => format!("{tag}{}", self.dice.pick(&LISTS)),
+            1 => self.string(),
+            _ => self.recent_expiring().unwrap_or(format!("{tag}a")),
+        };
+        let (tag, name) = key.split_at(key.find('}').expect("it has a tag") + 1);
+        let unused = format!("{tag}{}", self.next_number());
+        // The audit comes days later, and must find its keys either there for good or gone.
+        let longest = if name.starts_with('e') { 3_600_000 } else { 2000 };
+        let command = match self.dice.below(4) {
+            0 => return self.maybe_once(format!("DEL {key} {unused}")),
+            1 => format!("PERSIST {key}"),
+            _ => format!("PEXPIRE {key} {}", self.dice.pick(&[1, 30, 100, 200, 500, longest])),
+        };
+        if self.dice.chance(0.2) {
+            return Ask::Once(unused, command);
+        }
+        Ask::Transaction { guard: None, commands: vec![command, format!("GET {unused}")] }
+    }
+
+    /// It has no argument to make it unlike any other, so its capitals count, while they last.
+    fn flush(&mut self, shards: usize) -> Vec<Ask> {
+        const NAME: &str = "flushall";
+        let number = self.flushes_sent;
+        self.flushes_sent += 1;
+        let spell = |(place, letter): (usize, char)| match number >> place & 1 {
+            0 => letter.to_ascii_uppercase(),
+            _ => letter,
+        };
+        let command: String = NAME.char_indices().map(spell).collect();
+        if number >> NAME.len() == 0 { Ask::flush(&command, shards) } else { Vec::new() }
     }
 
     /// The main job: save something, then push an item that stands for it.
@@ -230,10 +283,14 @@ impl Workload {
 
     fn string(&mut self) -> String {
         if !self.expiring.is_empty() && self.dice.chance(0.2) {
-            let back = self.dice.below(self.expiring.len().min(3));
-            return self.expiring[self.expiring.len() - 1 - back].clone();
+            return self.recent_expiring().expect("there is one");
         }
         format!("{}{}", self.tag(), self.dice.pick(&STRINGS))
+    }
+
+    fn recent_expiring(&mut self) -> Option<String> {
+        let back = self.dice.below(self.expiring.len().clamp(1, 3));
+        self.expiring.iter().nth_back(back).cloned()
     }
 
     fn append(&mut self, tag: &str) -> String {

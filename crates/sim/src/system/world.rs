@@ -24,11 +24,13 @@ const MOST_LEAD: Duration = Duration::from_millis(10);
 pub struct World {
     pub history: History,
     pub(super) net: Network,
+    /// The plan's nodes, and after them the machines that have been replaced but still run.
     pub(super) nodes: Vec<Node>,
     pub(super) clients: Vec<ClientEnd>,
     /// The state that each shard had after some number of envelopes, as first seen.
     fingerprints: BTreeMap<(usize, u64), u64>,
     pub transfers: u64,
+    pub retirements: u64,
 }
 
 impl World {
@@ -41,6 +43,7 @@ impl World {
             clients: Vec::new(),
             fingerprints: BTreeMap::new(),
             transfers: 0,
+            retirements: 0,
         };
         (0..world.nodes.len()).for_each(|node| world.start(node));
         world
@@ -66,8 +69,10 @@ impl World {
                 Event::Turn(id) => self.turn(id)?,
                 Event::Input(id, input) => self.deliver(id, input),
                 Event::Peer { from, to, shard, bytes } if !self.net.is_cut(from, to) => {
-                    let id = ProcessId { node: to, boot: self.net.boots[to] };
-                    self.deliver(id, Input::Peer { shard, lane: self.plan().region(from), bytes });
+                    let lane = self.plan().region(from);
+                    for id in self.listeners(to) {
+                        self.deliver(id, Input::Peer { shard, lane, bytes: bytes.clone() });
+                    }
                 }
                 Event::Peer { .. } => {}
                 Event::Pump(link, to) => {
@@ -99,7 +104,8 @@ impl World {
     /// Every node is up, with every lane open.
     pub fn is_whole(&self) -> bool {
         let is_serving = |it: &Process| it.phase == Phase::Serving && it.paused_until <= self.now();
-        self.nodes.iter().all(|node| node.process.as_ref().is_some_and(is_serving))
+        self.nodes.len() == self.plan().nodes()
+            && self.nodes.iter().all(|node| node.process.as_ref().is_some_and(is_serving))
             && self.replicas().all(|(_, replica)| {
                 let order = replica.order();
                 order.open_term().is_some() && order.is_caught_up() && order.hears_majority()
@@ -237,15 +243,40 @@ impl World {
     /// Crashes the node and gives it older disks, or empty ones, if its shards can bear that.
     pub fn swap_disks(&mut self, node: usize, old: Option<BTreeMap<usize, SimulatedDisk>>) {
         let shards = self.plan().shards_on(node);
-        let rebuilding = self.nodes.iter().flat_map(|node| &node.rebuilding);
-        if self.plan().copies() == 1 || rebuilding.into_iter().any(|it| shards.contains(it)) {
+        if !self.can_lose_disks(&shards) {
             return;
         }
         self.crash(node, Crash::PowerLoss);
         self.fault(|| format!("n{node} gets other disks, old: {}", old.is_some()));
-        let empty = || shards.iter().map(|&shard| (shard, SimulatedDisk::default())).collect();
-        self.nodes[node].disks = old.unwrap_or_else(empty);
+        self.nodes[node].disks = old.unwrap_or_else(|| empty_disks(&shards));
         self.nodes[node].rebuilding.extend(shards);
+    }
+
+    /// Puts an empty machine, which is off, in the node's place, if its shards can bear that. The old
+    /// one keeps its clients and links, and for `unaware_for` cannot learn that it should retire.
+    pub fn replace(&mut self, node: usize, unaware_for: Duration) {
+        let shards = self.plan().shards_on(node);
+        if !self.can_lose_disks(&shards) {
+            return;
+        }
+        self.fault(|| format!("n{node} is replaced, and unaware for {unaware_for:?}"));
+        let new = Node {
+            address: self.nodes[node].address + 1,
+            disks: empty_disks(&shards),
+            rebuilding: shards.into_iter().collect(),
+            ..Node::new(Vec::new())
+        };
+        let old = std::mem::replace(&mut self.nodes[node], new);
+        let old = Node { forgotten_until: self.net.now + unaware_for, ..old };
+        self.nodes.extend(old.process.is_some().then_some(old));
+    }
+
+    /// A shard tolerates one bad disk at a time, and a replaced machine that still runs is one.
+    fn can_lose_disks(&self, shards: &[usize]) -> bool {
+        let (current, replaced) = self.nodes.split_at(self.plan().nodes());
+        let rebuilding = current.iter().flat_map(|node| &node.rebuilding);
+        let mut bad = rebuilding.chain(replaced.iter().flat_map(|node| node.disks.keys()));
+        self.plan().copies() > 1 && !bad.any(|shard| shards.contains(shard))
     }
 
     /// Ends every cut and lag, and starts every node.
@@ -253,7 +284,8 @@ impl World {
         self.net.trace(|| "all is healed".into());
         self.net.cuts.iter_mut().for_each(|row| row.fill(0));
         self.net.lags.fill(Duration::ZERO);
-        (0..self.nodes.len()).for_each(|node| self.start(node));
+        self.nodes.iter_mut().for_each(|node| node.forgotten_until = Duration::ZERO);
+        (0..self.plan().nodes()).for_each(|node| self.start(node));
     }
 
     /// Holds each replica's state against what any other had at the same position.
@@ -278,8 +310,21 @@ impl World {
         self.net.trace(|| format!("FAULT {}", line()));
     }
 
+    /// The processes that hear what is sent to a node's replicas.
+    fn listeners(&self, node: usize) -> Vec<ProcessId> {
+        let known = self.nodes.iter().filter(|it| it.forgotten_until <= self.net.now);
+        known.filter_map(|it| Some(it.process.as_ref()?.id)).filter(|id| id.node == node).collect()
+    }
+
+    /// The machine that runs this process, or else the one that now has its node's place.
+    fn machine_of(&self, id: ProcessId) -> usize {
+        let runs_it = |&it: &usize| self.nodes[it].process.as_ref().is_some_and(|it| it.id == id);
+        (self.plan().nodes()..self.nodes.len()).find(runs_it).unwrap_or(id.node)
+    }
+
     fn deliver(&mut self, id: ProcessId, input: Input) {
-        let node = &mut self.nodes[id.node];
+        let machine = self.machine_of(id);
+        let node = &mut self.nodes[machine];
         match (node.process.as_mut().filter(|process| process.id == id), input) {
             (Some(process), input) => {
                 process.inbox.push_back(input);
@@ -296,7 +341,8 @@ impl World {
     }
 
     fn turn(&mut self, id: ProcessId) -> Verdict {
-        let (node, now) = (&mut self.nodes[id.node], self.net.now);
+        let machine = self.machine_of(id);
+        let (node, now) = (&mut self.nodes[machine], self.net.now);
         let is_due = |process: &&mut Process| process.id == id && process.next_turn == now;
         let Some(process) = node.process.as_mut().filter(is_due) else { return Ok(()) };
         process.turn(&mut self.net);
@@ -310,6 +356,7 @@ impl World {
                 node.rebuilding.remove(&hosted.shard);
             }
             let order = hosted.replica.order();
+            promise!("replacing", !order.is_retired() || machine != id.node, "n{machine} retires");
             if order.open_term().is_some() && !self.history.has_skew && node.skew == 0 {
                 let behind = Duration::from_nanos(wall(now, 0).saturating_sub(order.clock(clocks)));
                 promise!(
@@ -339,6 +386,10 @@ impl World {
         if process.phase == Phase::Left {
             self.net.trace(|| format!("n{} has left", id.node));
             node.crash(Crash::Kill, &mut self.net);
+            if machine != id.node {
+                self.nodes.remove(machine);
+                self.retirements += 1;
+            }
         }
         fetches.into_iter().for_each(|(shard, lane)| self.fetch(id, shard, lane));
         Ok(())
@@ -360,4 +411,8 @@ impl World {
         self.net
             .schedule(now + time, Event::Input(id, Input::Disk(shard, Done::Fetched(snapshot))));
     }
+}
+
+fn empty_disks(shards: &[usize]) -> BTreeMap<usize, SimulatedDisk> {
+    shards.iter().map(|&shard| (shard, SimulatedDisk::default())).collect()
 }

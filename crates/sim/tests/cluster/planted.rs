@@ -39,7 +39,7 @@ fn sound_history() -> (History, Plan) {
 }
 
 fn find(history: &History, command: &str) -> usize {
-    history.calls.iter().position(|call| call.ask.commands()[0].starts_with(command)).unwrap()
+    history.calls.iter().position(|call| call.ask.commands().concat().starts_with(command)).unwrap()
 }
 
 fn answer(history: &mut History, command: &str, answer: Answer) {
@@ -162,14 +162,76 @@ const FLAWS: &[(&str, Flaw)] = &[
     }),
 ];
 
-#[test]
-fn every_flaw_is_named() {
-    let (sound, plan) = sound_history();
+/// Keys go away, in every manner.
+fn history_of_deletions() -> (History, Plan) {
+    let plan = Plan::new(2, 3);
+    let mut script = Script::new(plan.clone());
+    let (client, other) = (script.client(0), script.client(1));
+    for command in ["APPEND {2}a 1,", "APPEND {2}b 2,", "DEL {2}b"] {
+        script.ask(client, write(command));
+    }
+    script.ask(client, read("GET {2}b"));
+    for command in
+        ["SET {2}e1 x PX 300", "PERSIST {2}e1", "SET {2}e2 x PX 9000", "PEXPIRE {2}e2 50"]
+    {
+        script.ask(client, write(command));
+    }
+    script.wait(500);
+    script.ask(client, write("APPEND {0}a 3,"));
+    script.ask(client, read("MGET {2}e1 {2}e2"));
+
+    script.ask(client, Ask::Watch("{0}b".into()));
+    script.ask(client, read("GET {0}b"));
+    let guard = Some(script.history.calls.len() - 1);
+    script.wait(10);
+    script.ask(other, write("APPEND {0}b 4,"));
+    script.ask(other, write("DEL {0}b"));
+    script.ask(client, Ask::Transaction { guard, commands: vec!["APPEND {0}e3 5,".into()] });
+
+    let calls = script.send(client, Ask::flush("FLUSHALL", 2));
+    script.finish(calls);
+    script.ask(client, read("GET {2}a"));
+    script.wind_down().unwrap();
+    (script.history.clone(), plan)
+}
+
+const FLAWS_IN_DELETIONS: &[(&str, Flaw)] = &[
+    // It misses its own deletion, and its own flush.
+    ("serial order", |it| answer(it, "GET {2}b", text("2,"))),
+    ("serial order", |it| answer(it, "GET {2}a", text("1,"))),
+    // One shard skips the flush, and a flush that was refused runs.
+    ("durability", |it| forget(it, 1, "FLUSHALL")),
+    ("refusals", |it| {
+        it.has_faults = true;
+        answer(it, "FLUSHALL", Answer::Error("TRYAGAIN".into()));
+    }),
+    // A key expires though it was made to last, and one outlives a time that its client has reached.
+    ("serial order", |it| answer(it, "MGET {2}e1", Answer::List(vec![Answer::Nil; 2]))),
+    ("order times", |it| answer(it, "MGET {2}e1", Answer::List(vec![text("x"); 2]))),
+    // A `WATCH` misses that its key came and went.
+    ("answers", |it| {
+        answer(it, "MULTI", Answer::List(vec![Answer::Number(2)]));
+        let step = steps(it, 1).into_iter().find(|step| holds(step, "{0}e3"));
+        step.unwrap().kind = StepKind::Ran("*1\r\n:2\r\n".into());
+    }),
+];
+
+fn assert_named(flaws: &[(&str, Flaw)], (sound, plan): (History, Plan)) {
     judge_history(&sound, &plan).unwrap();
-    for (number, (promise, plant)) in FLAWS.iter().enumerate() {
+    for (number, (promise, plant)) in flaws.iter().enumerate() {
         let mut history = sound.clone();
         plant(&mut history);
         let verdict = judge_history(&history, &plan).map_err(|broken| broken.promise);
         assert_eq!(verdict, Err(*promise), "flaw {number}");
     }
+}
+
+#[test]
+fn every_flaw_is_named() {
+    assert_named(FLAWS, sound_history());
+}
+
+#[test]
+fn every_flaw_in_deleting_is_named() {
+    assert_named(FLAWS_IN_DELETIONS, history_of_deletions());
 }

@@ -189,3 +189,19 @@ fn a_run_through_a_distant_replica_is_not_applied_before_its_time() {
     }
     assert!(script.end().writes > 20);
 }
+
+#[test]
+fn a_shard_that_missed_a_flush_in_a_failover_gets_it_again() {
+    let mut script = Script::new(Plan::new(2, 3));
+    let client = script.client(0);
+    let [first, second] = [0, 1].map(|shard| script.tag(shard));
+    script.ask(client, write(format!("APPEND {first}a 1,")));
+    script.ask(client, write(format!("APPEND {second}a 2,")));
+    // The replica of shard 1 still takes writes, but none will get out.
+    [4, 5].into_iter().for_each(|peer| script.cut(3, peer));
+    let calls = script.send(client, Ask::flush("FLUSHALL", 2));
+    script.finish(calls.clone());
+    assert!(script.all_succeeded(calls));
+    assert_eq!(script.ask(client, read(format!("MGET {first}a {second}a"))), "[nil nil]");
+    script.end();
+}

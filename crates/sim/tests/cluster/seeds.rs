@@ -33,9 +33,21 @@ fn shared_times_keep_one_order() {
 
 #[test]
 fn storms_break_no_promise() {
-    let Tally { refused, unknown, woken, repeats, unclaimed, transfers, .. } =
-        run(0..60, Weather::Stormy);
-    let reached = [refused, unknown, woken, repeats, unclaimed, transfers];
+    let tally = run(0..60, Weather::Stormy);
+    let Tally { refused, unknown, woken, repeats, unclaimed, transfers, .. } = tally;
+    let Tally { retirements, deleted, flushed, rescheduled, .. } = tally;
+    let reached = [
+        refused,
+        unknown,
+        woken,
+        repeats,
+        unclaimed,
+        transfers,
+        retirements,
+        deleted,
+        flushed,
+        rescheduled,
+    ];
     assert!(!reached.contains(&0), "these seeds no longer reach everything: {reached:?}");
 }
 

@@ -37,10 +37,9 @@ pub fn check_reconnects(history: &History, model: &Model) -> Verdict {
     Ok(())
 }
 
-/// `read` has seen the key that `set` wrote, or a time after it, and found it gone.
-pub fn check_expiry(history: &History, set: CallId, read: CallId) -> Verdict {
-    let life = history.calls[set].ask.writes()[0].rsplit(' ').next().and_then(|it| it.parse().ok());
-    let due = history.calls[set].sent + Duration::from_millis(life.unwrap_or(0));
+/// `read` has seen the key to which `set` gave this life, or a time after it, and found it gone.
+pub fn check_expiry(history: &History, set: CallId, life: Duration, read: CallId) -> Verdict {
+    let due = history.calls[set].sent + life;
     let is_early = history.calls[read].success().is_some_and(|(at, _)| at + ROUNDING < due);
     let (read, set) = (|| history.describe(read), || history.describe(set));
     promise!("expiry", !is_early, "{} misses {}", read(), set());

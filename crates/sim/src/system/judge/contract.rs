@@ -7,6 +7,7 @@ use replica::StepKind;
 
 use super::model::Model;
 use crate::system::history::{Answer, Ask, Call, CallId};
+use crate::system::workload::SLOTS_PER_SHARD;
 use crate::system::{History, Plan, Verdict, promise};
 
 const ANSWER_WITHIN: Duration = Duration::from_millis(2500);
@@ -24,7 +25,7 @@ const LONGEST_COMMIT: Duration = Duration::from_millis(200);
 
 pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     check_errors(history, model, plan)?;
-    check_holes(history, model)?;
+    check_holes(history, model, plan)?;
     check_strict_pipelines(history, model)?;
     check_holds(history)?;
     check_waits(history)?;
@@ -113,36 +114,40 @@ fn was_starting(history: &History, call: &Call) -> bool {
 }
 
 /// After a write that did not apply, no later one of its pipeline does in the same slot.
-fn check_holes(history: &History, model: &Model) -> Verdict {
+fn check_holes(history: &History, model: &Model, plan: &Plan) -> Verdict {
     let mut failed: HashMap<(usize, u16), Vec<CallId>> = HashMap::new();
     for (id, call) in history.calls.iter().enumerate() {
         if call.ask.begins_strict_pipeline() {
             failed.retain(|&(connection, _), _| connection != call.connection);
         }
-        let Some(key) = call.ask.key() else { continue };
-        let failed = failed.entry((call.connection, cluster::slot_of(key.as_bytes()))).or_default();
-        if model.effect_of(id).is_none() {
-            failed.extend(call.success().is_none().then_some(id));
-            continue;
-        }
-        if !model.is_sole(id) {
-            continue;
-        }
-        let grows =
-            call.ask.writes().iter().any(|it| it.starts_with("APPEND") || it.starts_with("RPUSH"));
-        for earlier_id in failed.drain(..) {
-            let earlier = &history.calls[earlier_id];
-            let told = earlier.answer.as_ref().map_or(Duration::MAX, |(at, _)| *at);
-            let is_pipelined = earlier.pipeline == call.pipeline || call.sent + CROSSING < told;
-            // An error that was never read may have been an OOM, or have left long before.
-            let is_unsure = earlier.answer.is_none() && earlier.pipeline != call.pipeline;
-            let may_pass = !grows && matches!(earlier.error_code(), Some("OOM") | None);
-            let (first, second) = (|| history.describe(earlier_id), || history.describe(id));
-            let is_fine =
-                !is_pipelined || is_unsure || may_pass || has_lapsed(history, earlier_id, call);
-            promise!("no holes", is_fine, "{} was skipped, but not {}", first(), second());
+        let flushed = model.flush_shards.get(&id).into_iter();
+        let tags = flushed.flat_map(|&shard| plan.tags(shard).take(SLOTS_PER_SHARD));
+        for key in tags.chain(call.ask.key().map(String::from)) {
+            let slot = cluster::slot_of(key.as_bytes());
+            let failed = failed.entry((call.connection, slot)).or_default();
+            if model.effect_of(id).is_none() {
+                failed.extend(call.success().is_none().then_some(id));
+            } else if model.is_sole(id) {
+                failed.drain(..).try_for_each(|earlier| check_passing(history, earlier, id))?;
+            }
         }
     }
+    Ok(())
+}
+
+/// `id` was applied, and `earlier_id`, in the same slot, was not.
+fn check_passing(history: &History, earlier_id: CallId, id: CallId) -> Verdict {
+    let (earlier, call) = (&history.calls[earlier_id], &history.calls[id]);
+    let grows =
+        call.ask.writes().iter().any(|it| it.starts_with("APPEND") || it.starts_with("RPUSH"));
+    let told = earlier.answer.as_ref().map_or(Duration::MAX, |(at, _)| *at);
+    let is_pipelined = earlier.pipeline == call.pipeline || call.sent + CROSSING < told;
+    // An error that was never read may have been an OOM, or have left long before.
+    let is_unsure = earlier.answer.is_none() && earlier.pipeline != call.pipeline;
+    let may_pass = !grows && matches!(earlier.error_code(), Some("OOM") | None);
+    let (first, second) = (|| history.describe(earlier_id), || history.describe(id));
+    let is_fine = !is_pipelined || is_unsure || may_pass || has_lapsed(history, earlier_id, call);
+    promise!("no holes", is_fine, "{} was skipped, but not {}", first(), second());
     Ok(())
 }
 

@@ -10,8 +10,10 @@
 mod clocks;
 mod contract;
 mod jobs;
+mod keys;
 mod model;
 mod serial;
+mod sightings;
 
 use std::ops::AddAssign;
 
@@ -30,6 +32,11 @@ pub struct Tally {
     pub repeats: u64,
     pub unclaimed: u64,
     pub transfers: u64,
+    pub retirements: u64,
+    /// Keys that were deleted or flushed, and expiries that were changed.
+    pub deleted: u64,
+    pub flushed: u64,
+    pub rescheduled: u64,
 }
 
 impl AddAssign for Tally {
@@ -43,11 +50,16 @@ impl AddAssign for Tally {
         self.repeats += other.repeats;
         self.unclaimed += other.unclaimed;
         self.transfers += other.transfers;
+        self.retirements += other.retirements;
+        self.deleted += other.deleted;
+        self.flushed += other.flushed;
+        self.rescheduled += other.rescheduled;
     }
 }
 
 pub fn judge(world: &World) -> Verdict<Tally> {
-    Ok(Tally { transfers: world.transfers, ..judge_history(&world.history, world.plan())? })
+    let World { transfers, retirements, .. } = *world;
+    Ok(Tally { transfers, retirements, ..judge_history(&world.history, world.plan())? })
 }
 
 pub fn judge_history(history: &History, plan: &Plan) -> Verdict<Tally> {
@@ -64,6 +76,9 @@ pub fn judge_history(history: &History, plan: &Plan) -> Verdict<Tally> {
         woken: model.woken,
         repeats: model.repeats,
         unclaimed: jobs::check(history, &model)?,
-        transfers: 0,
+        deleted: model.keys.deleted,
+        flushed: model.keys.flushed,
+        rescheduled: model.keys.rescheduled,
+        ..Tally::default()
     })
 }

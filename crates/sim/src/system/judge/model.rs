@@ -1,20 +1,24 @@
 //! Runs the clients' writes one at a time, in the order that the replicas claim. It shares no code
 //! with them.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
+use cluster::{shard_of, slot_of};
 use order::Time;
 use replica::{Step, StepKind};
 use resp::Reply;
 use wire::Op;
 
-use crate::system::history::{Answer, Ask, CallId};
+use super::keys::Keys;
+use crate::system::history::{Answer, Ask, Call, CallId};
 use crate::system::{History, Verdict, promise};
 
 /// A write is known by the first call that sent it. Only a `WB.ONCE` has more than one.
 pub type WriteId = CallId;
+
+/// An op's `WB.ONCE` id and its commands, as the client wrote them.
+type Text = (String, Vec<String>);
 
 pub struct Effect {
     pub shard: usize,
@@ -27,28 +31,20 @@ pub struct Effect {
     pub took: Vec<String>,
 }
 
-/// A key after some write had touched it, or after it had expired.
-#[derive(Clone, Copy)]
-pub struct Version {
-    pub writer: Option<WriteId>,
-    pub fingerprint: u64,
-}
-
 #[derive(Default)]
 pub struct Model {
     /// Every call that sent each write.
     pub attempts: BTreeMap<WriteId, Vec<CallId>>,
     write_of: HashMap<CallId, WriteId>,
     pub effects: BTreeMap<WriteId, Effect>,
-    /// The first version of a key is its absence.
-    pub versions: BTreeMap<String, Vec<Version>>,
+    pub keys: Keys,
+    /// The shard of each part of a `FLUSHALL`.
+    pub flush_shards: HashMap<CallId, usize>,
     /// Items that were taken off the ledger.
     pub settled: Vec<String>,
     pub woken: u64,
     pub repeats: u64,
 
-    strings: HashMap<String, String>,
-    lists: HashMap<String, VecDeque<String>>,
     /// Oldest first, each with the envelope that gave it its place.
     waiters: Vec<(usize, WriteId)>,
     /// Each time at which a write has parked, with the envelope.
@@ -56,13 +52,6 @@ pub struct Model {
     envelope: usize,
     shard: usize,
     stamp: Time,
-    took: Vec<String>,
-}
-
-pub fn fingerprint(answer: &Answer) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    if *answer == Answer::List(Vec::new()) { &Answer::Nil } else { answer }.hash(&mut hasher);
-    hasher.finish()
 }
 
 impl Model {
@@ -71,11 +60,13 @@ impl Model {
         for (id, call) in history.calls.iter().enumerate() {
             if !call.ask.writes().is_empty() {
                 let once = if let Ask::Once(id, _) = &call.ask { id.as_str() } else { "" };
-                let write = *by_text.entry((once.into(), call.ask.writes().to_vec())).or_insert(id);
+                let first = *by_text.entry((once.into(), call.ask.writes().to_vec())).or_insert(id);
+                let write = if matches!(call.ask, Ask::Flush { .. }) { id } else { first };
                 model.attempts.entry(write).or_default().push(id);
                 model.write_of.insert(id, write);
             }
         }
+        let parts = model.assign_flushes(history, &by_text);
         for (shard, trail) in history.trails.iter().enumerate() {
             model.shard = shard;
             let steps = trail.values().enumerate();
@@ -83,12 +74,43 @@ impl Model {
                 model.envelope = envelope;
                 // Whatever else is in the log changes no key.
                 if let Some(&write) = by_text.get(&text(&step.op)) {
-                    model.step(write, step, history)?;
+                    model.step(*parts.get(&(write, shard)).unwrap_or(&write), step, history)?;
                 }
             }
+            model.keys.advance_to(Time::MAX);
         }
         model.compare_answers(history)?;
         Ok(model)
+    }
+
+    /// Shards may run a `FLUSHALL` in any order, so its parts are dealt out in the order that they
+    /// did, and the rest last. Returns the part for each first part and shard.
+    fn assign_flushes(
+        &mut self,
+        history: &History,
+        by_text: &HashMap<Text, WriteId>,
+    ) -> HashMap<(WriteId, usize), WriteId> {
+        let calls = history.calls.iter().enumerate();
+        let firsts =
+            calls.filter(|(_, call)| matches!(call.ask, Ask::Flush { is_first: true, .. }));
+        let never: Vec<_> = (0..history.trails.len()).map(|shard| (Time::MAX, shard)).collect();
+        let mut runs: HashMap<WriteId, _> = firsts.map(|(id, _)| (id, never.clone())).collect();
+        for (shard, trail) in history.trails.iter().enumerate() {
+            for step in trail.values().flatten() {
+                if let Some(runs) = by_text.get(&text(&step.op)).and_then(|it| runs.get_mut(it)) {
+                    runs[shard].0 = step.stamp;
+                }
+            }
+        }
+        let mut parts = HashMap::new();
+        for (first, mut runs) in runs {
+            runs.sort();
+            for (part, (_, shard)) in (first..).zip(runs) {
+                self.flush_shards.insert(part, shard);
+                parts.insert((first, shard), part);
+            }
+        }
+        parts
     }
 
     /// The write that a call sent, if that took effect.
@@ -105,6 +127,7 @@ impl Model {
     fn step(&mut self, write: WriteId, step: &Step, history: &History) -> Verdict {
         let (ask, described) = (&history.calls[write].ask, || history.describe(write));
         self.stamp = step.stamp;
+        self.keys.advance_to(step.stamp);
         let was_waiting = self.waiters.iter().any(|&(_, waiter)| waiter == write);
         self.waiters.retain(|&(_, waiter)| waiter != write);
         let (reply, since) = match &step.kind {
@@ -156,16 +179,12 @@ impl Model {
     fn can_wake(&self, waiter: WriteId, history: &History) -> bool {
         let words: Vec<&str> = history.calls[waiter].ask.writes()[0].split(' ').collect();
         let keys = if words[0] == "BLMOVE" { &words[1..2] } else { &words[1..words.len() - 1] };
-        self.first_list(keys).is_some()
-    }
-
-    fn first_list<'a>(&self, keys: &[&'a str]) -> Option<&'a str> {
-        keys.iter().copied().find(|&key| self.lists.get(key).is_some_and(|it| !it.is_empty()))
+        self.keys.first_list(keys).is_some()
     }
 
     fn conclude(&mut self, write: WriteId, answer: Answer) {
         let (shard, position, took) =
-            (self.shard, self.effects.len(), std::mem::take(&mut self.took));
+            (self.shard, self.effects.len(), std::mem::take(&mut self.keys.took));
         self.effects.insert(write, Effect { shard, position, stamp: self.stamp, answer, took });
     }
 
@@ -179,95 +198,46 @@ impl Model {
     ) -> Option<Answer> {
         let ask = &history.calls[write].ask;
         let words: Vec<&str> = ask.writes()[0].split(' ').collect();
+        if let Ask::Flush { .. } = ask {
+            let shard_of = |key: &str| shard_of(slot_of(key.as_bytes()), history.trails.len());
+            self.keys.flush(write, |key| shard_of(key) == self.shard);
+            return Some(Answer::Text("OK".into()));
+        }
         if let Ask::Transaction { guard, commands } = ask {
             if guard.is_some() && claimed == Some(&Answer::Nil) {
                 return Some(Answer::Nil);
             }
-            if let Some((_, seen)) = guard.and_then(|get| history.calls[get].success()) {
-                let Ask::Read(get) = &history.calls[(*guard)?].ask else { unreachable!() };
-                if self.execute(write, &get.split(' ').collect::<Vec<_>>())? != *seen {
-                    return Some(Answer::Text("an abort: the watched key has changed".into()));
-                }
+            if guard.is_some_and(|get| self.has_changed(write, &history.calls[get], history)) {
+                return Some(Answer::Text("an abort: the watched key has changed".into()));
             }
-            let each =
-                commands.iter().map(|it| self.execute(write, &it.split(' ').collect::<Vec<_>>()));
+            let each = commands
+                .iter()
+                .map(|it| self.keys.execute(write, &it.split(' ').collect::<Vec<_>>()));
             return each.collect::<Option<_>>().map(Answer::List);
         }
         let [verb @ ("WB.REQUEUE" | "WB.DROP"), key, id] = words[..] else {
-            return self.execute(write, &words);
+            return self.keys.execute(write, &words);
         };
         if claimed == Some(&Answer::Number(1)) {
             let item = listed_item(history, key, id);
             self.settled.push(item.clone());
             if verb == "WB.REQUEUE" {
-                self.lists.entry(key.into()).or_default().push_front(item);
-                self.touch(write, key);
+                self.keys.execute(write, &["LPUSH", key, &item]);
             }
         }
         claimed.cloned()
     }
 
-    fn execute(&mut self, write: WriteId, words: &[&str]) -> Option<Answer> {
-        let text = |text: &str| Answer::Text(text.into());
-        let (answer, keys) = match *words {
-            ["GET", key] => (self.strings.get(key).map_or(Answer::Nil, |it| text(it)), &words[1..]),
-            ["APPEND", key, more] => {
-                let string = self.strings.entry(key.into()).or_default();
-                *string += more;
-                (Answer::Number(string.len() as i64), &words[1..2])
-            }
-            ["SET", key, value, "PX", life] => {
-                self.strings.insert(key.into(), value.into());
-                self.touch(write, key);
-                let expired = Version { writer: None, fingerprint: fingerprint(&Answer::Nil) };
-                // No run lasts ten minutes, and one wrong clock must not end a key's life.
-                let is_brief = life.parse::<u64>().ok()? < 600_000;
-                self.versions.get_mut(key)?.extend(is_brief.then_some(expired));
-                (text("OK"), &[][..])
-            }
-            ["RPUSH", key, item] => {
-                let list = self.lists.entry(key.into()).or_default();
-                list.push_back(item.into());
-                (Answer::Number(list.len() as i64), &words[1..2])
-            }
-            ["LMPOP", _, key, ref rest @ ..] => {
-                let count = rest.last()?.parse().unwrap_or(1);
-                let items: Vec<Answer> = (0..count).map_while(|_| self.take(key)).collect();
-                let found = Answer::List(vec![text(key), Answer::List(items.clone())]);
-                (if items.is_empty() { Answer::Nil } else { found }, &words[2..3])
-            }
-            ["BLPOP", ref keys @ .., _] => {
-                let key = self.first_list(keys)?;
-                (Answer::List(vec![text(key), self.take(key)?]), &keys[..keys.len() - 1])
-            }
-            ["BLMOVE", from, to, "LEFT", "RIGHT", _] => {
-                let item = self.lists.get_mut(from)?.pop_front()?;
-                self.lists.entry(to.into()).or_default().push_back(item.clone());
-                (Answer::Text(item), &words[1..3])
-            }
-            _ => panic!("the model does not know {words:?}"),
+    /// Whether a write that was sent after this read's answer has changed its key, or any has
+    /// changed its value.
+    fn has_changed(&mut self, write: WriteId, get: &Call, history: &History) -> bool {
+        let (Ask::Read(command), Some((at, seen))) = (&get.ask, get.success()) else {
+            return false;
         };
-        keys.iter().for_each(|key| self.touch(write, key));
-        Some(answer)
-    }
-
-    fn take(&mut self, key: &str) -> Option<Answer> {
-        let item = self.lists.get_mut(key)?.pop_front()?;
-        self.took.push(item.clone());
-        Some(Answer::Text(item))
-    }
-
-    fn touch(&mut self, write: WriteId, key: &str) {
-        let value = match (self.strings.get(key), self.lists.get(key)) {
-            (Some(string), _) => Answer::Text(string.clone()),
-            (_, Some(list)) => Answer::List(list.iter().cloned().map(Answer::Text).collect()),
-            _ => Answer::Nil,
-        };
-        let absent = || vec![Version { writer: None, fingerprint: fingerprint(&Answer::Nil) }];
-        let versions = self.versions.entry(key.into()).or_insert_with(absent);
-        // Nobody may see the middle of a transaction.
-        versions.pop_if(|last| last.writer == Some(write));
-        versions.push(Version { writer: Some(write), fingerprint: fingerprint(&value) });
+        let words: Vec<&str> = command.split(' ').collect();
+        let last_change = self.keys.last_change.get(words[1]);
+        last_change.is_some_and(|&it| history.calls[it].sent > at)
+            || self.keys.execute(write, &words).as_ref() != Some(seen)
     }
 
     fn compare_answers(&self, history: &History) -> Verdict {
@@ -292,8 +262,7 @@ impl Model {
     }
 }
 
-/// An op's `WB.ONCE` id and its commands, as the client wrote them.
-fn text(op: &Bytes) -> (String, Vec<String>) {
+fn text(op: &Bytes) -> Text {
     let join = |args: &resp::Args| String::from_utf8_lossy(&args.join(&b' ')).into_owned();
     match Op::decode(op.clone()).expect("a gateway encoded it").0 {
         Op::Command(args) => (String::new(), vec![join(&args)]),

@@ -9,9 +9,14 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 
 use super::clocks;
-use super::model::{Model, Version, WriteId, fingerprint};
+use super::keys::Cause;
+use super::model::{Model, WriteId};
+use super::sightings::{Sighting, check_freshness, sightings};
 use crate::system::history::{Ask, CallId, Reads};
 use crate::system::{History, Verdict, promise};
+
+/// Lanes that share a time get stamps a few ticks apart.
+const DRIFT: u64 = 100;
 
 /// The first points are the calls. The rest stand for expiries, moments, and repeated writes.
 type Point = usize;
@@ -24,14 +29,6 @@ struct Graph<'a> {
     writes: HashMap<WriteId, Point>,
     /// For each key, the point that made each version.
     makers: BTreeMap<&'a str, Vec<Point>>,
-}
-
-/// A read of one key, which saw some version from `first` to `last`.
-struct Sighting<'a> {
-    call: CallId,
-    key: &'a str,
-    first: usize,
-    last: usize,
 }
 
 pub fn check(history: &History, model: &Model) -> Verdict {
@@ -51,11 +48,9 @@ pub fn check(history: &History, model: &Model) -> Verdict {
     if history.has_skew {
         return Ok(());
     }
-    for sighting in sightings.iter().filter(|it| it.first > 0) {
-        if let [.., set, gone] = model.versions[sighting.key][..=sighting.first]
-            && let (Some(set), None) = (set.writer, gone.writer)
-        {
-            clocks::check_expiry(history, set, sighting.call)?;
+    for sighting in &sightings {
+        if let Cause::Expiry(set, life) = sighting.first_with_its_value(model).cause {
+            clocks::check_expiry(history, set, life, sighting.call)?;
         }
     }
     clocks::check_reconnects(history, model)
@@ -64,8 +59,6 @@ pub fn check(history: &History, model: &Model) -> Verdict {
 /// Two writes in the wrong order make a cycle only if some reader happens to look between them.
 /// Their order times give them away without one.
 fn check_times(history: &History, model: &Model) -> Verdict {
-    /// Lanes that share a time get stamps a few ticks apart.
-    const DRIFT: u64 = 100;
     let mut lasts: HashMap<usize, (CallId, u64)> = HashMap::new();
     for (id, call) in history.calls.iter().enumerate().filter(|&(id, _)| model.is_sole(id)) {
         let Some((_, effect)) = model.effect_of(id) else { continue };
@@ -79,7 +72,7 @@ fn check_times(history: &History, model: &Model) -> Verdict {
 }
 
 /// Likewise for a pool, with any clocks: its writes and tokens are above all that it had been answered,
-/// the writes that its reads saw and the tokens that it took included.
+/// the writes that its reads saw and the tokens that it took included. Its reads miss nothing below that.
 fn check_pool_times(history: &History, model: &Model, sightings: &[Sighting]) -> Verdict {
     let stamp = |id| model.effect_of(id).filter(|_| model.is_sole(id)).map(|(_, it)| it.stamp);
     let time = |id: CallId| match (&history.calls[id].ask, history.calls[id].success()) {
@@ -90,13 +83,7 @@ fn check_pool_times(history: &History, model: &Model, sightings: &[Sighting]) ->
         Ask::After(token, _) => token.parse().ok(),
         _ => stamp(id),
     };
-    // Of the versions that have this value, the reader may have seen the very first.
-    let seen = sightings.iter().filter_map(|it| {
-        let versions = &model.versions[it.key];
-        let is_same = |version: &&Version| version.fingerprint == versions[it.first].fingerprint;
-        let version = versions.iter().find(is_same)?;
-        Some((it.call, model.effects.get(&version.writer?)?.stamp))
-    });
+    let seen = sightings.iter().map(|it| (it.call, it.first_with_its_value(model).since));
     let pool_of = |id: CallId| history.connections[history.calls[id].connection].pool;
     let mut pasts = vec![Vec::new(); history.pools.len()];
     for (id, past) in (0..history.calls.len()).filter_map(|id| Some((id, taken(id)?))).chain(seen) {
@@ -106,89 +93,22 @@ fn check_pool_times(history: &History, model: &Model, sightings: &[Sighting]) ->
         past.sort();
         past.dedup_by(|later, earlier| later.1 <= earlier.1);
     }
-    for (id, call) in history.calls.iter().enumerate() {
+    let floor = |id: CallId| {
         let past = &pasts[pool_of(id)];
-        let before = past[..past.partition_point(|it| it.0 < call.sent)].last();
-        if let Some((time, &(_, floor, earlier))) = time(id).zip(before) {
+        past[..past.partition_point(|it| it.0 < history.calls[id].sent)].last()
+    };
+    for id in 0..history.calls.len() {
+        if let Some((time, &(_, floor, earlier))) = time(id).zip(floor(id)) {
             let (call, earlier) = (|| history.describe(id), || history.describe(earlier));
             promise!("order times", time >= floor, "{} is below {}", call(), earlier());
         }
     }
-    Ok(())
-}
-
-fn sightings<'a>(history: &'a History, model: &Model) -> Verdict<Vec<Sighting<'a>>> {
-    let mut places: HashMap<(&str, u64), Vec<usize>> = HashMap::new();
-    for (key, versions) in &model.versions {
-        for (place, version) in versions.iter().enumerate() {
-            places.entry((key, version.fingerprint)).or_default().push(place);
-        }
-    }
-    // A value can recur, so take the earliest that the connection has not already passed.
-    let (mut all, mut passed) = (Vec::new(), HashMap::new());
-    for (id, call) in history.calls.iter().enumerate() {
-        let Some((_, answer)) = call.success() else { continue };
-        if let (Some(key), [command]) = (call.ask.key(), call.ask.writes())
-            && command.starts_with("SET")
-        {
-            passed.insert((call.connection, key), 1);
-        }
-        let Ask::Read(command) = &call.ask else { continue };
-        let values =
-            if command.starts_with("MGET") { answer.items() } else { std::slice::from_ref(answer) };
-        let mut seen = Vec::new();
-        for (key, value) in command.split(' ').skip(1).zip(values) {
-            if !model.versions.contains_key(key)
-                && fingerprint(value) == fingerprint(&super::super::history::Answer::Nil)
-            {
-                continue;
-            }
-            let least = passed.get(&(call.connection, key)).copied().unwrap_or(0);
-            let places = places.get(&(key, fingerprint(value))).map_or(&[][..], Vec::as_slice);
-            promise!("answers", !places.is_empty(), "{key} never held {}", history.describe(id));
-            let last = places[places.len() - 1];
-            let first = places.iter().copied().find(|&place| place >= least).unwrap_or(last);
-            all.push(Sighting { call: id, key, first, last });
-            seen.push(((call.connection, key), first));
-        }
-        passed.extend(seen);
-    }
-    Ok(all)
-}
-
-/// A connection sees all that anyone had seen before it opened, and a linearizable read all that
-/// anyone had seen before it was sent.
-fn check_freshness(history: &History, model: &Model, sightings: &[Sighting]) -> Verdict {
-    let mut known: HashMap<&str, Vec<(Duration, usize, CallId)>> = HashMap::new();
-    let mut note = |key, place, call: CallId| {
-        if let Some((at, _)) = history.calls[call].success() {
-            known.entry(key).or_default().push((at, place, call));
-        }
-    };
-    for (key, versions) in &model.versions {
-        for (place, version) in versions.iter().enumerate() {
-            let calls = version.writer.iter().flat_map(|write| &model.attempts[write]);
-            calls.for_each(|&call| note(key.as_str(), place, call));
-        }
-    }
-    sightings.iter().for_each(|it| note(it.key, it.first, it.call));
-    for moments in known.values_mut() {
-        moments.sort();
-        moments.dedup_by(|later, earlier| later.1 <= earlier.1);
-    }
-    for sighting in sightings {
-        let call = &history.calls[sighting.call];
-        let connection = history.connections[call.connection];
-        let since = match connection.reads {
-            Reads::Causal => connection.opened,
-            Reads::Linearizable => call.sent,
-            Reads::ReadOnly => continue,
-        };
-        let moments = &known[sighting.key];
-        if let Some(&(_, place, by)) = moments[..moments.partition_point(|it| it.0 <= since)].last()
-        {
-            let (read, by) = (|| history.describe(sighting.call), || history.describe(by));
-            promise!("fresh reads", sighting.last >= place, "{} misses {}", read(), by());
+    for &Sighting { call, key, last, .. } in sightings {
+        let missed = model.keys.versions[key].get(last + 1);
+        if let Some((missed, &(_, floor, earlier))) = missed.zip(floor(call)) {
+            let (call, earlier) = (|| history.describe(call), || history.describe(earlier));
+            let is_fine = missed.since + DRIFT > floor;
+            promise!("order times", is_fine, "{key} in {} is older than {}", call(), earlier());
         }
     }
     Ok(())
@@ -232,10 +152,10 @@ impl Graph<'_> {
             self.writes.insert(write, point);
             model.attempts[&write].iter().for_each(|&call| self.add(Some(point), call, "a repeat"));
         }
-        for (key, versions) in &model.versions {
+        for (key, versions) in &model.keys.versions {
             let mut makers: Vec<Point> = Vec::new();
             for version in versions {
-                let known = version.writer.and_then(|write| self.writes.get(&write).copied());
+                let known = version.writer().and_then(|write| self.writes.get(&write).copied());
                 let maker = known.unwrap_or_else(|| self.new_point());
                 self.add(makers.last().copied(), maker, "the key's order");
                 makers.push(maker);

@@ -1,0 +1,113 @@
+//! Which version of its key each read saw. A value can recur, absence above all, so that is a range.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use super::keys::{Cause, Version, fingerprint};
+use super::model::{Model, WriteId};
+use crate::system::history::{Answer, Ask, CallId, Reads};
+use crate::system::{History, Verdict, promise};
+
+/// A read of one key, which saw some version from `first` to `last`.
+pub struct Sighting<'a> {
+    pub call: CallId,
+    pub key: &'a str,
+    pub first: usize,
+    pub last: usize,
+}
+
+impl Sighting<'_> {
+    /// The version that made the key what the read found, at the earliest.
+    pub fn first_with_its_value(&self, model: &Model) -> Version {
+        let versions = &model.keys.versions[self.key][..=self.first];
+        let is_same = |it: &&Version| it.fingerprint == versions[self.first].fingerprint;
+        *versions.iter().rev().take_while(is_same).last().expect("it is the same as itself")
+    }
+}
+
+pub fn sightings<'a>(history: &'a History, model: &'a Model) -> Verdict<Vec<Sighting<'a>>> {
+    // Each place comes with the time at which the last of the writes up to there was sent.
+    let mut places: HashMap<(&str, u64), Vec<(usize, Duration)>> = HashMap::new();
+    let mut made: HashMap<WriteId, Vec<(&str, usize)>> = HashMap::new();
+    for (key, versions) in &model.keys.versions {
+        let mut sent = Duration::ZERO;
+        for (place, version) in versions.iter().enumerate() {
+            if let Cause::Write(write) = version.cause {
+                made.entry(write).or_default().push((key, place));
+                sent = sent.max(history.calls[write].sent);
+            }
+            places.entry((key, version.fingerprint)).or_default().push((place, sent));
+        }
+    }
+    // Take the earliest that the connection has not already passed.
+    let (mut all, mut passed) = (Vec::new(), HashMap::new());
+    for (id, call) in history.calls.iter().enumerate() {
+        let Some((answered, answer)) = call.success() else { continue };
+        let written = model.effect_of(id).and_then(|(write, _)| made.get(&write));
+        let mut seen = written.cloned().unwrap_or_default();
+        for (key, value) in values_read(&call.ask, answer) {
+            if !model.keys.versions.contains_key(key) && value == fingerprint(&Answer::Nil) {
+                continue;
+            }
+            let places = places.get(&(key, value)).map_or(&[][..], Vec::as_slice);
+            let places = &places[..places.partition_point(|&(_, sent)| sent < answered)];
+            promise!("answers", !places.is_empty(), "{key} had not held {}", history.describe(id));
+            let least = passed.get(&(call.connection, key)).copied().unwrap_or(0);
+            let last = places[places.len() - 1].0;
+            let first = places.iter().map(|it| it.0).find(|&it| it >= least).unwrap_or(last);
+            all.push(Sighting { call: id, key, first, last });
+            seen.push((key, first));
+        }
+        for (key, place) in seen {
+            let least = passed.entry((call.connection, key)).or_default();
+            *least = place.max(*least);
+        }
+    }
+    Ok(all)
+}
+
+/// Each key of a read, with the fingerprint of what it held.
+fn values_read<'a>(ask: &'a Ask, answer: &Answer) -> Vec<(&'a str, u64)> {
+    let Ask::Read(command) = ask else { return Vec::new() };
+    let values =
+        if command.starts_with("MGET") { answer.items() } else { std::slice::from_ref(answer) };
+    command.split(' ').skip(1).zip(values.iter().map(fingerprint)).collect()
+}
+
+/// A connection sees all that anyone had seen before it opened, and a linearizable read all that
+/// anyone had seen before it was sent.
+pub fn check_freshness(history: &History, model: &Model, sightings: &[Sighting]) -> Verdict {
+    let mut known: HashMap<&str, Vec<(Duration, usize, CallId)>> = HashMap::new();
+    let mut note = |key, place, call: CallId| {
+        if let Some((at, _)) = history.calls[call].success() {
+            known.entry(key).or_default().push((at, place, call));
+        }
+    };
+    for (key, versions) in &model.keys.versions {
+        for (place, version) in versions.iter().enumerate() {
+            let calls = version.writer().into_iter().flat_map(|write| &model.attempts[&write]);
+            calls.for_each(|&call| note(key.as_str(), place, call));
+        }
+    }
+    sightings.iter().for_each(|it| note(it.key, it.first, it.call));
+    for moments in known.values_mut() {
+        moments.sort();
+        moments.dedup_by(|later, earlier| later.1 <= earlier.1);
+    }
+    for sighting in sightings {
+        let call = &history.calls[sighting.call];
+        let connection = history.connections[call.connection];
+        let since = match connection.reads {
+            Reads::Causal => connection.opened,
+            Reads::Linearizable => call.sent,
+            Reads::ReadOnly => continue,
+        };
+        let moments = &known[sighting.key];
+        if let Some(&(_, place, by)) = moments[..moments.partition_point(|it| it.0 <= since)].last()
+        {
+            let (read, by) = (|| history.describe(sighting.call), || history.describe(by));
+            promise!("fresh reads", sighting.last >= place, "{} misses {}", read(), by());
+        }
+    }
+    Ok(())
+}
