@@ -12,13 +12,13 @@ use crate::envelope::Position;
 use crate::order::Order;
 use crate::record::{self, Boot, Boots, Record, TermRecord};
 use crate::status::Event;
-use crate::{Error, MAX_NUMBER, MAX_REPLICAS, Now, Time, ensure};
+use crate::{Config, Error, MAX_NUMBER, MAX_REPLICAS, Now, Time, ensure};
 
 /// Seals of applied terms that are kept for an absent peer, however empty those terms were.
 const OLD_TERMS_MAX: u64 = 64;
-/// How many times the least limit is retained on top, for a peer that is loading a checkpoint.
-const PINNED_FACTOR: usize = 3;
-/// A peer that has loaded its checkpoint has yet to fetch what came after.
+/// How many times the least limit is retained for a peer that is loading a checkpoint.
+const PINNED_FACTOR: usize = 4;
+/// How long a peer that has loaded its checkpoint may take to begin fetching what came after.
 const PIN_LINGERS: Duration = Duration::from_secs(20);
 
 /// An applied position in the order.
@@ -84,6 +84,7 @@ pub fn founding_at(time: Time, replicas: usize) -> Result<(Cut, Vec<Bytes>), Err
 pub(crate) struct Retention {
     /// A checkpoint that a peer is loading.
     pin: Option<Cut>,
+    extra_bytes: usize,
     released_at: Option<Duration>,
 }
 
@@ -137,12 +138,27 @@ impl Order {
         is_ahead
     }
 
-    /// Keeps the envelopes past `cut`, up to a higher limit, while a peer loads that checkpoint.
-    pub fn retain_from(&mut self, cut: Option<&Cut>) {
-        match cut.filter(|cut| cut.lanes() == self.lanes.len()) {
-            Some(cut) => self.retention = Retention { pin: Some(cut.clone()), released_at: None },
-            None => _ = self.retention.released_at.get_or_insert(self.now.mono),
+    /// Whether the peers still have the envelopes that follow `cut`, as last heard.
+    pub fn can_follow(&self, cut: &Cut) -> bool {
+        let present = || self.config.others().filter(|&peer| self.is_present(peer));
+        cut.positions.iter().enumerate().all(|(lane, &position)| {
+            present().any(|peer| self.peers[peer].word.stocks[lane].kept <= position)
+        })
+    }
+
+    /// Keeps the envelopes past `cut` while a peer loads that checkpoint: up to a higher limit, and
+    /// `extra_bytes` above that, though never much more than the state's own size.
+    pub fn retain_from(&mut self, cut: &Cut, extra_bytes: usize) {
+        if cut.lanes() == self.lanes.len() {
+            // Another peer may still be fetching what followed an earlier checkpoint.
+            let extra_bytes = extra_bytes.max(self.retention.extra_bytes);
+            self.retention = Retention { pin: Some(cut.clone()), extra_bytes, released_at: None };
         }
+    }
+
+    /// The checkpoint is loaded or given up. What follows it stays while the peer is fetching that.
+    pub fn end_retention(&mut self) {
+        self.retention.released_at.get_or_insert(self.now.mono);
     }
 
     pub(crate) fn skip_to(&mut self, cut: &Cut) {
@@ -163,29 +179,39 @@ impl Order {
     }
 
     pub(crate) fn prune(&mut self) {
-        if self.retention.released_at.is_some_and(|at| self.now.mono >= at + PIN_LINGERS) {
-            self.retention = Retention::default();
-        }
         for (index, lane) in self.lanes.iter_mut().enumerate() {
             let held = self.config.others().map(|peer| self.peers[peer].word.stocks[index].held);
             let ancient = Position::new(lane.cursor.term.saturating_sub(OLD_TERMS_MAX), 0);
             lane.drop_through(held.min().unwrap_or(lane.cursor).max(ancient));
         }
-        let share = (self.state_bytes as f64 * self.config.retained_share) as usize;
-        let limit = self.config.retained_bytes.max(share);
+        let Config { retained_bytes, retained_share, .. } = self.config;
+        let limit = retained_bytes.max((self.state_bytes as f64 * retained_share) as usize);
+        let least_pinned = retained_bytes.saturating_mul(PINNED_FACTOR);
+        let pinned_limit = (limit.max(least_pinned).saturating_add(self.retention.extra_bytes))
+            .min(least_pinned.saturating_add(self.state_bytes));
+        let lapsed = self.retention.released_at.is_some_and(|at| self.now.mono >= at + PIN_LINGERS);
         while self.retained_bytes() > limit {
             let fronts = self.lanes.iter().filter_map(|lane| lane.oldest_applied());
             let Some(oldest) = fronts.min_by_key(|it| (it.time, it.lane)) else { return };
             let (lane, position) = (oldest.lane, oldest.position());
-            let pinned =
-                self.retention.pin.as_ref().is_some_and(|it| position > it.positions[lane]);
-            if pinned
-                && (self.retained_bytes() - limit) / PINNED_FACTOR <= self.config.retained_bytes
-            {
+            let is_wanted = self.retention.pin.as_ref().is_some_and(|pin| {
+                (position > pin.positions[lane] && !lapsed) || self.is_being_fetched(lane, position)
+            });
+            if is_wanted && self.retained_bytes() <= pinned_limit {
                 return;
             }
             self.lanes[lane].drop_through(position);
         }
+        if lapsed {
+            self.retention = Retention::default();
+        }
+    }
+
+    /// Whether a peer that is present lacks `position`, and nothing before it that I have dropped.
+    fn is_being_fetched(&self, lane: usize, position: Position) -> bool {
+        let present = self.config.others().filter(|&peer| self.is_present(peer));
+        let mut held = present.map(|peer| self.peers[peer].word.stocks[lane].held);
+        held.any(|held| (self.lanes[lane].kept..position).contains(&held))
     }
 
     pub(crate) fn retained_bytes(&self) -> usize {

@@ -24,16 +24,16 @@ struct Shard {
 
 impl Shard {
     fn start(op_bytes: usize) -> Shard {
-        Shard::retaining(op_bytes, 1 << 30)
+        Shard::with(op_bytes, |it| Config { retained_bytes: 1 << 30, ..it })
     }
 
-    fn retaining(op_bytes: usize, retained_bytes: usize) -> Shard {
+    fn with(op_bytes: usize, adjust: impl Fn(Config) -> Config) -> Shard {
         let (flying, op) = (VecDeque::new(), vec![0; op_bytes].into());
         let mut shard =
             Shard { millis: 0, replicas: vec![], flying, op, is_cut: false, slow_applies: 1000 };
         for me in 0..4 {
             let order = Order::recover(
-                Config { retained_bytes, retained_share: 0.125, ..Config::new(me, 4, 0) },
+                adjust(Config { retained_share: 0.125, ..Config::new(me, 4, 0) }),
                 None,
                 [founding_record()],
                 shard.now(),
@@ -121,12 +121,28 @@ fn a_replica_catches_up_with_a_lane_that_writes_faster_than_it_can_set_aside() {
 #[test]
 fn a_large_state_keeps_more_for_a_peer_that_is_away() {
     for (state_bytes, must_copy) in [(0, true), (64 << 20, false)] {
-        let mut shard = Shard::retaining(1000, 1 << 20);
+        let mut shard = Shard::with(1000, |it| Config { retained_bytes: 1 << 20, ..it });
         shard.replicas.iter_mut().for_each(|order| order.note_state(state_bytes));
         shard.cut_for(3000);
         shard.run(3000);
         assert_eq!(shard.has_reopened(), !must_copy);
     }
+}
+
+/// The checkpoint is 10 s old when it is loaded, and the rest takes 25 s more to fetch.
+#[test]
+fn what_follows_a_checkpoint_is_kept_for_as_long_as_it_is_being_fetched() {
+    let slow_link = |it| Config { retained_bytes: 1 << 20, fetch_bytes_per_second: 400_000, ..it };
+    let mut shard = Shard::with(1000, slow_link);
+    shard.cut_for(3000);
+    let cut = shard.replicas[1].cut();
+    shard.replicas[1].note_state(64 << 20);
+    shard.replicas[1].retain_from(&cut, 64 << 20);
+    shard.cut_for(10_000);
+    let now = shard.now();
+    assert!(shard.replicas[SLOW].install(now, cut));
+    shard.replicas[1].end_retention();
+    shard.run_until(60_000, Shard::has_reopened);
 }
 
 #[test]

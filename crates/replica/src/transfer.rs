@@ -11,7 +11,7 @@ use std::iter::{once, once_with};
 use std::ops::Range;
 
 use bytes::Bytes;
-use keyspace::{Keyspace, SlotBuilder};
+use keyspace::{Keyspace, Slot, SlotBuilder};
 use order::{Cut, Time};
 use prost::{Message, Oneof};
 
@@ -65,20 +65,42 @@ pub fn digest(keyspace: &Keyspace, slots: Range<u16>) -> u64 {
 /// The stream for a receiver whose [`Receiver::since`] is `since`. An empty `since` asks for all.
 pub fn pieces<'a>(snapshot: &'a Snapshot, since: &[Time]) -> impl Iterator<Item = Piece> + use<'a> {
     let Snapshot { cut, keyspace, tables } = snapshot;
-    let slot_pieces = move |(slots, since): (Range<u16>, Option<Time>)| {
-        let first = slots.start;
-        let chunks = since.into_iter().flat_map(move |since| keyspace.slot_chunks(first, since));
-        let proof = move || Proof { slots: slots.len() as u32, digest: digest(keyspace, slots) };
-        chunks.map(|chunk| Piece::Chunk(chunk.into())).chain(once_with(proof).map(Piece::Proof))
-    };
-    let table_pieces = |tables: &Tables| -> Vec<Piece> {
-        let all = Bytes::from(tables.encode());
-        all.chunks(TABLES_CHUNK_BYTES).map(|chunk| Piece::Tables(all.slice_ref(chunk))).collect()
-    };
+    let runs = plan(snapshot, since).into_iter();
     once(Piece::Begin(cut.encode()))
-        .chain(plan(snapshot, since).into_iter().flat_map(slot_pieces))
-        .chain(once(tables).flat_map(table_pieces))
-        .chain(once(Piece::End(())))
+        .chain(runs.flat_map(|(slots, since)| slot_pieces(keyspace, slots, since)))
+        .chain(once(tables).flat_map(last_pieces))
+}
+
+/// The same stream, but lets go of each slot once it is sent. What the replica overwrites in such a
+/// slot is then no longer held twice, which leaves that memory to the log that the receiver needs.
+pub fn send<E>(
+    mut snapshot: Snapshot,
+    since: &[Time],
+    mut emit: impl FnMut(Piece) -> Result<(), E>,
+) -> Result<(), E> {
+    emit(Piece::Begin(snapshot.cut.encode()))?;
+    for (slots, since) in plan(&snapshot, since) {
+        slot_pieces(&snapshot.keyspace, slots.clone(), since).try_for_each(&mut emit)?;
+        slots.for_each(|slot| snapshot.keyspace.set_slot(slot, Slot::default()));
+    }
+    last_pieces(&snapshot.tables).into_iter().try_for_each(emit)
+}
+
+fn slot_pieces(
+    keyspace: &Keyspace,
+    slots: Range<u16>,
+    since: Option<Time>,
+) -> impl Iterator<Item = Piece> {
+    let first = slots.start;
+    let chunks = since.into_iter().flat_map(move |since| keyspace.slot_chunks(first, since));
+    let proof = move || Proof { slots: slots.len() as u32, digest: digest(keyspace, slots) };
+    chunks.map(|chunk| Piece::Chunk(chunk.into())).chain(once_with(proof).map(Piece::Proof))
+}
+
+fn last_pieces(tables: &Tables) -> Vec<Piece> {
+    let all = Bytes::from(tables.encode());
+    let chunks = all.chunks(TABLES_CHUNK_BYTES).map(|chunk| Piece::Tables(all.slice_ref(chunk)));
+    chunks.chain([Piece::End(())]).collect()
 }
 
 /// Each changed slot with the time from which to send it, and between them runs with none.

@@ -42,24 +42,37 @@ impl Fetcher {
         self.partial = None;
     }
 
+    /// Copies a second time if the envelopes after the first copy are gone by its end. That brings
+    /// only what changed meanwhile, and the peer keeps more for it.
     pub fn fetch(&mut self, lane: usize) -> anyhow::Result<Fetched> {
         let from = self.host.names[lane].clone();
+        let failure = || format!("cannot copy the state of {from}");
         info!(
             from,
             resumed = self.partial.is_some(),
             "too far behind for the log: copying a peer's state"
         );
-        self.receive(lane).with_context(|| format!("cannot copy the state of {from}"))
+        let mut fetched = self.receive(lane, false).with_context(failure)?;
+        let cut = fetched.snapshot.cut.clone();
+        if !self.host.remote.call(move |turn| turn.replica.order().can_follow(&cut))? {
+            let bytes = fetched.progress.bytes;
+            info!(from, bytes, "the log moved on during the copy: copying what has changed");
+            drop(fetched);
+            fetched = self.receive(lane, true).with_context(failure)?;
+            fetched.progress.bytes += bytes;
+        }
+        (self.partial, self.is_whole) = (None, false);
+        Ok(fetched)
     }
 
-    fn receive(&mut self, lane: usize) -> anyhow::Result<Fetched> {
+    fn receive(&mut self, lane: usize, is_repeat: bool) -> anyhow::Result<Fetched> {
         let Host { shard, slots, remote, dial, names, .. } = &self.host;
         let own = remote.call(|turn| turn.replica.snapshot())?;
         let applied = own.cut.time();
         let receiver = self.partial.get_or_insert_with(|| Receiver::on_top_of(own));
         let mut link = dial(*shard, lane)?;
         let since = receiver.since().to_vec();
-        message::ask(&mut link, Ask::Changes(Changes { applied, since }))?;
+        message::ask(&mut link, Ask::Changes(Changes { applied, since, is_repeat }))?;
         let mut input = BufReader::with_capacity(64 << 10, link);
         let mut progress = Transfer {
             from: names[lane].clone(),
@@ -74,8 +87,7 @@ impl Fetcher {
             match receiver.add(piece) {
                 Ok(None) => {}
                 Ok(Some(snapshot)) => {
-                    self.partial = None;
-                    let is_whole = std::mem::take(&mut self.is_whole);
+                    let is_whole = self.is_whole;
                     return Ok(Fetched { snapshot, is_whole, progress, _link: input.into_inner() });
                 }
                 Err(problem) => {

@@ -6,10 +6,16 @@ use std::sync::mpsc;
 use order::{Cut, Time};
 use replica::{Replica, Snapshot};
 
+/// A snapshot that a peer is loading. It will need the envelopes after the cut.
+struct Loan {
+    cut: Cut,
+    /// How much more of them is kept than for any loan.
+    extra_bytes: usize,
+}
+
 #[derive(Default)]
 pub(crate) struct Loans {
-    /// The cuts of the snapshots that peers are loading. They will need the envelopes after them.
-    cuts: BTreeMap<u64, Cut>,
+    open: BTreeMap<u64, Loan>,
     next_id: u64,
     awaited: Vec<(Time, mpsc::Sender<Snapshot>)>,
 }
@@ -19,14 +25,29 @@ impl Loans {
     pub fn begin(&mut self, replica: &mut Replica) -> (u64, Snapshot) {
         let snapshot = replica.snapshot();
         self.next_id += 1;
-        self.cuts.insert(self.next_id, snapshot.cut.clone());
-        replica.order_mut().retain_from(self.cuts.values().next());
+        self.open.insert(self.next_id, Loan { cut: snapshot.cut.clone(), extra_bytes: 0 });
+        self.retain(replica);
         (self.next_id, snapshot)
     }
 
+    pub fn extend(&mut self, replica: &mut Replica, id: u64, bytes: usize) {
+        self.open.entry(id).and_modify(|loan| loan.extra_bytes += bytes);
+        self.retain(replica);
+    }
+
     pub fn end(&mut self, replica: &mut Replica, id: u64) {
-        self.cuts.remove(&id);
-        replica.order_mut().retain_from(self.cuts.values().next());
+        self.open.remove(&id);
+        self.retain(replica);
+    }
+
+    fn retain(&self, replica: &mut Replica) {
+        let extra_bytes = self.open.values().map(|loan| loan.extra_bytes).max();
+        match self.open.values().next().zip(extra_bytes) {
+            Some((oldest, extra_bytes)) => {
+                replica.order_mut().retain_from(&oldest.cut, extra_bytes)
+            }
+            None => replica.order_mut().end_retention(),
+        }
     }
 
     /// The state at exactly `time`. The channel closes if the replica is past it, or leaps over it.

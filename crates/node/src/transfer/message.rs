@@ -40,6 +40,9 @@ pub struct Changes {
     pub applied: Time,
     #[prost(fixed64, repeated, tag = "2")]
     pub since: Vec<Time>,
+    /// The asker has just copied a state, and the envelopes after it were gone by the end.
+    #[prost(bool, tag = "3")]
+    pub is_repeat: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -20,6 +20,7 @@ const MOST_LINKS: usize = 16;
 const MOST_SAVING_TIME: Duration = Duration::from_secs(300);
 const LINGER: Duration = Duration::from_secs(10);
 const MOST_WAIT_FOR_A_TIME: Duration = Duration::from_secs(30);
+const NOTE_EVERY_BYTES: usize = 1 << 20;
 
 type Link = BufWriter<Box<dyn Stream>>;
 
@@ -84,12 +85,23 @@ impl Acceptor {
     }
 
     /// Sends the present state, and keeps the envelopes after it until the peer can ask for them.
+    ///
+    /// In a repeat, each byte sent earns room for a byte of them. So that copy is the last, as long
+    /// as the link is faster than the writes, and a peer that stalls costs nothing more.
     fn lend(&self, link: &mut Link, changes: Changes) -> anyhow::Result<()> {
         let remote = &self.host.remote;
         let (loan, snapshot) = remote.call(|turn| turn.storage.loans.begin(turn.replica))?;
+        let extend =
+            |bytes| remote.post(move |turn| turn.storage.loans.extend(turn.replica, loan, bytes));
         let outcome = (|| {
             ensure!(snapshot.cut.time() > changes.applied, "this replica is no further along");
-            self.send_state(link, snapshot, &changes.since)?;
+            self.send_state(link, snapshot, &changes.since, |sent| {
+                if changes.is_repeat {
+                    extend(sent);
+                }
+            })?;
+            // The peer now writes a checkpoint, and writers are held to this much during one.
+            extend(self.host.settings.log_size / 2);
             await_hang_up(link.get_mut());
             std::thread::sleep(LINGER);
             Ok(())
@@ -105,7 +117,7 @@ impl Acceptor {
         let began = Instant::now();
         while began.elapsed() < MOST_WAIT_FOR_A_TIME {
             match awaited.recv_timeout(Duration::from_secs(1)) {
-                Ok(snapshot) => return self.send_state(link, snapshot, &[]),
+                Ok(snapshot) => return self.send_state(link, snapshot, &[], drop),
                 Err(RecvTimeoutError::Timeout) => send(link, Answer::default())?,
                 Err(RecvTimeoutError::Disconnected) => bail!("this replica is past that time"),
             }
@@ -113,20 +125,30 @@ impl Acceptor {
         bail!("this replica does not reach that time")
     }
 
-    fn send_state(&self, link: &mut Link, state: Snapshot, since: &[Time]) -> anyhow::Result<()> {
-        let (began, mut bytes) = (Instant::now(), 0);
+    /// Tells `note_sent` of the bytes as they go out.
+    fn send_state(
+        &self,
+        link: &mut Link,
+        state: Snapshot,
+        since: &[Time],
+        note_sent: impl Fn(usize),
+    ) -> anyhow::Result<()> {
+        let (began, mut bytes, mut unnoted) = (Instant::now(), 0, 0);
         let mut flushed = began;
-        for piece in replica::transfer::pieces(&state, since) {
+        replica::transfer::send(state, since, |piece| -> std::io::Result<()> {
             let written = message::write_piece(link, piece)?;
-            bytes += written;
-            self.pacer.lock().expect("no panic under the lock").spend(written);
+            (bytes, unnoted) = (bytes + written, unnoted + written);
             // A trickle of small pieces must not look like silence.
-            if flushed.elapsed() > Duration::from_millis(200) {
+            if flushed.elapsed() > Duration::from_millis(200) || unnoted >= NOTE_EVERY_BYTES {
                 link.flush()?;
+                note_sent(std::mem::take(&mut unnoted));
                 flushed = Instant::now();
             }
-        }
+            self.pacer.lock().expect("no panic under the lock").spend(written);
+            Ok(())
+        })?;
         link.flush()?;
+        note_sent(unnoted);
         info!(bytes, took = ?began.elapsed(), "sent this replica's state");
         Ok(())
     }

@@ -250,8 +250,8 @@ impl World {
         let source = self.machines.iter_mut().rfind(|machine| machine.lane == source);
         if let Some(source) = source.and_then(Machine::awake).filter(|_| link.blocked == 0) {
             let cut = Cut::decode(source.order.cut().encode()).expect("a cut survives encoding");
-            source.order.retain_from(Some(&cut));
-            source.order.retain_from(None);
+            source.order.retain_from(&cut, 0);
+            source.order.end_retention();
             self.process(index).loading = true;
             let done = self.now + link.delay * 2 + self.dice.up_to(Duration::from_millis(50));
             self.schedule(done, index, Input::Loaded { process: id, cut });

@@ -402,8 +402,8 @@ impl World {
         let snapshot = process.filter(|it| !is_cut && it.paused_until <= now).map(|process| {
             let replica = &mut process.replica(shard).replica;
             let snapshot = replica.snapshot();
-            replica.order_mut().retain_from(Some(&snapshot.cut));
-            replica.order_mut().retain_from(None);
+            replica.order_mut().retain_from(&snapshot.cut, 0);
+            replica.order_mut().end_retention();
             Box::new(snapshot)
         });
         self.transfers += u64::from(snapshot.is_some());

@@ -1,7 +1,8 @@
 //! Replicas that are too far behind for the log: empty, old, cut off, or on a new machine.
 
-use std::fs;
 use std::process::Command;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use lab::Client;
 use lab::local::{REGIONS, free_ports};
@@ -101,6 +102,28 @@ fn a_receiver_that_dies_midway_starts_again() {
     start_again(&cluster, "eu");
     fill(&cluster, "ap", 4000..4200);
     assert_holds_alone(&cluster, "eu", 0..4200);
+}
+
+/// The list changes all the time, so every copy sends all of it. That takes 4 s, in which the writes
+/// come to several times what peers ordinarily keep, though to much less than the link carries.
+#[test]
+fn a_rebuild_ends_under_writes_that_outlast_what_peers_keep() {
+    let cluster = start(1, &format!("{SMALL}storage.transfer_rate = '1 MiB'"));
+    let push = format!("RPUSH jobs{}", format!(" {}", "j".repeat(1000)).repeat(50));
+    let mut client = cluster.client("us-east");
+    (0..80).for_each(|_| drop(call(&mut client, &push)));
+    cluster.kill("eu").unwrap();
+    cluster.wipe("eu").unwrap();
+    start_again(&cluster, "eu");
+    eventually("eu's lane to open while the writes go on", || {
+        let next = Instant::now() + Duration::from_millis(80);
+        call(&mut client, &push);
+        call(&mut client, "LTRIM jobs 50 -1");
+        thread::sleep(next.saturating_duration_since(Instant::now()));
+        cluster.log("eu-0").rsplit("listening").next()?.contains("opened").then_some(())
+    });
+    assert_eq!(call(&mut cluster.client("eu"), "LLEN jobs"), Reply::Integer(4000));
+    cluster.assert_replicas_agree();
 }
 
 #[test]
