@@ -211,7 +211,8 @@ impl World {
 
     pub fn stall_disk(&mut self, node: usize, length: Duration) {
         self.fault(|| format!("n{node}'s disk stalls for {length:?}"));
-        self.net.disk_stalls[node] = self.net.now + length;
+        // A shorter stall does not end a longer one: the write that it holds up is already scheduled.
+        self.net.disk_stalls[node] = self.net.disk_stalls[node].max(self.net.now + length);
     }
 
     /// Limits the node's logs until it restarts, as when its checkpoints fall behind.

@@ -205,3 +205,13 @@ fn a_shard_that_missed_a_flush_in_a_failover_gets_it_again() {
     assert_eq!(script.ask(client, read(format!("MGET {first}a {second}a"))), "[nil nil]");
     script.end();
 }
+
+/// The simulator's own mistake: it demanded progress of a disk that it was still holding up.
+#[test]
+fn a_run_waits_out_a_long_disk_stall_that_a_short_one_has_followed() {
+    let mut script = Script::new(Plan::new(1, 3));
+    script.stall_disk(2, millis(40_000));
+    script.wait(2000);
+    script.stall_disk(2, millis(100));
+    script.end();
+}
