@@ -135,3 +135,15 @@ The next 20,000, at `bc5867a`, found two more. Both have a test in `gateway/test
 19,800 fresh seeds were clean at `f3fe161`. Of 10,500 more at `763b8af`, one was not. In seed 93007534 a `BLPOP` got
 `UNKNOWN` while links were stalled, and was served after its connection's next write, with right clocks. Seed 31013473
 above had the same cause. [leases.md](leases.md) has the cure for both, which also ends the judge's last excuse in row 18.
+
+## The token's clock, once more
+Row 17, seed 90012692 and its sequel were three patches on one estimate, which by then had five constants and a
+state of doubt. `gateway/src/clock.rs` replaces them with an earliest and a latest estimate, each moved only as far
+as a reading proves it wrong. A token rests on the latest, and the limit on tokens on the earliest. A low reading
+now prompts a ping, where it used to be doubted for two seconds. Nothing says how long a trip may be: a node just
+gives no token that it would not take.
+
+## Fresh seeds from 100,000,000
+| Seed, and commit | What broke | Fix |
+|---|---|---|
+| 100007055, `e5e6eeb` | The harness. A disk stall of 0.1 s replaced its record of one of 40 s, whose write was already scheduled, so the wind-down demanded progress of a disk that it was still holding up. | A stall never shortens another. |

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use wire::Request;
 
-use crate::floor::{Clock, Pools};
+use crate::clock::Clock;
+use crate::floor::Pools;
 use crate::latency::Latencies;
 use crate::local::info::NodeInfo;
 use crate::local::slowlog::SlowLog;
@@ -39,8 +40,9 @@ pub struct Context {
     pub awake: Vec<ClientId>,
     /// Clients whose next write needs a round.
     pub want_round: Vec<ClientId>,
-    /// Reads that were answered without being sent. Their clients are being served, and get them next.
-    pub recalled: Vec<Completion>,
+    /// Reads that were answered without being sent, each with its shard. Their clients are being
+    /// served, and get them next.
+    pub recalled: Vec<(usize, Completion)>,
     /// Shards to steer and flush in the next `advance`.
     pub touched: Vec<usize>,
     pub timers: BTreeSet<(Duration, ClientId)>,

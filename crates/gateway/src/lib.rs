@@ -12,6 +12,7 @@
 //! [`Gateway::poll_event`]. It calls `advance` again no later than [`Gateway::next_wake`].
 
 mod client;
+mod clock;
 mod config;
 mod context;
 mod floor;
@@ -170,20 +171,18 @@ impl Gateway {
 
     pub fn handle_response(&mut self, now: Duration, replica: ReplicaId, response: Response) {
         self.context.now = now;
-        match &response {
-            Response::Status(status) => self.context.clock.observe(now, status, None),
-            Response::Pong(status) => {
-                let trip = self.context.shards[replica.shard].pinged_for(now, replica.lane);
-                self.context.clock.observe(now, status, trip);
-            }
-            Response::Reserved(reservation) => self.rounds.note(replica.shard, reservation),
-            _ => {}
-        }
-        let has_time = matches!(&response, Response::Status(it) | Response::Pong(it) if it.serving);
         let Context { shards, outputs, clock, .. } = &mut self.context;
         let shard = &mut shards[replica.shard];
+        let wants_ping = match &response {
+            Response::Status(status) => clock.observe(now, status, None),
+            Response::Pong(status) => clock.observe(now, status, shard.pinged_at(replica.lane)),
+            _ => false,
+        };
+        if let Response::Reserved(reservation) = &response {
+            self.rounds.note(replica.shard, reservation);
+        }
         shard.handle_response(now, replica.lane, response, outputs, &mut self.completions);
-        if has_time && clock.wants_reading() {
+        if wants_ping {
             shard.ping(now, replica.lane, outputs);
         }
         self.context.touch(replica.shard);
@@ -204,7 +203,11 @@ impl Gateway {
         }
         self.rounds.finish(&mut self.clients, &mut self.context);
         self.serve_clients();
-        if self.complete_recalled() {
+        if !self.context.recalled.is_empty() {
+            while let Some((shard, completion)) = self.context.recalled.pop() {
+                self.completions.push(completion);
+                self.complete(shard);
+            }
             self.serve_clients();
         }
         if self.context.flush_shards() {
@@ -348,6 +351,7 @@ impl Gateway {
         self.context.unblock(index);
     }
 
+    /// Hands a shard's results to their clients, or back to it if nobody waits for them any more.
     fn complete(&mut self, shard: usize) {
         for completion in self.completions.drain(..) {
             let client = self.clients.get_mut(&completion.owner.client);
@@ -356,18 +360,6 @@ impl Gateway {
                 None => self.context.shards[shard].disown(completion.result),
             }
         }
-    }
-
-    /// True if there were any.
-    fn complete_recalled(&mut self) -> bool {
-        let has_any = !self.context.recalled.is_empty();
-        while let Some(completion) = self.context.recalled.pop() {
-            let client = self.clients.get_mut(&completion.owner.client);
-            if let Some(client) = client.filter(|client| client.awaits(completion.owner)) {
-                client.complete(completion, &mut self.context);
-            }
-        }
-        has_any
     }
 
     fn serve_clients(&mut self) {

@@ -13,8 +13,8 @@ fn a_first_reading_that_waited_out_a_pause_makes_no_token() {
     let reading = |wall| Status { serving: true, wall: span(seconds(wall)), ..Status::default() };
     let mut gateway = Gateway::new(Config::new(0, "node".into(), vec![vec![0]]), 1);
     gateway.handle_link_up(seconds(0), REPLICA);
-    let client = gateway.handle_connect(seconds(0), ([127, 0, 0, 1], 1).into());
     let now = seconds(4);
+    let client = gateway.handle_connect(now, ([127, 0, 0, 1], 1).into());
     let mut token_after = |response| {
         while gateway.poll_request().is_some() {}
         gateway.handle_response(now, REPLICA, response);
@@ -28,7 +28,7 @@ fn a_first_reading_that_waited_out_a_pause_makes_no_token() {
     let (reply, asks_again) = token_after(Response::Pong(reading(100)));
     assert!(reply.starts_with("-TRYAGAIN") && asks_again, "{reply}");
     let (reply, asks_again) = token_after(Response::Pong(reading(104)));
-    assert_eq!((reply.as_str(), asks_again), ("$12\r\n100000000000\r\n", false));
+    assert_eq!((reply.as_str(), asks_again), ("$12\r\n104000000000\r\n", false));
 }
 
 #[test]
@@ -41,7 +41,8 @@ fn a_token_allows_for_the_whole_trip_of_its_reading() {
     let reading = Status { serving: true, wall, ..Status::default() };
     gateway.handle_response(now, REPLICA, Response::Pong(reading));
     assert!(matches!(gateway.poll_request(), Some((_, Request::Ping(())))));
-    gateway.handle_input(now, client, b"WB.TOKEN\r\n");
-    gateway.advance(now);
+    // By now its time is not in the future.
+    gateway.handle_input(now * 2, client, b"WB.TOKEN\r\n");
+    gateway.advance(now * 2);
     assert_eq!(gateway.output(client), b"$12\r\n100450000000\r\n");
 }

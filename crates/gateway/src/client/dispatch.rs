@@ -152,7 +152,7 @@ impl Client {
         let request = ReadRequest { owner, op: part.op.clone(), floor, since, aim, has_company };
         if let Some(completion) = context.shards[part.shard].recall(context.now, &request) {
             context.stats.shared_reads += 1;
-            return context.recalled.push(completion);
+            return context.recalled.push((part.shard, completion));
         }
         context.shards[part.shard].read(context.now, request, &mut context.outputs);
         context.touch(part.shard);
@@ -233,7 +233,7 @@ impl Client {
             return true;
         }
         let is_late = entry.is_write() && self.is_too_late_to_send(entry, context.now);
-        let mut failure = is_late.then_some(Failure::Unavailable);
+        let mut failure = is_late.then(|| self.why_unsent(entry, context));
         for part in &entry.parts {
             let shard = &mut context.shards[part.shard];
             if entry.grows && shard.is_full() {

@@ -55,6 +55,8 @@ pub enum Failure {
     BehindCut,
     /// Behind a failed write of a strict pipeline.
     Stopped,
+    /// A strict pipeline did not get as far as this write in time.
+    OutOfTime,
     Unreadable,
     /// A read whose reply, or its connection's replies together, cannot be held.
     TooLarge,
@@ -79,6 +81,10 @@ impl Failure {
             }
             Failure::Stopped => {
                 "TRYAGAIN not applied: an earlier write failed; send WB.WRITES STRICT to go on"
+            }
+            Failure::OutOfTime => {
+                "TRYAGAIN not applied: this strict pipeline ran out of time; each change of shard \
+                 takes a commit, so send fewer at once or allow longer with WB.HOLD"
             }
             Failure::Unreadable => {
                 "TRYAGAIN no replica in reach is known to have all that this connection may have \

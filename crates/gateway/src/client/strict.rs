@@ -6,7 +6,8 @@
 //! ends.
 
 use super::Client;
-use super::entry::Entry;
+use super::entry::{Entry, Failure};
+use crate::context::Context;
 
 impl Client {
     /// Forgets all failures so far. The queue must be empty.
@@ -23,6 +24,16 @@ impl Client {
     /// Whether the entry at the cursor is a write behind one that has failed.
     pub(super) fn is_stopped(&self, entry: &Entry) -> bool {
         entry.is_write() && self.stopped_at.is_some_and(|failed| failed < self.cursor)
+    }
+
+    /// Why a write's time ran out before it was sent. In a strict pipeline that takes no fault.
+    pub(super) fn why_unsent(&self, entry: &Entry, context: &Context) -> Failure {
+        let is_in_reach = entry.parts.iter().all(|part| context.shards[part.shard].is_open());
+        if self.settings.is_strict && is_in_reach {
+            Failure::OutOfTime
+        } else {
+            Failure::Unavailable
+        }
     }
 
     /// Whether the entry could take effect though one that is in flight does not.

@@ -66,12 +66,14 @@ impl Client {
                 return;
             }
             let is_waiting = entry.blocking().is_some_and(|blocking| !blocking.is_cancelled);
+            let entry = &self.queue[(number - self.head) as usize];
             let failure = match entry.state {
                 State::Done => continue,
                 State::Parked if is_waiting => continue,
                 _ if !entry.is_write() => Failure::Unreadable,
                 State::Logged | State::Parked => Failure::Unknown,
-                State::Unsent | State::Void | State::Reading => Failure::Unavailable,
+                State::Unsent => self.why_unsent(entry, context),
+                State::Void | State::Reading => Failure::Unavailable,
             };
             if failure != Failure::Unknown {
                 entry.parts.iter().for_each(|part| context.shards[part.shard].forget(self.id));

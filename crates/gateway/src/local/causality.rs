@@ -52,7 +52,7 @@ pub fn token(client: &mut Client, _: &[Bytes], context: &mut Context) -> Handled
     // The token also stands for whatever the client did before it opened this connection.
     let opened = match client.settings.consistency {
         Consistency::ReadOnly => 0,
-        _ => context.clock.latest_wall_at(client.opened).ok_or(Reply::error(NO_CLOCK))?,
+        _ => context.clock.token_for(client.opened, context.now).ok_or(Reply::error(NO_CLOCK))?,
     };
     Ok(Reply::bulk(client.read_floor(context).max(opened).to_string()).into())
 }

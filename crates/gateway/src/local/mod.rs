@@ -23,7 +23,7 @@ use crate::plan::{Checked, Plan, Planner};
 use table::{COMMANDS, InMulti, LocalCommand};
 pub use transaction::{Kept, Transaction};
 
-const NO_CLOCK: &str = "TRYAGAIN this node has not reached any replica yet";
+const NO_CLOCK: &str = "TRYAGAIN this node has not yet learnt the time from a replica";
 
 pub enum Action {
     Reply(Reply),

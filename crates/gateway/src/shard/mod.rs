@@ -296,9 +296,9 @@ impl Shard {
         self.lose_link(now, self.position(lane));
     }
 
-    /// How long the link's ping has been out, if one is.
-    pub fn pinged_for(&self, now: Duration, lane: usize) -> Option<Duration> {
-        self.links[self.position(lane)].ping_sent.map(|sent| now.saturating_sub(sent))
+    /// When the link's unanswered ping left, if it has one.
+    pub fn pinged_at(&self, lane: usize) -> Option<Duration> {
+        self.links[self.position(lane)].ping_sent
     }
 
     pub fn handle_response(

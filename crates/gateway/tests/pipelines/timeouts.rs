@@ -60,3 +60,22 @@ fn a_blocking_pop_in_doubt_is_renewed_no_more_and_its_lease_is_the_next_writes_f
     let (_, next_write) = after.iter().find(|(replica, _)| *replica == NEAR[1]).unwrap();
     assert!(next_write.floor >= lease);
 }
+
+#[test]
+fn a_strict_pipeline_that_runs_out_of_time_blames_a_majority_only_if_one_is_missing() {
+    for (is_cut_off, blamed) in [(false, "ran out of time"), (true, "majority")] {
+        let mut rig = Rig::new();
+        let client = rig.client();
+        rig.send(client, "WB.WRITES STRICT\r\nINCR bar\r\nINCR foo\r\n");
+        if is_cut_off {
+            rig.gateway.handle_link_down(rig.now, NEAR[1]);
+        }
+        assert_eq!(rig.wait(client, 1600), ["+OK"]);
+        let (first, codes) = (OpId { seq: 1, index: 0 }, vec![Outcome::Replied.code(4)]);
+        let outcomes = Outcomes { number: 1, first, time: 1, codes, replies: ":1\r\n".into() };
+        rig.respond(NEAR[0], Response::Outcomes(outcomes));
+        rig.gateway.advance(rig.now);
+        let replies = String::from_utf8_lossy(rig.gateway.output(client));
+        assert!(replies.starts_with(":1\r\n-TRYAGAIN") && replies.contains(blamed), "{replies}");
+    }
+}
