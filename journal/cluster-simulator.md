@@ -147,3 +147,4 @@ gives no token that it would not take.
 | Seed, and commit | What broke | Fix |
 |---|---|---|
 | 100007055, `e5e6eeb` | The harness. A disk stall of 0.1 s replaced its record of one of 40 s, whose write was already scheduled, so the wind-down demanded progress of a disk that it was still holding up. | A stall never shortens another. |
+| 100008666, just before `62156f4` | A node was stopped a second time while a held strict pipeline was crossing regions for each commit. All its writes that had waited 1.45 s were refused at once, with every shard in reach. The promise allowed that, but the judge rightly found no reason for it. | A stopping node counts a held write's time from the stop. |

@@ -39,15 +39,19 @@ impl Client {
         now + COPY_LIFE > entry.began + self.patience()
     }
 
-    /// What was sent under the hold may have left only just now, so it gets a copy's life more, as
-    /// far as the hold would have given it that.
+    /// What was sent under the hold may have left only just now, so it gets a copy's life more. What
+    /// is unsent when the node stops gets an ordinary write's time. Neither outlasts the hold.
     pub(super) fn end_hold(&mut self, context: &mut Context) {
         let extension = self.patience() - ANSWER_WITHIN;
         if std::mem::take(&mut self.settings.hold).is_zero() {
             return;
         }
-        let earliest = (context.now + COPY_LIFE).saturating_sub(ANSWER_WITHIN);
-        for entry in self.queue.iter_mut().filter(|entry| entry.state == State::Logged) {
+        for entry in &mut self.queue {
+            let earliest = match entry.state {
+                State::Logged => (context.now + COPY_LIFE).saturating_sub(ANSWER_WITHIN),
+                State::Unsent if context.is_leaving => context.now,
+                _ => continue,
+            };
             entry.began = earliest.clamp(entry.began, entry.began + extension);
         }
         self.expire(context);

@@ -84,6 +84,13 @@ impl Rig {
         self.respond(replica, Response::Outcomes(outcomes));
     }
 
+    /// Answers the `INCR` that is alone in batch `seq` with 1.
+    pub fn count(&mut self, replica: ReplicaId, seq: u64) {
+        let (first, codes) = (OpId { seq, index: 0 }, vec![Outcome::Replied.code(4)]);
+        let outcomes = Outcomes { number: seq, first, time: 1, codes, replies: ":1\r\n".into() };
+        self.respond(replica, Response::Outcomes(outcomes));
+    }
+
     /// Lets time pass, in which replicas answer only pings and the client reads all its replies.
     /// Returns the first word of each.
     pub fn wait(&mut self, client: ClientId, millis: u64) -> Vec<String> {

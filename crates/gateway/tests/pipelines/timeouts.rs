@@ -1,6 +1,6 @@
 //! A blocking pop is answered within 2.5 s of its timeout, whatever becomes of its lease.
 
-use wire::{OpId, Outcome, Outcomes, Response};
+use wire::Outcome;
 
 use crate::rig::{NEAR, Rig};
 
@@ -34,9 +34,7 @@ fn a_held_write_that_is_out_when_its_hold_ends_has_time_to_commit() {
         rig.gateway.leave(rig.now);
         assert!(rig.wait(client, 800).is_empty());
         if commits {
-            let (first, codes) = (OpId { seq: 1, index: 0 }, vec![Outcome::Replied.code(4)]);
-            let outcomes = Outcomes { number: 1, first, time: 1, codes, replies: ":1\r\n".into() };
-            rig.respond(NEAR[0], Response::Outcomes(outcomes));
+            rig.count(NEAR[0], 1);
         }
         assert_eq!(rig.wait(client, 300), [if commits { ":1" } else { "-UNKNOWN" }]);
     }
@@ -71,11 +69,27 @@ fn a_strict_pipeline_that_runs_out_of_time_blames_a_majority_only_if_one_is_miss
             rig.gateway.handle_link_down(rig.now, NEAR[1]);
         }
         assert_eq!(rig.wait(client, 1600), ["+OK"]);
-        let (first, codes) = (OpId { seq: 1, index: 0 }, vec![Outcome::Replied.code(4)]);
-        let outcomes = Outcomes { number: 1, first, time: 1, codes, replies: ":1\r\n".into() };
-        rig.respond(NEAR[0], Response::Outcomes(outcomes));
+        rig.count(NEAR[0], 1);
         rig.gateway.advance(rig.now);
         let replies = String::from_utf8_lossy(rig.gateway.output(client));
         assert!(replies.starts_with(":1\r\n-TRYAGAIN") && replies.contains(blamed), "{replies}");
+    }
+}
+
+#[test]
+fn a_held_write_that_is_unsent_goes_on_if_its_node_stops_but_not_if_its_client_leaves() {
+    for node_stops in [true, false] {
+        let mut rig = Rig::new();
+        let client = rig.client();
+        rig.send(client, "WB.HOLD 60000\r\nWB.WRITES STRICT\r\nINCR bar\r\nINCR foo\r\n");
+        assert_eq!(rig.wait(client, 1600), ["+OK", "+OK"]);
+        if node_stops {
+            rig.gateway.leave(rig.now);
+        } else {
+            rig.gateway.handle_eof(rig.now, client);
+        }
+        rig.count(NEAR[0], 1);
+        assert_eq!(rig.wait(client, 100)[0], ":1");
+        assert_eq!(rig.submits.iter().any(|(replica, _)| *replica == NEAR[1]), node_stops);
     }
 }
