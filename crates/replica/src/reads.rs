@@ -19,7 +19,7 @@ use crate::{LinkId, intake, wait_for_wall};
 /// After this long another replica is the better bet.
 const PATIENCE: Duration = Duration::from_millis(1200);
 
-/// How long reads wait for their aims while nothing is applied.
+/// How long a read waits for its aim.
 const AIM_PATIENCE: Duration = Duration::from_millis(400);
 
 /// Waiting reads are looked at no more often than this, however many there are.
@@ -118,17 +118,14 @@ impl Reads {
     /// Answers the reads whose aims have been reached. Call it before applying each envelope.
     pub fn meet_aims(&mut self, now: Now, order: &mut Order, state: &State, links: &mut Links) {
         while let Some(first) = self.aimed.first_entry() {
-            let is_in_vain = !is_current(order) || now.mono >= first.get().arrived + AIM_PATIENCE;
-            if first.key().0 > order.applied_time() && !is_in_vain {
+            if first.key().0 > order.applied_time() && is_current(order) {
                 return;
             }
-            let mut read = first.remove();
-            if !self.has_turn() {
-                self.paced.push_back(read);
-            } else if let Some(response) = self.attempt(now, &mut read, order, state) {
-                links.send(read.link, response);
+            let read = first.remove();
+            if self.has_turn() {
+                self.answer_or_keep(now, read, order, state, links);
             } else {
-                self.waiting.push(read);
+                self.paced.push_back(read);
             }
         }
     }
@@ -147,16 +144,14 @@ impl Reads {
         self.give_up_old_aims(now);
         self.unapplied.forget_through(order.applied_time());
         self.resume_waiting(now, order, state, links);
-        while let Some(mut read) = self.paced.pop_front() {
+        while let Some(read) = self.paced.pop_front() {
             if now.mono >= read.arrived + PATIENCE {
                 links.send(read.link, Response::Unanswerable(read.id));
-            } else if self.turn_bytes >= TURN_BYTES {
+            } else if self.has_turn() {
+                self.answer_or_keep(now, read, order, state, links);
+            } else {
                 self.paced.push_front(read);
                 break;
-            } else if let Some(response) = self.attempt(now, &mut read, order, state) {
-                links.send(read.link, response);
-            } else {
-                self.waiting.push(read);
             }
         }
         self.turn_bytes = 0;
@@ -175,7 +170,7 @@ impl Reads {
         let mut waiting = std::mem::take(&mut self.waiting);
         let mut looked_at = 0;
         waiting.retain_mut(|read| {
-            if self.turn_bytes >= TURN_BYTES {
+            if !self.has_turn() {
                 return true;
             }
             let response = self.attempt(now, read, order, state);
@@ -192,6 +187,20 @@ impl Reads {
 
     pub fn waiting(&self) -> usize {
         self.waiting.len() + self.aimed.len() + self.paced.len()
+    }
+
+    fn answer_or_keep(
+        &mut self,
+        now: Now,
+        mut read: Pending,
+        order: &mut Order,
+        state: &State,
+        links: &mut Links,
+    ) {
+        match self.attempt(now, &mut read, order, state) {
+            Some(response) => links.send(read.link, response),
+            None => self.waiting.push(read),
+        }
     }
 
     fn attempt(
