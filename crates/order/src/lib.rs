@@ -66,7 +66,7 @@ pub use disk::{LogRoom, Write, hurried};
 pub use envelope::{Envelope, Position};
 pub use link::Outgoing;
 pub use message::{MessageKind, message_kind};
-pub use order::Order;
+pub use order::{CheckOps, Order};
 pub use prune::{Cut, founding_at};
 pub use record::founding_record;
 pub use status::{Counters, Event, LaneState, LaneStatus, PeerStatus, Phase, Status, Suspicion};
@@ -95,6 +95,9 @@ pub enum Error {
     /// The bytes decode to something impossible.
     #[error("invalid {0}")]
     Invalid(&'static str),
+    /// A peer's envelope fails the check given to [`Order::check_ops_with`].
+    #[error("an envelope holds {0}")]
+    Ops(&'static str),
 }
 
 /// No honest term, seq, round or time comes near this, so arithmetic on checked input is safe.

@@ -30,12 +30,16 @@ use crate::{Config, Error, MAX_NUMBER, MAX_REPLICAS, Now, Rule, ensure};
 /// Events that nobody polls are dropped, oldest first.
 const EVENTS_MAX: usize = 1024;
 
+/// Says what is wrong with an envelope's ops, if anything.
+pub type CheckOps = fn(Bytes) -> Result<(), &'static str>;
+
 /// One replica's part in ordering a shard. The crate's documentation says how to drive it.
 pub struct Order {
     pub(crate) config: Config,
     pub(crate) now: Now,
     pub(crate) launched: Duration,
     pub(crate) rng: ChaCha8Rng,
+    check_ops: CheckOps,
 
     // Kept on disk.
     pub(crate) lanes: Vec<Lane>,
@@ -101,6 +105,7 @@ impl Order {
         let replicas = config.replicas;
         Order {
             rng: ChaCha8Rng::seed_from_u64(config.seed ^ now.wall.rotate_left(32)),
+            check_ops: |_| Ok(()),
             config,
             now,
             launched: now.mono,
@@ -158,6 +163,11 @@ impl Order {
         Ok(())
     }
 
+    /// Has [`Order::handle_message`] refuse envelopes that fail `check`, so that none can commit.
+    pub fn check_ops_with(&mut self, check: CheckOps) {
+        self.check_ops = check;
+    }
+
     /// Takes a message that arrived on the link from the replica of lane `from`.
     pub fn handle_message(&mut self, now: Now, from: usize, bytes: Bytes) -> Result<(), Error> {
         self.set_now(now);
@@ -183,7 +193,9 @@ impl Order {
             return Ok(());
         }
         for record in &message.envelopes {
-            self.learn_envelope(Envelope::decode(record.clone(), replicas)?);
+            let envelope = Envelope::decode(record.clone(), replicas)?;
+            (self.check_ops)(envelope.ops.clone()).map_err(Error::Ops)?;
+            self.learn_envelope(envelope);
         }
         match &message.body {
             Some(Body::Chunk(chunk)) => self.handle_chunk(author, chunk)?,

@@ -13,15 +13,12 @@ use order::{Now, Order, Time};
 use prost::Message;
 use wire::{Batch, Malformed, RESERVATION_LIFE, Reserve, Submit, span};
 
-use crate::state::Payload;
+use crate::payload::{Payload, check_batch};
 use crate::{Config, LinkId};
 
 /// Batches beyond this many bytes start another envelope, so that none holds up a link for long.
 const ENVELOPE_BYTES: usize = 1 << 20;
 const WORTH_A_ROUND_BYTES: usize = 4 << 10;
-
-/// Far more than a gateway's batch leaves out. Every replica expands it, at every replay of its log.
-const REPEATED_BYTES_MAX: usize = 4 << 20;
 
 /// Room for the writes that are in flight when a shard becomes full.
 const MEMORY_SLACK: usize = 32 << 20;
@@ -88,9 +85,7 @@ impl Intake {
         submit: Submit,
         order: &mut Order,
     ) -> Result<bool, Malformed> {
-        if submit.batch.repeated_bytes() > REPEATED_BYTES_MAX {
-            return Err(Malformed::Content("a batch that expands beyond reason"));
-        }
+        check_batch(&submit.batch).map_err(Malformed::Content)?;
         observe(now, submit.at.unwrap_or(submit.floor), order)?;
         let Some(time) = submit.at else {
             self.push(now, submit.batch, order);

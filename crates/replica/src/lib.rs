@@ -18,6 +18,7 @@ pub mod checkpoint;
 mod intake;
 mod links;
 mod moments;
+mod payload;
 mod reads;
 mod salvage;
 mod state;
@@ -136,7 +137,8 @@ pub struct Replica {
 
 impl Replica {
     /// `saved` is the state at the cut that `order` was recovered from.
-    pub fn new(config: Config, order: Order, saved: Option<(Keyspace, Tables)>) -> Replica {
+    pub fn new(config: Config, mut order: Order, saved: Option<(Keyspace, Tables)>) -> Replica {
+        order.check_ops_with(payload::check);
         let (keyspace, tables) =
             saved.unwrap_or_else(|| (Keyspace::new(config.slots.clone()), Tables::default()));
         Replica {

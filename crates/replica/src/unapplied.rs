@@ -7,7 +7,7 @@ use order::{Order, Time};
 use prost::Message;
 use rustc_hash::FxHashMap;
 
-use crate::state::Payload;
+use crate::payload::Payload;
 
 #[derive(Default)]
 pub struct UnappliedWrites {

@@ -192,14 +192,33 @@ fn a_distant_aim_is_given_up_while_nearer_ones_keep_coming() {
     assert!(answers.any(|answer| answer.reply == "$1\r\n1\r\n"));
 }
 
-#[test]
-fn a_batch_that_would_expand_a_hundredfold_is_kept_out_of_the_log() {
-    let mut shard = Shard::new(1);
+fn swelling_batch() -> Batch {
     let mut ops = Vec::new();
     push_op(&mut ops, &[7; 255]);
     ops.resize(1 << 20, 0);
     let repeats = [vec![0], vec![255; 1 << 20]].concat().into();
-    let batch = Batch { ops: ops.into(), repeats, ..Batch::default() };
-    let submit = Request::Submit(Submit { batch, floor: 0, at: None });
+    Batch { ops: ops.into(), repeats, ..Batch::default() }
+}
+
+#[test]
+fn a_batch_that_would_expand_a_hundredfold_is_kept_out_of_the_log() {
+    let mut shard = Shard::new(1);
+    let submit = Request::Submit(Submit { batch: swelling_batch(), floor: 0, at: None });
     assert!(shard.replicas[0].handle_request(shard.now, LINK, submit).is_err());
+}
+
+#[test]
+fn so_is_a_peers_envelope_that_holds_one_or_holds_garbage() {
+    let mut swelling = Vec::new();
+    prost::encoding::message::encode(1, &swelling_batch(), &mut swelling);
+    for (ops, complaint) in [(swelling, "beyond reason"), (vec![255], "other than batches")] {
+        let Shard { mut replicas, now, .. } = Shard::new(2);
+        let [liar, honest] = &mut replicas[..] else { unreachable!() };
+        let (liar, honest) = (liar.order_mut(), honest.order_mut());
+        assert!(liar.append(now, liar.clock(now) + 1, ops.into()));
+        liar.advance(now);
+        let error = honest.handle_message(now, 0, liar.poll_message().unwrap().bytes).unwrap_err();
+        assert!(error.to_string().ends_with(complaint), "{error}");
+        assert_eq!(honest.unapplied(0, Time::MAX).count(), 0);
+    }
 }

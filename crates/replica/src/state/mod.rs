@@ -33,6 +33,7 @@ pub use tables::Tables;
 pub use trail::{Step, StepKind};
 
 use crate::Stats;
+use crate::payload::Payload;
 
 /// In order time, how often leases, receipts and old ids are looked at.
 pub const CHORE_INTERVAL: Duration = Duration::from_millis(100);
@@ -43,20 +44,6 @@ const SWEEP_BUDGET: usize = 512;
 /// The strain, in rough nanoseconds, past which the rest of a batch is void and must be sent again.
 /// Every replica applies it at the same moment, so a long one would stop the whole shard.
 const BATCH_STRAIN: usize = 32_000_000;
-
-/// What an envelope carries.
-#[derive(Message)]
-pub struct Payload {
-    #[prost(message, repeated, tag = "1")]
-    pub batches: Vec<Batch>,
-    /// Bytes of state above which ops that add data are void. Gateways stop well before, but not
-    /// at once, and a short command can add megabytes. It travels here so that replicas agree.
-    #[prost(uint64, optional, tag = "2")]
-    pub memory_limit: Option<u64>,
-    /// [`crate::Config::max_outbox_bytes`], for the same reason.
-    #[prost(uint64, optional, tag = "3")]
-    pub outbox_limit: Option<u64>,
-}
 
 pub struct State {
     slots: Range<u16>,
