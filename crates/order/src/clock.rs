@@ -10,7 +10,7 @@ use std::time::Duration;
 use crate::order::Order;
 use crate::peer::Peer;
 use crate::record::Record;
-use crate::{MAX_NUMBER, MAX_REPLICAS, Now, Rule, Time, nanos};
+use crate::{MAX_REPLICAS, Now, Rule, Time, nanos, plausible};
 
 /// Peers' wall clocks are only estimated, so ours may differ by this much before it is overruled.
 const WALL_TOLERANCE: Duration = Duration::from_millis(5);
@@ -39,7 +39,7 @@ impl Order {
     /// The wall clock, held between the shard's second-lowest and second-highest, so that no
     /// single clock can move order time.
     pub fn wall(&self, now: Now) -> Time {
-        let own = now.wall.min(MAX_NUMBER / 2);
+        let own = plausible(now.wall);
         let mut walls = [own; MAX_REPLICAS];
         let mut count = 1;
         for wall in self.peers.iter().filter_map(|peer| peer.wall(now.mono)) {
@@ -76,7 +76,7 @@ impl Order {
 
     /// Raises the clock to `time`, and tells the peers soon so that the horizon gets there.
     pub fn observe(&mut self, time: Time) {
-        let time = time.min(MAX_NUMBER / 2);
+        let time = plausible(time);
         self.clock.raise(time);
         self.beats.awaited = self.beats.awaited.max(time);
         if self.owes_time() {

@@ -103,6 +103,11 @@ pub enum Error {
 /// No honest term, seq, round or time comes near this, so arithmetic on checked input is safe.
 const MAX_NUMBER: u64 = 1 << 62;
 
+/// Bounds a time from outside, so that what is stamped after it still passes every peer's checks.
+fn plausible(time: Time) -> Time {
+    time.min(MAX_NUMBER / 2)
+}
+
 fn ensure(holds: bool, what: &'static str) -> Result<(), Error> {
     if holds { Ok(()) } else { Err(Error::Invalid(what)) }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::envelope::Position;
 use crate::message::{Echo, Promise, Stock};
 use crate::watch::Peak;
-use crate::{MAX_NUMBER, MAX_REPLICAS, Time, nanos};
+use crate::{MAX_REPLICAS, Time, nanos, plausible};
 
 /// Assumed until a round trip has been measured.
 const RTT_UNKNOWN: Duration = Duration::from_millis(100);
@@ -93,7 +93,7 @@ impl Peer {
     /// After a cut or a pause all peers' backlogs arrive at once. Taken as news, they would outvote
     /// this replica's wall clock, and set it back by the length of the outage.
     pub fn record_wall(&mut self, now: Duration, wall: Time, sent: u64) {
-        let wall = wall.min(MAX_NUMBER / 2);
+        let wall = plausible(wall);
         let is_late = self.wall.is_some_and(|last| {
             let passed = sent.wrapping_sub(last.sent);
             let has_stepped = wall.wrapping_sub(last.wall).abs_diff(passed) > nanos(LATE);
@@ -120,7 +120,7 @@ impl Peer {
     /// Takes the wall clock from a message that ended a round trip.
     pub fn bound_wall(&mut self, now: Duration, wall: Time, rtt: Duration) {
         if rtt <= RTT_MAX {
-            self.wall_bound = Some((wall.min(MAX_NUMBER / 2), now.saturating_sub(rtt)));
+            self.wall_bound = Some((plausible(wall), now.saturating_sub(rtt)));
         }
     }
 
@@ -131,6 +131,10 @@ impl Peer {
 
     pub fn heard_within(&self, now: Duration, span: Duration) -> bool {
         within(self.heard, now, span)
+    }
+
+    pub fn ticked_within(&self, now: Duration, span: Duration) -> bool {
+        within(self.ticked, now, span)
     }
 
     pub fn is_deaf_to(&self, replica: usize) -> bool {

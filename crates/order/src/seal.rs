@@ -300,8 +300,7 @@ impl Order {
         let (me, replicas) = (self.config.me, self.config.replicas);
         let patience = self.shared_patience();
         let is_live = |replica: usize| {
-            replica == me
-                || crate::peer::within(self.peers[replica].ticked, self.now.mono, patience)
+            replica == me || self.peers[replica].ticked_within(self.now.mono, patience)
         };
         let hopeless = replicas < 3 || (0..replicas).any(|it| it != lane && !is_live(it));
         hopeless && !(0..me).any(|lower| lower != lane && is_live(lower))

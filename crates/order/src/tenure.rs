@@ -17,7 +17,7 @@ use crate::message::Promise;
 use crate::order::Order;
 use crate::record::EnvelopeRecord;
 use crate::status::Event;
-use crate::{MAX_NUMBER, Now, Rule, Time};
+use crate::{Now, Rule, Time, plausible};
 
 /// A term that is sealed sooner than this counts as a flap.
 const STEADY_AFTER: Duration = Duration::from_secs(10);
@@ -110,7 +110,7 @@ impl Order {
     }
 
     fn write(&mut self, time: Time, ops: Bytes, filler: bool) -> bool {
-        self.clock.raise(time.min(MAX_NUMBER / 2));
+        self.clock.raise(plausible(time));
         if time > self.sendable() || self.is_log_full() {
             self.renew_ceiling();
             return false;

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use crate::envelope::Position;
 use crate::order::Order;
-use crate::peer::within;
 use crate::status::{Event, Suspicion};
 use crate::{MAX_REPLICAS, Time, nanos, nth_highest};
 
@@ -126,7 +125,7 @@ impl Order {
     }
 
     fn majority_ticked_within(&self, span: Duration) -> bool {
-        let ticking = self.peers.iter().filter(|peer| within(peer.ticked, self.now.mono, span));
+        let ticking = self.peers.iter().filter(|peer| peer.ticked_within(self.now.mono, span));
         ticking.count() >= self.config.majority()
     }
 
