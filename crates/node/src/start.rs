@@ -32,45 +32,30 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     let (identity, client_tls) = settings::load(path, name)?;
     let identity = Arc::new(identity);
     let Identity { config, me, .. } = &*identity;
-    let node = &config.nodes[*me];
-    let (client_address, peer_address) = listen_addresses(config, *me)?;
+    let addresses = listen_addresses(config, *me)?;
     let client_limit = fit_clients_to_files(config, *me)?;
     let folder = DataFolder::open(config, name)?;
 
-    let clock = Clock::start();
-    let (poller, wake_replicas) = new_poller(clock, config)?;
-    let gateway_thread = settings::gateway_thread(config);
-    let apart = gateway_thread.then(|| new_poller(clock, config)).transpose()?;
-    let (gateway_registry, wake_gateway) = match &apart {
-        Some((poller, wake)) => (poller.registry(), wake.clone()),
-        None => (poller.registry(), wake_replicas.clone()),
-    };
+    let threads = Threads::new(config)?;
+    let Threads { clock, ref wake_gateway, .. } = threads;
     let passwords = Passwords::new(&config.users, wake_gateway.clone())?;
     let shared_identity = Arc::new(RwLock::new(identity.clone()));
     // Before recovery, so that a node that reads gigabytes is not taken for dead.
     let probe = http::start(shared_identity.clone(), clock)?;
-    let hooks = storage_hooks(clock, wake_replicas.clone(), shared_identity.clone());
-    let hosted = node.shards.iter().map(|&shard| recover(&identity, &folder, shard, hooks.clone()));
-    let replicas = Arc::new(Replicas::new(hosted.collect::<Result<_>>()?, clock.now()));
-
+    let hooks = storage_hooks(clock, threads.wake_replicas.clone(), shared_identity.clone());
+    let replicas = recover_all(&identity, &folder, hooks)?;
     // Only now: during a long recovery a refused connection sends everyone elsewhere at once.
-    let listener = Listener::bind(client_address, gateway_registry, Source::ClientListener.token())
-        .with_context(|| format!("cannot listen on {client_address}"))?;
-    let links = Links::new(clock, identity.clone(), peer_address, poller.registry())
-        .with_context(|| format!("cannot listen on {peer_address}"))?;
-    let (to_replicas, from_gateway) = mailbox(gateway_thread.then_some(wake_replicas));
-    let (to_gateway, from_replicas) = mailbox(gateway_thread.then(|| wake_gateway.clone()));
+    let (listener, links) = listen(&identity, addresses, &threads)?;
+
+    let (is_apart, registry) = (threads.gateway.is_some(), threads.gateway_registry());
+    let (to_replicas, from_gateway) = mailbox(is_apart.then(|| threads.wake_replicas.clone()));
+    let (to_gateway, from_replicas) = mailbox(is_apart.then(|| wake_gateway.clone()));
+    let slices = Slices::new(is_apart);
     let gateway = GatewaySide {
-        commands: signals::watch(signals, path.into(), identity.clone(), wake_gateway)?,
+        commands: signals::watch(signals, path.into(), identity.clone(), wake_gateway.clone())?,
         gateway: Gateway::new(settings::gateway(config, *me), rand::random()),
-        clients: Clients::new(
-            clock,
-            gateway_registry.try_clone()?,
-            client_tls,
-            client_limit,
-            Slices::new(gateway_thread),
-        ),
-        dialled: Table::new(identity.clone(), gateway_registry.try_clone()?),
+        clients: Clients::new(clock, registry.try_clone()?, client_tls, client_limit, slices),
+        dialled: Table::new(identity.clone(), registry.try_clone()?),
         identity: identity.clone(),
         replicas: replicas.clone(),
         inbox: from_replicas,
@@ -82,25 +67,67 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
         passwords,
         probe,
     };
-    let replicas =
-        ReplicaSide::new(clock, identity.clone(), replicas, links, (to_gateway, from_gateway));
-    let (cluster, shards, tls) = (&config.cluster, &node.shards, identity.tls.is_some());
-    info!(name, cluster, ?shards, %client_address, %peer_address, tls, gateway_thread, "listening");
-    let mut event_loop =
-        EventLoop { clock, poller, gateway: Some(gateway), replicas: Some(replicas) };
-    if let Some((poller, _)) = apart {
-        event_loop.spawn_gateway(poller)?;
-    }
-    let outcome = event_loop.run();
-    // Freeing gigabytes key by key would only delay the exit. The folder stays locked until then,
-    // since the storage threads still run.
-    std::mem::forget((event_loop, folder));
-    outcome.inspect(|()| info!("left"))
+    let replicas = ReplicaSide::new(clock, identity, replicas, links, (to_gateway, from_gateway));
+    threads.serve(gateway, replicas, folder)
 }
 
-fn new_poller(clock: Clock, config: &Config) -> io::Result<(Poller, Wake)> {
-    let (poller, waker) = Poller::new(clock, settings::pace(config))?;
-    Ok((poller, Arc::new(move || waker.wake().expect("the poll outlives every thread"))))
+/// What the node's one or two event loops wait on, and how others wake them.
+struct Threads {
+    clock: Clock,
+    main: Poller,
+    /// If the gateway has a thread of its own.
+    gateway: Option<Poller>,
+    wake_replicas: Wake,
+    wake_gateway: Wake,
+}
+
+impl Threads {
+    fn new(config: &Config) -> io::Result<Threads> {
+        let clock = Clock::start();
+        let new_poller = || -> io::Result<(Poller, Wake)> {
+            let (poller, waker) = Poller::new(clock, settings::pace(config))?;
+            Ok((poller, Arc::new(move || waker.wake().expect("the poll outlives every thread"))))
+        };
+        let (main, wake_replicas) = new_poller()?;
+        let (gateway, wake) =
+            settings::gateway_thread(config).then(new_poller).transpose()?.unzip();
+        let wake_gateway = wake.unwrap_or_else(|| wake_replicas.clone());
+        Ok(Threads { clock, main, gateway, wake_replicas, wake_gateway })
+    }
+
+    fn gateway_registry(&self) -> &mio::Registry {
+        self.gateway.as_ref().unwrap_or(&self.main).registry()
+    }
+
+    fn serve(self, gateway: GatewaySide, replicas: ReplicaSide, folder: DataFolder) -> Result<()> {
+        let (gateway, replicas) = (Some(gateway), Some(replicas));
+        let mut event_loop = EventLoop { clock: self.clock, poller: self.main, gateway, replicas };
+        if let Some(poller) = self.gateway {
+            event_loop.spawn_gateway(poller)?;
+        }
+        let outcome = event_loop.run();
+        // Freeing gigabytes key by key would only delay the exit. The folder stays locked until then,
+        // since the storage threads still run.
+        std::mem::forget((event_loop, folder));
+        outcome.inspect(|()| info!("left"))
+    }
+}
+
+fn listen(
+    identity: &Arc<Identity>,
+    (client_address, peer_address): (SocketAddr, SocketAddr),
+    threads: &Threads,
+) -> Result<(Listener, Links)> {
+    let token = Source::ClientListener.token();
+    let listener = Listener::bind(client_address, threads.gateway_registry(), token)
+        .with_context(|| format!("cannot listen on {client_address}"))?;
+    let links = Links::new(threads.clock, identity.clone(), peer_address, threads.main.registry())
+        .with_context(|| format!("cannot listen on {peer_address}"))?;
+    let (cluster, node) = (&identity.config.cluster, &identity.config.nodes[identity.me]);
+    let (name, shards) = (&node.name, &node.shards);
+    let (tls, gateway_thread) = (identity.tls.is_some(), threads.gateway.is_some());
+    info!(name, cluster, ?shards, %client_address, %peer_address, tls, gateway_thread, "listening");
+    Ok((listener, links))
 }
 
 /// The client and peer addresses, if it is safe to listen on them.
@@ -155,11 +182,15 @@ fn storage_hooks(clock: Clock, wake: Wake, identity: Arc<RwLock<Arc<Identity>>>)
     }
 }
 
-fn recover(identity: &Identity, folder: &DataFolder, shard: usize, hooks: Hooks) -> Result<Hosted> {
+fn recover_all(identity: &Identity, folder: &DataFolder, hooks: Hooks) -> Result<Arc<Replicas>> {
     let Identity { config, me, .. } = identity;
-    let lane = config.lane_of(shard, *me).expect("the node hosts this shard");
-    let (storage, order, saved) =
-        Storage::open(folder, shard, settings::order(config, shard, lane), hooks)?;
-    let replica = Replica::new(settings::replica(config, shard, lane), order, saved);
-    Ok(Hosted::new(config, shard, lane, replica, storage))
+    let recover = |&shard: &usize| {
+        let lane = config.lane_of(shard, *me).expect("the node hosts this shard");
+        let (storage, order, saved) =
+            Storage::open(folder, shard, settings::order(config, shard, lane), hooks.clone())?;
+        let replica = Replica::new(settings::replica(config, shard, lane), order, saved);
+        Ok(Hosted::new(config, shard, lane, replica, storage))
+    };
+    let hosted = config.nodes[*me].shards.iter().map(recover).collect::<Result<_>>()?;
+    Ok(Arc::new(Replicas::new(hosted, (hooks.now)())))
 }
