@@ -145,6 +145,13 @@ pub struct Blocking {
     pub is_dismissed: bool,
 }
 
+impl Blocking {
+    /// Whether its time is up, and it has not been cancelled for that yet.
+    pub fn is_due(&self, now: Duration) -> bool {
+        !self.is_cancelled && self.until.is_some_and(|until| until <= now)
+    }
+}
+
 pub struct Entry {
     pub state: State,
     pub path: Path,

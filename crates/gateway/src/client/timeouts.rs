@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use wire::{Time, WAITER_LEASE};
+use wire::WAITER_LEASE;
 
 use super::Client;
 use super::cut::PAUSE;
@@ -57,38 +57,47 @@ impl Client {
         self.expire(context);
     }
 
+    /// Fails the entries whose time is up: those that were sent at its end, and the others a copy's
+    /// life before that.
     pub(super) fn expire(&mut self, context: &mut Context) {
         let (now, patience) = (context.now, self.patience());
         self.cancel_if_due(context);
-        // What has been sent has longer. In a deep pipeline that is most of the queue, so skip it.
+        // In a deep pipeline most of the queue has been sent and is not overdue, so skip it.
         let sent = self.queue.range(..(self.cursor - self.head) as usize);
         let overdue = sent.take_while(|entry| now >= entry.began + patience).count() as u64;
         for number in (self.head..self.head + overdue).chain(self.cursor..self.tail()) {
-            let entry = &mut self.queue[(number - self.head) as usize];
-            let waited = now.saturating_sub(entry.began);
-            if waited + COPY_LIFE < patience {
+            let entry = self.at(number);
+            if now + COPY_LIFE < entry.began + patience {
                 return;
             }
             let is_waiting = entry.blocking().is_some_and(|blocking| !blocking.is_cancelled);
-            let entry = &self.queue[(number - self.head) as usize];
-            let failure = match entry.state {
-                State::Done => continue,
-                State::Parked if is_waiting => continue,
-                _ if !entry.is_write() => Failure::Unreadable,
-                State::Logged | State::Parked => Failure::Unknown,
-                State::Unsent => self.why_unsent(entry, context),
-                State::Void | State::Reading => Failure::Unavailable,
-            };
-            if failure != Failure::Unknown {
-                entry.parts.iter().for_each(|part| context.shards[part.shard].forget(self.id));
-            } else {
-                // It must not come after later writes. With right clocks this time has passed anyway.
-                let times = entry.parts.iter().map(|it| context.shards[it.shard].lapsed_by(now));
-                self.unseen_floor = times.fold(self.unseen_floor, Time::max);
-                self.cancel(number, false, context);
+            match entry.state {
+                State::Done => {}
+                State::Parked if is_waiting => {}
+                State::Logged | State::Parked if entry.is_write() => self.doubt(number, context),
+                _ => self.refuse_overdue(number, context),
             }
-            self.fail(number, failure, context);
         }
+    }
+
+    /// Answers `UNKNOWN`, and keeps later writes from coming before this one.
+    fn doubt(&mut self, number: u64, context: &mut Context) {
+        let shards = self.at(number).parts.iter().map(|part| part.shard);
+        let lapsed_by = shards.map(|shard| context.shards[shard].lapsed_by(context.now)).max();
+        self.unseen_floor = self.unseen_floor.max(lapsed_by.unwrap_or(0));
+        self.cancel(number, false, context);
+        self.fail(number, Failure::Unknown, context);
+    }
+
+    fn refuse_overdue(&mut self, number: u64, context: &mut Context) {
+        let entry = self.entry(number).expect("the caller found it");
+        let failure = match entry.state {
+            _ if !entry.is_write() => Failure::Unreadable,
+            State::Unsent => self.why_unsent(entry, context),
+            _ => Failure::Unavailable,
+        };
+        entry.parts.iter().for_each(|part| context.shards[part.shard].forget(self.id));
+        self.fail(number, failure, context);
     }
 
     pub(super) fn schedule_timeouts(&mut self, context: &mut Context) {
@@ -149,16 +158,14 @@ impl Client {
     fn cancel_if_due(&mut self, context: &mut Context) {
         let Some(last) = self.queue.back_mut() else { return };
         let state = last.state;
-        let is_due = last.blocking().is_some_and(|blocking| {
-            !blocking.is_cancelled && blocking.until.is_some_and(|until| until <= context.now)
-        });
-        let wants_nil = last.blocking().is_some_and(|blocking| !blocking.is_dismissed);
-        let blocking = last.blocking().filter(|_| is_due);
-        let is_first = blocking.is_some_and(|it| !std::mem::replace(&mut it.has_timed_out, true));
+        let Some(blocking) = last.blocking().filter(|it| it.is_due(context.now)) else { return };
+        let is_first = !std::mem::replace(&mut blocking.has_timed_out, true);
+        let wants_nil = !blocking.is_dismissed;
+        // Its time was its own until now. If it is parked again after this, it gets no more.
         if is_first && state == State::Parked {
             last.began = context.now;
         }
-        if is_due && state.awaits_outcome() {
+        if state.awaits_outcome() {
             self.cancel(self.tail() - 1, wants_nil, context);
         }
     }

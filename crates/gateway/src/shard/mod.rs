@@ -9,6 +9,7 @@ mod link;
 mod reads;
 mod recent;
 mod session;
+mod waiters;
 mod window;
 
 use std::collections::BTreeMap;
@@ -219,7 +220,7 @@ impl Shard {
     }
 
     pub fn cancel(&mut self, op: OpId, timed_out: bool) {
-        self.session.cancel(op, timed_out);
+        self.session.waiters.cancel(op, timed_out);
     }
 
     /// A write that has timed out takes effect by this order time, or never.

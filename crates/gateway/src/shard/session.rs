@@ -1,18 +1,19 @@
-//! The gateway's end of its session with one shard: batches that are not yet answered, parked
-//! pops, and the housekeeping that rides along with them.
+//! The gateway's end of its session with one shard: batches that are not yet answered, and the
+//! housekeeping that rides along with them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use wire::{
-    Batch, Cancel, OpId, OpsWriter, Outcome, Outcomes, Place, ReceiptId, Request, SESSION_LIFE,
-    Submit, Time, WAITER_LEASE, span,
+    Batch, OpId, OpsWriter, Outcome, Outcomes, Place, ReceiptId, Request, SESSION_LIFE, Submit,
+    Time, span,
 };
 
 use super::deliveries::Deliveries;
 use super::grants::Grants;
 use super::link::Link;
+use super::waiters::Waiters;
 use super::window::Window;
 use super::{Completed, Completion, Owner};
 use crate::context::Outputs;
@@ -27,9 +28,6 @@ const BATCH_BYTES: usize = 256 << 10;
 const OP_BYTES: usize = 128;
 
 const SETTLE_EVERY: Duration = Duration::from_millis(250);
-const RENEW_EVERY: Duration = WAITER_LEASE.checked_div(4).unwrap();
-/// A pop that has just parked has only its copy's life, so its first renewal comes sooner.
-const FIRST_RENEWAL: Duration = COPY_LIFE.checked_div(4).unwrap();
 /// A settlement that may have been lost is repeated this often.
 const REPEAT_EVERY: Duration = Duration::from_millis(500);
 /// Outcomes are acknowledged with the next batch, or alone after this long or this many bytes.
@@ -73,11 +71,7 @@ pub struct Session {
     open: VecDeque<OpenBatch>,
     pub window: Window,
     deadlines: Grants,
-    leases: Grants,
-    parked: BTreeMap<OpId, Owner>,
-    /// Repeated in each renewal until the op's last outcome comes, each with whether it timed out.
-    cancels: BTreeMap<OpId, bool>,
-    new_cancels: Vec<Cancel>,
+    pub waiters: Waiters,
     pub deliveries: Deliveries,
     attempt: u64,
     serial: u64,
@@ -87,7 +81,6 @@ pub struct Session {
     unacknowledged_bytes: usize,
     last_sent: Duration,
     last_settlement: Duration,
-    next_renewal: Duration,
 }
 
 impl Session {
@@ -101,10 +94,7 @@ impl Session {
             open: VecDeque::new(),
             window: Window::default(),
             deadlines: Grants::new(COPY_LIFE),
-            leases: Grants::new(WAITER_LEASE),
-            parked: BTreeMap::new(),
-            cancels: BTreeMap::new(),
-            new_cancels: Vec::new(),
+            waiters: Waiters::new(),
             deliveries: Deliveries::default(),
             attempt: 0,
             serial: 0,
@@ -113,7 +103,6 @@ impl Session {
             unacknowledged_bytes: 0,
             last_sent: Duration::ZERO,
             last_settlement: Duration::ZERO,
-            next_renewal: Duration::ZERO,
         }
     }
 
@@ -135,11 +124,7 @@ impl Session {
     }
 
     pub fn awaits_outcomes(&self) -> bool {
-        !self.open.is_empty() || self.has_waiters() || self.deliveries.is_unconfirmed()
-    }
-
-    fn has_waiters(&self) -> bool {
-        !self.parked.is_empty() || !self.cancels.is_empty()
+        !self.open.is_empty() || !self.waiters.is_empty() || self.deliveries.is_unconfirmed()
     }
 
     pub fn is_settled(&self) -> bool {
@@ -157,7 +142,7 @@ impl Session {
 
     /// The order time after which nothing takes effect whose copies and lease have run out.
     pub fn lapsed_by(&mut self, now: Duration) -> Time {
-        self.deadlines.lapsed_by(now).max(self.leases.lapsed_by(now))
+        self.deadlines.lapsed_by(now).max(self.waiters.leases.lapsed_by(now))
     }
 
     pub fn push(&mut self, write: Write) -> OpId {
@@ -174,17 +159,12 @@ impl Session {
         OpId { seq: next.seq, index }
     }
 
-    pub fn cancel(&mut self, op: OpId, timed_out: bool) {
-        self.cancels.insert(op, timed_out);
-        self.new_cancels.push(Cancel { op, timed_out });
-    }
-
     pub fn disown(&mut self, result: Completed) {
         match result {
             Completed::Applied { receipt: Some(receipt), .. } => {
                 self.deliveries.doubt(receipt, true)
             }
-            Completed::Parked { op, .. } => self.cancel(op, false),
+            Completed::Parked { op, .. } => self.waiters.cancel(op, false),
             _ => {}
         }
     }
@@ -217,8 +197,7 @@ impl Session {
         outputs: &mut Outputs,
     ) -> bool {
         self.attempt += 1;
-        // The last one may have been dropped too.
-        self.next_renewal = now;
+        self.waiters.renew_soon();
         self.attempt_began_at_serial = self.serial;
         for position in 0..self.open.len() {
             let mut ops = OpsWriter::default();
@@ -243,22 +222,13 @@ impl Session {
         let must_repeat = now >= self.last_settlement + REPEAT_EVERY;
         let must_settle = self.deliveries.is_unconfirmed() && must_repeat
             || self.deliveries.has_news() && now >= self.last_settlement + SETTLE_EVERY;
-        let must_cancel = !self.new_cancels.is_empty();
-        let must_renew = self.has_waiters() && now >= self.next_renewal;
         let must_acknowledge = self.unacknowledged_bytes >= ACKNOWLEDGE_BYTES
             || self.unacknowledged_bytes > 0 && (silence >= ACKNOWLEDGE_AFTER || is_leaving);
-        if !(must_settle || must_cancel || must_renew || must_acknowledge) {
+        if !(must_settle || self.waiters.have_news(now) || must_acknowledge) {
             return;
         }
         let mut batch = self.header(now, must_settle, link);
-        batch.cancels = std::mem::take(&mut self.new_cancels);
-        if must_renew {
-            let all = self.cancels.iter().map(|(&op, &timed_out)| Cancel { op, timed_out });
-            let until = link.clock(now).saturating_add(span(WAITER_LEASE));
-            (batch.cancels, batch.renewal) = (all.collect(), Some(until));
-            self.leases.add(now, until);
-            self.next_renewal = now + RENEW_EVERY;
-        }
+        self.waiters.fill(now, link.clock(now), &mut batch);
         link.send(Request::Submit(Submit { batch, floor: 0, at: None }), outputs);
     }
 
@@ -270,7 +240,8 @@ impl Session {
         self.received = outcomes.number;
         self.unacknowledged_bytes += outcomes.replies.len() + OP_BYTES;
         for (position, (op, outcome, reply)) in (0..).zip(outcomes.iter()) {
-            let owner = self.parked.remove(&op).or_else(|| self.take_owner(now, op));
+            let waiter = if outcome == Outcome::Parked { None } else { self.waiters.finish(op) };
+            let owner = waiter.or_else(|| self.take_owner(now, op));
             let receipt = ReceiptId { number: outcomes.number, position };
             let time = outcomes.time;
             let result = match outcome {
@@ -282,13 +253,8 @@ impl Session {
                 Outcome::Parked => Completed::Parked { op, time },
                 Outcome::Void => Completed::Void,
             };
-            if outcome == Outcome::Parked {
-                let due = now + FIRST_RENEWAL;
-                self.next_renewal =
-                    if self.has_waiters() { due.min(self.next_renewal) } else { due };
-                self.parked.extend(owner.map(|owner| (op, owner)));
-            } else {
-                self.cancels.remove(&op);
+            if let (Outcome::Parked, Some(owner)) = (outcome, owner) {
+                self.waiters.park(now, op, owner);
             }
             match owner {
                 Some(owner) => done.push(Completion { owner, result }),
@@ -319,19 +285,17 @@ impl Session {
     }
 
     fn give_up_oldest(&mut self, now: Duration) {
-        let seq = self.base();
-        self.cancels.retain(|op, _| op.seq != seq || self.parked.contains_key(op));
+        self.waiters.give_up_batch(self.base());
         self.close_oldest(now);
     }
 
     pub fn forget_waiters(&mut self, done: &mut Vec<Completion>) {
-        self.cancels.clear();
-        let owners = std::mem::take(&mut self.parked).into_values();
+        let owners = self.waiters.give_up_all();
         self.forget(owners, done);
     }
 
     fn forget(&self, owners: impl Iterator<Item = Owner>, done: &mut Vec<Completion>) {
-        let lapses_at = self.deadlines.latest().max(self.leases.latest());
+        let lapses_at = self.deadlines.latest().max(self.waiters.leases.latest());
         let forgotten = |owner| Completion { owner, result: Completed::Forgotten { lapses_at } };
         done.extend(owners.map(forgotten));
     }

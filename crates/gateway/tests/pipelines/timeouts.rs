@@ -1,6 +1,6 @@
-//! A blocking pop is answered within 2.5 s of its timeout, whatever becomes of its lease.
+//! What becomes of writes, held writes and blocking pops whose time runs out.
 
-use wire::Outcome;
+use wire::{Outcome, Response, Status};
 
 use crate::rig::{NEAR, Rig};
 
@@ -92,4 +92,20 @@ fn a_held_write_that_is_unsent_goes_on_if_its_node_stops_but_not_if_its_client_l
         assert_eq!(rig.wait(client, 100)[0], ":1");
         assert_eq!(rig.submits.iter().any(|(replica, _)| *replica == NEAR[1]), node_stops);
     }
+}
+
+/// The gateway gives such a write up at once, while a copy of it may still be on its way.
+#[test]
+fn a_write_from_before_a_leap_of_the_clocks_stays_before_the_next_one() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    rig.increment(client, "bar");
+    assert!(rig.wait(client, 5).is_empty());
+    let leapt = Status { serving: true, term: Some(2), clock: 1 << 50, ..Status::default() };
+    rig.respond(NEAR[0], Response::Status(leapt));
+    assert_eq!(rig.wait(client, 100), ["-UNKNOWN"]);
+    rig.increment(client, "foo");
+    rig.wait(client, 1);
+    let [.., (_, copy), (_, next_write)] = &rig.submits[..] else { panic!("nothing was sent") };
+    assert!(copy.batch.deadline > leapt.clock && next_write.floor >= copy.batch.deadline);
 }

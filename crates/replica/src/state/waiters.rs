@@ -116,3 +116,72 @@ impl Waiters {
         self.by_op.len()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use keyspace::Keyspace;
+    use wire::{Batch, Cancel, Op, Outcome, push_op};
+
+    use super::super::{Payload, State, Tables};
+    use super::*;
+
+    const DEADLINE: Time = 1000;
+    const POP: OpId = OpId { seq: 1, index: 0 };
+
+    fn command(session: u64, words: &[&'static str]) -> Batch {
+        let mut ops = Vec::new();
+        let op = Op::Command(words.iter().map(|&word| word.into()).collect());
+        push_op(&mut ops, &op.encode(resp::Protocol::Resp2));
+        Batch { session, seq: 1, ops: ops.into(), ..empty() }
+    }
+
+    fn empty() -> Batch {
+        Batch { session: 1, deadline: Time::MAX, has_leases: true, ..Batch::default() }
+    }
+
+    fn push() -> Batch {
+        command(2, &["rpush", "q", "job"])
+    }
+
+    fn renewal(received: u64, until: Time) -> Batch {
+        Batch { received, renewal: Some(until), ..empty() }
+    }
+
+    /// What becomes of a pop that parked at time 1. The tables go through a checkpoint at each step.
+    fn fate(has_leases: bool, later: impl IntoIterator<Item = (Time, Batch)>) -> Outcome {
+        let pop = Batch { deadline: DEADLINE, has_leases, ..command(1, &["blpop", "q", "0"]) };
+        let mut state = State::new(0..16384, Keyspace::new(0..16384), Tables::default());
+        for (time, batch) in [(1, pop)].into_iter().chain(later) {
+            let payload = Payload { batches: vec![batch], ..Payload::default() };
+            state.apply(time, payload.encode_to_vec().into());
+            state.tables = Tables::decode(state.tables.encode().into()).unwrap();
+        }
+        state.tables.outcomes_after(1, 0).last().unwrap().iter().next().unwrap().1
+    }
+
+    #[test]
+    fn a_pop_is_served_up_to_its_deadline_or_the_end_of_a_renewal() {
+        assert_eq!(fate(true, [(DEADLINE, push())]), Outcome::Took);
+        assert_eq!(fate(true, [(DEADLINE + 1, push())]), Outcome::Void);
+        assert_eq!(fate(true, [(2, renewal(1, 5000)), (5000, push())]), Outcome::Took);
+        assert_eq!(fate(true, [(2, renewal(1, 5000)), (5001, push())]), Outcome::Void);
+    }
+
+    #[test]
+    fn a_renewal_does_not_cover_a_pop_that_its_gateway_has_not_heard_of() {
+        assert_eq!(fate(true, [(2, renewal(0, 5000)), (2000, push())]), Outcome::Void);
+    }
+
+    #[test]
+    fn a_timeout_needs_the_lease_too_and_gets_none_from_its_own_batch() {
+        let cancels = vec![Cancel { op: POP, timed_out: true }];
+        let timeout = Batch { cancels, ..renewal(1, 5000) };
+        assert_eq!(fate(true, [(DEADLINE, timeout.clone())]), Outcome::Replied);
+        assert_eq!(fate(true, [(DEADLINE + 1, timeout)]), Outcome::Void);
+    }
+
+    #[test]
+    fn a_log_from_before_leases_replays_as_it_ran() {
+        assert_eq!(fate(false, [(DEADLINE + 1, push())]), Outcome::Took);
+    }
+}

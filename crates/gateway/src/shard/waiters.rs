@@ -1,0 +1,96 @@
+//! A session's parked pops: whose they are, which are to be cancelled, and their lease.
+//!
+//! A renewal covers only pops that are known to be parked, and repeats every cancel. So once a pop is
+//! cancelled, no later renewal lets it be served, whichever batches are lost.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use wire::{Batch, Cancel, OpId, Time, WAITER_LEASE, span};
+
+use super::grants::Grants;
+use super::{COPY_LIFE, Owner};
+
+const RENEW_EVERY: Duration = WAITER_LEASE.checked_div(4).unwrap();
+
+/// A pop that has just parked has only its copy's life, so its first renewal comes sooner.
+const FIRST_RENEWAL: Duration = COPY_LIFE.checked_div(4).unwrap();
+
+pub struct Waiters {
+    parked: BTreeMap<OpId, Owner>,
+    /// Kept until the op's last outcome comes, each with whether it timed out.
+    cancels: BTreeMap<OpId, bool>,
+    unsent_cancels: Vec<Cancel>,
+    next_renewal: Duration,
+    pub leases: Grants,
+}
+
+impl Waiters {
+    pub fn new() -> Waiters {
+        Waiters {
+            parked: BTreeMap::new(),
+            cancels: BTreeMap::new(),
+            unsent_cancels: Vec::new(),
+            next_renewal: Duration::ZERO,
+            leases: Grants::new(WAITER_LEASE),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.parked.is_empty() && self.cancels.is_empty()
+    }
+
+    pub fn park(&mut self, now: Duration, op: OpId, owner: Owner) {
+        let due = now + FIRST_RENEWAL;
+        self.next_renewal = if self.is_empty() { due } else { due.min(self.next_renewal) };
+        self.parked.insert(op, owner);
+    }
+
+    /// The op has had its last outcome. Returns its owner, if it was parked.
+    pub fn finish(&mut self, op: OpId) -> Option<Owner> {
+        self.cancels.remove(&op);
+        self.parked.remove(&op)
+    }
+
+    /// The op need not be known to be parked yet.
+    pub fn cancel(&mut self, op: OpId, timed_out: bool) {
+        self.cancels.insert(op, timed_out);
+        self.unsent_cancels.push(Cancel { op, timed_out });
+    }
+
+    /// The batch may never have outcomes. If they do come, what it parked is cancelled then.
+    pub fn give_up_batch(&mut self, seq: u64) {
+        self.cancels.retain(|op, _| op.seq != seq || self.parked.contains_key(op));
+    }
+
+    pub fn give_up_all(&mut self) -> impl Iterator<Item = Owner> + use<> {
+        self.cancels.clear();
+        std::mem::take(&mut self.parked).into_values()
+    }
+
+    /// The last renewal may have been lost.
+    pub fn renew_soon(&mut self) {
+        self.next_renewal = Duration::ZERO;
+    }
+
+    /// Whether a batch must go out for their sake.
+    pub fn have_news(&self, now: Duration) -> bool {
+        !self.unsent_cancels.is_empty() || self.must_renew(now)
+    }
+
+    /// Adds the cancels, and a renewal if one is due. `clock` is the shard's order time.
+    pub fn fill(&mut self, now: Duration, clock: Time, batch: &mut Batch) {
+        batch.cancels = std::mem::take(&mut self.unsent_cancels);
+        if self.must_renew(now) {
+            let all = self.cancels.iter().map(|(&op, &timed_out)| Cancel { op, timed_out });
+            let until = clock.saturating_add(span(WAITER_LEASE));
+            (batch.cancels, batch.renewal) = (all.collect(), Some(until));
+            self.leases.add(now, until);
+            self.next_renewal = now + RENEW_EVERY;
+        }
+    }
+
+    fn must_renew(&self, now: Duration) -> bool {
+        !self.is_empty() && now >= self.next_renewal
+    }
+}
