@@ -47,3 +47,9 @@ The log's format and the protocol between nodes are now 3. Older logs replay as 
 
 One mistake on the way: the replica's trail listed a lapse after the push that found it, so the judge's model
 woke the waiter. Two of the tests that run seeds caught it.
+
+## What is left
+
+After 45 minutes without a word to a shard, a gateway answers its parked pops `UNKNOWN` and forgets them, cancels and
+all. The shard dismisses them with its first envelope. But if most of its clocks were set back meanwhile, so that its
+order time has not moved by 2 s, a later renewal could cover them. That was found by reading, and is not closed.

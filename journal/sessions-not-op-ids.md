@@ -40,3 +40,12 @@ behind a blank took effect, no order is at stake, so the tail is now sent again 
 command may have keys elsewhere. So the id is first claimed in its own shard, at the price of a second
 commit. Claims change no key and go out in parallel, so a pipeline pays that once. An id with the key's
 `{tag}` skips it.
+
+## A copy that outlives its id
+
+Found by reading: a hold can last 30 minutes, and an id is remembered for 5. A client that loses a cut-off node repeats
+its write elsewhere. If the node never saw the connection end, it would run its own copy after the heal, and after a
+long cut that is a second run. TCP keepalive ends a vanished client's connection in 4 minutes, but not one that a client
+or a balancer keeps open. A parked pop that was dismissed and is sent again does the same. Remembering ids for
+35 minutes would take seven times the memory, so the gateway refuses such a copy instead
+(`gateway/src/client/once.rs`). No window covers a command that lies unread in a frozen node's socket for longer.

@@ -41,6 +41,7 @@ pub struct Traits {
     pub grows: bool,
     /// It takes items off a list.
     pub pops: bool,
+    pub is_once: bool,
     /// For a blocking pop, its timeout.
     pub blocks: Option<Option<Duration>>,
 }
@@ -138,6 +139,7 @@ impl Planner {
             return Err(Reply::error(NEEDS_WRITE));
         }
         let (shard, traits) = self.place(checked, &args)?;
+        let traits = Traits { is_once: true, ..traits };
         let once = Once { id: [user, b"\0", id].concat().into(), digest: digest(&args) };
         // Only the id's own shard sees every use of it, whatever the keys.
         let home = self.shard(slot_of(id).into());
@@ -190,7 +192,7 @@ impl Planner {
             slots.push(WHOLE_SHARD);
         }
         let slots = if is_write { slots } else { Slots::new() };
-        Ok((shard, Traits { slots, grows, pops, blocks }))
+        Ok((shard, Traits { slots, grows, pops, blocks, is_once: false }))
     }
 
     /// The one shard in which these slots can change atomically. Leaves at least one, each once.

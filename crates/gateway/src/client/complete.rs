@@ -1,5 +1,7 @@
 //! Takes in what the shards say about a connection's commands.
 
+use std::time::Duration;
+
 use keyspace::limits::REPLY_BYTES_MAX;
 use resp::Reply;
 
@@ -26,6 +28,9 @@ impl Client {
             return self.complete_claim(number, result);
         }
         let entry = self.at(number);
+        if let (State::Parked, &Completed::Void { age }) = (entry.state, &result) {
+            entry.note_lapse(context.now, age);
+        }
         let part = &mut entry.parts[owner.part as usize];
         match result {
             Completed::Read { reply, stamp, valid_until } => {
@@ -38,7 +43,7 @@ impl Client {
             Completed::Applied { reply, time, receipt } => {
                 (part.reply, part.stamp, part.receipt) = (Some(reply), time, receipt);
             }
-            Completed::Void => part.reply = None,
+            Completed::Void { .. } => part.reply = None,
             Completed::Parked { time, .. } => {
                 entry.blocking().into_iter().for_each(|it| _ = it.parked_at.get_or_insert(time));
                 (entry.state, entry.kind) = (State::Parked, Kind::ParkedPop);
@@ -59,12 +64,17 @@ impl Client {
         }
         let entry = self.at(number);
         entry.pending -= 1;
-        if entry.pending > 0 {
-            return;
+        if entry.pending == 0 {
+            self.conclude(number, context.now);
         }
+    }
+
+    /// Every part of the entry has its result.
+    fn conclude(&mut self, number: u64, now: Duration) {
+        let entry = self.at(number);
         if entry.state == State::Parked && entry.blocking().is_some_and(|it| !it.has_timed_out) {
             // If its lease lapsed, it goes back to its place in line with all its time.
-            entry.began = context.now;
+            entry.began = now;
         }
         let is_whole = entry.parts.iter().all(|part| part.reply.is_some());
         let is_dismissed = entry.blocking().is_some_and(|blocking| blocking.is_dismissed);

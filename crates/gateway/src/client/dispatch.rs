@@ -127,7 +127,7 @@ impl Client {
             return entry.claim().map(|claim| claim.op.clone());
         }
         let op = entry.parts[owner.part as usize].op.clone();
-        let is_late = self.is_too_late_to_send(entry, now);
+        let is_late = self.is_too_late_to_send(entry, now) || entry.may_outlive_its_id(now);
         let in_flight = &mut self.in_flight;
         in_flight.is_broken |= is_late || owner.entry < in_flight.pinned_below;
         (in_flight.is_resent, in_flight.is_untimed) = (true, true);
@@ -234,6 +234,9 @@ impl Client {
         }
         let is_late = entry.is_write() && self.is_too_late_to_send(entry, context.now);
         let mut failure = is_late.then(|| self.why_unsent(entry, context));
+        if entry.may_outlive_its_id(context.now) {
+            failure = Some(Failure::OutlivedId);
+        }
         for part in &entry.parts {
             let shard = &mut context.shards[part.shard];
             if entry.grows && shard.is_full() {

@@ -57,6 +57,8 @@ pub enum Failure {
     Stopped,
     /// A strict pipeline did not get as far as this write in time.
     OutOfTime,
+    /// A `WB.ONCE` has waited for as long as ids are remembered.
+    OutlivedId,
     Unreadable,
     /// A read whose reply, or its connection's replies together, cannot be held.
     TooLarge,
@@ -85,6 +87,9 @@ impl Failure {
             Failure::OutOfTime => {
                 "TRYAGAIN not applied: this strict pipeline ran out of time; each change of shard \
                  takes a commit, so send fewer at once or allow longer with WB.HOLD"
+            }
+            Failure::OutlivedId => {
+                "TRYAGAIN not applied: it has waited for longer than WB.ONCE remembers an id"
             }
             Failure::Unreadable => {
                 "TRYAGAIN no replica in reach is known to have all that this connection may have \
@@ -123,6 +128,8 @@ pub struct Extras {
     pub verdict: Option<Reply>,
     /// Present until it has succeeded.
     pub claim: Option<Step>,
+    /// Of a `WB.ONCE`: since when a repeat may have run without this copy's hearing of it.
+    pub repeatable_since: Option<Duration>,
     pub blocking: Option<Blocking>,
     /// The keys of a `WATCH`, one for each part.
     pub watched: Vec<Bytes>,
@@ -201,8 +208,9 @@ impl Entry {
             (_, true) => Kind::Write,
             _ => Kind::Read,
         };
-        if claim.is_some() {
-            entry.extras_mut().claim = claim;
+        if traits.is_once {
+            let extras = entry.extras_mut();
+            (extras.claim, extras.repeatable_since) = (claim, Some(now));
         }
         if let Some(timeout) = traits.blocks {
             let until = timeout.and_then(|timeout| now.checked_add(timeout));

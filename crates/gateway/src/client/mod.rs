@@ -10,6 +10,7 @@
 //! timeouts     entries that wait too long
 //! cut          what follows a failed write in its pipeline
 //! strict       the same, under `WB.WRITES STRICT`
+//! once         a `WB.ONCE` that has waited too long to be safe
 //! read_window  how many reads may be out at once
 //! backlog      paces the writes that were held through an outage
 //! ```
@@ -20,6 +21,7 @@ mod cut;
 mod dispatch;
 mod emit;
 mod entry;
+mod once;
 mod output;
 mod parse;
 mod read_window;

@@ -75,8 +75,10 @@ pub enum Completed {
         op: OpId,
         time: Time,
     },
-    /// It did nothing, and never will.
-    Void,
+    /// It did nothing, and never will. That was decided this long ago.
+    Void {
+        age: Duration,
+    },
     /// The shard has been out of reach for so long that it may have forgotten. If the op takes
     /// effect, it is by this time.
     Forgotten {
@@ -325,7 +327,7 @@ impl Shard {
             }
             Response::Unanswerable(id) => self.reads.refuse(now, id, position, &mut self.links),
             Response::Outcomes(outcomes) if outcomes.is_sound() => {
-                self.session.receive(now, &outcomes, completions);
+                self.session.receive(now, link.clock(now), &outcomes, completions);
             }
             Response::Outcomes(_) => self.hang_up(now, position, outputs),
             Response::Rejected(serial) => self.must_resend |= self.session.is_current(serial),

@@ -232,7 +232,14 @@ impl Session {
         link.send(Request::Submit(Submit { batch, floor: 0, at: None }), outputs);
     }
 
-    pub fn receive(&mut self, now: Duration, outcomes: &Outcomes, done: &mut Vec<Completion>) {
+    /// `clock` is the shard's order time.
+    pub fn receive(
+        &mut self,
+        now: Duration,
+        clock: Time,
+        outcomes: &Outcomes,
+        done: &mut Vec<Completion>,
+    ) {
         // Repeats come from a replica that was given up on. After a gap, the next one resends.
         if outcomes.number != self.received + 1 {
             return;
@@ -251,7 +258,9 @@ impl Session {
                     Completed::Applied { reply, time, receipt: Some(receipt) }
                 }
                 Outcome::Parked => Completed::Parked { op, time },
-                Outcome::Void => Completed::Void,
+                Outcome::Void => {
+                    Completed::Void { age: Duration::from_nanos(clock.saturating_sub(time)) }
+                }
             };
             if let (Outcome::Parked, Some(owner)) = (outcome, owner) {
                 self.waiters.park(now, op, owner);

@@ -1,12 +1,13 @@
-//! A write that got `UNKNOWN` never takes effect after a later write of its connection. In each script
-//! the client's node hosts shard 0, and loses touch with shard 1.
+//! A write whose client has given it up does no harm later. It never takes effect after a later write of
+//! its connection, nor a second time under `WB.ONCE`.
 
 use replica::StepKind;
 use waybill_sim::system::Plan;
-use waybill_sim::system::history::{CallId, ConnectionId};
+use waybill_sim::system::history::{Ask, CallId, ConnectionId, Reads};
 
-use crate::script::{Script, write};
+use crate::script::{Script, millis, write};
 
+/// The worker's node hosts shard 0, and loses touch with shard 1.
 struct Scene {
     script: Script,
     worker: ConnectionId,
@@ -82,4 +83,37 @@ fn a_pop_that_timed_out_unheard_stays_before_the_next_write_though_its_shard_is_
     scene.script.cut(1, 0);
     scene.give_up_and_write();
     scene.end(|kind| *kind == StepKind::TimedOut);
+}
+
+/// Sends a `WB.ONCE` to a node that is then cut off for this long, and repeats it through another.
+/// Returns the first copy's answer.
+fn repeat_during_a_cut(parks_first: bool, cut_seconds: u64) -> String {
+    let mut script = Script::new(Plan::new(1, 3));
+    let first = script.client_with(0, Reads::Causal, millis(1_800_000));
+    let (second, once) = (script.client(1), Ask::Once("{0}1".into(), "BLPOP {0}q {0}1 0".into()));
+    if !parks_first {
+        script.cut_off(0);
+    }
+    let calls = script.send(first, vec![once.clone()]);
+    if parks_first {
+        script.wait(310_000);
+        script.cut_off(0);
+    }
+    script.wait(3000);
+    (1..3).for_each(|item| _ = script.ask(second, write(format!("RPUSH {{0}}q i{item}"))));
+    assert_eq!(script.ask(second, once), "[{0}q i1]");
+    script.wait(cut_seconds * 1000);
+    script.heal();
+    script.finish(calls.clone());
+    let answer = script.answer(calls.start).unwrap();
+    answer.code().map_or(answer.to_string(), String::from)
+}
+
+#[test]
+fn a_once_that_waited_out_a_cut_does_not_run_after_its_repeat_is_forgotten() {
+    for parks_first in [false, true] {
+        let answer = |seconds| repeat_during_a_cut(parks_first, seconds);
+        assert_eq!(answer(280), "[{0}q i1]", "parks first: {parks_first}");
+        assert_eq!(answer(310), "TRYAGAIN", "parks first: {parks_first}");
+    }
 }
