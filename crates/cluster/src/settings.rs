@@ -133,6 +133,8 @@ pub enum Forwarding {
     Pairs,
     /// Along the rows and columns of a grid, through one other node at most.
     Grid,
+    /// Through the grid while that saves packets.
+    Auto,
 }
 
 fn size<'de, D: Deserializer<'de>>(input: D) -> Result<usize, D::Error> {

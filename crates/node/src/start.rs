@@ -17,7 +17,7 @@ use crate::clients::{Clients, Slices};
 use crate::clock::Clock;
 use crate::hosted::Hosted;
 use crate::http;
-use crate::links::{Layout, Links, STRANGERS_MAX, Table};
+use crate::links::{Choice, Layout, Links, STRANGERS_MAX, Table};
 use crate::net::hello::Identity;
 use crate::net::{Listener, dial_transfer};
 use crate::passwords::Passwords;
@@ -56,6 +56,7 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
         gateway: Gateway::new(settings::gateway(config, *me), rand::random()),
         clients: Clients::new(clock, registry.try_clone()?, client_tls, client_limit, slices),
         dialled: Table::new(identity.clone(), registry.try_clone()?),
+        choice: Choice::new(config.tuning.forwarding, &identity.grid, config.shard_count()),
         identity: identity.clone(),
         replicas: replicas.clone(),
         inbox: from_replicas,

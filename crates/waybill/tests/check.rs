@@ -68,6 +68,18 @@ fn so_it_does_with_each_gateway_on_a_thread_of_its_own() {
     assert!(report.passed);
 }
 
+/// With three shards, one node in each region stands between the other two.
+#[test]
+fn so_it_does_through_the_grid() {
+    use Kind::*;
+    let report = run(|check| {
+        (check.shards, check.settings) = (3, vec!["tuning.forwarding = 'grid'".into()]);
+        check.duration = Duration::from_secs(20);
+        check.faults = Some(vec![Kill, Pause, Stop, SlowNode, Restart]);
+    });
+    assert!(report.passed);
+}
+
 #[test]
 fn redis_with_asynchronous_replicas_fails() {
     let report = run(|check| {

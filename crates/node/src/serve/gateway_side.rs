@@ -14,7 +14,7 @@ use super::{LEAVE_TIMEOUT, Replicas, is_over};
 use crate::clients::Clients;
 use crate::clock::Clock;
 use crate::http::Probe;
-use crate::links::{self, End, LinkId, Table, Way};
+use crate::links::{self, Choice, End, LinkId, Table, Way};
 use crate::net::hello::{Identity, Kind, Route};
 use crate::net::tls::ClientTls;
 use crate::net::{Listener, ReadBuffer};
@@ -48,6 +48,7 @@ pub struct GatewaySide {
     pub passwords: Passwords,
     /// The sockets of its links to other nodes' replicas.
     pub dialled: Table,
+    pub choice: Choice,
     pub replicas: Arc<Replicas>,
     pub inbox: Receiver<ToGateway>,
     pub outbox: Sender<ToReplicas>,
@@ -155,6 +156,7 @@ impl GatewaySide {
 
     pub fn write(&mut self, polled: Duration, now: Duration) {
         self.dialled.write(now);
+        self.choice.end_turn();
         self.clients.write(now, &mut self.gateway);
         self.clients.look(polled, &mut self.gateway);
         let ended = self.clock.mono();
@@ -219,11 +221,20 @@ impl GatewaySide {
                 }
                 Some(&link) => {
                     let message = (request.encoded_len(), |out: &mut _| request.encode(out));
-                    self.dialled.send_message(now, link, way_for(&request), message);
+                    let wish = self.way_for(id, &request);
+                    self.dialled.send_message(now, link, wish, message);
                 }
                 None => {}
             }
         }
+    }
+
+    fn way_for(&mut self, id: ReplicaId, request: &Request) -> Way {
+        // No third node may make a replica seem dead, or a run miss its reservation and be refused.
+        let is_urgent =
+            matches!(request, Request::Ping(()) | Request::Submit(Submit { at: Some(_), .. }));
+        let may_choose = !is_urgent && self.identity.grid.contains(self.host_of(id));
+        if may_choose { self.choice.way_to(id.shard) } else { Way::Link }
     }
 
     fn handle_gateway_event(&mut self, now: Duration, event: gateway::Event) {
@@ -320,13 +331,5 @@ impl GatewaySide {
                 info!("reloaded addresses, users and certificates");
             }
         }
-    }
-}
-
-/// No third node may make a replica seem dead, or a run miss its reservation and be refused.
-fn way_for(request: &Request) -> Way {
-    match request {
-        Request::Ping(()) | Request::Submit(Submit { at: Some(_), .. }) => Way::Link,
-        _ => Way::Grid,
     }
 }

@@ -2,6 +2,9 @@
 
 use cluster::{Config, Forwarding};
 
+/// With fewer, a busy node's links are full enough by themselves.
+const NODES_MIN: usize = 12;
+
 pub struct Layout {
     me: usize,
     /// Empty if the region has no grid.
@@ -14,13 +17,14 @@ impl Layout {
         let is_near = |&node: &usize| config.nodes[node].region == config.nodes[me].region;
         let nodes: Vec<usize> = (0..config.nodes.len()).filter(is_near).collect();
         match config.tuning.forwarding {
-            Forwarding::Direct => Layout { me, nodes: Vec::new(), width: 1 },
             Forwarding::Pairs => Layout { me, width: nodes.len(), nodes },
             Forwarding::Grid => Layout::square(me, nodes),
+            Forwarding::Auto if nodes.len() >= NODES_MIN => Layout::square(me, nodes),
+            Forwarding::Auto | Forwarding::Direct => Layout { me, nodes: Vec::new(), width: 1 },
         }
     }
 
-    fn square(me: usize, nodes: Vec<usize>) -> Layout {
+    pub(super) fn square(me: usize, nodes: Vec<usize>) -> Layout {
         Layout { me, width: (nodes.len() - 1).isqrt() + 1, nodes }
     }
 

@@ -17,16 +17,19 @@
 //!
 //! ```text
 //! layout    who is whose neighbour
+//! choice    when a gateway uses the grid
 //! parcel    a message with its address and number
 //! strand    one end of one link: numbers, confirmations, and the choice of way
 //! strands   all of those in one table
 //! ```
 
+mod choice;
 mod layout;
 mod parcel;
 mod strand;
 mod strands;
 
+pub use choice::Choice;
 pub use layout::Layout;
 pub use parcel::{Parcel, is_parcel};
 pub use strand::Way;

@@ -44,7 +44,7 @@ pub enum Output {
 }
 
 impl Strands {
-    /// For a link that this node's gateway has dialled, before its first message.
+    /// For a link that this node's gateway has dialled. Until then its messages are bare.
     pub fn open(&mut self, end: End, me: usize) {
         let (gateway, host) = (me as u16, end.route.node as u16);
         self.insert(end, Address { is_for_host: true, gateway, host, token: rand::random() });

@@ -18,7 +18,11 @@ impl Table {
         (length, fill): (usize, impl FnOnce(&mut Vec<u8>)),
     ) {
         if !self.strands.contains(id) {
-            return self.send(now, id, |outbox| outbox.push(fill));
+            let link = self.links.get(&id).filter(|link| wish == Way::Grid && link.dialled);
+            let Some(route) = link.and_then(|link| link.route) else {
+                return self.send(now, id, |outbox| outbox.push(fill));
+            };
+            self.strands.open(End { id, route, dialled: true }, self.identity.me);
         }
         self.strands.send(now, id, wish, (length, fill));
         self.follow_strands(now);
@@ -61,12 +65,7 @@ impl Table {
         match arrival {
             // What an earlier arrival made it send again has overflowed its queue.
             _ if !self.links.contains_key(&end.id) => {}
-            Arrival::Up => {
-                if is_gateways && end.dialled && self.identity.grid.contains(end.route.node) {
-                    self.strands.open(end, self.identity.me);
-                }
-                self.events.push_back(Event::Up(end));
-            }
+            Arrival::Up => self.events.push_back(Event::Up(end)),
             Arrival::Frame(frame) if is_gateways && is_parcel(&frame) => {
                 let taken = Parcel::decode(frame)
                     .and_then(|parcel| self.strands.receive(now, end, Way::Link, parcel));
