@@ -36,7 +36,7 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     let client_limit = fit_clients_to_files(config, *me)?;
     let folder = DataFolder::open(config, name)?;
 
-    let threads = Threads::new(config)?;
+    let threads = Threads::new(config, identity.me)?;
     let Threads { clock, ref wake_gateway, .. } = threads;
     let passwords = Passwords::new(&config.users, wake_gateway.clone())?;
     let shared_identity = Arc::new(RwLock::new(identity.clone()));
@@ -83,10 +83,10 @@ struct Threads {
 }
 
 impl Threads {
-    fn new(config: &Config) -> io::Result<Threads> {
+    fn new(config: &Config, me: usize) -> io::Result<Threads> {
         let clock = Clock::start();
         let new_poller = || -> io::Result<(Poller, Wake)> {
-            let (poller, waker) = Poller::new(clock, settings::pace(config))?;
+            let (poller, waker) = Poller::new(clock, settings::pace(config, me))?;
             Ok((poller, Arc::new(move || waker.wake().expect("the poll outlives every thread"))))
         };
         let (main, wake_replicas) = new_poller()?;

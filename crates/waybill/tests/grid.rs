@@ -29,7 +29,7 @@ impl Counter<'_> {
             self.value += 1;
             assert_eq!(call(&mut self.client, &format!("INCR {key}")), Reply::Integer(self.value));
             let read = call(&mut self.client, &format!("GET {key}"));
-            assert_eq!(read, Reply::bulk(&self.value.to_string()));
+            assert_eq!(read, Reply::bulk(self.value.to_string()));
             (self.metric(metric) > before).then_some(())
         });
     }
