@@ -27,6 +27,8 @@ impl Client {
         if owner.part == CLAIM {
             return self.complete_claim(number, result);
         }
+        // At once, since nothing may pass one shard's part of a `FLUSHALL` while others are awaited.
+        self.in_flight.is_broken |= matches!(result, Completed::Void { .. });
         let entry = self.at(number);
         if let (State::Parked, &Completed::Void { age }) = (entry.state, &result) {
             entry.note_lapse(context.now, age);
@@ -81,7 +83,6 @@ impl Client {
         entry.state = if is_whole || is_dismissed { State::Done } else { State::Void };
         if entry.path == Path::Log {
             self.in_flight.awaited -= 1;
-            self.in_flight.is_broken |= !is_whole;
         }
     }
 

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use waybill_gateway::Event;
-use waybill_gateway::ReplicaId;
+use waybill_gateway::{ClientId, Event, ReplicaId};
 use wire::{OpId, Outcome, Outcomes, Request, Reservation, Response, Status, span};
 
 use crate::rig::{FAR, FIRST, NEAR, Rig, SECOND};
@@ -83,8 +82,8 @@ fn other_replicas_are_dialled_as_soon_as_the_nearest_is_leaving() {
     assert!(events.any(|event| event == Event::Dial(FAR)));
 }
 
-#[test]
-fn a_flush_that_one_shard_has_run_is_not_called_refused() {
+/// A client whose `FLUSHALL` is on its way to both shards.
+fn flushing() -> (Rig, ClientId) {
     let mut rig = Rig::new();
     let client = rig.client();
     rig.send(client, "FLUSHALL\r\n");
@@ -93,7 +92,20 @@ fn a_flush_that_one_shard_has_run_is_not_called_refused() {
         rig.respond(replica, Response::Reserved(Reservation { round: 1, time: 10 }));
     }
     assert_eq!(rig.requests(), NEAR.map(|replica| (replica, "run")));
+    (rig, client)
+}
 
+#[test]
+fn no_write_passes_a_flush_that_its_shard_has_voided_while_another_is_awaited() {
+    let (mut rig, client) = flushing();
+    rig.tell(NEAR[0], 1, 1, Outcome::Void);
+    rig.increment(client, FIRST);
+    assert_eq!(rig.requests(), []);
+}
+
+#[test]
+fn a_flush_that_one_shard_has_run_is_not_called_refused() {
+    let (mut rig, client) = flushing();
     let (first, codes) = (OpId { seq: 1, index: 0 }, vec![Outcome::Replied.code(5)]);
     let outcomes = Outcomes { number: 1, first, time: 11, codes, replies: "+OK\r\n".into() };
     rig.respond(NEAR[0], Response::Outcomes(outcomes));
