@@ -21,8 +21,8 @@ pub const ACCEPTS_MAX: usize = 32;
 pub struct Pace {
     /// How long a lightly loaded thread lets input gather between two turns.
     pub turn_interval: Duration,
-    /// The same, while [`Waiting`] finds the machine full.
-    pub gather: Duration,
+    /// The same, while [`Waiting`] finds the machine full, and if it stays so.
+    pub gather: [Duration; 2],
     /// How long to keep looking before sleeping, while [`Waiting`] finds that worth it.
     pub spin: Duration,
     /// This many ready sockets make a wake-up worth its cost.
@@ -66,7 +66,8 @@ impl Poller {
         let (interval, spin) = match self.waiting.manner(began, Usage::now) {
             Manner::Sleep => (self.pace.turn_interval, Duration::ZERO),
             Manner::Spin => (self.pace.turn_interval, self.pace.spin),
-            Manner::Gather => (self.pace.gather, Duration::ZERO),
+            Manner::Gather => (self.pace.gather[0], Duration::ZERO),
+            Manner::GatherLonger => (self.pace.gather[1], Duration::ZERO),
         };
         if !due.is_zero() && !interval.is_zero() {
             std::thread::sleep((self.last_turn + self.rest).saturating_sub(began));

@@ -14,7 +14,7 @@ use crate::poller::Pace;
 
 /// With 5 GB, about a minute of a hot queue. A restart takes 20 s.
 const RETAINED_SHARE: f64 = 0.125;
-const GATHER: Duration = Duration::from_millis(2);
+const GATHER: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(4)];
 
 pub fn load(path: &Path, name: &str) -> Result<(Identity, Option<ClientTls>)> {
     let config = Config::load(path)?;
@@ -66,7 +66,7 @@ pub fn pace(config: &Config, me: usize) -> Pace {
     let turn_interval = config.tuning.turn_interval.unwrap_or(fitting);
     let has_a_core = turn_interval.is_zero() && cores() >= 1.5;
     let fitting = if has_a_core { Duration::from_micros(200) } else { Duration::ZERO };
-    let gather = config.tuning.turn_interval.unwrap_or(turn_interval.max(GATHER));
+    let gather = GATHER.map(|it| config.tuning.turn_interval.unwrap_or(turn_interval.max(it)));
     let full_turn = if Layout::new(config, me).contains(me) { 64 } else { 16 };
     Pace { turn_interval, gather, full_turn, spin: config.tuning.spin.unwrap_or(fitting) }
 }

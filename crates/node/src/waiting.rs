@@ -15,8 +15,9 @@ const BACK_OFF: Duration = Duration::from_secs(1);
 
 /// Below this many turns a second with a forwarded read, most looks would find nothing.
 const HOPS_MIN: f64 = 2000.0;
-/// Gathering makes turns fewer, and must not end itself by that.
-const HOPS_MIN_GATHERED: f64 = 300.0;
+/// A full machine makes turns fewer by itself. So does gathering, which must not end itself by that.
+const HOPS_MIN_TO_GATHER: f64 = 300.0;
+const HOPS_MIN_GATHERED: f64 = 100.0;
 const IDLE_CORES_TO_SPIN: f64 = 0.75;
 const IDLE_CORES_TO_GATHER: f64 = 1.5;
 /// The share of its time that the thread may wait for a core. The idle cores that a container sees
@@ -29,6 +30,8 @@ pub enum Manner {
     Sleep,
     Spin,
     Gather,
+    /// Gathering did not end the queueing.
+    GatherLonger,
 }
 
 #[derive(Default)]
@@ -75,18 +78,25 @@ impl Waiting {
     }
 
     fn review(&mut self, now: Duration, usage: impl FnOnce() -> Option<Usage>) {
+        use Manner::*;
         let seconds = (now - self.reviewed).as_secs_f64();
-        let least = if self.manner == Manner::Gather { HOPS_MIN_GATHERED } else { HOPS_MIN };
-        let is_thick = f64::from(std::mem::take(&mut self.hops)) > least * seconds;
-        let usage = is_thick.then(usage).flatten();
+        let is_gathering = matches!(self.manner, Gather | GatherLonger);
+        let least = if is_gathering { HOPS_MIN_GATHERED } else { HOPS_MIN_TO_GATHER };
+        let hops = f64::from(std::mem::take(&mut self.hops)) / seconds;
+        let usage = (hops > least).then(usage).flatten();
         let choice = usage.zip(self.usage).map(|(new, old)| {
             choose((new.idle - old.idle) / seconds, (new.queued - old.queued) / seconds)
         });
-        // What a spinning thread measures is partly its own doing.
-        let is_doubtful = (self.manner, choice) == (Manner::Spin, Some(Manner::Gather));
-        self.manner = choice.filter(|_| !is_doubtful).unwrap_or_default();
+        self.manner = match (self.manner, choice) {
+            // What a spinning thread measures is partly its own doing.
+            (_, None) | (Spin, Some(Gather)) => Sleep,
+            (Gather | GatherLonger, Some(Gather)) => GatherLonger,
+            (GatherLonger, _) => Gather,
+            (_, Some(Spin)) if hops <= HOPS_MIN => Sleep,
+            (_, Some(choice)) => choice,
+        };
         (self.usage, self.reviewed) = (usage, now);
-        let is_busy = choice.is_some_and(|choice| choice != Manner::Spin);
+        let is_busy = self.manner == Gather || choice.is_some_and(|choice| choice != Spin);
         self.next_review = now + if is_busy { BACK_OFF } else { REVIEW_EVERY };
     }
 }
@@ -101,7 +111,7 @@ fn choose(idle_cores: f64, queued: f64) -> Manner {
 
 #[cfg(test)]
 mod tests {
-    use super::Manner::{Gather, Sleep, Spin};
+    use super::Manner::{Gather, GatherLonger, Sleep, Spin};
     use super::*;
 
     /// Each second has its hops, the machine's idle cores, and the thread's share of time queued.
@@ -140,7 +150,16 @@ mod tests {
     #[test]
     fn it_gathers_on_a_full_machine_until_the_reads_thin_out() {
         let full = |hops| (hops, 0.5, 0.3);
-        let seen = manners(&[full(1000), full(5000), full(1000), full(1000), full(0), full(0)]);
-        assert_eq!([seen[0], seen[1], seen[3], seen[5]], [Sleep, Gather, Gather, Sleep]);
+        let seen =
+            manners(&[full(200), full(200), full(1000), full(1000), full(200), full(0), full(0)]);
+        assert_eq!([seen[1], seen[2], seen[4], seen[6]], [Sleep, Gather, GatherLonger, Sleep]);
+    }
+
+    #[test]
+    fn it_stops_gathering_by_steps() {
+        let (full, roomy) = ((1000, 0.5, 0.3), (1000, 1.0, 0.0));
+        let mut seen = manners(&[full, full, full, roomy, roomy, roomy]);
+        seen.dedup();
+        assert_eq!(seen, [Gather, GatherLonger, Gather, Sleep]);
     }
 }
