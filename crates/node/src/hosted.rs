@@ -10,7 +10,7 @@ use replica::Replica;
 use rustc_hash::FxHashMap;
 use wire::{Request, Response};
 
-use crate::links::{End, LinkId, Links, Way, is_gateway_link};
+use crate::links::{End, LinkId, Links, Wish, is_gateway_link};
 use crate::net::hello::{Kind, Route};
 use crate::storage::Storage;
 use crate::story::Story;
@@ -102,7 +102,9 @@ impl Hosted {
                 Some(&socket) => {
                     has_answered |= matches!(response, Response::Answer(_));
                     let message = (response.encoded_len(), |out: &mut _| response.encode(out));
-                    links.table.send_message(now, socket, Way::Grid, message);
+                    let is_pong = matches!(response, Response::Pong(_));
+                    let wish = if is_pong { Wish::Urgent } else { Wish::Grid };
+                    links.table.send_message(now, socket, wish, message);
                 }
                 None => {}
             }

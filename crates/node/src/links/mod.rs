@@ -21,7 +21,7 @@ mod table;
 
 use bytes::Bytes;
 
-pub use self::grid::{Choice, Counts, Layout, Parcel, Way};
+pub use self::grid::{Choice, Counts, Layout, Parcel, Wish};
 pub use self::network::Links;
 pub use self::table::{STRANGERS_MAX, Table};
 use crate::net::Stream;

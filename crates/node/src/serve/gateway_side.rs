@@ -14,7 +14,7 @@ use super::{LEAVE_TIMEOUT, Replicas, is_over};
 use crate::clients::Clients;
 use crate::clock::Clock;
 use crate::http::Probe;
-use crate::links::{self, Choice, End, LinkId, Table, Way};
+use crate::links::{self, Choice, End, LinkId, Table, Wish};
 use crate::net::hello::{Identity, Kind, Route};
 use crate::net::tls::ClientTls;
 use crate::net::{Listener, ReadBuffer};
@@ -221,7 +221,7 @@ impl GatewaySide {
                 }
                 Some(&link) => {
                     let message = (request.encoded_len(), |out: &mut _| request.encode(out));
-                    let wish = self.way_for(id, &request);
+                    let wish = self.wish_for(id, &request);
                     self.dialled.send_message(now, link, wish, message);
                 }
                 None => {}
@@ -229,12 +229,13 @@ impl GatewaySide {
         }
     }
 
-    fn way_for(&mut self, id: ReplicaId, request: &Request) -> Way {
-        // No third node may make a replica seem dead, or a run miss its reservation and be refused.
-        let is_urgent =
-            matches!(request, Request::Ping(()) | Request::Submit(Submit { at: Some(_), .. }));
-        let may_choose = !is_urgent && self.identity.grid.contains(self.host_of(id));
-        if may_choose { self.choice.way_to(id.shard) } else { Way::Link }
+    fn wish_for(&mut self, id: ReplicaId, request: &Request) -> Wish {
+        match request {
+            // No third node may make a replica seem dead, or a run miss its reservation.
+            Request::Ping(()) | Request::Submit(Submit { at: Some(_), .. }) => Wish::Urgent,
+            _ if self.identity.grid.contains(self.host_of(id)) => self.choice.wish_for(id.shard),
+            _ => Wish::Link,
+        }
     }
 
     fn handle_gateway_event(&mut self, now: Duration, event: gateway::Event) {

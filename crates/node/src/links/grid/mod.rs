@@ -32,5 +32,5 @@ mod strands;
 pub use choice::Choice;
 pub use layout::Layout;
 pub use parcel::{Parcel, is_parcel};
-pub use strand::Way;
+pub use strand::{Way, Wish};
 pub use strands::{Counts, Output, Strands};

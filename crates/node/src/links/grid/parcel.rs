@@ -19,6 +19,8 @@ pub enum Content {
     /// Asks for an echo with the same number, to learn whether the grid works.
     Probe,
     Echo,
+    /// The gateway has left the grid, and the host should too.
+    Retreat,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -79,7 +81,7 @@ impl Parcel {
         let Some([0, content, is_for_host @ (0 | 1), rest @ ..]) = frame.get(..HEADER_BYTES) else {
             return Err(MALFORMED);
         };
-        let contents = [Message, Confirmation, Probe, Echo];
+        let contents = [Message, Confirmation, Probe, Echo, Retreat];
         let (content, mut rest) = (*contents.get(usize::from(*content)).ok_or(MALFORMED)?, rest);
         let (gateway, host, token) = (rest.get_u16_le(), rest.get_u16_le(), rest.get_u64_le());
         let address = Address { is_for_host: *is_for_host == 1, gateway, host, token };

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::parcel::{Address, Parcel};
-use super::strand::{Action, PROBE_EVERY, Strand, Way};
+use super::strand::{Action, PROBE_EVERY, Strand, Way, Wish};
 use crate::links::{End, LinkId};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(4);
@@ -74,7 +74,7 @@ impl Strands {
         &mut self,
         now: Duration,
         id: LinkId,
-        wish: Way,
+        wish: Wish,
         message: (usize, impl FnOnce(&mut Vec<u8>)),
     ) {
         let way = self.with(now, id, |strand, actions| strand.send(now, wish, message, actions));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Table;
-use crate::links::grid::{Counts, Output, Parcel, Way, is_parcel};
+use crate::links::grid::{Counts, Output, Parcel, Way, Wish, is_parcel};
 use crate::links::link::{Arrival, Fault};
 use crate::links::{End, Event, LinkId};
 use crate::net::hello::Kind;
@@ -14,11 +14,11 @@ impl Table {
         &mut self,
         now: Duration,
         id: LinkId,
-        wish: Way,
+        wish: Wish,
         (length, fill): (usize, impl FnOnce(&mut Vec<u8>)),
     ) {
         if !self.strands.contains(id) {
-            let link = self.links.get(&id).filter(|link| wish == Way::Grid && link.dialled);
+            let link = self.links.get(&id).filter(|link| wish == Wish::Grid && link.dialled);
             let Some(route) = link.and_then(|link| link.route) else {
                 return self.send(now, id, |outbox| outbox.push(fill));
             };

@@ -1,13 +1,13 @@
 //! One end of a link that can also use the grid. It has no socket and no clock.
 //!
-//! Whatever goes over the link is preceded there by every message that is still unconfirmed in the
-//! grid. So the link alone always delivers a whole sequence, and only the grid's parcels can be
-//! early, repeated or lost.
+//! A message that goes over the link is safe there, and one that goes through the grid is kept until
+//! it is confirmed. Either may overtake the other, so the receiver puts them back in order.
 //!
-//! The gateway chooses the way, and the host answers by the way that it was last asked. The gateway
-//! leaves the grid as soon as one message is overdue, and returns once a probe comes back in time.
+//! The gateway chooses the way, and the host follows. The gateway leaves the grid as soon as one
+//! message is overdue, and returns once a probe comes back in time.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,18 +16,28 @@ use super::parcel::{Address, Content, Header, Parcel};
 
 /// A larger message costs more to copy through a go-between than its own packet does.
 const MESSAGE_BYTES_MAX: usize = 8 << 10;
-const UNCONFIRMED_MAX: usize = 256;
+/// How far a message may be ahead of the oldest one that is only in the grid.
+const WINDOW: u64 = 256;
 
 /// A gateway's next request nearly always comes sooner, and carries the confirmation.
 const CONFIRM_WITHIN: Duration = Duration::from_millis(25);
-/// Matters only if the gateway has nothing in the grid, since it would notice first.
-const HOST_PATIENCE: Duration = Duration::from_millis(100);
-pub const PROBE_EVERY: Duration = Duration::from_millis(100);
+/// A gateway that misses something notices sooner, by its own requests or by a ping.
+const HOST_PATIENCE: Duration = Duration::from_millis(300);
+pub const PROBE_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Way {
     Link,
     Grid,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Wish {
+    Grid,
+    /// Leave the grid.
+    Link,
+    /// This one must not depend on a third node, even by waiting for earlier ones.
+    Urgent,
 }
 
 /// What a strand needs done, in this order.
@@ -48,7 +58,7 @@ pub struct Strand {
     /// Sent through the grid alone, and when.
     unconfirmed: VecDeque<(Duration, Parcel)>,
     received: u64,
-    /// Came through the grid ahead of their turn.
+    /// Came ahead of their turn.
     early: BTreeMap<u64, Bytes>,
     /// Since when the other end has been owed a confirmation.
     owes_since: Option<Duration>,
@@ -80,28 +90,31 @@ impl Strand {
         !self.unconfirmed.is_empty() || self.owes_since.is_some()
     }
 
-    /// Takes the grid only if `wish` is for it. Returns the way taken.
+    /// Returns the way taken.
     pub fn send(
         &mut self,
         now: Duration,
-        wish: Way,
+        wish: Wish,
         (length, fill): (usize, impl FnOnce(&mut Vec<u8>)),
         actions: &mut Vec<Action>,
     ) -> Way {
+        let oldest = self.unconfirmed.front().map(|(_, parcel)| parcel.header.number);
+        if wish == Wish::Link {
+            self.retreat(actions);
+        } else if wish == Wish::Urgent || oldest.is_some_and(|it| self.sent + 1 >= it + WINDOW) {
+            self.resend(actions);
+        }
         self.sent += 1;
         self.owes_since = None;
         let parcel = Parcel::new(self.header(Content::Message, self.sent), length, fill);
         // The first one tells the token, and keeps the rest behind any bare messages on the link.
-        let fits = self.sent > 1
-            && length <= MESSAGE_BYTES_MAX
-            && self.unconfirmed.len() < UNCONFIRMED_MAX;
-        let way = if wish == Way::Grid && fits { self.way } else { Way::Link };
-        match way {
-            Way::Grid => self.unconfirmed.push_back((now, parcel.clone())),
-            Way::Link => self.resend(actions),
+        let fits = self.sent > 1 && length <= MESSAGE_BYTES_MAX;
+        let way = if wish == Wish::Grid && fits { self.way } else { Way::Link };
+        if way == Way::Grid {
+            self.unconfirmed.push_back((now, parcel.clone()));
         }
         actions.push(Action::Send(way, parcel));
-        if self.is_gateway() && wish == Way::Grid && self.way == Way::Link {
+        if self.is_gateway() && wish == Wish::Grid && self.way == Way::Link {
             self.probe(now, actions);
         }
         way
@@ -116,10 +129,9 @@ impl Strand {
         actions: &mut Vec<Action>,
     ) -> Result<(), &'static str> {
         let Header { content, address, number, received } = parcel.header;
+        let is_too_early = content == Content::Message && number > self.received + WINDOW;
         let is_astray = address != self.address.reversed() || received > self.sent;
-        if is_astray
-            || way == Way::Link && content == Content::Message && number > self.received + 1
-        {
+        if is_astray || is_too_early && way == Way::Link {
             return Err("it sent a parcel that does not fit the link");
         }
         while let Some((sent, _)) =
@@ -130,7 +142,10 @@ impl Strand {
             }
         }
         match content {
+            // It stays unconfirmed, and so comes again.
+            Content::Message if is_too_early => {}
             Content::Message => self.take(now, way, parcel, actions),
+            Content::Retreat => self.retreat(actions),
             Content::Probe => self.signal(Way::Grid, Content::Echo, number, actions),
             Content::Echo if number == self.probes => {
                 let Some(trip) = self.probed.map(|sent| now.saturating_sub(sent)) else {
@@ -153,8 +168,7 @@ impl Strand {
             false => (HOST_PATIENCE, Duration::ZERO),
         };
         if self.unconfirmed.front().is_some_and(|(sent, _)| now >= *sent + patience) {
-            self.way = Way::Link;
-            self.resend(actions);
+            self.retreat(actions);
             actions.push(Action::GaveUp);
         }
         if self.owes_since.take_if(|since| now >= *since + delay).is_some() {
@@ -164,21 +178,14 @@ impl Strand {
 
     fn take(&mut self, now: Duration, way: Way, parcel: Parcel, actions: &mut Vec<Action>) {
         let number = parcel.header.number;
-        let is_new = number > self.received;
-        if !self.is_gateway() && (way == Way::Link || is_new) {
-            self.way = way;
-            if way == Way::Link {
-                self.resend(actions);
-            }
-        }
-        if !is_new {
+        if number <= self.received {
             return;
         }
+        if !self.is_gateway() && way == Way::Grid {
+            self.way = Way::Grid;
+        }
         if number > self.received + 1 {
-            // One that is dropped stays unconfirmed, and so comes again.
-            if self.early.len() < UNCONFIRMED_MAX {
-                self.early.insert(number, parcel.into_message());
-            }
+            self.early.insert(number, parcel.into_message());
             return;
         }
         if way == Way::Grid || !self.early.is_empty() {
@@ -189,6 +196,14 @@ impl Strand {
             self.received += 1;
             actions.push(Action::Deliver(message));
             next = self.early.remove(&(self.received + 1));
+        }
+    }
+
+    /// Leaves the grid, and takes the host along.
+    fn retreat(&mut self, actions: &mut Vec<Action>) {
+        self.resend(actions);
+        if mem::replace(&mut self.way, Way::Link) == Way::Grid && self.is_gateway() {
+            self.signal(Way::Link, Content::Retreat, 0, actions);
         }
     }
 

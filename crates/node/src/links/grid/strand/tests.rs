@@ -53,9 +53,15 @@ impl Rig {
         result
     }
 
-    fn send(&mut self, end: usize, wish: Way) -> Way {
+    fn send(&mut self, end: usize, wish: Wish) -> Way {
         let (now, message) = (self.now, (self.ends[end].sent + 1).to_le_bytes());
         self.act(end, |it, out| it.send(now, wish, (8, |out| out.extend(message)), out))
+    }
+
+    fn send_large(&mut self, end: usize) -> Way {
+        let (now, message) = (self.now, (self.ends[end].sent + 1).to_le_bytes());
+        let message = (MESSAGE_BYTES_MAX + 1, |out: &mut Vec<u8>| out.extend(message));
+        self.act(end, |it, out| it.send(now, Wish::Grid, message, out))
     }
 
     fn arrive(&mut self, end: usize, way: Way, frame: Bytes) {
@@ -83,7 +89,7 @@ impl Rig {
     /// A request and its response on a sound network. Returns their ways.
     fn ask(&mut self) -> [Way; 2] {
         [GATEWAY, HOST].map(|end| {
-            let way = self.send(end, Way::Grid);
+            let way = self.send(end, Wish::Grid);
             self.carry(Way::Link);
             self.carry(Way::Grid);
             way
@@ -102,9 +108,11 @@ fn each_message_arrives_once_and_in_order_whatever_the_grid_does() {
         while !random.is_empty() {
             let end = random.choose_index(2)?;
             let Inbound { link, grid, .. } = &mut rig.inbound[end];
-            match random.int_in_range(0..=9)? {
-                0..=2 => _ = rig.send(end, Way::Grid),
-                3 => _ = rig.send(end, Way::Link),
+            match random.int_in_range(0..=10)? {
+                0..=2 => _ = rig.send(end, Wish::Grid),
+                3 if end == GATEWAY && random.ratio(1, 8)? => _ = rig.send(end, Wish::Link),
+                3 => _ = rig.send_large(end),
+                10 => _ = rig.send(end, Wish::Urgent),
                 4 => link.pop_front().into_iter().for_each(|it| rig.arrive(end, Way::Link, it)),
                 5 => rig.pass(Duration::from_millis(random.int_in_range(0..=40)?)),
                 _ if grid.is_empty() => {}
@@ -129,7 +137,7 @@ fn each_message_arrives_once_and_in_order_whatever_the_grid_does() {
 fn a_sound_grid_leaves_the_link_silent() {
     let mut rig = Rig::on_the_grid();
     for end in [GATEWAY, HOST, HOST, GATEWAY, GATEWAY] {
-        assert_eq!(rig.send(end, Way::Grid), Way::Grid);
+        assert_eq!(rig.send(end, Wish::Grid), Way::Grid);
         for _ in 0..50 {
             rig.carry(Way::Grid);
             rig.pass(Duration::from_millis(5));
@@ -138,18 +146,34 @@ fn a_sound_grid_leaves_the_link_silent() {
     assert!(rig.has_delivered_all() && rig.inbound.iter().all(|it| it.link.is_empty()));
 }
 
+/// On a slow network much is unconfirmed at all times, and sending it again would double the load.
+#[test]
+fn a_large_or_urgent_message_repeats_no_responses() {
+    let mut rig = Rig::on_the_grid();
+    rig.send(HOST, Wish::Grid);
+    assert_eq!(rig.send_large(HOST), Way::Link);
+    rig.send(GATEWAY, Wish::Grid);
+    rig.send(GATEWAY, Wish::Urgent);
+    while let Some(frame) = rig.inbound[HOST].link.pop_front() {
+        rig.arrive(HOST, Way::Link, frame);
+    }
+    assert_eq!(rig.inbound[HOST].delivered, rig.ends[GATEWAY].sent);
+    assert_eq!(rig.inbound[GATEWAY].link.len(), 1);
+    assert_eq!(rig.send(HOST, Wish::Grid), Way::Grid);
+}
+
 #[test]
 fn a_stopped_go_between_costs_one_wait_and_a_slow_one_is_not_taken_back() {
     let mut rig = Rig::on_the_grid();
-    rig.send(HOST, Way::Grid);
-    rig.send(GATEWAY, Way::Grid);
+    rig.send(HOST, Wish::Grid);
+    rig.send(GATEWAY, Wish::Grid);
     rig.pass(PATIENCE);
     rig.carry(Way::Link);
     assert!(rig.has_delivered_all());
 
     for _ in 0..5 {
         rig.pass(PROBE_EVERY);
-        assert_eq!([GATEWAY, HOST].map(|end| rig.send(end, Way::Grid)), [Way::Link; 2]);
+        assert_eq!([GATEWAY, HOST].map(|end| rig.send(end, Wish::Grid)), [Way::Link; 2]);
         rig.carry(Way::Link);
         rig.pass(PATIENCE);
         rig.carry(Way::Grid);
@@ -163,14 +187,23 @@ fn a_stopped_go_between_costs_one_wait_and_a_slow_one_is_not_taken_back() {
 fn what_waits_for_the_grid_is_bounded() {
     let mut rig = Rig::on_the_grid();
     // The link is stuck, so all of these are early.
-    rig.send(GATEWAY, Way::Link);
-    for _ in 0..10 * UNCONFIRMED_MAX {
-        rig.send(GATEWAY, Way::Grid);
+    rig.send_large(GATEWAY);
+    for _ in 0..10 * WINDOW {
+        rig.send(GATEWAY, Wish::Grid);
         rig.carry(Way::Grid);
-        assert!(rig.ends[GATEWAY].unconfirmed.len() <= UNCONFIRMED_MAX);
-        assert!(rig.ends[HOST].early.len() <= UNCONFIRMED_MAX);
+        assert!(rig.ends[GATEWAY].unconfirmed.len() <= WINDOW as usize);
+        assert!(rig.ends[HOST].early.len() <= WINDOW as usize);
     }
     rig.pass(PATIENCE);
     rig.carry(Way::Link);
+    assert!(rig.has_delivered_all());
+
+    // The grid is stuck, so these wait behind the first.
+    let mut rig = Rig::on_the_grid();
+    rig.send(HOST, Wish::Grid);
+    for _ in 0..2 * WINDOW {
+        rig.send_large(HOST);
+        rig.carry(Way::Link);
+    }
     assert!(rig.has_delivered_all());
 }
