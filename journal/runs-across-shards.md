@@ -27,7 +27,8 @@ vouches. The ordering simulator holds promises back at random for that reason.
 ## Details that were not obvious
 
 - **Two runs must not share a time.** Two shards could apply them in opposite orders, which is a cycle.
-  Times are nanoseconds, and a run's is its gateway's index modulo 4,096.
+  Times are nanoseconds, and a run's is its gateway's mark modulo 16,384: its index, and since a
+  [replaced machine collided with its successor](cluster-simulator.md#fresh-seeds-from-100000000), its generation.
 - **Earlier writes need no extra message.** A connection's previous write may be in flight with a time
   that only its replica knows. Links keep their order, so including that shard in the round bounds it.
   So the first write of any pipeline goes out at once, and only a second shard starts a round.

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The node's position in the cluster. No two gateways give a run the same time.
+    /// The node's position in the cluster, and how often its machine has been replaced. With these,
+    /// no two gateways give a run the same time.
     pub index: usize,
+    pub generation: u32,
     pub name: String,
     /// For each shard, its lanes from the nearest to the farthest.
     pub routes: Vec<Vec<usize>>,
@@ -33,6 +35,7 @@ impl Config {
     pub fn new(index: usize, name: String, routes: Vec<Vec<usize>>) -> Config {
         Config {
             index,
+            generation: 0,
             name,
             routes,
             limits: resp::Limits::default(),

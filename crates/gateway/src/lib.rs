@@ -88,7 +88,7 @@ impl Gateway {
     pub fn new(config: Config, seed: u64) -> Gateway {
         Gateway {
             clients: FxHashMap::default(),
-            rounds: Rounds::new(config.index, config.routes.len()),
+            rounds: Rounds::new(&config),
             context: Context::new(config, seed),
             last_tick: Duration::ZERO,
             next_tick: Duration::ZERO,

@@ -16,18 +16,21 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use wire::{RESERVATION_LIFE, Reservation, Reserve, Time, span};
 
-use crate::ClientId;
 use crate::client::Client;
 use crate::context::Context;
 use crate::shard::Shard;
+use crate::{ClientId, Config};
 
 /// Past the expected trip. Well short of what the replicas allow: a run that misses its reservation
 /// may have to be refused, while a round that is given up only costs time.
 const PATIENCE: Duration = RESERVATION_LIFE.checked_div(3).unwrap();
 
-/// A run's time is its gateway's index modulo this. Two runs with one time could be applied in
+/// A run's time is its gateway's mark modulo this. Two runs with one time could be applied in
 /// opposite orders by two shards.
-const GATEWAYS: Time = cluster::NODES_MAX as Time;
+const MARKS: Time = cluster::NODES_MAX as Time * GENERATIONS;
+
+/// A machine that has been replaced serves on until it hears of that, so its successors differ.
+const GENERATIONS: Time = 4;
 
 /// The longest that a far replica is expected to hold its promises back. Any less and the run's time
 /// would lie in the future, which delays the near shards instead.
@@ -92,7 +95,7 @@ impl Round {
 }
 
 pub struct Rounds {
-    index: Time,
+    mark: Time,
     /// By shard, the number of the round in which it was last asked.
     asked_in: Vec<u64>,
     number: u64,
@@ -104,10 +107,11 @@ pub struct Rounds {
 }
 
 impl Rounds {
-    pub fn new(gateway: usize, shards: usize) -> Rounds {
+    pub fn new(config: &Config) -> Rounds {
+        let generation = Time::from(config.generation) % GENERATIONS;
         Rounds {
-            index: gateway as Time % GATEWAYS,
-            asked_in: vec![0; shards],
+            mark: (config.index as Time * GENERATIONS + generation) % MARKS,
+            asked_in: vec![0; config.routes.len()],
             number: 0,
             near: None,
             far: None,
@@ -216,7 +220,7 @@ impl Rounds {
         let floors = floors.map(|client| client.write_floor(context));
         let highest = round.reserved.values().flatten().copied().chain(floors);
         let highest = highest.fold(self.last_time, Time::max);
-        self.last_time = (highest / GATEWAYS + 1).saturating_mul(GATEWAYS) | self.index;
+        self.last_time = (highest / MARKS + 1).saturating_mul(MARKS) | self.mark;
         for &shard in round.reserved.keys() {
             context.shards[shard].begin_run(self.last_time);
         }

@@ -25,7 +25,12 @@ pub struct Rig {
 
 impl Rig {
     pub fn new() -> Rig {
-        let gateway = Gateway::new(Config::new(0, "node".into(), vec![vec![0, 1]; 2]), 1);
+        Rig::on_machine(0, 0)
+    }
+
+    pub fn on_machine(index: usize, generation: u32) -> Rig {
+        let config = Config::new(index, "node".into(), vec![vec![0, 1]; 2]);
+        let gateway = Gateway::new(Config { generation, ..config }, 1);
         let mut rig = Rig { gateway, now: Duration::ZERO, submits: Vec::new() };
         NEAR.into_iter().for_each(|replica| rig.open(replica, Duration::ZERO));
         rig.requests();

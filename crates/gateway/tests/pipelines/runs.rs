@@ -114,3 +114,19 @@ fn a_flush_that_one_shard_has_run_is_not_called_refused() {
     rig.tell(NEAR[1], 1, 1, Outcome::Void);
     assert_eq!(rig.wait(client, 100), ["-UNKNOWN"]);
 }
+
+#[test]
+fn no_two_machines_give_their_runs_one_time_though_one_has_replaced_the_other() {
+    let times = [(0, 0), (0, 1), (0, 2), (1, 0), (4095, 3)].map(|(index, generation)| {
+        let mut rig = Rig::on_machine(index, generation);
+        let client = rig.client();
+        [FIRST, SECOND].into_iter().for_each(|key| rig.increment(client, key));
+        rig.requests();
+        for replica in NEAR {
+            rig.respond(replica, Response::Reserved(Reservation { round: 1, time: 10 }));
+        }
+        rig.wait(client, 1);
+        rig.submits[0].1.at.unwrap()
+    });
+    assert!(times.is_sorted_by(|earlier, later| earlier < later), "{times:?}");
+}

@@ -121,6 +121,7 @@ impl Node {
         let hosted = self.disks.iter().map(open).collect();
         let routes = vec![net.plan.nearest_lanes(node); net.plan.shards];
         let config = gateway::Config {
+            generation: self.address as u32,
             max_queued_bytes: net.plan.max_queued_bytes,
             // No promise may rest on its being short.
             share_reads_for: net.dice.millis(&[0, 20, 2000, 2000]),
