@@ -1,7 +1,7 @@
-//! Finds one order time for pipelined writes that span shards.
+//! Finds one order time for a long pipeline of writes that spans shards.
 //!
-//! Shards order independently, so a second write could land before the first unless it waited a
-//! whole commit. Instead the gateway asks each replica involved to reserve, takes a time above all
+//! Shards order independently, so a second write could land before the first unless it waited for
+//! its stamp, a trip for each. Instead the gateway asks each replica involved to reserve, takes a time above all
 //! their answers, and sends the whole *run* with that time. The answers also bound the times of
 //! earlier writes still in flight, since links keep their order. One round serves every waiting
 //! client, and costs one round trip inside the region.

@@ -1,6 +1,6 @@
 //! Gives batches their order times, and appends them to this replica's lane.
 //!
-//! Most batches take whatever time the clock shows. A pipeline that spans shards cannot: its
+//! Most batches take whatever time the clock shows. A long pipeline that spans shards cannot: its
 //! writes must keep their order, so they all get one time, picked by the gateway. The gateway
 //! first *reserves* in each shard. From then on this lane promises nothing beyond the time that it
 //! answered, so that any later time is still free when the run arrives. Reservations overlap
@@ -45,6 +45,8 @@ pub struct Intake {
     unstamped_bytes: usize,
     stamped: BTreeMap<Time, Payload>,
     reservations: BTreeMap<LinkId, Reservation>,
+    /// The gateways that have asked for a stamp, and each one's latest question.
+    askers: BTreeMap<LinkId, u64>,
     next_append: Duration,
     /// The same, once the next envelope is worth its round.
     next_hurried_append: Duration,
@@ -72,6 +74,7 @@ impl Intake {
             unstamped_bytes: 0,
             stamped: BTreeMap::new(),
             reservations: BTreeMap::new(),
+            askers: BTreeMap::new(),
             next_append: Duration::ZERO,
             next_hurried_append: Duration::ZERO,
         }
@@ -115,6 +118,16 @@ impl Intake {
         time
     }
 
+    pub fn ask_stamp(&mut self, link: LinkId, below: u64) {
+        self.askers.insert(link, below);
+    }
+
+    /// The questions that the clock can answer, since every batch has its time. Stamping at once
+    /// for each question would cost an envelope for each write.
+    pub fn take_answerable(&mut self) -> BTreeMap<LinkId, u64> {
+        if self.unstamped.is_none() { std::mem::take(&mut self.askers) } else { BTreeMap::new() }
+    }
+
     pub fn release(&mut self, link: LinkId) {
         self.reservations.remove(&link);
     }
@@ -129,6 +142,7 @@ impl Intake {
         (self.unstamped, self.unstamped_bytes) = (None, 0);
         self.stamped.clear();
         self.reservations.clear();
+        self.askers.clear();
         order.hold_promises(None);
     }
 

@@ -30,7 +30,7 @@ use std::time::Duration;
 
 use keyspace::Keyspace;
 use order::{Cut, Now, Order, Time};
-use wire::{Found, Malformed, Question, Request, Reservation, Response, Status, span};
+use wire::{Found, Malformed, Question, Request, Reservation, Response, Stamp, Status, span};
 
 use intake::Intake;
 use links::Links;
@@ -205,7 +205,8 @@ impl Replica {
                 let reservation = Reservation { round: reserve.round, time };
                 self.links.send(link, Response::Reserved(reservation));
             }
-            Request::Submit(_) | Request::Reserve(_) => {}
+            Request::Stamp(below) if takes_writes => self.intake.ask_stamp(link, below),
+            Request::Submit(_) | Request::Reserve(_) | Request::Stamp(_) => {}
             Request::Release(()) => self.intake.release(link),
             Request::Attach(attach) => {
                 self.links.attach(link, &attach);
@@ -229,6 +230,9 @@ impl Replica {
             self.request_chores(now);
         }
         self.intake.append_due(now, &mut self.order);
+        for (link, below) in self.intake.take_answerable() {
+            self.links.send(link, Response::Stamped(Stamp { below, time: self.order.clock(now) }));
+        }
         self.continue_leaving(now);
         self.order.note_state(self.state.used_bytes());
         self.order.advance(now);

@@ -222,3 +222,31 @@ fn so_is_a_peers_envelope_that_holds_one_or_holds_garbage() {
         assert_eq!(honest.unapplied(0, Time::MAX).count(), 0);
     }
 }
+
+#[test]
+fn a_stamp_is_not_below_a_write_that_still_waited_for_its_envelope() {
+    let mut shard = Shard::new(1);
+    let (now, replica) = (shard.now, &mut shard.replicas[0]);
+    let mut stamps = Vec::new();
+    for session in [1, 2] {
+        let mut ops = Vec::new();
+        push_op(&mut ops, &command("INCR a").encode(Protocol::Resp2));
+        let (ops, slots) = (ops.into(), vec![cluster::slot_of(b"a").into()]);
+        let (born, deadline) = (now.wall, Time::MAX);
+        let batch =
+            Batch { session, seq: 1, base: 1, born, deadline, ops, slots, ..Batch::default() };
+        for request in [Request::Submit(Submit { batch, floor: 0, at: None }), Request::Stamp(2)] {
+            replica.handle_request(now, LINK, request).unwrap();
+        }
+        replica.advance(now);
+    }
+    shard.run(20);
+    while let Some((_, response)) = shard.replicas[0].poll_response() {
+        if let Response::Stamped(stamp) = response {
+            stamps.push(stamp.time);
+        }
+    }
+    let found = shard.read("GET a", 0);
+    assert_eq!((found.reply, stamps.len()), (Reply::Bulk("2".into()), 2));
+    assert!(stamps[1] >= found.stamp);
+}

@@ -20,7 +20,9 @@ pub use batch::{
     Batch, Cancel, Doubt, OpId, Outcome, Outcomes, Place, ReceiptId, Settlement, WHOLE_SHARD,
 };
 pub use ledger::LedgerCommand;
-pub use message::{Answer, Attach, Read, Request, Reservation, Reserve, Response, Status, Submit};
+pub use message::{
+    Answer, Attach, Read, Request, Reservation, Reserve, Response, Stamp, Status, Submit,
+};
 pub use nearby::{Found, Question, Validity};
 pub use op::{Once, Op, OpDecoder, Watch, put_varint};
 pub use ops::{OpsWriter, push_op, split_ops};

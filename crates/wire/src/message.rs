@@ -26,6 +26,9 @@ pub enum Request {
     /// Asks for a [`Response::Pong`].
     #[prost(message, tag = "7")]
     Ping(()),
+    /// Asks for a [`Stamp`] of the batches sent so far, which are those below this seq.
+    #[prost(uint64, tag = "8")]
+    Stamp(u64),
 }
 
 /// From a replica to a gateway.
@@ -52,6 +55,8 @@ pub enum Response {
     Status(Status),
     #[prost(message, tag = "8")]
     Pong(Status),
+    #[prost(message, tag = "9")]
+    Stamped(Stamp),
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -113,6 +118,16 @@ pub struct Attach {
     pub received: u64,
 }
 
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Stamp {
+    /// The seq that was asked about.
+    #[prost(uint64, tag = "1")]
+    pub below: u64,
+    /// At or above the time of every batch that came before the question on this link.
+    #[prost(fixed64, tag = "2")]
+    pub time: Time,
+}
+
 /// Asks a replica to keep its lane able to take any time above the one that it answers with.
 #[derive(Clone, PartialEq, Message)]
 pub struct Reserve {
@@ -158,13 +173,13 @@ pub struct Status {
 
 #[derive(Message)]
 struct RequestFrame {
-    #[prost(oneof = "Request", tags = "1, 2, 3, 4, 5, 6, 7")]
+    #[prost(oneof = "Request", tags = "1, 2, 3, 4, 5, 6, 7, 8")]
     request: Option<Request>,
 }
 
 #[derive(Message)]
 struct ResponseFrame {
-    #[prost(oneof = "Response", tags = "1, 2, 3, 4, 5, 6, 7, 8")]
+    #[prost(oneof = "Response", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9")]
     response: Option<Response>,
 }
 

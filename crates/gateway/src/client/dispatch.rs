@@ -3,7 +3,8 @@
 //! - Reads with no write in flight go out together, outside the log. [`super::emit`] repeats any
 //!   that an earlier one has made stale.
 //! - Writes to one shard go out together, and its session keeps them in order.
-//! - Writes that span shards go out together too, as a run with one time: see [`crate::round`].
+//! - A write to another shard waits for the stamp of the one before it, and takes that as its floor.
+//! - Many such writes go out together instead, as a run with one time: see [`crate::round`].
 //! - A read between writes goes through the log with them. One after the last write waits for it.
 
 use std::collections::BTreeSet;
@@ -21,6 +22,13 @@ use crate::shard::{Owner, ReadRequest, Shard, Write};
 /// How far ahead a connection looks for the shards of a run.
 const RUN_ENTRIES: usize = 4096;
 
+/// A connection with more changes of shard ahead of it asks for a round. A stamp costs it a trip
+/// for each change. A round costs it one in all, but holds up every shard that it touches.
+const STEPS_MAX: usize = 4;
+
+/// How far ahead it counts them.
+const STEP_ENTRIES: usize = 64;
+
 /// The entries that have been sent and not yet answered to the client. They are all reads outside
 /// the log, or all in the log.
 #[derive(Default)]
@@ -31,10 +39,12 @@ pub struct InFlight {
     pub awaited: usize,
     /// Where the last entry went, unless to several shards.
     last_shard: Option<usize>,
+    /// The batch that it went in.
+    last_seq: u64,
     /// Entries in `last_shard` have times that only their replica knows.
     is_untimed: bool,
-    /// The time of the last run.
-    pub run_time: Time,
+    /// At or above the times of all the other entries.
+    pub latest_time: Time,
     /// An entry below this number has a later one in another shard. It cannot be sent again, since
     /// a new time would put it behind that one.
     pinned_below: u64,
@@ -209,20 +219,52 @@ impl Client {
     /// for what it lacks: a shard that is ready, or a round.
     fn fits_batch(&mut self, context: &mut Context) -> bool {
         let entry = self.entry(self.cursor).expect("the caller found it");
-        let needs_run = self.in_flight.must_wait_for_time(entry);
-        if needs_run && self.in_flight.is_resent {
-            return false;
+        if self.in_flight.must_wait_for_time(entry) {
+            if self.in_flight.is_resent {
+                return false;
+            }
+            if entry.parts.len() == 1 {
+                self.follow_stamp(context);
+            }
         }
+        let entry = self.entry(self.cursor).expect("the caller found it");
+        let must_wait = self.in_flight.must_wait_for_time(entry);
         let busy = self.in_flight.shards_for(entry).find(|&it| !context.shards[it].is_ready());
         if let Some(shard) = busy {
             context.shards[shard].demand(context.now, Some((self.id, self.last_logged)));
             context.touch(shard);
             return false;
         }
-        if needs_run && !std::mem::replace(&mut self.in_flight.wants_round, true) {
+        if must_wait && !self.in_flight.wants_round && self.is_worth_a_round() {
+            self.in_flight.wants_round = true;
             context.want_round.push(self.id);
         }
-        !needs_run
+        !must_wait
+    }
+
+    /// Learns how late the writes in flight are ordered, or else asks, to be woken by the answer.
+    /// It does so beside any round, so that the connection moves even if rounds keep failing.
+    fn follow_stamp(&mut self, context: &mut Context) {
+        let in_flight = &mut self.in_flight;
+        let index = in_flight.last_shard.expect("untimed entries are in one shard");
+        let shard = &mut context.shards[index];
+        if let Some(stamp) = shard.follow(in_flight.last_seq) {
+            (in_flight.latest_time, in_flight.is_untimed) =
+                (in_flight.latest_time.max(stamp), false);
+        } else {
+            shard.want_stamp(in_flight.last_seq);
+            shard.demand(context.now, Some((self.id, self.last_logged)));
+            context.touch(index);
+        }
+    }
+
+    fn is_worth_a_round(&self) -> bool {
+        let entries = (self.cursor..self.writes_end).map_while(|number| self.entry(number));
+        let parts = entries.take(STEP_ENTRIES).flat_map(|entry| &entry.parts);
+        let mut last = self.in_flight.last_shard;
+        let mut changes = parts.filter(|part| last.replace(part.shard) != Some(part.shard));
+        self.entry(self.cursor).is_some_and(|entry| entry.parts.len() > 1)
+            || changes.nth(STEPS_MAX).is_some()
     }
 
     fn refuse_if_hopeless(&mut self, context: &mut Context) -> bool {
@@ -277,9 +319,15 @@ impl Client {
         if shard.is_none() || shard != in_flight.last_shard {
             in_flight.pinned_below = number + u64::from(shard.is_none());
         }
+        in_flight.last_seq = last_op.map_or(0, |op| op.seq);
+        let has_changed_shard = in_flight.last_shard.is_some() && in_flight.last_shard != shard;
+        if let Some(shard) = shard.filter(|_| has_changed_shard && run.is_none()) {
+            // It will probably change again, and a question that leaves now needs no packet.
+            context.shards[shard].want_stamp(in_flight.last_seq);
+        }
         in_flight.last_shard = shard;
         in_flight.is_untimed = run.is_none();
-        in_flight.run_time = run.unwrap_or(in_flight.run_time);
+        in_flight.latest_time = run.unwrap_or(in_flight.latest_time);
         in_flight.logged += 1;
         in_flight.awaited += 1;
     }

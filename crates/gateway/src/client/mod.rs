@@ -290,7 +290,7 @@ impl Client {
 
     /// What a write must be ordered after.
     pub fn write_floor(&self, context: &Context) -> Time {
-        self.read_floor(context).max(self.unseen_floor).max(self.in_flight.run_time)
+        self.read_floor(context).max(self.unseen_floor).max(self.in_flight.latest_time)
     }
 
     pub fn raise_floor(&mut self, time: Time, context: &mut Context) {

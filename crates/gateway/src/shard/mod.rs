@@ -9,6 +9,7 @@ mod link;
 mod reads;
 mod recent;
 mod session;
+mod stamps;
 mod waiters;
 mod window;
 
@@ -26,6 +27,7 @@ use reads::Reads;
 use recent::Recent;
 use session::Session;
 pub use session::{COPY_LIFE, Write};
+use stamps::Stamps;
 
 /// Silence that prompts a ping. A read is answered at once, and a write after a commit.
 const QUIET_FOR_READS: Duration = Duration::from_millis(30);
@@ -114,6 +116,7 @@ pub struct Shard {
     must_resend: bool,
     is_open: bool,
     reservation: Reservation,
+    stamps: Stamps,
     /// Batches below this one may hold ops that could not be sent again.
     pinned_below: u64,
     /// Clients whose next write waits for this shard, and when each last sent one.
@@ -138,6 +141,7 @@ impl Shard {
             must_resend: false,
             is_open: false,
             reservation: Reservation::None,
+            stamps: Stamps::default(),
             pinned_below: 0,
             blocked: BTreeMap::new(),
             last_demand: None,
@@ -243,7 +247,18 @@ impl Shard {
         self.session.disown(result);
     }
 
-    // Rounds.
+    // Order across shards.
+
+    pub fn want_stamp(&mut self, seq: u64) {
+        self.stamps.want(seq);
+    }
+
+    /// The floor for a write that must follow this batch, which then cannot be sent again.
+    pub fn follow(&mut self, seq: u64) -> Option<Time> {
+        let stamp = self.stamps.of(seq)?;
+        self.pinned_below = self.pinned_below.max(seq + 1);
+        Some(stamp)
+    }
 
     /// How long a round is expected to take here, if that is more than a moment.
     pub fn lead(&self) -> Duration {
@@ -332,6 +347,7 @@ impl Shard {
             Response::Outcomes(_) => self.hang_up(now, position, outputs),
             Response::Rejected(serial) => self.must_resend |= self.session.is_current(serial),
             Response::Settled(serial) => self.session.deliveries.settled(serial),
+            Response::Stamped(stamp) => self.stamps.note(stamp),
             Response::Reserved(_) => {}
             Response::Status(status) | Response::Pong(status) => {
                 self.must_resend |= is_route && status.term != link.status.term;
@@ -423,6 +439,9 @@ impl Shard {
         if let Some(route) = self.route.filter(|&route| self.links[route].takes_writes()) {
             self.session.flush(now, &mut self.links[route], outputs);
             self.session.keep_house(now, is_leaving, &mut self.links[route], outputs);
+            if let Some(question) = self.stamps.question(self.session.next_seq()) {
+                self.links[route].send(question, outputs);
+            }
         }
     }
 
@@ -452,6 +471,7 @@ impl Shard {
         if let Reservation::Held(held) = self.reservation {
             self.reservation = Reservation::Spoilt(held);
         }
+        self.stamps.ask_again();
         (self.must_resend, self.is_open) = (false, true);
         let attach = Attach { session: self.session.id, received: self.session.received };
         self.links[link].send(Request::Attach(attach), outputs);

@@ -3,9 +3,44 @@
 use std::time::Duration;
 
 use waybill_gateway::{ClientId, Event, ReplicaId};
-use wire::{OpId, Outcome, Outcomes, Request, Reservation, Response, Status, span};
+use wire::{OpId, Outcome, Outcomes, Request, Reservation, Response, Stamp, Status, span};
 
 use crate::rig::{FAR, FIRST, NEAR, Rig, SECOND};
+
+/// Too many changes of shard to make one by one.
+fn send_long_pipeline(rig: &mut Rig, client: ClientId) {
+    rig.send(client, &format!("INCR {FIRST}\r\nINCR {SECOND}\r\n").repeat(4));
+}
+
+#[test]
+fn a_short_pipeline_follows_a_stamp_and_reserves_nothing() {
+    let mut rig = Rig::new();
+    let (spanning, other) = (rig.client(), rig.client());
+    rig.increment(spanning, FIRST);
+    rig.increment(spanning, SECOND);
+    assert_eq!(rig.requests(), [(NEAR[0], "write")]);
+    rig.increment(other, FIRST);
+    assert_eq!(rig.requests(), [(NEAR[0], "write")]);
+
+    // An answer to a question that was never asked bounds nothing.
+    rig.respond(NEAR[0], Response::Stamped(Stamp { below: 9, time: 1 }));
+    assert_eq!(rig.requests(), []);
+    rig.respond(NEAR[0], Response::Stamped(Stamp { below: 2, time: 77 }));
+    rig.wait(spanning, 1);
+    let floors = rig.submits.iter().map(|(replica, submit)| (*replica, submit.floor));
+    assert_eq!(Vec::from_iter(floors), [(NEAR[1], 77)]);
+}
+
+#[test]
+fn a_long_pipeline_moves_by_stamps_while_its_rounds_go_unanswered() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    send_long_pipeline(&mut rig, client);
+    rig.wait(client, 5);
+    rig.respond(NEAR[0], Response::Stamped(Stamp { below: 2, time: 77 }));
+    rig.wait(client, 50);
+    assert_eq!(Vec::from_iter(rig.submits.iter().map(|(replica, _)| *replica)), NEAR);
+}
 
 /// The first copy may still be stamped, at any time, so no reservation can bound it.
 #[test]
@@ -17,6 +52,8 @@ fn a_write_that_was_sent_twice_commits_before_the_pipeline_enters_another_shard(
     rig.fail_over();
     assert_eq!(rig.requests(), [(FAR, "write")]);
     rig.increment(client, SECOND);
+    assert_eq!(rig.requests(), []);
+    rig.respond(FAR, Response::Stamped(Stamp { below: 2, time: 1 }));
     assert_eq!(rig.requests(), []);
 
     let (first, codes) = (OpId { seq: 1, index: 0 }, vec![Outcome::Replied.code(4)]);
@@ -30,8 +67,7 @@ fn a_healthy_shard_takes_writes_while_a_far_one_is_being_reserved() {
     let mut rig = Rig::new();
     rig.fail_over();
     let (spanning, other) = (rig.client(), rig.client());
-    rig.increment(spanning, FIRST);
-    rig.increment(spanning, SECOND);
+    send_long_pipeline(&mut rig, spanning);
     assert_eq!(rig.requests(), [(FAR, "write"), (FAR, "reserve")]);
     rig.increment(other, SECOND);
     assert_eq!(rig.requests(), [(NEAR[1], "write")]);
@@ -39,7 +75,7 @@ fn a_healthy_shard_takes_writes_while_a_far_one_is_being_reserved() {
     rig.respond(FAR, Response::Reserved(Reservation { round: 1, time: 10 }));
     assert_eq!(rig.requests(), [(NEAR[1], "reserve")]);
     rig.respond(NEAR[1], Response::Reserved(Reservation { round: 2, time: 20 }));
-    assert_eq!(rig.requests(), [(NEAR[1], "run")]);
+    assert_eq!(rig.requests(), [(FAR, "run"), (NEAR[1], "run")]);
 }
 
 /// The far lane stalls for what the lead lacks of the trip. Only a near shard is worth that.
@@ -48,8 +84,7 @@ fn a_region_with_no_near_shard_reserves_a_whole_trip_ahead() {
     let trip = Duration::from_millis(60);
     let leads = |mut rig: Rig| {
         let client = rig.client();
-        rig.increment(client, FIRST);
-        rig.increment(client, SECOND);
+        send_long_pipeline(&mut rig, client);
         rig.gateway.advance(rig.now);
         let requests = std::iter::from_fn(|| rig.gateway.poll_request());
         Vec::from_iter(requests.filter_map(|(_, request)| match request {
