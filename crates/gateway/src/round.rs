@@ -202,10 +202,6 @@ impl Rounds {
         context: &mut Context,
     ) -> Round {
         self.number += 1;
-        // A round waits for its slowest shard. If load makes that late as a rule, every round would
-        // be given up, and each would be larger than the last.
-        let jitter = party.shards.iter().map(|&shard| context.shards[shard].jitter()).max();
-        let trip = trip + jitter.unwrap_or_default();
         let reserve = Reserve { round: self.number, lead: span(lead), trip: span(trip) };
         for &shard in &party.shards {
             self.asked_in[shard] = self.number;

@@ -23,7 +23,6 @@ const LAST_REDIAL: Duration = Duration::from_secs(1);
 /// A round trip below this is not worth planning for.
 const MOMENT: Duration = Duration::from_millis(5);
 const MAX_SLOWNESS: Duration = Duration::from_millis(70);
-const MAX_JITTER: Duration = Duration::from_millis(150);
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -53,8 +52,6 @@ pub struct Link {
     /// On average.
     round_trip: Option<Duration>,
     last_round_trip: Option<Duration>,
-    /// How far one is from the average, on average.
-    deviation: Duration,
 }
 
 impl Link {
@@ -73,7 +70,6 @@ impl Link {
             reserve_sent: None,
             round_trip: None,
             last_round_trip: None,
-            deviation: Duration::ZERO,
         }
     }
 
@@ -106,11 +102,6 @@ impl Link {
         // A run waits for the whole lead, so one slow answer must not set it for long.
         let lead = self.round_trip.min(self.last_round_trip);
         lead.filter(|&lead| lead > MOMENT).unwrap_or_default()
-    }
-
-    /// By how much a round trip may exceed the lead, with nothing wrong but load.
-    pub fn jitter(&self) -> Duration {
-        (self.deviation * 4).min(MAX_JITTER)
     }
 
     pub fn dial(&mut self, now: Duration, is_urgent: bool, outputs: &mut Outputs) {
@@ -163,8 +154,6 @@ impl Link {
         };
         if let Some(asked) = asked {
             let sample = now.saturating_sub(asked).min(MAX_ROUND_TRIP);
-            let error = self.round_trip.map_or(Duration::ZERO, |usual| usual.abs_diff(sample));
-            self.deviation = (self.deviation * 3 + error) / 4;
             self.last_round_trip = Some(sample);
             self.round_trip = Some(self.round_trip.map_or(sample, |old| (old * 3 + sample) / 4));
         }

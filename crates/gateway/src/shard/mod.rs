@@ -265,10 +265,6 @@ impl Shard {
         self.route.map_or(Duration::ZERO, |route| self.links[route].lead())
     }
 
-    pub fn jitter(&self) -> Duration {
-        self.route.map_or(Duration::ZERO, |route| self.links[route].jitter())
-    }
-
     pub fn is_far(&self) -> bool {
         self.lead() >= FAR
     }
