@@ -75,9 +75,17 @@ impl Hosted {
         if end.route.kind == Kind::Gateway {
             return self.handle_request(now, end.route.node, Request::decode(frame)?);
         }
-        let lane = self.hosts.iter().position(|&node| node == end.route.node);
-        let lane = lane.expect("the hello admits only peers");
+        let lane = self.lane_of(end.route.node);
         Ok(self.replica.order_mut().handle_message(now, lane, frame)?)
+    }
+
+    pub fn handle_peer_lost(&mut self, now: Now, node: usize) {
+        let lane = self.lane_of(node);
+        self.replica.order_mut().handle_link_lost(now, lane);
+    }
+
+    fn lane_of(&self, peer: usize) -> usize {
+        self.hosts.iter().position(|&node| node == peer).expect("the hello admits only peers")
     }
 
     /// Takes in what the disk has finished.

@@ -40,7 +40,7 @@ pub fn gateway(config: &Config, me: usize) -> gateway::Config {
 }
 
 /// `WAYBILL_CORES` tells a node its share of a machine that it does not have to itself.
-fn cores() -> f64 {
+pub fn cores() -> f64 {
     let share = env::var("WAYBILL_CORES").ok().and_then(|cores| cores.parse().ok());
     let all = || thread::available_parallelism().map_or(1, usize::from) as f64;
     share.filter(|&share| share >= 0.001).unwrap_or_else(all)

@@ -60,6 +60,8 @@ pub(crate) struct Peer {
     pub heard: Option<Duration>,
     /// When a message last came over its own link.
     pub heard_directly: Option<Duration>,
+    /// When its own link was last closed or broken.
+    pub link_lost: Option<Duration>,
     /// When its vouched time last rose.
     pub ticked: Option<Duration>,
     /// The longest recent wait for that.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use crate::envelope::Position;
 use crate::order::Order;
 use crate::status::{Event, Suspicion};
-use crate::{MAX_REPLICAS, Time, nanos, nth_highest};
+use crate::{MAX_REPLICAS, Now, Time, nanos, nth_highest};
 
 const PEAK_FADES_IN: Duration = Duration::from_secs(10);
 const MISSED_BEATS: u32 = 4;
@@ -73,6 +73,13 @@ impl Watch {
 }
 
 impl Order {
+    /// Says that the link to the replica of `lane` has ended. A starved process keeps its links, so
+    /// if silence follows, it gets no more than the least patience.
+    pub fn handle_link_lost(&mut self, now: Now, lane: usize) {
+        self.set_now(now);
+        self.peers[lane].link_lost = Some(self.now.mono);
+    }
+
     /// The patience owed to every lane: much more when this machine is starved, or several peers
     /// stutter at once.
     pub(crate) fn shared_patience(&self) -> Duration {
@@ -84,7 +91,12 @@ impl Order {
 
     /// One peer's own stutter earns it only a little more, since everyone waits for it meanwhile.
     fn patience_for(&self, lane: usize, shared: Duration) -> Duration {
-        let stutter = self.peers[lane].gaps.get(self.now.mono) * 2;
+        let peer = &self.peers[lane];
+        // What it sent last may still come round by a third replica. Anything later shows it alive.
+        if peer.link_lost.is_some_and(|lost| peer.heard <= Some(lost + self.widest_rtt())) {
+            return self.config.patience;
+        }
+        let stutter = peer.gaps.get(self.now.mono) * 2;
         shared.max(stutter.min(self.config.patience * 3))
     }
 

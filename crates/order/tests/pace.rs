@@ -146,6 +146,35 @@ fn what_follows_a_checkpoint_is_kept_for_as_long_as_it_is_being_fetched() {
 }
 
 #[test]
+fn a_starved_shard_is_patient_with_a_silent_lane_unless_its_link_has_ended() {
+    for link_ends in [false, true] {
+        let mut shard = Shard::start(10);
+        shard.millis += 500;
+        shard.run(500);
+        shard.cut_for(DELAY_MS);
+        let now = shard.now();
+        if link_ends {
+            shard.replicas[..SLOW].iter_mut().for_each(|it| it.handle_link_lost(now, SLOW));
+        }
+        shard.cut_for(300);
+        assert_eq!(shard.lag_millis(0) < 3 * u128::from(DELAY_MS), link_ends);
+    }
+}
+
+#[test]
+fn a_broken_link_to_a_live_replica_seals_nothing() {
+    let mut shard = Shard::start(10);
+    let now = shard.now();
+    shard.replicas[0].handle_link_lost(now, SLOW);
+    shard.run(200);
+    shard.millis += 500;
+    shard.run(500);
+    shard.cut_for(300);
+    shard.run(500);
+    assert!(shard.replicas.iter().all(|order| order.open_term() == Some(1)));
+}
+
+#[test]
 fn a_replica_with_no_room_gives_up_its_lane_and_holds_up_no_one() {
     let mut shard = Shard::start(10);
     shard.replicas[SLOW].limit_log(NO_ROOM);

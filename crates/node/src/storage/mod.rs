@@ -27,6 +27,7 @@ use monitor::report;
 use order::{LogRoom, Now, Order};
 use replica::{Replica, Tables};
 
+use crate::settings;
 use crate::transfer::{self, Acceptor};
 use budget::Budget;
 pub use folder::{DataFolder, form};
@@ -88,7 +89,7 @@ impl Storage {
         hooks: Hooks,
     ) -> anyhow::Result<Opened> {
         let lane = config.me;
-        let restarted = restart::restart(folder, shard, config, &*hooks.now)
+        let restarted = yielding(|| restart::restart(folder, shard, config, &*hooks.now))
             .with_context(|| format!("cannot open shard {shard} in {folder}"))?;
         let (remote, tasks) = Remote::new(hooks.wake);
         let cluster = folder.config();
@@ -179,6 +180,25 @@ impl Storage {
     }
 }
 
+/// On a machine with more nodes than cores, does `work` with what the running nodes leave.
+fn yielding<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    let lowered = || {
+        if settings::cores() < 1.0 {
+            lower_priority(10);
+        }
+        work()
+    };
+    std::thread::scope(|scope| scope.spawn(lowered).join().expect("recovery does not panic"))
+}
+
+/// Of this thread and those that it starts, for good. Only Linux keeps one for each thread.
+fn lower_priority(steps: i32) {
+    if cfg!(target_os = "linux") {
+        // Failing costs only latency.
+        let _ = rustix::process::nice(steps);
+    }
+}
+
 fn data_bytes(keyspace: &Keyspace, tables: &Tables) -> u64 {
     (keyspace.used_bytes() + tables.bytes()) as u64
 }
@@ -193,9 +213,7 @@ impl Host {
         let span = tracing::info_span!("replica", shard = self.shard);
         let thread = std::thread::Builder::new().name(format!("{name}-{}", self.shard));
         thread.spawn(move || {
-            // Only Linux keeps a priority for each thread. Failing to lower it costs only latency.
-            #[cfg(target_os = "linux")]
-            let _ = rustix::process::nice(5);
+            lower_priority(5);
             span.in_scope(work)
         })?;
         Ok(())
