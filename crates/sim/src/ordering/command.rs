@@ -209,6 +209,9 @@ fn experiments() -> Vec<(String, [[u64; 4]; 4], Trouble)> {
         ("clock a day behind", Trouble::Skew(3, -86_400_000)),
     ];
     all.extend(troubles.map(|(name, trouble)| (name.into(), DEFAULT_RTTS, trouble)));
+    for (region, name) in REGIONS.iter().enumerate() {
+        all.push((format!("rough: {name} throttled"), DEFAULT_RTTS, Trouble::Throttled(region)));
+    }
     let failures = [
         ("kill", Trouble::Kill as fn(usize) -> Trouble),
         ("cut", Trouble::Cut),

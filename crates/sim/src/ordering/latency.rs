@@ -35,7 +35,9 @@ pub enum Trouble {
     BrokenLink(usize, usize),
     /// One node freezes for up to this long, about twice a second.
     Stutter(usize, Duration),
-    /// Every node does, as on a starved machine.
+    /// One node stops for 20 to 100 ms at a time, a quarter of the time. Its region is measured too.
+    Throttled(usize),
+    /// Every node freezes, as on a starved machine.
     Starved(Duration),
     /// Everything that one node sends is this much later.
     Lag(usize, Duration),
@@ -216,15 +218,17 @@ impl Experiment {
     }
 
     fn stutter(&self, world: &mut World, region: usize, thaw: &mut Duration) {
-        let longest = match self.trouble {
-            Trouble::Stutter(slow, longest) if slow == region => longest,
-            Trouble::Starved(longest) => longest,
+        let ms = Duration::from_millis;
+        let (chance, least, longest) = match self.trouble {
+            Trouble::Stutter(slow, longest) if slow == region => (0.002, ms(0), longest),
+            Trouble::Throttled(slow) if slow == region => (0.005, ms(20), ms(100)),
+            Trouble::Starved(longest) => (0.002, ms(0), longest),
             _ => return,
         };
         if world.now >= *thaw {
             world.resume(region);
-            if world.dice.chance(0.002) {
-                *thaw = world.now + world.dice.up_to(longest);
+            if world.dice.chance(chance) {
+                *thaw = world.now + least + world.dice.up_to(longest - least);
                 world.pause(region);
             }
         }
