@@ -33,6 +33,7 @@ mod links;
 pub mod net;
 mod passwords;
 mod poller;
+mod replay;
 mod serve;
 mod settings;
 mod signals;

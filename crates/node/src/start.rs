@@ -1,6 +1,7 @@
 //! From a cluster file to the first turn of the loop.
 
 use std::io;
+use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::{Arc, RwLock};
@@ -22,6 +23,7 @@ use crate::net::hello::Identity;
 use crate::net::{Listener, dial_transfer};
 use crate::passwords::Passwords;
 use crate::poller::{Poller, Source};
+use crate::replay::replay_long_logs;
 use crate::serve::{EventLoop, GatewaySide, ReplicaSide, Replicas, mailbox};
 use crate::storage::{DataFolder, Hooks, Storage};
 use crate::{settings, signals};
@@ -32,33 +34,43 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     let (identity, client_tls) = settings::load(path, name)?;
     let identity = Arc::new(identity);
     let Identity { config, me, .. } = &*identity;
-    let addresses = listen_addresses(config, *me)?;
+    let (client_address, peer_address) = listen_addresses(config, *me)?;
     let client_limit = fit_clients_to_files(config, *me)?;
-    let folder = DataFolder::open(config, name)?;
+    // It stays locked until the exit, since the storage threads run until then.
+    let folder = ManuallyDrop::new(DataFolder::open(config, name)?);
 
-    let threads = Threads::new(config, identity.me)?;
-    let Threads { clock, ref wake_gateway, .. } = threads;
+    let Threads { clock, main, gateway: apart, wake_replicas, wake_gateway } =
+        Threads::new(config, identity.me)?;
     let passwords = Passwords::new(&config.users, wake_gateway.clone())?;
     let shared_identity = Arc::new(RwLock::new(identity.clone()));
     // Before recovery, so that a node that reads gigabytes is not taken for dead.
     let probe = http::start(shared_identity.clone(), clock)?;
-    let hooks = storage_hooks(clock, threads.wake_replicas.clone(), shared_identity.clone());
+    let hooks = storage_hooks(clock, wake_replicas.clone(), shared_identity.clone());
     let replicas = recover_all(&identity, &folder, hooks)?;
     // Only now: during a long recovery a refused connection sends everyone elsewhere at once.
-    let (listener, links) = listen(&identity, addresses, &threads)?;
-
-    let (is_apart, registry) = (threads.gateway.is_some(), threads.gateway_registry());
-    let (to_replicas, from_gateway) = mailbox(is_apart.then(|| threads.wake_replicas.clone()));
+    let links = Links::new(clock, identity.clone(), peer_address, main.registry())
+        .with_context(|| format!("cannot listen on {peer_address}"))?;
+    let is_apart = apart.is_some();
+    let (to_replicas, from_gateway) = mailbox(is_apart.then_some(wake_replicas));
     let (to_gateway, from_replicas) = mailbox(is_apart.then(|| wake_gateway.clone()));
+    let notes = (to_gateway, from_gateway);
+    let side = ReplicaSide::new(clock, identity.clone(), replicas.clone(), links, notes);
+    // Freeing gigabytes key by key would only delay the exit.
+    let mut event_loop =
+        ManuallyDrop::new(EventLoop { clock, poller: main, gateway: None, replicas: Some(side) });
+    replay_long_logs(&mut event_loop, &replicas)?;
+
+    let registry = apart.as_ref().unwrap_or(&event_loop.poller).registry();
+    let listener = listen(&identity, (client_address, peer_address), registry, is_apart)?;
     let slices = Slices::new(is_apart);
-    let gateway = GatewaySide {
-        commands: signals::watch(signals, path.into(), identity.clone(), wake_gateway.clone())?,
+    event_loop.gateway = Some(GatewaySide {
+        commands: signals::watch(signals, path.into(), identity.clone(), wake_gateway)?,
         gateway: Gateway::new(settings::gateway(config, *me), rand::random()),
         clients: Clients::new(clock, registry.try_clone()?, client_tls, client_limit, slices),
         dialled: Table::new(identity.clone(), registry.try_clone()?),
         choice: Choice::new(config.tuning.forwarding, &identity.grid, config.shard_count()),
         identity: identity.clone(),
-        replicas: replicas.clone(),
+        replicas,
         inbox: from_replicas,
         outbox: to_replicas,
         state: Default::default(),
@@ -67,9 +79,11 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
         shared_identity,
         passwords,
         probe,
-    };
-    let replicas = ReplicaSide::new(clock, identity, replicas, links, (to_gateway, from_gateway));
-    threads.serve(gateway, replicas, folder)
+    });
+    if let Some(poller) = apart {
+        event_loop.spawn_gateway(poller)?;
+    }
+    event_loop.run().inspect(|()| info!("left"))
 }
 
 /// What the node's one or two event loops wait on, and how others wake them.
@@ -95,40 +109,20 @@ impl Threads {
         let wake_gateway = wake.unwrap_or_else(|| wake_replicas.clone());
         Ok(Threads { clock, main, gateway, wake_replicas, wake_gateway })
     }
-
-    fn gateway_registry(&self) -> &mio::Registry {
-        self.gateway.as_ref().unwrap_or(&self.main).registry()
-    }
-
-    fn serve(self, gateway: GatewaySide, replicas: ReplicaSide, folder: DataFolder) -> Result<()> {
-        let (gateway, replicas) = (Some(gateway), Some(replicas));
-        let mut event_loop = EventLoop { clock: self.clock, poller: self.main, gateway, replicas };
-        if let Some(poller) = self.gateway {
-            event_loop.spawn_gateway(poller)?;
-        }
-        let outcome = event_loop.run();
-        // Freeing gigabytes key by key would only delay the exit. The folder stays locked until then,
-        // since the storage threads still run.
-        std::mem::forget((event_loop, folder));
-        outcome.inspect(|()| info!("left"))
-    }
 }
 
 fn listen(
-    identity: &Arc<Identity>,
+    identity: &Identity,
     (client_address, peer_address): (SocketAddr, SocketAddr),
-    threads: &Threads,
-) -> Result<(Listener, Links)> {
-    let token = Source::ClientListener.token();
-    let listener = Listener::bind(client_address, threads.gateway_registry(), token)
+    registry: &mio::Registry,
+    gateway_thread: bool,
+) -> Result<Listener> {
+    let listener = Listener::bind(client_address, registry, Source::ClientListener.token())
         .with_context(|| format!("cannot listen on {client_address}"))?;
-    let links = Links::new(threads.clock, identity.clone(), peer_address, threads.main.registry())
-        .with_context(|| format!("cannot listen on {peer_address}"))?;
     let (cluster, node) = (&identity.config.cluster, &identity.config.nodes[identity.me]);
-    let (name, shards) = (&node.name, &node.shards);
-    let (tls, gateway_thread) = (identity.tls.is_some(), threads.gateway.is_some());
+    let (name, shards, tls) = (&node.name, &node.shards, identity.tls.is_some());
     info!(name, cluster, ?shards, %client_address, %peer_address, tls, gateway_thread, "listening");
-    Ok((listener, links))
+    Ok(listener)
 }
 
 /// The client and peer addresses, if it is safe to listen on them.

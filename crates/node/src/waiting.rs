@@ -109,37 +109,6 @@ fn choose(idle_cores: f64, queued: f64) -> Manner {
     }
 }
 
-/// Lets a node that shares its core replay its log with only what the others leave.
-///
-/// The scheduler would give each thread that always wants a core as much as it gives one that
-/// serves clients, and a thread that lowered its priority could not raise it again. So the replay
-/// rests in proportion to how long it has queued, which on an idle machine is not at all.
-pub struct Courtesy {
-    sharers: f64,
-    ends: Duration,
-    queued: Option<f64>,
-}
-
-impl Courtesy {
-    /// So that a machine which stays full cannot keep a replica out for good.
-    const LASTS: Duration = Duration::from_secs(60);
-    const REST_MAX: Duration = Duration::from_millis(100);
-
-    pub fn new(cores: f64, now: Duration) -> Courtesy {
-        Courtesy { sharers: 1.0 / cores - 1.0, ends: now + Courtesy::LASTS, queued: None }
-    }
-
-    /// How long to rest after a step of the replay.
-    pub fn rest(&mut self, now: Duration, usage: impl FnOnce() -> Option<Usage>) -> Duration {
-        let applies = self.sharers > 0.0 && now < self.ends;
-        let Some(Usage { queued, .. }) = applies.then(usage).flatten() else {
-            return Duration::ZERO;
-        };
-        let since_last = queued - self.queued.replace(queued).unwrap_or(queued);
-        Duration::from_secs_f64(since_last.max(0.0) * self.sharers).min(Courtesy::REST_MAX)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::Manner::{Gather, GatherLonger, Sleep, Spin};
@@ -161,18 +130,6 @@ mod tests {
             waiting.manner
         };
         seconds.iter().map(second).collect()
-    }
-
-    #[test]
-    fn a_replay_rests_only_on_a_shared_core_that_it_has_queued_for_and_not_for_ever() {
-        let rests = |cores, second| {
-            let mut courtesy = Courtesy::new(cores, Duration::ZERO);
-            let now = Duration::from_secs(second);
-            [0.5, 0.5, 0.515625, 9.0]
-                .map(|queued| courtesy.rest(now, || Some(Usage { idle: 0.0, queued })).as_millis())
-        };
-        assert_eq!(rests(0.25, 1), [0, 0, 46, 100]);
-        assert_eq!([rests(2.0, 1), rests(0.25, 60)], [[0; 4]; 2]);
     }
 
     #[test]

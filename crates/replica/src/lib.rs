@@ -132,7 +132,6 @@ pub struct Replica {
     has_backlog: bool,
     /// When to go on, if it stopped at an envelope from the future.
     wall_catches_up: Duration,
-    rests_until: Option<Duration>,
     next_chore_check: Duration,
 }
 
@@ -153,7 +152,6 @@ impl Replica {
             phase: Phase::Running,
             has_backlog: false,
             wall_catches_up: Duration::MAX,
-            rests_until: None,
             next_chore_check: Duration::ZERO,
             config,
             order,
@@ -238,30 +236,16 @@ impl Replica {
         self.continue_leaving(now);
         self.order.note_state(self.state.used_bytes());
         self.order.advance(now);
-        self.rests_until.take_if(|until| now.mono >= *until);
-        if self.rests_until.is_none() {
-            self.apply_commits(now);
-        }
+        self.apply_commits(now);
         self.publish_status(now);
         self.reads.resume(now, &mut self.order, &self.state, &mut self.links);
     }
 
     pub fn next_wake(&self) -> Duration {
-        if self.reads.has_backlog() {
+        if self.has_backlog || self.reads.has_backlog() {
             return Duration::ZERO;
         }
-        let applies = if self.has_backlog { Duration::ZERO } else { self.wall_catches_up };
-        self.order.next_wake().min(self.intake.next_wake()).min(self.rests_until.unwrap_or(applies))
-    }
-
-    /// Whether the last `advance` worked at a backlog that no client is waiting for yet.
-    pub fn is_replaying(&self) -> bool {
-        self.has_backlog && !self.status.serving && self.rests_until.is_none()
-    }
-
-    /// Applies nothing more until then, to leave the processor to others.
-    pub fn rest_until(&mut self, until: Duration) {
-        self.rests_until = Some(until);
+        self.order.next_wake().min(self.intake.next_wake()).min(self.wall_catches_up)
     }
 
     pub fn poll_response(&mut self) -> Option<(LinkId, Response)> {

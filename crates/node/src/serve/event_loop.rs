@@ -42,6 +42,11 @@ impl EventLoop {
 
     /// Returns once the replicas have left, so never without them.
     pub fn run(&mut self) -> Result<()> {
+        self.run_until(|_| false)
+    }
+
+    /// Or once `is_done` says so, after a turn at the given time.
+    pub fn run_until(&mut self, mut is_done: impl FnMut(Duration) -> bool) -> Result<()> {
         let mut buffer = ReadBuffer::default();
         let (mut wake, mut next_tick) = (Duration::ZERO, Duration::ZERO);
         let mut slowness = Slowness::default();
@@ -57,7 +62,7 @@ impl EventLoop {
             self.advance(now)?;
             if let Some(replicas) = &mut self.replicas {
                 replicas.write(polled, now.mono);
-                if replicas.has_left(now.mono) {
+                if replicas.has_left(now.mono) || is_done(now.mono) {
                     return Ok(());
                 }
             }

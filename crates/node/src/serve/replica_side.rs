@@ -16,8 +16,6 @@ use crate::clock::Clock;
 use crate::links::{self, End, Links};
 use crate::net::hello::{Identity, Kind};
 use crate::poller::{Source, TICK};
-use crate::settings;
-use crate::waiting::{Courtesy, Usage};
 
 #[derive(Debug, thiserror::Error)]
 #[error("this node has retired: another machine has taken its place. Do not start it again")]
@@ -38,7 +36,6 @@ pub struct ReplicaSide {
     around: Around,
     /// When the replicas must advance next.
     wake: Duration,
-    courtesy: Courtesy,
     /// Whether another node's read has been answered since this was last taken.
     pub has_hopped: bool,
     /// Scratch space, empty between calls.
@@ -63,10 +60,9 @@ impl ReplicaSide {
         links: Links,
         (outbox, inbox): (Sender<ToGateway>, Receiver<ToReplicas>),
     ) -> ReplicaSide {
-        let courtesy = Courtesy::new(settings::cores(), clock.mono());
         let around = Around { clock, identity, links, outbox, phase: Phase::Serving };
         let (wake, has_hopped, events, notes) = Default::default();
-        ReplicaSide { replicas, inbox, around, wake, courtesy, has_hopped, events, notes }
+        ReplicaSide { replicas, inbox, around, wake, has_hopped, events, notes }
     }
 
     pub fn handle_ready(&mut self, source: Source, event: &mio::event::Event) {
@@ -104,7 +100,7 @@ impl ReplicaSide {
 
     /// Returns whether it has left notes for the gateway.
     pub fn advance(&mut self, now: Now) -> Result<bool> {
-        let Around { clock, links, outbox, phase, .. } = &mut self.around;
+        let Around { links, outbox, phase, .. } = &mut self.around;
         let mut held = self.replicas.hold();
         held.now = now;
         // Most turns of a loop that runs both sides bring nothing for this one.
@@ -115,9 +111,6 @@ impl ReplicaSide {
         for hosted in &mut held.hosted {
             hosted.collect(now)?;
             hosted.replica.advance(now);
-            if hosted.replica.is_replaying() {
-                hosted.replica.rest_until(clock.mono() + self.courtesy.rest(now.mono, Usage::now));
-            }
             let id = ReplicaId { shard: hosted.shard, lane: hosted.lane };
             self.has_hopped |= hosted.respond(now.mono, links, |link, response| {
                 outbox.gather(ToGateway::Response(id, link, response));

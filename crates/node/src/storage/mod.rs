@@ -27,7 +27,7 @@ use monitor::report;
 use order::{LogRoom, Now, Order};
 use replica::{Replica, Tables};
 
-use crate::settings;
+use crate::replay::{lower_priority, yielding};
 use crate::transfer::{self, Acceptor};
 use budget::Budget;
 pub use folder::{DataFolder, form};
@@ -177,25 +177,6 @@ impl Storage {
 
     pub fn status(&self) -> report::Disk {
         self.status.clone()
-    }
-}
-
-/// On a machine with more nodes than cores, does `work` with what the running nodes leave.
-fn yielding<T: Send>(work: impl FnOnce() -> T + Send) -> T {
-    let lowered = || {
-        if settings::cores() < 1.0 {
-            lower_priority(10);
-        }
-        work()
-    };
-    std::thread::scope(|scope| scope.spawn(lowered).join().expect("recovery does not panic"))
-}
-
-/// Of this thread and those that it starts, for good. Only Linux keeps one for each thread.
-fn lower_priority(steps: i32) {
-    if cfg!(target_os = "linux") {
-        // Failing costs only latency.
-        let _ = rustix::process::nice(steps);
     }
 }
 
