@@ -56,7 +56,7 @@ pub struct Options {
     pub pack_bytes: u64,
     /// The most space that replaced parts may hold on to in packs that are still in use.
     pub garbage_bytes: u64,
-    /// A checkpoint syncs after this much, so that the log's sync never queues behind more.
+    /// A checkpoint or a large append syncs after this much, so that no sync queues behind more.
     pub flush_bytes: u64,
     /// Marks log frames. Clients must not be able to guess it, or a value could pose as a frame.
     pub salt: u64,

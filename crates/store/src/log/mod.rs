@@ -110,7 +110,16 @@ impl Log {
         if grows && frame_bytes <= self.options.zero_ahead_bytes / 8 {
             self.buffer.resize(self.options.zero_ahead_bytes, 0);
         }
-        self.file.write_at(offset, &self.buffer).map_err(Error::io("write", &self.name))?;
+        // Whoever shares the disk waits for about one whole sync, and a replica that is catching up
+        // logs hundreds of megabytes at once. The frame still counts only when all of it is there.
+        let step = self.options.flush_bytes;
+        for (index, piece) in (0..).zip(self.buffer.chunks(step as usize)) {
+            if index > 0 {
+                self.file.sync().map_err(Error::io("sync", &self.name))?;
+            }
+            let at = offset + index * step;
+            self.file.write_at(at, piece).map_err(Error::io("write", &self.name))?;
+        }
         self.file_bytes = self.file_bytes.max(offset + self.buffer.len() as u64);
         self.end += frame_bytes as u64;
         Ok(())
