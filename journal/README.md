@@ -57,6 +57,7 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 
 - [ordering-simulator.md](ordering-simulator.md): a simulator that can fail
 - [cluster-simulator.md](cluster-simulator.md): simulating a whole cluster, and what that found
+- [deleting-and-replacing.md](deleting-and-replacing.md): simulating `DEL`, `FLUSHALL`, expiries and replaced machines
 - [check.md](check.md): judging millions of operations from outside
 - [audit.md](audit.md): an audit from the documents alone, and what it found
 - [delay-proxy.md](delay-proxy.md): the wide-area network of a local cluster

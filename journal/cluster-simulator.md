@@ -76,7 +76,7 @@ The bent-message test found no panic in 5,000 seeds; it does find a planted over
 
 ## Not covered
 
-The real event loop and sockets, `FLUSHALL` and `SCAN` beyond not panicking, replacing a machine,
+The real event loop and sockets, `SCAN` beyond not panicking,
 damaged disks, and anything about CPU.
 
 The largest sweep was seeds 10,000 to 13,999 at e469fb9: 18.9 million calls, 7.3 million writes and
@@ -112,7 +112,7 @@ pauses that outlasted the wind-down, which now ends them. Rows 3, 5, 9, 10 and 1
 have tests too. Each of these tests was run with its fix taken out, and failed.
 
 After row 18, 68,000 seeds from 24,000,000 up ran clean, on four successive commits. The last 28,000 were all
-stormy, at `5c37846`. Still not drawn: `FLUSHALL`, `DEL`, a change of a key's expiry, and a replaced machine.
+stormy, at `5c37846`. `FLUSHALL`, `DEL`, a change of a key's expiry, and a replaced machine were [drawn later](deleting-and-replacing.md).
 
 ## After the faster reads
 22,000 fresh seeds found two more, and a third in the first fix. Each but that one has a test in

@@ -100,3 +100,6 @@ started, so whatever the predecessor ever announced is in a lower era. A replace
 `replacing.rs` has the story, with a wiped disk and a peer that was away; it fails with drawn leaps. What remains is two machines
 that claim one lane at once, as when a replacement is replaced before it has started. Either may then win,
 unless `generation` tells them apart.
+
+With eras, 1,200,000 seeds from 110,000,000 were clean. So were 550,000 in which a half or nine tenths of all scenes
+end with a replacement (`--replacement`). That proves less than it seems: 300,000 such seeds did not find the old bug either.
