@@ -1,0 +1,67 @@
+//! A restart on a machine that has more nodes than cores.
+//!
+//! The scheduler gives a thread that replays a log as much as one that serves clients, so sixty
+//! restarts would starve everyone. A thread can lower its priority but never raise it again. So such
+//! a node reads its disk and replays its log on threads that it then ends, and takes clients only
+//! afterwards: they could not be served well from there, and would all have to take the detour.
+
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+
+use crate::serve::{EventLoop, Replicas};
+use crate::settings;
+
+/// Less than this is replayed in a moment.
+const LONG_LOG_BYTES: usize = 8 << 20;
+/// A replica that applies nothing for this long is waiting for its peers, which may never come.
+const STALLED_AFTER: Duration = Duration::from_secs(3);
+/// A machine that stays full must not keep the node out for good.
+const YIELD_FOR: Duration = Duration::from_secs(30);
+
+fn is_crowded() -> bool {
+    settings::cores() < 1.0
+}
+
+/// On a crowded machine, does `work` with only what the running nodes leave.
+pub fn yielding<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    if !is_crowded() {
+        return work();
+    }
+    let lowered = || {
+        lower_priority(19);
+        work()
+    };
+    thread::scope(|scope| scope.spawn(lowered).join().expect("a panic stops the node"))
+}
+
+/// Of this thread and those that it starts. Only Linux keeps a priority for each thread.
+pub fn lower_priority(steps: i32) {
+    if cfg!(target_os = "linux") {
+        // Failing costs only latency.
+        let _ = rustix::process::nice(steps);
+    }
+}
+
+/// On a crowded machine, runs a loop that has no gateway yet until the long logs are replayed.
+pub fn replay_long_logs(event_loop: &mut EventLoop, replicas: &Replicas) -> Result<()> {
+    let progress = || {
+        let held = replicas.hold();
+        let orders = held.hosted.iter().map(|hosted| hosted.replica.order());
+        let long = orders.filter(|order| order.unapplied_bytes() > LONG_LOG_BYTES);
+        long.map(|order| order.applied_time()).reduce(u64::wrapping_add)
+    };
+    let Some(mut last) = progress().filter(|_| is_crowded()) else { return Ok(()) };
+    let began = event_loop.clock.mono();
+    let mut moved = began;
+    yielding(|| {
+        event_loop.run_until(|now| {
+            let Some(reached) = progress() else { return true };
+            if reached != last {
+                (last, moved) = (reached, now);
+            }
+            now >= moved + STALLED_AFTER || now >= began + YIELD_FOR
+        })
+    })
+}
