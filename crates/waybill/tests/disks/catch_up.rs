@@ -126,6 +126,28 @@ fn a_rebuild_ends_under_writes_that_outlast_what_peers_keep() {
     cluster.assert_replicas_agree();
 }
 
+/// Such a node puts off its clients until it has replayed its log, for which it needs its peers.
+#[test]
+fn a_node_that_shares_a_core_takes_clients_after_a_long_replay_or_when_it_cannot_replay() {
+    let cluster = start(1, "");
+    fill(&cluster, "eu", 0..10_000);
+    cluster.kill("all").unwrap();
+    let start_crowded = || {
+        let mut command = waybill("node", &cluster.config_path(), "eu-0", "");
+        command.env("WAYBILL_CORES", "0.5");
+        let process = Process::spawn(command);
+        let address = cluster.addr("eu").unwrap();
+        (process, eventually("eu to take clients", || Client::connect(address).ok()))
+    };
+    let (alone, mut client) = start_crowded();
+    assert_eq!(call(&mut client, "PING"), Reply::Simple("PONG".into()));
+    drop(alone);
+    ["us-east", "us-west"].into_iter().for_each(|region| start_again(&cluster, region));
+    let (_process, mut client) = start_crowded();
+    assert_eq!(call(&mut client, "SET needs eu"), Reply::OK);
+    assert_has(&mut client, 0..10_000);
+}
+
 #[test]
 fn two_lost_disks_of_four_are_rebuilt_from_the_other_two() {
     let cluster = start(1, SMALL);
