@@ -155,7 +155,7 @@ fn no_two_machines_give_their_runs_one_time_though_one_has_replaced_the_other() 
     let times = [(0, 0), (0, 1), (0, 2), (1, 0), (4095, 3)].map(|(index, generation)| {
         let mut rig = Rig::on_machine(index, generation);
         let client = rig.client();
-        [FIRST, SECOND].into_iter().for_each(|key| rig.increment(client, key));
+        rig.send(client, "FLUSHALL\r\n");
         rig.requests();
         for replica in NEAR {
             rig.respond(replica, Response::Reserved(Reservation { round: 1, time: 10 }));
