@@ -275,7 +275,10 @@ impl Client {
             return true;
         }
         let is_late = entry.is_write() && self.is_too_late_to_send(entry, context.now);
-        let mut failure = is_late.then(|| self.why_unsent(entry, context));
+        let mut failure = is_late.then(|| match self.is_out_of_time(entry, context) {
+            true => Failure::OutOfTime,
+            false => Failure::Unavailable,
+        });
         if entry.may_outlive_its_id(context.now) {
             failure = Some(Failure::OutlivedId);
         }

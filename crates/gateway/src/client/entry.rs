@@ -55,7 +55,7 @@ pub enum Failure {
     BehindCut,
     /// Behind a failed write of a strict pipeline.
     Stopped,
-    /// A strict pipeline did not get as far as this write in time.
+    /// A strict pipeline did not get as far as this command in time.
     OutOfTime,
     /// A `WB.ONCE` has waited for as long as ids are remembered.
     OutlivedId,

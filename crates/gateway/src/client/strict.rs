@@ -6,7 +6,7 @@
 //! ends.
 
 use super::Client;
-use super::entry::{Entry, Failure};
+use super::entry::Entry;
 use crate::context::Context;
 
 impl Client {
@@ -26,14 +26,9 @@ impl Client {
         entry.is_write() && self.stopped_at.is_some_and(|failed| failed < self.cursor)
     }
 
-    /// Why a write's time ran out before it was sent. In a strict pipeline that takes no fault.
-    pub(super) fn why_unsent(&self, entry: &Entry, context: &Context) -> Failure {
-        let is_in_reach = entry.parts.iter().all(|part| context.shards[part.shard].is_open());
-        if self.settings.is_strict && is_in_reach {
-            Failure::OutOfTime
-        } else {
-            Failure::Unavailable
-        }
+    /// Whether an entry is overdue and unsent only for the commits ahead of it, which takes no fault.
+    pub(super) fn is_out_of_time(&self, entry: &Entry, context: &Context) -> bool {
+        self.settings.is_strict && entry.parts.iter().all(|it| context.shards[it.shard].is_open())
     }
 
     /// Whether the entry could take effect though one that is in flight does not.

@@ -92,9 +92,9 @@ impl Client {
     fn refuse_overdue(&mut self, number: u64, context: &mut Context) {
         let entry = self.entry(number).expect("the caller found it");
         let failure = match entry.state {
-            _ if !entry.is_write() => Failure::Unreadable,
-            State::Unsent => self.why_unsent(entry, context),
-            _ => Failure::Unavailable,
+            State::Unsent if self.is_out_of_time(entry, context) => Failure::OutOfTime,
+            _ if entry.is_write() => Failure::Unavailable,
+            _ => Failure::Unreadable,
         };
         entry.parts.iter().for_each(|part| context.shards[part.shard].forget(self.id));
         self.fail(number, failure, context);

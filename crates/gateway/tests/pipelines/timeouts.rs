@@ -61,10 +61,11 @@ fn a_blocking_pop_in_doubt_is_renewed_no_more_and_its_lease_is_the_next_writes_f
 
 #[test]
 fn a_strict_pipeline_that_runs_out_of_time_blames_a_majority_only_if_one_is_missing() {
-    for (is_cut_off, blamed) in [(false, "ran out of time"), (true, "majority")] {
+    let cases = [("INCR", false, "of time"), ("GET", false, "of time"), ("INCR", true, "majority")];
+    for (verb, is_cut_off, blamed) in cases {
         let mut rig = Rig::new();
         let client = rig.client();
-        rig.send(client, "WB.WRITES STRICT\r\nINCR bar\r\nINCR foo\r\n");
+        rig.send(client, &format!("WB.WRITES STRICT\r\nINCR bar\r\n{verb} foo\r\n"));
         if is_cut_off {
             rig.gateway.handle_link_down(rig.now, NEAR[1]);
         }
