@@ -390,8 +390,10 @@ impl Replica {
 
 /// How long no client may be shown what happens at `time`, since some right clock may not be there.
 fn wait_for_wall(now: Now, time: Time, order: &Order) -> Option<Duration> {
-    let skew = order.tolerated_skew();
-    let ahead =
-        Duration::from_nanos(time.saturating_add(span(skew)).saturating_sub(order.wall(now)));
-    Some(ahead).filter(|ahead| !ahead.is_zero() && *ahead <= COMMIT_WAIT + skew)
+    let wall = order.wall(now);
+    let wait = time.saturating_add(span(order.tolerated_skew())).saturating_sub(wall);
+    // The horizon shows a wrong clock even when `time` is old. A replica that waited for each
+    // envelope of its backlog would trail the others by its clock's error for ever.
+    let is_wrong = time.max(order.horizon()) > wall.saturating_add(span(COMMIT_WAIT));
+    (wait > 0 && !is_wrong).then(|| Duration::from_nanos(wait))
 }

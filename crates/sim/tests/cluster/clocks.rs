@@ -130,3 +130,24 @@ fn a_write_in_doubt_stays_before_the_next_one_though_its_shard_is_seconds_ahead(
     assert_eq!(script.history.trails[1].len(), 1);
     script.end();
 }
+
+/// Each write was just ahead of its wall clock when it came to it, so it waited for every one.
+#[test]
+fn a_replica_whose_clock_is_seconds_behind_catches_up_with_a_busy_shard() {
+    let mut script = Script::new(Plan::new(1, 4));
+    // It takes two to outvote the others' clocks.
+    [2, 3].into_iter().for_each(|node| script.skew(node, -5000));
+    let client = script.client(0);
+    for turn in 0..100 {
+        match turn {
+            10 => script.crash(2, Crash::Kill),
+            40 => script.pause(3, 0, millis(4500)),
+            _ => {}
+        }
+        script.send(client, vec![write(format!("APPEND {{0}}a {turn},"))]);
+        script.wait(200);
+        script.start(2);
+    }
+    assert!(script.is_whole());
+    script.end();
+}
