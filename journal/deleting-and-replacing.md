@@ -25,6 +25,7 @@ All this has dice of its own. A seed that draws none of it runs as before.
 |---|---|---|
 | 120000349, 120001602 | A failover voided one shard's part of a held, strict `FLUSHALL`. It was answered `UNKNOWN` at once, though no fault may cut such a pipeline short. | That part alone is sent again. |
 | 120005144 | **A hole.** One shard voided its part while another's was awaited. The pipeline counted as broken only once all parts were in, so the next write went through, to a shard that was never flushed. | Any void part breaks it. |
+| 121018637, with all these drawn more often | **A shard of two stopped for good.** A replacement lacked one envelope that its peer had applied and dropped. Another lane's envelope shared its time, so the peer's applied time had not moved, and its checkpoint was passed over as no newer. We first blamed the simulator's stand-in, but the node's transfer had the same test. | Both compare cuts by their envelopes (`Cut::is_past`), never by time. |
 | 100218539 | A replaced machine and its successor gave two runs one time. | [cluster-simulator.md](cluster-simulator.md#fresh-seeds-from-100000000) |
 
 `DEL` and the changes of expiry found nothing.

@@ -47,6 +47,14 @@ impl Cut {
         self.count
     }
 
+    /// Whether it includes envelopes that `other` does not. Their times may still be equal, since
+    /// lanes can share a time.
+    pub fn is_past(&self, other: &Cut) -> bool {
+        // Cuts are prefixes of one sequence, so one that is ahead in any lane is behind in none.
+        let mut lanes = self.positions.iter().zip(&other.positions);
+        self.lanes() == other.lanes() && lanes.any(|(mine, theirs)| mine > theirs)
+    }
+
     /// Its form in a checkpoint.
     pub fn encode(&self) -> Bytes {
         record::encode(self)
@@ -117,9 +125,7 @@ impl Order {
 
     /// Whether `cut` includes envelopes that have not been applied here.
     pub fn is_behind(&self, cut: &Cut) -> bool {
-        // Cuts are prefixes of one sequence, so one that is ahead in any lane is behind in none.
-        let mut lanes = cut.positions.iter().zip(&self.lanes);
-        cut.lanes() == self.lanes.len() && lanes.any(|(&position, lane)| position > lane.cursor)
+        cut.is_past(&self.cut())
     }
 
     /// Jumps to a peer's checkpoint, which must already be durable here.

@@ -68,11 +68,11 @@ impl Fetcher {
     fn receive(&mut self, lane: usize, is_repeat: bool) -> anyhow::Result<Fetched> {
         let Host { shard, slots, remote, dial, names, .. } = &self.host;
         let own = remote.call(|turn| turn.replica.snapshot())?;
-        let applied = own.cut.time();
+        let cut = Some(own.cut.clone());
         let receiver = self.partial.get_or_insert_with(|| Receiver::on_top_of(own));
         let mut link = dial(*shard, lane)?;
         let since = receiver.since().to_vec();
-        message::ask(&mut link, Ask::Changes(Changes { applied, since, is_repeat }))?;
+        message::ask(&mut link, Ask::Changes(Changes { cut, since, is_repeat }))?;
         let mut input = BufReader::with_capacity(64 << 10, link);
         let mut progress = Transfer {
             from: names[lane].clone(),

@@ -6,7 +6,7 @@ use std::io::{Read, Write};
 
 use anyhow::{Context, bail, ensure};
 use bytes::{Buf, Bytes};
-use order::Time;
+use order::{Cut, Time};
 use prost::{Message, Oneof};
 use replica::transfer::Piece;
 
@@ -35,14 +35,21 @@ pub enum Ask {
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Changes {
-    /// The asker's applied time. A state that is not past it is of no use.
-    #[prost(uint64, tag = "1")]
-    pub applied: Time,
+    /// How far the asker has applied.
+    #[prost(message, optional, tag = "4")]
+    pub cut: Option<Cut>,
     #[prost(fixed64, repeated, tag = "2")]
     pub since: Vec<Time>,
     /// The asker has just copied a state, and the envelopes after it were gone by the end.
     #[prost(bool, tag = "3")]
     pub is_repeat: bool,
+}
+
+impl Changes {
+    /// Whether a state at `cut` is of any use to the asker.
+    pub fn would_gain_from(&self, cut: &Cut) -> bool {
+        self.cut.as_ref().is_none_or(|own| cut.is_past(own))
+    }
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -132,5 +139,20 @@ mod tests {
             assert!(read_piece(&mut &flipped[..]).is_err());
             assert!(read_piece(&mut &frame[..bit / 8]).is_err());
         }
+    }
+
+    /// The shard may be unable to move its applied time until the asker is back.
+    #[test]
+    fn a_state_with_more_envelopes_is_of_use_even_at_the_same_applied_time() {
+        const TIME: Time = 5_000_000;
+        let [own, mut further] = [TIME, 2 * TIME].map(|it| order::founding_at(it, 2).unwrap().0);
+        let mut same_time = Vec::new();
+        prost::encoding::fixed64::encode(2, &TIME, &mut same_time);
+        further.merge(&same_time[..]).unwrap();
+        assert_eq!(further.time(), own.time());
+
+        let changes = Changes { cut: Some(own.clone()), ..Changes::default() };
+        assert!(changes.would_gain_from(&further));
+        assert!(!changes.would_gain_from(&own));
     }
 }

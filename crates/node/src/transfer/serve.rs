@@ -94,7 +94,7 @@ impl Acceptor {
         let extend =
             |bytes| remote.post(move |turn| turn.storage.loans.extend(turn.replica, loan, bytes));
         let outcome = (|| {
-            ensure!(snapshot.cut.time() > changes.applied, "this replica is no further along");
+            ensure!(changes.would_gain_from(&snapshot.cut), "this replica is no further along");
             self.send_state(link, snapshot, &changes.since, |sent| {
                 if changes.is_repeat {
                     extend(sent);

@@ -145,8 +145,8 @@ impl Hosted {
             Done::Fetched(source) => {
                 self.is_fetching = false;
                 let fetched = source.and_then(|source| self.receive(&source, &mut net.dice));
-                let applied = self.replica.order().applied_time();
-                if let Some(snapshot) = fetched.filter(|it| it.cut.time() > applied) {
+                let order = self.replica.order();
+                if let Some(snapshot) = fetched.filter(|it| order.is_behind(&it.cut)) {
                     self.begin_saving(snapshot, true, me, net);
                 }
             }
