@@ -97,13 +97,18 @@ impl Reads {
     fn begin_aimed(
         &mut self,
         now: Now,
-        read: Pending,
+        mut read: Pending,
         aim: Time,
         order: &mut Order,
         state: &State,
     ) -> Option<Response> {
+        // A barrier that is taken later may be higher, and past the aim.
+        if let Some(barrier) = read.since.and_then(|since| order.barrier(now, since)) {
+            (read.floor, read.since) = (read.floor.max(barrier), None);
+        }
+        let floor = aim.max(read.floor);
         let mut question =
-            Question { op: &read.op, floor: aim, since: read.since, validity: Validity::ToHorizon };
+            Question { op: &read.op, floor, since: read.since, validity: Validity::ToHorizon };
         if let Some(found) = self.find(now, &mut question, order, state) {
             return Some(read.answer(found));
         }

@@ -156,6 +156,25 @@ fn an_aimed_read_is_answered_as_its_time_is_passed() {
     assert!((answer.stamp..=answer.valid_until).contains(&aim));
 }
 
+/// A lone replica's barrier is its horizon, which by then is past the aim.
+#[test]
+fn an_aimed_read_takes_its_barrier_when_it_arrives() {
+    let mut shard = Shard::new(1);
+    shard.write(0, 4, &["set a 0"], None);
+    shard.run(10);
+    let (op, aim) = (command("get a").encode(Protocol::Resp2), shard.now.wall + 15 * MILLISECOND);
+    let read = Read { op, aim, age: Some(MILLISECOND), ..Read::default() };
+    shard.write(0, 5, &["incr a"], None);
+    shard.are_disks_hung = true;
+    shard.run(1);
+    shard.replicas[0].handle_request(shard.now, LINK, Request::Read(read)).unwrap();
+    shard.pile_up_writes();
+    shard.are_disks_hung = false;
+    shard.run(10);
+    let answer = shard.answer().unwrap();
+    assert!((answer.stamp..=answer.valid_until).contains(&aim), "{answer:?}");
+}
+
 #[test]
 fn an_aim_that_is_never_reached_is_given_up() {
     let mut shard = Shard::new(1);
