@@ -126,15 +126,13 @@ pub struct Tuning {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Forwarding {
-    /// Over a connection from each gateway to each replica.
+    /// Through the grid while that saves packets, in a region of twelve nodes or more.
     #[default]
-    Direct,
-    /// Over one connection for each pair of nodes.
-    Pairs,
-    /// Along the rows and columns of a grid, through one other node at most.
-    Grid,
-    /// Through the grid while that saves packets.
     Auto,
+    /// Always over a connection from each gateway to each replica.
+    Direct,
+    /// Along the rows and columns of a grid, through one other node at most, however light the load.
+    Grid,
 }
 
 fn size<'de, D: Deserializer<'de>>(input: D) -> Result<usize, D::Error> {

@@ -17,7 +17,6 @@ impl Layout {
         let is_near = |&node: &usize| config.nodes[node].region == config.nodes[me].region;
         let nodes: Vec<usize> = (0..config.nodes.len()).filter(is_near).collect();
         match config.tuning.forwarding {
-            Forwarding::Pairs => Layout { me, width: nodes.len(), nodes },
             Forwarding::Grid => Layout::square(me, nodes),
             Forwarding::Auto if nodes.len() >= NODES_MIN => Layout::square(me, nodes),
             Forwarding::Auto | Forwarding::Direct => Layout { me, nodes: Vec::new(), width: 1 },
