@@ -34,6 +34,7 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 - [peak-throughput.md](peak-throughput.md): half a million pops a second from one list
 - [overload.md](overload.md): a fault at full load, and four reasons why the cluster did not recover
 - [two-sides.md](two-sides.md): a thread for the gateway, and what the peak ran into next
+- [grid.md](grid.md): 14 packets a turn in place of 118, by way of a node that nobody relies on
 - [pacing.md](pacing.md): waking less on a crowded machine, and not sleeping on a roomy one
 
 **Storage**

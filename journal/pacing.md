@@ -126,3 +126,9 @@ With 64 shards it saves next to nothing, since a link then has nothing to gather
 better: 2, 4 and 8 ms gave a read p50 of 20 to 33, 22 to 31 and 25 to 43 ms, against 16 to 27. Time slices of
 100 us did nothing here either. Pinning the node to one core and the generator to the other gave a read p99
 of 46 and 37 ms against 178 and 57, in runs too noisy to be sure of.
+
+### Too full to gather
+On 60 such VMs in one region, a fixed `turn_interval` of 2 ms sent 6,900 packets a second where the default sent
+9,100, though the default should have chosen the same. Our reading is that it never began: it wanted 2,000 turns a
+second, as the spin does, and a full machine makes fewer. It now begins from 300, and goes on to 4 ms if the thread
+still queues. We did not tie it to the links' round trip, which contains the gathering itself and so would feed on it.

@@ -45,7 +45,7 @@ megabytes. It is now bounded in bytes too.
 **The VMs' own floor.** We wanted reads at p99 10 ms, and got 25 to 60. To learn how much of that was ours,
 the same generator read from one Redis on each VM of its region, at the same rate, with no writes and no
 forwarding. In three runs each, in turn, Redis had a p99 of 28, 28 and 20 ms, and Waybill 39, 31 and 28. So no
-design of ours reaches 10 ms there, which is why we did not go on to build the grid.
+design of ours reaches 10 ms there, which is why we did not go on to build the grid. ([Later we did](grid.md).)
 
 **Thin batches, on real links.** Eight VMs hosting 64 shards in one region have the fleet's 56 to 59 links
 for each gateway. They sent 12,800 packets a second at the fleet's rate, against 5,300 with four shards, and
