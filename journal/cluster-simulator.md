@@ -151,3 +151,4 @@ gives no token that it would not take.
 | 100218539, `5c1f70f` | **Two shards applied two pipelines in opposite orders.** A replaced machine that had not heard of it yet and its successor had one index, so they could give two runs one time. Clocks that were set back made that likely, but right ones allow it too. | A run's time also carries the machine's generation. |
 | 100324309, `dc83a5c` | Two clocks of four were 5 s behind, and one of those replicas had a backlog. It waits for a write that is up to a second ahead of its wall, and with steady writes there was always one. So it trailed by 5 s for ever, and never served. | No waiting once the horizon is over a second ahead of the wall. |
 | 100410368, `2f7e1f5` | With no fault and one replica a shard, an `MGET` of hot keys was repeated until it timed out. A lone replica's barrier is its horizon, and an aimed read took that only when its aim came, so it was pushed past the aim again and again. | It takes its barrier when it arrives. |
+| 130000277, `2790994`, and 100502377, `f043bf7` | The judge. A strict pipeline on a node that had just restarted ran out of time after six commits of 170 to 370 ms, each through the next region. The judge allowed 200 ms for a commit, whatever its path. | It adds the round trip to that region, only for a shard whose nearest lane is on record as closed at the time. |

@@ -209,6 +209,8 @@ pub struct History {
     pub pauses: Vec<(usize, Duration, Duration)>,
     /// Each node that was asked to leave, and when.
     pub leaves: Vec<(usize, Duration)>,
+    /// By shard and node, from when to when a replica was leaving or had no open lane.
+    pub closures: BTreeMap<(usize, usize), Vec<(Duration, Duration)>>,
     /// Something went wrong on purpose, so errors are allowed.
     pub has_faults: bool,
     /// Some wall clock was wrong.
@@ -218,6 +220,15 @@ pub struct History {
 }
 
 impl History {
+    pub fn note_lane(&mut self, shard: usize, node: usize, now: Duration, is_open: bool) {
+        let closures = self.closures.entry((shard, node)).or_default();
+        match closures.last_mut().filter(|(_, end)| *end == Duration::MAX) {
+            Some((_, end)) if is_open => *end = now,
+            None if !is_open => closures.push((now, Duration::MAX)),
+            _ => {}
+        }
+    }
+
     pub fn node_of(&self, call: &Call) -> usize {
         self.pools[self.connections[call.connection].pool].node
     }

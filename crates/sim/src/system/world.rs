@@ -358,6 +358,9 @@ impl World {
             }
             let order = hosted.replica.order();
             promise!("replacing", !order.is_retired() || machine != id.node, "n{machine} retires");
+            let is_staying = matches!(process.phase, Phase::Serving | Phase::GatewayLeaving);
+            let is_open = is_staying && order.open_term().is_some();
+            self.history.note_lane(hosted.shard, id.node, now, is_open);
             if order.open_term().is_some() && !self.history.has_skew && node.skew == 0 {
                 let behind = Duration::from_nanos(wall(now, 0).saturating_sub(order.clock(clocks)));
                 promise!(

@@ -2,6 +2,7 @@
 //! kept as a script.
 
 use waybill_sim::system::history::Ask;
+use waybill_sim::system::judge::judge;
 use waybill_sim::system::{Crash, Plan};
 
 use crate::script::{Script, millis, read, write};
@@ -214,4 +215,23 @@ fn a_run_waits_out_a_long_disk_stall_that_a_short_one_has_followed() {
     script.wait(2000);
     script.stall_disk(2, millis(100));
     script.end();
+}
+
+/// The judge's own mistake: it allowed no commit more than 200 ms.
+#[test]
+fn seven_changes_of_shard_may_be_too_many_for_a_strict_pipeline_only_on_a_detour() {
+    let mut script =
+        Script::new(Plan { sync_time: millis(8), jitter: millis(10), ..Plan::new(3, 4) });
+    [7, 11].into_iter().for_each(|node| script.leave(node));
+    script.wait(2000);
+    let (client, tags) = (script.client(3), [1, 2].map(|shard| script.tag(shard)));
+    let appends = (0..7).map(|turn| write(format!("APPEND {}a {turn},", tags[turn % 2])));
+    script.ask(client, Ask::begin_strict_pipeline());
+    let calls = script.send(client, appends.collect());
+    script.finish(calls.clone());
+    assert_eq!(script.answer(calls.end - 1).unwrap().code(), Some("TRYAGAIN"));
+    script.wind_down().unwrap();
+    judge(&script).unwrap();
+    script.history.closures.clear();
+    assert_eq!(judge(&script).unwrap_err().promise, "no errors");
 }

@@ -83,24 +83,32 @@ fn ran_out_of_time(history: &History, plan: &Plan, id: CallId) -> bool {
         .iter()
         .any(|&(left, since)| left == node && (call.sent..=at).contains(&since));
     let hold = if has_left { Duration::ZERO } else { history.connections[call.connection].hold };
-    let needed = (at - call.sent).min(LONGEST_COMMIT * commits_ahead(history, plan, id));
+    let needed = (at - call.sent).min(commits_ahead(history, plan, id, at));
     needed + TOO_LATE_TO_SEND >= ANSWER_WITHIN.max(hold)
 }
 
-/// The commits that a strict connection's unanswered calls need, up to and with this one.
-fn commits_ahead(history: &History, plan: &Plan, id: CallId) -> u32 {
+/// The time for the commits that a strict connection's unanswered calls need, up to and with this one.
+/// A shard whose nearest lane was closed before the `end` takes a round trip to the next region more.
+fn commits_ahead(history: &History, plan: &Plan, id: CallId, end: Duration) -> Duration {
     let Call { connection, sent, .. } = history.calls[id];
+    let node = history.node_of(&history.calls[id]);
+    let detour = |shard: usize| {
+        let closures = history.closures.get(&(shard, plan.host(shard, plan.region(node))))?;
+        closures.iter().find(|&&(from, to)| from < end && sent < to)?;
+        Some(plan.delay(node, plan.host(shard, *plan.nearest_lanes(node).get(1)?)) * 2)
+    };
     let is_ahead = |call: &&Call| {
         call.connection == connection && call.answer.as_ref().is_none_or(|(at, _)| *at > sent)
     };
-    let (mut commits, mut last_shard) = (0, None);
+    let (mut commits, mut last_shard) = (Duration::ZERO, None);
     for call in history.calls[..=id].iter().filter(is_ahead) {
         let words = call.ask.commands().join(" ");
         let mut shards =
             words.split(' ').filter(|word| word.starts_with('{')).map(|key| plan.shard_of(key));
         let shard = shards.next().filter(|&first| shards.all(|other| other == first));
-        commits += u32::from(shard.is_none() || shard != last_shard);
-        commits += u32::from(matches!(call.ask, Ask::Once(..)));
+        let commit = LONGEST_COMMIT + shard.and_then(detour).unwrap_or_default();
+        commits += commit * u32::from(shard.is_none() || shard != last_shard);
+        commits += commit * u32::from(matches!(call.ask, Ask::Once(..)));
         last_shard = shard;
     }
     commits
