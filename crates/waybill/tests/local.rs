@@ -2,11 +2,13 @@
 
 mod common;
 
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use common::{TestCluster, WAYBILL, call, eventually};
-use lab::local::{Server, free_ports};
+use lab::local::{REGIONS, Server, free_ports};
 use lab::{Client, read_nodes};
 use resp::Reply;
 
@@ -53,4 +55,28 @@ fn an_attached_cluster_ends_when_its_owner_is_killed() {
     eventually("the primary and the proxies to end", || {
         (port..port + 8).all(|port| !is_listening(port)).then_some(())
     });
+}
+
+/// The owner may be killed at any moment, and only what is on record is then ended.
+#[test]
+fn no_node_runs_before_its_id_is_on_record() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, path) = (folder.path(), std::env::var("PATH").unwrap());
+    let script = format!(
+        "#!/bin/sh\n\
+         while read -r line; do case $line in *'\"pid\":'$$'}}'*) : >recorded; esac; done <../../nodes.json\n\
+         PATH='{path}' exec redis-server \"$@\"\n"
+    );
+    fs::write(dir.join("redis-server"), script).unwrap();
+    fs::set_permissions(dir.join("redis-server"), Permissions::from_mode(0o755)).unwrap();
+    let local = |words: &str| {
+        let mut command = Command::new(WAYBILL);
+        command.arg("local").args(words.split(' ')).arg("--dir").arg(dir);
+        command.env("PATH", format!("{}:{path}", dir.display())).output().unwrap().status.success()
+    };
+    let results = [local("up --redis --rtt 0 --port 0 --detach"), local("down")];
+    assert_eq!(results, [true; 2]);
+    for region in REGIONS {
+        assert!(dir.join(format!("data/{region}-0/recorded")).exists(), "{region}");
+    }
 }

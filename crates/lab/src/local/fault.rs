@@ -124,16 +124,11 @@ impl Cluster {
 
     /// Starts the target's nodes that are not running. [`Self::wait_ready`] waits for them to serve.
     pub fn start(&self, target: &str) -> Result<()> {
-        self.start_with_env(target, &[])
-    }
-
-    /// As [`Self::start`], with more environment variables, such as those of `libfaketime`.
-    pub fn start_with_env(&self, target: &str, env: &[(&str, &str)]) -> Result<()> {
         raise_file_limit();
         let nodes = self.select(target)?;
         let state = self.change(|state| {
             ensure!(!state.helpers.is_empty(), "the cluster is down; use `waybill local up`");
-            nodes.iter().try_for_each(|&node| self.start_node(state, node, env))?;
+            self.start_nodes(state, &nodes)?;
             Ok(state.clone())
         })?;
         let deadline = Instant::now() + LISTEN_WAIT;

@@ -11,7 +11,7 @@ use rustix::process::Signal;
 
 use super::layout::{Layout, Server, first_busy, port_count};
 use super::network::{Faults, LINKS, REGIONS};
-use super::process::{self, Process};
+use super::process::{self, Gate, Process, gated};
 use super::state::{self, State};
 use super::{Cluster, DEFAULT_PORT, Options};
 use crate::proxy::{self, Link, Relay};
@@ -90,35 +90,36 @@ impl Cluster {
             self.prepare_nodes(&mut state)?;
             self.trust_authority()?;
             state.nodes.values().for_each(|node| node.signal(Signal::CONT));
-            self.select("all")?
-                .into_iter()
-                .try_for_each(|node| self.start_node(&mut state, node, &[]))
+            self.start_nodes(&mut state, &self.select("all")?)
         });
         state.save(&self.dir).and(outcome)
     }
 
     fn start_helpers(&mut self, state: &mut State, options: &Options) -> Result<()> {
-        let helper = |role: &str| {
-            let mut command = Command::new(&options.program);
-            command.args(["local", role, "--dir"]).arg(&self.dir).stdin(Stdio::null());
+        let helper = |mut command: Command, role: &str| {
+            command.args(["local", role, "--dir"]).arg(&self.dir);
             command
         };
         if !options.detach {
             let log = self.log_path("keeper");
-            let (keeper, child) = Process::spawn(helper("keeper").stdin(Stdio::piped()), &log)?;
+            let mut command = helper(Command::new(&options.program), "keeper");
+            let (keeper, child) = Process::spawn(command.stdin(Stdio::piped()), &log)?;
             state.helpers.insert("keeper".into(), keeper);
             self.keeper = Some((keeper, child));
         }
         let names = LINKS.map(|[a, b]| format!("link-{}-{}", REGIONS[a], REGIONS[b]));
+        let mut gates = Vec::new();
         for (link, name) in names.iter().enumerate() {
             if !state.helpers.get(name).is_some_and(Process::is_running) {
-                let mut command = helper("proxy");
-                let (proxy, _) =
-                    Process::spawn(command.arg(link.to_string()), &self.log_path(name))?;
+                let mut command = helper(gated(&options.program), "proxy");
+                let (proxy, gate) =
+                    Process::spawn_gated(command.arg(link.to_string()), &self.log_path(name))?;
                 state.helpers.insert(name.clone(), proxy);
+                gates.push(gate);
             }
         }
         state.save(&self.dir)?;
+        gates.into_iter().for_each(Gate::open);
         let deadline = Instant::now() + Duration::from_secs(30);
         for (link, name) in names.iter().enumerate() {
             while let Err(error) = state.send_conditions(link) {
@@ -158,7 +159,7 @@ impl Cluster {
         for name in nodes.iter().map(|&node| self.layout.name(node)) {
             // No node has run yet, so all that can be here is a mark from an `up` that failed.
             self.empty_disk(&name)?;
-            let mut command = self.waybill(state, "form", &name);
+            let mut command = self.waybill(Command::new(&state.program), "form", &name);
             children.push((Process::spawn(&mut command, &self.log_path(&name))?.1, name));
         }
         let exits: Vec<_> = children.iter_mut().map(|(child, _)| child.wait()).collect();
@@ -176,36 +177,39 @@ impl Cluster {
         Ok(fs::create_dir_all(dir)?)
     }
 
-    fn waybill(&self, state: &State, verb: &str, node: &str) -> Command {
-        let mut command = Command::new(&state.program);
+    fn waybill(&self, mut command: Command, verb: &str, node: &str) -> Command {
         command.args([verb, "--name", node, "--config"]).arg(self.config_path());
         command
     }
 
-    pub(super) fn start_node(
-        &self,
-        state: &mut State,
-        node: usize,
-        env: &[(&str, &str)],
-    ) -> Result<()> {
-        if state.running(node).is_some() {
-            return Ok(());
+    /// Starts those that are not running.
+    pub(super) fn start_nodes(&self, state: &mut State, nodes: &[usize]) -> Result<()> {
+        let mut gates = Vec::new();
+        for &node in nodes {
+            if state.running(node).is_none() {
+                gates.push(self.spawn_node(state, node)?);
+            }
         }
+        state.save(&self.dir)?;
+        gates.into_iter().for_each(Gate::open);
+        Ok(())
+    }
+
+    fn spawn_node(&self, state: &mut State, node: usize) -> Result<Gate> {
         let name = self.layout.name(node);
         let mut command = match self.layout.server {
-            Server::Waybill => self.waybill(state, "node", &name),
+            Server::Waybill => self.waybill(gated(&state.program), "node", &name),
             Server::Redis => {
                 let dir = self.data_dir(&name);
                 fs::create_dir_all(&dir)?;
                 fs::write(dir.join("redis.conf"), self.layout.redis_file(node))?;
-                let mut command = Command::new("redis-server");
+                let mut command = gated("redis-server");
                 command.arg("./redis.conf").current_dir(dir);
                 command
             }
         };
         command.env("WAYBILL_CORES", self.layout.cores_per_node().to_string());
-        command.envs(env.iter().copied()).stdin(Stdio::null());
-        let (process, _) = Process::spawn(&mut command, &self.log_path(&name))?;
+        let (process, gate) = Process::spawn_gated(&mut command, &self.log_path(&name))?;
         if self.layout.is_crowded() {
             // A real network and real clients would not have to queue for the nodes' cores.
             process.yield_to_others();
@@ -214,7 +218,7 @@ impl Cluster {
             process.confine(self.layout.region(node) + node % self.layout.shards);
         }
         state.nodes.insert(name, process);
-        Ok(())
+        Ok(gate)
     }
 
     pub(super) fn describe_exit(&self, name: &str) -> String {

@@ -1,9 +1,11 @@
 //! A process that outlives the command which started it, and is later found again by its id.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::{Child, Command};
+use std::process::{Child, ChildStdin, Command, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -27,6 +29,24 @@ struct Stat {
     has_ended: bool,
 }
 
+/// Keeps a process from running its program until its id is on record, since nobody could end it
+/// otherwise. If this is dropped, as when we are killed, the process exits instead.
+pub(super) struct Gate(ChildStdin);
+
+impl Gate {
+    pub fn open(mut self) {
+        // It may have been killed already.
+        let _ = self.0.write_all(b"\n");
+    }
+}
+
+/// A command for [`Process::spawn_gated`]: a shell that waits for a line, and then becomes `program`.
+pub(super) fn gated(program: impl AsRef<OsStr>) -> Command {
+    let mut command = Command::new("/bin/sh");
+    command.args(["-c", r#"read -r go && exec "$@" </dev/null"#, "sh"]).arg(program);
+    command
+}
+
 impl Process {
     /// Starts `command` in a process group of its own, out of reach of the terminal's Ctrl-C.
     pub fn spawn(command: &mut Command, log: &Path) -> Result<(Process, Child)> {
@@ -35,6 +55,11 @@ impl Process {
         let child = child.with_context(|| format!("cannot run {:?}", command.get_program()))?;
         let started = stat(child.id()).map(|stat| stat.started);
         Ok((Process { pid: child.id(), started }, child))
+    }
+
+    pub fn spawn_gated(command: &mut Command, log: &Path) -> Result<(Process, Gate)> {
+        let (process, mut child) = Process::spawn(command.stdin(Stdio::piped()), log)?;
+        Ok((process, Gate(child.stdin.take().expect("it was piped"))))
     }
 
     pub fn is_running(&self) -> bool {
@@ -116,4 +141,25 @@ fn stat(pid: u32) -> Option<Stat> {
     let fields: Vec<&str> = text.rsplit_once(") ")?.1.split(' ').collect();
     let (state, threads, started) = (*fields.first()?, *fields.get(17)?, fields.get(19)?);
     Some(Stat { started: started.parse().ok()?, has_ended: state == "Z" && threads == "1" })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gated_process_runs_its_program_only_if_its_gate_is_opened() {
+        let folder = tempfile::tempdir().unwrap();
+        let log = folder.path().join("log");
+        for (word, opens) in [("dropped", false), ("opened", true)] {
+            let (process, gate) = Process::spawn_gated(gated("echo").arg(word), &log).unwrap();
+            if opens {
+                gate.open()
+            } else {
+                drop(gate)
+            }
+            assert!(wait_for_end(&[process], Duration::from_secs(60)));
+        }
+        assert_eq!(fs::read_to_string(log).unwrap(), "opened\n");
+    }
 }
