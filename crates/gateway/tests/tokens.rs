@@ -41,7 +41,11 @@ fn a_token_allows_for_the_whole_trip_of_its_reading() {
     let reading = Status { serving: true, wall, ..Status::default() };
     gateway.handle_response(now, REPLICA, Response::Pong(reading));
     assert!(matches!(gateway.poll_request(), Some((_, Request::Ping(())))));
-    // By now its time is not in the future.
+    gateway.handle_input(now, client, b"WB.TOKEN\r\n");
+    gateway.advance(now);
+    // The only safe token may still lie in the future, where no node would take it.
+    assert!(gateway.output(client).starts_with(b"-TRYAGAIN"));
+    gateway.handle_written(now, client, gateway.output(client).len());
     gateway.handle_input(now * 2, client, b"WB.TOKEN\r\n");
     gateway.advance(now * 2);
     assert_eq!(gateway.output(client), b"$12\r\n100450000000\r\n");

@@ -232,6 +232,9 @@ fn seven_changes_of_shard_may_be_too_many_for_a_strict_pipeline_only_on_a_detour
     assert_eq!(script.answer(calls.end - 1).unwrap().code(), Some("TRYAGAIN"));
     script.wind_down().unwrap();
     judge(&script).unwrap();
+    let stops = std::mem::take(&mut script.history.leaves);
+    assert_eq!(judge(&script).unwrap_err().promise, "no errors");
+    script.history.leaves = stops;
     script.history.closures.clear();
     assert_eq!(judge(&script).unwrap_err().promise, "no errors");
 }

@@ -89,12 +89,16 @@ fn ran_out_of_time(history: &History, plan: &Plan, id: CallId) -> bool {
 
 /// The time for the commits that a strict connection's unanswered calls need, up to and with this one.
 /// A shard whose nearest lane was closed before the `end` takes a round trip to the next region more.
+/// Only the first closure after a stop counts: a lane that closes by itself must earn no excuse.
 fn commits_ahead(history: &History, plan: &Plan, id: CallId, end: Duration) -> Duration {
     let Call { connection, sent, .. } = history.calls[id];
     let node = history.node_of(&history.calls[id]);
     let detour = |shard: usize| {
-        let closures = history.closures.get(&(shard, plan.host(shard, plan.region(node))))?;
-        closures.iter().find(|&&(from, to)| from < end && sent < to)?;
+        let host = plan.host(shard, plan.region(node));
+        let closures = history.closures.get(&(shard, host))?;
+        let stops = history.leaves.iter().filter(|&&(left, _)| left == host);
+        let mut caused = stops.filter_map(|&(_, at)| closures.iter().find(|&&(_, to)| at < to));
+        caused.find(|&&(from, to)| from < end && sent < to)?;
         Some(plan.delay(node, plan.host(shard, *plan.nearest_lanes(node).get(1)?)) * 2)
     };
     let is_ahead = |call: &&Call| {
