@@ -30,8 +30,12 @@ All this has dice of its own. A seed that draws none of it runs as before.
 
 `DEL` and the changes of expiry found nothing.
 
-One alarm, seed 120001576 before the first fix, is the judge's and still stands. It allows a strict pipeline 200 ms for each commit
-when there is no fault. A node that had just restarted wrote through another region, at up to 340 ms, and rightly ran out of time.
+One alarm, seed 120001576, was the judge's. It allowed a strict pipeline 200 ms for each commit, but a node that had just restarted
+wrote through another region, at up to 340 ms. Since `1365b3e` the judge allows for that detour.
+
+In all, 15,900 seeds ran with the usual odds, the last 10,000 of them clean (`d016f3f`, `1365b3e`). Another 35,000 ran with a
+local change that draws all this several times as often, and three stalled. Two were the stall above. The third was
+the one that `2f7e1f5` mends. Each passes with its fix.
 
 ## Can it fail?
 `tests/cluster/planted.rs` has seven more flaws. And twelve rules were removed from the code, one at a time, for up to 600 seeds from 120,000,000:
