@@ -308,3 +308,29 @@ The rest of the token's bug was then fixed in `763b8af`. On that commit the auth
 minutes (seed 194629340, 127 faults, 3.4 million commands), and no promise was broken. Twelve five-minute runs of
 `waybill check` passed too, over 10.6 million operations and 959 faults. The simulators found two more faults. The cluster
 simulator's is [fixed](leases.md). For the other, see the end of [its entry](ordering-simulator.md).
+
+## A second reader of leases, stamps, eras and the grid
+
+A reader who wrote none of it went through every test and judge that changed from `e5e6eeb` to `1365b3e`, and broke the
+code in twelve ways to see them fail. **One break got past a test that was meant for it**, and one judge was too loose.
+
+| Change | Verdict |
+|---|---|
+| The cluster judge allows a strict pipeline's commit its detour | The old rule was wrong: such a commit takes up to 370 ms. **The new one was too loose**, since any closed lane earned the excuse, even one that the system had closed for no reason. Now only the closure that follows a stop does. Both seeds that prompted it, and 1,500 new rolling ones, are clean. Still loose: a closure that overlaps a call at all counts for each of its commits. |
+| `tests/grid.rs`, new | **It passed with a grid that never sent a lost message again.** The gateway went round by another region, and every answer was right. Now the first link must still answer at the end, with the region cut off. The unit tests did catch it. |
+| `tokens.rs`: the token is asked for 450 ms later | The old test demanded a token that no node would yet take. The new one had stopped saying what happens at once, and now demands a refusal then. |
+| `tokens.rs`: the client opens after the pause | Stricter. The token that the old test wanted refused was right for its client. Both tests fail if tokens come from the earliest estimate, or are never refused. |
+| The cluster judge no longer excuses a parked pop under wrong clocks; its split into keys and sightings | Stricter: an excuse is gone, and no check is. |
+| `timeouts.rs`: the write behind a pop in doubt goes on, above the lease | As strict. Refusing it was a means, and no promise. It fails if the floor leaves out the lease, or a renewal the cancel. A lease that never ends is caught by a script in `in_doubt.rs`, and by none of the committed seeds. |
+| `runs.rs`: tests of rounds send eight writes, not two | As strict, since two no longer make a round. An ignored stamp fails one of them and all four kinds of seeds. Following a stamp after a resend fails another. |
+| A short disk stall no longer ends a long one | The harness was wrong: it demanded progress of a disk that it held up. No fault got milder. Its script fails with the old line. |
+| The simulator's stand-in for storage asks the order whether a state is ahead | It follows the node, whose own test is in `transfer/message.rs`. No simulator runs the repeated copy. |
+| Half of `check`'s seeds force the grid | The other half run as before. The committed test does pass through a go-between: one that altered a digit failed it. |
+
+Reading the grid, stamps, leases, eras and the repeated copy turned up no wrong answer. Two other things were found:
+
+- **`waybill local` could leave nodes running.** It started them all and then saved their ids, so an owner that was killed in
+  between left its keeper nothing to end. Saving after each would only narrow that. Now each is a shell that waits for a line
+  before it becomes the node, and the line is sent once its id is saved. If the owner dies first, the shell exits.
+- A change that was to copy a state from the second nearest peer copied from the nearest, in six wipes of six. A replica that comes
+  back hears that one first, and chose at once. Waiting up to a second to hear the others gave the second nearest, in six of six.

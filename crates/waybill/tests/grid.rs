@@ -7,7 +7,7 @@ mod common;
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::{fs, thread};
 
 use common::{TestCluster, call, eventually};
@@ -48,8 +48,15 @@ impl Counter<'_> {
     }
 }
 
-/// Forwards to `target`. While `is_cut`, connections whose hello names `victim` lose everything.
-fn forwarder(target: SocketAddr, victim: &'static str, is_cut: Arc<AtomicBool>) -> SocketAddr {
+#[derive(Default)]
+struct Wires {
+    /// Connections between eu-1 and eu-3 lose everything.
+    is_cut: AtomicBool,
+    /// Of eu-0 to eu-3.
+    dials: AtomicUsize,
+}
+
+fn forwarder(target: SocketAddr, wires: Arc<Wires>) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     thread::spawn(move || {
@@ -58,11 +65,13 @@ fn forwarder(target: SocketAddr, victim: &'static str, is_cut: Arc<AtomicBool>) 
             let (Ok(_), Ok(far)) = (near.peek(&mut hello), TcpStream::connect(target)) else {
                 continue;
             };
-            let is_victim = String::from_utf8_lossy(&hello).contains(victim);
+            let names = |node| String::from_utf8_lossy(&hello).contains(node);
+            let is_victim = names("eu-1") && names("eu-3");
+            wires.dials.fetch_add(usize::from(names("eu-0") && names("eu-3")), Relaxed);
             for (from, to) in [(&near, &far), (&far, &near)] {
                 let [from, to] = [from, to].map(|socket| socket.try_clone().unwrap());
-                let is_cut = is_cut.clone();
-                thread::spawn(move || pump(from, to, || is_victim && is_cut.load(Relaxed)));
+                let wires = wires.clone();
+                thread::spawn(move || pump(from, to, || is_victim && wires.is_cut.load(Relaxed)));
             }
         }
     });
@@ -87,10 +96,10 @@ fn pump(mut from: TcpStream, mut to: TcpStream, is_cut: impl Fn() -> bool) {
 fn a_go_between_is_paused_killed_stopped_and_cut_from_the_host() {
     let cluster =
         TestCluster::start_with(4, |it| it.settings = "tuning.forwarding = 'grid'".into());
-    let is_cut = Arc::new(AtomicBool::new(false));
+    let wires = Arc::new(Wires::default());
     let mut table = String::from("[dial.eu]\n");
-    for (node, victim) in [("eu-1", "eu-3"), ("eu-3", "eu-1")] {
-        let address = forwarder(cluster.peer_addr("eu", node).unwrap(), victim, is_cut.clone());
+    for node in ["eu-1", "eu-3"] {
+        let address = forwarder(cluster.peer_addr("eu", node).unwrap(), wires.clone());
         table += &format!("{node} = '{address}'\n");
     }
     let file = fs::read_to_string(cluster.config_path()).unwrap();
@@ -100,20 +109,28 @@ fn a_go_between_is_paused_killed_stopped_and_cut_from_the_host() {
     cluster.wait_ready("eu").unwrap();
 
     let mut counter = Counter { cluster: &cluster, client: cluster.client("eu-0"), value: 0 };
-    let set_cut = |value| is_cut.store(value, Relaxed);
+    let set_cut = |value| wires.is_cut.store(value, Relaxed);
     let faults: [[&dyn Fn(); 2]; 4] = [
         [&|| cluster.pause("eu-1").unwrap(), &|| cluster.resume("eu-1").unwrap()],
         [&|| cluster.kill("eu-1").unwrap(), &|| cluster.start("eu-1").unwrap()],
         [&|| cluster.stop("eu-1").unwrap(), &|| cluster.start("eu-1").unwrap()],
         [&|| set_cut(true), &|| set_cut(false)],
     ];
+    counter.see_growing("grid_requests");
+    let dials = wires.dials.load(Relaxed);
+    assert!(dials > 0);
     for [harm, mend] in faults {
-        counter.see_growing("grid_requests");
         let fallbacks = counter.metric("grid_fallbacks");
         harm();
         counter.count_until("grid_fallbacks", fallbacks);
         counter.see_growing("commands");
         mend();
+        counter.see_growing("grid_requests");
     }
-    counter.see_growing("grid_requests");
+    // A detour or a new link would give right answers too, and hide a message that was lost for good.
+    cluster.cut("eu", None).unwrap();
+    call(&mut counter.client, "READONLY");
+    let get = format!("GET {}", key_in_shard("unread", 3, 4));
+    eventually("eu-3 to answer", || (call(&mut counter.client, &get) == Reply::Nil).then_some(()));
+    assert_eq!(wires.dials.load(Relaxed), dials, "eu-0 gave up its link to eu-3");
 }
