@@ -5,6 +5,9 @@
 //! 3. **Write** once to each socket, peers first. Whatever a turn gathered goes out as one batch,
 //!    so the batches grow with the load and nothing waits on a timer to be batched.
 //!
+//! Every region waits for this node's beats, and only its own clients for its gateway. So in a slow
+//! turn the replica side also gets a **pulse**, a turn of its own, between the gateway's parts.
+//!
 //! Input is stamped with a time taken after it was read. A read's freshness is judged from that
 //! stamp, and the process can be paused between any two instructions: an earlier stamp would let
 //! a request pass for older than it is, and be answered from older state.
@@ -23,6 +26,7 @@ use crate::poller::{PAUSE, Poller, Source, TICK};
 use crate::slow::Slowness;
 
 const EXCHANGES_MAX: usize = 8;
+const PULSE_AFTER: Duration = Duration::from_millis(5);
 
 pub struct EventLoop {
     pub clock: Clock,
@@ -59,7 +63,7 @@ impl EventLoop {
                 polled = self.wait(Duration::ZERO);
                 now = self.read(polled, &mut buffer)?;
             }
-            self.advance(now)?;
+            self.advance(began, now)?;
             if let Some(replicas) = &mut self.replicas {
                 replicas.write(polled, now.mono);
                 if replicas.has_left(now.mono) || is_done(now.mono) {
@@ -74,11 +78,15 @@ impl EventLoop {
                 if is_tick {
                     gateway.tick(polled, now.mono);
                 }
+                let writing_began = self.clock.mono();
                 gateway.write(polled, now.mono);
+                self.pulse_if_slow(writing_began)?;
             }
-            slowness.note("turn", self.clock.mono() - began);
+            let took = self.clock.mono() - began;
+            slowness.note("turn", took);
             self.count_hop();
-            wake = self.next_wake();
+            // A pulse may have taken a wake-up that was meant for the gateway.
+            wake = if took < PULSE_AFTER { self.next_wake() } else { Duration::ZERO };
         }
     }
 
@@ -123,26 +131,52 @@ impl EventLoop {
         Ok(self.clock.now())
     }
 
-    fn advance(&mut self, now: Now) -> Result<()> {
+    fn advance(&mut self, began: Duration, now: Now) -> Result<()> {
         match (&mut self.gateway, &mut self.replicas) {
-            (Some(gateway), Some(replicas)) => {
-                // Only here may a note be stamped with a time from before it was taken: it was made
-                // at that very time.
-                for exchange in 0..EXCHANGES_MAX {
-                    if !gateway.advance(now.mono) && exchange > 0 {
-                        break;
-                    }
-                    replicas.take_notes(|| now)?;
-                    if !replicas.advance(now)? {
-                        break;
-                    }
-                    gateway.take_notes(|| now.mono);
-                }
-            }
+            (Some(_), Some(_)) => self.advance_both(began, now)?,
             (Some(gateway), None) => _ = gateway.advance(now.mono),
             (None, Some(replicas)) => _ = replicas.advance(now)?,
             (None, None) => {}
         }
         Ok(())
+    }
+
+    fn advance_both(&mut self, began: Duration, now: Now) -> Result<()> {
+        self.pulse_if_slow(began)?;
+        for exchange in 0..EXCHANGES_MAX {
+            let has_notes = self.gateway.as_mut().is_some_and(|it| it.advance(now.mono));
+            // A pulse leaves `now` behind, so what is left to say waits for the next turn.
+            if self.pulse_if_slow(began)? || !has_notes && exchange > 0 {
+                break;
+            }
+            let (Some(gateway), Some(replicas)) = (&mut self.gateway, &mut self.replicas) else {
+                unreachable!("both sides are here");
+            };
+            // Only here may a note be stamped with a time from before it was taken: it was made at
+            // that very time.
+            replicas.take_notes(|| now)?;
+            if !replicas.advance(now)? {
+                break;
+            }
+            gateway.take_notes(|| now.mono);
+        }
+        Ok(())
+    }
+
+    /// Runs the replica side as if it had a thread of its own. Returns whether it did.
+    fn pulse_if_slow(&mut self, since: Duration) -> Result<bool> {
+        if self.replicas.is_none() || self.clock.mono() - since < PULSE_AFTER {
+            return Ok(false);
+        }
+        let polled = self.wait(Duration::ZERO);
+        let replicas = self.replicas.as_mut().expect("just checked");
+        replicas.read(polled)?;
+        let now = self.clock.now();
+        // As in a whole turn, no timer may fire on a silence that only our own pause made.
+        if now.mono - polled <= PAUSE {
+            replicas.advance(now)?;
+        }
+        replicas.write(polled, now.mono);
+        Ok(true)
     }
 }
