@@ -103,11 +103,7 @@ impl Order {
         }
         let both = mine.zip(farthest_other);
         let remoteness = both.map(|(mine, other)| mine.saturating_sub(other + REMOTE_BEYOND));
-        // A replica that stalls promises ahead too, but not so far that it drags the others' clocks.
-        let nearest = self.config.others().map(|peer| self.peers[peer].rtt()).min();
-        let stutter = self.watch.stalls.get(self.now.mono).min(nearest.unwrap_or_default() / 2);
-        let lead = remoteness.unwrap_or_default().max(stutter);
-        self.clock.head_start = nanos(lead.min(self.config.head_start));
+        self.clock.head_start = nanos(remoteness.unwrap_or_default().min(self.config.head_start));
         self.clock.tolerated_skew = shortest.map_or(self.clock.tolerated_skew, |trip| trip / 2);
     }
 

@@ -57,7 +57,7 @@ pub(crate) struct Watch {
     lanes: [LaneWatch; MAX_REPLICAS],
     last_advance: Option<Duration>,
     /// How late this process has been woken.
-    pub stalls: Peak,
+    stalls: Peak,
     /// The shared patience at the last look.
     pub patience: Duration,
 }
