@@ -26,7 +26,8 @@ use crate::poller::{PAUSE, Poller, Source, TICK};
 use crate::slow::Slowness;
 
 const EXCHANGES_MAX: usize = 8;
-const PULSE_AFTER: Duration = Duration::from_millis(5);
+/// Longer than a paced loop lets input gather, or the turn that follows at once would undo the pacing.
+const PULSE_AFTER: Duration = Duration::from_millis(12);
 
 pub struct EventLoop {
     pub clock: Clock,
