@@ -35,6 +35,7 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 - [overload.md](overload.md): a fault at full load, and four reasons why the cluster did not recover
 - [two-sides.md](two-sides.md): a thread for the gateway, and what the peak ran into next
 - [grid.md](grid.md): 14 packets a turn in place of 118, by way of a node that nobody relies on
+- [starved.md](starved.md): what a starved or restarting node costs the others
 - [pacing.md](pacing.md): waking less on a crowded machine, and not sleeping on a roomy one
 
 **Storage**
@@ -45,6 +46,7 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 - [rejoining.md](rejoining.md): a catch-up that never ended, and keeping pace before reopening
 - [healing.md](healing.md): ten minutes away, and three million held writes
 - [catching-up.md](catching-up.md): a log copied three times, and a donor that was innocent
+- [rebuilding.md](rebuilding.md): a rebuild that never ended, and how much log a sender must keep
 - [backup-and-recovery.md](backup-and-recovery.md): backups at one point of the order, and recovery from one disk
 
 **Operating**
