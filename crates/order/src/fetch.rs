@@ -59,11 +59,14 @@ impl Fetches {
 
 impl Order {
     /// A peer to load a checkpoint from, if every peer has dropped envelopes that I lack.
-    /// The nearest at first, then each in turn until [`Order::install`] succeeds.
+    /// Each gets a turn until [`Order::install`] succeeds. Of those in direct touch the nearest
+    /// comes last, since it already does the work of my region's clients.
     pub fn wants_checkpoint(&self) -> Option<usize> {
         let waited = self.now.mono - self.fetches.stranded_since?;
         let lanes = 0..self.config.replicas;
-        let sources = self.nearest(|peer| lanes.clone().any(|lane| self.is_ahead(peer, lane)));
+        let mut sources = self.nearest(|peer| lanes.clone().any(|lane| self.is_ahead(peer, lane)));
+        let in_touch = sources.partition_point(|&peer| self.is_in_touch(peer));
+        sources[..in_touch].rotate_left(in_touch.min(1));
         let turn = waited.as_millis() / CHECKPOINT_TURN.as_millis();
         sources.get(turn as usize % sources.len().max(1)).copied()
     }
@@ -90,11 +93,12 @@ impl Order {
     /// The peers that qualify, those with a working direct link first, and then by distance.
     fn nearest(&self, qualifies: impl Fn(usize) -> bool) -> Vec<usize> {
         let mut peers: Vec<usize> = self.config.others().filter(|&peer| qualifies(peer)).collect();
-        peers.sort_by_key(|&peer| {
-            let broken = !self.hears_directly(peer) || self.peers[peer].is_deaf_to(self.config.me);
-            (broken, self.peers[peer].rtt())
-        });
+        peers.sort_by_key(|&peer| (!self.is_in_touch(peer), self.peers[peer].rtt()));
         peers
+    }
+
+    fn is_in_touch(&self, peer: usize) -> bool {
+        self.hears_directly(peer) && !self.peers[peer].is_deaf_to(self.config.me)
     }
 
     pub(crate) fn advance_fetches(&mut self) {
