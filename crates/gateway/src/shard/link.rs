@@ -25,6 +25,10 @@ const MOMENT: Duration = Duration::from_millis(5);
 const MAX_SLOWNESS: Duration = Duration::from_millis(70);
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 
+/// How often a detour is timed, and for how long a crowded one is left to other gateways.
+const TIME_EVERY: Duration = Duration::from_millis(200);
+const CROWDED_FOR: Duration = Duration::from_secs(30);
+
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
     New,
@@ -52,6 +56,9 @@ pub struct Link {
     /// On average.
     round_trip: Option<Duration>,
     last_round_trip: Option<Duration>,
+    best_round_trip: Duration,
+    next_timing: Duration,
+    crowded_until: Option<Duration>,
 }
 
 impl Link {
@@ -70,6 +77,9 @@ impl Link {
             reserve_sent: None,
             round_trip: None,
             last_round_trip: None,
+            best_round_trip: MAX_ROUND_TRIP,
+            next_timing: Duration::ZERO,
+            crowded_until: None,
         }
     }
 
@@ -79,6 +89,11 @@ impl Link {
 
     pub fn is_silent(&self) -> bool {
         self.is_silent
+    }
+
+    /// Whether a farther replica would serve better, because this one has too much to do.
+    pub fn is_crowded(&self) -> bool {
+        self.crowded_until.is_some()
     }
 
     pub fn is_late(&self, now: Duration) -> bool {
@@ -154,6 +169,7 @@ impl Link {
         };
         if let Some(asked) = asked {
             let sample = now.saturating_sub(asked).min(MAX_ROUND_TRIP);
+            self.best_round_trip = self.best_round_trip.min(sample);
             self.last_round_trip = Some(sample);
             self.round_trip = Some(self.round_trip.map_or(sample, |old| (old * 3 + sample) / 4));
         }
@@ -178,6 +194,7 @@ impl Link {
         if !self.is_up() {
             return false;
         }
+        self.crowded_until.take_if(|until| now >= *until);
         if let Some(since) = &mut self.doubted_since {
             *since = now.min(*since + lost);
         }
@@ -190,6 +207,19 @@ impl Link {
         }
         self.is_silent = self.has_been_doubted(now, SILENT_AFTER);
         self.has_been_doubted(now, DEAD_AFTER)
+    }
+
+    /// For a link that is in use as a detour. It is crowded once its answers queue for `tolerance`.
+    pub fn watch_detour(&mut self, now: Duration, tolerance: Duration, outputs: &mut Outputs) {
+        if self.lead() >= self.best_round_trip + tolerance {
+            self.crowded_until = Some(now + CROWDED_FOR);
+            // Only a new answer can show that it still is.
+            self.last_round_trip = Some(self.best_round_trip);
+        }
+        if self.is_up() && now >= self.next_timing {
+            self.next_timing = now + TIME_EVERY;
+            self.ping(now, outputs);
+        }
     }
 
     /// On a busy machine every answer is late, and a ping for each would only add to the load.

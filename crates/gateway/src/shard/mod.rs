@@ -1,7 +1,8 @@
 //! A gateway's view of one shard: which replica to use, and what is outstanding there.
 //!
 //! Reads go to the nearest replica that serves, and writes to the nearest whose lane is open. Only
-//! the nearest is kept connected; the others are dialled when it falters and there is work.
+//! the nearest is kept connected; the others are dialled when it falters and there is work. A
+//! region's whole load may be too much for the next nearest, so some gateways then go farther.
 
 mod deliveries;
 mod grants;
@@ -42,6 +43,11 @@ const CATCH_UP: Duration = Duration::from_secs(30);
 
 /// A round trip that is too long for other shards to wait for.
 const FAR: Duration = Duration::from_millis(25);
+
+/// The queueing for which a gateway leaves a detour: the first, plus up to seven times the second.
+/// If all left together, they would only crowd the next replica.
+const TOLERANCE: Duration = Duration::from_millis(100);
+const TOLERANCE_STEP: Duration = Duration::from_millis(25);
 
 /// How long after the last demand the farther replicas are still dialled, and still kept.
 const DIAL_FOR: Duration = Duration::from_secs(3);
@@ -126,6 +132,7 @@ pub struct Shard {
     closed_since: Option<Duration>,
     /// Since when writes have gone to a replica other than the nearest.
     detoured_since: Option<Duration>,
+    tolerance: Duration,
     pub is_touched: bool,
 }
 
@@ -147,6 +154,7 @@ impl Shard {
             last_demand: None,
             closed_since: None,
             detoured_since: None,
+            tolerance: TOLERANCE + TOLERANCE_STEP * (config.index % 8) as u32,
             is_touched: false,
         }
     }
@@ -389,6 +397,9 @@ impl Shard {
                 // Its next status is awaited, and will never come if its machine has lost power.
                 (link.status.term.is_none() || link.status.leaving).then_some(QUIET_FOR_STATUS)
             };
+            if position > 0 && (link.reads > 0 || is_route && self.session.awaits_outcomes()) {
+                link.watch_detour(now, self.tolerance, outputs);
+            }
             let is_unused = position > 0
                 && link.reads == 0
                 && !is_route
@@ -412,7 +423,9 @@ impl Shard {
         self.dial(now, outputs);
         self.reads.retry(now, &mut self.links, outputs);
         let open = || (0..self.links.len()).filter(|&link| self.links[link].takes_writes());
-        let best = open().find(|&link| !self.links[link].status.leaving).or_else(|| open().next());
+        let drawbacks =
+            |&link: &usize| (self.links[link].status.leaving, self.links[link].is_crowded());
+        let best = open().min_by_key(drawbacks);
         let is_sound = !self.must_resend && open().any(|link| Some(link) == self.route);
         let is_detour = best.is_some_and(|best| best > 0);
         self.detoured_since = is_detour.then(|| self.detoured_since.unwrap_or(now));

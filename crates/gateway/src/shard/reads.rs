@@ -149,6 +149,7 @@ impl Reads {
 
 impl Ticket {
     fn choose(&self, links: &[Link]) -> Option<usize> {
-        (0..links.len()).find(|&link| self.refused_by & 1 << link == 0 && links[link].takes_reads())
+        let usable = |&link: &usize| self.refused_by & 1 << link == 0 && links[link].takes_reads();
+        (0..links.len()).filter(usable).min_by_key(|&link| links[link].is_crowded())
     }
 }
