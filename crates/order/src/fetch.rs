@@ -21,6 +21,8 @@ const PACE_BURST: Duration = Duration::from_millis(2);
 const FETCH_SLACK: Duration = Duration::from_millis(150);
 /// How long one peer is named as the source of a checkpoint before the next gets its turn.
 const CHECKPOINT_TURN: Duration = Duration::from_secs(3);
+/// A replica that comes back hears its nearest peer first, and waits this long for the rest.
+const HEAR_ALL_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Default)]
 struct Gap {
@@ -63,6 +65,10 @@ impl Order {
     /// comes last, since it already does the work of my region's clients.
     pub fn wants_checkpoint(&self) -> Option<usize> {
         let waited = self.now.mono - self.fetches.stranded_since?;
+        let is_known = |peer| self.is_in_touch(peer) && self.peers[peer].measured_rtt().is_some();
+        if waited < HEAR_ALL_WITHIN && !self.config.others().all(is_known) {
+            return None;
+        }
         let lanes = 0..self.config.replicas;
         let mut sources = self.nearest(|peer| lanes.clone().any(|lane| self.is_ahead(peer, lane)));
         let in_touch = sources.partition_point(|&peer| self.is_in_touch(peer));

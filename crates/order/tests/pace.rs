@@ -129,6 +129,24 @@ fn a_large_state_keeps_more_for_a_peer_that_is_away() {
     }
 }
 
+/// The peers are equally far, so the first counts as the nearest.
+#[test]
+fn the_nearest_peer_is_not_asked_for_its_state_just_because_it_is_heard_first() {
+    for (alone_millis, source) in [(300, 1), (1500, 0)] {
+        let mut shard = Shard::with(1000, |it| Config { retained_bytes: 1 << 20, ..it });
+        shard.cut_for(3000);
+        let mut millis = 0..;
+        while shard.replicas[SLOW].wants_checkpoint().is_none() {
+            if millis.next() < Some(alone_millis) {
+                shard.flying.retain(|&(_, from, to, _)| to != SLOW || from == 0);
+            }
+            shard.step();
+            assert!(millis.start < 2000);
+        }
+        assert_eq!(shard.replicas[SLOW].wants_checkpoint(), Some(source));
+    }
+}
+
 /// The checkpoint is 10 s old when it is loaded, and the rest takes 25 s more to fetch.
 #[test]
 fn what_follows_a_checkpoint_is_kept_for_as_long_as_it_is_being_fetched() {
