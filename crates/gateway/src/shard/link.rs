@@ -57,6 +57,8 @@ pub struct Link {
     round_trip: Option<Duration>,
     last_round_trip: Option<Duration>,
     best_round_trip: Duration,
+    /// By how much the last few were worse than the best.
+    queueing: [Duration; 3],
     next_timing: Duration,
     crowded_until: Option<Duration>,
 }
@@ -78,6 +80,7 @@ impl Link {
             round_trip: None,
             last_round_trip: None,
             best_round_trip: MAX_ROUND_TRIP,
+            queueing: Default::default(),
             next_timing: Duration::ZERO,
             crowded_until: None,
         }
@@ -170,6 +173,7 @@ impl Link {
         if let Some(asked) = asked {
             let sample = now.saturating_sub(asked).min(MAX_ROUND_TRIP);
             self.best_round_trip = self.best_round_trip.min(sample);
+            self.queueing = [sample - self.best_round_trip, self.queueing[0], self.queueing[1]];
             self.last_round_trip = Some(sample);
             self.round_trip = Some(self.round_trip.map_or(sample, |old| (old * 3 + sample) / 4));
         }
@@ -209,12 +213,11 @@ impl Link {
         self.has_been_doubted(now, DEAD_AFTER)
     }
 
-    /// For a link that is in use as a detour. It is crowded once its answers queue for `tolerance`.
+    /// For a link that is in use as a detour. It is crowded if its answers keep queueing for longer
+    /// than `tolerance`.
     pub fn watch_detour(&mut self, now: Duration, tolerance: Duration, outputs: &mut Outputs) {
-        if self.lead() >= self.best_round_trip + tolerance {
-            self.crowded_until = Some(now + CROWDED_FOR);
-            // Only a new answer can show that it still is.
-            self.last_round_trip = Some(self.best_round_trip);
+        if self.queueing.iter().all(|&queueing| queueing > tolerance) {
+            (self.crowded_until, self.queueing) = (Some(now + CROWDED_FOR), Default::default());
         }
         if self.is_up() && now >= self.next_timing {
             self.next_timing = now + TIME_EVERY;
