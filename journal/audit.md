@@ -312,7 +312,7 @@ simulator's is [fixed](leases.md). For the other, see the end of [its entry](ord
 ## A second reader of leases, stamps, eras and the grid
 
 A reader who wrote none of it went through every test and judge that changed from `e5e6eeb` to `1365b3e`, and broke the
-code in twelve ways to see them fail. **One break got past a test that was meant for it**, and one judge was too loose.
+code in eleven ways to see them fail. **One break got past a test that was meant for it**, and one judge was too loose.
 
 | Change | Verdict |
 |---|---|
