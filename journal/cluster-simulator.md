@@ -152,3 +152,12 @@ gives no token that it would not take.
 | 100324309, `dc83a5c` | Two clocks of four were 5 s behind, and one of those replicas had a backlog. It waits for a write that is up to a second ahead of its wall, and with steady writes there was always one. So it trailed by 5 s for ever, and never served. | No waiting once the horizon is over a second ahead of the wall. |
 | 100410368, `2f7e1f5` | With no fault and one replica a shard, an `MGET` of hot keys was repeated until it timed out. A lone replica's barrier is its horizon, and an aimed read took that only when its aim came, so it was pushed past the aim again and again. | It takes its barrier when it arrives. |
 | 130000277, `2790994`, and 100502377, `f043bf7` | The judge. A strict pipeline on a node that had just restarted ran out of time after six commits of 170 to 370 ms, each through the next region. The judge allowed 200 ms for a commit, whatever its path. | It adds the round trip to that region, only for a shard whose nearest lane is on record as closed at the time. |
+
+Those came from about 100,000 seeds on six successive commits, and one from a separate run. The next 45,000, at
+`1365b3e`, were clean.
+
+## Still open
+Of 3,000 more at `3cff46b`, seed 100702828 fails, and is **not fixed**. It is no wrong answer. From the trace: the
+wind-down's probe, which is meant to find silently dead links, is one pipeline, and it timed out in its first shard
+before it reached the second. The clocks then leapt six days. So the audit's write went out on a dead link with a
+time from before the leap, and got `UNKNOWN` where the audit demands success. A probe for each shard should cure it.
