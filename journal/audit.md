@@ -332,5 +332,8 @@ Reading the grid, stamps, leases, eras and the repeated copy turned up no wrong 
 - **`waybill local` could leave nodes running.** It started them all and then saved their ids, so an owner that was killed in
   between left its keeper nothing to end. Saving after each would only narrow that. Now each is a shell that waits for a line
   before it becomes the node, and the line is sent once its id is saved. If the owner dies first, the shell exits.
-- A change that was to copy a state from the second nearest peer copied from the nearest, in six wipes of six. A replica that comes
+- The change that was to copy a state from the second nearest peer copied from the nearest, in six wipes of six. A replica that comes
   back hears that one first, and chose at once. Waiting up to a second to hear the others gave the second nearest, in six of six.
+
+Pulses and crowded detours came later, and were only read; they changed no old test. At `092933f`, three minutes of `waybill check`
+with four shards, the grid forced and one loop on each node passed (seed 855702127, 40 faults, 1,239,139 operations).
