@@ -156,8 +156,15 @@ gives no token that it would not take.
 Those came from about 100,000 seeds on six successive commits, and one from a separate run. The next 45,000, at
 `1365b3e`, were clean.
 
-## Still open
-Of 3,000 more at `3cff46b`, seed 100702828 fails, and is **not fixed**. It is no wrong answer. From the trace: the
-wind-down's probe, which is meant to find silently dead links, is one pipeline, and it timed out in its first shard
-before it reached the second. The clocks then leapt six days. So the audit's write went out on a dead link with a
-time from before the leap, and got `UNKNOWN` where the audit demands success. A probe for each shard should cure it.
+## The last alarm
+
+Of 3,000 more at `3cff46b`, seed 100702828 failed, with no wrong answer. The wind-down's probe, which is meant to find
+silently dead links, is one pipeline. It was refused in its first shard, where a dial to a machine that had lost power
+took its 3 s to time out, and never reached the second. The clocks then leapt six days. So the audit's write went out on a
+dead link, dated by that link's clock from before the leap. The gateway found the link dead at once and had another in 56 ms,
+but then took the batch for one that the shard might have applied and forgotten, and answered `UNKNOWN`.
+
+Our first thought was to probe each shard apart. But the gateway knew better than it acted: the write followed a stamp from
+after the leap, and no copy is applied below its floor. A batch is now dated no earlier than its floor, and the seed passes
+with the test unchanged. A write with no such floor can still get `UNKNOWN` if its link died unnoticed and the clocks then
+leapt by an hour. That answer is true, and on real sockets TCP keepalive probes an idle link after a minute.

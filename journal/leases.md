@@ -48,8 +48,13 @@ The log's format and the protocol between nodes are now 3. Older logs replay as 
 One mistake on the way: the replica's trail listed a lapse after the push that found it, so the judge's model
 woke the waiter. Two of the tests that run seeds caught it.
 
-## What is left
+## A pop that was forgotten
 
-After 45 minutes without a word to a shard, a gateway answers its parked pops `UNKNOWN` and forgets them, cancels and
-all. The shard dismisses them with its first envelope. But if most of its clocks were set back meanwhile, so that its
-order time has not moved by 2 s, a later renewal could cover them. That was found by reading, and is not closed.
+After 45 minutes without a word to a shard, a gateway answers its parked pops `UNKNOWN` and forgets them. It used to forget
+their cancels too, and rely on the shard to dismiss them with its first envelope. Reading showed that this fails if most of
+the shard's clocks were set back meanwhile, so that its order time has not moved by 2 s: the renewal for the next pop to
+park would cover the old one, which could then take a job.
+
+Keeping them as ordinary cancels would not do. If the shard has forgotten the session, their outcomes never come, and the
+gateway would renew for ever. So they cause no batch, but ride on every one until a later batch has had an outcome. The test, in
+`gateway/tests/pipelines/long_gaps.rs`, is of the gateway alone; no simulated run is that long.

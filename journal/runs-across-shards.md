@@ -38,3 +38,22 @@ vouches. The ordering simulator holds promises back at random for that reason.
 - **A replica in another region** (after a failure) would stall its lane for a whole wide-area trip. So
   a reservation carries a lead, the expected trip, and holds promises only above now plus the lead.
   That still made healthy shards wait, which [scale.md](scale.md) takes up.
+
+## Still open: a restart can reuse a run's time
+
+Found by reading, and never seen in a seed. A restarted gateway has its predecessor's mark and has forgotten its last time.
+Normally that is harmless: a replica that has received the old run answers every reservation at or above its time. A
+collision takes all of these:
+
+1. None of the replicas that the new gateway asks has heard of the old run, which is nevertheless applied. Either it is
+   still on the dead process's links, and arrives within its reservation (60 ms past the trip), so the restart, the dials
+   and a round fit into that time. Or it went through other lanes, whose clocks have not reached these yet.
+2. The new round's highest answer falls into the same 16 µs as the old one's. A moving clock makes that a remote
+   coincidence. It is likely only while order time stands still, because most of a shard's clocks were set back.
+3. The runs share two shards, which apply them in opposite orders.
+
+The two pipelines would then have no one order across shards. Each write is still applied once, each shard's replicas agree,
+and the older pipeline's client has had no reply, unless its run went through other lanes.
+
+We found no small cure. Holding runs back after a start closes only the first half of 1, and random bits only make 2 rarer.
+The cure is a count of starts, kept on disk, in the mark. Each bit of it doubles the 16 µs by which a run is rounded up.

@@ -48,4 +48,14 @@ its write elsewhere. If the node never saw the connection end, it would run its 
 long cut that is a second run. TCP keepalive ends a vanished client's connection in 4 minutes, but not one that a client
 or a balancer keeps open. A parked pop that was dismissed and is sent again does the same. Remembering ids for
 35 minutes would take seven times the memory, so the gateway refuses such a copy instead
-(`gateway/src/client/once.rs`). No window covers a command that lies unread in a frozen node's socket for longer.
+(`gateway/src/client/once.rs`).
+
+That left a command that lies unread in a frozen node's socket, since its age was counted from when it was parsed. Now a
+gateway that has not been advanced for a second counts all that it parses in the next 5 s as being as old as the freeze.
+The rule is the node's and not a connection's, so it covers the listen queue too. Its price is `TRYAGAIN` for fresh
+`WB.ONCE`s in the 5 s after a freeze, or a start, of five minutes. The test is in `gateway/tests/pipelines/long_gaps.rs`;
+no real process was frozen for so long.
+
+Still not counted, and said so in the promises: time in the network, a suspension that stops the monotonic clock too, and
+time unparsed behind a blocking pop or a full hold buffer. The same rule for each connection would cover the last, but a
+worker that pipelines a `WB.ONCE` behind each slow pop would never leave its thaw, and be refused for ever.

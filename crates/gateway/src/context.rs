@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use wire::Request;
 
+use crate::client::Freeze;
 use crate::clock::Clock;
 use crate::floor::Pools;
 use crate::latency::Latencies;
@@ -31,6 +32,7 @@ pub struct Context {
     pub outputs: Outputs,
     pub pools: Pools,
     pub clock: Clock,
+    pub freeze: Freeze,
     pub stats: Stats,
     pub latencies: Latencies,
     pub node_info: NodeInfo,
@@ -58,6 +60,7 @@ impl Context {
             outputs: Outputs::default(),
             pools: Pools::default(),
             clock: Clock::default(),
+            freeze: Freeze::default(),
             stats: Stats::default(),
             latencies: Latencies::default(),
             node_info: NodeInfo::new(),

@@ -191,6 +191,7 @@ impl Gateway {
 
     pub fn advance(&mut self, now: Duration) {
         self.context.now = now;
+        self.context.freeze.note_running(now);
         // Timeouts come first, so that nothing is sent for a command that is already too late.
         while let Some(id) = self.context.pop_due_timer() {
             self.with_client(now, id, Client::handle_timer);

@@ -28,7 +28,7 @@ pub struct Batch {
     /// Different in every copy of every batch of the session, and rising.
     #[prost(uint64, tag = "6")]
     pub serial: u64,
-    /// When the first copy was sent. Tells a new session from one that has been forgotten.
+    /// No copy was applied before this. Tells a new session from one that has been forgotten.
     #[prost(fixed64, tag = "7")]
     pub born: Time,
     /// This copy is void if it is ordered later.

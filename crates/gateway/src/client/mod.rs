@@ -45,6 +45,7 @@ use crate::{ClientId, Event, Nearby};
 use cut::Cut;
 use dispatch::InFlight;
 use entry::Entry;
+pub use once::Freeze;
 use output::Output;
 use read_window::ReadWindow;
 

@@ -90,6 +90,7 @@ impl Client {
 
     fn enqueue(&mut self, mut entry: Entry, context: &mut Context) {
         let number = self.tail();
+        entry.note_freeze(&context.freeze);
         let stats = &mut context.stats;
         entry.is_held = !self.settings.hold.is_zero();
         let is_refused = !entry.is_held

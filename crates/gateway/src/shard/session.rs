@@ -179,7 +179,9 @@ impl Session {
         batch.slots.dedup();
         // A later copy takes whatever time it gets, but must not fall below what came before it.
         batch.floor = batch.floor.max(self.run_time.unwrap_or(0));
-        (batch.born, batch.sent, batch.attempt) = (link.clock(now), now, self.attempt);
+        // No copy applies below the floor, and a link that died unnoticed has missed any leap.
+        batch.born = link.clock(now).max(batch.floor);
+        (batch.sent, batch.attempt) = (now, self.attempt);
         self.window.open(batch.bytes);
         self.open.push_back(batch);
         let ops = self.next_ops.finish();
@@ -245,6 +247,7 @@ impl Session {
             return;
         }
         self.received = outcomes.number;
+        self.waiters.note_applied(outcomes.first.seq);
         self.unacknowledged_bytes += outcomes.replies.len() + OP_BYTES;
         for (position, (op, outcome, reply)) in (0..).zip(outcomes.iter()) {
             let waiter = if outcome == Outcome::Parked { None } else { self.waiters.finish(op) };
@@ -299,7 +302,7 @@ impl Session {
     }
 
     pub fn forget_waiters(&mut self, done: &mut Vec<Completion>) {
-        let owners = self.waiters.give_up_all();
+        let owners = self.waiters.give_up_all(self.next.seq);
         self.forget(owners, done);
     }
 
@@ -359,6 +362,7 @@ impl Session {
             deadline: link.clock(now).saturating_add(span(COPY_LIFE)),
             received: self.received,
             settlement,
+            cancels: self.waiters.forgotten(),
             has_leases: true,
             ..Batch::default()
         }

@@ -3,7 +3,7 @@
 //! A renewal covers only pops that are known to be parked, and repeats every cancel. So once a pop is
 //! cancelled, no later renewal lets it be served, whichever batches are lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use wire::{Batch, Cancel, OpId, Time, WAITER_LEASE, span};
@@ -21,6 +21,10 @@ pub struct Waiters {
     /// Kept until the op's last outcome comes, each with whether it timed out.
     cancels: BTreeMap<OpId, bool>,
     unsent_cancels: Vec<Cancel>,
+    /// Pops whose last outcome may never come. The shard may still have them, so every batch
+    /// cancels them, until one from `forgotten_from` on is known to have been applied.
+    forgotten: BTreeSet<OpId>,
+    forgotten_from: u64,
     next_renewal: Duration,
     pub leases: Grants,
 }
@@ -31,6 +35,8 @@ impl Waiters {
             parked: BTreeMap::new(),
             cancels: BTreeMap::new(),
             unsent_cancels: Vec::new(),
+            forgotten: BTreeSet::new(),
+            forgotten_from: 0,
             next_renewal: Duration::ZERO,
             leases: Grants::new(WAITER_LEASE),
         }
@@ -63,9 +69,24 @@ impl Waiters {
         self.cancels.retain(|op, _| op.seq != seq || self.parked.contains_key(op));
     }
 
-    pub fn give_up_all(&mut self) -> impl Iterator<Item = Owner> + use<> {
+    /// `next_seq` is that of the first batch that has not been sent yet.
+    pub fn give_up_all(&mut self, next_seq: u64) -> impl Iterator<Item = Owner> + use<> {
+        self.forgotten.extend(self.parked.keys().chain(self.cancels.keys()));
+        self.forgotten_from = next_seq;
         self.cancels.clear();
         std::mem::take(&mut self.parked).into_values()
+    }
+
+    /// What every batch must cancel.
+    pub fn forgotten(&self) -> Vec<Cancel> {
+        self.forgotten.iter().map(|&op| Cancel { op, timed_out: false }).collect()
+    }
+
+    /// An op of this batch has had an outcome.
+    pub fn note_applied(&mut self, seq: u64) {
+        if seq >= self.forgotten_from {
+            self.forgotten.clear();
+        }
     }
 
     /// The last renewal may have been lost.
@@ -80,14 +101,15 @@ impl Waiters {
 
     /// Adds the cancels, and a renewal if one is due. `clock` is the shard's order time.
     pub fn fill(&mut self, now: Duration, clock: Time, batch: &mut Batch) {
-        batch.cancels = std::mem::take(&mut self.unsent_cancels);
+        let mut cancels = std::mem::take(&mut self.unsent_cancels);
         if self.must_renew(now) {
             let all = self.cancels.iter().map(|(&op, &timed_out)| Cancel { op, timed_out });
             let until = clock.saturating_add(span(WAITER_LEASE));
-            (batch.cancels, batch.renewal) = (all.collect(), Some(until));
+            (cancels, batch.renewal) = (all.collect(), Some(until));
             self.leases.add(now, until);
             self.next_renewal = now + RENEW_EVERY;
         }
+        batch.cancels.append(&mut cancels);
     }
 
     fn must_renew(&self, now: Duration) -> bool {
