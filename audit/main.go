@@ -27,11 +27,12 @@ var (
 	seed     = flag.Uint64("seed", rand.Uint64N(1e9), "chooses the settings, the faults and the commands, but not their timing")
 	duration = flag.Duration("duration", 3*time.Minute, "how long the faults go on")
 	shards   = flag.Int("shards", 3, "shards, each with a node in each of four regions")
-	scale    = flag.Int("scale", 1, "multiplies the 190 sessions")
+	scale    = flag.Int("scale", 1, "multiplies the sessions")
 	port     = flag.Int("port", 0, "the cluster's first port, or 0 for any free ones")
 	faults   = flag.String("faults", strings.Join(cluster.FaultNames(), ","), "the faults to draw from, or none, or "+cluster.RollBack+" to see the audit fail")
 	rtt      = flag.String("rtt", "60,80,150,140,100,150", "the round trips, as for waybill local up")
 	setting  = flag.String("set", "", "more lines for the cluster file, with ; between them")
+	flushing = flag.Bool("flush", false, "run FLUSHALL all the time, with the only load that can be judged beside it")
 	keep     = flag.Bool("keep", false, "keep the record, logs and disks even if all is well")
 	again    = flag.String("judge", "", "only judge this record.jsonl again")
 )
@@ -121,7 +122,7 @@ func run(dir string, faults []string, report io.Writer) (_ *record.History, err 
 
 	loading, stopLoad := context.WithCancel(interrupted)
 	defer stopLoad()
-	load := clients.Start(loading, recorder, c.Nodes, *seed, *scale, faults == nil)
+	load := clients.Start(loading, recorder, c.Nodes, clients.Options{Seed: *seed, Scale: *scale, Calm: faults == nil, Flushing: *flushing})
 	counted := make(chan map[string]float64, 1)
 	go func() { counted <- c.Count(loading) }()
 	striking, stopFaults := context.WithTimeout(interrupted, *duration)
@@ -141,7 +142,7 @@ func run(dir string, faults []string, report io.Writer) (_ *record.History, err 
 	inspect(c, recorder, report)
 	counters := <-counted
 	fmt.Fprint(report, "In their metrics, at least:")
-	for _, name := range []string{"shared_reads", "repeated_reads", "checkpoints"} {
+	for _, name := range []string{"shared_reads", "repeated_reads", "checkpoints", "grid_requests", "grid_fallbacks"} {
 		fmt.Fprintf(report, " %.0f %s", counters[name], name)
 	}
 	fmt.Fprintln(report)

@@ -64,11 +64,14 @@ func (s *session) read() {
 	s.rest(30 * time.Millisecond)
 }
 
+func (s *session) hotKey(slot int) string {
+	return fmt.Sprintf("%c{%d}%da", record.Chain, slot, s.hotAppends.Load()/(2*hotSlots*tokensPerKey))
+}
+
 // readHotKeys sends a long pipeline of reads, across shards, of keys that are written all the time.
 // Their answers make each other stale, and many connections ask for the same ones.
 func (s *session) readHotKeys() {
-	generation := s.hotAppends.Load() / (2 * hotSlots * tokensPerKey)
-	key := func() string { return fmt.Sprintf("%c{%d}%da", record.Chain, s.random.IntN(hotSlots), generation) }
+	key := func() string { return s.hotKey(s.random.IntN(hotSlots)) }
 	ops := make([]*record.Op, 2+s.random.IntN(20))
 	for index := range ops {
 		if ops[index] = command("STRLEN", key()); s.chance(10) {
@@ -115,6 +118,22 @@ func (s *session) pipelineAcrossShards() {
 			s.insist(op)
 		}
 	}
+}
+
+// hopAcrossShards changes slot one to four times, which a node orders in another way than a long
+// pipeline. It keeps to the hottest keys, so that others cross its path and see a swap.
+func (s *session) hopAcrossShards() {
+	var ops []*record.Op
+	for _, slot := range s.random.Perm(hotSlots)[:2+s.random.IntN(4)] {
+		for more := true; more; more = s.chance(15) {
+			ops = append(ops, command("APPEND", s.hotKey(slot), s.token()))
+		}
+		if s.chance(10) {
+			ops = append(ops, command("STRLEN", s.hotKey(s.random.IntN(hotSlots))))
+		}
+	}
+	s.hotAppends.Add(int64(len(ops)))
+	s.send(ops...)
 }
 
 func (s *session) writeOneSlot() {

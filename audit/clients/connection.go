@@ -3,6 +3,7 @@
 package clients
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -47,7 +48,9 @@ func connect(recorder *record.Recorder, node cluster.Node, name string, mode rec
 				return nil, errors.New("the connection is gone")
 			}
 			socket, err := new(net.Dialer).DialContext(ctx, network, address)
-			if err == nil && mode.Trickles() {
+			if err == nil && mode == record.Dripped {
+				socket = drip{socket}
+			} else if err == nil && mode.Trickles() {
 				socket = trickle{socket}
 			}
 			return socket, err
@@ -58,6 +61,7 @@ func connect(recorder *record.Recorder, node cluster.Node, name string, mode rec
 		record.Causal:         {"PING"},
 		record.Trickled:       {"PING"},
 		record.StrictTrickled: {"PING"},
+		record.Dripped:        {"PING"},
 		record.Linearizable:   {"WB.READS", "LINEARIZABLE"},
 		record.ReadOnly:       {"READONLY"},
 		record.Held:           {"WB.HOLD", fmt.Sprint(record.HoldLimit.Milliseconds())},
@@ -75,8 +79,8 @@ func connect(recorder *record.Recorder, node cluster.Node, name string, mode rec
 // client that puts a whole application on one connection.
 type trickle struct{ net.Conn }
 
-func (t trickle) Write(bytes []byte) (written int, err error) {
-	for piece := range slices.Chunk(bytes, 100) {
+func (t trickle) Write(pipeline []byte) (written int, err error) {
+	for piece := range slices.Chunk(pipeline, 100) {
 		if written > 0 {
 			time.Sleep(rand.N(60 * time.Millisecond))
 		}
@@ -86,6 +90,26 @@ func (t trickle) Write(bytes []byte) (written int, err error) {
 		}
 	}
 	return written, nil
+}
+
+// drip sends one command at a time and waits for no reply. The pauses are on the scale of a trip
+// inside a region, of a node's turn, or of a commit.
+type drip struct{ net.Conn }
+
+func (d drip) Write(pipeline []byte) (written int, err error) {
+	longest := []time.Duration{time.Millisecond, 10 * time.Millisecond, 150 * time.Millisecond}[rand.IntN(3)]
+	for written < len(pipeline) && err == nil {
+		if written > 0 {
+			time.Sleep(rand.N(longest))
+		}
+		piece, count := pipeline[written:], 0
+		if end := bytes.Index(piece, []byte("\r\n*")); end >= 0 { // No argument starts with a star.
+			piece = piece[:end+2]
+		}
+		count, err = d.Conn.Write(piece)
+		written += count
+	}
+	return written, err
 }
 
 func (c *connection) close() {

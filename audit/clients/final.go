@@ -16,7 +16,7 @@ func ReadFinal(recorder *record.Recorder, node cluster.Node) (*record.State, err
 		switch key[0] {
 		case record.Chain, record.SmallString, record.Fixed:
 			reads = append(reads, command("GET", key))
-		case record.Queue, record.SmallList:
+		case record.Queue, record.SmallList, record.Waiting:
 			reads = append(reads, command("LRANGE", key, "0", "-1"), command("WB.UNCLAIMED", key, "1000000"))
 		}
 	}

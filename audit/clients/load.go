@@ -41,6 +41,10 @@ var roles = []role{
 	{(*session).pipelineAcrossShards, 12, []style{streaming, strictStreaming}},
 	{(*session).pipelineAcrossShards, 6, []style{strict}},
 	{(*session).mix, 4, []style{strict}},
+	{(*session).hopAcrossShards, 16, []style{steady, dripping}},
+	{(*session).hopAcrossShards, 4, []style{roaming, pooled, holding}},
+	{(*session).pipelineAcrossShards, 6, []style{dripping}},
+	{(*session).giveUpWaiting, 40, []style{steady}},
 	{(*session).read, 4, []style{steady, roaming, pooled, tokens, spread, readOnly}},
 	{(*session).readHotKeys, 3, []style{steady, roaming, pooled, tokens, spread, readOnly}},
 	{(*session).writeOneSlot, 4, []style{steady, holding, streaming}},
@@ -60,17 +64,35 @@ var roles = []role{
 	{(*session).addBallast, 2, []style{steady}},
 }
 
-// Start writes the fixed keys, and then runs scale times the usual sessions until ctx ends. In a
-// calm run no client hangs up in the middle of a command.
-func Start(ctx context.Context, recorder *record.Recorder, nodes []cluster.Node, seed uint64, scale int, calm bool) *Load {
-	load := &Load{recorder: recorder, nodes: nodes, seed: seed}
+// flushingRoles run instead of the others, whose judges need keys that last.
+var flushingRoles = []role{
+	{(*session).small, 16, []style{spread}},
+	{(*session).flush, 1, []style{roaming}},
+	{(*session).addBallast, 2, []style{steady}},
+}
+
+// Options shape the load.
+type Options struct {
+	Seed     uint64
+	Scale    int  // multiplies the sessions
+	Calm     bool // no client hangs up in the middle of a command
+	Flushing bool
+}
+
+// Start writes the fixed keys, and then runs the sessions until ctx ends.
+func Start(ctx context.Context, recorder *record.Recorder, nodes []cluster.Node, options Options) *Load {
+	load := &Load{recorder: recorder, nodes: nodes, seed: options.Seed}
 	load.newSession(steady).writeFixedKeys()
-	for _, role := range roles {
+	cast := roles
+	if options.Flushing {
+		cast = flushingRoles
+	}
+	for _, role := range cast {
 		for _, style := range role.styles {
-			if calm && style == impatient {
+			if options.Calm && style == impatient {
 				continue
 			}
-			for range role.each * scale {
+			for range role.each * options.Scale {
 				s := load.newSession(style)
 				load.group.Go(func() {
 					defer s.hangUp()

@@ -2,6 +2,7 @@ package clients
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,7 +36,7 @@ func (s *session) visit() {
 	visitor := s.newSession([]style{steady, roaming, holding, readOnly}[s.random.IntN(4)])
 	s.group.Go(func() {
 		defer visitor.hangUp()
-		steps := []func(){visitor.read, visitor.mix, visitor.mix, visitor.produce, visitor.work, visitor.writeOneSlot}
+		steps := []func(){visitor.read, visitor.mix, visitor.mix, visitor.produce, visitor.work, visitor.writeOneSlot, visitor.hopAcrossShards}
 		if visitor.style == readOnly {
 			steps = steps[:1]
 		}
@@ -111,6 +112,23 @@ func (s *session) fillShard() {
 	time.Sleep(time.Second)
 	for s.send(command(keys...)).Error != "" && !s.abandoned.Load() {
 	}
+}
+
+// flush empties the cluster in the middle of a pipeline, and reads what that left.
+func (s *session) flush() {
+	read := command("MGET")
+	sets := func() (ops []*record.Op) {
+		for range s.random.IntN(7) {
+			key := fmt.Sprintf("%c%d", record.Flushed, s.next())
+			ops, read.Args = append(ops, command("SET", key, "set")), append(read.Args, key)
+		}
+		return ops
+	}
+	s.send(slices.Concat(sets(), []*record.Op{command("FLUSHALL")}, sets())...)
+	if len(read.Args) > 1 {
+		s.send(read)
+	}
+	s.rest(time.Second)
 }
 
 // watchExpiry sets a key for a while, as a lock would be, and reads it until after it should go.

@@ -98,6 +98,45 @@ func (s *session) sweepLedgers() {
 	s.rest(500 * time.Millisecond)
 }
 
+// giveUpWaiting parks on a list of its own until the timeout, which in an outage leaves the pop in
+// doubt. It writes elsewhere, looks at the list, and tempts the pop with an item. The push is held,
+// so that it lands as the outage ends.
+func (s *session) giveUpWaiting() {
+	key := fmt.Sprintf("%c{w%d}", record.Waiting, s.next())
+	timeout := []string{"0.2", "1", "2.5"}[s.random.IntN(3)]
+	pop, look := command("BLPOP", key, timeout), command("LLEN", key)
+	if s.chance(50) {
+		pop, look = command("BLMOVE", key, key+"moved", "LEFT", "RIGHT", timeout), command("LLEN", key+"moved")
+	}
+	pusher := s.newSession(holding)
+	push := func() {
+		defer pusher.hangUp()
+		pusher.send(command("RPUSH", key, "item"))
+	}
+	racing := s.chance(40)
+	if racing {
+		s.group.Go(func() {
+			pusher.rest(5 * time.Second)
+			push()
+		})
+	}
+	write := s.anyAppend()
+	if s.chance(50) {
+		s.send(pop, write)
+	} else if s.send(pop); s.current != nil {
+		s.sendHere(write)
+	}
+	for tries := 0; tries < 5 && write.Error != "" && s.current != nil; tries++ {
+		write = s.sendHere(s.anyAppend())
+	}
+	if !racing {
+		s.group.Go(push)
+	}
+	if s.current != nil {
+		s.sendHere(look)
+	}
+}
+
 // takeTurns parks three workers a second apart, anywhere, and then pushes an item for each.
 func (s *session) takeTurns() {
 	key := fmt.Sprintf("%c%d", record.Turn, s.next())

@@ -26,6 +26,7 @@ const (
 	strict                       // the same, with strict pipelines
 	streaming                    // sends its pipelines a little at a time
 	strictStreaming              // the same, with strict pipelines
+	dripping                     // sends one command at a time, without waiting
 	impatient                    // hangs up in the middle of commands
 )
 
@@ -71,6 +72,8 @@ func (s *session) dial() {
 		mode = record.Trickled
 	case strictStreaming:
 		mode = record.StrictTrickled
+	case dripping:
+		mode = record.Dripped
 	}
 	// Connections with one name share their past, which would hide a session that lost its own.
 	node, name := s.anyNode(), fmt.Sprint("audit-", s.next())

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"syscall"
 	"time"
 
 	"waybill/audit/record"
@@ -39,23 +40,58 @@ var networkFaults = faults{
 }
 
 var nodeFaults = faults{
-	"kill":         func(s *strand) { s.down("kill", "start", s.replicas(1)) },
-	"kill-two":     func(s *strand) { s.down("kill", "start", s.replicas(2)) },
-	"kill-region":  func(s *strand) { s.down("kill", "start", s.nodesOf(s.shuffledRegions()[0])) },
-	"kill-all":     func(s *strand) { s.down("kill", "start", s.nodesOf(Regions...)) },
-	"pause":        func(s *strand) { s.down("pause", "resume", s.replicas(1)) },
-	"pause-region": func(s *strand) { s.down("pause", "resume", s.nodesOf(s.shuffledRegions()[0])) },
-	"stop":         func(s *strand) { s.down("stop", "start", s.replicas(1)) },
-	"stop-region":  func(s *strand) { s.down("stop", "start", s.nodesOf(s.shuffledRegions()[0])) },
-	"wipe":         func(s *strand) { s.loseDisk("wipe") },
-	"old-disk":     func(s *strand) { s.loseDisk("old-disk") },
-	"corrupt":      func(s *strand) { s.loseDisk("corrupt") },
-	RollBack:       (*strand).rollBack,
+	"kill":           func(s *strand) { s.down("kill", "start", s.replicas(1)) },
+	"kill-two":       func(s *strand) { s.down("kill", "start", s.replicas(2)) },
+	"kill-region":    func(s *strand) { s.down("kill", "start", s.nodesOf(s.shuffledRegions()[0])) },
+	"kill-all":       func(s *strand) { s.down("kill", "start", s.nodesOf(Regions...)) },
+	"pause":          func(s *strand) { s.down("pause", "resume", s.replicas(1)) },
+	"pause-two":      func(s *strand) { s.down("pause", "resume", s.replicas(2)) },
+	"kill-relays":    func(s *strand) { s.down("kill", "start", s.neighbours()) },
+	"pause-relays":   func(s *strand) { s.down("pause", "resume", s.neighbours()) },
+	"stutter-relays": (*strand).stutter,
+	"pause-region":   func(s *strand) { s.down("pause", "resume", s.nodesOf(s.shuffledRegions()[0])) },
+	"stop":           func(s *strand) { s.down("stop", "start", s.replicas(1)) },
+	"stop-region":    func(s *strand) { s.down("stop", "start", s.nodesOf(s.shuffledRegions()[0])) },
+	"wipe":           func(s *strand) { s.loseDisk("wipe") },
+	"old-disk":       func(s *strand) { s.loseDisk("old-disk") },
+	"corrupt":        func(s *strand) { s.loseDisk("corrupt") },
+	RollBack:         (*strand).rollBack,
 }
 
 func (s *strand) replicas(count int) []string {
 	_, nodes := s.anyReplicas()
 	return nodes[:count]
+}
+
+// neighbours are a third of some region's nodes. In a grid, the rest forward through them.
+func (s *strand) neighbours() []string {
+	nodes := s.nodesOf(s.shuffledRegions()[0])
+	s.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+	return nodes[:(len(nodes)+2)/3]
+}
+
+// stutter pauses relays for about as long as a sender waits for one, so that what they held arrives
+// just before or after its second copy.
+func (s *strand) stutter() {
+	s.withNodes(s.neighbours(), func(nodes []string) {
+		signal := func(signal syscall.Signal) {
+			for _, node := range nodes {
+				if pid := s.cluster.pid(node); pid != 0 {
+					s.check(syscall.Kill(pid, signal))
+				}
+			}
+		}
+		stall := func() {
+			for range 12 {
+				signal(syscall.SIGSTOP)
+				s.wait(10*time.Millisecond, 300*time.Millisecond)
+				signal(syscall.SIGCONT)
+				s.wait(50*time.Millisecond, 400*time.Millisecond)
+			}
+		}
+		// They are not Down, since they run for some of the time.
+		s.inflict(record.Fault{Kind: fmt.Sprint("stutter ", nodes)}, func() {}, stall, func() {})
+	})
 }
 
 func (s *strand) down(strike, mend string, nodes []string) {

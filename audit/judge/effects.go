@@ -104,7 +104,7 @@ func (c *court) judgeHoles() {
 	for _, batch := range c.batches {
 		failed := map[string]*record.Op{}
 		for _, op := range batch {
-			if !op.IsWrite() || op.Family() == record.Ballast || op.Mode == record.Trickled {
+			if !op.IsWrite() || op.Family() == record.Ballast || op.Mode.Trickles() && !op.Mode.IsStrict() {
 				continue
 			}
 			e, slot := c.of[op], record.Tag(op.Key())

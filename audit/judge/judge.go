@@ -26,6 +26,8 @@ const (
 	SerialOrder   Check = "serial-order"
 	NewConnection Check = "new-connection"
 	NoHoles       Check = "no-holes"
+	LatePops      Check = "late-pops"
+	Flush         Check = "flush"
 	Atomic        Check = "atomic"
 	Watch         Check = "watch"
 	Once          Check = "once"
@@ -55,6 +57,8 @@ var checks = []struct {
 	{SerialOrder, "dependencies"},
 	{NewConnection, "reads"},
 	{NoHoles, "writes behind a failed one"},
+	{LatePops, "blocking pops in doubt, with a write behind them"},
+	{Flush, "keys set beside a FLUSHALL"},
 	{Atomic, "transactions"},
 	{Watch, "watched transactions that ran"},
 	{Once, "repeats answered"},
@@ -100,6 +104,8 @@ func Judge(history *record.History) *Report {
 	c.judgeQueues()
 	c.judgeSmallHistories()
 	c.judgeHoles()
+	c.judgeLatePops()
+	c.judgeFlushes()
 	c.judgeSerialOrder()
 	c.judgeMinorities()
 	c.judgeHeldWrites()

@@ -127,6 +127,39 @@ var planted = []struct {
 	{"a pipeline in doubt, out of order", SerialOrder, `
 		1 0-9: APPEND c1 a -> UNKNOWN; APPEND c1 b -> UNKNOWN
 		c1 = [a b|b a]`},
+	{"a write in doubt that follows a later one of its connection", SerialOrder, `
+		1 0-3: APPEND c1 a -> UNKNOWN
+		1 4-5 opened=[4|0]: APPEND c1 b -> 6
+		c1 = b a`},
+	{"a pop in doubt that takes what was pushed after the next write", LatePops, `
+		1 0-3: BLPOP w1 1 -> UNKNOWN
+		1 4-6: APPEND c1 a -> 6
+		2 [5|7]-8: RPUSH w1 item -> 1
+		c1 = a`},
+	{"a move in doubt that had not happened by the next write", LatePops, `
+		1 0-3: BLMOVE w1 w1moved LEFT RIGHT 1 -> UNKNOWN; APPEND c1 a -> 6
+		1 4-5: LLEN w1moved -> [1|0]
+		2 0-8: RPUSH w1 item -> 1
+		c1 = a`},
+	{"a pop that timed out and takes an item", LatePops, `
+		1 0-3: BLPOP w1 1 -> nil
+		2 4-5: RPUSH w1 item -> 1
+		w1 = [item|]`},
+	{"a key that outlives a flush", Flush, `
+		1 0-1: SET z1 set -> OK; FLUSHALL -> [UNKNOWN|OK]
+		1 2-3: MGET z1 -> set`},
+	{"a flush that overtakes its pipeline", Flush, `
+		1 0-1: FLUSHALL -> UNKNOWN; SET z1 set -> OK
+		1 2-3: MGET z1 -> [set|nil]`},
+	{"a refused flush that ran", Flush, `
+		1 0-1: SET z1 set -> OK; FLUSHALL -> [UNKNOWN|TRYAGAIN]
+		1 2-3: MGET z1 -> nil`},
+	{"a flush that runs twice", Porcupine, `
+		1 0-1: SET s1 x -> OK
+		2 2-9: FLUSHALL -> OK
+		1 3-4: SETNX s1 y -> 1
+		1 5-6: GET s1 -> [y|nil]
+		[s1 = y|]`},
 	// The first draft of the audit took the good half for a breach.
 	{"a WB.ONCE ahead of its pipeline", SerialOrder, `
 		1 0-1: APPEND c1 a -> broken:; WB.ONCE id APPEND c1 b -> broken:

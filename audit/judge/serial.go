@@ -29,12 +29,12 @@ func (g *graph) add(from, to *record.Op, why string) {
 }
 
 // orderSessions adds the order in which each session sent its commands. A write in doubt comes
-// after all that its session had done, but nothing need come after it, except the writes behind it
-// in its own pipeline.
+// after all that its session had done, but nothing need come after it, except the later writes of
+// its own connection.
 func (c *court) orderSessions() {
 	last := map[int]*record.Op{}
+	lastWrite := map[record.Connection]*record.Op{}
 	for _, batch := range c.batches {
-		var lastWrite *record.Op
 		for _, op := range batch {
 			e, answered := c.of[op], op.Outcome() == record.Answered
 			if !answered && !(e.Op == op && (c.applied[e] || e.answer != nil)) {
@@ -47,8 +47,8 @@ func (c *court) orderSessions() {
 			}
 			// Of a WB.ONCE in doubt that was sent again, it may be the repeat that applied.
 			if op.IsWrite() && (answered || e.live == 1) {
-				c.order.add(lastWrite, op, "was followed in its pipeline by")
-				lastWrite = op
+				c.order.add(lastWrite[op.Connection()], op, "was followed on its connection by")
+				lastWrite[op.Connection()] = op
 			}
 		}
 	}

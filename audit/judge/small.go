@@ -33,6 +33,8 @@ func step(before, command []string) (after, reply []string) {
 		return command[2:], []string{"OK"}
 	case "GETSET":
 		return command[2:], before
+	case "FLUSHALL":
+		return nil, []string{"OK"}
 	case "GETDEL":
 		return nil, before
 	case "SETNX":
@@ -59,6 +61,10 @@ func step(before, command []string) (after, reply []string) {
 	panic("no model of " + command[0])
 }
 
+func (e *effect) operation() porcupine.Operation {
+	return porcupine.Operation{Input: e.Args, Output: e.answer, Call: int64(e.Call), Return: int64(e.latest()), Metadata: e.shown()}
+}
+
 // judgeSmallHistories lets porcupine search all orders of each small key's commands, which are
 // writes and linearizable reads. One in doubt never returns, so it may also come after the end.
 func (c *court) judgeSmallHistories() {
@@ -67,12 +73,11 @@ func (c *court) judgeSmallHistories() {
 		if family := e.Family(); family != record.SmallString && family != record.SmallList || e.refused() || e.IsRead() && e.answer == nil {
 			continue
 		}
-		histories[e.Key()] = append(histories[e.Key()], porcupine.Operation{
-			Input: e.Args, Output: e.answer, Call: int64(e.Call), Return: int64(e.latest()), Metadata: e.shown(),
-		})
+		histories[e.Key()] = append(histories[e.Key()], e.operation())
 	}
-	undecided := 0
+	undecided, flushes := 0, c.flushes()
 	for key, history := range histories {
+		history = withFlushes(history, flushes)
 		end := c.finalRead(key)
 		history = append(history, porcupine.Operation{
 			Input: end.Args, Output: end, Call: int64(never) - 2, Return: int64(never) - 1, Metadata: end,

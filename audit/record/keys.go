@@ -16,6 +16,10 @@ const (
 	Expiring = 'e'
 	// Turn keys are lists on which workers park one after another.
 	Turn = 't'
+	// Waiting keys are lists that see one blocking pop and one push.
+	Waiting = 'w'
+	// Flushed keys are set once, just before or after a FLUSHALL in its pipeline.
+	Flushed = 'z'
 	// Fixed keys are written before the faults and never again.
 	Fixed = 'f'
 	// Ballast keys keep the log moving, so that checkpoints are frequent, and fill shards.

@@ -65,11 +65,13 @@ const (
 	Trickled Mode = "trickled"
 	// StrictTrickled is Trickled with strict pipelines, which nothing holds, so faults cut them short.
 	StrictTrickled Mode = "strict-trickled"
+	// Dripped is Trickled with one whole command in each piece.
+	Dripped Mode = "dripped"
 )
 
 func (m Mode) IsStrict() bool { return m == Strict || m == StrictTrickled }
 
-func (m Mode) Trickles() bool { return m == Trickled || m == StrictTrickled }
+func (m Mode) Trickles() bool { return m == Trickled || m == StrictTrickled || m == Dripped }
 
 // Holds says whether the connection's writes wait out an outage.
 func (m Mode) Holds() bool { return m == Held || m == Strict }
@@ -92,6 +94,14 @@ func (op *Op) Outcome() Outcome {
 
 // Broke says whether the connection broke, or the client gave up, before any reply.
 func (op *Op) Broke() bool { return strings.HasPrefix(op.Error, Broken) }
+
+// Connection tells a session's connections apart.
+type Connection struct {
+	Session int
+	Opened  time.Duration
+}
+
+func (op *Op) Connection() Connection { return Connection{op.Session, op.Opened} }
 
 func (op *Op) String() string {
 	command := strings.Join(op.Args, " ")
