@@ -44,7 +44,7 @@ var roles = []role{
 	{(*session).hopAcrossShards, 16, []style{steady, dripping}},
 	{(*session).hopAcrossShards, 4, []style{roaming, pooled, holding}},
 	{(*session).pipelineAcrossShards, 6, []style{dripping}},
-	{(*session).giveUpWaiting, 40, []style{steady}},
+	{(*session).giveUpWaiting, 120, []style{steady}},
 	{(*session).read, 4, []style{steady, roaming, pooled, tokens, spread, readOnly}},
 	{(*session).readHotKeys, 3, []style{steady, roaming, pooled, tokens, spread, readOnly}},
 	{(*session).writeOneSlot, 4, []style{steady, holding, streaming}},

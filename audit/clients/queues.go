@@ -103,7 +103,7 @@ func (s *session) sweepLedgers() {
 // so that it lands as the outage ends.
 func (s *session) giveUpWaiting() {
 	key := fmt.Sprintf("%c{w%d}", record.Waiting, s.next())
-	timeout := []string{"0.2", "1", "2.5"}[s.random.IntN(3)]
+	timeout := []string{"0.2", "0.7", "1.5"}[s.random.IntN(3)]
 	pop, look := command("BLPOP", key, timeout), command("LLEN", key)
 	if s.chance(50) {
 		pop, look = command("BLMOVE", key, key+"moved", "LEFT", "RIGHT", timeout), command("LLEN", key+"moved")
@@ -126,7 +126,8 @@ func (s *session) giveUpWaiting() {
 	} else if s.send(pop); s.current != nil {
 		s.sendHere(write)
 	}
-	for tries := 0; tries < 5 && write.Error != "" && s.current != nil; tries++ {
+	for pop.Error != "" && write.Error != "" && s.current != nil && !s.abandoned.Load() {
+		s.rest(200 * time.Millisecond)
 		write = s.sendHere(s.anyAppend())
 	}
 	if !racing {

@@ -26,7 +26,7 @@ func (c *court) noteSlowAnswers() {
 	writes := 0
 	for _, batch := range c.batches {
 		last := batch[len(batch)-1]
-		if !last.IsWrite() || last.Mode.Holds() || last.Mode.Trickles() || last.Blocks() {
+		if !last.IsWrite() || last.Mode.Holds() || last.Mode.Trickles() || slices.ContainsFunc(batch, (*record.Op).Blocks) {
 			continue
 		}
 		if writes++; last.Return-last.Call > writeLimit+slack && !c.disturbed(last, "") {
