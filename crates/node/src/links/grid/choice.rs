@@ -9,10 +9,11 @@ use cluster::Forwarding;
 
 use super::{Layout, Wish};
 
-/// Links in a turn, for each neighbour. They break even at a half, since each link also brings a
-/// packet back, while those between neighbours carry requests and responses together.
-const ENTER_AT: f64 = 0.6;
-const LEAVE_AT: f64 = 0.4;
+/// Links in a turn, for each neighbour. Packets break even at a half, since each link also brings
+/// one back, while those between neighbours carry requests and responses together. But the extra
+/// hop costs time, so the grid must save clearly.
+const ENTER_AT: f64 = 0.8;
+const LEAVE_AT: f64 = 0.7;
 /// Requests for each of those links.
 const FULL_TO_ENTER: f64 = 3.0;
 const FULL_TO_LEAVE: f64 = 4.0;
@@ -88,10 +89,10 @@ mod tests {
             choice.wish
         };
         assert_eq!(
-            [(500, 1, 100), (500, 1, 1), (1, 59, 1), (500, 7, 1)].map(&mut after),
+            [(500, 1, 100), (500, 1, 1), (1, 59, 1), (500, 11, 1)].map(&mut after),
             [Wish::Link; 4]
         );
-        assert_eq!([(100, 16, 1), (500, 7, 1), (100, 59, 3)].map(&mut after), [Wish::Grid; 3]);
+        assert_eq!([(100, 16, 1), (500, 11, 1), (100, 59, 3)].map(&mut after), [Wish::Grid; 3]);
         assert_eq!(after((100, 59, 5)), Wish::Link);
         assert_eq!([(100, 30, 1), (200, 2, 1)].map(&mut after), [Wish::Grid, Wish::Link]);
     }
