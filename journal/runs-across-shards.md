@@ -39,9 +39,9 @@ vouches. The ordering simulator holds promises back at random for that reason.
   a reservation carries a lead, the expected trip, and holds promises only above now plus the lead.
   That still made healthy shards wait, which [scale.md](scale.md) takes up.
 
-## Still open: a restart can reuse a run's time
+## A restart could reuse a run's time
 
-Found by reading, and never seen in a seed. A restarted gateway has its predecessor's mark and has forgotten its last time.
+Found by reading, and never seen in a seed. A restarted gateway had its predecessor's mark and had forgotten its last time.
 Normally that is harmless: a replica that has received the old run answers every reservation at or above its time. A
 collision takes all of these:
 
@@ -55,5 +55,6 @@ collision takes all of these:
 The two pipelines would then have no one order across shards. Each write is still applied once, each shard's replicas agree,
 and the older pipeline's client has had no reply, unless its run went through other lanes.
 
-We found no small cure. Holding runs back after a start closes only the first half of 1, and random bits only make 2 rarer.
-The cure is a count of starts, kept on disk, in the mark. Each bit of it doubles the 16 µs by which a run is rounded up.
+Holding runs back after a start closes only the first half of 1, and random bits only make 2 rarer. So the mark now has a
+count of starts, modulo eight, and a run is rounded up by 131 µs at most. The count is the length of the folder's lock file,
+which can change on a full disk. It can repeat only if the disk is swapped, or the node starts eight times, while 1 lasts.

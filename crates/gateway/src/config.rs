@@ -8,6 +8,8 @@ pub struct Config {
     /// no two gateways give a run the same time.
     pub index: usize,
     pub generation: u32,
+    /// Counts this machine's starts, for the same reason.
+    pub start: u8,
     pub name: String,
     /// For each shard, its lanes from the nearest to the farthest.
     pub routes: Vec<Vec<usize>>,
@@ -36,6 +38,7 @@ impl Config {
         Config {
             index,
             generation: 0,
+            start: 0,
             name,
             routes,
             limits: resp::Limits::default(),

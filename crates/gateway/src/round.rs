@@ -27,10 +27,13 @@ const PATIENCE: Duration = RESERVATION_LIFE.checked_div(3).unwrap();
 
 /// A run's time is its gateway's mark modulo this. Two runs with one time could be applied in
 /// opposite orders by two shards.
-const MARKS: Time = cluster::NODES_MAX as Time * GENERATIONS;
+const MARKS: Time = cluster::NODES_MAX as Time * GENERATIONS * STARTS;
 
 /// A machine that has been replaced serves on until it hears of that, so its successors differ.
 const GENERATIONS: Time = 4;
+
+/// A run can outlive its process, unknown to the replicas that the next one asks.
+const STARTS: Time = 8;
 
 /// The longest that a far replica is expected to hold its promises back. Any less and the run's time
 /// would lie in the future, which delays the near shards instead.
@@ -109,8 +112,9 @@ pub struct Rounds {
 impl Rounds {
     pub fn new(config: &Config) -> Rounds {
         let generation = Time::from(config.generation) % GENERATIONS;
+        let machine = config.index as Time * GENERATIONS + generation;
         Rounds {
-            mark: (config.index as Time * GENERATIONS + generation) % MARKS,
+            mark: (machine * STARTS + Time::from(config.start) % STARTS) % MARKS,
             asked_in: vec![0; config.routes.len()],
             number: 0,
             near: None,

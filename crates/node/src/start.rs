@@ -63,9 +63,11 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     let registry = apart.as_ref().unwrap_or(&event_loop.poller).registry();
     let listener = listen(&identity, (client_address, peer_address), registry, is_apart)?;
     let slices = Slices::new(is_apart);
+    let settings =
+        gateway::Config { start: folder.count_start()?, ..settings::gateway(config, *me) };
     event_loop.gateway = Some(GatewaySide {
         commands: signals::watch(signals, path.into(), identity.clone(), wake_gateway)?,
-        gateway: Gateway::new(settings::gateway(config, *me), rand::random()),
+        gateway: Gateway::new(settings, rand::random()),
         clients: Clients::new(clock, registry.try_clone()?, client_tls, client_limit, slices),
         dialled: Table::new(identity.clone(), registry.try_clone()?),
         choice: Choice::new(config.tuning.forwarding, &identity.grid, config.shard_count()),

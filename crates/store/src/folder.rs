@@ -1,7 +1,7 @@
 //! A node's data folder: whose it is, who is using it, and where each shard's files lie.
 //!
 //! ```text
-//! lock               held by the one process that uses the folder
+//! lock               held by the one process that uses the folder; its length counts starts
 //! identity           the cluster, node and layout that the data belongs to
 //! shard-3/           one replica's log and checkpoint
 //! shard-3.set-aside/ what that folder held when it was last found damaged, or was replaced
@@ -72,16 +72,25 @@ pub enum FolderError {
 pub struct Folder {
     path: PathBuf,
     disk: RealDisk,
-    _lock: fs::File,
+    lock: fs::File,
 }
 
 impl Folder {
     /// Locks the folder and checks that it is `identity`'s. An absent or empty one becomes so.
     pub fn open(path: &Path, identity: &Identity) -> Result<Folder, FolderError> {
         let disk = RealDisk::new(path)?;
-        let folder = Folder { path: path.to_owned(), disk, _lock: lock(&path.join("lock"))? };
+        let folder = Folder { path: path.to_owned(), disk, lock: lock(&path.join("lock"))? };
         folder.claim(identity)?;
         Ok(folder)
+    }
+
+    /// Returns one more than the last call did, modulo 256. The count is the length of a file with
+    /// no data, since that changes atomically, and even on a full disk.
+    pub fn count_start(&self) -> io::Result<u8> {
+        let count = (self.lock.metadata()?.len() as u8).wrapping_add(1);
+        self.lock.set_len(count.into())?;
+        self.lock.sync_all()?;
+        Ok(count)
     }
 
     pub fn shard_path(&self, shard: usize) -> PathBuf {

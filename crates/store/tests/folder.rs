@@ -79,3 +79,12 @@ fn a_process_that_is_just_ending_is_waited_for() {
     });
     Folder::open(path.path(), &identity()).unwrap();
 }
+
+#[test]
+fn each_start_gets_the_next_count_and_the_count_wraps() {
+    let path = tempfile::tempdir().unwrap();
+    let start = || Folder::open(path.path(), &identity()).unwrap().count_start().unwrap();
+    assert_eq!([start(), start()], [1, 2]);
+    fs::write(path.path().join("lock"), [7; 255]).unwrap();
+    assert_eq!([start(), start()], [0, 1]);
+}

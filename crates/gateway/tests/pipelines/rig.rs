@@ -25,12 +25,12 @@ pub struct Rig {
 
 impl Rig {
     pub fn new() -> Rig {
-        Rig::on_machine(0, 0)
+        Rig::on_machine(0, 0, 0)
     }
 
-    pub fn on_machine(index: usize, generation: u32) -> Rig {
+    pub fn on_machine(index: usize, generation: u32, start: u8) -> Rig {
         let config = Config::new(index, "node".into(), vec![vec![0, 1]; 2]);
-        let gateway = Gateway::new(Config { generation, ..config }, 1);
+        let gateway = Gateway::new(Config { generation, start, ..config }, 1);
         let mut rig = Rig { gateway, now: Duration::ZERO, submits: Vec::new() };
         NEAR.into_iter().for_each(|replica| rig.open(replica, Duration::ZERO));
         rig.requests();

@@ -151,9 +151,11 @@ fn a_flush_that_one_shard_has_run_is_not_called_refused() {
 }
 
 #[test]
-fn no_two_machines_give_their_runs_one_time_though_one_has_replaced_the_other() {
-    let times = [(0, 0), (0, 1), (0, 2), (1, 0), (4095, 3)].map(|(index, generation)| {
-        let mut rig = Rig::on_machine(index, generation);
+fn no_two_processes_give_their_runs_one_time_though_one_has_replaced_the_other() {
+    let processes =
+        [(0, 0, 0), (0, 0, 1), (0, 0, 7), (0, 1, 0), (0, 2, 0), (1, 0, 0), (4095, 3, 7)];
+    let times = processes.map(|(index, generation, start)| {
+        let mut rig = Rig::on_machine(index, generation, start);
         let client = rig.client();
         rig.send(client, "FLUSHALL\r\n");
         rig.requests();

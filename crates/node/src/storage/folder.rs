@@ -38,6 +38,10 @@ impl DataFolder {
         Ok(DataFolder { files, config: config.clone(), node })
     }
 
+    pub(crate) fn count_start(&self) -> anyhow::Result<u8> {
+        self.files.count_start().with_context(|| format!("cannot count this start in {self}"))
+    }
+
     pub(crate) fn config(&self) -> &Config {
         &self.config
     }

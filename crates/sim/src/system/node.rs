@@ -122,6 +122,7 @@ impl Node {
         let routes = vec![net.plan.nearest_lanes(node); net.plan.shards];
         let config = gateway::Config {
             generation: self.address as u32,
+            start: net.boots[node] as u8,
             max_queued_bytes: net.plan.max_queued_bytes,
             // No promise may rest on its being short.
             share_reads_for: net.dice.millis(&[0, 20, 2000, 2000]),
