@@ -15,6 +15,7 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 
 - [sessions-not-op-ids.md](sessions-not-op-ids.md): exactly once by numbered batches
 - [runs-across-shards.md](runs-across-shards.md): one time for a pipeline that spans shards
+- [stamps.md](stamps.md): rounds that kept failing at 60 shards, and asking one replica instead
 - [hot-reads.md](hot-reads.md): reads that made each other stale for ever, and sharing a hot key's answers
 - [small-print.md](small-print.md): waiters that keep their place, and strict pipelines
 - [leases.md](leases.md): why the gateway, and not the shard, says how long a parked pop lives
@@ -33,6 +34,7 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 - [baseline.md](baseline.md): the first working version, and its numbers
 - [peak-throughput.md](peak-throughput.md): half a million pops a second from one list
 - [overload.md](overload.md): a fault at full load, and four reasons why the cluster did not recover
+- [detours.md](detours.md): why losing one node was worse than losing a region
 - [two-sides.md](two-sides.md): a thread for the gateway, and what the peak ran into next
 - [grid.md](grid.md): 14 packets a turn in place of 118, by way of a node that nobody relies on
 - [starved.md](starved.md): what a starved or restarting node costs the others

@@ -82,8 +82,23 @@ the extra hop was not the cause. We found two likely ones by reading:
 
 And a grid is simply wrong there. When turns take tens of milliseconds every link has company, and what is left is that the grid
 copies each message twice. It is wrong at light load too, where it doubles the packets. So a gateway takes it only while its turns
-reach more than eight shards, with fewer than four requests for each. The first limit is where the packets break even on paper. The
-second is a guess.
+reach many shards, with fewer than four requests for each. The second limit is a guess.
+
+With [stamps](stamps.md) and those mends, 60 VMs at 8,333 had reads of 41 / 140 ms directly and 25 / 160 by the grid, with 5,200
+packets a second in place of 11,300. At 14,000 and 20,000 both failed alike, so the grid **does not raise the most that these VMs
+carry**. On 64 VMs in four regions with the hot queue, three runs each in turn, it halved the packets and saved 0.2 cores a node, and the
+latencies overlapped: pop p99 324, 622 and 245 directly, against 269, 446 and 650.
+
+The first limit was eight shards, where the packets break even on paper. But `load-240` sits just there, and paid for the extra hop while
+saving nothing. It is now eleven. Three runs each in turn, with a million keys:
+
+| | Eight, `d567548` | Eleven |
+|---|---|---|
+| The worst region's pop p99, ms | 549, 300, 225 | 264, 215, 415 |
+| Its p50 | 239, 207, 200 | 200, 194, 199 |
+| Cores in nodes | 19.9, 19.6, 19.3 | 18.8, 18.4, 19.2 |
+
+The p99 still follows the host. The two runs in which it withheld 0.6 cores are the 225 and the 215. We did not measure the ratio of 0.79 again.
 
 ## What tests it
 

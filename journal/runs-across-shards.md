@@ -24,6 +24,8 @@ Overlapping reservations cost nothing more than one: the promise trails by the o
 change to the ordering protocol, a promise time in each beat that is separate from the time that
 vouches. The ordering simulator holds promises back at random for that reason.
 
+Short pipelines now take the second option after all: see [stamps.md](stamps.md).
+
 ## Details that were not obvious
 
 - **Two runs must not share a time.** Two shards could apply them in opposite orders, which is a cycle.
