@@ -2,7 +2,7 @@
 
 ## The problem, and how we knew
 
-On 64 VMs at full load, cutting a whole region off hardly showed: the slowest pop elsewhere took about 450 ms. Losing
+On 64 VMs at full load, cutting a whole region off hardly showed: the slowest pop elsewhere took about 500 ms. Losing
 *one node*, the hot list's in eu, was far worse. Pops in eu and us-east took one to two seconds, for as long as it was away.
 
 A cut removes load. A lost node's clients stay, and all sixteen of its region's gateways went to the nearest replica. That
