@@ -4,7 +4,7 @@ The simulators and `waybill check` were written beside the system, and could sha
 spots. So [the audit](../audit/README.md) was written in another language, with a stock client, by
 someone who had read only the documents. The code was opened only to explain a finding.
 
-The latest evidence for each promise is in [the last section](#each-promise-on-the-final-code).
+The latest evidence for each promise is in [the last section](#the-audit-of-stamps-leases-and-the-grid).
 
 ## How to judge it all
 
@@ -337,3 +337,79 @@ Reading the grid, stamps, leases, eras and the repeated copy turned up no wrong 
 
 Pulses and crowded detours came later, and were only read; they changed no old test. At `092933f`, three minutes of `waybill check`
 with four shards, the grid forced and one loop on each node passed (seed 855702127, 40 faults, 1,239,139 operations).
+
+## The audit of stamps, leases and the grid
+
+Someone who wrote none of it listed the promises again, and held the audit against what was new since `e5e6eeb`. It had five gaps:
+
+- Few pipelines were short enough to follow stamps. Now 44 sessions change slot one to four times among the hottest keys, 16 of
+  them sending one command at a time without waiting.
+- A write in doubt was ordered only within its pipeline. The promise is for its connection, and now the graph is too.
+- No blocking pop in doubt was followed up. Now 120 sessions let one time out, write elsewhere, and tempt it with an item.
+- `FLUSHALL` was left out, since it destroys the other checks' evidence. It now has a load of its own.
+- No fault was aimed at relays. Now a third of a region is killed, paused, or stopped and resumed every few hundred ms.
+
+**Can the additions fail?** A build that ignores stamps gave 47 cycles in two minutes. One whose leases never lapse gave 14 late
+pops, which no older check saw. The first of those builds also left the lease out of a write's floor and turned off
+`has_leases`, and **that was not caught**, by a first draft that tempted only 23 pops. It was not tried again. The checks of
+`FLUSHALL` have only planted histories.
+
+**No promise broke, and no bug was found.** Eight runs at `d567548` and `b000f11` were clean, and then these at **`1b5d80f`**, on fresh
+seeds. They were the only runs of that commit. Other work shared the 32 cores, at a load of up to about 80.
+
+| Seed | Forwarding | Shards | Gateway's thread | Minutes | Faults | Copies installed | Commands | By the grid | Fallbacks |
+|---|---|---|---|---|---|---|---|---|---|
+| 825061773 | default | 4 | own | 9 | 221 | 13 | 6,745,741 | 0 | 0 |
+| 980421697 | default | 12 | own | 9 | 206 | 161 | 6,558,372 | 0 | 0 |
+| 875998540 | default | 4 | shared | 8 | 194 | 78 | 5,675,047 | 0 | 0 |
+| 736193746 | default, turns of 10 ms | 12 | shared | 8 | 169 | 108 | 4,898,298 | 411 | 0 |
+| 412080325 | grid | 9 | own | 9 | 205 | 99 | 6,679,110 | 4,711,242 | 3,312 |
+| 37105945 | grid | 9 | shared | 8 | 171 | 115 | 6,230,586 | 4,156,383 | 860 |
+| 679646413 | grid, `--flush` | 4 | own | 9 | 231 | 70 | 65,193 | 51,572 | 97 |
+
+| Promise | Evidence | Default, four runs | Grid, two runs |
+|---|---|---|---|
+| 1. Acknowledged means saved; nothing is evicted; a bad disk catches up first | writes found at the end | 7,644,630 | 4,048,520 |
+| | reads that fit the final histories | 9,137,108 | 5,138,134 |
+| 2. No item is popped twice | items returned | 4,110,260 | 2,082,352 |
+| 2. Every push is accounted for | items traced | 4,082,430 | 2,060,273 |
+| `undelivered` is safe to requeue | ledger entries | 68,927 | 31,925 |
+| Writes are linearizable, and reads that ask | held against real time | 7,322,354 | 3,908,658 |
+| | items and nils placed | 4,575,797 | 2,339,453 |
+| | histories by porcupine, none undecided | 2,640 | 1,418 |
+| 3, 4. One order; sessions; causality; pipelines of any length in order; no write in doubt follows a later one | dependencies, with no cycle | 63,741,905 | 34,290,914 |
+| Nor does a blocking pop in doubt | such pops, tempted with an item | 2,935 | 1,480 |
+| A new connection sees all before it | reads | 6,627,838 | 3,756,113 |
+| 5. A minority never writes | writes sent to one | 987,485 | 490,731 |
+| A cut-off region refuses new connections | reads | 51,012 | 29,203 |
+| No hole in a slot, nor anywhere if strict | writes behind a failed one | 1,830,075 | 1,078,466 |
+| Nothing is half applied | transactions and pushes of several items | 1,521,148 | 858,159 |
+| `WATCH` misses no change | watched transactions that ran | 11,809 | 6,564 |
+| `WB.ONCE` | repeats answered | 47,055 | 24,834 |
+| A refusal is final | refused writes looked for | 1,227,837 | 697,846 |
+| No other errors; a full shard takes pops | errors | 3,434,184 | 1,916,717 |
+| `WB.HOLD` | writes that waited over 2.5 s | 57,086 | 29,120 |
+| Keys do not expire early | reads | 138,067 | 75,597 |
+| `SCAN` | whole scans | 382 | 184 |
+| Nodes come back and agree | regions compared | 16 | 8 |
+| `FLUSHALL` runs once, at its place (its own run) | keys set beside one; histories by porcupine | | 2,077; 1,235 |
+
+**Measured, not judged**, in the first six: 0 of 2,399,537 writes and pipelines were answered after over 2.6 s. Those behind a
+blocking pop are not counted, as the promise says. In a cut-off region, open connections got 56% to 80% of their reads. Of 1,314
+pairs of parked workers, 17 were served out of turn during faults. Too few fell between faults to say anything of calm.
+
+**Not shown.** This load hardly makes `"auto"` take the grid, so its switching is barely audited at this commit; at `b000f11`, where it
+entered sooner, 11,555 requests went that way in a clean run. Nor does the audit cover power loss, wrong clocks, a replaced
+machine, a `WB.ONCE` that waits five minutes, or that `FLUSHALL` is atomic in a shard.
+
+The same person read the changes that only their authors had seen.
+
+| Change | Verdict |
+|---|---|
+| `d94df17`: only the closure after a stop earns a detour's excuse | Stricter: it picks among the closures that counted before, and the script shows the history flagged without the stop. A stop that closed nothing would still lend its excuse to the next closure. |
+| `d94df17`: `tokens.rs` demands a refusal at once | Stricter: one more assertion, and the later token is the same to the digit. |
+| `1fe6f1f`: `tests/grid.rs` demands that the first link still answer | Stricter: the grid must still be in use before each fault and after the last. It passed three times of three on two busy cores. |
+| `b59068a`: the simulator's alarm in its wind-down | Fixed in the gateway. The wind-down and the judges are unchanged, and tests were only added. |
+| `1b5d80f`: a count of starts in a run's time | No mistake found. Its test keeps the five old cases and adds two. No test sees the count get from the folder to the gateway; on four running nodes, the lock's length matched their starts. A wiped node counts from 1 again, so it can repeat its predecessor's mark, as [the entry](runs-across-shards.md) allows. |
+| `3a2bad5`: the grid is entered later | Its test moves with the thresholds, from 7 links to 11, and still shows both sides of the gap between them. |
+| `24afaba`, after the audit: `check` waits up to 10 s for a node to exit | Justified; only read. It is looser in time, but only for a node that has logged, during that fault, that it stops for its disk. Any other death is still reported. It changes nothing that a node runs. |
