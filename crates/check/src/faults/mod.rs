@@ -11,7 +11,7 @@ mod schedule;
 mod shim;
 mod watch;
 
-use std::sync::Mutex;
+use std::sync::{Mutex, RwLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -41,6 +41,8 @@ pub struct Injector<'a> {
     network: Mutex<Vec<(u64, Fault)>>,
     /// A node's name for each time that its files were damaged on purpose.
     damaged: Mutex<Vec<String>>,
+    /// Held for reading while the nodes are starved of the processor.
+    starvation: RwLock<()>,
 }
 
 /// One fault in progress.
@@ -61,8 +63,8 @@ impl<'a> Injector<'a> {
         shim: Option<&'a Shim>,
         interrupt: &'a Interrupt,
     ) -> Injector<'a> {
-        let (hands, network, damaged) = Default::default();
-        Injector { cluster, load, shim, interrupt, hands, network, damaged }
+        let (hands, network, damaged, starvation) = Default::default();
+        Injector { cluster, load, shim, interrupt, hands, network, damaged, starvation }
     }
 
     /// Plays episodes until `deadline`, or until the cluster fails to recover from one.

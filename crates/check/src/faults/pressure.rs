@@ -105,6 +105,7 @@ impl Act<'_> {
         let cores = status_field("self", "Cpus_allowed_list").context("no list of cores")?;
         let edges: Vec<&str> = cores.split([',', '-']).collect();
         let (core, seals) = (edges.choose(&mut self.random).context("no cores")?, self.seals());
+        let _starvation = self.injector.starvation.read().unwrap();
         self.confine_to(core)?;
         self.hold();
         self.confine_to(&cores)?;
