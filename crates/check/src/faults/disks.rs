@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rand::RngExt;
@@ -14,6 +14,10 @@ use super::{Act, Shim};
 
 /// Long enough for a node that acknowledged unsynced writes to acknowledge some that it lost.
 const LAST_GASP: Duration = Duration::from_millis(400);
+
+/// In the last line of a node that stops because of its disk.
+const GIVES_UP: &str = "nothing acknowledged is lost";
+const EXIT_TIME: Duration = Duration::from_millis(200);
 
 impl Act<'_> {
     pub(super) fn shim(&self) -> Result<&Shim> {
@@ -29,6 +33,7 @@ impl Act<'_> {
 
     pub(super) fn break_disk(&mut self, disk: Disk) -> Result<()> {
         let struck = self.shim()?.get(self.node, Knob::CallsStruck)?;
+        let gave_up = self.injector.count_in_log(self.node, GIVES_UP);
         let delay_ms = *[20, 100, 400, 2000].choose(&mut self.random).unwrap();
         self.shim()?.set(self.node, Knob::SyncDelayMicros, 1000 * delay_ms)?;
         self.shim()?.set(self.node, Knob::Disk, disk as i64)?;
@@ -45,13 +50,30 @@ impl Act<'_> {
             self.window.remark = format!("{delay_ms} ms a sync");
             return self.remark_if_unfelt(struck);
         }
-        // A node may stop when its disk fails, and may be about to. A starved one gets its time after.
-        drop(self.injector.starvation.write());
+        // A node may stop when its disk fails, and may be about to.
         self.sleep(200..201);
+        if self.injector.count_in_log(self.node, GIVES_UP) > gave_up {
+            self.await_starved_exit()?;
+        }
         let has_stopped = self.injector.pid(self.node)?.is_none();
         self.window.remark = if has_stopped { "it stopped" } else { "it ran on" }.into();
         self.remark_if_unfelt(struck)?;
         self.revive()
+    }
+
+    /// A node's time to exit does not run while another fault starves it.
+    fn await_starved_exit(&self) -> Result<()> {
+        let mut deadline = Instant::now();
+        while self.injector.pid(self.node)?.is_some() {
+            if self.injector.starvation.try_write().is_err() {
+                deadline = Instant::now() + EXIT_TIME;
+            }
+            if Instant::now() >= deadline {
+                break;
+            }
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        Ok(())
     }
 
     pub(super) fn cut_power(&mut self, target: &str) -> Result<()> {
