@@ -413,3 +413,20 @@ The same person read the changes that only their authors had seen.
 | `1b5d80f`: a count of starts in a run's time | No mistake found. Its test keeps the five old cases and adds two. No test sees the count get from the folder to the gateway; on four running nodes, the lock's length matched their starts. A wiped node counts from 1 again, so it can repeat its predecessor's mark, as [the entry](runs-across-shards.md) allows. |
 | `3a2bad5`: the grid is entered later | Its test moves with the thresholds, from 7 links to 11, and still shows both sides of the gap between them. |
 | `24afaba`, after the audit: `check` waits up to 10 s for a node to exit | Justified; only read. It is looser in time, but only for a node that has logged, during that fault, that it stops for its disk. Any other death is still reported. It changes nothing that a node runs. |
+
+## The last checks
+
+What a node runs has not changed since `1b5d80f`. There, 1,007,500 fresh ordering seeds and 45,500 fresh cluster seeds were clean.
+
+**The first hour of `waybill check` was not.** Five runs of ten minutes passed, and seed 7100003 broke `recovery`: a node "stopped by
+itself". It had stopped on an injected disk error, as it should. But another fault had all nodes on one core, so it had not yet exited when the
+checker looked, 200 ms later. A second reader agreed that the test was wrong, and it took three tries to replace it with one as strict.
+
+| Replacement | Verdict |
+|---|---|
+| `24afaba`: up to 10 s for a node that has said that it is stopping | The auditor accepted it, and another reader did not: it also excuses a slow exit with no starvation |
+| `91dcc80`: look only after any starvation | Too loose: it delays every such restart, and could hide an unrelated exit |
+| `d0c19e6`: look as before, and wait only for a node that has said so, while it is starved | What that reader asked for |
+
+A second hour, at `24afaba` and with that seed among its six, passed: 31.6 million operations and 939 faults. Fresh clones on two cores
+passed `scripts/test` in 32 minutes and the demo in 6, at `1b5d80f`.

@@ -34,7 +34,8 @@ first version, which left a detour after one slow answer.
 | Reads refused, of 9.6 million | 1,355,000; 192,000 | 161,000; 34,000 |
 
 A third pair was spoilt when a VM of that shard vanished. Until then its slowest pops had fallen from about 1,600 ms to between 700 and 1,100.
-So it helps, and is no cure: with two cores, all three survivors of that shard are too busy.
+So it helps, and is no cure: with two cores, all three survivors of that shard are too busy. The full drill afterwards, with the grid and on worse hosts, was the
+worst of [our three](../docs/scale.md), and slow in us-west too. Leaving a crowded detour may spread the overload as much as it relieves it.
 
 ## What a second reader found
 

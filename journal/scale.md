@@ -1,7 +1,7 @@
 # What grows with the cluster
 
 The numbers are in [docs/scale.md](../docs/scale.md). We meant to measure 16, 64 and 240 separate
-machines, and could never get more than 33 at once in time to use them. So some of this entry is on paper,
+machines, and could never get more than 65 at once in time to use them. So some of this entry is on paper,
 and says so.
 
 ## Found on the way
@@ -17,7 +17,7 @@ packets, 5,500 a second, because longer turns gather larger batches.
 alone. On one machine an operation costs 47, 67 and 75 µs at 16, 64 and 240 nodes, a ratio of 0.63 where
 we wanted 0.8. A first try at twice that rate and shorter intervals gave 82, 96 and 22 µs. The last
 figure is worthless: the machine was saturated, and reads took seconds. We weighed three remedies, and
-built none:
+at first built none:
 
 | | Why not |
 |---|---|
@@ -45,7 +45,7 @@ megabytes. It is now bounded in bytes too.
 **The VMs' own floor.** We wanted reads at p99 10 ms, and got 25 to 60. To learn how much of that was ours,
 the same generator read from one Redis on each VM of its region, at the same rate, with no writes and no
 forwarding. In three runs each, in turn, Redis had a p99 of 28, 28 and 20 ms, and Waybill 39, 31 and 28. So no
-design of ours reaches 10 ms there, which is why we did not go on to build the grid. ([Later we did](grid.md).)
+design of ours reaches 10 ms there, which is why we put off [the grid](grid.md). ([Later we did](grid.md).)
 
 **Thin batches, on real links.** Eight VMs hosting 64 shards in one region have the fleet's 56 to 59 links
 for each gateway. They sent 12,800 packets a second at the fleet's rate, against 5,300 with four shards, and
@@ -65,6 +65,11 @@ Under loss there was nothing to choose, but these links take packets of 60,000 b
 would suffer far more. So `deploy/90-waybill.conf` recommends CUBIC, and the node does not force it.
 
 **A fault at full load** made the cluster collapse, for four reasons: [overload.md](overload.md).
+
+**At 64 VMs** three more things showed that 32 had hidden. [Rounds kept failing](stamps.md). [One lost node was worse than a lost
+region](detours.md). And the slowest VM set everyone's tail: with one of sixteen losing 0.8 cores, the cluster carried under 20,000 a node where it had
+carried 30,000, on old code and new. A gateway leaves its own region's replica only when that goes silent, never for being slow, and every
+connection soon has a reply waiting behind one of its answers. We have no cure for that yet.
 
 **The load that would not load.** With 64 MB in flight at each gateway, writes queued for longer than their
 2.5 s and were refused, as promised. The loader then gave up on batches that were making progress. And
