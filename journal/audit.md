@@ -426,7 +426,7 @@ checker looked, 200 ms later. A second reader agreed that the test was wrong, an
 |---|---|
 | `24afaba`: up to 10 s for a node that has said that it is stopping | The auditor accepted it, and another reader did not: it also excuses a slow exit with no starvation |
 | `91dcc80`: look only after any starvation | Too loose: it delays every such restart, and could hide an unrelated exit |
-| `d0c19e6`: look as before, and wait only for a node that has said so, while it is starved | What that reader asked for |
+| `d0c19e6`: look as before, and wait only for a node that has said so, while it is starved | As strict, by a further reading. That seed passes with it |
 
 A second hour, at `24afaba` and with that seed among its six, passed: 31.6 million operations and 939 faults. Fresh clones on two cores
 passed `scripts/test` in 32 minutes and the demo in 6, at `1b5d80f`.
