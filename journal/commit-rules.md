@@ -1,5 +1,8 @@
 # How many disks a write waits for
 
+**A write waits for a majority of disks, and there is no setting for fewer.** Two faster rules were built and later
+removed. `2415558` is the last commit that had them.
+
 ## The problem
 
 us-east is 80 ms from a majority, yet its writes take 110. It must learn that us-west's write just before
@@ -8,7 +11,7 @@ every majority, so waiting for three is more than a seal needs. What would waiti
 
 ## Options
 
-All three are built, as `commit_rule`. Times are in ms for us-east / us-west / eu / ap.
+All three were built, as `commit_rule`. Times are in ms for us-east / us-west / eu / ap.
 
 | | `saved-at-majority` | `ordered-at-half` | `saved-at-half` |
 |---|---|---|---|
@@ -34,7 +37,11 @@ the one that is down, so it has to hear all three peers.
 ## The choice
 
 The default keeps its slack: a restart during an outage is just when an operator needs things to work. Both
-faster rules keep every promise, so they stay as settings.
+faster rules stayed as settings for a while.
+
+We removed them when reads became linearizable. They helped only shards of four replicas, each needed its own small
+print in the promises, and every node had to agree on the rule, which could be changed only with the whole cluster stopped.
+They also tripled the cases that every argument about clocks and restarts had to cover.
 
 ## How much skew each rule tolerates
 

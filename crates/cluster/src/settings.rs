@@ -66,26 +66,10 @@ impl Default for Storage {
     }
 }
 
-/// With four replicas, the faster rules save 10 to 60 ms a write. Their price is that a node can
-/// start only while all three of its peers are up. `docs/protocol.md` has the numbers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum CommitRule {
-    /// Every write is on three disks of four before anything depends on it.
-    #[default]
-    SavedAtMajority,
-    /// A write is on three disks at its own reply, but others may build on it once it is on two.
-    OrderedAtHalf,
-    /// Two disks are enough.
-    SavedAtHalf,
-}
-
 /// Timings and sizes that trade one cost for another. `None` leaves the built-in default.
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// How many disks a write waits for. Every node must have the same.
-    pub commit_rule: CommitRule,
     /// How often a replica with nothing to write beats.
     #[serde(with = "humantime_serde")]
     pub beat_interval: Option<Duration>,

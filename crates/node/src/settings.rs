@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{env, thread};
 
 use anyhow::Result;
-use cluster::{CommitRule, Config, slots_of};
+use cluster::{Config, slots_of};
 
 use crate::links::Layout;
 use crate::net::hello::Identity;
@@ -92,11 +92,6 @@ pub fn order(config: &Config, shard: usize, lane: usize) -> order::Config {
     if let Some(interval) = config.tuning.beat_interval {
         (order.idle_beat, order.active_beat) = (interval, order.active_beat.min(interval));
     }
-    order.commit_rule = match config.tuning.commit_rule {
-        CommitRule::SavedAtMajority => order::CommitRule::SavedAtMajority,
-        CommitRule::OrderedAtHalf => order::CommitRule::OrderedAtHalf,
-        CommitRule::SavedAtHalf => order::CommitRule::SavedAtHalf,
-    };
     order.patience = config.tuning.suspect_after.unwrap_or(order.patience);
     match config.tuning.retain_for_peers {
         Some(bytes) => order.retained_bytes = bytes,

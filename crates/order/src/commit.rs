@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::envelope::{Envelope, Position};
 use crate::order::Order;
-use crate::{CommitRule, MAX_REPLICAS, Rule, Time, nanos, nth_highest};
+use crate::{MAX_REPLICAS, Rule, Time, nanos, nth_highest};
 
 /// How far the horizon may trail the majority's clocks, beyond a round trip, to count as current.
 const HORIZON_LAG_MAX: Duration = Duration::from_millis(100);
@@ -126,10 +126,7 @@ impl Order {
 
     fn count_acknowledgements(&mut self, lane: usize) {
         let Some(term) = self.lanes[lane].next_unapplied().map(|next| next.term) else { return };
-        let quorum = match self.config.commit_rule {
-            CommitRule::OrderedAtHalf if lane == self.config.me => self.config.majority(),
-            _ => self.config.save_quorum(),
-        };
+        let quorum = self.config.majority();
         let seen = self.peers.iter().map(|peer| peer.word.seen[lane]);
         let seq = nth_highest(seen.map(|it| if it.term == term { it.seq } else { 0 }), quorum);
         let saved = &mut self.progress.saved[lane];

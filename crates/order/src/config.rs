@@ -5,21 +5,6 @@ use std::time::Duration;
 /// The most replicas that a shard can have.
 pub const MAX_REPLICAS: usize = 5;
 
-/// How many disks must hold an envelope before it is applied.
-///
-/// The rules differ only for an even number of replicas, where half of them already meet every
-/// majority. All replicas of a shard must use the same rule.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum CommitRule {
-    /// A majority, for every envelope: 3 of 4.
-    #[default]
-    SavedAtMajority,
-    /// Half for other lanes' envelopes, a majority for a replica's own. A start needs every peer.
-    OrderedAtHalf,
-    /// Half, for every envelope: 2 of 4. A start needs every peer.
-    SavedAtHalf,
-}
-
 /// A safety rule that the simulator can remove, to show that it notices.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
@@ -41,7 +26,7 @@ pub enum Rule {
     StartMerge,
 }
 
-/// How one replica takes part. Only `replicas` and `commit_rule` bear on safety.
+/// How one replica takes part. Only `replicas` bears on safety.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// This replica's lane.
@@ -52,8 +37,6 @@ pub struct Config {
     pub seed: u64,
     /// A fingerprint of this replica's address, by which a replaced machine knows to retire.
     pub address: u64,
-    /// When an envelope counts as saved.
-    pub commit_rule: CommitRule,
     /// How long news may wait after the last beat. Less where a round trip is short.
     pub beat_gap: Duration,
     /// How long envelopes may wait for the disk after the last write began. Likewise.
@@ -95,7 +78,6 @@ impl Config {
             replicas,
             seed,
             address: 0,
-            commit_rule: CommitRule::default(),
             beat_gap: Duration::from_millis(2),
             sync_gap: Duration::ZERO,
             active_beat: Duration::from_millis(10),
@@ -119,17 +101,9 @@ impl Config {
         self.replicas / 2 + 1
     }
 
-    /// The disks that must hold an envelope for every later seal to include it.
-    pub(crate) fn save_quorum(&self) -> usize {
-        match self.commit_rule {
-            CommitRule::SavedAtMajority => self.majority(),
-            _ => self.replicas - self.majority() + 1,
-        }
-    }
-
     /// The peers that a start must hear, so as to meet every quorum that it was ever part of.
     pub(crate) fn start_quorum(&self) -> usize {
-        (self.replicas - self.save_quorum() + 1).min(self.replicas - 1)
+        (self.replicas - self.majority() + 1).min(self.replicas - 1)
     }
 
     /// Every replica but this one.

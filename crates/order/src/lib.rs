@@ -61,7 +61,7 @@ mod watch;
 
 use std::time::Duration;
 
-pub use config::{CommitRule, Config, MAX_REPLICAS, Rule};
+pub use config::{Config, MAX_REPLICAS, Rule};
 pub use disk::{LogRoom, Write, hurried};
 pub use envelope::{Envelope, Position};
 pub use link::Outgoing;

@@ -58,7 +58,6 @@ impl Order {
             sent: nanos(self.now.mono),
             wall: self.now.wall,
             deaf_to: unheard.map(|peer| 1 << peer).sum(),
-            save_quorum: self.config.save_quorum() as u32,
             envelopes,
             body,
         };

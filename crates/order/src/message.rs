@@ -28,9 +28,6 @@ pub(crate) struct Message {
     /// One bit for each replica that the author does not hear directly.
     #[prost(uint32, tag = "6")]
     pub deaf_to: u32,
-    /// The author's save quorum, since mixed commit rules would be unsafe.
-    #[prost(uint32, tag = "7")]
-    pub save_quorum: u32,
     /// Envelope records, of any lane. They are valid whoever brings them.
     #[prost(bytes = "bytes", repeated, tag = "8")]
     pub envelopes: Vec<Bytes>,

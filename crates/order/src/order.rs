@@ -175,7 +175,6 @@ impl Order {
         let message = Message::from_bytes(bytes.clone(), replicas)?;
         let author = message.author as usize;
         ensure(from < replicas && from != me && author != me, "sender")?;
-        ensure(message.save_quorum as usize == self.config.save_quorum(), "peer's commit rule")?;
         if self.is_retired() {
             return Ok(());
         }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use order::{CommitRule, Config, Now, Order, Time};
+use order::{Config, Now, Order, Time};
 use waybill_sim::ordering::World;
 use waybill_sim::ordering::adversary::{self, Options, Tally};
 use waybill_sim::ordering::latency::{DEFAULT_RTTS, Experiment, Outcome, Trouble};
@@ -24,13 +24,6 @@ fn promises_hold_under_seeded_faults() {
     let Tally { runs, commits, seals_learned, disks_lost, checkpoints_installed, .. } = total;
     assert!(commits.min(seals_learned).min(total.barriers).min(disks_lost) > runs, "{total:?}");
     assert!(checkpoints_installed > runs / 10, "{total:?}");
-}
-
-#[test]
-fn promises_hold_under_the_faster_commit_rules() {
-    for commit_rule in [CommitRule::OrderedAtHalf, CommitRule::SavedAtHalf] {
-        attack(300, Options { commit_rule, replicas: Some(4), ..Options::default() });
-    }
 }
 
 #[test]

@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use order::{CommitRule, Config, Event, MessageKind, Order, Rule};
+use order::{Config, Event, MessageKind, Order, Rule};
 
 use super::disk::Disk;
 use super::judge::letter;
@@ -39,7 +39,6 @@ const EXCHANGES: [(MessageKind, MessageKind); 6] = {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
     pub replicas: Option<usize>,
-    pub commit_rule: CommitRule,
     /// A safety rule to break. Needs the `mutations` feature.
     pub without: Option<Rule>,
     /// The chance that a scene ends with a machine being replaced.
@@ -150,7 +149,6 @@ fn draw_config(dice: &mut Dice, options: Options) -> Config {
     let beat = dice.millis(&[20, 30]);
     assert!(cfg!(feature = "mutations") || options.without.is_none(), "built without mutations");
     Config {
-        commit_rule: options.commit_rule,
         beat_gap: dice.millis(&[1, 10, 10]),
         sync_gap: beat / 10,
         active_beat: beat,

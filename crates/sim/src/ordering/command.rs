@@ -4,29 +4,12 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anstream::println;
-use clap::{Args, ValueEnum};
-use order::{CommitRule, Config, Rule};
+use clap::Args;
+use order::{Config, Rule};
 
 use super::adversary::{self, Options, Tally};
 use super::latency::{DEFAULT_RTTS, Experiment, Outcome, REGIONS, Trouble};
 use crate::seeds::sweep;
-
-#[derive(Clone, Copy, ValueEnum)]
-enum Commit {
-    SavedAtMajority,
-    OrderedAtHalf,
-    SavedAtHalf,
-}
-
-impl From<Commit> for CommitRule {
-    fn from(commit: Commit) -> CommitRule {
-        match commit {
-            Commit::SavedAtMajority => CommitRule::SavedAtMajority,
-            Commit::OrderedAtHalf => CommitRule::OrderedAtHalf,
-            Commit::SavedAtHalf => CommitRule::SavedAtHalf,
-        }
-    }
-}
 
 /// Every rule that can be broken, by its name on the command line.
 pub const RULES: [(&str, Rule); 8] = [
@@ -63,8 +46,6 @@ pub struct Faults {
     /// Replicas in the shard [default: each seed chooses]
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=5))]
     replicas: Option<u8>,
-    #[arg(long, value_enum, default_value = "saved-at-majority")]
-    commit: Commit,
     /// Break one safety rule, to see it caught
     #[arg(long, value_name = "RULE", value_parser = parse_rule)]
     without: Option<Rule>,
@@ -80,7 +61,6 @@ impl Faults {
     pub fn run(self) -> ExitCode {
         let options = Options {
             replicas: self.replicas.map(usize::from),
-            commit_rule: self.commit.into(),
             without: self.without,
             replacement: self.replacement,
             trace: self.replay.is_some(),
@@ -112,8 +92,6 @@ pub struct Latency {
     /// Only the experiments whose name contains this
     #[arg(default_value = "")]
     filter: String,
-    #[arg(long, value_enum, default_value = "saved-at-majority")]
-    commit: Commit,
     #[arg(long, value_name = "MS")]
     patience: Option<f64>,
     #[arg(long, value_name = "MS")]
@@ -164,7 +142,6 @@ impl Latency {
             millis.map_or(usual, |ms| Duration::from_secs_f64(ms / 1e3))
         };
         Config {
-            commit_rule: self.commit.into(),
             patience: or(self.patience, usual.patience),
             trail_limit: or(self.trail_limit, usual.trail_limit),
             repair_after: or(self.repair_after, usual.repair_after),

@@ -215,10 +215,7 @@ impl World {
     }
 
     pub(super) fn copies_promised(&self) -> usize {
-        match self.config.commit_rule {
-            order::CommitRule::SavedAtMajority => self.config.replicas / 2 + 1,
-            _ => self.config.replicas.div_ceil(2),
-        }
+        self.config.replicas / 2 + 1
     }
 
     fn check_barrier(&mut self, index: usize) -> Result<(), Violation> {

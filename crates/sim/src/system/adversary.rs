@@ -86,11 +86,6 @@ pub fn play(seed: u64, weather: Option<Weather>, is_traced: bool) -> Verdict<Wor
         Ticking => (plan.shards, plan.distance) = (plan.shards.max(2), 0.1),
         _ => {}
     }
-    if plan.regions == 4 {
-        use order::CommitRule::*;
-        plan.commit_rule =
-            dice.pick(&[SavedAtMajority, SavedAtMajority, OrderedAtHalf, SavedAtHalf]);
-    }
     if weather != Ticking {
         plan.batch_interval = dice.millis(&[1, 1, 4, 4, 24]);
     }

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use order::CommitRule;
-
 use crate::dice::Dice;
 
 /// Round trips between five regions, in milliseconds.
@@ -32,7 +30,6 @@ pub struct Plan {
     pub sync_time: Duration,
     /// Nodes with less than eight cores batch for longer, and beat less often.
     pub batch_interval: Duration,
-    pub commit_rule: CommitRule,
     /// By node, how far its clock is ahead of the true time, though not so far as to count as wrong.
     /// Empty if all are exact.
     pub drifts: Vec<Duration>,
@@ -55,7 +52,6 @@ impl Plan {
             jitter: Duration::ZERO,
             sync_time: Duration::from_millis(1),
             batch_interval: Duration::from_millis(1),
-            commit_rule: CommitRule::default(),
             drifts: Vec::new(),
             max_memory: usize::MAX,
             max_outbox_bytes: usize::MAX,
@@ -97,10 +93,7 @@ impl Plan {
 
     /// The disks that an acknowledged write is on.
     pub fn copies(&self) -> usize {
-        match self.commit_rule {
-            CommitRule::SavedAtMajority => self.regions / 2 + 1,
-            _ => self.regions.div_ceil(2),
-        }
+        self.regions / 2 + 1
     }
 
     pub fn nodes(&self) -> usize {

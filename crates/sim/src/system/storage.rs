@@ -72,7 +72,6 @@ impl Hosted {
         let usual = order::Config::new(lane, net.plan.regions, net.dice.bits());
         let config = order::Config {
             address,
-            commit_rule: net.plan.commit_rule,
             retained_bytes: net.plan.retained_bytes,
             sync_gap: batch_interval.max(Duration::from_millis(4)),
             beat_gap: batch_interval.max(usual.beat_gap),

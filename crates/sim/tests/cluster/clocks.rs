@@ -1,7 +1,6 @@
 //! Order across a reconnect, which is the one thing that leans on clocks. The simulator itself objects
 //! if a replica applies a write before the slowest clock has reached its time.
 
-use order::CommitRule::{OrderedAtHalf, SavedAtHalf, SavedAtMajority};
 use waybill_sim::system::history::{Ask, ConnectionId};
 use waybill_sim::system::{Crash, Plan, World};
 
@@ -14,27 +13,25 @@ fn run_ahead(script: &mut Script, client: ConnectionId) {
 }
 
 #[test]
-fn the_tolerated_skew_reorders_nothing_under_any_commit_rule() {
-    for commit_rule in [SavedAtMajority, OrderedAtHalf, SavedAtHalf] {
-        let plan = Plan { commit_rule, ..Plan::new(2, 4) };
-        assert_eq!(plan.tolerated_skew(), millis(40));
-        let drifts = (0..8).map(|node| millis(if node < 4 { 40 } else { 0 })).collect();
-        let mut script = Script::new(Plan { drifts, ..plan });
-        let [fast, slow] = [0, 1].map(|shard| script.tag(shard));
-        for (region, is_ahead) in (0..4).flat_map(|region| [(region, false), (region, true)]) {
-            let before = script.client(region);
-            if is_ahead {
-                run_ahead(&mut script, before);
-            }
-            script.ask(before, write(format!("APPEND {fast}a {before},")));
-            let after = script.client(4 + region);
-            script.ask(after, write(format!("APPEND {slow}a {after},")));
-            let [first, second] = [0, 1].map(|shard| script.history.trails[shard].keys().last());
-            assert!(first < second, "{commit_rule:?} in region {region}");
-            script.wait(300);
+fn the_tolerated_skew_reorders_nothing() {
+    let plan = Plan::new(2, 4);
+    assert_eq!(plan.tolerated_skew(), millis(40));
+    let drifts = (0..8).map(|node| millis(if node < 4 { 40 } else { 0 })).collect();
+    let mut script = Script::new(Plan { drifts, ..plan });
+    let [fast, slow] = [0, 1].map(|shard| script.tag(shard));
+    for (region, is_ahead) in (0..4).flat_map(|region| [(region, false), (region, true)]) {
+        let before = script.client(region);
+        if is_ahead {
+            run_ahead(&mut script, before);
         }
-        script.end();
+        script.ask(before, write(format!("APPEND {fast}a {before},")));
+        let after = script.client(4 + region);
+        script.ask(after, write(format!("APPEND {slow}a {after},")));
+        let [first, second] = [0, 1].map(|shard| script.history.trails[shard].keys().last());
+        assert!(first < second, "in region {region}");
+        script.wait(300);
     }
+    script.end();
 }
 
 #[test]
