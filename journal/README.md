@@ -36,7 +36,7 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 - [overload.md](overload.md): a fault at full load, and four reasons why the cluster did not recover
 - [detours.md](detours.md): why losing one node was worse than losing a region
 - [two-sides.md](two-sides.md): a thread for the gateway, and what the peak ran into next
-- [grid.md](grid.md): 14 packets a turn in place of 118, by way of a node that nobody relies on
+- [grid.md](grid.md): 14 packets a turn in place of 118, by way of a node that nobody relies on, and why it was removed
 - [starved.md](starved.md): what a starved or restarting node costs the others
 - [pacing.md](pacing.md): waking less on a crowded machine, and not sleeping on a roomy one
 

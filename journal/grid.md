@@ -1,5 +1,16 @@
 # Fewer packets in a large region
 
+**Decision: the grid has been removed.** Each gateway talks to each replica over a direct link. The last commit that had
+the grid is `2415558`. The rest of this entry describes it as it was.
+
+The grid was a second reliable transport of about 1,000 lines, which no simulator ran. It never raised the load that a
+fleet could carry. When it was measured again on 64 four-core VMs, at 8,333 operations a second for each node, the p99 of reads was
+142, 382 and 447 ms with the grid, and 148 and 163 ms without it. Clients that sent each command straight to the node with its key
+saw 32 to 83 ms. So the cost is the hop itself, which the grid does not remove.
+
+What we give up: with 240 nodes on one machine, an operation costs 75 µs of CPU in place of 61, and the p99 of reads there was
+about 100 ms in place of 40.
+
 ## The problem
 
 At 60 shards an operation cost a node half as much again as at four, and we wanted a quarter at most. We had

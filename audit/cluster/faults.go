@@ -63,7 +63,7 @@ func (s *strand) replicas(count int) []string {
 	return nodes[:count]
 }
 
-// neighbours are a third of some region's nodes. In a grid, the rest forward through them.
+// neighbours are a third of some region's nodes.
 func (s *strand) neighbours() []string {
 	nodes := s.nodesOf(s.shuffledRegions()[0])
 	s.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })

@@ -158,10 +158,6 @@ impl Local {
             if !is_set("tuning.gateway_thread") {
                 settings.push(format!("tuning.gateway_thread = {}", self.seed / 2 % 2 == 1));
             }
-            // A cluster this small would never choose the grid by itself.
-            if !is_set("tuning.forwarding") && self.seed / 4 % 2 == 1 {
-                settings.push("tuning.forwarding = \"grid\"".into());
-            }
         }
         options.settings = settings.join("\n") + "\n";
         Ok(options)

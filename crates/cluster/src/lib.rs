@@ -13,7 +13,7 @@ mod validate;
 pub use address::Address;
 pub use config::{Config, Error, Node};
 pub use security::{Role, Security, User};
-pub use settings::{Forwarding, Limits, Storage, Tuning};
+pub use settings::{Limits, Storage, Tuning};
 pub use slots::{SLOTS, shard_of, slot_of, slots_of};
 
 /// The most replicas that one shard may have.

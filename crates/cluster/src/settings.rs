@@ -89,8 +89,6 @@ pub struct Tuning {
     /// ask the same. It spares a hot key's shard, and makes those reads up to that much older.
     #[serde(with = "humantime_serde")]
     pub share_reads_for: Option<Duration>,
-    /// How a gateway's messages reach the other nodes of its region.
-    pub forwarding: Forwarding,
     /// The silence after which a lane is suspected.
     #[serde(with = "humantime_serde")]
     pub suspect_after: Option<Duration>,
@@ -105,18 +103,6 @@ pub struct Tuning {
     /// and at least 128 MiB.
     #[serde(deserialize_with = "some_size")]
     pub retain_for_peers: Option<usize>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Forwarding {
-    /// Through the grid while that saves packets, in a region of twelve nodes or more.
-    #[default]
-    Auto,
-    /// Always over a connection from each gateway to each replica.
-    Direct,
-    /// Along the rows and columns of a grid, through one other node at most, however light the load.
-    Grid,
 }
 
 fn size<'de, D: Deserializer<'de>>(input: D) -> Result<usize, D::Error> {

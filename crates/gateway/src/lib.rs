@@ -27,7 +27,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use wire::{Found, Op, Question, Read, Request, Response};
+use wire::{Found, Question, Request, Response};
 
 use client::Client;
 pub use config::Config;
@@ -223,26 +223,6 @@ impl Gateway {
 
     pub fn poll_request(&mut self) -> Option<(ReplicaId, Request)> {
         self.context.outputs.requests.pop_front()
-    }
-
-    /// Takes a request for a replica on this node back, if it is a read that `nearby` can answer.
-    /// It may then pass earlier requests, since a read depends on its floor and age alone. Returns
-    /// whether it did, and so needs another [`Self::advance`].
-    pub fn answer_beside(
-        &mut self,
-        now: Duration,
-        replica: ReplicaId,
-        request: &Request,
-        nearby: Nearby,
-    ) -> bool {
-        // One with an aim would rather wait than be answered at once.
-        let Request::Read(read @ Read { aim: 0, .. }) = request else { return false };
-        let Ok((op, protocol)) = Op::decode(read.op.clone()) else { return false };
-        let since = read.age.map(|age| now.saturating_sub(Duration::from_nanos(age)));
-        let question = Question { op: &op, floor: read.floor, since, validity: read.validity() };
-        let Some(found) = nearby(replica.shard, question) else { return false };
-        self.handle_response(now, replica, Response::Answer(found.into_answer(read.id, protocol)));
-        true
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {

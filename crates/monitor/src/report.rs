@@ -65,10 +65,6 @@ pub struct Gateway {
     pub resends: u64,
     pub shared_reads: u64,
     pub repeated_reads: u64,
-    #[serde(default)]
-    pub grid_requests: u64,
-    #[serde(default)]
-    pub grid_fallbacks: u64,
     pub queued_bytes: u64,
     /// Of commands under `WB.HOLD`.
     pub held_bytes: u64,

@@ -10,7 +10,7 @@ use replica::Replica;
 use rustc_hash::FxHashMap;
 use wire::{Request, Response};
 
-use crate::links::{End, LinkId, Links, Wish, is_gateway_link};
+use crate::links::{End, LinkId, Links, is_gateway_link};
 use crate::net::hello::{Kind, Route};
 use crate::storage::Storage;
 use crate::story::Story;
@@ -109,10 +109,7 @@ impl Hosted {
                 Some(&own) if is_gateway_link(own) => local(own, response),
                 Some(&socket) => {
                     has_answered |= matches!(response, Response::Answer(_));
-                    let message = (response.encoded_len(), |out: &mut _| response.encode(out));
-                    let is_pong = matches!(response, Response::Pong(_));
-                    let wish = if is_pong { Wish::Urgent } else { Wish::Grid };
-                    links.table.send_message(now, socket, wish, message);
+                    links.table.send(now, socket, |outbox| outbox.push(|out| response.encode(out)));
                 }
                 None => {}
             }

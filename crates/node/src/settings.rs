@@ -7,7 +7,6 @@ use std::{env, thread};
 use anyhow::Result;
 use cluster::{Config, slots_of};
 
-use crate::links::Layout;
 use crate::net::hello::Identity;
 use crate::net::tls::ClientTls;
 use crate::poller::Pace;
@@ -31,7 +30,7 @@ pub fn gateway(config: &Config, me: usize) -> gateway::Config {
     (gateway.max_clients, gateway.max_memory) =
         (config.limits.max_clients, config.limits.max_memory);
     gateway.slow_after = config.tuning.slow_after.unwrap_or(gateway.slow_after);
-    gateway.busy_tick = gateway.busy_tick.max(pace(config, me).turn_interval * 3);
+    gateway.busy_tick = gateway.busy_tick.max(pace(config).turn_interval * 3);
     let forwards = config.nodes[me].shards.len() < config.shard_count();
     let fitting = if forwards { gateway.share_reads_for } else { Duration::ZERO };
     gateway.share_reads_for = config.tuning.share_reads_for.unwrap_or(fitting);
@@ -61,15 +60,14 @@ fn batch_interval(config: &Config) -> Duration {
 
 /// Waking for each message costs several times what the message does. Nodes that crowd a core are
 /// always better off letting messages gather, and others while their machine is full.
-pub fn pace(config: &Config, me: usize) -> Pace {
+pub fn pace(config: &Config) -> Pace {
     let sharers = if cores() < 0.5 { (1.0 / cores()).min(8.0) } else { 0.0 };
     let fitting = Duration::from_micros(1250).mul_f64(sharers);
     let turn_interval = config.tuning.turn_interval.unwrap_or(fitting);
     let has_a_core = turn_interval.is_zero() && cores() >= 1.5;
     let fitting = if has_a_core { Duration::from_micros(200) } else { Duration::ZERO };
     let gather = GATHER.map(|it| config.tuning.turn_interval.unwrap_or(turn_interval.max(it)));
-    let full_turn = if Layout::new(config, me).contains(me) { 64 } else { 16 };
-    Pace { turn_interval, gather, full_turn, spin: config.tuning.spin.unwrap_or(fitting) }
+    Pace { turn_interval, gather, full_turn: 16, spin: config.tuning.spin.unwrap_or(fitting) }
 }
 
 pub fn replica(config: &Config, shard: usize, lane: usize) -> replica::Config {

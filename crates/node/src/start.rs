@@ -18,7 +18,7 @@ use crate::clients::{Clients, Slices};
 use crate::clock::Clock;
 use crate::hosted::Hosted;
 use crate::http;
-use crate::links::{Choice, Layout, Links, STRANGERS_MAX, Table};
+use crate::links::{Links, STRANGERS_MAX, Table};
 use crate::net::hello::Identity;
 use crate::net::{Listener, dial_transfer};
 use crate::passwords::Passwords;
@@ -40,7 +40,7 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     let folder = ManuallyDrop::new(DataFolder::open(config, name)?);
 
     let Threads { clock, main, gateway: apart, wake_replicas, wake_gateway } =
-        Threads::new(config, identity.me)?;
+        Threads::new(config)?;
     let passwords = Passwords::new(&config.users, wake_gateway.clone())?;
     let shared_identity = Arc::new(RwLock::new(identity.clone()));
     // Before recovery, so that a node that reads gigabytes is not taken for dead.
@@ -70,7 +70,6 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
         gateway: Gateway::new(settings, rand::random()),
         clients: Clients::new(clock, registry.try_clone()?, client_tls, client_limit, slices),
         dialled: Table::new(identity.clone(), registry.try_clone()?),
-        choice: Choice::new(config.tuning.forwarding, &identity.grid, config.shard_count()),
         identity: identity.clone(),
         replicas,
         inbox: from_replicas,
@@ -99,10 +98,10 @@ struct Threads {
 }
 
 impl Threads {
-    fn new(config: &Config, me: usize) -> io::Result<Threads> {
+    fn new(config: &Config) -> io::Result<Threads> {
         let clock = Clock::start();
         let new_poller = || -> io::Result<(Poller, Wake)> {
-            let (poller, waker) = Poller::new(clock, settings::pace(config, me))?;
+            let (poller, waker) = Poller::new(clock, settings::pace(config))?;
             Ok((poller, Arc::new(move || waker.wake().expect("the poll outlives every thread"))))
         };
         let (main, wake_replicas) = new_poller()?;
@@ -154,11 +153,7 @@ fn fit_clients_to_files(config: &Config, me: usize) -> Result<usize> {
 
     let outgoing: usize = (0..config.shard_count()).map(|shard| config.hosts(shard).len()).sum();
     let for_each_replica = config.nodes.len() + 64;
-    let for_the_node = 64
-        + 2 * Layout::new(config, me).neighbours().count()
-        + STRANGERS_MAX
-        + outgoing
-        + http::files_needed(config);
+    let for_the_node = 64 + STRANGERS_MAX + outgoing + http::files_needed(config);
     let reserve = for_the_node + config.nodes[me].shards.len() * for_each_replica;
     ensure!(files > reserve, "this process may open {files} files, and needs over {reserve}");
     let limit = config.limits.max_clients.min(files - reserve);

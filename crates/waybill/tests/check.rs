@@ -68,12 +68,11 @@ fn so_it_does_with_each_gateway_on_a_thread_of_its_own() {
     assert!(report.passed);
 }
 
-/// With three shards, one node in each region stands between the other two.
 #[test]
-fn so_it_does_through_the_grid() {
+fn so_it_does_with_three_shards() {
     use Kind::*;
     let report = run(|check| {
-        (check.shards, check.settings) = (3, vec!["tuning.forwarding = 'grid'".into()]);
+        check.shards = 3;
         check.duration = Duration::from_secs(20);
         check.faults = Some(vec![Kill, Pause, Stop, SlowNode, Restart]);
     });

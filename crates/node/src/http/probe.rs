@@ -14,7 +14,7 @@ use order::{LaneState, Now};
 use tokio::sync::watch;
 
 use crate::hosted::Hosted;
-use crate::links::{Counts, Links};
+use crate::links::Links;
 
 pub struct Probe {
     pub(super) is_wanted: Arc<AtomicBool>,
@@ -40,14 +40,13 @@ impl Probe {
         now: Duration,
         config: &Config,
         gateway: &mut Gateway,
-        grid: Counts,
         is_leaving: bool,
     ) -> Option<Sample> {
         if self.info.has_changed().is_ok_and(|has_changed| has_changed) {
             gateway.set_node_info(self.info.borrow_and_update().clone());
         }
         self.is_wanted.swap(false, Relaxed).then(|| Sample {
-            report: gateway_report(now, config, gateway, grid, is_leaving),
+            report: gateway_report(now, config, gateway, is_leaving),
             samples: self.samples.clone(),
         })
     }
@@ -61,13 +60,7 @@ impl Sample {
     }
 }
 
-fn gateway_report(
-    now: Duration,
-    config: &Config,
-    gateway: &Gateway,
-    grid: Counts,
-    is_leaving: bool,
-) -> Report {
+fn gateway_report(now: Duration, config: &Config, gateway: &Gateway, is_leaving: bool) -> Report {
     let (stats, reach) = (gateway.stats(), gateway.reach());
     let latencies = gateway.latencies();
     Report {
@@ -81,8 +74,6 @@ fn gateway_report(
             resends: stats.resends,
             shared_reads: stats.shared_reads,
             repeated_reads: stats.repeated_reads,
-            grid_requests: grid.sent,
-            grid_fallbacks: grid.fallbacks,
             queued_bytes: stats.queued_bytes as u64,
             held_bytes: stats.held_bytes as u64,
             output_bytes: stats.output_bytes as u64,

@@ -132,7 +132,7 @@ impl Link {
         self.socket.is_readable() && !self.is_paused()
     }
 
-    pub fn is_paused(&self) -> bool {
+    fn is_paused(&self) -> bool {
         self.carries_responses() && self.outbox.bytes() > RESPONSE_BYTES_PAUSE
     }
 
@@ -144,11 +144,6 @@ impl Link {
     /// It was dialled by a gateway, whose requests it brings.
     pub fn carries_responses(&self) -> bool {
         !self.dialled && self.route.is_some_and(|route| route.kind == Kind::Gateway)
-    }
-
-    /// Whether what it brings may be requests.
-    pub fn brings_requests(&self) -> bool {
-        self.carries_responses() || self.route.is_some_and(|route| route.kind == Kind::Grid)
     }
 
     pub fn wants_write(&self) -> bool {
@@ -175,7 +170,7 @@ impl Link {
         buffer: &mut ReadBuffer,
         mut arrive: impl FnMut(Route, Arrival),
     ) -> Result<(), Fault> {
-        for _ in 0..if self.brings_requests() { READS_OF_REQUESTS_MAX } else { READS_MAX } {
+        for _ in 0..if self.carries_responses() { READS_OF_REQUESTS_MAX } else { READS_MAX } {
             if !self.wants_read() {
                 break;
             }
@@ -279,7 +274,7 @@ impl Link {
         // then deliver everything stale first. Gateways watch their own links.
         let silence_max = match self.route.map(|route| route.kind) {
             Some(Kind::Live) => Duration::from_secs(1),
-            Some(Kind::Bulk | Kind::Grid) => Duration::from_secs(8),
+            Some(Kind::Bulk) => Duration::from_secs(8),
             _ => return Ok(()),
         };
         if overdue(self.last_heard, silence_max, 4) {

@@ -1,5 +1,4 @@
-//! Keeps a live and a bulk link up between each hosted replica and each of its peers, and one
-//! link to each neighbour in the grid.
+//! Keeps a live and a bulk link up between each hosted replica and each of its peers.
 //!
 //! Both ends dial, and a link carries both directions. So a restarted node is back as soon as it
 //! can dial, and one at a new address is heard before the others have been told where it is.
@@ -36,9 +35,8 @@ struct Pair {
 
 impl Mesh {
     pub fn new(identity: &Identity) -> Mesh {
-        let &Identity { ref config, me, ref grid, .. } = identity;
-        let neighbours = grid.neighbours().map(|node| (Route::grid(node), Pair::default()));
-        let mut pairs: FxHashMap<_, _> = neighbours.collect();
+        let &Identity { ref config, me, .. } = identity;
+        let mut pairs = FxHashMap::default();
         for &shard in &config.nodes[me].shards {
             for &node in config.hosts(shard).iter().filter(|&&node| node != me) {
                 for kind in [Kind::Live, Kind::Bulk] {
@@ -58,7 +56,7 @@ impl Mesh {
     }
 
     /// The link that will last.
-    pub fn link(&self, route: Route) -> Option<LinkId> {
+    fn link(&self, route: Route) -> Option<LinkId> {
         let Pair { dialled, accepted, .. } = *self.pairs.get(&route)?;
         if self.me < route.node { dialled.or(accepted) } else { accepted.or(dialled) }
     }

@@ -9,11 +9,9 @@
 //! link      one connection: handshake, frames, deadlines
 //! table     all connections, and whose turn it is
 //! mesh      re-dials between replicas (a gateway re-dials for itself)
-//! grid      a second way for the messages of gateways' links, with fewer packets
 //! network   those together, with the listener
 //! ```
 
-mod grid;
 mod link;
 mod mesh;
 mod network;
@@ -21,7 +19,6 @@ mod table;
 
 use bytes::Bytes;
 
-pub use self::grid::{Choice, Counts, Layout, Parcel, Wish};
 pub use self::network::Links;
 pub use self::table::{STRANGERS_MAX, Table};
 use crate::net::Stream;
@@ -52,8 +49,6 @@ pub enum Event {
     Frame(End, Bytes),
     /// Ends each dial and each link that was up, and says why.
     Down(End, String),
-    /// From the grid, for a link that this node's gateway has dialled.
-    Parcel(Parcel),
     Transfer(Route, Box<Stream>),
     /// A peer says that another machine has taken this node's place.
     Replaced,

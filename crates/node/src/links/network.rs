@@ -11,10 +11,9 @@ use mio::Registry;
 use rustc_hash::FxHashSet;
 use tracing::debug;
 
-use super::grid::Parcel;
+use super::Event;
 use super::mesh::Mesh;
 use super::table::Table;
-use super::{End, Event};
 use crate::clock::Clock;
 use crate::net::hello::{Identity, Kind, Route};
 use crate::net::{Listener, ReadBuffer};
@@ -22,7 +21,6 @@ use crate::poller::{ACCEPTS_MAX, Source, TICK};
 
 pub struct Links {
     pub table: Table,
-    identity: Arc<Identity>,
     clock: Clock,
     listener: Listener,
     mesh: Mesh,
@@ -42,8 +40,7 @@ impl Links {
             clock,
             listener: Listener::bind(address, registry, Source::PeerListener.token())?,
             mesh: Mesh::new(&identity),
-            table: Table::new(identity.clone(), registry.try_clone()?),
-            identity,
+            table: Table::new(identity, registry.try_clone()?),
             linked_peers: FxHashSet::default(),
             buffer: ReadBuffer::default(),
             next_tick: Duration::ZERO,
@@ -55,38 +52,6 @@ impl Links {
         for id in self.mesh.links(route) {
             self.table.send(now, id, |outbox| outbox.push_shared(body.clone()));
         }
-    }
-
-    /// Starts a parcel of this node on its way.
-    pub fn post(&mut self, now: Duration, parcel: Parcel) {
-        let (grid, address) = (&self.identity.grid, parcel.header.address);
-        let next = match grid.is_neighbour(address.destination()) {
-            true => Some(address.destination()),
-            false => grid.go_between(address.gateway.into(), address.host.into()),
-        };
-        next.into_iter().for_each(|node| self.send_to_neighbour(now, node, &parcel));
-    }
-
-    /// With no link to it the parcel is lost, which its sender will notice.
-    fn send_to_neighbour(&mut self, now: Duration, node: usize, parcel: &Parcel) {
-        if let Some(id) = self.mesh.link(Route::grid(node)) {
-            self.table.send(now, id, |outbox| outbox.push(|out| out.extend(&parcel.frame[..])));
-        }
-    }
-
-    /// Returns the parcel if it is for this node's gateway.
-    fn sort_parcel(&mut self, now: Duration, from: End, frame: Bytes) -> Option<Parcel> {
-        let parcel = Parcel::decode(frame);
-        let parcel = parcel.map_err(|why| self.table.reject(now, from, why.into())).ok()?;
-        let address = parcel.header.address;
-        if address.destination() != self.identity.me {
-            self.send_to_neighbour(now, address.destination(), &parcel);
-        } else if address.is_for_host {
-            self.table.handle_parcel(now, parcel);
-        } else {
-            return Some(parcel);
-        }
-        None
     }
 
     pub fn is_linked(&self, shard: usize, node: usize) -> bool {
@@ -116,13 +81,6 @@ impl Links {
         }
         self.table.read(polled, &mut self.buffer);
         while let Some(event) = self.table.poll_event() {
-            let event = match event {
-                Event::Frame(end, frame) if end.route.kind == Kind::Grid => {
-                    events.extend(self.sort_parcel(polled, end, frame).map(Event::Parcel));
-                    continue;
-                }
-                event => event,
-            };
             let is_news = match &event {
                 Event::Up(end) if end.route.kind != Kind::Gateway => {
                     self.mesh.handle_up(polled, *end, &mut self.table)
@@ -152,10 +110,6 @@ impl Links {
             self.table.tick(polled);
             self.mesh.tick(polled, &mut self.table);
             self.listener.retry();
-        }
-        self.table.review_parcels(polled);
-        while let Some(parcel) = self.table.poll_parcel() {
-            self.post(now, parcel);
         }
         self.table.write(now);
     }

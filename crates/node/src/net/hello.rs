@@ -9,7 +9,6 @@ use prost::Message;
 use sha2::{Digest, Sha256};
 
 use super::tls;
-use crate::links::Layout;
 
 /// The newest and the oldest version of the protocols between nodes that this build speaks.
 const VERSION: u32 = 3;
@@ -28,8 +27,6 @@ pub enum Kind {
     Gateway = 3,
     /// Checkpoints and digests, served by a thread.
     Transfer = 4,
-    /// Parcels between two neighbours in a region's grid. It belongs to no shard.
-    Grid = 5,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -101,31 +98,18 @@ pub struct Route {
     pub node: usize,
 }
 
-impl Route {
-    pub fn grid(node: usize) -> Route {
-        Route { kind: Kind::Grid, shard: 0, node }
-    }
-}
-
 /// One node's view of the cluster, from which it greets and judges others.
 pub struct Identity {
     pub config: Config,
     pub me: usize,
     pub tls: Option<tls::PeerTls>,
-    pub grid: Layout,
     placement: u64,
 }
 
 impl Identity {
     pub fn new(config: Config, me: usize) -> anyhow::Result<Identity> {
         let tls = tls::PeerTls::load(&config, me)?;
-        Ok(Identity {
-            placement: placement(&config),
-            grid: Layout::new(&config, me),
-            config,
-            me,
-            tls,
-        })
+        Ok(Identity { placement: placement(&config), config, me, tls })
     }
 
     pub fn hello(&self, route: Route) -> Hello {
@@ -158,10 +142,6 @@ impl Identity {
             return Err(Refusal { why, is_replaced: true });
         }
         let kind = Kind::try_from(hello.kind).map_err(|_| "this kind of link is unknown")?;
-        if kind == Kind::Grid {
-            let stranger = || format!("{} is no neighbour of {}", hello.from, hello.to).into();
-            return self.grid.is_neighbour(node).then(|| Route::grid(node)).ok_or_else(stranger);
-        }
         let shard = hello.shard as usize;
         let hosts = |node: usize| self.config.nodes[node].shards.contains(&shard);
         if !hosts(self.me) {

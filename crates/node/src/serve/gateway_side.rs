@@ -6,7 +6,7 @@ use std::time::Duration;
 use gateway::{Attempt, Gateway, ReplicaId};
 use rustc_hash::FxHashMap;
 use tracing::{debug, error, info};
-use wire::{Question, Request, Response, Submit};
+use wire::{Question, Response};
 
 use super::notes::{Receiver, Sender, ToGateway, ToReplicas};
 use super::replicas::Patience;
@@ -14,7 +14,7 @@ use super::{LEAVE_TIMEOUT, Replicas, is_over};
 use crate::clients::Clients;
 use crate::clock::Clock;
 use crate::http::Probe;
-use crate::links::{self, Choice, End, LinkId, Table, Wish};
+use crate::links::{self, End, LinkId, Table};
 use crate::net::hello::{Identity, Kind, Route};
 use crate::net::tls::ClientTls;
 use crate::net::{Listener, ReadBuffer};
@@ -48,7 +48,6 @@ pub struct GatewaySide {
     pub passwords: Passwords,
     /// The sockets of its links to other nodes' replicas.
     pub dialled: Table,
-    pub choice: Choice,
     pub replicas: Arc<Replicas>,
     pub inbox: Receiver<ToGateway>,
     pub outbox: Sender<ToReplicas>,
@@ -87,7 +86,6 @@ impl GatewaySide {
         while let Some(event) = self.dialled.poll_event() {
             self.hear_replica(*stamp.get_or_insert_with(|| clock.mono()), event);
         }
-        self.dialled.review_parcels(polled);
         self.accept();
         let mut patience = Patience::default();
         let glance =
@@ -120,7 +118,6 @@ impl GatewaySide {
                     links.remove(&id);
                     self.gateway.handle_link_down(now, id);
                 }
-                ToGateway::Parcel(parcel) => self.dialled.handle_parcel(now, parcel),
                 _ => {}
             }
         }
@@ -128,17 +125,9 @@ impl GatewaySide {
 
     /// Returns whether it has left notes for the replicas.
     pub fn advance(&mut self, now: Duration) -> bool {
-        let mut has_notes = false;
-        // The second time, it takes in the reads that were answered at a glance.
-        for _ in 0..2 {
-            self.state.has_input = false;
-            self.gateway.advance(now);
-            has_notes |= self.follow_gateway(now);
-            if !self.state.has_input {
-                break;
-            }
-        }
-        has_notes
+        self.state.has_input = false;
+        self.gateway.advance(now);
+        self.follow_gateway(now)
     }
 
     /// Deadlines are judged at `polled`, up to when all that had arrived was noticed.
@@ -146,9 +135,8 @@ impl GatewaySide {
         self.listener.retry();
         self.dialled.tick(polled);
         let is_leaving = self.state.phase != Phase::Serving;
-        let grid = self.dialled.grid_counts();
         if let Some(sample) =
-            self.probe.tick(now, &self.identity.config, &mut self.gateway, grid, is_leaving)
+            self.probe.tick(now, &self.identity.config, &mut self.gateway, is_leaving)
         {
             self.outbox.gather(ToReplicas::Sample(Box::new(sample)));
         }
@@ -156,7 +144,6 @@ impl GatewaySide {
 
     pub fn write(&mut self, polled: Duration, now: Duration) {
         self.dialled.write(now);
-        self.choice.end_turn();
         self.clients.write(now, &mut self.gateway);
         self.clients.look(polled, &mut self.gateway);
         let ended = self.clock.mono();
@@ -192,7 +179,6 @@ impl GatewaySide {
 
     /// Carries out all that the gateway asks. Returns whether that left notes for the replicas.
     fn follow_gateway(&mut self, now: Duration) -> bool {
-        let mut patience = Patience::default();
         loop {
             while let Some(event) = self.gateway.poll_event() {
                 self.handle_gateway_event(now, event);
@@ -203,38 +189,17 @@ impl GatewaySide {
                 }
             }
             let Some((id, request)) = self.gateway.poll_request() else {
-                while let Some(parcel) = self.dialled.poll_parcel() {
-                    self.outbox.gather(ToReplicas::Parcel(parcel));
-                }
                 return self.outbox.hand_over();
             };
             match self.state.links.get(&id) {
                 Some(_) if self.is_local(id) => {
-                    let glance = &mut |shard, question: Question| {
-                        self.replicas.glance(shard, question, &mut patience)
-                    };
-                    if self.gateway.answer_beside(now, id, &request, glance) {
-                        self.state.has_input = true;
-                    } else {
-                        self.outbox.gather(ToReplicas::Request(id.shard, request));
-                    }
+                    self.outbox.gather(ToReplicas::Request(id.shard, request));
                 }
                 Some(&link) => {
-                    let message = (request.encoded_len(), |out: &mut _| request.encode(out));
-                    let wish = self.wish_for(id, &request);
-                    self.dialled.send_message(now, link, wish, message);
+                    self.dialled.send(now, link, |outbox| outbox.push(|out| request.encode(out)));
                 }
                 None => {}
             }
-        }
-    }
-
-    fn wish_for(&mut self, id: ReplicaId, request: &Request) -> Wish {
-        match request {
-            // No third node may make a replica seem dead, or a run miss its reservation.
-            Request::Ping(()) | Request::Submit(Submit { at: Some(_), .. }) => Wish::Urgent,
-            _ if self.identity.grid.contains(self.host_of(id)) => self.choice.wish_for(id.shard),
-            _ => Wish::Link,
         }
     }
 
@@ -288,7 +253,7 @@ impl GatewaySide {
         let end @ End { route: Route { shard, node, .. }, .. } = match event {
             Up(end) | Frame(end, _) | Down(end, _) => end,
             Replaced => return self.outbox.gather(ToReplicas::Retire),
-            Parcel(_) | Transfer(..) => unreachable!("only the replica side has such links"),
+            Transfer(..) => unreachable!("only the replica side has such links"),
         };
         let lane = self.identity.config.lane_of(shard, node).expect("the gateway dials only hosts");
         let id = ReplicaId { shard, lane };

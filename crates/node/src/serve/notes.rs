@@ -11,7 +11,7 @@ use wire::{Request, Response};
 
 use crate::Wake;
 use crate::http::Sample;
-use crate::links::{LinkId, Parcel};
+use crate::links::LinkId;
 use crate::net::hello::Identity;
 
 /// The first three are the gateway's link to the replica of a shard on its own node.
@@ -20,8 +20,6 @@ pub enum ToReplicas {
     Open(usize, LinkId),
     Request(usize, Request),
     Close(usize),
-    /// For the grid, whose links that side has.
-    Parcel(Parcel),
     /// For the replicas to complete and send on.
     Sample(Box<Sample>),
     /// New addresses and certificates.
@@ -36,7 +34,6 @@ pub enum ToReplicas {
 pub enum ToGateway {
     Response(ReplicaId, LinkId, Response),
     Closed(ReplicaId, LinkId),
-    Parcel(Parcel),
 }
 
 pub struct Sender<T> {

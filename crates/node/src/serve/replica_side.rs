@@ -162,7 +162,6 @@ impl Around {
                 }
             }
             ToReplicas::Close(shard) => _ = held.shard(shard).detach(me),
-            ToReplicas::Parcel(parcel) => self.links.post(now.mono, parcel),
             ToReplicas::Sample(sample) => {
                 sample.complete(now, &self.identity.config, &held.hosted, &self.links);
             }
@@ -185,7 +184,6 @@ impl Around {
         let now = held.now;
         match event {
             Replaced => bail!(Retired),
-            Parcel(parcel) => self.outbox.gather(ToGateway::Parcel(parcel)),
             Transfer(route, stream) => held.shard(route.shard).storage.acceptor().serve(stream),
             Up(end) | Frame(end, _) | Down(end, _) if end.route.kind == Kind::Gateway => {
                 self.hear_gateway(held, end, event);

@@ -351,32 +351,11 @@ impl Process {
         while let Some((id, request)) = self.gateway.poll_request() {
             net.trace(|| format!("  n{node} > s{}.{} {request:?}", id.shard, id.lane));
             if let Some(&(link, true)) = self.dialled.get(&id) {
-                if self.answer_beside(now, id, &request, net) {
-                    continue;
-                }
                 let mut bytes = Vec::new();
                 request.encode(&mut bytes);
                 net.send(link, End::Replica, Frame::Data(bytes.into()));
             }
         }
-    }
-
-    /// Only with two threads: the other runs leave reads on the link, as when the lock is taken.
-    fn answer_beside(
-        &mut self,
-        now: Now,
-        id: ReplicaId,
-        request: &Request,
-        net: &mut Network,
-    ) -> bool {
-        if !net.plan.is_threaded || net.plan.host(id.shard, id.lane) != self.id.node {
-            return false;
-        }
-        let as_of = self.replicas_ran;
-        self.gateway.answer_beside(now.mono, id, request, &mut |shard, question| {
-            let hosted = self.hosted.iter_mut().find(|hosted| hosted.shard == shard)?;
-            hosted.replica.read_at_once(as_of, question)
-        })
     }
 
     fn follow_replicas(&mut self, now: Now, net: &mut Network) {

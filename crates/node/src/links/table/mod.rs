@@ -1,6 +1,5 @@
 //! All links of one node: which are ready, and what becomes of one that fails.
 
-mod parcels;
 #[cfg(test)]
 mod tests;
 
@@ -15,7 +14,6 @@ use mio::net::TcpStream;
 use rustc_hash::FxHashMap;
 use tracing::{debug, warn};
 
-use super::grid::{Parcel, Strands};
 use super::link::{Arrival, Fault, Link};
 use super::{End, Event, LinkId};
 use crate::net::frame::Outbox;
@@ -42,9 +40,6 @@ pub struct Table {
     reads: Vec<LinkId>,
     writes: Vec<LinkId>,
     events: VecDeque<Event>,
-    strands: Strands,
-    /// For the owner to take to the grid.
-    parcels: VecDeque<Parcel>,
     /// Scratch space, empty between calls.
     arrivals: Vec<(Route, Arrival)>,
     /// When each complaint was last logged: a refused node dials several times a second.
@@ -64,8 +59,6 @@ impl Table {
             reads: Vec::new(),
             writes: Vec::new(),
             events: VecDeque::new(),
-            strands: Strands::default(),
-            parcels: VecDeque::new(),
             arrivals: Vec::new(),
             complaints: HashMap::new(),
         }
@@ -134,11 +127,10 @@ impl Table {
         if let Some(link) = self.links.remove(&id) {
             link.socket.abort();
         }
-        self.strands.close(id);
         self.unresolved.retain(|(end, _)| end.id != id);
         self.events.retain(|event| match event {
             Event::Up(end) | Event::Frame(end, _) | Event::Down(end, _) => end.id != id,
-            Event::Parcel(_) | Event::Transfer(..) | Event::Replaced => true,
+            Event::Transfer(..) | Event::Replaced => true,
         });
     }
 
@@ -179,7 +171,7 @@ impl Table {
 
     pub fn next_wake(&self) -> Duration {
         let is_idle = self.reads.is_empty() && self.writes.is_empty() && self.events.is_empty();
-        if is_idle && self.parcels.is_empty() { self.strands.next_review() } else { Duration::ZERO }
+        if is_idle { Duration::MAX } else { Duration::ZERO }
     }
 
     /// Gives each readable link one bounded turn. Gateways that must wait are first in the next.
@@ -189,7 +181,7 @@ impl Table {
         for index in 0..ready {
             let id = self.reads[index];
             let Some(link) = self.links.get_mut(&id) else { continue };
-            let (dialled, brings_requests) = (link.dialled, link.brings_requests());
+            let (dialled, brings_requests) = (link.dialled, link.carries_responses());
             if brings_requests && requests >= REQUESTS_MAX {
                 self.reads[put_off] = id;
                 put_off += 1;
@@ -199,13 +191,12 @@ impl Table {
             let result = link.read(now, &self.identity, buffer, |route, arrival| {
                 arrivals.push((route, arrival));
             });
-            // Of what the grid brings, the rest are responses or only pass through.
-            let share = if link.carries_responses() { 1 } else { 4 };
-            requests += if brings_requests { arrivals.len().div_ceil(share) } else { 0 };
-            let taken = arrivals.drain(..).try_for_each(|(route, arrival)| {
-                self.take_arrival(now, End { id, route, dialled }, arrival)
-            });
-            self.settle(now, id, taken.and(result));
+            requests += if brings_requests { arrivals.len() } else { 0 };
+            self.events.extend(arrivals.drain(..).map(|(route, arrival)| match arrival {
+                Arrival::Up => Event::Up(End { id, route, dialled }),
+                Arrival::Frame(frame) => Event::Frame(End { id, route, dialled }, frame),
+            }));
+            self.settle(now, id, result);
         }
         self.reads.drain(put_off..ready);
         self.arrivals = arrivals;
@@ -271,7 +262,6 @@ impl Table {
 
     fn fail(&mut self, now: Duration, id: LinkId, fault: Fault) {
         let Some(link) = self.links.remove(&id) else { return };
-        self.strands.close(id);
         let (route, dialled, was_up) = (link.route, link.dialled, link.is_up());
         let peer = match route {
             Some(route) => self.identity.config.nodes[route.node].name.clone(),
