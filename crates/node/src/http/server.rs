@@ -2,6 +2,7 @@
 //! set off are all bounded.
 
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
@@ -15,14 +16,14 @@ use monitor::report::{Activity, Need};
 use monitor::{Overview, StopVerdict, metrics};
 use serde::Serialize;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::places::Places;
 use super::reporter::Reporter;
 use super::survey::{SURVEY_TIMEOUT, ask_all};
 use crate::net::hello::Identity;
 
-pub const CONNECTIONS_MAX: usize = 64;
 const REQUEST_BYTES_MAX: usize = 16 << 10;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -54,24 +55,21 @@ impl Server {
     }
 
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
-        let permits = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+        let mut places = Places::default();
         loop {
-            let permit = permits.clone().acquire_owned().await.expect("it is never closed");
             let Ok((stream, _)) = listener.accept().await else {
                 sleep(Duration::from_millis(100)).await;
                 continue;
             };
             let server = self.clone();
-            tokio::spawn(async move {
-                server.serve(stream).await;
-                drop(permit);
-            });
+            places.admit(|has_asked| async move { server.serve(stream, &has_asked).await }).await;
         }
     }
 
     /// One request a connection, so that an idle browser holds none.
-    async fn serve(&self, stream: TcpStream) {
+    async fn serve(&self, stream: TcpStream, has_asked: &AtomicBool) {
         let service = service_fn(|request: Request<_>| async move {
+            has_asked.store(true, Ordering::Relaxed);
             Ok::<_, Infallible>(self.route(request.method(), request.uri().path()).await)
         });
         let connection = http1::Builder::new()
