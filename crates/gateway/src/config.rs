@@ -53,4 +53,9 @@ impl Config {
             max_memory: 0,
         }
     }
+
+    /// What all connections together may hold in unfinished commands and open transactions.
+    pub fn max_unfinished_bytes(&self) -> usize {
+        self.limits.max_request_bytes.saturating_mul(4).max(256 << 20)
+    }
 }

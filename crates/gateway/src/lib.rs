@@ -22,6 +22,7 @@ mod plan;
 mod round;
 mod shard;
 mod stats;
+mod unfinished;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -39,6 +40,7 @@ pub use local::login::{Attempt, Verdict};
 use round::Rounds;
 use shard::Completion;
 pub use stats::{Reach, Stats};
+use unfinished::Unfinished;
 
 pub type ClientId = u64;
 
@@ -77,6 +79,7 @@ pub struct Gateway {
     clients: FxHashMap<ClientId, Box<Client>>,
     context: Context,
     rounds: Rounds,
+    unfinished: Unfinished,
     last_tick: Duration,
     next_tick: Duration,
     /// Scratch space, empty between calls.
@@ -89,6 +92,7 @@ impl Gateway {
         Gateway {
             clients: FxHashMap::default(),
             rounds: Rounds::new(&config),
+            unfinished: Unfinished::new(config.max_unfinished_bytes()),
             context: Context::new(config, seed),
             last_tick: Duration::ZERO,
             next_tick: Duration::ZERO,
@@ -122,6 +126,13 @@ impl Gateway {
         self.with_client(now, id, |client, context| client.receive(bytes, Some(nearby), context));
     }
 
+    /// The client's next input may have waited in its socket since then, as when the node was paused.
+    pub fn handle_unread_since(&mut self, id: ClientId, since: Duration) {
+        if let Some(client) = self.clients.get_mut(&id) {
+            client.arrivals.backdate(since);
+        }
+    }
+
     /// The client will send no more. Its blocked pop and held writes end; the rest is answered.
     pub fn handle_eof(&mut self, now: Duration, id: ClientId) {
         self.with_client(now, id, |client, context| client.end_input(context));
@@ -135,6 +146,11 @@ impl Gateway {
     /// The client's host has acknowledged this much of all output, and no reset came soon after.
     pub fn handle_delivered(&mut self, now: Duration, id: ClientId, total_bytes: u64) {
         self.with_client(now, id, |client, context| client.output.confirm(total_bytes, context));
+    }
+
+    /// By `now`, the client's host had acknowledged only this much of all output.
+    pub fn handle_acknowledged(&mut self, now: Duration, id: ClientId, total_bytes: u64) {
+        self.with_client(now, id, |client, _| client.output.note_progress(now, total_bytes));
     }
 
     pub fn wants_input(&self, id: ClientId) -> bool {
@@ -154,7 +170,9 @@ impl Gateway {
     /// `now` must be read after the write, so that it shows any freeze before it.
     pub fn handle_written(&mut self, now: Duration, id: ClientId, bytes: usize) {
         if let Some(client) = self.clients.get_mut(&id) {
+            let before = client.output.written();
             client.output.consume(bytes, &mut self.context);
+            client.output.note_progress(now, before);
             client.review_cut_after_write(self.context.now, now);
         }
     }
@@ -241,10 +259,16 @@ impl Gateway {
         });
     }
 
-    /// Closes the connections of users that no longer exist, or no longer have the same role.
+    /// Closes the connections of all users but these, and of those whose role has changed. The caller
+    /// leaves out a user whose password has changed.
     pub fn review_users(&mut self, now: Duration, users: &[cluster::User]) {
         self.context.now = now;
-        for client in self.clients.values_mut().filter(|_| !users.is_empty()) {
+        if !self.context.config.requires_login {
+            return;
+        }
+        for client in self.clients.values_mut() {
+            // A login that has not yet taken effect is checked again.
+            client.login.verdict = None;
             let user = users.iter().find(|user| user.name.as_bytes() == client.settings.user);
             if client.login.role.is_some() && client.login.role != user.map(|user| user.role) {
                 client.dismiss(&mut self.context);
@@ -347,11 +371,16 @@ impl Gateway {
         for id in std::mem::take(&mut self.context.awake) {
             let Some(client) = self.clients.get_mut(&id) else { continue };
             client.serve(&mut self.context);
+            self.unfinished
+                .set(id, if client.is_finished() { 0 } else { client.unfinished_bytes() });
             if let Some(args) = client.survey.take() {
                 self.survey(id, &args);
             } else if client.is_finished() {
                 self.clients.remove(&id).expect("just served").release(&mut self.context);
             }
+        }
+        while let Some(id) = self.unfinished.evict() {
+            self.with_client(self.context.now, id, Client::evict);
         }
     }
 

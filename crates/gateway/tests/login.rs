@@ -98,7 +98,8 @@ fn a_stranger_gets_little_room_and_little_time() {
 #[test]
 fn a_role_holds_however_the_command_is_wrapped() {
     let writes = ["LPOP k", "getex k", "WB.ONCE 1 INCR k", "WB.REQUEUE k 1", "WB.DROP k 1"];
-    let chores = ["FLUSHALL", "flushdb", "SLOWLOG GET", "CLIENT LIST", "CLIENT KILL ID 1"];
+    let chores =
+        ["FLUSHALL", "flushdb", "CONFIG GET *", "SLOWLOG GET", "CLIENT LIST", "CLIENT KILL ID 1"];
     for role in [Role::ReadOnly, Role::ReadWrite, Role::Admin] {
         let least = writes.map(|command| (command, Role::ReadWrite)).into_iter();
         let least = least.chain(chores.map(|command| (command, Role::Admin)));

@@ -3,6 +3,11 @@
 //! A hash takes tens of milliseconds by design, so 5,000 workers that reconnect at once must not
 //! cost 5,000 of them. Attempts with the same name and password share one hash, run on a thread,
 //! and its verdict is remembered under a salted digest. Only new guesses are slow.
+//!
+//! A right password looks like a guess until it is hashed, and behind a balancer both come from one
+//! address. So no attempt is turned away for the others' sake. Each hash goes to an address drawn by
+//! lot, and then to one of its waiting connections. Unlike a queue, that gives a client that times out
+//! and tries again the same chance as one that stayed.
 
 use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
@@ -16,10 +21,9 @@ use sha2::{Digest, Sha256};
 
 use crate::Wake;
 
-/// Different guesses that may wait for the thread: in all, and from one address, so that one
-/// guessing host cannot keep out a user's first login.
-const GUESSES_MAX: usize = 64;
-const GUESSES_FROM_ONE_ADDRESS_MAX: usize = 8;
+/// While more guesses wait, those whose clients have hung up are dropped. Each connection has one
+/// guess at a time, so the connection limit bounds the rest.
+const CROWD: usize = 64;
 const WRONG_GUESSES_MAX: usize = 1024;
 
 /// Stands for a name and a password. The salt is secret, so comparing these leaks nothing.
@@ -31,6 +35,9 @@ pub struct Passwords {
     right: HashMap<Guess, Role>,
     wrong: HashSet<Guess>,
     waiting: HashMap<Guess, Waiting>,
+    /// Clients whose guesses were dropped, and who have not been told.
+    abandoned: Vec<u64>,
+    is_hashing: bool,
     jobs: mpsc::Sender<Job>,
     results: mpsc::Receiver<(Guess, bool)>,
 }
@@ -39,9 +46,11 @@ struct Waiting {
     from: IpAddr,
     /// None for an unknown name.
     user: Option<User>,
+    job: Job,
     clients: Vec<u64>,
 }
 
+#[derive(Clone)]
 struct Job {
     guess: Guess,
     password: Vec<u8>,
@@ -58,9 +67,17 @@ impl Passwords {
         let (jobs, job_queue) = mpsc::channel();
         let (result_queue, results) = mpsc::channel();
         spawn_hasher(job_queue, result_queue, wake)?;
-        let (none, salt, right, wrong, waiting) = Default::default();
-        let mut passwords = Passwords { users: none, salt, right, wrong, waiting, jobs, results };
-        passwords.salt = rand::random();
+        let mut passwords = Passwords {
+            users: Vec::new(),
+            salt: rand::random(),
+            right: HashMap::new(),
+            wrong: HashSet::new(),
+            waiting: HashMap::new(),
+            abandoned: Vec::new(),
+            is_hashing: false,
+            jobs,
+            results,
+        };
         passwords.set_users(users)?;
         Ok(passwords)
     }
@@ -99,26 +116,32 @@ impl Passwords {
         } else if self.wrong.contains(&guess) {
             return Some(Verdict::Denied);
         }
-        if !self.waiting.contains_key(&guess) {
-            let from_there = self.waiting.values().filter(|waiting| waiting.from == from).count();
-            if self.waiting.len() >= GUESSES_MAX || from_there >= GUESSES_FROM_ONE_ADDRESS_MAX {
-                return Some(Verdict::Busy);
-            }
-            let job = Job { guess, password: password.to_vec(), hash: user.password_hash.clone() };
-            self.jobs.send(job).expect("the thread lives as long as this sender");
-        }
-        let first = Waiting { from, user: self.user(name).cloned(), clients: Vec::new() };
+        let first = Waiting {
+            from,
+            user: self.user(name).cloned(),
+            job: Job { guess, password: password.to_vec(), hash: user.password_hash.clone() },
+            clients: Vec::new(),
+        };
         self.waiting.entry(guess).or_insert(first).clients.push(client);
+        self.start_next();
         None
     }
 
-    /// A finished hash: its verdict, and the clients that waited for it.
-    pub fn poll(&mut self) -> Option<(Verdict, Vec<u64>)> {
-        if self.waiting.is_empty() {
-            return None;
+    /// A verdict, and the clients that waited for it.
+    pub fn poll(&mut self, has_hung_up: impl Fn(u64) -> bool) -> Option<(Verdict, Vec<u64>)> {
+        if !self.abandoned.is_empty() {
+            return Some((Verdict::Busy, std::mem::take(&mut self.abandoned)));
         }
         let (guess, matched) = self.results.try_recv().ok()?;
-        let Waiting { from, user, clients } = self.waiting.remove(&guess)?;
+        let waiting = self.waiting.remove(&guess).expect("it stays while its hash runs");
+        self.is_hashing = false;
+        if self.waiting.len() > CROWD {
+            let gone =
+                self.waiting.extract_if(|_, it| it.clients.iter().all(|&id| has_hung_up(id)));
+            self.abandoned.extend(gone.flat_map(|(_, waiting)| waiting.clients));
+        }
+        self.start_next();
+        let Waiting { from, user, clients, .. } = waiting;
         if user.as_ref().is_some_and(|user| !self.users.contains(user)) {
             // The user was changed or removed while the hash ran.
             return Some((Verdict::Busy, clients));
@@ -136,6 +159,19 @@ impl Passwords {
         Some((Verdict::Denied, clients))
     }
 
+    /// Draws the next guess to hash, unless a hash is running.
+    fn start_next(&mut self) {
+        if self.is_hashing || self.waiting.is_empty() {
+            return;
+        }
+        let addresses: HashSet<IpAddr> = self.waiting.values().map(|it| it.from).collect();
+        let from = draw(addresses.into_iter().collect());
+        let from_there = self.waiting.values().filter(|it| it.from == from);
+        let job = draw(from_there.flat_map(|it| it.clients.iter().map(|_| &it.job)).collect());
+        self.jobs.send(job.clone()).expect("the thread lives as long as this sender");
+        self.is_hashing = true;
+    }
+
     fn user(&self, name: &[u8]) -> Option<&User> {
         self.users.iter().find(|user| user.name.as_bytes() == name)
     }
@@ -148,6 +184,10 @@ impl Passwords {
         }
         digest.finalize().into()
     }
+}
+
+fn draw<T: Copy>(lots: Vec<T>) -> T {
+    lots[rand::random_range(..lots.len())]
 }
 
 fn spawn_hasher(
@@ -192,7 +232,7 @@ mod tests {
         for (password, verdict) in [(b"right", GRANTED), (b"wrong", Verdict::Denied)] {
             assert!((0..5000).all(|id| passwords.check(id, HERE, b"app", password).is_none()));
             hashed.recv().unwrap();
-            assert_eq!(passwords.poll(), Some((verdict, (0..5000).collect())));
+            assert_eq!(passwords.poll(|_| false), Some((verdict, (0..5000).collect())));
             assert_eq!(passwords.check(0, HERE, b"app", password), Some(verdict));
         }
     }
@@ -202,15 +242,22 @@ mod tests {
         let (mut passwords, hashed) = start();
         assert_eq!(passwords.check(1, HERE, b"nobody", b"right"), None);
         hashed.recv().unwrap();
-        assert_eq!(passwords.poll(), Some((Verdict::Denied, vec![1])));
+        assert_eq!(passwords.poll(|_| false), Some((Verdict::Denied, vec![1])));
     }
 
     #[test]
-    fn one_guessing_host_does_not_keep_out_another() {
-        let (mut passwords, _hashed) = start();
-        let guesses = (0..100).map(|guess| passwords.check(0, HERE, b"app", &[guess]));
-        assert_eq!(guesses.filter(Option::is_none).count(), GUESSES_FROM_ONE_ADDRESS_MAX);
-        assert_eq!(passwords.check(1, [10, 0, 0, 1].into(), b"app", b"right"), None);
+    fn guesses_that_were_left_behind_do_not_delay_a_login_from_the_same_address() {
+        let (mut passwords, hashed) = start();
+        for guess in 0..200 {
+            assert_eq!(passwords.check(guess.into(), HERE, b"app", &[guess]), None);
+        }
+        assert_eq!(passwords.check(200, HERE, b"app", b"right"), None);
+        let mut poll = || passwords.poll(|id| id < 200);
+        hashed.recv().unwrap();
+        assert_eq!(poll(), Some((Verdict::Denied, vec![0])));
+        assert_eq!(poll().map(|(verdict, ids)| (verdict, ids.len())), Some((Verdict::Busy, 199)));
+        hashed.recv().unwrap();
+        assert_eq!(poll(), Some((GRANTED, vec![200])));
     }
 
     #[test]
@@ -219,9 +266,9 @@ mod tests {
         passwords.check(1, HERE, b"app", b"right");
         passwords.set_users(&app(b"new")).unwrap();
         hashed.recv().unwrap();
-        assert_eq!(passwords.poll(), Some((Verdict::Busy, vec![1])));
+        assert_eq!(passwords.poll(|_| false), Some((Verdict::Busy, vec![1])));
         assert_eq!(passwords.check(2, HERE, b"app", b"right"), None);
         hashed.recv().unwrap();
-        assert_eq!(passwords.poll(), Some((Verdict::Denied, vec![2])));
+        assert_eq!(passwords.poll(|_| false), Some((Verdict::Denied, vec![2])));
     }
 }

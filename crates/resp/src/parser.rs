@@ -61,6 +61,11 @@ impl Parser {
         }
     }
 
+    /// The memory that it holds for the unfinished request, beside the input itself.
+    pub fn index_bytes(&self) -> usize {
+        self.spans.len() * size_of::<Range<usize>>()
+    }
+
     fn parse_array(
         &mut self,
         input: &mut BytesMut,

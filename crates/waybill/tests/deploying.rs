@@ -199,6 +199,9 @@ fn clients_need_tls_and_a_password_and_stay_within_their_role() {
     assert_eq!(call(&mut app, "RPUSH q first second"), Reply::Integer(2));
     assert_error(call(&mut viewer, "LPOP q"), "NOPERM");
     assert_error(call(&mut app, "FLUSHALL"), "NOPERM");
+    assert_error(call(&mut app, "CONFIG GET *"), "NOPERM");
+    assert_error(call(&mut viewer, "CONFIG GET *"), "NOPERM");
+    assert!(!matches!(call(&mut admin, "CONFIG GET *"), Reply::Error(_)));
     assert_eq!(call(&mut site.connect(4, Some("viewer")), "LLEN q"), Reply::Integer(2));
 
     assert_eq!(call(&mut app, "WB.ONCE id LPOP q"), Reply::bulk("first"));
@@ -233,6 +236,48 @@ fn a_reload_changes_users_and_keeps_the_old_settings_if_it_is_wrong() {
     set(&mut site.connect(2, Some("new")), "k");
     set(&mut app, "k");
     assert!(viewer.call(&["PING"]).is_err());
+}
+
+#[test]
+fn a_changed_password_ends_its_users_connections_and_no_others() {
+    let mut site = Site::found(1);
+    let users = cluster::Config::load(&site.path("cluster.toml")).unwrap().users;
+    let hash_of = |name| &users.iter().find(|user| user.name == name).unwrap().password_hash;
+    let [mut idle, mut blocked] = [(); 2].map(|()| site.connect(2, Some("app")));
+    let mut admin = site.connect(2, Some("admin"));
+    set(&mut idle, "k");
+    blocked.queue(&["BLPOP", "q", "0"]);
+    blocked.flush().unwrap();
+
+    site.edit(|file| file.replace(hash_of("app"), hash_of("viewer")));
+    site.reload("a-0", "reloaded addresses");
+    assert!(idle.call(&["PING"]).is_err());
+    assert_eq!(call(&mut admin, "RPUSH q job"), Reply::Integer(1));
+    assert!(blocked.receive().is_err());
+
+    let old = format!("AUTH app {}", site.passwords["app"]);
+    assert_error(call(&mut site.connect(2, None), &old), "WRONGPASS");
+    site.passwords.insert("app".into(), site.passwords["viewer"].clone());
+    set(&mut site.connect(2, Some("app")), "k");
+}
+
+/// Behind a balancer, the guesser's address is everyone's.
+#[test]
+fn a_guesser_does_not_lock_out_a_first_login_from_its_own_address() {
+    let site = Site::found(1);
+    let mut guessers = Vec::from_iter((0..20).map(|_| site.connect(2, None)));
+    let mut honest = site.connect(2, None);
+    for (index, guesser) in guessers.iter_mut().enumerate() {
+        (0..500).for_each(|guess| guesser.queue(&["AUTH", "app", &format!("{index}-{guess}")]));
+        guesser.flush().unwrap();
+    }
+    assert!(matches!(guessers[19].receive(), Ok(Reply::Error(_)) | Err(_)));
+    // A stranger is closed after 10 s, which a busy machine may need for the hashes. It is never refused.
+    let reply = eventually("a verdict", || {
+        let reply = honest.call(&["AUTH", "app", &site.passwords["app"]]);
+        reply.inspect_err(|_| honest = site.connect(2, None)).ok()
+    });
+    assert_eq!(reply, Reply::OK);
 }
 
 #[test]

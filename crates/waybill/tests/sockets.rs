@@ -4,9 +4,12 @@ mod common;
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
+use std::thread;
+use std::time::{Duration, Instant};
 
-use common::{TestCluster, call, eventually};
+use common::{TestCluster, call, eventually, text};
 use lab::Client;
+use lab::local::key_in_shard;
 use resp::Reply;
 
 /// The items in a list's ledger.
@@ -87,6 +90,150 @@ fn a_waiter_that_left_behind_unread_input_takes_no_job() {
     assert_eq!(call(&mut client, "LPOP q"), Reply::bulk("job"));
 }
 
+/// Longer than a client is promised to have to wait.
+const LATE: Duration = Duration::from_millis(3500);
+
+fn send(client: &mut Client, command: &str) {
+    client.queue(&command.split(' ').collect::<Vec<_>>());
+    client.flush().unwrap();
+}
+
+/// ioredis times a command out, keeps its socket, and discards the reply. All these clients read theirs,
+/// which is what the node would see of that.
+#[test]
+fn a_pop_that_waited_unread_through_a_pause_is_in_doubt() {
+    let cluster = TestCluster::start(1);
+    let [mut plain, mut blocking, mut patient, mut held] = [(); 4].map(|()| cluster.client("eu"));
+    call(&mut held, "WB.HOLD 600000");
+    call(&mut plain, "RPUSH late 1 2 3");
+    call(&mut blocking, "RPUSH timely 1 2 3");
+    call(&mut patient, "PING");
+
+    cluster.pause("eu").unwrap();
+    let mut unaccepted = cluster.client("eu");
+    send(&mut plain, "LPOP late");
+    send(&mut blocking, "BLPOP late 0.1");
+    send(&mut unaccepted, "LPOP late");
+    send(&mut patient, "BLPOP timely 600");
+    send(&mut held, "LPOP timely");
+    thread::sleep(LATE);
+    cluster.resume("eu").unwrap();
+    let is_popped = |client: &mut Client| !matches!(client.receive().unwrap(), Reply::Error(_));
+    let late = [&mut plain, &mut blocking, &mut unaccepted].map(is_popped);
+    let timely = [&mut patient, &mut held].map(is_popped);
+    assert!(late.contains(&true) && timely.contains(&true), "{late:?} {timely:?}");
+    // The pause says nothing about what is sent after it.
+    cluster.wait_ready("eu").unwrap();
+    call(&mut plain, "LPOP timely");
+
+    cluster.stop("eu").unwrap();
+    let mut client = cluster.client("ap");
+    let Reply::Integer(listed) = call(&mut client, "LLEN late") else { panic!() };
+    assert_eq!(unclaimed(&mut client, "late").len() as i64 + listed, 3);
+    assert_eq!(unclaimed(&mut client, "timely"), []);
+}
+
+#[test]
+fn a_blocking_pop_is_in_doubt_if_its_client_seems_to_have_given_it_up() {
+    let cluster = TestCluster::start(1);
+    let [mut silent, mut restless] = [(); 2].map(|()| cluster.client("eu"));
+    send(&mut silent, "BLPOP silent 0");
+    send(&mut restless, "BLPOP restless 0");
+    let mut client = cluster.client("ap");
+    eventually("both to park", || {
+        text(&call(&mut client, "INFO memory")).contains("waiters:2").then_some(())
+    });
+    thread::sleep(LATE);
+    send(&mut restless, "PING");
+    call(&mut client, "RPUSH silent job");
+    call(&mut client, "RPUSH restless job");
+    for worker in [&mut silent, &mut restless] {
+        assert!(matches!(worker.receive().unwrap(), Reply::Array(_)));
+    }
+    cluster.stop("eu").unwrap();
+    assert_eq!(unclaimed(&mut client, "silent"), []);
+    assert_eq!(unclaimed(&mut client, "restless"), [Reply::bulk("job")]);
+}
+
+/// go-redis sends a whole pipeline again if its first reply is `TRYAGAIN`.
+#[test]
+fn a_pipeline_that_begins_with_tryagain_has_applied_nothing() {
+    let cluster = TestCluster::start(2);
+    let [up, down] = [0, 1].map(|shard| key_in_shard("key", shard, 2));
+    for node in ["us-east-1", "us-west-1", "eu-1", "ap-1"] {
+        cluster.kill(node).unwrap();
+    }
+    let mut client = cluster.client("eu-0");
+    let mut first_is_tryagain = |commands: &[&str]| {
+        commands.iter().for_each(|it| client.queue(&it.split(' ').collect::<Vec<_>>()));
+        let replies = Vec::from_iter(commands.iter().map(|_| client.receive().unwrap()));
+        let Reply::Error(first) = &replies[0] else { panic!("{replies:?}") };
+        assert!(first.starts_with("TRYAGAIN ") || first.starts_with("UNKNOWN "), "{first}");
+        let is_applied =
+            replies.iter().any(|reply| matches!(reply, Reply::Integer(_) | Reply::Array(_)));
+        assert!(!(is_applied && first.starts_with("TRYAGAIN ")), "{commands:?}: {replies:?}");
+        first.starts_with("TRYAGAIN ")
+    };
+    let (refused, read, push) =
+        (format!("RPUSH {down} x"), format!("LLEN {down}"), format!("RPUSH {up} x"));
+    eventually("a lone write's refusal", || first_is_tryagain(&[&refused]).then_some(()));
+    assert!(first_is_tryagain(&[&refused]));
+    assert!(first_is_tryagain(&[&read]));
+
+    let large = format!("RPUSH {up} {}", "x".repeat(4 << 20));
+    for head in [&refused, &read, &format!("WATCH {down}")] {
+        first_is_tryagain(&[head, &push]);
+    }
+    first_is_tryagain(&[&refused, &large]);
+    first_is_tryagain(&[&refused, "MULTI", &push, "EXEC"]);
+    // The healthy shard has served all along.
+    assert_ne!(call(&mut cluster.client("eu-0"), &format!("LLEN {up}")), Reply::Integer(0));
+}
+
+#[test]
+fn unfinished_commands_and_transactions_are_bounded_for_the_whole_node() {
+    let cluster = TestCluster::start(1);
+    let argument = format!("${}\r\n{}\r\n", 15 << 20, "x".repeat(15 << 20));
+    let unfinished = format!("*5\r\n$4\r\nMGET\r\n{}", argument.repeat(3));
+    let transaction = format!("MULTI\r\n*4\r\n$4\r\nMGET\r\n{}", argument.repeat(3));
+    let hoard = |request: &String| {
+        let mut socket = cluster.socket("eu");
+        socket.write_all(request.as_bytes()).unwrap();
+        socket
+    };
+    // They send 900 MiB in all, and the node keeps at most 256.
+    let hoarders = Vec::from_iter([&unfinished, &transaction].repeat(10).into_iter().map(hoard));
+    for mut oldest in hoarders.iter().take(14) {
+        let mut replies = String::new();
+        oldest.read_to_string(&mut replies).unwrap();
+        assert!(replies.contains("-OOM "), "{replies}");
+    }
+    let mut client = cluster.client("eu");
+    eventually("the memory to be freed", || {
+        let info = text(&call(&mut client, "INFO memory"));
+        let used = info.lines().find_map(|line| line.strip_prefix("used_memory:"))?;
+        (used.parse::<usize>().unwrap() < 600 << 20).then_some(())
+    });
+    // The hoarders that are left do not keep out an honest large command.
+    let value = "x".repeat(15 << 20);
+    assert_eq!(call(&mut client, &format!("EXISTS {value} {value} {value}")), Reply::Integer(0));
+}
+
+#[test]
+fn idle_sockets_on_the_http_port_do_not_keep_out_a_health_check() {
+    let cluster = TestCluster::start(1);
+    let address = cluster.http_addr("eu").unwrap();
+    // If each batch of these had to time out first, the check would wait for half a minute.
+    let began = Instant::now();
+    let _idlers = Vec::from_iter((0..900).map(|_| TcpStream::connect(address).unwrap()));
+    let mut check = TcpStream::connect(address).unwrap();
+    check.write_all(b"GET /health HTTP/1.1\r\n\r\n").unwrap();
+    let mut response = String::new();
+    check.read_to_string(&mut response).unwrap();
+    assert!(response.starts_with("HTTP/1.1 "), "{response}");
+    assert!(began.elapsed() < Duration::from_secs(15));
+}
+
 #[test]
 fn clients_over_the_limit_are_refused_until_one_leaves() {
     let cluster =
@@ -131,7 +278,7 @@ fn a_node_that_stops_hangs_up_on_its_parked_workers() {
 fn a_rolling_restart_fails_no_write_on_the_other_nodes() {
     let cluster = TestCluster::start(2);
     let load = "--only us-east-0 --workers 20 --rate 400 --warmup 0 --duration 12";
-    let report = std::thread::scope(|scope| {
+    let report = thread::scope(|scope| {
         let bench = scope.spawn(|| cluster.bench(load));
         for node in ["us-east-1", "us-west-0", "us-west-1", "eu-0", "eu-1", "ap-0", "ap-1"] {
             cluster.stop(node).and_then(|()| cluster.start(node)).unwrap();

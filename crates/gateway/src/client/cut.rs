@@ -16,7 +16,7 @@ use super::entry::{Entry, Failure};
 pub const PAUSE: Duration = Duration::from_millis(20);
 
 /// For a connection that never pauses: how long the error waits, and how long the cut outlasts it.
-const HOLD_ERROR_FOR: Duration = Duration::from_millis(40);
+pub const HOLD_ERROR_FOR: Duration = Duration::from_millis(40);
 const OUTLAST_ERROR_BY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -116,7 +116,7 @@ impl Client {
         self.review_cut(looked);
     }
 
-    fn has_paused(&self, now: Duration) -> bool {
+    pub(super) fn has_paused(&self, now: Duration) -> bool {
         now >= self.last_input + PAUSE && self.input.is_empty() && self.deferred.is_none()
     }
 }

@@ -1,10 +1,14 @@
 //! Writes a connection's replies, in order, and raises its floor by what they show.
 
+use std::time::Duration;
+
 use resp::Reply;
 use wire::{Time, Watch};
 
-use super::Client;
+use super::cut::PAUSE;
 use super::entry::{Entry, Path, State};
+use super::output::Popped;
+use super::{Client, lateness, retries};
 use crate::Event;
 use crate::context::Context;
 use crate::local::slowlog;
@@ -19,6 +23,10 @@ impl Client {
             match entry.state {
                 State::Void if self.in_flight.awaited == 0 => self.resolve_void(context),
                 State::Done => {
+                    if self.holds_refused_read_back(context.now) {
+                        self.set_timer(context.now + PAUSE / 2, context);
+                        break;
+                    }
                     if self.holds_failure_back(context.now) || self.repeat_stale_reads(context) {
                         break;
                     }
@@ -95,14 +103,29 @@ impl Client {
         }
         self.record_watches(&mut entry);
         self.record_if_slow(&mut entry, context);
+        let blocks_for = entry.blocking().map_or(Duration::ZERO, |blocking| blocking.timeout);
         match (take_verdict(&mut entry), &entry.parts[..]) {
+            (Some(reply), _)
+                if entry.begins_pipeline
+                    && retries::invites_retry(&reply)
+                    && self.may_write_behind(&entry, context.now) =>
+            {
+                self.output.push_reply(&retries::without_retry(&reply), entry.protocol, context);
+            }
             (Some(reply), _) => self.output.push_reply(&reply, entry.protocol, context),
             (None, [part]) => {
                 let reply = part.reply.as_deref().unwrap_or_default();
                 let whole =
                     entry.extras.as_ref().and_then(|it| it.kept.splice(reply, entry.protocol));
                 let reply = whole.as_deref().unwrap_or(reply);
-                self.output.push(reply, part.receipt.map(|receipt| (part.shard, receipt)), context);
+                let popped = part.receipt.map(|receipt| {
+                    let hold = self.settings.hold;
+                    // Nothing behind a blocking pop is parsed.
+                    let followed = (!self.input.is_empty()).then_some(self.last_input);
+                    let late_after = lateness::late_after(entry.sent, hold, blocks_for, followed);
+                    Popped { shard: part.shard, receipt, late_after }
+                });
+                self.output.push(reply, popped, context);
             }
             (None, _) => self.output.push_reply(&merge(&entry), entry.protocol, context),
         }

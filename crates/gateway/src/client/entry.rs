@@ -141,6 +141,8 @@ pub struct Extras {
 pub struct Blocking {
     /// When the client wants nil.
     pub until: Option<Duration>,
+    /// The timeout that the client gave, or `MAX` for none.
+    pub timeout: Duration,
     /// Once sent, what to cancel.
     pub op: Option<OpId>,
     /// When it first parked, which is its place in line if it has to park again.
@@ -176,6 +178,10 @@ pub struct Entry {
     pub protocol: Protocol,
     /// Its timeouts run from here.
     pub began: Duration,
+    /// The earliest time at which it may have reached this node's host.
+    pub sent: Duration,
+    /// Every earlier reply had been written when it was parsed.
+    pub begins_pipeline: bool,
     pub failure: Option<Failure>,
     /// What it counts for against the limits on queues, and whether against that of `WB.HOLD`.
     pub bytes: usize,
@@ -214,7 +220,8 @@ impl Entry {
         }
         if let Some(timeout) = traits.blocks {
             let until = timeout.and_then(|timeout| now.checked_add(timeout));
-            entry.extras_mut().blocking = Some(Blocking { until, ..Blocking::default() });
+            let timeout = timeout.unwrap_or(Duration::MAX);
+            entry.extras_mut().blocking = Some(Blocking { until, timeout, ..Blocking::default() });
         }
         entry
     }
@@ -232,6 +239,8 @@ impl Entry {
             kind: Kind::Local,
             protocol,
             began: now,
+            sent: now,
+            begins_pipeline: false,
             failure: None,
             bytes: size_of::<Entry>(),
             is_held: false,

@@ -7,6 +7,8 @@
 //! complete     takes in their results
 //! emit         replies in order, and repeats reads that went stale
 //! output       the replies' bytes, and which popped items they hold
+//! lateness     when a reply is so late that its popped items are in doubt
+//! retries      when `TRYAGAIN` would make a client repeat an applied write
 //! timeouts     entries that wait too long
 //! cut          what follows a failed write in its pipeline
 //! strict       the same, under `WB.WRITES STRICT`
@@ -21,10 +23,12 @@ mod cut;
 mod dispatch;
 mod emit;
 mod entry;
+mod lateness;
 mod once;
 mod output;
 mod parse;
 mod read_window;
+pub mod retries;
 mod shortcut;
 mod strict;
 mod timeouts;
@@ -34,7 +38,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use resp::{Args, Parser};
+use resp::{Args, Parser, Reply};
 use wire::Time;
 
 use crate::context::Context;
@@ -45,6 +49,7 @@ use crate::{ClientId, Event, Nearby};
 use cut::Cut;
 use dispatch::InFlight;
 use entry::Entry;
+use lateness::Arrivals;
 pub use once::Freeze;
 use output::Output;
 use read_window::ReadWindow;
@@ -81,6 +86,9 @@ pub struct Client {
     is_input_large: bool,
     parser: Parser,
     pub last_input: Duration,
+    pub arrivals: Arrivals,
+    /// The earliest time at which the command that was parsed last may have arrived.
+    command_sent: Duration,
     /// Parsing stopped for another reason than a lack of input.
     is_parsing_blocked: bool,
     /// [`Client::wants_input`] has been false, so the caller must be told when it is true.
@@ -137,6 +145,8 @@ impl Client {
             is_input_large: false,
             parser: Parser::default(),
             last_input: context.now,
+            arrivals: Arrivals::default(),
+            command_sent: context.now,
             is_parsing_blocked: false,
             is_paused: false,
             deferred: None,
@@ -166,6 +176,7 @@ impl Client {
     pub fn receive(&mut self, bytes: &[u8], nearby: Option<Nearby>, context: &mut Context) {
         if self.life == Life::Open {
             self.input.extend_from_slice(bytes);
+            self.arrivals.receive(context.now, bytes.len());
             self.is_input_large |= self.input.len() > IDLE_BUFFER_BYTES;
             self.is_paused |= !self.wants_input();
             self.last_input = context.now;
@@ -200,6 +211,25 @@ impl Client {
     /// Bytes of unparsed input, and unanswered commands.
     pub fn backlog(&self) -> (usize, usize) {
         (self.input.len(), self.queue.len())
+    }
+
+    /// Memory that it holds for a command or a transaction that the client has not finished sending.
+    /// Input that waits for its turn is not counted, since no more is read behind it.
+    pub fn unfinished_bytes(&self) -> usize {
+        let is_arriving = !self.is_parsing_blocked || self.input.len() > BACKLOG_BYTES * 2;
+        let command = if is_arriving { self.input.len() + self.parser.index_bytes() } else { 0 };
+        command + self.transaction.bytes()
+    }
+
+    /// Frees that memory, and closes the connection.
+    pub fn evict(&mut self, context: &mut Context) {
+        self.parser = Parser::default();
+        self.transaction = Transaction::default();
+        if self.life < Life::Draining && !self.is_blocked() {
+            let text = "OOM this node holds too many unfinished commands, and this was the oldest";
+            self.answer(Reply::error(text), context);
+        }
+        self.dismiss(context);
     }
 
     pub fn end_input(&mut self, context: &mut Context) {

@@ -1,6 +1,7 @@
 //! A connection's unwritten replies, and the popped items in them that are not yet confirmed.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use resp::{Protocol, Reply};
 use wire::ReceiptId;
@@ -12,12 +13,20 @@ use crate::context::Context;
 const SHARED_LIMIT_FACTOR: usize = 4;
 const CROWDED_LIMIT_BYTES: usize = 1 << 20;
 
+/// The popped items in one reply.
+pub struct Popped {
+    pub shard: usize,
+    pub receipt: ReceiptId,
+    /// If the reply has not reached the client by then, the client may discard it.
+    pub late_after: Duration,
+}
+
 struct Delivery {
     /// The reply's place in all the connection's output.
     start: u64,
     end: u64,
-    shard: usize,
-    receipt: ReceiptId,
+    popped: Popped,
+    is_late: bool,
 }
 
 #[derive(Default)]
@@ -62,20 +71,18 @@ impl Output {
         }
     }
 
-    /// `took` names the shard and receipt of the popped items in the reply, if it has any.
-    pub fn push(&mut self, reply: &[u8], took: Option<(usize, ReceiptId)>, context: &mut Context) {
+    pub fn push(&mut self, reply: &[u8], popped: Option<Popped>, context: &mut Context) {
         if self.is_discarded {
-            took.into_iter()
-                .for_each(|(shard, receipt)| context.shards[shard].doubt(receipt, true));
+            popped.into_iter().for_each(|it| context.shards[it.shard].doubt(it.receipt, true));
             return;
         }
         let start = self.written + self.unwritten().len() as u64;
         let end = start + reply.len() as u64;
-        self.deliveries.extend(took.map(|(shard, receipt)| Delivery {
+        self.deliveries.extend(popped.map(|popped| Delivery {
             start,
             end,
-            shard,
-            receipt,
+            popped,
+            is_late: false,
         }));
         self.buffer.extend_from_slice(reply);
         context.stats.output_bytes += reply.len();
@@ -97,16 +104,31 @@ impl Output {
         }
     }
 
+    /// Notes that only the first `reached` bytes of all output can have reached the client by `now`.
+    /// Replies that are still unwritten are judged when they are written.
+    pub fn note_progress(&mut self, now: Duration, reached: u64) {
+        let first = self.deliveries.partition_point(|it| it.end <= reached);
+        let written = self.written;
+        for delivery in self.deliveries.range_mut(first..).take_while(|it| it.start < written) {
+            delivery.is_late |= now > delivery.popped.late_after;
+        }
+    }
+
     pub fn confirm(&mut self, total_bytes: u64, context: &mut Context) {
         while let Some(delivery) = self.deliveries.pop_front_if(|it| it.end <= total_bytes) {
-            context.shards[delivery.shard].confirm(delivery.receipt);
+            let Popped { shard, receipt, .. } = delivery.popped;
+            if delivery.is_late {
+                context.shards[shard].doubt(receipt, false);
+            } else {
+                context.shards[shard].confirm(receipt);
+            }
         }
     }
 
     /// The socket is gone: whatever is unconfirmed stays so.
     pub fn discard(&mut self, context: &mut Context) {
-        for Delivery { start, shard, receipt, .. } in self.deliveries.drain(..) {
-            context.shards[shard].doubt(receipt, start >= self.written);
+        for Delivery { start, popped, .. } in self.deliveries.drain(..) {
+            context.shards[popped.shard].doubt(popped.receipt, start >= self.written);
         }
         context.stats.output_bytes -= self.unwritten().len();
         (self.buffer, self.consumed, self.is_discarded) = (Vec::new(), 0, true);

@@ -68,6 +68,7 @@ impl Client {
         if self.deferred.is_some() {
             return self.deferred.take();
         }
+        self.command_sent = self.arrivals.oldest(self.input.len()).unwrap_or(context.now);
         match self.parser.parse(&mut self.input, self.login.limits(context)) {
             Ok(args) => args,
             Err(error) => {
@@ -91,6 +92,8 @@ impl Client {
     fn enqueue(&mut self, mut entry: Entry, context: &mut Context) {
         let number = self.tail();
         entry.note_freeze(&context.freeze);
+        entry.sent = self.command_sent;
+        entry.begins_pipeline = self.queue.is_empty() && self.output.unwritten().is_empty();
         let stats = &mut context.stats;
         entry.is_held = !self.settings.hold.is_zero();
         let is_refused = !entry.is_held

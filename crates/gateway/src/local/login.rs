@@ -81,7 +81,7 @@ pub fn authorize(client: &Client, args: &[Bytes], is_write: bool) -> Result<(), 
         None if is_any(&args[0], &["auth", "hello", "quit", "reset"]) => return Ok(()),
         None => return Err(Reply::error("NOAUTH Authentication required.")),
     };
-    let is_for_admins = is_any(&args[0], &["flushall", "flushdb", "slowlog"])
+    let is_for_admins = is_any(&args[0], &["config", "flushall", "flushdb", "slowlog"])
         || is(&args[0], "client")
             && args.get(1).is_some_and(|verb| is_any(verb, &["list", "kill", "unblock"]));
     let is_for_writers = is_write || is_any(&args[0], &["wb.once", "wb.hold"]);

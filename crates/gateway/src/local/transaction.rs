@@ -6,7 +6,7 @@ use wire::Watch;
 
 use super::table::{InMulti, LocalCommand};
 use super::{Action, Handled, planner};
-use crate::client::Client;
+use crate::client::{Client, retries};
 use crate::context::Context;
 use crate::plan::Checked;
 
@@ -70,6 +70,14 @@ impl Transaction {
         self.queued.as_ref().map(|queued| queued.commands.len() + queued.kept.0.len())
     }
 
+    /// The memory that it holds, roughly.
+    pub fn bytes(&self) -> usize {
+        let watched = self.watches.iter().map(|watch| watch.key.len() + size_of::<Watch>());
+        let queued = self.queued.iter();
+        let queued = queued.map(|it| it.bytes + it.commands.len() * size_of::<(Checked, Args)>());
+        watched.chain(queued).sum()
+    }
+
     pub fn queue(&mut self, checked: Checked, args: Args, limits: Limits) -> Reply {
         let bytes = args.iter().map(|arg| arg.len() + size_of::<Bytes>()).sum();
         self.add(bytes, limits, |queued| queued.commands.push((checked, args)))
@@ -108,6 +116,10 @@ pub fn queue_local(
     let (Ok(Action::Reply(reply)) | Err(reply)) = (command.run)(client, args, context) else {
         unreachable!("a command that can be queued answers at once")
     };
+    // First among `EXEC`'s replies, it would make go-redis run the whole transaction again.
+    if retries::invites_retry(&reply) {
+        return client.transaction.spoil(reply);
+    }
     let place = client.transaction.queued().expect("the transaction is open");
     client.spend_turn(&reply);
     let bytes = reply.weight() + size_of::<Reply>();

@@ -25,6 +25,8 @@ use crate::poller::Source;
 const WRITE_BYTES_MAX: usize = 256 << 10;
 /// In a long turn, writing may take as long as making the replies did, up to this.
 const CATCH_UP_MAX: Duration = Duration::from_millis(10);
+/// Input that cannot have waited in its socket for longer counts as fresh.
+const FRESH_FOR: Duration = Duration::from_millis(200);
 const LOOKS_MAX: usize = 256;
 /// A connection that is being closed, and takes no bytes for this long, is reset.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -39,6 +41,10 @@ pub struct Clients {
     reads: VecDeque<ClientId>,
     writes: VecDeque<ClientId>,
     looks: BinaryHeap<Reverse<(Duration, ClientId)>>,
+    /// Input that a poll reports from now on arrived after this time.
+    polled: Duration,
+    /// The same for connections that are accepted from now on.
+    accepted: Duration,
 }
 
 struct Client {
@@ -46,6 +52,8 @@ struct Client {
     delivery: Delivery,
     /// Once the gateway has finished with it: when it last made progress.
     closing: Option<Duration>,
+    /// While input may be waiting: the earliest time at which it may have arrived.
+    unread_since: Option<Duration>,
     in_reads: bool,
     in_writes: bool,
     in_looks: bool,
@@ -60,7 +68,33 @@ impl Clients {
         slices: Slices,
     ) -> Clients {
         let (clients, reads, writes, looks) = Default::default();
-        Clients { clock, registry, tls, limit, slices, clients, reads, writes, looks }
+        let (polled, accepted) = Default::default();
+        Clients {
+            clock,
+            registry,
+            tls,
+            limit,
+            slices,
+            clients,
+            reads,
+            writes,
+            looks,
+            polled,
+            accepted,
+        }
+    }
+
+    /// Every event up to `polled` has been handled.
+    pub fn note_poll(&mut self, polled: Duration, has_accepted_all: bool) {
+        self.polled = polled;
+        if has_accepted_all {
+            self.accepted = polled;
+        }
+    }
+
+    /// Whether the client has closed its side of the connection, or is gone.
+    pub fn has_hung_up(&self, id: ClientId) -> bool {
+        self.clients.get(&id).is_none_or(|client| client.socket.is_hung_up())
     }
 
     pub fn set_tls(&mut self, tls: Option<ClientTls>) {
@@ -97,8 +131,11 @@ impl Clients {
             return Err(error);
         }
         let (delivery, closing, in_reads, in_writes, in_looks) = Default::default();
-        self.clients
-            .insert(id, Client { socket, delivery, closing, in_reads, in_writes, in_looks });
+        let unread_since = Some(self.accepted);
+        self.clients.insert(
+            id,
+            Client { socket, delivery, closing, unread_since, in_reads, in_writes, in_looks },
+        );
         Ok(())
     }
 
@@ -112,6 +149,8 @@ impl Clients {
         let Some(client) = self.clients.get_mut(&id) else { return };
         let was_writable = client.socket.is_writable();
         client.socket.handle_event(event);
+        let since = client.unread_since.unwrap_or(self.polled);
+        client.unread_since = client.socket.is_readable().then_some(since);
         if client.socket.has_failed() {
             return self.abort(now, gateway, id);
         }
@@ -215,6 +254,10 @@ impl Clients {
         }
         let input = client.socket.read(buffer)?;
         let now = self.clock.mono();
+        if let Some(since) = client.unread_since.filter(|&since| now > since + FRESH_FOR) {
+            gateway.handle_unread_since(id, since);
+        }
+        client.unread_since.take_if(|_| !client.socket.is_readable());
         if is_open && !input.is_empty() {
             gateway.handle_input_beside(now, id, input, nearby);
         }
@@ -280,9 +323,14 @@ impl Clients {
             self.looks.pop();
             let Some(client) = self.clients.get_mut(&id) else { continue };
             client.in_looks = false;
-            let confirmed = client.delivery.look(|| client.socket.acknowledged().unwrap_or(0));
+            let mut sample = None;
+            let confirmed =
+                client.delivery.look(|| *sample.insert(client.socket.acknowledged().unwrap_or(0)));
             // The window starts at the sample, even if this process was paused just before it.
             let now = self.clock.mono();
+            if let Some(bytes) = sample {
+                gateway.handle_acknowledged(now, id, bytes);
+            }
             if let Some(bytes) = confirmed {
                 gateway.handle_delivered(now, id, bytes);
                 client.closing = client.closing.and(Some(now));

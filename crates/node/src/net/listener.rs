@@ -32,6 +32,11 @@ impl Listener {
         self.is_ready
     }
 
+    /// Whether every connection that has been reported has also been accepted.
+    pub fn is_drained(&self) -> bool {
+        !self.is_ready && !self.is_failing
+    }
+
     pub fn handle_ready(&mut self) {
         self.is_ready = true;
     }

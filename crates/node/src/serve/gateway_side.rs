@@ -87,6 +87,7 @@ impl GatewaySide {
             self.hear_replica(*stamp.get_or_insert_with(|| clock.mono()), event);
         }
         self.accept();
+        self.clients.note_poll(polled, self.listener.is_drained());
         let mut patience = Patience::default();
         let glance =
             &mut |shard, question: Question| self.replicas.glance(shard, question, &mut patience);
@@ -94,7 +95,8 @@ impl GatewaySide {
         while let Ok(command) = self.commands.try_recv() {
             self.handle_command(clock.mono(), command);
         }
-        while let Some((verdict, clients)) = self.passwords.poll() {
+        while let Some((verdict, clients)) = self.passwords.poll(|id| self.clients.has_hung_up(id))
+        {
             for client in clients {
                 self.gateway.handle_verdict(clock.mono(), client, verdict);
             }
@@ -288,7 +290,9 @@ impl GatewaySide {
                 if let Err(error) = self.passwords.set_users(&identity.config.users) {
                     return error!("the cluster file was not reloaded: {error:#}");
                 }
-                self.gateway.review_users(now, &identity.config.users);
+                let mut unchanged = identity.config.users.clone();
+                unchanged.retain(|user| self.identity.config.users.contains(user));
+                self.gateway.review_users(now, &unchanged);
                 self.identity = Arc::from(identity);
                 *self.shared_identity.write().expect("no holder panics") = self.identity.clone();
                 self.dialled.set_identity(self.identity.clone());

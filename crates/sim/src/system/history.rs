@@ -108,9 +108,18 @@ pub enum Answer {
 }
 
 impl Answer {
-    /// The first word of an error.
+    /// The first word of an error. A disguised refusal must keep every promise of `TRYAGAIN`.
     pub fn code(&self) -> Option<&str> {
-        if let Answer::Error(text) = self { text.split(' ').next() } else { None }
+        match self {
+            _ if self.is_disguised_refusal() => Some("TRYAGAIN"),
+            Answer::Error(text) => text.split(' ').next(),
+            _ => None,
+        }
+    }
+
+    /// A refusal that says `UNKNOWN`, so that no client sends its whole pipeline again.
+    pub fn is_disguised_refusal(&self) -> bool {
+        matches!(self, Answer::Error(text) if text.starts_with("UNKNOWN this command failed"))
     }
 
     pub fn items(&self) -> &[Answer] {

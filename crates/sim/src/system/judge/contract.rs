@@ -29,6 +29,7 @@ pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     check_strict_pipelines(history, model)?;
     check_holds(history)?;
     check_waits(history)?;
+    check_retries(history, model)?;
     let steps = || history.trails.iter().flat_map(|trail| trail.values().flatten());
     let is_quiet = !history.has_faults && history.connections.iter().all(|it| !it.is_torn);
     let withdrawn = steps().find(|step| is_quiet && step.kind == StepKind::Withdrawn);
@@ -68,6 +69,40 @@ fn check_errors(history: &History, model: &Model, plan: &Plan) -> Verdict {
     for write in model.effects.keys() {
         let is_refused = model.attempts[write].iter().all(|&it| is_refusal(&history.calls[it]));
         promise!("refusals", !is_refused, "applied {}", history.describe(*write));
+    }
+    Ok(())
+}
+
+/// go-redis sends a pipeline on an idle connection, and sends all of it again if the first reply is
+/// `TRYAGAIN`. So then none of it may be applied. A command that is alone keeps its `TRYAGAIN`.
+fn check_retries(history: &History, model: &Model) -> Verdict {
+    // By connection, when the calls so far had all been answered.
+    let mut idle_since = vec![Duration::ZERO; history.connections.len()];
+    for (id, call) in history.calls.iter().enumerate() {
+        let answered = call.answer.as_ref().map_or(Duration::MAX, |(at, _)| *at);
+        let was_idle = std::mem::replace(&mut idle_since[call.connection], answered) <= call.sent;
+        let Some((_, answer)) = &call.answer else { continue };
+        if answer.is_disguised_refusal() {
+            let mut behind = history.calls[id + 1..].iter().take_while(|it| it.sent <= answered);
+            let is_followed = behind.any(|it| it.connection == call.connection);
+            promise!("retries", is_followed, "nothing was behind {}", history.describe(id));
+        } else if answer.code() == Some("TRYAGAIN")
+            && was_idle
+            && call.pipeline == id
+            && call.ask.commands().len() == 1
+        {
+            let is_same_pipeline = |&later: &CallId| {
+                let later = &history.calls[later];
+                later.pipeline == id && !later.ask.begins_strict_pipeline()
+            };
+            let mut behind = (id + 1..history.calls.len()).take_while(is_same_pipeline);
+            if let Some(applied) =
+                behind.find(|&it| model.effect_of(it).is_some() && model.is_sole(it))
+            {
+                let (first, second) = (history.describe(id), history.describe(applied));
+                promise!("retries", false, "{first} invites a repeat of {second}");
+            }
+        }
     }
     Ok(())
 }
@@ -217,8 +252,8 @@ fn check_holds(history: &History) -> Verdict {
             || text.starts_with("OOM")
             || connection.stopped_sending.is_some_and(|stopped| stopped <= *at)
             || history.leaves.iter().any(|&(left, since)| left == node && since <= *at)
-            || history.has_skew && text.starts_with("UNKNOWN")
-            || matches!(call.ask, Ask::Once(..)) && text.starts_with("UNKNOWN");
+            || history.has_skew && call.error_code() == Some("UNKNOWN")
+            || matches!(call.ask, Ask::Once(..)) && call.error_code() == Some("UNKNOWN");
         promise!("holding", !is_covered[call.connection] || is_excused, "{}", history.describe(id));
     }
     Ok(())
