@@ -122,7 +122,29 @@ impl Story {
             Event::Started { boot } => info!(event = "started", shard, boot, "{event}"),
             Event::NeedsCheckpoint => info!(event = "needs_checkpoint", shard, "{event}"),
             Event::Installed { .. } => info!(event = "installed", shard, "{event}"),
-            Event::Retired => warn!(event = "retired", shard, "{event}"),
+            Event::Retired => warn!(
+                event = "retired",
+                shard,
+                "another machine has taken this node's place. If that was a mistake, stop that \
+                 machine, raise this node's `generation` in every cluster file, and start it again"
+            ),
+            Event::OtherFounding { lane } => {
+                let peer = &self.names[lane][..];
+                warn!(
+                    event = "other_founding",
+                    shard,
+                    peer,
+                    "ignoring {peer}: its disk and this one come from different runs of `form` or \
+                     `restore`. Move away the shard's folder on whichever node is wrong"
+                );
+            }
+            Event::Outvoted => warn!(
+                event = "outvoted",
+                shard,
+                "a majority of this shard comes from another run of `form` or `restore` than this \
+                 disk, which is left as it is. To join them, move the shard's folder away and start \
+                 again. To restore the shard, stop all its nodes and restore each of them"
+            ),
         }
     }
 }

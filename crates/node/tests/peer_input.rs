@@ -52,7 +52,7 @@ impl World {
         let now = Now { mono: Duration::ZERO, wall: 1_800_000_000_000_000_000 };
         let replica = |lane| {
             let config = order::Config::new(lane, REPLICAS, lane as u64);
-            let order = Order::recover(config, None, [order::founding_record()], now).unwrap();
+            let order = Order::recover(config, None, [order::founding_record(0, 1)], now).unwrap();
             Replica::new(replica::Config::new(lane, 0..16384), order, None)
         };
         let config = gateway::Config::new(0, "fuzz".into(), vec![(0..REPLICAS).collect()]);

@@ -24,11 +24,15 @@ pub enum Rule {
     ClockCeiling,
     /// A start takes over its peers' lanes, fences and clocks.
     StartMerge,
+    /// Messages and checkpoints of another founding are ignored.
+    FoundingIdentity,
 }
 
 /// How one replica takes part. Only `replicas` bears on safety.
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// The shard's number, by which another shard's files are recognised.
+    pub shard: usize,
     /// This replica's lane.
     pub me: usize,
     /// How many replicas the shard has.
@@ -74,6 +78,7 @@ impl Config {
     /// The default settings for lane `me` of `replicas`.
     pub fn new(me: usize, replicas: usize, seed: u64) -> Config {
         Config {
+            shard: 0,
             me,
             replicas,
             seed,

@@ -14,6 +14,8 @@
 //! - A replica cannot tell that its disk is old, so each start is a new **boot** that relearns
 //!   from its peers whatever it may have voted for, before it votes again (`start`). A machine
 //!   that replaces another takes boots that the old one cannot reach (`succession`).
+//! - All of this holds within one **founding** of the shard. A disk from before a `restore` or a
+//!   second `form` belongs to another, and is ignored (`founding`).
 //!
 //! Lost envelopes are fetched (`fetch`), broken links are bridged (`link`), and history is dropped
 //! once applied (`prune`). `docs/protocol.md` tells the whole story.
@@ -45,6 +47,7 @@ mod config;
 mod disk;
 mod envelope;
 mod fetch;
+mod founding;
 mod lane;
 mod link;
 mod message;
@@ -64,11 +67,11 @@ use std::time::Duration;
 pub use config::{Config, MAX_REPLICAS, Rule};
 pub use disk::{LogRoom, Write, hurried};
 pub use envelope::{Envelope, Position};
+pub use founding::{founding_record, is_founding_record};
 pub use link::Outgoing;
 pub use message::{MessageKind, message_kind};
 pub use order::{CheckOps, Order};
 pub use prune::{Cut, founding_at};
-pub use record::founding_record;
 pub use status::{Counters, Event, LaneState, LaneStatus, PeerStatus, Phase, Status, Suspicion};
 
 /// Order time: nanoseconds since the Unix epoch, on a hybrid logical clock.
@@ -95,6 +98,9 @@ pub enum Error {
     /// The bytes decode to something impossible.
     #[error("invalid {0}")]
     Invalid(&'static str),
+    /// The log is that of another shard.
+    #[error("these files belong to shard {0}")]
+    OtherShard(u64),
     /// A peer's envelope fails the check given to [`Order::check_ops_with`].
     #[error("an envelope holds {0}")]
     Ops(&'static str),

@@ -60,6 +60,7 @@ impl Order {
             deaf_to: unheard.map(|peer| 1 << peer).sum(),
             envelopes,
             body,
+            founding: self.lineage.founding().cloned(),
         };
         Packet { to, bulk, bytes: record::encode(&message) }
     }

@@ -6,6 +6,7 @@
 use bytes::Bytes;
 
 use crate::envelope::Position;
+use crate::founding::{Founding, Mark};
 use crate::record::{self, Ballot, Boot, Proposal, TermRecord};
 use crate::{Error, MAX_NUMBER, Time, ensure};
 
@@ -33,6 +34,9 @@ pub(crate) struct Message {
     pub envelopes: Vec<Bytes>,
     #[prost(oneof = "Body", tags = "9, 10, 11, 12, 13, 14")]
     pub body: Option<Body>,
+    /// Absent while the author's disk has none.
+    #[prost(message, optional, tag = "15")]
+    pub founding: Option<Founding>,
 }
 
 #[derive(Clone, PartialEq, prost::Oneof)]
@@ -174,6 +178,9 @@ pub(crate) struct FenceReport {
 pub(crate) struct Hello {
     #[prost(uint64, tag = "1")]
     pub round: u64,
+    /// Sent only by a marked disk that has no founding yet.
+    #[prost(message, optional, tag = "2")]
+    pub mark: Option<Mark>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -223,6 +230,7 @@ impl Message {
     pub fn from_bytes(bytes: Bytes, replicas: usize) -> Result<Message, Error> {
         let message: Message = record::decode(bytes)?;
         record::check_boots(&message.boots, replicas)?;
+        message.founding.as_ref().map_or(Ok(()), |founding| founding.check(replicas))?;
         ensure((message.author as usize) < replicas, "author")?;
         ensure((message.to.unwrap_or(0) as usize) < replicas, "addressee")?;
         ensure(message.sent < MAX_NUMBER, "send time")?;

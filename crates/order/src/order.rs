@@ -14,6 +14,7 @@ use crate::commit::Progress;
 use crate::disk::Disk;
 use crate::envelope::{Envelope, Position};
 use crate::fetch::Fetches;
+use crate::founding::Lineage;
 use crate::lane::Lane;
 use crate::link::Outgoing;
 use crate::message::{Body, Message};
@@ -42,6 +43,7 @@ pub struct Order {
     check_ops: CheckOps,
 
     // Kept on disk.
+    pub(crate) lineage: Lineage,
     pub(crate) lanes: Vec<Lane>,
     pub(crate) boots: Vec<Boot>,
     pub(crate) member: Option<Member>,
@@ -84,6 +86,9 @@ impl Order {
         let mut order = Order::empty(config, now);
         if let Some(cut) = cut {
             ensure(cut.lanes() == order.lanes.len(), "checkpoint: another number of replicas")?;
+            if let Some(founding) = cut.founding() {
+                order.lineage.replay_founding(founding.clone(), &order.config)?;
+            }
             order.skip_to(&cut);
         }
         for record in records {
@@ -93,10 +98,10 @@ impl Order {
             order.clock.raise(order.clock.ceiling);
         }
         order.disk.durable = order.summarize();
-        if order.member == Some(Member { address: Some(order.config.address), retired: true }) {
+        if order.member.is_some_and(|it| it.retired && it.address == order.config.address) {
             order.retire();
         } else {
-            order.begin_boot();
+            order.begin_life();
         }
         Ok(order)
     }
@@ -109,6 +114,7 @@ impl Order {
             config,
             now,
             launched: now.mono,
+            lineage: Lineage::default(),
             lanes: (0..replicas).map(Lane::new).collect(),
             boots: vec![Boot::default(); replicas],
             member: None,
@@ -157,8 +163,9 @@ impl Order {
                 ensure(ceiling < MAX_NUMBER, "ceiling")?;
                 self.clock.ceiling = self.clock.ceiling.max(ceiling);
             }
-            Record::Member(member) if member.address.is_some() => self.member = Some(member),
-            Record::Member(founder) => _ = self.member.get_or_insert(founder),
+            Record::Member(member) => self.member = Some(member),
+            Record::Mark(mark) => self.lineage.replay_mark(mark, &self.config)?,
+            Record::Founding(founding) => self.lineage.replay_founding(founding, &self.config)?,
         }
         Ok(())
     }
@@ -175,7 +182,7 @@ impl Order {
         let message = Message::from_bytes(bytes.clone(), replicas)?;
         let author = message.author as usize;
         ensure(from < replicas && from != me && author != me, "sender")?;
-        if self.is_retired() {
+        if self.is_retired() || !self.admit(&message) {
             return Ok(());
         }
         // Boots come first, so that nothing below is counted together with a vote they cancel.
@@ -229,6 +236,7 @@ impl Order {
         if self.is_retired() {
             return self.advance_disk();
         }
+        self.advance_founding();
         self.advance_start();
         if self.is_started() {
             self.renew_ceiling();

@@ -9,10 +9,11 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::envelope::Position;
+use crate::founding::{Founding, Mark};
 use crate::order::Order;
-use crate::record::{self, Boot, Boots, Record, TermRecord};
+use crate::record::{self, Boots, Record, TermRecord};
 use crate::status::Event;
-use crate::{Config, Error, MAX_NUMBER, MAX_REPLICAS, Now, Time, ensure};
+use crate::{Config, Error, MAX_NUMBER, MAX_REPLICAS, Now, Rule, Time, ensure};
 
 /// Seals of applied terms that are kept for an absent peer, however empty those terms were.
 const OLD_TERMS_MAX: u64 = 64;
@@ -34,6 +35,9 @@ pub struct Cut {
     last_time: Time,
     #[prost(uint64, tag = "4")]
     count: u64,
+    /// The founding whose order this is a position in.
+    #[prost(message, optional, tag = "5")]
+    founding: Option<Founding>,
 }
 
 impl Cut {
@@ -48,8 +52,16 @@ impl Cut {
     }
 
     /// Whether it includes envelopes that `other` does not. Their times may still be equal, since
-    /// lanes can share a time.
+    /// lanes can share a time. A cut is never past one of another founding.
     pub fn is_past(&self, other: &Cut) -> bool {
+        let is_comparable = match (&self.founding, &other.founding) {
+            (Some(mine), Some(theirs)) => mine.is_same_as(theirs),
+            (mine, theirs) => mine == theirs,
+        };
+        is_comparable && self.has_higher_position(other)
+    }
+
+    fn has_higher_position(&self, other: &Cut) -> bool {
         // Cuts are prefixes of one sequence, so one that is ahead in any lane is behind in none.
         let mut lanes = self.positions.iter().zip(&other.positions);
         self.lanes() == other.lanes() && lanes.any(|(mine, theirs)| mine > theirs)
@@ -66,7 +78,12 @@ impl Cut {
         ensure((1..=MAX_REPLICAS).contains(&cut.lanes()), "cut")?;
         ensure(cut.positions.iter().all(|position| position.is_sane()), "cut")?;
         ensure(cut.applied_time.max(cut.last_time).max(cut.count) < MAX_NUMBER, "cut")?;
+        cut.founding().map_or(Ok(()), |founding| founding.check(cut.lanes()))?;
         Ok(cut)
+    }
+
+    pub(crate) fn founding(&self) -> Option<&Founding> {
+        self.founding.as_ref()
     }
 
     pub(crate) fn lanes(&self) -> usize {
@@ -74,18 +91,23 @@ impl Cut {
     }
 }
 
-/// The cut and the records with which a shard is founded on an existing state, at `time`.
-///
-/// Terms, boots and the count leap to numbers that only so much real time could have used up. So a
-/// disk from before the founding overrules nothing, and its replica retires as one that was replaced.
-pub fn founding_at(time: Time, replicas: usize) -> Result<(Cut, Vec<Bytes>), Error> {
-    let end = Position::new(time / 1_000_000, 0);
+/// The cut and the records of a disk that is to found `shard` on a backup taken at `time`.
+/// `token` must be random.
+pub fn founding_at(
+    time: Time,
+    shard: usize,
+    replicas: usize,
+    token: u64,
+) -> Result<(Cut, Vec<Bytes>), Error> {
+    ensure(time > 0, "time of a backup")?;
+    // The backup stands for a first term whose envelopes no one has, so that a replica with an empty
+    // disk has to copy the state.
+    let end = Position::new(1, time);
     let positions = vec![end; replicas];
-    let cut = Cut { positions, applied_time: time, last_time: time, count: time / 1000 };
-    let boots = vec![Boot { number: time / 1000, ..Boot::default() }; replicas];
+    let cut = Cut { positions, applied_time: time, last_time: time, count: 0, founding: None };
     let seals = (0..replicas).map(|lane| Record::Term(TermRecord::sealed(lane, end)));
-    let records = seals.chain([Record::Boots(Boots { boots })]).map(|record| record.to_bytes());
-    Ok((Cut::decode(cut.encode())?, records.chain([record::founding_record()]).collect()))
+    let records = seals.chain([Record::Mark(Mark::new(shard, time, token))]);
+    Ok((Cut::decode(cut.encode())?, records.map(|record| record.to_bytes()).collect()))
 }
 
 #[derive(Default)]
@@ -104,6 +126,7 @@ impl Order {
             applied_time: self.progress.applied_time,
             last_time: self.progress.last_time,
             count: self.progress.applied_count,
+            founding: self.lineage.founding().cloned(),
         }
     }
 
@@ -119,13 +142,18 @@ impl Order {
             records.extend(lane.live_terms().map(|term| Record::Term(term).to_bytes()));
             records.extend(lane.after(covered).map(|envelope| envelope.record.clone()));
         }
+        records.extend(self.lineage.records().map(|record| record.to_bytes()));
         records.extend(self.member.map(|member| Record::Member(member).to_bytes()));
         records
     }
 
     /// Whether `cut` includes envelopes that have not been applied here.
     pub fn is_behind(&self, cut: &Cut) -> bool {
-        cut.is_past(&self.cut())
+        if self.config.keeps(Rule::FoundingIdentity) {
+            cut.is_past(&self.cut())
+        } else {
+            cut.has_higher_position(&self.cut())
+        }
     }
 
     /// Jumps to a peer's checkpoint, which must already be durable here.

@@ -8,9 +8,10 @@ use std::fmt;
 use bytes::{Buf, Bytes};
 
 use crate::envelope::Position;
+use crate::founding::{Founding, Mark};
 use crate::{Error, MAX_NUMBER, Time, ensure};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 pub(crate) fn encode(message: &impl prost::Message) -> Bytes {
     let mut bytes = Vec::with_capacity(1 + message.encoded_len());
@@ -25,14 +26,6 @@ pub(crate) fn decode<M: prost::Message + Default>(mut bytes: Bytes) -> Result<M,
         Ok(version) => Err(Error::Version(version)),
         Err(_) => Err(Error::Invalid("empty input")),
     }
-}
-
-/// The first log record of a founding member.
-///
-/// Only a log with this record, or with a finished start, answers other starters. Empty disks
-/// therefore never form a cluster by themselves.
-pub fn founding_record() -> Bytes {
-    Record::Member(Member::default()).to_bytes()
 }
 
 /// One life of a replica's process.
@@ -133,15 +126,18 @@ pub(crate) struct Boots {
     pub boots: Vec<Boot>,
 }
 
-/// This disk belongs to the shard: it founded it, or has finished a start.
+/// This disk has finished a start. A later record of this kind replaces an earlier one.
 #[derive(Clone, Copy, PartialEq, prost::Message)]
 pub(crate) struct Member {
     /// Where it last finished a start.
-    #[prost(uint64, optional, tag = "1")]
-    pub address: Option<u64>,
+    #[prost(uint64, tag = "1")]
+    pub address: u64,
     /// It has heard, at that address, that another machine has taken its place.
     #[prost(bool, tag = "2")]
     pub retired: bool,
+    /// An operator has said that it is not an old copy. That holds until the next start is done.
+    #[prost(bool, tag = "3")]
+    pub trusted: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Oneof)]
@@ -156,11 +152,15 @@ pub(crate) enum Record {
     Ceiling(Time),
     #[prost(message, tag = "5")]
     Member(Member),
+    #[prost(message, tag = "6")]
+    Mark(Mark),
+    #[prost(message, tag = "7")]
+    Founding(Founding),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Entry {
-    #[prost(oneof = "Record", tags = "1, 2, 3, 4, 5")]
+    #[prost(oneof = "Record", tags = "1, 2, 3, 4, 5, 6, 7")]
     record: Option<Record>,
 }
 

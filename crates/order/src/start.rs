@@ -5,8 +5,13 @@
 //! ever part of, and fetches what they hold. The same boots must answer twice, or a peer could lose
 //! its disk, and the record with it, between one answer and another's. Until all that is on disk
 //! the starter neither votes nor vouches, but it does answer other starters.
+//!
+//! A disk that is known not to be old has forgotten nothing. If an operator says so, its next start
+//! needs only the peers that make a majority with it.
 
 use std::time::Duration;
+
+use bytes::Bytes;
 
 use crate::barrier::Rounds;
 use crate::disk::{Deferred, SYNC_TIME_MAX};
@@ -20,14 +25,18 @@ use crate::status::Event;
 use crate::watch::Watch;
 use crate::{Error, MAX_REPLICAS, Rule, nanos};
 
-const HELLO_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const HELLO_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) enum Life {
+    /// The disk belongs to no founding yet.
+    Unfounded {
+        next_hello: Duration,
+    },
     Asking(Box<Asking>),
     /// The merged state is on its way to disk.
     Flushing,
     Running,
-    /// Another machine has taken this replica's place.
+    /// Another machine has taken this replica's place, or the shard has been founded anew.
     Retired,
 }
 
@@ -59,14 +68,42 @@ impl Order {
         matches!(self.life, Life::Running)
     }
 
-    /// Whether a machine at another address has replaced this one. It then does nothing more.
+    /// Whether a machine at another address has replaced this one, or a majority of the replicas
+    /// are in another founding. It then does nothing more.
     pub fn is_retired(&self) -> bool {
         matches!(self.life, Life::Retired)
     }
 
+    /// The log record by which an operator says that this disk is the one that the replica last
+    /// wrote. `None` unless it has finished a start at this address, and has not retired.
+    pub fn trusting_record(&self) -> Option<Bytes> {
+        let member = self.member.filter(|it| it.address == self.config.address && !it.retired)?;
+        Some(Record::Member(Member { trusted: true, ..member }).to_bytes())
+    }
+
+    /// How many peers this start must hear.
+    fn witnesses_needed(&self) -> usize {
+        let address = self.config.address;
+        if self.member.is_some_and(|member| member.trusted && member.address == address) {
+            self.config.majority() - 1
+        } else {
+            self.config.start_quorum()
+        }
+    }
+
+    /// Whether this disk has a past in the shard, and so may answer other starters.
+    fn is_member(&self) -> bool {
+        self.member.is_some() || self.lineage.is_founder(self.config.me)
+    }
+
+    /// Whether this machine has had its lane, rather than coming to claim it from another.
+    fn has_had_lane(&self) -> bool {
+        self.member.is_some() || self.lineage.is_first_in(self.config.me)
+    }
+
     /// Begins a boot above the highest one known.
     pub(crate) fn begin_boot(&mut self) {
-        let boot = self.boot().successor(self.config.address, self.member.is_some(), &mut self.rng);
+        let boot = self.boot().successor(self.config.address, self.has_had_lane(), &mut self.rng);
         self.ask_as(boot);
     }
 
@@ -100,7 +137,7 @@ impl Order {
             return;
         }
         let settled_here =
-            self.member.is_some_and(|member| member.address.is_none_or(|it| it == address));
+            self.has_had_lane() && self.member.is_none_or(|it| it.address == address);
         if settled_here && boots[me].address != address {
             self.retire();
         } else {
@@ -109,7 +146,8 @@ impl Order {
         }
     }
 
-    /// Stops for good: this disk is now an old one, and must not witness another replica's start.
+    /// Stops at this address: the disk is now an old one, and must not witness another's start.
+    /// Given a new address, it claims the lane again as any replacement would.
     pub(crate) fn retire(&mut self) {
         self.life = Life::Retired;
         self.tenure.abandon();
@@ -118,7 +156,7 @@ impl Order {
     }
 
     fn log_member(&mut self, retired: bool) {
-        let member = Member { address: Some(self.config.address), retired };
+        let member = Member { address: self.config.address, retired, trusted: false };
         self.member = Some(member);
         self.log(Record::Member(member));
     }
@@ -137,7 +175,7 @@ impl Order {
     }
 
     pub(crate) fn handle_hello(&mut self, message: &Message, hello: Hello) {
-        if self.member.is_none() {
+        if !self.is_member() {
             return;
         }
         let answer = Answer {
@@ -197,7 +235,7 @@ impl Order {
     }
 
     pub(crate) fn advance_start(&mut self) {
-        let needed = self.config.start_quorum();
+        let needed = self.witnesses_needed();
         let Life::Asking(asking) = &self.life else { return };
         if !self.boot().is_tentative() {
             if self.is_witnessed(asking) && self.has_waited_out_clock() {
@@ -217,15 +255,15 @@ impl Order {
             asking.round += 1;
             asking.next_hello = self.now.mono + HELLO_INTERVAL;
             let round = asking.round;
-            self.broadcast(Body::Hello(Hello { round }));
+            self.broadcast(Body::Hello(Hello { round, mark: None }));
         }
     }
 
     /// Whether enough peers, whose lanes I now hold, answered both before and after one round.
     fn is_witnessed(&self, asking: &Asking) -> bool {
-        let needed = self.config.start_quorum();
+        let needed = self.witnesses_needed();
         if needed == 0 {
-            return self.member.is_some();
+            return self.is_member();
         }
         let holds_all = |it: &&Witness| self.lanes.iter().zip(it.held).all(|(l, at)| l.holds(at));
         let witnesses = || asking.witnesses.iter().flatten().filter(holds_all);

@@ -19,7 +19,7 @@ pub enum Phase {
     Running,
     /// Closing its lane in order to exit.
     Leaving,
-    /// Replaced by a machine at another address.
+    /// Replaced by a machine at another address, or left behind by another founding.
     Retired,
 }
 
@@ -140,6 +140,8 @@ pub enum Event {
     NeedsCheckpoint,
     Installed { time: Time },
     Retired,
+    OtherFounding { lane: usize },
+    Outvoted,
 }
 
 impl fmt::Display for Event {
@@ -163,6 +165,10 @@ impl fmt::Display for Event {
             Event::NeedsCheckpoint => write!(f, "too far behind to fetch; a checkpoint is needed"),
             Event::Installed { time } => write!(f, "installed a peer's checkpoint at time {time}"),
             Event::Retired => write!(f, "retired: a machine at another address has this lane"),
+            Event::OtherFounding { lane } => {
+                write!(f, "ignoring lane {lane}: its disk belongs to another founding")
+            }
+            Event::Outvoted => write!(f, "retired: a majority belongs to another founding"),
         }
     }
 }
@@ -191,7 +197,7 @@ impl Order {
     fn phase(&self) -> Phase {
         match self.life {
             Life::Retired => Phase::Retired,
-            Life::Asking(_) | Life::Flushing => Phase::Starting,
+            Life::Unfounded { .. } | Life::Asking(_) | Life::Flushing => Phase::Starting,
             Life::Running if self.tenure.is_leaving() => Phase::Leaving,
             Life::Running if self.is_caught_up() => Phase::Running,
             Life::Running => Phase::CatchingUp,

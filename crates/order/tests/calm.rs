@@ -59,7 +59,7 @@ impl Shard {
 #[test]
 fn every_replica_applies_the_same_sequence() {
     for size in 1..=5 {
-        let mut shard = Shard::new(size, &[founding_record()]);
+        let mut shard = Shard::new(size, &[founding_record(0, 1)]);
         shard.run(100);
         for _ in 0..10 {
             shard.write_everywhere();
@@ -85,7 +85,7 @@ fn empty_disks_never_form_a_shard() {
 #[test]
 fn a_replica_leaves_with_its_lane_sealed() {
     for size in 1..=5 {
-        let mut shard = Shard::new(size, &[founding_record()]);
+        let mut shard = Shard::new(size, &[founding_record(0, 1)]);
         shard.run(100);
         shard.write_everywhere();
         shard.replicas[0].leave(shard.now);
@@ -98,7 +98,7 @@ fn a_replica_leaves_with_its_lane_sealed() {
 
 /// A shard that has started, written and sealed a lane, and so has sent most kinds of message.
 fn shard_with_a_past() -> Shard {
-    let mut shard = Shard::new(4, &[founding_record()]);
+    let mut shard = Shard::new(4, &[founding_record(0, 1)]);
     shard.run(30);
     shard.write_everywhere();
     shard.replicas[3].leave(shard.now);

@@ -35,7 +35,7 @@ impl Shard {
             let order = Order::recover(
                 adjust(Config { retained_share: 0.125, ..Config::new(me, 4, 0) }),
                 None,
-                [founding_record()],
+                [founding_record(0, 1)],
                 shard.now(),
             );
             shard.replicas.push(order.unwrap());

@@ -36,7 +36,7 @@ use intake::Intake;
 use links::Links;
 use moments::Moments;
 use reads::Reads;
-pub use salvage::Salvaged;
+pub use salvage::{Backup, Salvaged};
 use state::State;
 pub use state::{Step, StepKind, Tables};
 
@@ -300,8 +300,9 @@ impl Replica {
         let stop_at = self.state.ops_applied + APPLY_OPS;
         let mut bytes = 0;
         (self.has_backlog, self.wall_catches_up) = (false, Duration::MAX);
-        self.meet_moments();
+        // Looking for the next envelope passes over fillers, which moves the applied time.
         while !self.has_backlog && !self.waits_for_wall(now) {
+            self.meet_moments();
             self.reads.meet_aims(now, &mut self.order, &self.state, &mut self.links);
             let Some(envelope) = self.order.poll_commit() else { break };
             bytes += envelope.ops.len();
@@ -314,9 +315,9 @@ impl Replica {
                     self.links.send_to_session(session, [status, verdict]);
                 }
             }
-            self.meet_moments();
             self.has_backlog = self.state.ops_applied >= stop_at || bytes >= APPLY_BYTES;
         }
+        self.meet_moments();
         for session in self.state.take_notified() {
             self.links.send_outcomes(session, &self.state.tables);
         }

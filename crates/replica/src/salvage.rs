@@ -1,7 +1,8 @@
-//! The last resort: making a state out of one disk, when the shard's majority is gone for good.
+//! Founding a shard on a saved state, and the last resort for getting one: a lone survivor's disk.
 
 use order::{Envelope, Time};
 
+use crate::checkpoint::Capture;
 use crate::{Replica, Snapshot};
 
 /// What a survivor held.
@@ -24,5 +25,30 @@ impl Replica {
             last_heard[envelope.lane] = envelope.time;
         }
         Salvaged { snapshot: self.snapshot(), last_heard }
+    }
+}
+
+/// The state of one shard as `backup` or `recover` saved it.
+#[derive(Clone)]
+pub struct Backup {
+    pub shard: usize,
+    /// The order time from which a shard founded on this state goes on.
+    pub time: Time,
+    pub snapshot: Snapshot,
+}
+
+impl Backup {
+    /// The first checkpoint of a disk that is to found the shard anew, and whose empty log ends at
+    /// `log_position`. `token` must be random.
+    pub fn into_founding(
+        self,
+        replicas: usize,
+        token: u64,
+        log_position: store::Position,
+    ) -> Result<Capture, order::Error> {
+        let (cut, restated) = order::founding_at(self.time, self.shard, replicas, token)?;
+        let mut snapshot = Snapshot { cut, ..self.snapshot };
+        snapshot.tables.end_sessions();
+        Ok(Capture { snapshot, restated, log_position })
     }
 }

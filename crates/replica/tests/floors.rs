@@ -22,7 +22,8 @@ fn run(replica: &mut Replica, now: &mut Now, millis: u32) -> Vec<Response> {
 #[test]
 fn a_write_is_ordered_above_its_floor_even_if_the_clock_falls_back_before_it_is_stamped() {
     let mut now = Now { mono: Duration::ZERO, wall: 1 << 60 };
-    let order = Order::recover(order::Config::new(0, 1, 1), None, [order::founding_record()], now);
+    let order =
+        Order::recover(order::Config::new(0, 1, 1), None, [order::founding_record(0, 1)], now);
     let mut replica = Replica::new(Config::new(0, 0..16384), order.unwrap(), None);
     replica.handle_link_opened(now, 1);
     run(&mut replica, &mut now, 3000);

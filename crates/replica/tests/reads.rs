@@ -28,7 +28,7 @@ impl Shard {
         let now = Now { mono: Duration::ZERO, wall: 1 << 60 };
         let start = |lane| {
             let config = order::Config::new(lane, lanes, lane as u64);
-            let order = Order::recover(config, None, [order::founding_record()], now).unwrap();
+            let order = Order::recover(config, None, [order::founding_record(0, 1)], now).unwrap();
             let mut replica = Replica::new(Config::new(lane, 0..16384), order, None);
             replica.handle_link_opened(now, LINK);
             replica
@@ -268,4 +268,70 @@ fn a_stamp_is_not_below_a_write_that_still_waited_for_its_envelope() {
     let found = shard.read("GET a", 0);
     assert_eq!((found.reply, stamps.len()), (Reply::Bulk("2".into()), 2));
     assert!(stamps[1] >= found.stamp);
+}
+
+/// A replica on its own, with the log that it would restart from.
+struct Lone {
+    shard: Shard,
+    log: Vec<bytes::Bytes>,
+}
+
+impl Lone {
+    fn restart(&mut self, seed: u64) {
+        let (config, now) = (order::Config::new(0, 1, seed), self.shard.now);
+        let order = Order::recover(config, None, self.log.clone(), now).unwrap();
+        self.shard.replicas = vec![Replica::new(Config::new(0, 0..16384), order, None)];
+        self.shard.replicas[0].handle_link_opened(now, LINK);
+    }
+
+    /// Lets `millis` pass, in which nothing reaches the disk.
+    fn wait(&mut self, millis: usize) {
+        for _ in 0..millis {
+            let Now { mono, wall } = self.shard.now;
+            self.shard.now =
+                Now { mono: mono + Duration::from_millis(1), wall: wall + MILLISECOND };
+            self.shard.replicas[0].advance(self.shard.now);
+        }
+    }
+
+    fn sync(&mut self) {
+        let order = self.shard.replicas[0].order_mut();
+        while let Some(write) = order.poll_write() {
+            self.log.extend(write.records);
+            order.handle_synced(self.shard.now, write.id);
+        }
+    }
+
+    fn order(&self) -> &Order {
+        self.shard.replicas[0].order()
+    }
+}
+
+/// A filler just below the time and a write just above it become final in the same turn.
+#[test]
+fn a_snapshot_at_a_time_holds_no_later_write_from_behind_a_filler() {
+    let mut lone = Lone { shard: Shard::new(1), log: vec![order::founding_record(0, 1)] };
+    // A lane writes a filler when it opens after several empty terms.
+    let has_filler = (0..10).any(|seed| {
+        lone.restart(seed);
+        while lone.order().open_term().is_none() {
+            lone.sync();
+            lone.wait(1);
+        }
+        lone.order().unapplied_bytes() > 0
+    });
+    assert!(has_filler);
+    lone.wait(1);
+    let time = lone.order().clock(lone.shard.now) + MILLISECOND;
+    lone.shard.replicas[0].snapshot_at(time);
+    lone.wait(5);
+    lone.shard.write(0, 9, &["SET late 1"], None);
+    lone.wait(5);
+    for _ in 0..50 {
+        lone.sync();
+        lone.wait(1);
+    }
+    let replica = &mut lone.shard.replicas[0];
+    assert_eq!(replica.stats().keys, 1);
+    assert_eq!(replica.poll_snapshot().unwrap().1.unwrap().keyspace.key_count(), 0);
 }

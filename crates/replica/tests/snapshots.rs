@@ -56,7 +56,7 @@ impl History {
             };
             self.run(&command);
         }
-        let cut = order::founding_at(self.time, 4).unwrap().0;
+        let cut = order::founding_at(self.time, 0, 4, 1).unwrap().0;
         Snapshot { cut, keyspace: self.keyspace.clone(), tables: Tables::default() }
     }
 }

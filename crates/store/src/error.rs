@@ -17,6 +17,11 @@ pub enum Error {
     /// The checksums hold, so the disk is not to blame, and every replica may be in the same case.
     #[error("{file} is intact, but this release cannot make sense of it: {problem}")]
     Unintelligible { file: String, problem: String },
+    #[error(
+        "these files belong to shard {shard}: put the right folder back, or move this one away and \
+         the replica will copy its peers"
+    )]
+    OtherShard { shard: u64 },
     #[error("cannot {action} {file}: {cause}")]
     Io { action: &'static str, file: String, cause: io::Error },
 }

@@ -4,7 +4,8 @@
 //! lock               held by the one process that uses the folder; its length counts starts
 //! identity           the cluster, node and layout that the data belongs to
 //! shard-3/           one replica's log and checkpoint
-//! shard-3.set-aside/ what that folder held when it was last found damaged, or was replaced
+//! shard-3.set-aside/ what that folder held when it was last found damaged
+//! shard-3.replaced-1/ what it held before a restore; there is one for each
 //! ```
 
 use std::collections::BTreeMap;
@@ -106,6 +107,16 @@ impl Folder {
     pub fn set_aside(&self, shard: usize) -> io::Result<PathBuf> {
         let aside = self.shard_path(shard).with_extension("set-aside");
         remove_if_present(&aside)?;
+        fs::rename(self.shard_path(shard), &aside)?;
+        self.disk.sync_folder()?;
+        Ok(aside)
+    }
+
+    /// The same for files that may be sound, and the only copy of something. Every such copy is kept.
+    pub fn keep_aside(&self, shard: usize) -> io::Result<PathBuf> {
+        let mut names =
+            (1..).map(|n| self.shard_path(shard).with_extension(format!("replaced-{n}")));
+        let aside = names.find(|name| !name.exists()).expect("the numbers never end");
         fs::rename(self.shard_path(shard), &aside)?;
         self.disk.sync_folder()?;
         Ok(aside)

@@ -1,10 +1,11 @@
-//! The subcommands that found, save and salvage data: `form`, `backup`, `restore` and `recover`.
+//! The subcommands that found, save and salvage data: `form`, `backup`, `restore`, `recover` and
+//! `trust-disk`.
 
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anstream::println;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use cluster::Config;
 use node::backup;
 
@@ -48,7 +49,29 @@ pub enum Command {
         #[arg(long, value_name = "FOLDER")]
         to: PathBuf,
     },
+    /// Let a stopped node start with a bare majority, on your word that its disk is not an old copy
+    ///
+    /// A node cannot tell whether its disk has lost writes, so with three or five regions it starts
+    /// only while one more replica than a majority is up. Without --accept-risk this only explains
+    /// the risk.
+    TrustDisk {
+        #[command(flatten)]
+        node: Node,
+        /// Only this one of the node's shards
+        #[arg(long)]
+        shard: Option<usize>,
+        /// If the disk is old after all, acknowledged writes may be lost and jobs handed out twice
+        #[arg(long)]
+        accept_risk: bool,
+    },
 }
+
+const TRUST_RISK: &str = "\
+Trust a disk only if it is the very one that this node last ran on, and has lost nothing since: it \
+is no snapshot, backup or copy, and it does not lie about fsync. If you are wrong, the writes that \
+only it and the absent replicas had are lost although they were acknowledged, jobs may be handed out \
+twice, and the absent replicas may come back with other data than the rest. Bringing an absent \
+replica back has no such risk.";
 
 #[derive(clap::Args)]
 pub struct Node {
@@ -80,12 +103,24 @@ impl Command {
                 let restored =
                     backup::restore(&Config::load(&config)?, &name, &from, shard, replace)?;
                 restored.iter().for_each(print_restored);
-                println!("Start the nodes once all replicas are restored from this same folder.");
+                println!(
+                    "Start the nodes once all replicas are stopped and restored from this same \
+                     folder. To mend one node, do not restore it: start it with an empty folder."
+                );
             }
             Command::Recover { node: Node { config, name }, shard, to } => {
                 let recovery = backup::recover(&Config::load(&config)?, &name, shard, &to)?;
                 println!("Saved {} keys of shard {shard} in {}.\n", recovery.keys, to.display());
                 print_losses(&name, shard, &recovery);
+            }
+            Command::TrustDisk { node: Node { config, name }, shard, accept_risk } => {
+                ensure!(
+                    accept_risk,
+                    "{TRUST_RISK}\nNothing was changed. To go on, add --accept-risk"
+                );
+                let shards = node::storage::trust_disk(&Config::load(&config)?, &name, shard)?;
+                println!("{TRUST_RISK}\n");
+                println!("The next start of {name}, and no later one, trusts shards {shards:?}.");
             }
         }
         Ok(())

@@ -348,3 +348,84 @@ fn replace_a_running_machine(mut site: Site) {
     assert_eq!(site.exit_code("b-0"), Some(0));
     set(&mut client, "after");
 }
+
+#[test]
+fn a_wrong_generation_in_one_nodes_file_retires_no_other_node() {
+    let mut site = Site::found(4);
+    set(&mut site.connect(2, Some("app")), "before");
+    let file = fs::read_to_string(site.path("cluster.toml")).unwrap();
+    let wrong = ["a-0", "b-0", "c-0"].iter().fold(file, |file, name| {
+        let line = format!("name = \"{name}\"\n");
+        file.replace(&line, &format!("{line}generation = 1\n"))
+    });
+    fs::write(site.path("wrong.toml"), wrong).unwrap();
+    site.signal("d-0", rustix::process::Signal::KILL);
+    site.exit_code("d-0");
+    site.start("d-0", "wrong.toml", "d-0");
+    // Restarted nodes must dial, and are refused.
+    for name in ["a-0", "b-0", "c-0"] {
+        site.signal(name, rustix::process::Signal::KILL);
+        site.exit_code(name);
+        site.start(name, "cluster.toml", name);
+        eventually("a refusal", || site.log(name).contains("a later `generation`").then_some(()));
+    }
+    for host in 2..=4 {
+        set(&mut site.connect(host, Some("app")), "after");
+    }
+}
+
+#[test]
+fn a_retirement_is_undone_by_a_higher_generation() {
+    let mut site = Site::found(4);
+    set(&mut site.connect(5, Some("app")), "before");
+    // Someone starts a second d-0 by mistake, with a file of its own.
+    let file = fs::read_to_string(site.path("cluster.toml")).unwrap();
+    let stray = file.replace("127.0.0.5", "127.0.0.6").replace("data/d-0", "data/stray");
+    fs::write(site.path("stray.toml"), stray).unwrap();
+    site.start("stray", "stray.toml", "d-0");
+    assert_eq!(site.exit_code("d-0"), Some(3));
+    site.signal("stray", rustix::process::Signal::KILL);
+    site.exit_code("stray");
+
+    site.edit(|file| file + "generation = 1\n");
+    ["a-0", "b-0", "c-0"].iter().for_each(|name| site.reload(name, "reloaded addresses"));
+    site.start("d-0", "cluster.toml", "d-0");
+    assert_eq!(call(&mut site.connect(5, Some("app")), "GET before"), Reply::bulk("1"));
+    // Now no write commits without its vote.
+    site.signal("b-0", rustix::process::Signal::KILL);
+    set(&mut site.connect(5, Some("app")), "after");
+}
+
+#[test]
+fn with_one_of_three_regions_down_a_node_restarts_only_on_a_trusted_disk() {
+    let mut site = Site::found(3);
+    (2..=4).for_each(|host| set(&mut site.connect(host, Some("app")), "before"));
+    let kill = |site: &mut Site, name: &str| {
+        site.signal(name, rustix::process::Signal::KILL);
+        site.exit_code(name);
+    };
+    let assert_writes_stop = |site: &mut Site| {
+        site.start("b-0", "cluster.toml", "b-0");
+        let mut client = site.connect(3, Some("app"));
+        assert!((0..2).all(|_| client.call(&["SET", "refused", "1"]).unwrap().is_error()));
+        assert!(!site.log("b-0").contains("started as boot"));
+    };
+    kill(&mut site, "c-0");
+    kill(&mut site, "b-0");
+    let trust = "trust-disk --config cluster.toml --name b-0";
+    assert!(site.run(trust).unwrap_err().contains("are lost although they were acknowledged"));
+    assert_writes_stop(&mut site);
+
+    kill(&mut site, "b-0");
+    site.run(&format!("{trust} --accept-risk")).unwrap();
+    site.start("b-0", "cluster.toml", "b-0");
+    set(&mut site.connect(3, Some("app")), "after");
+    assert_eq!(call(&mut site.connect(3, Some("app")), "GET before"), Reply::bulk("1"));
+
+    // The operator's word was for one start, and cannot be given for an empty disk.
+    kill(&mut site, "b-0");
+    assert_writes_stop(&mut site);
+    kill(&mut site, "b-0");
+    fs::remove_dir_all(site.path("data/b-0")).unwrap();
+    assert!(site.run(&format!("{trust} --accept-risk")).unwrap_err().contains("is empty"));
+}

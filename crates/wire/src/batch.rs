@@ -142,6 +142,10 @@ pub struct Outcomes {
     /// Their replies, end to end.
     #[prost(bytes = "bytes", tag = "5")]
     pub replies: Bytes,
+    /// Holds no outcomes, and says that the shard has lost the session's past. Its parked pops are
+    /// gone, and no outcome will come for a batch below `first.seq`. Its number leaps ahead.
+    #[prost(bool, tag = "6")]
+    pub is_restart: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -242,8 +242,11 @@ impl Session {
         outcomes: &Outcomes,
         done: &mut Vec<Completion>,
     ) {
+        if outcomes.is_restart && outcomes.number > self.received {
+            return self.restart(now, outcomes, done);
+        }
         // Repeats come from a replica that was given up on. After a gap, the next one resends.
-        if outcomes.number != self.received + 1 {
+        if outcomes.number.checked_sub(1) != Some(self.received) {
             return;
         }
         self.received = outcomes.number;
@@ -272,6 +275,18 @@ impl Session {
                 Some(owner) => done.push(Completion { owner, result }),
                 None => self.disown(result),
             }
+        }
+    }
+
+    /// The shard has gone back to an earlier state. Gives up on the ops that it will never answer.
+    fn restart(&mut self, now: Duration, notice: &Outcomes, done: &mut Vec<Completion>) {
+        self.received = notice.number;
+        self.forget_waiters(done);
+        while let Some(oldest) = self.open.front()
+            && (oldest.seq < notice.first.seq || oldest.answered > 0)
+        {
+            self.forget(oldest.owners[oldest.answered..].iter().copied(), done);
+            self.give_up_oldest(now);
         }
     }
 

@@ -92,7 +92,14 @@ impl Rig {
     /// Answers the `INCR` that is alone in batch `seq` with 1.
     pub fn count(&mut self, replica: ReplicaId, seq: u64) {
         let (first, codes) = (OpId { seq, index: 0 }, vec![Outcome::Replied.code(4)]);
-        let outcomes = Outcomes { number: seq, first, time: 1, codes, replies: ":1\r\n".into() };
+        let outcomes = Outcomes {
+            number: seq,
+            first,
+            time: 1,
+            codes,
+            replies: ":1\r\n".into(),
+            ..Outcomes::default()
+        };
         self.respond(replica, Response::Outcomes(outcomes));
     }
 

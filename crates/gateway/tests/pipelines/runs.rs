@@ -57,7 +57,14 @@ fn a_write_that_was_sent_twice_commits_before_the_pipeline_enters_another_shard(
     assert_eq!(rig.requests(), []);
 
     let (first, codes) = (OpId { seq: 1, index: 0 }, vec![Outcome::Replied.code(4)]);
-    let outcomes = Outcomes { number: 1, first, time: 1, codes, replies: ":1\r\n".into() };
+    let outcomes = Outcomes {
+        number: 1,
+        first,
+        time: 1,
+        codes,
+        replies: ":1\r\n".into(),
+        ..Outcomes::default()
+    };
     rig.respond(FAR, Response::Outcomes(outcomes));
     assert_eq!(rig.requests(), [(NEAR[1], "write")]);
 }
@@ -142,7 +149,14 @@ fn no_write_passes_a_flush_that_its_shard_has_voided_while_another_is_awaited() 
 fn a_flush_that_one_shard_has_run_is_not_called_refused() {
     let (mut rig, client) = flushing();
     let (first, codes) = (OpId { seq: 1, index: 0 }, vec![Outcome::Replied.code(5)]);
-    let outcomes = Outcomes { number: 1, first, time: 11, codes, replies: "+OK\r\n".into() };
+    let outcomes = Outcomes {
+        number: 1,
+        first,
+        time: 11,
+        codes,
+        replies: "+OK\r\n".into(),
+        ..Outcomes::default()
+    };
     rig.respond(NEAR[0], Response::Outcomes(outcomes));
     // Until it is too late to send the other shard's part again.
     assert!(rig.wait(client, 1500).is_empty());

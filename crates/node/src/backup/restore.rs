@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use cluster::Config;
 use order::Time;
-use replica::Snapshot;
-use replica::checkpoint::{Capture, Recovered};
+use replica::Backup;
+use replica::checkpoint::Recovered;
 use replica::transfer::Receiver;
 use store::Disk;
 
@@ -44,22 +44,22 @@ pub fn restore(
              that data aside"
         );
         let path = file_of(from, shard);
-        let (time, snapshot) = read(&folder, shard, &path)
+        let backup = read(&folder, shard, &path)
             .with_context(|| format!("cannot restore from {}", path.display()))?;
-        let keys = snapshot.keyspace.key_count();
-        stage(&folder, shard, time, snapshot)?;
+        let (time, keys) = (backup.time, backup.snapshot.keyspace.key_count());
+        stage(&folder, backup)?;
         staged.push((Restored { shard, time, keys, set_aside: None }, has_data));
     }
     // Nothing is replaced until every file has proved sound.
     let adopt = |(restored, has_data): (Restored, bool)| {
-        let set_aside = has_data.then(|| folder.files.set_aside(restored.shard)).transpose()?;
+        let set_aside = has_data.then(|| folder.files.keep_aside(restored.shard)).transpose()?;
         folder.files.adopt_staged(restored.shard)?;
         Ok(Restored { set_aside, ..restored })
     };
     staged.into_iter().map(adopt).collect()
 }
 
-fn read(folder: &DataFolder, shard: usize, path: &Path) -> Result<(Time, Snapshot)> {
+fn read(folder: &DataFolder, shard: usize, path: &Path) -> Result<Backup> {
     let mut input = BufReader::with_capacity(1 << 20, File::open(path)?);
     let header: Header = message::read(&mut input)?;
     let shards = folder.config().shard_count();
@@ -78,15 +78,15 @@ fn read(folder: &DataFolder, shard: usize, path: &Path) -> Result<(Time, Snapsho
     let mut receiver = Receiver::empty(folder.slots(shard));
     loop {
         if let Some(snapshot) = receiver.add(message::read_piece(&mut input)?)? {
-            return Ok((header.time, snapshot));
+            return Ok(Backup { shard, time: header.time, snapshot });
         }
     }
 }
 
-fn stage(folder: &DataFolder, shard: usize, time: Time, snapshot: Snapshot) -> Result<()> {
-    let (cut, restated) = order::founding_at(time, folder.config().hosts(shard).len())?;
+fn stage(folder: &DataFolder, backup: Backup) -> Result<()> {
+    let shard = backup.shard;
     let Recovered { log, mut checkpointer, .. } = folder.read(shard, folder.files.stage(shard)?)?;
-    let snapshot = Snapshot { cut, ..snapshot };
-    checkpointer.save(Capture { snapshot, restated, log_position: log.end() }, |_| {})?;
+    let replicas = folder.config().hosts(shard).len();
+    checkpointer.save(backup.into_founding(replicas, rand::random(), log.end())?, |_| {})?;
     Ok(())
 }

@@ -12,6 +12,7 @@
 //! network   those together, with the listener
 //! ```
 
+mod dismissals;
 mod link;
 mod mesh;
 mod network;

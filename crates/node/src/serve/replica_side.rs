@@ -18,7 +18,7 @@ use crate::net::hello::{Identity, Kind};
 use crate::poller::{Source, TICK};
 
 #[derive(Debug, thiserror::Error)]
-#[error("this node has retired: another machine has taken its place. Do not start it again")]
+#[error("this node has retired: another machine or founding has taken its place, as logged above")]
 pub struct Retired;
 
 /// The last two hold their deadlines.

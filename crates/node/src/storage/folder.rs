@@ -1,14 +1,18 @@
-//! A node's data folder, as the cluster file describes it, and the act of founding a cluster.
+//! A node's data folder, as the cluster file describes it, and the marks that an operator puts in it.
 
 use std::fmt;
 use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use cluster::Config;
+use order::{Now, Order};
 use replica::checkpoint::{self, Recovered};
 use store::{Disk, Folder, Identity, Options};
+
+use crate::settings;
 
 /// Locked for as long as it lives.
 pub struct DataFolder {
@@ -73,11 +77,13 @@ impl fmt::Display for DataFolder {
 /// An empty folder without this mark waits to copy its peers, because it may have lost its data.
 pub fn form(config: &Config, name: &str) -> anyhow::Result<()> {
     let folder = DataFolder::open(config, name)?;
-    let founding = [order::founding_record()];
     for &shard in folder.shards() {
         let Recovered { mut log, cut, records, .. } =
             folder.read(shard, folder.files.shard(shard)?)?;
-        if cut.is_none() && records == founding {
+        if cut.is_none()
+            && let [only] = &records[..]
+            && order::is_founding_record(shard, only.clone())
+        {
             continue;
         }
         ensure!(
@@ -85,7 +91,33 @@ pub fn form(config: &Config, name: &str) -> anyhow::Result<()> {
             "{folder} has been used, and only a new folder can found a cluster. To start the node, \
              run `waybill node`; to found a new cluster, stop every node and empty every folder"
         );
-        log.append(&founding)?;
+        log.append(&[order::founding_record(shard, rand::random())])?;
     }
     Ok(())
+}
+
+/// Records an operator's word that the node's disk is the one that it last wrote, for `only` that
+/// shard or for all. The next start of each then needs no more than a majority. Returns the shards.
+pub fn trust_disk(config: &Config, name: &str, only: Option<usize>) -> anyhow::Result<Vec<usize>> {
+    let folder = DataFolder::open(config, name)?;
+    let shards = only.map_or(folder.shards().to_vec(), |shard| vec![shard]);
+    let mut pending = Vec::new();
+    for &shard in &shards {
+        let lane = (shard < config.shard_count()).then(|| config.lane_of(shard, folder.node));
+        let lane = lane.flatten().with_context(|| format!("{name} does not host shard {shard}"))?;
+        let Recovered { log, cut, records, .. } = folder.read(shard, folder.files.shard(shard)?)?;
+        let config = order::Config { shard, ..settings::order(config, shard, lane) };
+        let order = Order::recover(config, cut, records, Now { mono: Duration::ZERO, wall: 0 })?;
+        let record = order.trusting_record().with_context(|| {
+            format!(
+                "shard {shard} in {folder} is empty, retired or from another machine, so it cannot \
+                 be the disk that {name} last ran on. Nothing was changed"
+            )
+        })?;
+        pending.push((log, record));
+    }
+    for (mut log, record) in pending {
+        log.append(&[record])?;
+    }
+    Ok(shards)
 }

@@ -30,7 +30,7 @@ use replica::{Replica, Tables};
 use crate::replay::{lower_priority, yielding};
 use crate::transfer::{self, Acceptor};
 use budget::Budget;
-pub use folder::{DataFolder, form};
+pub use folder::{DataFolder, form, trust_disk};
 use keeper::Keeper;
 use log_thread::LogThread;
 pub(crate) use pacer::Pacer;

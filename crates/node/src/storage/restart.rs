@@ -75,8 +75,11 @@ pub(crate) fn read(
         let checkpoint_bytes = checkpointer.bytes();
         info!(shard, checkpoint_bytes, log_bytes, took = ?began.elapsed(), "read the disk");
     }
-    let order = Order::recover(config, cut, records, now())
-        .map_err(|problem| Error::unintelligible("the log", problem))?;
+    let config = order::Config { shard, ..config };
+    let order = Order::recover(config, cut, records, now()).map_err(|problem| match problem {
+        order::Error::OtherShard(shard) => Error::OtherShard { shard },
+        problem => Error::unintelligible("the log", problem),
+    })?;
     Ok(Restarted { log, checkpointer, order, state, repaired: false })
 }
 

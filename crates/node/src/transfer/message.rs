@@ -145,7 +145,8 @@ mod tests {
     #[test]
     fn a_state_with_more_envelopes_is_of_use_even_at_the_same_applied_time() {
         const TIME: Time = 5_000_000;
-        let [own, mut further] = [TIME, 2 * TIME].map(|it| order::founding_at(it, 2).unwrap().0);
+        let [own, mut further] =
+            [TIME, 2 * TIME].map(|it| order::founding_at(it, 0, 2, 1).unwrap().0);
         let mut same_time = Vec::new();
         prost::encoding::fixed64::encode(2, &TIME, &mut same_time);
         further.merge(&same_time[..]).unwrap();

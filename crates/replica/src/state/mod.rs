@@ -7,6 +7,7 @@ mod ledger;
 mod once;
 mod outcomes;
 mod receipts;
+mod rollback;
 mod session;
 mod tables;
 mod trail;
@@ -146,13 +147,14 @@ impl State {
         if time > batch.deadline {
             return rejected;
         }
-        let session = match self.tables.sessions.entry(batch.session) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(_) if time.saturating_sub(batch.born) >= span(SESSION_LIFE) => {
+        if let Entry::Vacant(unknown) = self.tables.sessions.entry(batch.session) {
+            if time.saturating_sub(batch.born) >= span(SESSION_LIFE) {
                 return rejected;
             }
-            Entry::Vacant(unknown) => unknown.insert(Session::new(&batch)),
-        };
+            unknown.insert(Session::new(&batch));
+        }
+        self.restart_if_rolled_back(&batch);
+        let session = self.tables.sessions.get_mut(&batch.session).expect("it was just made");
         let admission = session.admit(&batch, time);
         let mut verdict = None;
         if let Some(settlement) = &batch.settlement {

@@ -94,7 +94,7 @@ impl OutcomesBuilder {
             }
             receipts
         });
-        Some((Outcomes { number, first, time, codes, replies }, receipts))
+        Some((Outcomes { number, first, time, codes, replies, is_restart: false }, receipts))
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use order::Time;
 use prost::Message;
-use wire::{Batch, Outcomes, ReceiptId, Settlement, span};
+use wire::{Batch, OpId, Outcomes, ReceiptId, Settlement, span};
 
 use super::ledger::{Ledger, Unclaimed};
 use super::outcomes::OutcomesBuilder;
@@ -20,6 +20,10 @@ const CONFIRM_WITHIN: Duration = Duration::from_secs(5);
 
 /// Items that one round of chores moves to the ledger, for each session.
 const OVERDUE_BUDGET: usize = 4096;
+
+/// A restarted session numbers its outcomes this far above the last that its gateway had. So none
+/// can be mistaken for one from before the restart that was still on its way.
+const RESTART_LEAP: u64 = 1 << 32;
 
 /// An item that went to the ledger only because its gateway was slow. It may yet be confirmed.
 #[derive(Clone, Message)]
@@ -54,6 +58,9 @@ pub struct Counters {
     renewed_through: u64,
     #[prost(fixed64, tag = "8")]
     renewed_until: Time,
+    /// The shard was founded anew since the session's last batch.
+    #[prost(bool, tag = "15")]
+    has_ended: bool,
 }
 
 #[derive(Clone)]
@@ -82,13 +89,41 @@ impl Session {
         Session {
             node: Bytes::copy_from_slice(&batch.node),
             last_heard: 0,
-            // The gateway may have had an earlier, forgotten session under the same id.
-            counters: Counters { next_seq: 1, last_number: batch.received, ..Counters::default() },
+            counters: Counters { next_seq: 1, ..Counters::default() },
             outbox: VecDeque::new(),
             outbox_bytes: 0,
             receipts: VecDeque::new(),
             overdue: Arc::default(),
         }
+    }
+
+    /// Whether the gateway may have seen outcomes that this session does not know of.
+    pub fn is_rolled_back(&self, batch: &Batch) -> bool {
+        self.counters.has_ended || batch.received > self.counters.last_number
+    }
+
+    /// Drops the uncollected outcomes, and puts every unconfirmed item in the ledger for good.
+    pub fn end(&mut self, ledger: &mut Ledger) {
+        for receipts in self.receipts.drain(..) {
+            for receipt in receipts.iter() {
+                ledger.add(Unclaimed::new(&receipt, receipts.time, &self.node, false));
+            }
+        }
+        self.overdue = Arc::default();
+        self.outbox.clear();
+        self.outbox_bytes = 0;
+        self.counters.has_ended = true;
+    }
+
+    /// Goes on after [`Session::end`], and tells the gateway, whose last outcomes were `received`.
+    pub fn restart(&mut self, received: u64, time: Time) {
+        let Counters { next_seq, skipped_to, attempt, last_number, .. } = self.counters;
+        let number = last_number.max(received).saturating_add(RESTART_LEAP);
+        self.counters =
+            Counters { next_seq, skipped_to, attempt, last_number: number, ..Counters::default() };
+        let first = OpId { seq: next_seq, index: 0 };
+        let notice = Outcomes { number, first, time, is_restart: true, ..Outcomes::default() };
+        self.outbox.push_back(Arc::new(notice));
     }
 
     pub fn admit(&mut self, batch: &Batch, time: Time) -> Admission {

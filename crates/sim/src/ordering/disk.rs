@@ -24,7 +24,7 @@ pub struct Disk {
 
 impl Disk {
     pub fn founding() -> Disk {
-        Disk { checkpoint: None, log: vec![order::founding_record()] }
+        Disk { checkpoint: None, log: vec![order::founding_record(0, 1)] }
     }
 
     /// How many envelopes of the order the checkpoint stands for.

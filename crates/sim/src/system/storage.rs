@@ -23,7 +23,7 @@ fn options() -> Options {
 pub fn founding_disk() -> SimulatedDisk {
     let disk = SimulatedDisk::default();
     let mut opened = store::open(Arc::new(disk.clone()), options()).expect(DISK);
-    opened.log.append(&[order::founding_record()]).expect(DISK);
+    opened.log.append(&[order::founding_record(0, 1)]).expect(DISK);
     disk
 }
 

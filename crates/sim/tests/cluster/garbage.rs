@@ -47,7 +47,7 @@ impl Rig {
         let shards = dice.pick(&[1, 2]);
         let replica = |shard| {
             let config = order::Config::new(0, 1, seed);
-            let order = Order::recover(config, None, [order::founding_record()], now).unwrap();
+            let order = Order::recover(config, None, [order::founding_record(0, 1)], now).unwrap();
             let config = replica::Config::new(0, cluster::slots_of(shard, shards));
             (Replica::new(config, order, None), 0)
         };

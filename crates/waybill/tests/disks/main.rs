@@ -6,4 +6,5 @@ mod catch_up;
 #[path = "../common/mod.rs"]
 mod common;
 mod damage;
+mod foundings;
 mod rig;

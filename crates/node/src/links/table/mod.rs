@@ -14,6 +14,7 @@ use mio::net::TcpStream;
 use rustc_hash::FxHashMap;
 use tracing::{debug, warn};
 
+use super::dismissals::Dismissals;
 use super::link::{Arrival, Fault, Link};
 use super::{End, Event, LinkId};
 use crate::net::frame::Outbox;
@@ -44,6 +45,7 @@ pub struct Table {
     arrivals: Vec<(Route, Arrival)>,
     /// When each complaint was last logged: a refused node dials several times a second.
     complaints: HashMap<String, Duration>,
+    dismissals: Dismissals,
 }
 
 impl Table {
@@ -61,6 +63,7 @@ impl Table {
             events: VecDeque::new(),
             arrivals: Vec::new(),
             complaints: HashMap::new(),
+            dismissals: Dismissals::default(),
         }
     }
 
@@ -269,8 +272,14 @@ impl Table {
         };
         let why = match fault {
             Fault::Replaced => {
-                self.events.push_back(Event::Replaced);
-                "this node has been replaced".into()
+                let why = "its cluster file gives this node a later `generation`. If this machine \
+                           is to stay, give it that generation or a higher one in every file";
+                self.complain(now, &peer, why);
+                let region = route.map(|route| &self.identity.config.nodes[route.node].region);
+                if region.is_some_and(|region| self.dismissals.note(now, region)) {
+                    self.events.push_back(Event::Replaced);
+                }
+                why.into()
             }
             Fault::Refused(why) => {
                 self.complain(now, &peer, &why);

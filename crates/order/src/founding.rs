@@ -1,0 +1,288 @@
+//! Which founding of the shard a disk belongs to.
+//!
+//! A shard is *founded* by `form`, which begins it empty, or by `restore`, which begins it from a
+//! backup. Terms, boots and positions mean something only within one founding, so a replica ignores
+//! every message and checkpoint of another.
+//!
+//! The operator marks each disk separately, so no command can hand out a common name. Each mark has
+//! a random token instead, and a founding is named by the tokens of the marked disks that first met.
+//! They need not agree on who took part: any two such meetings overlap, so two lists of tokens name the
+//! same founding if they share a token and contradict each other in no lane.
+//!
+//! A disk that has no founding yet takes one, once and for good, in one of three ways:
+//!
+//! - A peer's founding lists this disk's token.
+//! - As many peers as a start needs are in one founding. This disk joins as an empty one would.
+//! - Enough disks for a start have no founding either, and at least half of all are marked for the
+//!   same origin. The others among them are empty.
+//!
+//! So one stray disk can neither draw the others into its founding, nor keep them from making one.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::message::{Body, Hello, Message};
+use crate::order::Order;
+use crate::record::Record;
+use crate::start::{HELLO_INTERVAL, Life};
+use crate::status::Event;
+use crate::{Config, Error, MAX_REPLICAS, Rule, Time, ensure};
+
+/// The state with which a founding begins.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub(crate) struct Origin {
+    #[prost(uint64, tag = "1")]
+    pub shard: u64,
+    /// The time of the backup, or zero if the shard begins empty.
+    #[prost(fixed64, tag = "2")]
+    pub backup: Time,
+}
+
+/// What `form` or `restore` leaves on a disk.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub(crate) struct Mark {
+    #[prost(message, required, tag = "1")]
+    origin: Origin,
+    #[prost(fixed64, tag = "2")]
+    token: u64,
+}
+
+impl Mark {
+    pub fn new(shard: usize, backup: Time, token: u64) -> Mark {
+        Mark { origin: Origin { shard: shard as u64, backup }, token: token.max(1) }
+    }
+}
+
+/// The name of one founding.
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+pub(crate) struct Founding {
+    #[prost(message, required, tag = "1")]
+    origin: Origin,
+    /// For each lane, the token of its founder, or zero if it was not there.
+    #[prost(fixed64, repeated, tag = "2")]
+    tokens: Vec<u64>,
+}
+
+impl Founding {
+    pub fn is_same_as(&self, other: &Founding) -> bool {
+        let pairs = self.tokens.iter().zip(&other.tokens);
+        let mut shared = pairs.filter(|&(&mine, &theirs)| mine != 0 && theirs != 0).peekable();
+        self.origin == other.origin
+            && shared.peek().is_some()
+            && shared.all(|(mine, theirs)| mine == theirs)
+    }
+
+    pub fn check(&self, replicas: usize) -> Result<(), Error> {
+        ensure(self.tokens.len() == replicas, "number of replicas")?;
+        ensure(self.tokens.iter().any(|&token| token != 0), "founding")
+    }
+
+    fn lists(&self, lane: usize, mark: Mark) -> bool {
+        self.origin == mark.origin && self.tokens[lane] == mark.token
+    }
+}
+
+/// The first log record of a disk that is to found an empty shard. `token` must be random.
+///
+/// Empty disks never found a shard by themselves, since they may have lost their data.
+pub fn founding_record(shard: usize, token: u64) -> Bytes {
+    Record::Mark(Mark::new(shard, 0, token)).to_bytes()
+}
+
+/// Whether this is a record that [`founding_record`] made for `shard`.
+pub fn is_founding_record(shard: usize, record: Bytes) -> bool {
+    let origin = Origin { shard: shard as u64, backup: 0 };
+    matches!(Record::from_bytes(record), Ok(Record::Mark(mark)) if mark.origin == origin)
+}
+
+/// What a peer last said of its disk.
+#[derive(PartialEq)]
+enum Claim {
+    Empty,
+    Marked(Mark),
+    Founded(Founding),
+}
+
+/// This disk's founding, and what is known of the peers that do not share it.
+#[derive(Default)]
+pub(crate) struct Lineage {
+    mark: Option<Mark>,
+    founding: Option<Founding>,
+    outsiders: [Option<Claim>; MAX_REPLICAS],
+}
+
+impl Lineage {
+    pub fn founding(&self) -> Option<&Founding> {
+        self.founding.as_ref()
+    }
+
+    /// Whether this disk has been part of its founding from the beginning.
+    pub fn is_founder(&self, lane: usize) -> bool {
+        self.founding.as_ref().zip(self.mark).is_some_and(|(it, mark)| it.lists(lane, mark))
+    }
+
+    /// Whether this disk was marked for its founding, and no other is known to have had its lane.
+    /// Unlike a founder, it may have come late.
+    pub fn is_first_in(&self, lane: usize) -> bool {
+        self.founding.as_ref().zip(self.mark).is_some_and(|(founding, mark)| {
+            founding.origin == mark.origin && [0, mark.token].contains(&founding.tokens[lane])
+        })
+    }
+
+    pub fn replay_mark(&mut self, mark: Mark, config: &Config) -> Result<(), Error> {
+        check_shard(mark.origin, config)?;
+        self.mark = Some(mark);
+        Ok(())
+    }
+
+    pub fn replay_founding(&mut self, founding: Founding, config: &Config) -> Result<(), Error> {
+        check_shard(founding.origin, config)?;
+        founding.check(config.replicas)?;
+        self.founding = Some(founding);
+        Ok(())
+    }
+
+    /// The log records that restore this state.
+    pub fn records(&self) -> impl Iterator<Item = Record> {
+        self.mark.map(Record::Mark).into_iter().chain(self.founding.clone().map(Record::Founding))
+    }
+
+    fn shares(&self, theirs: Option<&Founding>, config: &Config) -> bool {
+        let Some((mine, theirs)) = self.founding.as_ref().zip(theirs) else { return false };
+        mine.is_same_as(theirs) || !config.keeps(Rule::FoundingIdentity)
+    }
+
+    /// Whether this disk is in `founding`, or holds nothing that would keep it from joining.
+    fn fits(&self, founding: &Founding, config: &Config) -> bool {
+        let restored_from = self.mark.map(|mark| mark.origin).filter(|origin| origin.backup != 0);
+        let fits = match &self.founding {
+            Some(mine) => mine.is_same_as(founding),
+            None => restored_from.is_none_or(|origin| origin == founding.origin),
+        };
+        fits || !config.keeps(Rule::FoundingIdentity)
+    }
+
+    /// Whether a peer can never be in one founding with this disk, unless an operator steps in.
+    fn clashes_with(&self, claim: &Claim, config: &Config) -> bool {
+        match claim {
+            Claim::Empty => false,
+            Claim::Founded(founding) => !self.fits(founding, config),
+            Claim::Marked(Mark { origin, .. }) => {
+                let mine = self.founding.as_ref().map(|founding| founding.origin);
+                let mine = mine.or(self.mark.map(|mark| mark.origin));
+                origin.backup != 0 && mine.is_some_and(|mine| mine != *origin)
+            }
+        }
+    }
+
+    /// The foundings of the outsiders that have one.
+    fn foreign(&self) -> impl Iterator<Item = &Founding> {
+        self.outsiders.iter().filter_map(|claim| match claim {
+            Some(Claim::Founded(founding)) => Some(founding),
+            _ => None,
+        })
+    }
+
+    fn outsiders_in(&self, founding: &Founding) -> usize {
+        self.foreign().filter(|other| other.is_same_as(founding)).count()
+    }
+
+    /// Whether a majority of the replicas are in a founding that this disk can never join.
+    fn is_outvoted(&self, config: &Config) -> bool {
+        self.foreign()
+            .any(|it| !self.fits(it, config) && self.outsiders_in(it) >= config.majority())
+    }
+
+    /// The founding that a disk without one may now take.
+    fn choose(&self, config: &Config) -> Option<Founding> {
+        let lists_me = |it: &&Founding| self.mark.is_some_and(|mark| it.lists(config.me, mark));
+        let can_join = |it: &&Founding| {
+            self.fits(it, config) && self.outsiders_in(it) >= config.start_quorum()
+        };
+        let existing = self.foreign().find(lists_me).or_else(|| self.foreign().find(can_join));
+        existing.cloned().or_else(|| self.found(config))
+    }
+
+    fn found(&self, config: &Config) -> Option<Founding> {
+        let Mark { origin, token } = self.mark?;
+        let mut tokens = vec![0; config.replicas];
+        tokens[config.me] = token;
+        let mut empty_disks = 0;
+        for peer in config.others() {
+            match self.outsiders[peer] {
+                Some(Claim::Marked(mark)) if mark.origin == origin => tokens[peer] = mark.token,
+                Some(Claim::Empty) => empty_disks += 1,
+                _ => {}
+            }
+        }
+        let founders = tokens.iter().filter(|&&token| token != 0).count();
+        // A founding that is too small to start would be stuck if it then lost a disk.
+        let can_start = founders + empty_disks > config.start_quorum();
+        (founders * 2 >= config.replicas && can_start).then_some(Founding { origin, tokens })
+    }
+}
+
+fn check_shard(origin: Origin, config: &Config) -> Result<(), Error> {
+    if origin.shard == config.shard as u64 { Ok(()) } else { Err(Error::OtherShard(origin.shard)) }
+}
+
+impl Order {
+    /// Whether the message comes from this replica's own founding. Any other counts only towards
+    /// finding a founding, or towards learning that the shard has gone on in another.
+    pub(crate) fn admit(&mut self, message: &Message) -> bool {
+        let author = message.author as usize;
+        if self.lineage.shares(message.founding.as_ref(), &self.config) {
+            self.lineage.outsiders[author] = None;
+            return true;
+        }
+        let claim = match (&message.founding, &message.body) {
+            (Some(founding), _) => Claim::Founded(founding.clone()),
+            (None, Some(Body::Hello(Hello { mark: Some(mark), .. }))) => Claim::Marked(*mark),
+            (None, _) => Claim::Empty,
+        };
+        if self.lineage.outsiders[author].as_ref() != Some(&claim) {
+            if self.lineage.clashes_with(&claim, &self.config) {
+                self.emit(Event::OtherFounding { lane: author });
+            }
+            self.lineage.outsiders[author] = Some(claim);
+            self.review_founding();
+        }
+        self.lineage.shares(message.founding.as_ref(), &self.config)
+    }
+
+    /// Takes a founding if one is to be had, or stops if the shard has gone on in another.
+    pub(crate) fn review_founding(&mut self) {
+        if self.lineage.founding.is_none()
+            && let Some(founding) = self.lineage.choose(&self.config)
+        {
+            self.log(Record::Founding(founding.clone()));
+            self.lineage.founding = Some(founding);
+            self.begin_boot();
+        } else if self.lineage.is_outvoted(&self.config) {
+            // Nothing is logged, so the disk is as good as ever if the peers' disks are put back.
+            self.life = Life::Retired;
+            self.tenure.abandon();
+            self.emit(Event::Outvoted);
+        }
+    }
+
+    /// Tells the peers what kind of disk this is, for as long as it has no founding.
+    pub(crate) fn advance_founding(&mut self) {
+        let Life::Unfounded { next_hello } = self.life else { return };
+        if self.is_due(next_hello) {
+            self.life = Life::Unfounded { next_hello: self.now.mono + HELLO_INTERVAL };
+            self.broadcast(Body::Hello(Hello { round: 0, mark: self.lineage.mark }));
+        }
+    }
+
+    /// Begins a boot, or the search for a founding.
+    pub(crate) fn begin_life(&mut self) {
+        if self.lineage.founding.is_some() {
+            self.begin_boot();
+        } else {
+            self.life = Life::Unfounded { next_hello: Duration::ZERO };
+            self.review_founding();
+        }
+    }
+}

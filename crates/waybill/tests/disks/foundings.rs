@@ -1,0 +1,220 @@
+//! Shards that are founded anew, the disks and gateways that outlive that, and an operator's mistakes.
+
+use std::fs;
+use std::path::PathBuf;
+
+use lab::local::key_in_shard;
+use resp::Reply;
+
+use crate::common::{TestCluster, call, eventually, text};
+use crate::rig::*;
+
+const SHARD_0: [&str; 4] = ["us-east-0", "us-west-0", "eu-0", "ap-0"];
+const ALL_BUT_AP: [&str; 3] = ["us-east-0", "us-west-0", "eu-0"];
+
+fn run(cluster: &TestCluster, subcommand: &str, node: &str, rest: &str) -> String {
+    succeeds(waybill(subcommand, &cluster.config_path(), node, rest))
+}
+
+fn back_up(cluster: &TestCluster, name: &str) -> PathBuf {
+    let folder = cluster.dir().join(name);
+    run(cluster, "backup", "eu-0", &format!("--to {}", folder.display()));
+    folder
+}
+
+/// Founds shard 0 anew on the stopped `nodes`, from a backup or else empty, and starts them.
+fn found(cluster: &TestCluster, nodes: &[&str], backup: Option<&PathBuf>) {
+    for node in nodes {
+        if let Some(backup) = backup {
+            run(
+                cluster,
+                "restore",
+                node,
+                &format!("--shard 0 --replace --from {}", backup.display()),
+            );
+        } else {
+            cluster.wipe(node).unwrap();
+            run(cluster, "form", node, "");
+        }
+    }
+    nodes.iter().for_each(|node| start_again(cluster, node));
+}
+
+fn kill(cluster: &TestCluster, nodes: &[&str]) {
+    nodes.iter().for_each(|node| cluster.kill(node).unwrap());
+}
+
+/// Sets a key through `node`, whatever errors come first.
+fn set(cluster: &TestCluster, node: &str, key: &str, value: &str) {
+    let mut client = cluster.client(node);
+    eventually(key, || (client.call(&["SET", key, value]).unwrap() == Reply::OK).then_some(()));
+}
+
+fn assert_start_fails(cluster: &TestCluster, node: &str, reason: &str) {
+    is_refused(waybill("node", &cluster.config_path(), node, ""), reason);
+}
+
+/// Each of `nodes` still takes writes, and has `keys`.
+fn assert_unharmed(cluster: &TestCluster, nodes: &[&str], keys: std::ops::Range<usize>) {
+    for node in nodes {
+        set(cluster, node, &key_in_shard("probe", 0, cluster.shards()), node);
+        assert_has(&mut cluster.client(node), keys.clone());
+    }
+}
+
+/// ap's disk has higher terms and boots than the others, from a life that they have abandoned.
+fn assert_old_disk_is_ignored(cluster: &TestCluster, backup: Option<&PathBuf>) {
+    for _ in 0..2 {
+        SHARD_0.iter().for_each(|node| set(cluster, node, "life", "old"));
+        cluster.kill("all").unwrap();
+        start_again(cluster, "all");
+    }
+    SHARD_0.iter().for_each(|node| set(cluster, node, "life", "old"));
+    cluster.kill("all").unwrap();
+    found(cluster, &ALL_BUT_AP, backup);
+    fill(cluster, "eu", 0..30);
+    set(cluster, "eu", "life", "new");
+
+    assert_start_fails(cluster, "ap-0", "another run of `form` or `restore`");
+    assert_unharmed(cluster, &ALL_BUT_AP, 0..30);
+    cluster.wipe("ap-0").unwrap();
+    start_again(cluster, "ap-0");
+    assert_holds_alone(cluster, "ap", 0..30);
+    assert_eq!(call(&mut cluster.client("ap"), "GET life"), Reply::bulk("new"));
+}
+
+#[test]
+fn a_disk_from_an_earlier_forming_overrules_nothing() {
+    assert_old_disk_is_ignored(&start(1, ""), None);
+}
+
+#[test]
+fn a_disk_from_an_earlier_restore_of_the_same_backup_overrules_nothing() {
+    let cluster = start(1, "");
+    let monday = back_up(&cluster, "monday");
+    cluster.kill("all").unwrap();
+    found(&cluster, &SHARD_0, Some(&monday));
+    assert_old_disk_is_ignored(&cluster, Some(&monday));
+}
+
+#[test]
+fn a_disk_from_a_restore_of_a_later_backup_overrules_nothing() {
+    let cluster = start(1, "");
+    let [monday, tuesday] = ["monday", "tuesday"].map(|name| back_up(&cluster, name));
+    cluster.kill("all").unwrap();
+    found(&cluster, &SHARD_0, Some(&tuesday));
+    assert_old_disk_is_ignored(&cluster, Some(&monday));
+}
+
+#[test]
+fn a_restore_on_one_node_stops_only_that_node_and_can_be_undone() {
+    let cluster = start(1, "");
+    fill(&cluster, "eu", 0..10);
+    let nightly = back_up(&cluster, "nightly");
+    fill(&cluster, "eu", 10..30);
+    cluster.kill("ap-0").unwrap();
+    // The second restore must not destroy the files that the first set aside.
+    for _ in 0..2 {
+        run(&cluster, "restore", "ap-0", &format!("--replace --from {}", nightly.display()));
+        assert_start_fails(&cluster, "ap-0", "another run of `form` or `restore`");
+    }
+    assert_unharmed(&cluster, &ALL_BUT_AP, 0..30);
+
+    let data = cluster.data_dir("ap-0");
+    fs::remove_dir_all(data.join("shard-0")).unwrap();
+    fs::rename(data.join("shard-0.replaced-1"), data.join("shard-0")).unwrap();
+    start_again(&cluster, "ap-0");
+    assert_holds_alone(&cluster, "ap", 0..30);
+}
+
+#[test]
+fn a_node_that_is_formed_again_by_mistake_copies_its_peers() {
+    let cluster = start(1, "");
+    fill(&cluster, "eu", 0..30);
+    cluster.kill("ap-0").unwrap();
+    found(&cluster, &["ap-0"], None);
+    assert_holds_alone(&cluster, "ap", 0..30);
+}
+
+#[test]
+fn a_folder_of_another_shard_or_cluster_stops_only_its_node() {
+    let (cluster, other) = (start(2, ""), start(2, ""));
+    fill(&cluster, "eu", 0..30);
+    fill(&other, "ap", 0..300);
+    other.kill("all").unwrap();
+    cluster.kill("ap").unwrap();
+    let target = cluster.data_dir("ap-0").join("shard-0");
+    copy_folder(&cluster.data_dir("ap-1").join("shard-1"), &target);
+    assert_start_fails(&cluster, "ap-0", "belong to shard 1");
+    copy_folder(&other.data_dir("ap-0").join("shard-0"), &target);
+    assert_start_fails(&cluster, "ap-0", "another run of `form` or `restore`");
+    assert_unharmed(&cluster, &ALL_BUT_AP, 0..30);
+}
+
+/// The gateway of us-east-1 runs throughout, and has had replies that shard 0 forgets. `lose` stops
+/// the shard's nodes, and returns what to found it on.
+fn assert_running_gateway_loses_nothing(
+    prepare: impl FnOnce(&TestCluster),
+    lose: impl FnOnce(&TestCluster) -> Option<PathBuf>,
+) {
+    let cluster = start(2, "");
+    let [key, jobs, idle] = ["key", "jobs", "idle"].map(|name| key_in_shard(name, 0, 2));
+    set(&cluster, "us-east-1", &key, "0");
+    prepare(&cluster);
+    let mut waiter = cluster.client("us-east-1");
+    waiter.queue(&["BLPOP", &idle, "0"]);
+    waiter.flush().unwrap();
+    (1..40).for_each(|round| set(&cluster, "us-east-1", &key, &round.to_string()));
+    let backup = lose(&cluster);
+    found(&cluster, &SHARD_0, backup.as_ref());
+
+    set(&cluster, "eu-0", &key, "new");
+    let names = Vec::from_iter((0..50).map(|job| format!("job{job}")));
+    call(&mut cluster.client("eu-0"), &format!("RPUSH {jobs} {}", names.join(" ")));
+    let mut worker = cluster.client("us-east-1");
+    for name in names {
+        assert_eq!(text(&call(&mut worker, &format!("LPOP {jobs}"))), name);
+    }
+    // The shard has forgotten the blocked pop, so its client must not be left waiting.
+    call(&mut worker, &format!("RPUSH {idle} late"));
+    if waiter.receive().unwrap().is_error() {
+        assert_eq!(call(&mut worker, &format!("LPOP {idle}")), Reply::bulk("late"));
+    }
+}
+
+#[test]
+fn a_gateway_that_runs_across_a_recovery_loses_nothing() {
+    let cut_survivor_off = |cluster: &TestCluster| {
+        set(cluster, "ap-0", &key_in_shard("seen", 0, 2), "1");
+        cluster.cut("ap", None).unwrap();
+    };
+    assert_running_gateway_loses_nothing(cut_survivor_off, |cluster| {
+        kill(cluster, &SHARD_0);
+        cluster.heal().unwrap();
+        let saved = cluster.dir().join("saved");
+        run(cluster, "recover", "ap-0", &format!("--shard 0 --to {}", saved.display()));
+        Some(saved)
+    });
+}
+
+#[test]
+fn a_gateway_that_runs_across_a_restore_loses_nothing() {
+    assert_running_gateway_loses_nothing(
+        |cluster| drop(back_up(cluster, "saved")),
+        |cluster| {
+            kill(cluster, &SHARD_0);
+            Some(cluster.dir().join("saved"))
+        },
+    );
+}
+
+#[test]
+fn a_gateway_that_runs_across_a_second_forming_loses_nothing() {
+    assert_running_gateway_loses_nothing(
+        |_| {},
+        |cluster| {
+            kill(cluster, &SHARD_0);
+            None
+        },
+    );
+}
