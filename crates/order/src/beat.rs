@@ -2,24 +2,26 @@
 //!
 //! A replica beats when it has envelopes to send, as soon as an fsync gives it more to acknowledge,
 //! and on a timer otherwise. All peers get the same bytes.
+//!
+//! Beats are also the heartbeat, so they must stay small. Envelopes that do not fit in one go by
+//! the bulk link instead, where they hold up no later beat.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::envelope::{Envelope, Position};
 use crate::message::{Beat, Body, Echo, LaneReport, Message, Promise, Stock};
 use crate::order::Order;
 use crate::peer::within;
 use crate::record::TermRecord;
-use crate::{Error, Time, nanos};
+use crate::{Error, Rule, Time, nanos};
 
 /// How long after its last envelope a shard still beats at the active rate.
 const ACTIVE_FOR: Duration = Duration::from_secs(1);
 /// From this round trip on, gaps have their full length.
 const WIDE: Duration = Duration::from_millis(100);
 const GAP_MIN: Duration = Duration::from_micros(250);
-/// Envelopes are sent together up to this size.
-const BATCH_BYTES: usize = 1 << 20;
 /// A longer silence is an outage, and says nothing of how bumpy the network is.
 const OUTAGE: Duration = Duration::from_secs(1);
 
@@ -32,7 +34,7 @@ pub(crate) struct Beats {
     /// The highest time that someone is waiting for the horizon to reach.
     pub awaited: Time,
     /// My envelopes since the last beat.
-    pub unsent: Vec<Bytes>,
+    pub unsent: Vec<Envelope>,
     last_sent: Option<Duration>,
     last_envelope: Option<Duration>,
 }
@@ -90,17 +92,26 @@ impl Order {
         if self.config.replicas == 1 {
             return;
         }
-        let (mut batch, mut bytes) = (Vec::new(), 0);
-        for record in unsent {
-            if bytes > 0 && bytes + record.len() > BATCH_BYTES {
-                self.post(self.pack(None, None, std::mem::take(&mut batch)));
-                bytes = 0;
-            }
-            bytes += record.len();
-            batch.push(record);
-        }
+        let (records, chunks_after) = self.fill_beat(unsent);
         let lanes = (0..self.config.replicas).map(|lane| self.report(lane)).collect();
-        self.post(self.pack(None, Some(Body::Beat(Beat { time, lanes, hurry })), batch));
+        let beat = Beat { time, lanes, hurry, chunks_after };
+        self.post(self.pack(None, Some(Body::Beat(beat)), records));
+        if let Some(after) = chunks_after {
+            self.config.others().for_each(|peer| self.send_unasked(peer, me, after));
+        }
+    }
+
+    /// The records that fit in a beat, and the position after which the rest did not.
+    fn fill_beat(&self, unsent: Vec<Envelope>) -> (Vec<Bytes>, Option<Position>) {
+        let (mut records, mut bytes) = (Vec::new(), 0);
+        for Envelope { term, seq, record, .. } in unsent {
+            bytes += record.len();
+            if bytes > self.config.beat_bytes && self.config.keeps(Rule::Pieces) {
+                return (records, Some(Position::new(term, seq - 1)));
+            }
+            records.push(record);
+        }
+        (records, None)
     }
 
     fn report(&self, index: usize) -> LaneReport {
@@ -127,6 +138,9 @@ impl Order {
             if let Some(end) = report.seal {
                 self.learn(TermRecord::sealed(lane, end))?;
             }
+        }
+        if beat.chunks_after.is_some_and(|after| self.lanes[author].holds(after)) {
+            self.expect_chunks(author, author);
         }
         let word = &mut self.peers[author].word;
         if message.sent == word.newest {

@@ -5,7 +5,7 @@ use std::time::Duration;
 /// The most replicas that a shard can have.
 pub const MAX_REPLICAS: usize = 5;
 
-/// A safety rule that the simulator can remove, to show that it notices.
+/// A rule that the simulator can remove, to show that it notices.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
     /// The horizon never passes the time that a majority has vouched for.
@@ -26,6 +26,8 @@ pub enum Rule {
     StartMerge,
     /// Messages and checkpoints of another founding are ignored.
     FoundingIdentity,
+    /// An envelope that is too large for one message travels in pieces. This one is for progress.
+    Pieces,
 }
 
 /// How one replica takes part. Only `replicas` bears on safety.
@@ -65,6 +67,10 @@ pub struct Config {
     pub retained_share: f64,
     /// Envelopes are refused while this much waits for the disk.
     pub unsynced_bytes: usize,
+    /// The most bytes of envelopes that go with one beat. The rest follow in chunks.
+    pub beat_bytes: usize,
+    /// The size of a chunk. A slow link must still deliver one well within a fetch's deadline.
+    pub chunk_bytes: usize,
     /// How much of one lane a fetch asks for at a time.
     pub fetch_window_bytes: usize,
     /// The pace at which fetches are served.
@@ -95,6 +101,8 @@ impl Config {
             retained_bytes: 128 << 20,
             retained_share: 0.0,
             unsynced_bytes: 256 << 20,
+            beat_bytes: 128 << 10,
+            chunk_bytes: 32 << 10,
             fetch_window_bytes: 16 << 20,
             fetch_bytes_per_second: 400 << 20,
             #[cfg(feature = "mutations")]

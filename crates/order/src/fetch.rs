@@ -3,22 +3,30 @@
 //! Beats say what each peer can serve, so the replica that is behind picks the nearest source and
 //! asks for one window at a time. The source sends it in paced chunks. If no peer still has the
 //! envelopes, the replica is *stranded* and needs a checkpoint.
+//!
+//! A chunk is small whatever the envelopes' size, and every deadline here is for the next chunk,
+//! never for a whole fetch. So a slow link makes a fetch slow, but does not make it start again.
 
 use std::time::Duration;
 
-use crate::envelope::Position;
+use bytes::Bytes;
+
+use crate::envelope::{Envelope, Position};
 use crate::message::{Body, Chunk, Fetch};
 use crate::order::Order;
+use crate::pieces::Piece;
 use crate::record::TermRecord;
 use crate::status::Event;
-use crate::{Error, MAX_REPLICAS};
+use crate::{Config, Error, MAX_REPLICAS, Rule};
 
-const CHUNK_BYTES: usize = 256 << 10;
-const TAIL_BYTES: u64 = 16 << 20;
+/// The most that is sent of a lane unasked. The receiver fetches the rest.
+const UNASKED_BYTES: u64 = 16 << 20;
 /// Sending may run this far ahead of its pace, since timers are coarse.
 const PACE_BURST: Duration = Duration::from_millis(2);
 /// A fetch is given up after two round trips and this much more without a chunk.
 const FETCH_SLACK: Duration = Duration::from_millis(150);
+/// The link may just be slow, so the slack doubles after every second failure, this many times.
+const SLACK_DOUBLINGS_MAX: usize = 4;
 /// How long one peer is named as the source of a checkpoint before the next gets its turn.
 const CHECKPOINT_TURN: Duration = Duration::from_secs(3);
 /// A replica that comes back hears its nearest peer first, and waits this long for the rest.
@@ -37,13 +45,17 @@ struct Gap {
 struct Asked {
     source: usize,
     id: u64,
-    after: Position,
+    /// The lane's frontier at the time.
+    frontier: (Position, u64),
     expires: Duration,
 }
 
 #[derive(Default)]
 pub(crate) struct Fetches {
     gaps: [Gap; MAX_REPLICAS],
+    /// For each lane, by when the next chunk of a stream that is under way should have come. Asking
+    /// before then would only queue the same bytes again behind that stream.
+    chunk_due: [Duration; MAX_REPLICAS],
     /// Whether each lane's owner was heard directly at the last look.
     was_heard: [bool; MAX_REPLICAS],
     last_id: u64,
@@ -138,7 +150,8 @@ impl Order {
         if was_heard && !heard && self.is_started() && !self.lanes[lane].is_closed() {
             let sources = self.nearest(|peer| peer != lane && self.hears_directly(peer));
             if let Some(&source) = sources.first() {
-                self.ask(source, lane, Position::new(self.lanes[lane].top, u64::MAX));
+                let goal = Position::new(self.lanes[lane].top, u64::MAX);
+                self.ask(source, lane, goal, self.config.fetch_window_bytes);
             }
         }
     }
@@ -148,37 +161,70 @@ impl Order {
         if gap.missing.is_none_or(|(goal, _)| self.lanes[lane].holds(goal)) {
             gap = Gap { missing: Some((furthest, now)), ..Gap::default() };
         }
-        if gap.asked.take_if(|asked| self.is_due(asked.expires)).is_some() {
-            gap.failures += 1;
+        self.fetches.gaps[lane] = gap;
+        if !self.is_due(self.fetches.chunk_due[lane]) {
+            return;
         }
+        let has_timed_out = gap.asked.take_if(|asked| self.is_due(asked.expires)).is_some();
+        gap.failures += usize::from(has_timed_out);
+        self.fetches.gaps[lane] = gap;
         let (goal, since) = gap.missing.expect("just set");
         // Usually the envelopes are simply still on their way from their author.
         let urgent = !self.is_started() || self.sealings.awaits(lane);
         let overdue = urgent || self.is_due(since + self.config.repair_after);
         if gap.asked.is_none() && overdue && !self.is_disk_behind() {
             let sources = self.nearest(|peer| self.can_serve(peer, lane));
-            gap.asked = Some(self.ask(sources[gap.failures % sources.len()], lane, goal));
+            let source = sources[gap.failures % sources.len()];
+            // The window that timed out may yet arrive, so a retry asks for one chunk only.
+            let Config { chunk_bytes, fetch_window_bytes: window, .. } = self.config;
+            let bytes = if has_timed_out { chunk_bytes.min(window) } else { window };
+            self.fetches.gaps[lane].asked = Some(self.ask(source, lane, goal, bytes));
         }
-        self.fetches.gaps[lane] = gap;
     }
 
-    fn ask(&mut self, source: usize, lane: usize, goal: Position) -> Asked {
+    fn ask(&mut self, source: usize, lane: usize, goal: Position, bytes: usize) -> Asked {
         self.fetches.last_id += 1;
-        let (id, after) = (self.fetches.last_id, self.lanes[lane].head);
-        let until = self.lanes[lane].fetch_end().unwrap_or(goal);
-        let bytes = self.config.fetch_window_bytes as u64;
-        self.send(source, Body::Fetch(Fetch { lane: lane as u32, id, after, until, bytes }));
-        Asked { source, id, after, expires: self.fetch_deadline(source) }
+        let (id, held) = (self.fetches.last_id, &self.lanes[lane]);
+        let frontier = held.frontier();
+        let fetch = Fetch {
+            lane: lane as u32,
+            id,
+            after: held.head,
+            until: held.fetch_end().unwrap_or(goal),
+            bytes: bytes as u64,
+            resume: held.partial(),
+        };
+        self.send(source, Body::Fetch(fetch));
+        Asked { source, id, frontier, expires: self.chunk_deadline(source, lane) }
     }
 
-    fn fetch_deadline(&self, source: usize) -> Duration {
-        self.now.mono + self.peers[source].rtt() * 2 + FETCH_SLACK
+    fn chunk_deadline(&self, source: usize, lane: usize) -> Duration {
+        let doublings = (self.fetches.gaps[lane].failures / 2).min(SLACK_DOUBLINGS_MAX);
+        self.now.mono + self.peers[source].rtt() * 2 + FETCH_SLACK * (1 << doublings)
     }
 
-    pub(crate) fn handle_chunk(&mut self, source: usize, chunk: &Chunk) -> Result<(), Error> {
+    /// Notes that `source` is sending what comes next in `lane`.
+    pub(crate) fn expect_chunks(&mut self, source: usize, lane: usize) {
+        self.fetches.chunk_due[lane] = self.chunk_deadline(source, lane);
+    }
+
+    pub(crate) fn handle_chunk(
+        &mut self,
+        source: usize,
+        chunk: &Chunk,
+        records: &[Bytes],
+    ) -> Result<(), Error> {
         let lane = chunk.lane as usize;
+        let before = self.lanes[lane].frontier();
+        let assembled = chunk.piece.as_ref().and_then(|piece| self.lanes[lane].add_piece(piece));
+        self.learn_envelopes(records)?;
+        self.learn_envelopes(assembled.as_slice())?;
         chunk.seals.iter().try_for_each(|&end| self.learn(TermRecord::sealed(lane, end)))?;
-        let expires = self.fetch_deadline(source);
+        let frontier = self.lanes[lane].frontier();
+        let expires = self.chunk_deadline(source, lane);
+        if frontier != before {
+            self.fetches.chunk_due[lane] = if chunk.last { Duration::ZERO } else { expires };
+        }
         let gap = &mut self.fetches.gaps[lane];
         let Some(asked) = gap.asked.as_mut().filter(|asked| asked.source == source) else {
             return Ok(());
@@ -188,7 +234,7 @@ impl Order {
         if chunk.id <= asked.id {
             asked.expires = expires;
         }
-        if chunk.last && chunk.id >= asked.id && self.lanes[lane].head != asked.after {
+        if chunk.last && chunk.id >= asked.id && frontier != asked.frontier {
             gap.asked = None;
         }
         Ok(())
@@ -207,8 +253,24 @@ impl Order {
         for peer in self.config.others().filter(|&peer| peer != lane) {
             let after = self.peers[peer].word.stocks[lane].held;
             if after.term == until.term && after < until && self.is_present(peer) {
-                let tail = Fetch { lane: lane as u32, id: 0, after, until, bytes: TAIL_BYTES };
-                self.fetches.serving.push((peer, tail));
+                self.send_unasked(peer, lane, after);
+            }
+        }
+    }
+
+    /// Sends `peer` what I hold of `lane` past `after`, as if it had asked for that.
+    pub(crate) fn send_unasked(&mut self, peer: usize, lane: usize, after: Position) {
+        let (lane, until) = (lane as u32, self.lanes[lane].head);
+        let serving = &mut self.fetches.serving;
+        // Two streams of one lane would take turns, and their pieces would arrive mixed.
+        match serving.iter_mut().find(|(other, fetch)| (*other, fetch.lane) == (peer, lane)) {
+            Some((_, fetch)) => {
+                fetch.until = fetch.until.max(until);
+                fetch.bytes = fetch.bytes.max(UNASKED_BYTES);
+            }
+            None => {
+                let fetch = Fetch { lane, id: 0, after, until, bytes: UNASKED_BYTES, resume: None };
+                serving.push((peer, fetch));
             }
         }
     }
@@ -230,17 +292,30 @@ impl Order {
         let seals = lane.seals_from(fetch.after.term).collect();
         let until = fetch.until;
         let mut wanted = lane.after(fetch.after).take_while(|it| it.position() <= until).peekable();
+        let chunk_bytes = self.config.chunk_bytes;
+        let is_large =
+            |it: &Envelope| it.record.len() > chunk_bytes && self.config.keeps(Rule::Pieces);
         let (mut records, mut bytes) = (Vec::new(), 0);
-        let limit = (CHUNK_BYTES as u64).min(fetch.bytes.max(1));
-        while let Some(envelope) = wanted.next_if(|_| bytes < limit) {
+        let limit = (chunk_bytes as u64).min(fetch.bytes.max(1));
+        while let Some(envelope) = wanted.next_if(|it| bytes < limit && !is_large(it)) {
             bytes += envelope.record.len() as u64;
             fetch.after = envelope.position();
             records.push(envelope.record.clone());
         }
+        let large = wanted.peek().filter(|_| records.is_empty());
+        let piece = large.map(|envelope| Piece::cut(envelope, fetch.resume, chunk_bytes));
+        if let Some(piece) = &piece {
+            bytes += piece.len();
+            fetch.resume = piece.next();
+            if fetch.resume.is_none() {
+                fetch.after = piece.position();
+                wanted.next();
+            }
+        }
         fetch.bytes = fetch.bytes.saturating_sub(bytes);
         let last = fetch.bytes == 0 || wanted.peek().is_none();
         drop(wanted);
-        let chunk = Chunk { lane: fetch.lane, id: fetch.id, seals, last };
+        let chunk = Chunk { lane: fetch.lane, id: fetch.id, seals, last, piece };
         self.post(self.pack(Some(peer), Some(Body::Chunk(chunk)), records));
 
         let cost =

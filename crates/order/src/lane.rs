@@ -10,7 +10,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
+
 use crate::envelope::{Envelope, Position};
+use crate::pieces::{Assembly, Offset, Piece};
 use crate::record::TermRecord;
 use crate::{Error, Time, ensure};
 
@@ -30,6 +33,7 @@ pub(crate) struct Lane {
     applied: VecDeque<Envelope>,
     unapplied: VecDeque<Envelope>,
     early: BTreeMap<Position, Envelope>,
+    assembly: Assembly,
     /// The time of the envelope at `head`, if that is in the head's term.
     pub head_time: Time,
     pub applied_bytes: usize,
@@ -50,6 +54,7 @@ impl Lane {
             applied: VecDeque::new(),
             unapplied: VecDeque::new(),
             early: BTreeMap::new(),
+            assembly: Assembly::default(),
             head_time: 0,
             applied_bytes: 0,
             unapplied_bytes: 0,
@@ -148,6 +153,10 @@ impl Lane {
             }
             (self.head, self.head_time) = (Position::new(end.term + 1, 0), 0);
         }
+        let is_needless = self.partial().is_some_and(|it| self.has_arrived(it.position));
+        if is_needless {
+            self.assembly.discard();
+        }
     }
 
     pub fn fits(&self, envelope: &Envelope) -> bool {
@@ -162,15 +171,41 @@ impl Lane {
         self.settle();
     }
 
-    /// Sets aside an envelope that does not fit yet.
+    fn has_arrived(&self, position: Position) -> bool {
+        self.holds(position) || self.early.contains_key(&position)
+    }
+
+    /// Takes a piece of an envelope, and returns the envelope's record once it is whole.
+    pub fn add_piece(&mut self, piece: &Piece) -> Option<Bytes> {
+        if self.has_arrived(piece.position()) { None } else { self.assembly.add(piece) }
+    }
+
+    /// How much has arrived of an envelope that is coming in pieces.
+    pub fn partial(&self) -> Option<Offset> {
+        self.assembly.progress()
+    }
+
+    /// The head, and how many bytes of the envelope after it have arrived.
+    pub fn frontier(&self) -> (Position, u64) {
+        let next = self.partial().filter(|it| it.position == self.head.next());
+        (self.head, next.map_or(0, |next| next.bytes))
+    }
+
+    /// Sets aside an envelope that does not fit yet, or that the disk cannot take yet.
     pub fn push_early(&mut self, envelope: Envelope) {
-        if self.holds(envelope.position()) || self.early.contains_key(&envelope.position()) {
+        if self.has_arrived(envelope.position()) {
             return;
         }
         self.early_bytes += envelope.weight();
         self.early.insert(envelope.position(), envelope);
-        // The newest stay, so that a replica catching up eventually meets the live stream.
-        while self.early_bytes > EARLY_BYTES_MAX && self.pop_first_early().is_some() {}
+        // The newest stay, so that a replica catching up eventually meets the live stream. So does
+        // the one that is needed next, which by itself may be above the limit.
+        let next = self.head.next();
+        while self.early_bytes > EARLY_BYTES_MAX
+            && let Some(&oldest) = self.early.keys().find(|&&position| position != next)
+        {
+            self.early_bytes -= self.early.remove(&oldest).expect("just found").weight();
+        }
     }
 
     /// The early envelope that now fits, if any.

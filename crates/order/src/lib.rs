@@ -17,8 +17,9 @@
 //! - All of this holds within one **founding** of the shard. A disk from before a `restore` or a
 //!   second `form` belongs to another, and is ignored (`founding`).
 //!
-//! Lost envelopes are fetched (`fetch`), broken links are bridged (`link`), and history is dropped
-//! once applied (`prune`). `docs/protocol.md` tells the whole story.
+//! Lost envelopes are fetched (`fetch`), large ones travel in parts (`pieces`), broken links are
+//! bridged (`link`), and history is dropped once applied (`prune`).
+//! `docs/protocol.md` tells the whole story.
 //!
 //! # Driving an [`Order`]
 //!
@@ -53,6 +54,7 @@ mod link;
 mod message;
 mod order;
 mod peer;
+mod pieces;
 mod prune;
 mod record;
 mod seal;

@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 use crate::envelope::Position;
 use crate::founding::{Founding, Mark};
+use crate::pieces::{Offset, Piece};
 use crate::record::{self, Ballot, Boot, Proposal, TermRecord};
 use crate::{Error, MAX_NUMBER, Time, ensure};
 
@@ -65,6 +66,9 @@ pub(crate) struct Beat {
     /// Asks for an echo at once.
     #[prost(bool, tag = "3")]
     pub hurry: bool,
+    /// The author's envelopes past this position did not fit in the beat, and follow in chunks.
+    #[prost(message, optional, tag = "4")]
+    pub chunks_after: Option<Position>,
 }
 
 /// What a beat says about one lane and its owner.
@@ -211,9 +215,12 @@ pub(crate) struct Fetch {
     pub until: Position,
     #[prost(uint64, tag = "5")]
     pub bytes: u64,
+    /// The asker already has one of the envelopes up to here.
+    #[prost(message, optional, tag = "6")]
+    pub resume: Option<Offset>,
 }
 
-/// Goes with the envelopes that answer a fetch.
+/// Goes with the envelopes that answer a fetch, or carries a piece of one.
 #[derive(Clone, PartialEq, prost::Message)]
 pub(crate) struct Chunk {
     #[prost(uint32, tag = "1")]
@@ -224,6 +231,8 @@ pub(crate) struct Chunk {
     pub seals: Vec<Position>,
     #[prost(bool, tag = "4")]
     pub last: bool,
+    #[prost(message, optional, tag = "5")]
+    pub piece: Option<Piece>,
 }
 
 impl Message {
@@ -256,7 +265,8 @@ impl Body {
             }
             Body::Fetch(fetch) => ensure(is_lane(fetch.lane), "fetch"),
             Body::Chunk(chunk) => {
-                ensure(is_lane(chunk.lane) && chunk.seals.iter().all(|s| s.is_sane()), "chunk")
+                ensure(is_lane(chunk.lane) && chunk.seals.iter().all(|s| s.is_sane()), "chunk")?;
+                ensure(chunk.piece.as_ref().is_none_or(Piece::is_sane), "piece")
             }
         }
     }
@@ -315,7 +325,9 @@ pub enum MessageKind {
 pub fn message_kind(bytes: &Bytes) -> Option<MessageKind> {
     let message: Message = record::decode(bytes.clone()).ok()?;
     Some(match message.body {
-        Some(Body::Beat(_)) if message.envelopes.is_empty() => MessageKind::Beat,
+        Some(Body::Beat(Beat { chunks_after: None, .. })) if message.envelopes.is_empty() => {
+            MessageKind::Beat
+        }
         Some(Body::Beat(_)) | None => MessageKind::Envelopes,
         Some(Body::Vote(vote)) => match vote.step? {
             Step::Prepare(_) => MessageKind::Prepare,

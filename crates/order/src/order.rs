@@ -198,20 +198,18 @@ impl Order {
         if message.to.is_some_and(|to| to as usize != me) {
             return Ok(());
         }
-        for record in &message.envelopes {
-            let envelope = Envelope::decode(record.clone(), replicas)?;
-            (self.check_ops)(envelope.ops.clone()).map_err(Error::Ops)?;
-            self.learn_envelope(envelope);
+        if let Some(Body::Chunk(chunk)) = &message.body {
+            return self.handle_chunk(author, chunk, &message.envelopes);
         }
+        self.learn_envelopes(&message.envelopes)?;
         match &message.body {
-            Some(Body::Chunk(chunk)) => self.handle_chunk(author, chunk)?,
             _ if !is_current => {}
             Some(Body::Beat(beat)) => self.handle_beat(&message, beat)?,
             Some(Body::Vote(vote)) => self.handle_vote(author, *vote)?,
             Some(Body::Hello(hello)) => self.handle_hello(&message, *hello),
             Some(Body::Answer(answer)) => self.handle_answer(&message, answer)?,
             Some(Body::Fetch(fetch)) => self.handle_fetch(author, *fetch),
-            None => {}
+            Some(Body::Chunk(_)) | None => {}
         }
         Ok(())
     }
@@ -289,7 +287,16 @@ impl Order {
         self.boots[self.config.me]
     }
 
-    pub(crate) fn learn_envelope(&mut self, envelope: Envelope) {
+    pub(crate) fn learn_envelopes(&mut self, records: &[Bytes]) -> Result<(), Error> {
+        for record in records {
+            let envelope = Envelope::decode(record.clone(), self.config.replicas)?;
+            (self.check_ops)(envelope.ops.clone()).map_err(Error::Ops)?;
+            self.learn_envelope(envelope);
+        }
+        Ok(())
+    }
+
+    fn learn_envelope(&mut self, envelope: Envelope) {
         let lane = envelope.lane;
         self.learn_term(lane, envelope.term);
         self.clock.raise(envelope.time);

@@ -126,7 +126,7 @@ impl Order {
         });
         self.tenure.promised = time;
         self.beats.note_envelope(self.now.mono, time);
-        self.beats.unsent.push(envelope.record.clone());
+        self.beats.unsent.push(envelope.clone());
         self.counters.appended += 1;
         self.hold(envelope);
         true

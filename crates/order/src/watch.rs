@@ -16,6 +16,18 @@ const MISSED_BEATS: u32 = 4;
 const PATIENCE_MAX: Duration = Duration::from_secs(2);
 /// A longer stall of this process was a pause, and says nothing of how busy the machine is.
 const STALL_MAX: Duration = Duration::from_secs(1);
+/// A lane may take this long over a large envelope, plus the time that the bytes which have arrived
+/// would take at this rate. Everyone waits meanwhile, so a slower lane is better sealed.
+const TRANSFER_GRACE: Duration = Duration::from_secs(1);
+const TRANSFER_BYTES_PER_SECOND_MIN: u32 = 1 << 19;
+
+/// How much longer a lane may stand still, given how much of its next envelope has arrived.
+fn transfer_allowance(arrived_bytes: u64) -> Duration {
+    match arrived_bytes {
+        0 => Duration::ZERO,
+        bytes => TRANSFER_GRACE + Duration::from_secs(bytes) / TRANSFER_BYTES_PER_SECOND_MIN,
+    }
+}
 
 /// The highest recent sample, fading to zero.
 #[derive(Clone, Copy, Default)]
@@ -150,6 +162,7 @@ impl Order {
         let heard = self.peers[index].word.promise.filter(|it| it.last.term == lane.top);
         let promise = (lane.top, heard.map_or(0, |promise| promise.time).max(lane.head_time));
         let usable = (lane.head, self.lane_promised(index));
+        let allowance = transfer_allowance(lane.frontier().1);
         let settled = lane.lowest_unsealed().is_none();
         // If a third replica holds more, it is I who am behind.
         let mut third_parties = self.config.others().filter(|&peer| peer != index);
@@ -182,7 +195,7 @@ impl Order {
             Some(Suspicion::Silent)
         } else if now >= kept_up + patience * 2 {
             Some(Suspicion::Trailing)
-        } else if now >= usable_moved + patience * 2 + rtt {
+        } else if now >= usable_moved + patience * 2 + rtt + allowance {
             Some(Suspicion::Incomplete)
         } else {
             None
