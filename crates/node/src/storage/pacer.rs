@@ -16,11 +16,19 @@ impl Pacer {
     }
 
     pub fn spend(&mut self, bytes: usize) {
+        std::thread::sleep(self.charge(bytes));
+    }
+
+    /// Like [`Pacer::spend`], but returns how long to sleep.
+    pub fn charge(&mut self, bytes: usize) -> Duration {
         let now = Instant::now();
         let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second);
         self.paid_until = self.paid_until.max(now.checked_sub(4 * GRAIN).unwrap_or(now)) + cost;
-        if self.paid_until > now + GRAIN {
-            std::thread::sleep(self.paid_until - now);
-        }
+        if self.paid_until > now + GRAIN { self.paid_until - now } else { Duration::ZERO }
+    }
+
+    /// How much to send at a time, so that no sleep is long.
+    pub fn slice_bytes(&self) -> usize {
+        (self.bytes_per_second * GRAIN.as_secs_f64() * 2.0).ceil() as usize
     }
 }

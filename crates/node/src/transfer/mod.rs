@@ -7,6 +7,7 @@ mod audit;
 mod fetch;
 mod loans;
 pub(crate) mod message;
+mod outlet;
 mod serve;
 
 pub(crate) use audit::spawn_auditor;

@@ -1,6 +1,6 @@
 //! Answers transfer links, each on a thread of its own, from copy-on-write snapshots.
 
-use std::io::{BufWriter, ErrorKind, Read, Write};
+use std::io::{Read, Write};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::RecvTimeoutError;
 use std::sync::{Arc, Mutex};
@@ -13,6 +13,7 @@ use tracing::{info, warn};
 
 use super::audit::RecentDigests;
 use super::message::{self, Answer, Ask, Changes, Request};
+use super::outlet::{Paced, is_timeout, with_heartbeats};
 use crate::storage::{Host, Pacer, Stream};
 
 const MOST_LINKS: usize = 16;
@@ -20,9 +21,9 @@ const MOST_LINKS: usize = 16;
 const MOST_SAVING_TIME: Duration = Duration::from_secs(300);
 const LINGER: Duration = Duration::from_secs(10);
 const MOST_WAIT_FOR_A_TIME: Duration = Duration::from_secs(30);
-const NOTE_EVERY_BYTES: usize = 1 << 20;
+const NOTE_EVERY_BYTES: usize = 128 << 10;
 
-type Link = BufWriter<Box<dyn Stream>>;
+type Link = Box<dyn Stream>;
 
 #[derive(Clone)]
 pub struct Acceptor {
@@ -44,14 +45,13 @@ impl Acceptor {
     }
 
     /// Returns at once. With too many links open it hangs up, and the peer tries another.
-    pub fn serve(&self, stream: Box<dyn Stream>) {
+    pub fn serve(&self, mut link: Link) {
         if self.open_links.fetch_add(1, Relaxed) >= MOST_LINKS {
             self.open_links.fetch_sub(1, Relaxed);
             return;
         }
         let acceptor = self.clone();
         let spawned = self.host.spawn_background("serve", move || {
-            let mut link = BufWriter::with_capacity(64 << 10, stream);
             if let Err(problem) = acceptor.answer(&mut link) {
                 let refusal = format!("{problem:#}");
                 warn!("did not finish a transfer: {refusal}");
@@ -66,7 +66,7 @@ impl Acceptor {
     }
 
     fn answer(&self, link: &mut Link) -> anyhow::Result<()> {
-        match message::read::<Request>(link.get_mut())?.ask {
+        match message::read::<Request>(link)?.ask {
             Some(Ask::Changes(changes)) => self.lend(link, changes),
             Some(Ask::StateAt(time)) => self.send_state_at(link, time),
             Some(Ask::Clock(())) => {
@@ -102,7 +102,7 @@ impl Acceptor {
             })?;
             // The peer now writes a checkpoint, and writers are held to this much during one.
             extend(self.host.settings.log_size / 2);
-            await_hang_up(link.get_mut());
+            await_hang_up(link);
             std::thread::sleep(LINGER);
             Ok(())
         })();
@@ -134,20 +134,18 @@ impl Acceptor {
         note_sent: impl Fn(usize),
     ) -> anyhow::Result<()> {
         let (began, mut bytes, mut unnoted) = (Instant::now(), 0, 0);
-        let mut flushed = began;
-        replica::transfer::send(state, since, |piece| -> std::io::Result<()> {
-            let written = message::write_piece(link, piece)?;
-            (bytes, unnoted) = (bytes + written, unnoted + written);
-            // A trickle of small pieces must not look like silence.
-            if flushed.elapsed() > Duration::from_millis(200) || unnoted >= NOTE_EVERY_BYTES {
-                link.flush()?;
-                note_sent(std::mem::take(&mut unnoted));
-                flushed = Instant::now();
-            }
-            self.pacer.lock().expect("no panic under the lock").spend(written);
-            Ok(())
+        let link = Paced::new(link, self.pacer.clone(), state.keyspace.used_bytes());
+        with_heartbeats(link, |send| {
+            replica::transfer::send(state, since, |piece| {
+                let written = send(&Answer { piece: Some(piece), ..Answer::default() })?;
+                bytes += written;
+                unnoted += written;
+                if unnoted >= NOTE_EVERY_BYTES {
+                    note_sent(std::mem::take(&mut unnoted));
+                }
+                Ok(())
+            })
         })?;
-        link.flush()?;
         note_sent(unnoted);
         info!(bytes, took = ?began.elapsed(), "sent this replica's state");
         Ok(())
@@ -161,7 +159,7 @@ fn send(link: &mut Link, answer: Answer) -> anyhow::Result<()> {
 
 fn await_hang_up(stream: &mut impl Read) {
     let began = Instant::now();
-    let timed_out =
-        |error: std::io::Error| matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::TimedOut);
-    while began.elapsed() < MOST_SAVING_TIME && stream.read_exact(&mut [0]).is_err_and(timed_out) {}
+    while began.elapsed() < MOST_SAVING_TIME
+        && stream.read_exact(&mut [0]).is_err_and(|error| is_timeout(&error))
+    {}
 }

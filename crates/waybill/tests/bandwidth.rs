@@ -1,0 +1,108 @@
+//! Large values on slow links: each takes seconds to cross, which is longer than any deadline.
+
+mod common;
+
+use std::time::Duration;
+
+use common::{TestCluster, call, eventually};
+use lab::Client;
+use lab::local::{Impairment, REGIONS};
+use resp::Reply;
+
+const LINK_BYTES_PER_SECOND: u64 = 5_000_000;
+const VALUE_BYTES: usize = 15_000_000;
+
+fn slow_down(cluster: &TestCluster, regions: &[&str]) {
+    for region in regions {
+        let how =
+            Impairment { bytes_per_second: Some(LINK_BYTES_PER_SECOND), ..Impairment::default() };
+        cluster.slow(region, None, how).unwrap();
+    }
+}
+
+/// No two stretches of it are alike, so pieces that were put together wrongly would show.
+fn large_value(bytes: usize) -> String {
+    (0..bytes / 10).map(|index| format!("{index:09},")).collect()
+}
+
+/// A client that waits for its writes for as long as they take.
+fn patient_client(cluster: &TestCluster, region: &str) -> Client {
+    let mut client = cluster.client(region);
+    client.set_timeout(Duration::from_secs(90)).unwrap();
+    call(&mut client, "WB.HOLD 80000");
+    client
+}
+
+fn assert_reads(cluster: &TestCluster, region: &str, command: &str, value: &str) {
+    let mut client = patient_client(cluster, region);
+    assert_eq!(call(&mut client, "SET written 1"), Reply::OK);
+    assert!(call(&mut client, command) == Reply::bulk(value.to_owned()), "{region} differs");
+}
+
+fn await_open_lane(cluster: &TestCluster, node: &str, starts: usize) {
+    eventually("the node to open its lane", || {
+        cluster.log(node).split("listening").nth(starts)?.contains("opened").then_some(())
+    });
+}
+
+/// No majority can hold the write until it has crossed a slow link, and a cut interrupts that.
+#[test]
+fn a_large_write_succeeds_over_slow_links_through_a_cut() {
+    let (cluster, value) = (TestCluster::start(1), large_value(VALUE_BYTES));
+    let mut client = patient_client(&cluster, "us-east");
+    slow_down(&cluster, &["eu", "ap"]);
+    std::thread::scope(|scope| {
+        let write =
+            scope.spawn(|| client.call(&["RPUSH", "big", &value, &value, &value, &value]).unwrap());
+        eventually("the write to reach us-west", || {
+            let files = std::fs::read_dir(cluster.data_dir("us-west-0").join("shard-0")).ok()?;
+            let bytes: u64 = files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum();
+            (bytes > 4 * VALUE_BYTES as u64).then_some(())
+        });
+        for region in ["eu", "ap"] {
+            let drops = || cluster.log(&format!("{region}-0")).matches("link down").count();
+            let before = drops();
+            cluster.cut(region, None).unwrap();
+            eventually("the links to drop", || (drops() > before).then_some(()));
+        }
+        let slow =
+            |region| format!("slow {region} --rate {LINK_BYTES_PER_SECOND}").parse().unwrap();
+        cluster.heal_except(&["eu", "ap"].map(slow)).unwrap();
+        assert_eq!(write.join().unwrap(), Reply::Integer(4));
+    });
+    for region in REGIONS {
+        assert_reads(&cluster, region, "LINDEX big 1", &value);
+    }
+}
+
+#[test]
+fn a_replica_that_missed_a_large_write_fetches_it_over_slow_links() {
+    let (cluster, value) = (TestCluster::start(1), large_value(VALUE_BYTES));
+    cluster.kill("ap").unwrap();
+    let reply =
+        patient_client(&cluster, "us-east").call(&["RPUSH", "big", &value, &value, &value, &value]);
+    assert_eq!(reply.unwrap(), Reply::Integer(4));
+    slow_down(&cluster, &["ap"]);
+    cluster.start("ap").unwrap();
+    await_open_lane(&cluster, "ap-0", 2);
+    // From here on, no write commits without ap.
+    cluster.kill("eu").unwrap();
+    assert_reads(&cluster, "ap", "LINDEX big 1", &value);
+}
+
+/// At this rate the one value takes 12 s, and a transfer link is dropped after 10 s of silence.
+#[test]
+fn a_paced_transfer_of_one_large_value_ends() {
+    let settings = "storage.transfer_rate = '128 KiB'\ntuning.retain_for_peers = '128 KiB'";
+    let cluster = TestCluster::start_with(1, |options| options.settings = settings.into());
+    let value = large_value(1_600_000);
+    let reply = patient_client(&cluster, "us-east").call(&["SET", "big", &value]);
+    assert_eq!(reply.unwrap(), Reply::OK);
+    REGIONS.iter().for_each(|region| assert_reads(&cluster, region, "GET big", &value));
+    cluster.kill("ap").unwrap();
+    cluster.wipe("ap").unwrap();
+    cluster.start("ap").unwrap();
+    await_open_lane(&cluster, "ap-0", 2);
+    assert!(cluster.log("ap-0").contains("installed a peer's state"));
+    assert_reads(&cluster, "ap", "GET big", &value);
+}
