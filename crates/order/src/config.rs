@@ -26,7 +26,8 @@ pub enum Rule {
     StartMerge,
     /// Messages and checkpoints of another founding are ignored.
     FoundingIdentity,
-    /// An envelope that is too large for one message travels in pieces. This one is for progress.
+    /// A large envelope travels in pieces, and a fetch's deadline stretches on a slow link.
+    /// Without this rule a shard stays safe, but can stop.
     Pieces,
 }
 

@@ -21,6 +21,9 @@ use crate::{Config, Error, MAX_REPLICAS, Rule};
 
 /// The most that is sent of a lane unasked. The receiver fetches the rest.
 const UNASKED_BYTES: u64 = 16 << 20;
+/// The most that is sent at a time to a peer that does not hear me. It then goes by every path, and
+/// would fill every link. The peer can fetch the rest from a replica that it does hear.
+const DETOUR_BYTES: u64 = 256 << 10;
 /// Sending may run this far ahead of its pace, since timers are coarse.
 const PACE_BURST: Duration = Duration::from_millis(2);
 /// A fetch is given up after two round trips and this much more without a chunk.
@@ -200,6 +203,7 @@ impl Order {
 
     fn chunk_deadline(&self, source: usize, lane: usize) -> Duration {
         let doublings = (self.fetches.gaps[lane].failures / 2).min(SLACK_DOUBLINGS_MAX);
+        let doublings = if self.config.keeps(Rule::Pieces) { doublings } else { 0 };
         self.now.mono + self.peers[source].rtt() * 2 + FETCH_SLACK * (1 << doublings)
     }
 
@@ -241,6 +245,12 @@ impl Order {
     }
 
     pub(crate) fn handle_fetch(&mut self, peer: usize, fetch: Fetch) {
+        // A request that takes a detour arrives once by each path, and must be served only once.
+        let latest = &mut self.peers[peer].word.fetch_ids[fetch.lane as usize];
+        if fetch.id <= *latest {
+            return;
+        }
+        *latest = fetch.id;
         let serving = &mut self.fetches.serving;
         serving.retain(|(other, earlier)| (*other, earlier.lane) != (peer, fetch.lane));
         serving.push((peer, fetch));
@@ -288,6 +298,9 @@ impl Order {
 
     /// Sends the next chunk of a fetch, and returns what is left of it.
     fn send_chunk(&mut self, peer: usize, mut fetch: Fetch) -> Option<Fetch> {
+        if self.peers[peer].is_deaf_to(self.config.me) {
+            fetch.bytes = fetch.bytes.min(DETOUR_BYTES);
+        }
         let lane = &self.lanes[fetch.lane as usize];
         let seals = lane.seals_from(fetch.after.term).collect();
         let until = fetch.until;

@@ -234,7 +234,9 @@ impl Lane {
     /// Where a fetch can stop and leave the rest to the early envelopes. Nowhere if those are piling
     /// up: the oldest would be dropped before the fetch got to them, again and again.
     pub fn fetch_end(&self) -> Option<Position> {
-        self.first_early().filter(|&it| it > self.head && self.early_bytes < EARLY_BYTES_MAX / 2)
+        let first = self.first_early().filter(|&first| first > self.head)?;
+        let is_piling_up = self.early_bytes >= EARLY_BYTES_MAX / 2;
+        (!is_piling_up).then_some(Position::new(first.term, first.seq - 1))
     }
 
     pub fn next_unapplied(&self) -> Option<&Envelope> {

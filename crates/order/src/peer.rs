@@ -34,6 +34,8 @@ pub(crate) struct Word {
     /// The send time of its newest message, on its own clock.
     pub newest: u64,
     pub deaf_to: u32,
+    /// The id of its latest fetch of each lane.
+    pub fetch_ids: [u64; MAX_REPLICAS],
     /// Its newest beat, to be echoed, and when that arrived.
     pub beat: Option<(Echo, Duration)>,
     /// The newest beat of mine that it has echoed: when I sent it, and its time.

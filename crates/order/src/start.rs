@@ -165,6 +165,7 @@ impl Order {
         if !self.config.keeps(Rule::CrashVectors) {
             let word = &mut self.peers[peer].word;
             (word.newest, word.beat) = (0, None);
+            word.fetch_ids.fill(0);
             return;
         }
         self.peers[peer].word = Word::default();
