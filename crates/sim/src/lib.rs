@@ -1,6 +1,7 @@
 //! Seeded, deterministic simulators. They run the shipping state machines on virtual clocks, disks
 //! and networks, so a seed and a commit replay a run exactly.
 
+pub mod bandwidth;
 pub mod dice;
 pub mod ordering;
 pub mod seeds;

@@ -1,9 +1,13 @@
-//! The simulator can fail: with any one safety rule removed, some seed breaks a promise.
+//! The simulator can fail: with any one rule removed, some seed breaks a promise.
+
+#[path = "cluster/large_write.rs"]
+mod large_write;
 
 use order::Rule;
 use waybill_sim::ordering::adversary::{self, Options};
 use waybill_sim::ordering::command::RULES;
 use waybill_sim::seeds::sweep;
+use waybill_sim::system::Plan;
 
 #[test]
 fn each_removed_rule_is_caught() {
@@ -11,11 +15,18 @@ fn each_removed_rule_is_caught() {
     for (name, rule) in RULES {
         // With four replicas, a short knock does harm only once in some 15,000 seeds.
         let replicas = if rule == Rule::KnockQuorum { 3 } else { 4 };
-        let intact = Options { replicas: Some(replicas), ..Options::default() };
+        let narrow = rule == Rule::Pieces;
+        let intact = Options { replicas: Some(replicas), narrow, ..Options::default() };
         let broken = Options { without: Some(rule), ..intact };
         let verdict = sweep(0..50_000, threads, |seed| adversary::run(seed, broken).0, drop);
         let Err((seed, violation)) = verdict else { panic!("no seed notices that {name} is gone") };
         println!("without {name}, seed {seed} breaks {violation}");
         assert_eq!(adversary::run(seed, intact).0.err(), None, "seed {seed} fails regardless");
     }
+}
+
+#[test]
+fn a_whole_cluster_stops_if_large_envelopes_travel_whole() {
+    let verdict = large_write::play(Plan { without: Some(Rule::Pieces), ..Plan::new(1, 4) });
+    assert_eq!(verdict.unwrap_err().promise, "progress");
 }

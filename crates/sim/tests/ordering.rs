@@ -27,6 +27,12 @@ fn promises_hold_under_seeded_faults() {
 }
 
 #[test]
+fn promises_hold_with_large_ops_on_slow_links() {
+    let total = attack(500, Options { narrow: true, ..Options::default() });
+    assert!(total.commits > 5 * total.runs, "{total:?}");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let options = Options { trace: true, ..Options::default() };
     for seed in 0..20 {

@@ -43,6 +43,8 @@ pub struct Options {
     pub without: Option<Rule>,
     /// The chance that a scene ends with a machine being replaced.
     pub replacement: Option<f64>,
+    /// Links are slow, and some ops are large.
+    pub narrow: bool,
     pub trace: bool,
 }
 
@@ -182,6 +184,9 @@ impl Adversary {
         let mut climate = Climate::draw(&mut dice, lanes);
         climate.replacement = options.replacement.unwrap_or(climate.replacement);
         let mut world = World::new(config);
+        if options.narrow {
+            world.narrow(&mut dice);
+        }
         world.trace = options.trace.then(|| vec![format!("{:?}\n{climate:?}", world.config)]);
         let backups = vec![vec![Disk::founding()]; lanes];
         Adversary { world, dice, climate, lanes, backups, disks_lost: 0 }

@@ -12,7 +12,7 @@ use super::latency::{DEFAULT_RTTS, Experiment, Outcome, REGIONS, Trouble};
 use crate::seeds::sweep;
 
 /// Every rule that can be broken, by its name on the command line.
-pub const RULES: [(&str, Rule); 8] = [
+pub const RULES: [(&str, Rule); 9] = [
     ("vouching", Rule::Vouching),
     ("fence-durability", Rule::FenceDurability),
     ("highest-seq", Rule::HighestSeq),
@@ -21,6 +21,7 @@ pub const RULES: [(&str, Rule); 8] = [
     ("crash-vectors", Rule::CrashVectors),
     ("clock-ceiling", Rule::ClockCeiling),
     ("start-merge", Rule::StartMerge),
+    ("pieces", Rule::Pieces),
 ];
 
 fn parse_rule(name: &str) -> Result<Rule, String> {
@@ -46,12 +47,15 @@ pub struct Faults {
     /// Replicas in the shard [default: each seed chooses]
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=5))]
     replicas: Option<u8>,
-    /// Break one safety rule, to see it caught
+    /// Break one rule, to see it caught
     #[arg(long, value_name = "RULE", value_parser = parse_rule)]
     without: Option<Rule>,
     /// The chance that a scene ends with a machine being replaced [default: each seed chooses]
     #[arg(long, value_name = "0..1")]
     replacement: Option<f64>,
+    /// Make the links slow, and some ops large
+    #[arg(long)]
+    narrow: bool,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -63,6 +67,7 @@ impl Faults {
             replicas: self.replicas.map(usize::from),
             without: self.without,
             replacement: self.replacement,
+            narrow: self.narrow,
             trace: self.replay.is_some(),
         };
         let seeds = self.replay.map_or(self.from..self.from + self.seeds, |seed| seed..seed + 1);

@@ -144,16 +144,31 @@ impl World {
         self.write_at(index, Order::clock)
     }
 
+    /// The same, with an op of about this size.
+    pub fn write_large(&mut self, index: usize, bytes: usize) -> Result<Option<usize>, Violation> {
+        let op = self.judge.ops.len();
+        self.op_paddings.insert(op, bytes);
+        let written = self.write(index);
+        self.op_paddings.remove(&op);
+        written
+    }
+
+    /// Whether the op's author has applied it, which is when a client would get its reply.
+    pub fn is_acknowledged(&self, op: usize) -> bool {
+        self.judge.ops[op].acknowledged
+    }
+
     pub(super) fn write_at(
         &mut self,
         index: usize,
         choose: impl FnOnce(&Order, order::Now) -> Time,
     ) -> Result<Option<usize>, Violation> {
         let (op, lane, mut written) = (self.judge.ops.len(), self.machines[index].lane, None);
+        let padding = self.op_paddings.get(&op).copied().unwrap_or(0);
         self.call(index, |order, now| {
             let time = choose(order, now).max(order.promised() + 1);
             let is_open = order.open_term().is_some() && order.hears_majority();
-            if is_open && order.append(now, time, encode_op(op)) {
+            if is_open && order.append(now, time, encode_op(op, padding)) {
                 let mine = order.unapplied(time - 1, time).filter(|it| it.lane == lane);
                 written = mine.last().cloned();
             }

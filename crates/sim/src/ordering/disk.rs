@@ -7,8 +7,10 @@ use order::Cut;
 /// trusting the code under test to say what it has written.
 const OP_MARK: &[u8] = b"op number ";
 
-pub fn encode_op(op: usize) -> Bytes {
-    [OP_MARK, &(op as u64).to_le_bytes()].concat().into()
+/// The padding differs from place to place, so that a piece in the wrong place shows.
+pub fn encode_op(op: usize, padding: usize) -> Bytes {
+    let padding = Vec::from_iter((0..padding).map(|index| ((index + op) % 251) as u8));
+    [&padding, OP_MARK, &(op as u64).to_le_bytes()].concat().into()
 }
 
 pub fn decode_op(bytes: &[u8]) -> Option<usize> {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use order::{Envelope, Position, Time};
 
 use super::disk::decode_op;
@@ -12,6 +13,7 @@ pub struct Op {
     pub lane: usize,
     pub position: Position,
     pub time: Time,
+    bytes: Bytes,
     /// Its place in the order, once some replica has applied it.
     pub place: Option<usize>,
     /// Its author has applied it, which is when a client would get its reply.
@@ -35,7 +37,8 @@ impl Judge {
         let Envelope { lane, term, seq, time, .. } = *envelope;
         let (op, missed) = (self.ops.len(), time <= self.highest_horizon);
         let position = envelope.position();
-        self.ops.push(Op { lane, position, time, place: None, acknowledged: false, missed });
+        let bytes = envelope.ops.clone();
+        self.ops.push(Op { lane, position, time, bytes, place: None, acknowledged: false, missed });
         self.by_time.insert((time, op));
         let is_new = self.names.insert((lane, term, seq), op).is_none();
         require(is_new, "agreement", || format!("two envelopes are named {}", name(envelope)))
@@ -44,7 +47,8 @@ impl Judge {
     /// Checks the envelope that a replica applied at `place`, and returns its op.
     pub fn applied(&mut self, place: usize, envelope: &Envelope) -> Result<usize, Violation> {
         let op = decode_op(&envelope.ops).expect("every op is one of ours");
-        let intact = (self.ops[op].lane, self.ops[op].time) == (envelope.lane, envelope.time);
+        let intact = (self.ops[op].lane, self.ops[op].time) == (envelope.lane, envelope.time)
+            && self.ops[op].bytes == envelope.ops;
         require(intact, "agreement", || format!("{} was altered", name(envelope)))?;
         require(!self.ops[op].missed, "horizon", || {
             format!("{} commits below a horizon that passed it by", name(envelope))

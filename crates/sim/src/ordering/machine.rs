@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use order::{Cut, Now, Order, Time, Write};
+use order::{Cut, MAX_REPLICAS, Now, Order, Outgoing, Time, Write};
 
 use super::disk::Disk;
+use crate::bandwidth::{Connections, Ticket};
 
 /// The true wall clock when a run begins.
 pub const EPOCH: Time = 1_800_000_000_000_000_000;
@@ -45,13 +46,30 @@ pub struct Process {
     pub horizon: Time,
     /// A barrier that it waits for: the instant, and the highest horizon anywhere at that instant.
     pub barrier: Option<(Duration, Time)>,
+    /// To each lane. They are used only where the bandwidth is limited.
+    pub connections: [Connections; MAX_REPLICAS],
 }
 
 pub enum Input {
-    Message { from: usize, bytes: Bytes },
-    Synced { process: u64 },
-    Checkpointed { process: u64 },
-    Loaded { process: u64, cut: Cut },
+    Message {
+        from: usize,
+        bytes: Bytes,
+    },
+    /// The machine's own message has had its time on a slow link.
+    Sent {
+        message: Outgoing,
+        ticket: Ticket,
+    },
+    Synced {
+        process: u64,
+    },
+    Checkpointed {
+        process: u64,
+    },
+    Loaded {
+        process: u64,
+        cut: Cut,
+    },
 }
 
 impl Machine {
@@ -97,6 +115,7 @@ impl Process {
             last_write: 0,
             loading: false,
             barrier: None,
+            connections: Default::default(),
         }
     }
 }

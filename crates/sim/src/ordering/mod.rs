@@ -11,6 +11,7 @@ mod disk;
 mod judge;
 pub mod latency;
 mod machine;
+mod narrow;
 mod network;
 mod world;
 

@@ -10,6 +10,7 @@ use super::disk::{Disk, decode_op};
 use super::judge::{Judge, Op, letter, millis, name};
 use super::machine::{Input, Machine, Process};
 use super::network::Link;
+use crate::bandwidth::Bandwidth;
 use crate::dice::Dice;
 use crate::{Violation, require};
 
@@ -21,6 +22,10 @@ pub struct World {
     pub(super) machines: Vec<Machine>,
     /// By sending lane, then receiving lane.
     pub links: Vec<Vec<Link>>,
+    /// Likewise. Without a limit, a message's size does not matter.
+    pub bandwidths: Vec<Vec<Option<Bandwidth>>>,
+    /// The bytes that are added to some ops, by the op's number.
+    pub(super) op_paddings: BTreeMap<usize, usize>,
     pub(super) agenda: BTreeMap<(Duration, u64), (usize, Input)>,
     /// Blocked messages and hung fsyncs.
     pub(super) parked: Vec<(usize, Input)>,
@@ -46,6 +51,8 @@ impl World {
             dice: Dice::new(config.seed),
             machines: (0..lanes).map(|lane| Machine::new(lane, 0, Disk::founding())).collect(),
             links: vec![vec![Link::default(); lanes]; lanes],
+            bandwidths: vec![vec![None; lanes]; lanes],
+            op_paddings: BTreeMap::new(),
             config,
             agenda: BTreeMap::new(),
             parked: Vec::new(),
@@ -116,6 +123,11 @@ impl World {
                     format!("a message is refused: {result:?}")
                 })?;
             }
+            Input::Sent { message, ticket } => {
+                if ticket.is_valid() {
+                    self.send(index, message);
+                }
+            }
             Input::Synced { process: id }
             | Input::Checkpointed { process: id }
             | Input::Loaded { process: id, .. }
@@ -165,7 +177,7 @@ impl World {
         self.apply(index)?;
         self.check_barrier(index)?;
         while let Some(outgoing) = self.process(index).order.poll_message() {
-            self.send(index, outgoing);
+            self.enqueue(index, outgoing);
         }
         self.start_io(index);
         let process = self.process(index);
@@ -253,6 +265,17 @@ impl World {
             let done = self.now + link.delay * 2 + self.dice.up_to(Duration::from_millis(50));
             self.schedule(done, index, Input::Loaded { process: id, cut });
         }
+    }
+
+    fn enqueue(&mut self, sender: usize, message: Outgoing) {
+        let (now, from, to) = (self.now, self.machines[sender].lane, message.to);
+        let Some(bandwidth) = self.bandwidths[from][to] else { return self.send(sender, message) };
+        if self.links[from][to].blocked == Link::ALL_KINDS {
+            self.process(sender).connections[to].reset();
+            return self.send(sender, message);
+        }
+        let ticket = self.process(sender).connections[to].enqueue(now, bandwidth, &message);
+        self.schedule(ticket.sent_at, sender, Input::Sent { message, ticket });
     }
 
     fn send(&mut self, sender: usize, Outgoing { to, bytes, .. }: Outgoing) {

@@ -2,7 +2,8 @@
 //!
 //! Replicas' messages are lost in a cut, as they are when a node dials again. A gateway's link is
 //! a TCP connection: it keeps its order, stalls in a cut, and goes on afterwards, even with bytes
-//! that were sent before one end gave up on it.
+//! that were sent before one end gave up on it. Where the plan limits the bandwidth, every
+//! message also takes time by its size, and holds up those behind it on its connection.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -10,10 +11,12 @@ use std::time::Duration;
 use anstream::println;
 use bytes::Bytes;
 use gateway::ReplicaId;
+use order::Outgoing;
 
 use super::Plan;
 use super::clients::Down;
 use super::node::Input;
+use crate::bandwidth::{Connections, Ticket};
 use crate::dice::Dice;
 
 const RETRANSMIT: Duration = Duration::from_millis(120);
@@ -49,13 +52,28 @@ pub struct Link {
     pub ends: [ProcessId; 2],
     /// Nothing arrives before this.
     pub stalled_until: [Duration; 2],
+    /// When all that is bound for each end will have left the other.
+    free_at: [Duration; 2],
     bound_for: [VecDeque<(Duration, Frame)>; 2],
 }
 
 pub enum Event {
     Turn(ProcessId),
     Input(ProcessId, Input),
-    Peer { from: usize, to: usize, shard: usize, bytes: Bytes },
+    Peer {
+        from: usize,
+        to: usize,
+        shard: usize,
+        bytes: Bytes,
+    },
+    /// A message to a peer has had its time on a slow link.
+    Sent {
+        from: usize,
+        to: usize,
+        shard: usize,
+        bytes: Bytes,
+        ticket: Ticket,
+    },
     Pump(usize, End),
     ToClient(usize, Down),
 }
@@ -77,6 +95,8 @@ pub struct Network {
     pub boots: Vec<u64>,
     pub is_traced: bool,
     last_arrivals: Vec<Vec<Duration>>,
+    /// By sending node, receiving node and shard.
+    connections: BTreeMap<(usize, usize, usize), Connections>,
     agenda: BTreeMap<(Duration, u64), Event>,
     scheduled: u64,
 }
@@ -96,6 +116,7 @@ impl Network {
             boots: vec![0; nodes],
             is_traced: false,
             last_arrivals: vec![vec![Duration::ZERO; nodes]; nodes],
+            connections: BTreeMap::new(),
             agenda: BTreeMap::new(),
             scheduled: 0,
         }
@@ -123,7 +144,27 @@ impl Network {
         self.cuts[from][to] > 0
     }
 
-    pub fn send_to_peer(&mut self, from: usize, to: usize, shard: usize, bytes: Bytes) {
+    pub fn send_to_peer(&mut self, from: usize, to: usize, shard: usize, message: Outgoing) {
+        let Some(bandwidth) = self.plan.bandwidth(from, to).filter(|_| !self.is_cut(from, to))
+        else {
+            self.connections.remove(&(from, to, shard));
+            return self.transmit(from, to, shard, message.bytes);
+        };
+        let connections = self.connections.entry((from, to, shard)).or_default();
+        let ticket = connections.enqueue(self.now, bandwidth, &message);
+        self.schedule(
+            ticket.sent_at,
+            Event::Sent { from, to, shard, bytes: message.bytes, ticket },
+        );
+    }
+
+    /// Loses what is queued between a node that has crashed and its peers.
+    pub fn drop_connections(&mut self, node: usize) {
+        self.connections.retain(|&(from, to, _), _| from != node && to != node);
+    }
+
+    /// Sends a message whose last byte has just left.
+    pub fn transmit(&mut self, from: usize, to: usize, shard: usize, bytes: Bytes) {
         let arrival = self.now + self.delay(from, to) + self.lags[to];
         let last = &mut self.last_arrivals[from][to];
         *last = arrival.max(*last);
@@ -138,6 +179,7 @@ impl Network {
             replica,
             ends,
             stalled_until: [Duration::ZERO; 2],
+            free_at: [Duration::ZERO; 2],
             bound_for: Default::default(),
         });
         let link = self.links.len() - 1;
@@ -147,7 +189,10 @@ impl Network {
 
     pub fn send(&mut self, link: usize, to: End, frame: Frame) {
         let (from_node, to_node) = self.route(link, to);
-        let arrival = self.now + self.delay(from_node, to_node);
+        let bytes = if let Frame::Data(data) = &frame { data.len() } else { 0 };
+        let free_at = &mut self.links[link].free_at[to as usize];
+        *free_at = self.now.max(*free_at) + self.plan.time_on_wire(from_node, to_node, bytes);
+        let arrival = *free_at + self.delay(from_node, to_node);
         let queue = &mut self.links[link].bound_for[to as usize];
         queue.push_back((arrival, frame));
         if queue.len() == 1 {

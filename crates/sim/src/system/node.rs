@@ -370,7 +370,7 @@ impl Process {
                 }
             }
             while let Some(message) = hosted.replica.order_mut().poll_message() {
-                net.send_to_peer(node, net.plan.host(shard, message.to), shard, message.bytes);
+                net.send_to_peer(node, net.plan.host(shard, message.to), shard, message);
             }
             while let Some(event) = hosted.replica.order_mut().poll_event() {
                 net.trace(|| format!("  s{shard}.{} {event}", net.plan.region(node)));

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::bandwidth::Bandwidth;
 use crate::dice::Dice;
 
 /// Round trips between five regions, in milliseconds.
@@ -27,6 +28,8 @@ pub struct Plan {
     /// Scales the round trips between regions.
     pub distance: f64,
     pub jitter: Duration,
+    /// By region, a limit on each connection that enters or leaves it. Empty if there is none.
+    pub bandwidths: Vec<Option<Bandwidth>>,
     pub sync_time: Duration,
     /// Nodes with less than eight cores batch for longer, and beat less often.
     pub batch_interval: Duration,
@@ -39,6 +42,9 @@ pub struct Plan {
     /// Applied envelopes kept for absent peers. When this is small they need state transfers.
     pub retained_bytes: usize,
     pub checkpoint_every: Duration,
+    /// A rule of the order to break.
+    #[cfg(feature = "mutations")]
+    pub without: Option<order::Rule>,
 }
 
 impl Plan {
@@ -50,6 +56,7 @@ impl Plan {
             is_threaded: false,
             distance: 1.0,
             jitter: Duration::ZERO,
+            bandwidths: Vec::new(),
             sync_time: Duration::from_millis(1),
             batch_interval: Duration::from_millis(1),
             drifts: Vec::new(),
@@ -58,6 +65,8 @@ impl Plan {
             max_queued_bytes: usize::MAX,
             retained_bytes: 1 << 20,
             checkpoint_every: Duration::from_secs(5),
+            #[cfg(feature = "mutations")]
+            without: None,
         }
     }
 
@@ -116,6 +125,18 @@ impl Plan {
     pub fn delay(&self, from: usize, to: usize) -> Duration {
         let round_trip = Duration::from_millis(ROUND_TRIPS[self.region(from)][self.region(to)]);
         round_trip.mul_f64(self.distance / 2.0) + INSIDE_A_REGION
+    }
+
+    /// The limit on a connection between two nodes, if there is one.
+    pub fn bandwidth(&self, from: usize, to: usize) -> Option<Bandwidth> {
+        let regions = [self.region(from), self.region(to)];
+        let limits = regions.into_iter().filter_map(|region| *self.bandwidths.get(region)?);
+        limits.min_by_key(|limit| limit.bytes_per_second).filter(|_| regions[0] != regions[1])
+    }
+
+    /// How long `bytes` take to leave one node for another.
+    pub fn time_on_wire(&self, from: usize, to: usize, bytes: usize) -> Duration {
+        self.bandwidth(from, to).map_or(Duration::ZERO, |limit| limit.time_for(bytes))
     }
 
     pub fn nearest_lanes(&self, node: usize) -> Vec<usize> {

@@ -77,6 +77,8 @@ impl Hosted {
             beat_gap: batch_interval.max(usual.beat_gap),
             active_beat: usual.active_beat.max(batch_interval * 2),
             idle_beat: usual.idle_beat.max(batch_interval * 3),
+            #[cfg(feature = "mutations")]
+            without: net.plan.without,
             ..usual
         };
         let order = Order::recover(config, found.cut, found.records, now).expect(DISK);

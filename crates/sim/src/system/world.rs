@@ -74,7 +74,10 @@ impl World {
                         self.deliver(id, Input::Peer { shard, lane, bytes: bytes.clone() });
                     }
                 }
-                Event::Peer { .. } => {}
+                Event::Sent { from, to, shard, bytes, ticket } if ticket.is_valid() => {
+                    self.net.transmit(from, to, shard, bytes);
+                }
+                Event::Peer { .. } | Event::Sent { .. } => {}
                 Event::Pump(link, to) => {
                     if let Some(frame) = self.net.pump(link, to) {
                         let id = self.net.links[link].ends[to as usize];
@@ -126,6 +129,7 @@ impl World {
     pub fn crash(&mut self, node: usize, crash: Crash) {
         self.fault(|| format!("n{node} crashes: {crash:?}"));
         self.nodes[node].crash(crash, &mut self.net);
+        self.net.drop_connections(node);
     }
 
     /// The node stops by itself once it has handed everything over.
@@ -411,7 +415,10 @@ impl World {
             Box::new(snapshot)
         });
         self.transfers += u64::from(snapshot.is_some());
-        let time = 2 * self.plan().delay(source, id.node) + self.net.dice.millis(&[5, 50, 200]);
+        let bytes = snapshot.as_ref().map_or(0, |snapshot| snapshot.keyspace.used_bytes());
+        let time = 2 * self.plan().delay(source, id.node)
+            + self.plan().time_on_wire(source, id.node, bytes)
+            + self.net.dice.millis(&[5, 50, 200]);
         self.net
             .schedule(now + time, Event::Input(id, Input::Disk(shard, Done::Fetched(snapshot))));
     }

@@ -4,6 +4,7 @@
 mod clocks;
 mod garbage;
 mod in_doubt;
+mod large_write;
 mod planted;
 mod promises;
 mod regressions;
