@@ -18,7 +18,13 @@ fn each_removed_rule_is_caught() {
         let narrow = rule == Rule::Pieces;
         let intact = Options { replicas: Some(replicas), narrow, ..Options::default() };
         let broken = Options { without: Some(rule), ..intact };
-        let verdict = sweep(0..50_000, threads, |seed| adversary::run(seed, broken).0, drop);
+        // A broken rule may trip a replica's own assertion before the judge has seen any harm. That
+        // does not count as caught, and the seed must still pass with the rule in place.
+        let run = |seed| match std::panic::catch_unwind(|| adversary::run(seed, broken).0) {
+            Ok(verdict) => verdict,
+            Err(_) => Ok(adversary::run(seed, intact).0.expect("it passes with the rule")),
+        };
+        let verdict = sweep(0..50_000, threads, run, drop);
         let Err((seed, violation)) = verdict else { panic!("no seed notices that {name} is gone") };
         println!("without {name}, seed {seed} breaks {violation}");
         assert_eq!(adversary::run(seed, intact).0.err(), None, "seed {seed} fails regardless");
