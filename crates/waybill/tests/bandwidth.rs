@@ -36,7 +36,7 @@ fn patient_client(cluster: &TestCluster, region: &str) -> Client {
 fn assert_reads(cluster: &TestCluster, region: &str, command: &str, value: &str) {
     let mut client = patient_client(cluster, region);
     assert_eq!(call(&mut client, "SET written 1"), Reply::OK);
-    assert!(call(&mut client, command) == Reply::bulk(value.to_owned()), "{region} differs");
+    assert!(call(&mut client, command) == Reply::bulk(value), "{region} differs");
 }
 
 fn await_open_lane(cluster: &TestCluster, node: &str, starts: usize) {
