@@ -46,7 +46,7 @@ mod waiting;
 
 pub use passwords::hash_password;
 pub use serve::Retired;
-pub use start::run;
+pub use start::{raise_file_limit, run};
 
 /// Makes a loop take a turn.
 type Wake = std::sync::Arc<dyn Fn() + Send + Sync>;

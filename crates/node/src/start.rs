@@ -145,12 +145,16 @@ fn listen_addresses(config: &Config, me: usize) -> Result<(SocketAddr, SocketAdd
     Ok((client, peer))
 }
 
-/// Raises the file limit, and returns how many clients fit beside all that the node itself needs.
-fn fit_clients_to_files(config: &Config, me: usize) -> Result<usize> {
+/// Raises this process's limit on open files as far as it may, and returns the limit.
+pub fn raise_file_limit() -> usize {
     let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
     let raised = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).is_ok();
-    let files = if raised { maximum } else { current }.map_or(usize::MAX, |files| files as usize);
+    if raised { maximum } else { current }.map_or(usize::MAX, |files| files as usize)
+}
 
+/// Returns how many clients fit beside all the files that the node itself needs.
+fn fit_clients_to_files(config: &Config, me: usize) -> Result<usize> {
+    let files = raise_file_limit();
     let outgoing: usize = (0..config.shard_count()).map(|shard| config.hosts(shard).len()).sum();
     let for_each_replica = config.nodes.len() + 64;
     let for_the_node = 64 + STRANGERS_MAX + outgoing + http::files_needed(config);

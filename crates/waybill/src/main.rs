@@ -6,11 +6,15 @@
 
 #![warn(clippy::print_stdout, clippy::print_stderr)]
 
+#[cfg(feature = "lab")]
 mod bench;
+#[cfg(feature = "lab")]
 mod check;
 mod data;
+#[cfg(feature = "lab")]
 mod demo;
 mod init;
+#[cfg(feature = "lab")]
 mod local;
 mod node;
 mod status;
@@ -41,6 +45,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// See workers in four regions share one queue, and survive the loss of a region
+    #[cfg(feature = "lab")]
     Demo(demo::Command),
     /// Run one node of a cluster
     Node(node::Args),
@@ -55,11 +60,14 @@ enum Command {
     /// Read a password, and print a hash of it for the cluster file
     HashPassword,
     /// Run a four-region cluster on this machine, and break it on purpose
+    #[cfg(feature = "lab")]
     #[command(subcommand)]
     Local(local::Command),
     /// Put load on any Redis-protocol server, and check every answer
+    #[cfg(feature = "lab")]
     Bench(Box<bench::Command>),
     /// Record what clients send and get while a cluster fails, and judge it against each promise
+    #[cfg(feature = "lab")]
     Check(Box<check::Command>),
 }
 
@@ -72,8 +80,11 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        #[cfg(feature = "lab")]
         Command::Demo(command) => return command.run(),
+        #[cfg(feature = "lab")]
         Command::Bench(command) => return command.run(),
+        #[cfg(feature = "lab")]
         Command::Check(command) => return command.run(),
         Command::Node(node) => return Ok(node.run()),
         Command::Status(status) => return Ok(status.run()),
@@ -81,6 +92,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Data(command) => command.run()?,
         Command::Certify(certify) => certify.run()?,
         Command::HashPassword => init::hash_password()?,
+        #[cfg(feature = "lab")]
         Command::Local(command) => command.run()?,
     }
     Ok(ExitCode::SUCCESS)

@@ -54,7 +54,10 @@ impl Args {
 
     fn ask(&self) -> Result<(String, u8)> {
         let path = match &self.dir {
+            #[cfg(feature = "lab")]
             Some(dir) => lab::local::Cluster::open(dir)?.config_path(),
+            #[cfg(not(feature = "lab"))]
+            Some(dir) => dir.join("cluster.toml"),
             None => self.config.clone().expect("one of the two is required"),
         };
         let (config, timeout) = (Config::load(&path)?, Duration::from_millis(self.timeout));
@@ -64,7 +67,7 @@ impl Args {
             path.display()
         );
         // One socket for each node.
-        lab::system::raise_file_limit();
+        node::raise_file_limit();
 
         if !self.can_stop.is_empty() {
             let stopping = select(&config, &self.can_stop)?;
