@@ -1,4 +1,4 @@
-// A job queue on Waybill with go-redis. Usage: go run . HOST:PORT [HOST:PORT ...]
+// A job queue on Waybill with go-redis. Usage: go run . [--plain] HOST:PORT [HOST:PORT ...]
 package main
 
 import (
@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/logging"
 )
 
 const (
@@ -77,22 +78,24 @@ func work(client *redis.Client, name int, stop *atomic.Bool) {
 	}
 }
 
-func main() {
-	addresses := os.Args[1:]
-	if len(addresses) == 0 {
-		log.Fatal("usage: go run . HOST:PORT [HOST:PORT ...]")
+// workPlainly prints jobs until it pops "stop". One whose reply is lost goes to the unclaimed ledger.
+func workPlainly(client *redis.Client) {
+	for {
+		// A repeat is a new pop, so it needs no WB.ONCE.
+		popped, ok := retry(client, "BLPOP", tag+":plain", 1).([]any)
+		if !ok {
+			continue
+		}
+		if popped[1] == "stop" {
+			return
+		}
+		fmt.Println(popped[1])
+		time.Sleep(200 * time.Millisecond) // The real work goes here.
 	}
-	var stop atomic.Bool
-	var workers sync.WaitGroup
-	for name, address := range addresses {
-		workers.Add(1)
-		go func() {
-			defer workers.Done()
-			work(connect(address), name, &stop)
-		}()
-	}
+}
 
-	producer, queued := connect(addresses[0]), make(chan string)
+func runBatch(producer *redis.Client) []string {
+	queued := make(chan string)
 	for range jobCount {
 		go func() { queued <- produce(producer) }()
 	}
@@ -102,6 +105,33 @@ func main() {
 		for retry(producer, "HGET", jobs[i], "state") != "done" {
 			time.Sleep(50 * time.Millisecond)
 		}
+	}
+	return jobs
+}
+
+func main() {
+	logging.Disable() // It would log every failed dial, and each command reports its own error.
+	addresses := os.Args[1:]
+	if len(addresses) == 0 {
+		log.Fatal("usage: go run . [--plain] HOST:PORT [HOST:PORT ...]")
+	}
+	var stop atomic.Bool
+	var workers sync.WaitGroup
+	if addresses[0] == "--plain" {
+		for _, address := range addresses[1:] {
+			workers.Go(func() { workPlainly(connect(address)) })
+		}
+		workers.Wait()
+		return
+	}
+	for name, address := range addresses {
+		workers.Go(func() { work(connect(address), name, &stop) })
+	}
+
+	producer := connect(addresses[0])
+	jobs := runBatch(producer)
+	for retry(producer, "GET", "repeat") != nil {
+		jobs = append(jobs, runBatch(producer)...)
 	}
 	stop.Store(true)
 	workers.Wait()

@@ -1,4 +1,4 @@
-// A job queue on Waybill with Jedis. Usage: java -cp 'target/dependency/*' Jobs.java HOST:PORT...
+// A job queue on Waybill with Jedis. Usage: java -cp 'target/dependency/*' Jobs.java [--plain] HOST:PORT...
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -37,6 +37,7 @@ public class Jobs {
       try {
         var command = new CommandArguments(() -> name.getBytes(StandardCharsets.UTF_8));
         Object reply = client.executeCommand(command.addObjects((Object[]) args));
+        if (reply instanceof List<?> keyAndItem) reply = keyAndItem.get(1);
         if (reply instanceof byte[] bytes) return new String(bytes, StandardCharsets.UTF_8);
         return reply == null ? null : reply.toString();
       } catch (JedisException error) {
@@ -79,6 +80,20 @@ public class Jobs {
     return null;
   }
 
+  /** Prints jobs until it pops "stop". One whose reply is lost goes to the unclaimed ledger. */
+  static Void workPlainly(String address) throws InterruptedException {
+    try (var client = connect(address)) {
+      while (true) {
+        // A repeat is a new pop, so it needs no WB.ONCE.
+        String job = retry(client, "BLPOP", TAG + ":plain", "1");
+        if (job == null) continue;
+        if (job.equals("stop")) return null;
+        System.out.println(job);
+        Thread.sleep(200); // The real work goes here.
+      }
+    }
+  }
+
   static void expect(String wanted, String got) {
     if (!wanted.equals(got)) throw new IllegalStateException("wanted " + wanted + ", got " + got);
   }
@@ -86,22 +101,33 @@ public class Jobs {
   public static void main(String[] addresses) throws Exception {
     var threads = Executors.newCachedThreadPool();
     var workers = new ArrayList<Future<Void>>();
+    if (addresses[0].equals("--plain")) {
+      for (String address : List.of(addresses).subList(1, addresses.length)) {
+        workers.add(threads.submit(() -> workPlainly(address)));
+      }
+      threads.shutdown();
+      for (var worker : workers) worker.get();
+      return;
+    }
     for (String address : addresses) {
       String name = String.valueOf(workers.size());
       workers.add(threads.submit(() -> work(address, name)));
     }
     try (var producer = connect(addresses[0])) {
       Callable<String> task = () -> produce(producer);
-      var jobs = threads.invokeAll(Collections.nCopies(JOBS, task));
-      for (var job : jobs) {
-        while (!"done".equals(retry(producer, "HGET", job.get(), "state"))) {
-          for (var worker : workers) if (worker.isDone()) worker.get();
-          Thread.sleep(50);
+      var jobs = new ArrayList<String>();
+      do {
+        for (var job : threads.invokeAll(Collections.nCopies(JOBS, task))) {
+          jobs.add(job.get());
+          while (!"done".equals(retry(producer, "HGET", job.get(), "state"))) {
+            for (var worker : workers) if (worker.isDone()) worker.get();
+            Thread.sleep(50);
+          }
         }
-      }
+      } while (retry(producer, "GET", "repeat") != null);
       stop = true;
       for (var worker : workers) worker.get();
-      for (var job : jobs) expect("1", retry(producer, "HGET", job.get(), "runs"));
+      for (var job : jobs) expect("1", retry(producer, "HGET", job, "runs"));
       System.out.println("Jedis: " + jobs.size() + " jobs done, each once");
     } finally {
       threads.shutdownNow();

@@ -1,4 +1,4 @@
-// A job queue on Waybill with ioredis. Usage: node jobs.mjs HOST:PORT [HOST:PORT ...]
+// A job queue on Waybill with ioredis. Usage: node jobs.mjs [--plain] HOST:PORT [HOST:PORT ...]
 
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
@@ -11,12 +11,16 @@ const TAG = "{jobs-node}";
 const READY = `${TAG}:ready`;
 
 function connect(address) {
-  return new Redis(`redis://${address}`, {
+  const client = new Redis(`redis://${address}`, {
     // By default ioredis sends unanswered commands again when it reconnects, which would push a
     // job twice, or pop two and return one. The timeout fails those commands instead.
     autoResendUnfulfilledCommands: false,
     commandTimeout: 5000,
+    // Otherwise a pop that times out while there is no connection is still sent later, and the job
+    // that it takes is discarded.
+    enableOfflineQueue: false,
   });
+  return client.on("error", () => {}); // Each command reports its own error.
 }
 
 // Sends a command until it is answered. Only for one that is harmless to repeat.
@@ -61,20 +65,44 @@ async function work(address, name, stop) {
   await client.quit();
 }
 
-const addresses = process.argv.slice(2);
-assert(addresses.length > 0, "usage: node jobs.mjs HOST:PORT [HOST:PORT ...]");
-const stop = new AbortController();
-const workers = addresses.map((address, name) => work(address, name, stop.signal));
-
-// Replies come in order, so a read would wait for the writes ahead of it. A second connection
-// keeps reads fast, and still sees the first one's writes, since both go to the same node.
-const [writer, reader] = [connect(addresses[0]), connect(addresses[0])];
-const jobs = await Promise.all(Array.from({ length: JOBS }, () => produce(writer)));
-for (const job of jobs) {
-  while ((await retry(reader, "HGET", job, "state")) !== "done") await sleep(50);
+// Prints jobs until it pops "stop". One whose reply is lost goes to the unclaimed ledger.
+async function workPlainly(address) {
+  const client = connect(address);
+  for (;;) {
+    // A repeat is a new pop, so it needs no WB.ONCE.
+    const popped = await retry(client, "BLPOP", `${TAG}:plain`, 1);
+    if (popped === null) continue;
+    if (popped[1] === "stop") return client.quit();
+    console.log(popped[1]);
+    await sleep(200); // The real work goes here.
+  }
 }
-stop.abort();
-await Promise.all(workers);
-for (const job of jobs) assert.equal(await retry(reader, "HGET", job, "runs"), "1");
-console.log(`ioredis: ${jobs.length} jobs done, each once`);
-await Promise.all([writer.quit(), reader.quit()]);
+
+async function runBatch(writer, reader) {
+  const jobs = await Promise.all(Array.from({ length: JOBS }, () => produce(writer)));
+  for (const job of jobs) {
+    while ((await retry(reader, "HGET", job, "state")) !== "done") await sleep(50);
+  }
+  return jobs;
+}
+
+async function main(addresses) {
+  const stop = new AbortController();
+  const workers = addresses.map((address, name) => work(address, name, stop.signal));
+
+  // Replies come in order, so a read would wait for the writes ahead of it. A second connection
+  // keeps reads fast, and still sees the first one's writes, since both go to the same node.
+  const [writer, reader] = [connect(addresses[0]), connect(addresses[0])];
+  const jobs = [];
+  do jobs.push(...(await runBatch(writer, reader)));
+  while (await retry(reader, "GET", "repeat"));
+  stop.abort();
+  await Promise.all(workers);
+  for (const job of jobs) assert.equal(await retry(reader, "HGET", job, "runs"), "1");
+  console.log(`ioredis: ${jobs.length} jobs done, each once`);
+  await Promise.all([writer.quit(), reader.quit()]);
+}
+
+const args = process.argv.slice(2);
+assert(args.length > 0, "usage: node jobs.mjs [--plain] HOST:PORT [HOST:PORT ...]");
+await (args[0] === "--plain" ? Promise.all(args.slice(1).map(workPlainly)) : main(args));

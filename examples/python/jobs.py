@@ -1,4 +1,4 @@
-"""A job queue on Waybill with redis-py. Usage: python jobs.py HOST:PORT [HOST:PORT ...]"""
+"""A job queue on Waybill with redis-py. Usage: python jobs.py [--plain] HOST:PORT [HOST:PORT ...]"""
 
 import sys
 import threading
@@ -66,17 +66,40 @@ def work(client, name, stop):
         once(client, "LREM", active, 1, job)
 
 
+def work_plainly(client):
+    """Prints jobs until it pops "stop". One whose reply is lost goes to the unclaimed ledger."""
+    while True:
+        # A repeat is a new pop, so it needs no WB.ONCE.
+        popped = retry(client, "BLPOP", f"{TAG}:plain", 1)
+        if popped and popped[1] == "stop":
+            return
+        if popped:
+            print(popped[1] + "\n", end="", flush=True)
+            time.sleep(0.2)  # The real work goes here.
+
+
+def run_batch(producer, pool, workers):
+    jobs = list(pool.map(produce, [producer] * JOBS))
+    for job in jobs:
+        while retry(producer, "HGET", job, "state") != "done":
+            if any(worker.done() for worker in workers):
+                raise RuntimeError("a worker failed")
+            time.sleep(0.05)
+    return jobs
+
+
 def main(addresses):
+    if addresses[0] == "--plain":
+        with ThreadPoolExecutor(len(addresses)) as pool:
+            return list(pool.map(work_plainly, map(connect, addresses[1:])))
+
     producer, stop = connect(addresses[0]), threading.Event()
     with ThreadPoolExecutor(len(addresses) + JOBS) as pool:
         workers = [pool.submit(work, connect(at), n, stop) for n, at in enumerate(addresses)]
         try:
-            jobs = list(pool.map(produce, [producer] * JOBS))
-            for job in jobs:
-                while retry(producer, "HGET", job, "state") != "done":
-                    if any(worker.done() for worker in workers):
-                        raise RuntimeError("a worker failed")
-                    time.sleep(0.05)
+            jobs = run_batch(producer, pool, workers)
+            while retry(producer, "GET", "repeat"):
+                jobs += run_batch(producer, pool, workers)
         finally:
             stop.set()
             for worker in workers:
