@@ -5,6 +5,7 @@
 
 mod address;
 mod config;
+mod resilience;
 mod security;
 mod settings;
 mod slots;
@@ -12,6 +13,7 @@ mod validate;
 
 pub use address::Address;
 pub use config::{Config, Error, Node};
+pub use resilience::Resilience;
 pub use security::{Role, Security, User};
 pub use settings::{Limits, Storage, Tuning};
 pub use slots::{SLOTS, shard_of, slot_of, slots_of};

@@ -50,6 +50,7 @@ pub enum Kind {
     ClocksDrifting,
     Errors,
     Unclaimed,
+    NoSpareCopy,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -109,6 +110,8 @@ impl Kind {
                 "TRYAGAIN and OOM are safe to send again; UNKNOWN only under WB.ONCE."),
             Kind::Unclaimed => ("Unclaimed jobs in",
                 "Their pops may not have reached a worker. See WB.UNCLAIMED, then WB.REQUEUE or WB.DROP."),
+            Kind::NoSpareCopy => ("No copy to spare in",
+                "The layout itself survives no node's failure. Keep backups, or move to a cluster of four regions."),
         }
     }
 }
@@ -170,6 +173,13 @@ impl Examiner<'_> {
             }
             None => Kind::NoMajority,
             Some(0) if shard.sound() < count => Kind::OneFailureFromStopping,
+            Some(_) if self.config.resilience_of(shard.index).spare_replicas == 0 => {
+                let detail = match count {
+                    1 => "one copy, which is lost with its disk",
+                    _ => "two copies, and every write needs both",
+                };
+                return self.note(Kind::NoSpareCopy, subject, 0.0, detail);
+            }
             Some(_) => return,
         };
         // Without a majority every replica is cut off, but the largest group is only the victim.

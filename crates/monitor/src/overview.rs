@@ -28,6 +28,8 @@ pub struct Overview {
     pub cluster: String,
     /// Of the worst finding.
     pub health: Severity,
+    /// What the weakest shard survives when all is well. One sentence on each line.
+    pub layout: String,
     pub findings: Vec<Finding>,
     pub nodes: usize,
     pub nodes_answering: usize,
@@ -104,6 +106,7 @@ impl Overview {
         Overview {
             cluster: config.cluster.clone(),
             health: findings.first().map_or(Severity::Healthy, |worst| worst.severity),
+            layout: config.resilience().to_string(),
             nodes: answers.len(),
             nodes_answering: answers.iter().flatten().count(),
             keys: data().map(|data| data.keys).sum(),

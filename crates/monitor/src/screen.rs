@@ -65,7 +65,11 @@ impl Screen<'_> {
             counted(*nodes, "node"),
             count(self.overview.keys as f64),
             bytes(self.overview.used_bytes),
-        )
+        )?;
+        for line in self.overview.layout.lines() {
+            writeln!(self.text, "{:10}{}", "", self.paint(DIM, line))?;
+        }
+        Ok(())
     }
 
     fn findings(&mut self) -> fmt::Result {

@@ -117,16 +117,22 @@ fn summarise(report: &Report) -> Result<()> {
         }
     }
     if let Some(jobs) = report.jobs {
-        println!(
-            "\n{} jobs pushed, {} popped, {} still queued.",
-            jobs.pushed, jobs.popped, jobs.still_listed
-        );
-        println!("  handed out twice  {}", jobs.duplicated);
-        println!("  lost              {}", jobs.lost);
-        println!(
-            "  in doubt          {}  (the reply died with {VICTIM}; WB.UNCLAIMED names each)",
-            jobs.in_doubt
-        );
+        let total = jobs.popped + jobs.still_listed + jobs.in_doubt + jobs.lost;
+        let row = |name: &str, count: u64, note: &str| {
+            println!("{}", format!("  {name:18}{count:>9}  {note}").trim_end());
+        };
+        println!("\nJobs that went in");
+        row("acknowledged", jobs.pushed, "");
+        row("unacknowledged", jobs.unacknowledged, "the push was saved, but its reply never came");
+        row("in all", jobs.pushed + jobs.unacknowledged, "");
+        println!("Where they are");
+        row("popped", jobs.popped, "");
+        row("still queued", jobs.still_listed, "");
+        let note = format!("the pop's reply died with {VICTIM}; WB.UNCLAIMED names each");
+        row("unclaimed", jobs.in_doubt, &note);
+        row("lost", jobs.lost, "");
+        row("in all", total, "");
+        println!("Handed out twice: {}", jobs.duplicated);
     }
     for trouble in report.wrong_examples.iter().chain(&report.warnings) {
         println!("Warning: {trouble}");

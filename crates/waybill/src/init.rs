@@ -69,6 +69,7 @@ impl Init {
         let (config, logins) = init::write(&plan, &self.dir)?;
         let (nodes, shards, dir) = (config.nodes.len(), config.shard_count(), self.dir.display());
         println!("Wrote {dir}/cluster.toml and {dir}/certs/: {nodes} nodes, {shards} shard(s).");
+        println!("{}", config.resilience());
         println!("\nThese passwords are stored nowhere, so keep them now:");
         for Login { name, role, password } in logins {
             println!("  {name:<8}{role:<12}{password}");

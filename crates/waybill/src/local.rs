@@ -10,6 +10,11 @@ use clap::{Args, Subcommand};
 use lab::Login;
 use lab::local::{self, Cluster, Fault, Options, REGIONS, RoundTrips, Server};
 use lab::system::Interrupt;
+use monitor::{Kind, Overview};
+use node::http::{SURVEY_TIMEOUT, survey};
+
+/// After every node takes writes, how long the rest of a start may take before it is reported.
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -60,7 +65,7 @@ pub struct Up {
     /// A random extra on each round trip, of up to this much
     #[arg(long, value_name = "MS", default_value_t = 0)]
     jitter: u32,
-    /// Return once every node takes writes, and leave the cluster running
+    /// Return once every node takes writes and every lane is open, and leave the cluster running
     #[arg(long)]
     detach: bool,
     /// Use TLS between nodes and for clients, under a new authority in DIR/certs
@@ -100,6 +105,9 @@ impl Up {
         let began = Instant::now();
         let options = self.options()?;
         let cluster = Cluster::up(&options)?;
+        if options.server == Server::Waybill {
+            settle(&cluster, &options.interrupt)?;
+        }
         welcome(&cluster, &options, began.elapsed())?;
         if options.detach {
             return Ok(());
@@ -135,6 +143,29 @@ impl Up {
             interrupt: Interrupt::on_signals()?,
         })
     }
+}
+
+/// Waits until `waybill status` has nothing to say about the start. A node takes writes earlier than
+/// that, since they can go through another region's lane.
+fn settle(cluster: &Cluster, interrupt: &Interrupt) -> Result<()> {
+    let config = cluster::Config::load(&cluster.config_path())?;
+    let nodes = Vec::from_iter(0..config.nodes.len());
+    let deadline = Instant::now() + SETTLE_TIMEOUT;
+    lab::system::raise_file_limit();
+    while !interrupt.is_raised() {
+        let overview = Overview::new(&config, &survey(&config, &nodes, SURVEY_TIMEOUT)?);
+        // These come with the data, and waiting does not end them.
+        let lasting = [Kind::MemoryFull, Kind::MemoryNearlyFull, Kind::DiskFull, Kind::Unclaimed];
+        match overview.findings.iter().find(|finding| !lasting.contains(&finding.kind)) {
+            None => break,
+            Some(finding) if Instant::now() > deadline => {
+                println!("Warning: {}. See `waybill status`.", finding.title);
+                break;
+            }
+            Some(_) => thread::sleep(Duration::from_millis(100)),
+        }
+    }
+    Ok(())
 }
 
 fn welcome(cluster: &Cluster, options: &Options, took: Duration) -> Result<()> {

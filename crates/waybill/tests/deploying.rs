@@ -160,6 +160,30 @@ fn init_gives_each_region_one_replica_of_each_shard() {
 }
 
 #[test]
+fn init_and_status_say_what_a_layout_survives() {
+    let site = Site::found(1);
+    let mut regions = String::new();
+    for (count, words) in (1..).zip([
+        "lost with its disk",
+        "writes stop while either is down",
+        "restarting another stops writes",
+        "writes go on with 1 region down",
+        "writes go on with 2 regions down",
+    ]) {
+        regions += &format!(" --region r{count}=h{count}");
+        let printed = site.run(&format!("init --dir d{count}{regions}")).unwrap();
+        assert!(printed.contains(words), "{printed}");
+    }
+    set(&mut site.connect(2, Some("app")), "k");
+    let status = eventually("a writable shard", || {
+        let (Ok(text) | Err(text)) = site.run("status --config cluster.toml");
+        text.contains("1 of 1 shard writable").then_some(text)
+    });
+    assert!(status.starts_with("WARNING") && status.contains("No copy to spare"), "{status}");
+    assert!(status.contains("1 copy: survives a restart"), "{status}");
+}
+
+#[test]
 fn a_node_refuses_to_start_unsafely_and_says_how_to_fix_it() {
     let site = Site::init(1);
     let good = fs::read_to_string(site.path("cluster.toml")).unwrap();

@@ -1,4 +1,4 @@
-//! `waybill local`'s control of processes and links, shown on plain `redis-server`s.
+//! `waybill local`'s control of processes and links, shown mostly on plain `redis-server`s.
 
 mod common;
 
@@ -55,6 +55,18 @@ fn an_attached_cluster_ends_when_its_owner_is_killed() {
     eventually("the primary and the proxies to end", || {
         (port..port + 8).all(|port| !is_listening(port)).then_some(())
     });
+}
+
+#[test]
+fn a_detached_cluster_has_every_lane_open_when_up_returns() {
+    let folder = tempfile::tempdir().unwrap();
+    let run = |words: &str| {
+        let mut command = Command::new(WAYBILL);
+        let output = command.args(words.split(' ')).arg("--dir").arg(folder.path()).output();
+        String::from_utf8(output.unwrap().stdout).unwrap()
+    };
+    let [_, status, _] = ["local up --shards 2 --port 0 --detach", "status", "local down"].map(run);
+    assert!(status.starts_with("HEALTHY"), "{status}");
 }
 
 /// The owner may be killed at any moment, and only what is on record is then ended.

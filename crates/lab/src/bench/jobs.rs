@@ -91,6 +91,8 @@ pub(super) struct Remains {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct Verdict {
     pub pushed: u64,
+    /// Found, although its push was never answered or got `UNKNOWN`.
+    pub unacknowledged: u64,
     pub popped: u64,
     pub still_listed: u64,
     /// Entries in the server's unclaimed ledger, whether or not their reply did arrive.
@@ -130,6 +132,7 @@ impl Account {
         let excused = if remains.unclaimed.is_some() { 0 } else { missing.min(self.perhaps_taken) };
         Verdict {
             pushed: self.pushed.0.len(),
+            unacknowledged: (&found - &self.pushed.0).intersection_len(&self.perhaps_pushed.0),
             popped: taken.len(),
             still_listed: listed.len(),
             unclaimed: unclaimed.len(),

@@ -238,7 +238,8 @@ impl Report {
             let Verdict { pushed, popped, still_listed, unclaimed, in_doubt, .. } = jobs;
             writeln!(
                 f,
-                "jobs       {pushed} pushed, {popped} popped, {still_listed} still listed"
+                "jobs       {pushed} pushed, {popped} popped, {still_listed} still listed, {} saved without an acknowledgement",
+                jobs.unacknowledged
             )?;
             writeln!(
                 f,
