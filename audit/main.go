@@ -97,9 +97,6 @@ func settings() []string {
 	if *seed%3 != 0 {
 		options = append(options, "--set", `tuning.retain_for_peers = "256 KiB"`, "--set", `storage.transfer_rate = "8 MiB"`)
 	}
-	if !strings.Contains(*setting, "gateway_thread") {
-		options = append(options, "--set", fmt.Sprint("tuning.gateway_thread = ", *seed%2 == 1))
-	}
 	for line := range strings.FieldsFuncSeq(*setting, func(r rune) bool { return r == ';' }) {
 		options = append(options, "--set", strings.TrimSpace(line))
 	}

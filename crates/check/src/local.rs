@@ -154,10 +154,6 @@ impl Local {
             let is_set = |name: &str| self.settings.iter().any(|line| line.contains(name));
             let small = self.small_limits().into_iter().filter(|(name, _)| !is_set(name));
             settings.extend(small.map(|(name, value)| format!("{name} = \"{value}\"")));
-            // Whatever this machine's cores, half of all seeds run each arrangement of threads.
-            if !is_set("tuning.gateway_thread") {
-                settings.push(format!("tuning.gateway_thread = {}", self.seed / 2 % 2 == 1));
-            }
         }
         options.settings = settings.join("\n") + "\n";
         Ok(options)

@@ -81,10 +81,6 @@ pub struct Tuning {
     /// short of cores, and adds about as much to each hop of a command.
     #[serde(with = "humantime_serde")]
     pub turn_interval: Option<Duration>,
-    /// How long a node looks for more work before it sleeps, while it forwards many reads and the
-    /// machine has a core to spare. "0s" saves that CPU, and makes reads slower and less steady.
-    #[serde(with = "humantime_serde")]
-    pub spin: Option<Duration>,
     /// How long the answer to a read of another node's key may also serve other connections that
     /// ask the same. It spares a hot key's shard, and makes those reads up to that much older.
     #[serde(with = "humantime_serde")]
@@ -92,9 +88,6 @@ pub struct Tuning {
     /// The silence after which a lane is suspected.
     #[serde(with = "humantime_serde")]
     pub suspect_after: Option<Duration>,
-    /// Whether clients are served on another thread than the replicas. By default with 4 cores or
-    /// more.
-    pub gateway_thread: Option<bool>,
     /// How long a command must take to be recorded in `SLOWLOG`.
     #[serde(with = "humantime_serde")]
     pub slow_after: Option<Duration>,

@@ -1,18 +1,18 @@
 //! One Waybill process: the sockets, timers and files around a gateway and its replicas.
 //!
-//! One event loop serves the gateway and the replicas, or one loop each if there are cores to spare
-//! (see `serve`). Whatever can block has a thread of its own and wakes a loop when it is done:
+//! One event loop serves the gateway and another the replicas (see `serve`). Whatever can block has
+//! a thread of its own, and wakes a loop when it is done:
 //! fsyncs, checkpoints, transfers, password hashes and name look-ups.
 //!
 //! ```text
 //! start        listeners, limits and recovery, up to the first turn
 //! signals      leaving, and reloading the cluster file
-//! serve        the gateway's side and the replicas', and the loops that run them
-//! poller       sleeping until a socket is ready; `waiting` chooses to sleep, spin or gather
+//! serve        the gateway's thread and the replicas', and the loop that each runs
+//! poller       sleeping until a socket is ready, or until the `alarm` rings
 //! settings     from the cluster file to each state machine's settings
 //! clients      client sockets, and whether a pop's reply was delivered
 //! links        connections to other nodes
-//! hosted       one replica, with its storage and the gateways that use it
+//! hosted       one replica, with its storage
 //! storage      a replica's log and checkpoints
 //! transfer     checkpoints between replicas
 //! backup       backups, restores, and recovery from one disk
@@ -22,6 +22,7 @@
 //! net          sockets, TLS, frames and the hello
 //! ```
 
+mod alarm;
 pub mod backup;
 pub mod certificates;
 mod clients;
@@ -42,7 +43,6 @@ mod start;
 pub mod storage;
 mod story;
 mod transfer;
-mod waiting;
 
 pub use passwords::hash_password;
 pub use serve::Retired;

@@ -1,94 +1,70 @@
 //! Sleeping until a socket is ready or a time has come.
 
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
 use mio::event::Event;
 use mio::{Events, Poll, Registry, Token, Waker};
 
+use crate::Wake;
+use crate::alarm::Alarm;
 use crate::clock::Clock;
-use crate::waiting::{Manner, Usage, Waiting};
 
-/// How often sockets are checked for their deadlines, and the longest sleep.
-pub const TICK: Duration = Duration::from_millis(50);
 /// A gap this long means that the process was paused, and the sockets may hold news.
 pub const PAUSE: Duration = Duration::from_millis(20);
 /// Connections accepted in one turn.
 pub const ACCEPTS_MAX: usize = 32;
 
-/// How a thread trades its latency against its wake-ups.
-#[derive(Clone, Copy, Default)]
-pub struct Pace {
-    /// How long a lightly loaded thread lets input gather between two turns.
-    pub turn_interval: Duration,
-    /// The same, while [`Waiting`] finds the machine full, and if it stays so.
-    pub gather: [Duration; 2],
-    /// How long to keep looking before sleeping, while [`Waiting`] finds that worth it.
-    pub spin: Duration,
-    /// This many ready sockets make a wake-up worth its cost.
-    pub full_turn: u32,
-}
-
 pub struct Poller {
-    pub waiting: Waiting,
     clock: Clock,
-    pace: Pace,
+    /// The least time between the starts of two turns, unless the first has left work over.
+    turn_interval: Duration,
     last_turn: Duration,
-    /// From then to the next turn, when turns are paced.
-    rest: Duration,
     poll: Poll,
+    alarm: Alarm,
     events: Events,
 }
 
 impl Poller {
-    pub fn new(clock: Clock, pace: Pace) -> io::Result<(Poller, Waker)> {
+    /// Also returns the function with which other threads end a wait.
+    pub fn new(clock: Clock, turn_interval: Duration) -> io::Result<(Poller, Wake)> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), Source::Wake.token())?;
-        let (last_turn, rest) = (Duration::ZERO, pace.turn_interval);
+        let wake = Arc::new(move || waker.wake().expect("the poll outlives every thread"));
+        let alarm = Alarm::new(poll.registry(), Source::Wake.token())?;
         let events = Events::with_capacity(1024);
-        Ok((
-            Poller { waiting: Waiting::default(), clock, pace, last_turn, rest, poll, events },
-            waker,
-        ))
+        Ok((Poller { clock, turn_interval, last_turn: Duration::ZERO, poll, alarm, events }, wake))
     }
 
     pub fn registry(&self) -> &Registry {
         self.poll.registry()
     }
 
-    /// Sleeps until `due` or any event, and has `note` see every event up to the time it returns.
+    /// Sleeps until `due` or any event. `handle` sees every event up to the time that this returns.
     pub fn wait(
         &mut self,
         mut due: Duration,
-        mut note: impl FnMut(Duration, Source, &Event),
+        mut handle: impl FnMut(Duration, Source, &Event),
     ) -> Duration {
-        let began = self.clock.mono();
-        let (interval, spin) = match self.waiting.manner(began, Usage::now) {
-            Manner::Sleep => (self.pace.turn_interval, Duration::ZERO),
-            Manner::Spin => (self.pace.turn_interval, self.pace.spin),
-            Manner::Gather => (self.pace.gather[0], Duration::ZERO),
-            Manner::GatherLonger => (self.pace.gather[1], Duration::ZERO),
-        };
-        if !due.is_zero() && !interval.is_zero() {
-            std::thread::sleep((self.last_turn + self.rest).saturating_sub(began));
+        if !due.is_zero() && !self.turn_interval.is_zero() {
+            thread::sleep((self.last_turn + self.turn_interval).saturating_sub(self.clock.mono()));
         }
         loop {
             let before = self.clock.mono();
-            let spins = before < due.min(began + spin);
-            let timeout = if spins { Duration::ZERO } else { due.saturating_sub(before) };
-            let result = self.poll.poll(&mut self.events, Some(timeout));
-            if spins && self.events.is_empty() {
-                std::thread::yield_now();
-                continue;
-            }
+            let timeout =
+                if due > before { self.alarm.set(before, due) } else { Some(Duration::ZERO) };
+            let result = self.poll.poll(&mut self.events, timeout);
             let now = self.clock.mono();
-            if !due.is_zero() && !interval.is_zero() {
-                self.pace_turns(now, interval);
-            }
-            self.events.iter().for_each(|event| note(now, Source::of(event.token()), event));
-            let is_whole = self.events.iter().count() < self.events.capacity();
+            self.events.iter().for_each(|event| handle(now, Source::of(event.token()), event));
+            let has_seen_all = self.events.iter().count() < self.events.capacity();
+            let was_paused = now >= due.max(before) + PAUSE;
             match result {
-                Ok(()) if is_whole && now < due.max(before) + PAUSE => return now,
+                Ok(()) if has_seen_all && !was_paused => {
+                    self.last_turn = now;
+                    return now;
+                }
                 Err(error) if error.kind() != ErrorKind::Interrupted => {
                     panic!("cannot poll: {error}")
                 }
@@ -96,22 +72,14 @@ impl Poller {
             }
         }
     }
-
-    /// A node that fills its turns sooner takes them sooner, so a hot shard pays less for the pacing.
-    fn pace_turns(&mut self, now: Duration, most: Duration) {
-        let ready = self.events.iter().count().max(1) as u32;
-        let filling = (now - self.last_turn).min(most * 2) * self.pace.full_turn / ready;
-        (self.last_turn, self.rest) = (now, (self.rest * 3 + filling.clamp(most / 8, most)) / 4);
-    }
 }
 
 /// What a poll token stands for.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Source {
-    /// Another thread or a signal has left something for the loop.
+    /// The alarm, or another thread that has left work for this one.
     Wake,
-    ClientListener,
-    PeerListener,
+    Listener,
     Client(u64),
     Link(u64),
 }
@@ -121,19 +89,18 @@ impl Source {
         let (tag, id) = match self {
             Source::Client(id) => (0, id),
             Source::Link(id) => (1, id),
-            Source::Wake => (2, 0),
-            Source::ClientListener => (2, 1),
-            Source::PeerListener => (2, 2),
+            Source::Listener => (2, 0),
+            Source::Wake => (3, 0),
         };
         Token((id << 2 | tag) as usize)
     }
 
     pub fn of(token: Token) -> Source {
-        match (token.0 & 3, token.0 as u64 >> 2) {
-            (0, id) => Source::Client(id),
-            (1, id) => Source::Link(id),
-            (_, 1) => Source::ClientListener,
-            (_, 2) => Source::PeerListener,
+        let id = token.0 as u64 >> 2;
+        match token.0 & 3 {
+            0 => Source::Client(id),
+            1 => Source::Link(id),
+            2 => Source::Listener,
             _ => Source::Wake,
         }
     }

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 
-use crate::serve::{EventLoop, Replicas};
+use crate::clock::Clock;
+use crate::serve::{EventLoop, ReplicaThread, SharedReplicas};
 use crate::settings;
 
 /// Less than this is replayed in a moment.
@@ -44,22 +45,27 @@ pub fn lower_priority(steps: i32) {
     }
 }
 
-/// On a crowded machine, runs a loop that has no gateway yet until the long logs are replayed.
-pub fn replay_long_logs(event_loop: &mut EventLoop, replicas: &Replicas) -> Result<()> {
+/// On a crowded machine, runs the replicas' loop until they have replayed any long logs.
+pub fn replay_long_logs(
+    clock: Clock,
+    event_loop: &mut EventLoop<ReplicaThread>,
+    replicas: &SharedReplicas,
+) -> Result<()> {
     let progress = || {
-        let held = replicas.hold();
-        let orders = held.hosted.iter().map(|hosted| hosted.replica.order());
+        let side = replicas.lock();
+        let orders = side.hosted().iter().map(|hosted| hosted.replica.order());
         let long = orders.filter(|order| order.unapplied_bytes() > LONG_LOG_BYTES);
         long.map(|order| order.applied_time()).reduce(u64::wrapping_add)
     };
     let Some(mut last) = progress().filter(|_| is_crowded()) else { return Ok(()) };
-    let began = event_loop.clock.mono();
+    let began = clock.mono();
     let mut moved = began;
     yielding(|| {
         event_loop.run_until(|now| {
             let Some(reached) = progress() else { return true };
             if reached != last {
-                (last, moved) = (reached, now);
+                last = reached;
+                moved = now;
             }
             now >= moved + STALLED_AFTER || now >= began + YIELD_FOR
         })

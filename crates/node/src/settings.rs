@@ -9,11 +9,9 @@ use cluster::{Config, slots_of};
 
 use crate::net::hello::Identity;
 use crate::net::tls::ClientTls;
-use crate::poller::Pace;
 
 /// With 5 GB, about a minute of a hot queue. A restart takes 20 s.
 const RETAINED_SHARE: f64 = 0.125;
-const GATHER: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(4)];
 
 pub fn load(path: &Path, name: &str) -> Result<(Identity, Option<ClientTls>)> {
     let config = Config::load(path)?;
@@ -30,7 +28,7 @@ pub fn gateway(config: &Config, me: usize) -> gateway::Config {
     (gateway.max_clients, gateway.max_memory) =
         (config.limits.max_clients, config.limits.max_memory);
     gateway.slow_after = config.tuning.slow_after.unwrap_or(gateway.slow_after);
-    gateway.busy_tick = gateway.busy_tick.max(pace(config).turn_interval * 3);
+    gateway.busy_tick = gateway.busy_tick.max(turn_interval(config) * 3);
     let forwards = config.nodes[me].shards.len() < config.shard_count();
     let fitting = if forwards { gateway.share_reads_for } else { Duration::ZERO };
     gateway.share_reads_for = config.tuning.share_reads_for.unwrap_or(fitting);
@@ -45,11 +43,6 @@ pub fn cores() -> f64 {
     share.filter(|&share| share >= 0.001).unwrap_or_else(all)
 }
 
-/// With fewer than four cores, the loop and the disk need them all.
-pub fn gateway_thread(config: &Config) -> bool {
-    config.tuning.gateway_thread.unwrap_or(cores() >= 4.0)
-}
-
 /// A round of envelope, sync and acknowledgements costs the same for one write as for a hundred,
 /// so the fewer cores a node has, the fewer rounds it makes.
 fn batch_interval(config: &Config) -> Duration {
@@ -58,16 +51,11 @@ fn batch_interval(config: &Config) -> Duration {
     config.tuning.batch_interval.unwrap_or(fitting)
 }
 
-/// Waking for each message costs several times what the message does. Nodes that crowd a core are
-/// always better off letting messages gather, and others while their machine is full.
-pub fn pace(config: &Config) -> Pace {
-    let sharers = if cores() < 0.5 { (1.0 / cores()).min(8.0) } else { 0.0 };
-    let fitting = Duration::from_micros(1250).mul_f64(sharers);
-    let turn_interval = config.tuning.turn_interval.unwrap_or(fitting);
-    let has_a_core = turn_interval.is_zero() && cores() >= 1.5;
-    let fitting = if has_a_core { Duration::from_micros(200) } else { Duration::ZERO };
-    let gather = GATHER.map(|it| config.tuning.turn_interval.unwrap_or(turn_interval.max(it)));
-    Pace { turn_interval, gather, full_turn: 16, spin: config.tuning.spin.unwrap_or(fitting) }
+/// Waking for a message costs several times as much as handling it. So where nodes share a core, each
+/// lets messages gather between its turns.
+pub fn turn_interval(config: &Config) -> Duration {
+    let nodes_per_core = if cores() < 0.5 { (1.0 / cores()).min(8.0) } else { 0.0 };
+    config.tuning.turn_interval.unwrap_or(Duration::from_micros(1250).mul_f64(nodes_per_core))
 }
 
 pub fn replica(config: &Config, shard: usize, lane: usize) -> replica::Config {

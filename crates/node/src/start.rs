@@ -1,20 +1,21 @@
 //! From a cluster file to the first turn of the loop.
 
-use std::io;
 use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::{Arc, RwLock};
+use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use cluster::{Address, Config};
 use gateway::Gateway;
+use host::{GatewaySide, ReplicaSide};
 use replica::Replica;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing::{info, warn};
 
 use crate::Wake;
-use crate::clients::{Clients, Slices};
+use crate::clients::Clients;
 use crate::clock::Clock;
 use crate::hosted::Hosted;
 use crate::http;
@@ -24,8 +25,9 @@ use crate::net::{Listener, dial_transfer};
 use crate::passwords::Passwords;
 use crate::poller::{Poller, Source};
 use crate::replay::replay_long_logs;
-use crate::serve::{EventLoop, GatewaySide, ReplicaSide, Replicas, mailbox};
+use crate::serve::{EventLoop, GatewayThread, ReplicaThread, SharedReplicas, mailbox};
 use crate::storage::{DataFolder, Hooks, Storage};
+use crate::story::Story;
 use crate::{settings, signals};
 
 /// Runs the node until it has left on SIGTERM, or cannot go on.
@@ -39,91 +41,68 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     // It stays locked until the exit, since the storage threads run until then.
     let folder = ManuallyDrop::new(DataFolder::open(config, name)?);
 
-    let Threads { clock, main, gateway: apart, wake_replicas, wake_gateway } =
-        Threads::new(config)?;
+    let clock = Clock::start();
+    let (replica_poller, wake_replicas) = Poller::new(clock, settings::turn_interval(config))?;
+    let (gateway_poller, wake_gateway) = Poller::new(clock, settings::turn_interval(config))?;
+    let (to_replicas, from_gateway) = mailbox(wake_replicas.clone());
+    let (to_gateway, from_replicas) = mailbox(wake_gateway.clone());
     let passwords = Passwords::new(&config.users, wake_gateway.clone())?;
     let shared_identity = Arc::new(RwLock::new(identity.clone()));
-    // Before recovery, so that a node that reads gigabytes is not taken for dead.
+    // HTTP starts before recovery, so that a node that reads gigabytes is not taken for dead.
     let probe = http::start(shared_identity.clone(), clock)?;
-    let hooks = storage_hooks(clock, wake_replicas.clone(), shared_identity.clone());
+    let hooks = storage_hooks(clock, wake_replicas, shared_identity.clone());
     let replicas = recover_all(&identity, &folder, hooks)?;
-    // Only now: during a long recovery a refused connection sends everyone elsewhere at once.
-    let links = Links::new(clock, identity.clone(), peer_address, main.registry())
-        .with_context(|| format!("cannot listen on {peer_address}"))?;
-    let is_apart = apart.is_some();
-    let (to_replicas, from_gateway) = mailbox(is_apart.then_some(wake_replicas));
-    let (to_gateway, from_replicas) = mailbox(is_apart.then(|| wake_gateway.clone()));
-    let notes = (to_gateway, from_gateway);
-    let side = ReplicaSide::new(clock, identity.clone(), replicas.clone(), links, notes);
-    // Freeing gigabytes key by key would only delay the exit.
-    let mut event_loop =
-        ManuallyDrop::new(EventLoop { clock, poller: main, gateway: None, replicas: Some(side) });
-    replay_long_logs(&mut event_loop, &replicas)?;
 
-    let registry = apart.as_ref().unwrap_or(&event_loop.poller).registry();
-    let listener = listen(&identity, (client_address, peer_address), registry, is_apart)?;
-    let slices = Slices::new(is_apart);
-    let settings =
-        gateway::Config { start: folder.count_start()?, ..settings::gateway(config, *me) };
-    event_loop.gateway = Some(GatewaySide {
+    // The ports open only now. During a long recovery, a refused connection sends everyone elsewhere.
+    let links = Links::new(clock, identity.clone(), peer_address, replica_poller.registry())
+        .with_context(|| format!("cannot listen on {peer_address}"))?;
+    let replica_thread = ReplicaThread::new(
+        clock,
+        identity.clone(),
+        replicas.clone(),
+        links,
+        from_gateway,
+        to_gateway,
+    );
+    // Freeing gigabytes key by key would only delay the exit.
+    let mut replica_loop = ManuallyDrop::new(EventLoop::new(clock, replica_poller, replica_thread));
+    replay_long_logs(clock, &mut replica_loop, &replicas)?;
+
+    let registry = gateway_poller.registry();
+    let listener = Listener::bind(client_address, registry, Source::Listener.token())
+        .with_context(|| format!("cannot listen on {client_address}"))?;
+    let (cluster, shards, tls) =
+        (&config.cluster, &config.nodes[*me].shards, identity.tls.is_some());
+    info!(name, cluster, ?shards, %client_address, %peer_address, tls, "listening");
+    let gateway_thread = GatewayThread {
         commands: signals::watch(signals, path.into(), identity.clone(), wake_gateway)?,
-        gateway: Gateway::new(settings, rand::random()),
-        clients: Clients::new(clock, registry.try_clone()?, client_tls, client_limit, slices),
-        dialled: Table::new(identity.clone(), registry.try_clone()?),
+        side: gateway_side(&identity, &folder)?,
+        clients: Clients::new(clock, registry.try_clone()?, client_tls, client_limit),
+        links: Table::new(identity.clone(), registry.try_clone()?),
         identity: identity.clone(),
-        replicas,
         inbox: from_replicas,
         outbox: to_replicas,
-        state: Default::default(),
+        buffer: Default::default(),
+        messages: Vec::new(),
         clock,
         listener,
+        replicas,
         shared_identity,
         passwords,
         probe,
-    });
-    if let Some(poller) = apart {
-        event_loop.spawn_gateway(poller)?;
-    }
-    event_loop.run().inspect(|()| info!("left"))
+    };
+    let mut gateway_loop = EventLoop::new(clock, gateway_poller, gateway_thread);
+    let serve_clients = move || gateway_loop.run().expect("only the replicas' loop can fail");
+    thread::Builder::new().name("gateway".into()).spawn(serve_clients)?;
+    replica_loop.run().inspect(|()| info!("left"))
 }
 
-/// What the node's one or two event loops wait on, and how others wake them.
-struct Threads {
-    clock: Clock,
-    main: Poller,
-    /// If the gateway has a thread of its own.
-    gateway: Option<Poller>,
-    wake_replicas: Wake,
-    wake_gateway: Wake,
-}
-
-impl Threads {
-    fn new(config: &Config) -> io::Result<Threads> {
-        let clock = Clock::start();
-        let new_poller = || -> io::Result<(Poller, Wake)> {
-            let (poller, waker) = Poller::new(clock, settings::pace(config))?;
-            Ok((poller, Arc::new(move || waker.wake().expect("the poll outlives every thread"))))
-        };
-        let (main, wake_replicas) = new_poller()?;
-        let (gateway, wake) =
-            settings::gateway_thread(config).then(new_poller).transpose()?.unzip();
-        let wake_gateway = wake.unwrap_or_else(|| wake_replicas.clone());
-        Ok(Threads { clock, main, gateway, wake_replicas, wake_gateway })
-    }
-}
-
-fn listen(
-    identity: &Identity,
-    (client_address, peer_address): (SocketAddr, SocketAddr),
-    registry: &mio::Registry,
-    gateway_thread: bool,
-) -> Result<Listener> {
-    let listener = Listener::bind(client_address, registry, Source::ClientListener.token())
-        .with_context(|| format!("cannot listen on {client_address}"))?;
-    let (cluster, node) = (&identity.config.cluster, &identity.config.nodes[identity.me]);
-    let (name, shards, tls) = (&node.name, &node.shards, identity.tls.is_some());
-    info!(name, cluster, ?shards, %client_address, %peer_address, tls, gateway_thread, "listening");
-    Ok(listener)
+fn gateway_side(identity: &Identity, folder: &DataFolder) -> Result<GatewaySide> {
+    let &Identity { ref config, me, .. } = identity;
+    let settings =
+        gateway::Config { start: folder.count_start()?, ..settings::gateway(config, me) };
+    let local = config.nodes[me].shards.iter().map(|&shard| identity.replica_on(me, shard));
+    Ok(GatewaySide::new(Gateway::new(settings, rand::random()), me, local.collect()))
 }
 
 /// The client and peer addresses, if it is safe to listen on them.
@@ -178,15 +157,19 @@ fn storage_hooks(clock: Clock, wake: Wake, identity: Arc<RwLock<Arc<Identity>>>)
     }
 }
 
-fn recover_all(identity: &Identity, folder: &DataFolder, hooks: Hooks) -> Result<Arc<Replicas>> {
+fn recover_all(
+    identity: &Identity,
+    folder: &DataFolder,
+    hooks: Hooks,
+) -> Result<Arc<SharedReplicas>> {
     let Identity { config, me, .. } = identity;
     let recover = |&shard: &usize| {
         let lane = config.lane_of(shard, *me).expect("the node hosts this shard");
         let (storage, order, saved) =
             Storage::open(folder, shard, settings::order(config, shard, lane), hooks.clone())?;
         let replica = Replica::new(settings::replica(config, shard, lane), order, saved);
-        Ok(Hosted::new(config, shard, lane, replica, storage))
+        Ok(Hosted { shard, lane, replica, storage, story: Story::new(config, shard, lane) })
     };
     let hosted = config.nodes[*me].shards.iter().map(recover).collect::<Result<_>>()?;
-    Ok(Arc::new(Replicas::new(hosted, (hooks.now)())))
+    Ok(Arc::new(SharedReplicas::new(ReplicaSide::new(hosted, (hooks.now)()))))
 }

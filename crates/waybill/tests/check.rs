@@ -58,10 +58,9 @@ fn waybill_keeps_every_promise_under_overlapping_faults() {
 }
 
 #[test]
-fn so_it_does_with_each_gateway_on_a_thread_of_its_own() {
+fn so_it_does_under_five_kinds_of_fault() {
     use Kind::*;
     let report = run(|check| {
-        check.settings = vec!["tuning.gateway_thread = true".into()];
         check.duration = Duration::from_secs(20);
         check.faults = Some(vec![Kill, Pause, Stop, CutRegion, EmptyDisk]);
     });

@@ -1,7 +1,6 @@
 //! Client sockets: moves bytes between them and the gateway, a bounded amount in each turn.
 
 mod delivery;
-mod slices;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -11,17 +10,21 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use gateway::{ClientId, Gateway, Nearby};
+use host::GatewaySide;
 use mio::Registry;
 use mio::net::TcpStream;
 use rustc_hash::FxHashMap;
 
 use self::delivery::{Delivery, FIRST_LOOK, RESET_WINDOW};
-pub use self::slices::Slices;
 use crate::clock::Clock;
 use crate::net::tls::ClientTls;
 use crate::net::{ReadBuffer, Socket};
 use crate::poller::Source;
 
+/// How long one turn may read from clients. The links get the loop back after that.
+const READ_SLICE: Duration = Duration::from_millis(1);
+/// Writing costs more than reading, and replies must not pile up behind requests.
+const WRITE_SLICE: Duration = READ_SLICE.saturating_mul(3);
 const WRITE_BYTES_MAX: usize = 256 << 10;
 /// In a long turn, writing may take as long as making the replies did, up to this.
 const CATCH_UP_MAX: Duration = Duration::from_millis(10);
@@ -36,7 +39,6 @@ pub struct Clients {
     registry: Registry,
     tls: Option<ClientTls>,
     limit: usize,
-    slices: Slices,
     clients: FxHashMap<ClientId, Client>,
     reads: VecDeque<ClientId>,
     writes: VecDeque<ClientId>,
@@ -60,28 +62,10 @@ struct Client {
 }
 
 impl Clients {
-    pub fn new(
-        clock: Clock,
-        registry: Registry,
-        tls: Option<ClientTls>,
-        limit: usize,
-        slices: Slices,
-    ) -> Clients {
+    pub fn new(clock: Clock, registry: Registry, tls: Option<ClientTls>, limit: usize) -> Clients {
         let (clients, reads, writes, looks) = Default::default();
         let (polled, accepted) = Default::default();
-        Clients {
-            clock,
-            registry,
-            tls,
-            limit,
-            slices,
-            clients,
-            reads,
-            writes,
-            looks,
-            polled,
-            accepted,
-        }
+        Clients { clock, registry, tls, limit, clients, reads, writes, looks, polled, accepted }
     }
 
     /// Every event up to `polled` has been handled.
@@ -103,10 +87,6 @@ impl Clients {
 
     pub fn has_work(&self) -> bool {
         !(self.reads.is_empty() && self.writes.is_empty())
-    }
-
-    pub fn end_turn(&mut self, began: Duration, now: Duration) {
-        self.slices.end_turn(began, now, self.has_work());
     }
 
     pub fn accept(
@@ -215,16 +195,16 @@ impl Clients {
     }
 
     /// Reads once from each ready client, in order of arrival, until the slice is spent.
-    pub fn read(&mut self, gateway: &mut Gateway, nearby: Nearby, buffer: &mut ReadBuffer) {
+    pub fn read(&mut self, side: &mut GatewaySide, read_local: Nearby, buffer: &mut ReadBuffer) {
         let mut started = None;
         for _ in 0..self.reads.len() {
             let Some(id) = self.reads.pop_front() else { break };
-            let read = self.read_one(gateway, nearby, buffer, id).unwrap_or_else(|_| {
+            let read = self.read_one(side, read_local, buffer, id).unwrap_or_else(|_| {
                 let now = self.clock.mono();
-                self.abort(now, gateway, id);
+                self.abort(now, side.gateway_mut(), id);
                 now
             });
-            if read - *started.get_or_insert(read) > self.slices.read() {
+            if read - *started.get_or_insert(read) > READ_SLICE {
                 break;
             }
         }
@@ -233,8 +213,8 @@ impl Clients {
     /// Returns the time.
     fn read_one(
         &mut self,
-        gateway: &mut Gateway,
-        nearby: Nearby,
+        side: &mut GatewaySide,
+        read_local: Nearby,
         buffer: &mut ReadBuffer,
         id: ClientId,
     ) -> io::Result<Duration> {
@@ -243,6 +223,7 @@ impl Clients {
         // Input after a close is read and dropped. Left unread, it would turn our close into a
         // reset, which could cost the client its last replies.
         let is_open = client.closing.is_none();
+        let gateway = side.gateway_mut();
         if is_open && !gateway.wants_input(id) {
             let now = self.clock.mono();
             // A client that left behind unread input cannot wait for us to get to it: its held
@@ -259,11 +240,11 @@ impl Clients {
         }
         client.unread_since.take_if(|_| !client.socket.is_readable());
         if is_open && !input.is_empty() {
-            gateway.handle_input_beside(now, id, input, nearby);
+            side.handle_client_input(id, input, read_local, || self.clock.mono());
         }
         if is_open && client.socket.has_ended() {
             client.delivery.hold_later_replies();
-            gateway.handle_eof(now, id);
+            side.gateway_mut().handle_eof(self.clock.mono(), id);
         }
         let (is_readable, has_unflushed) =
             (client.socket.is_readable(), client.socket.has_unflushed());
@@ -285,7 +266,7 @@ impl Clients {
             if self.write_one(now, gateway, id).is_err() {
                 self.abort(now, gateway, id);
             }
-            if !self.writes.is_empty() && self.clock.mono() > catching_up + self.slices.write() {
+            if !self.writes.is_empty() && self.clock.mono() > catching_up + WRITE_SLICE {
                 break;
             }
         }

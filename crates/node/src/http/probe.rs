@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use cluster::{Config, slots_of};
 use gateway::{Gateway, Histogram};
+use host::GatewaySide;
 use monitor::info::Sections;
 use monitor::report::{self, Activity, Report};
 use monitor::traffic::{Latencies, Traffic};
@@ -39,14 +40,13 @@ impl Probe {
         &mut self,
         now: Duration,
         config: &Config,
-        gateway: &mut Gateway,
-        is_leaving: bool,
+        side: &mut GatewaySide,
     ) -> Option<Sample> {
         if self.info.has_changed().is_ok_and(|has_changed| has_changed) {
-            gateway.set_node_info(self.info.borrow_and_update().clone());
+            side.gateway_mut().set_node_info(self.info.borrow_and_update().clone());
         }
         self.is_wanted.swap(false, Relaxed).then(|| Sample {
-            report: gateway_report(now, config, gateway, is_leaving),
+            report: gateway_report(now, config, side.gateway(), !side.is_serving()),
             samples: self.samples.clone(),
         })
     }

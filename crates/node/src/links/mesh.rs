@@ -56,7 +56,7 @@ impl Mesh {
     }
 
     /// The link that will last.
-    fn link(&self, route: Route) -> Option<LinkId> {
+    pub fn link(&self, route: Route) -> Option<LinkId> {
         let Pair { dialled, accepted, .. } = *self.pairs.get(&route)?;
         if self.me < route.node { dialled.or(accepted) } else { accepted.or(dialled) }
     }

@@ -3,7 +3,7 @@
 //! A link is one TCP connection, and lives once: nothing is re-sent after it fails. The protocols
 //! above repair their own losses, so a sick link is simply dropped with whatever it had queued.
 //!
-//! The replica side has [`Links`]. The gateway side, which only dials, has a [`Table`] of its own.
+//! The replica thread has [`Links`]. The gateway thread, which only dials, has a [`Table`] of its own.
 //!
 //! ```text
 //! link      one connection: handshake, frames, deadlines
@@ -25,16 +25,8 @@ pub use self::table::{STRANGERS_MAX, Table};
 use crate::net::Stream;
 use crate::net::hello::Route;
 
-/// Never reused. Those that this node's gateway dials are odd, and the others even.
+/// Unique within one [`Table`], and never reused.
 pub type LinkId = u64;
-
-pub fn gateway_link(number: u64) -> LinkId {
-    number * 2 + 1
-}
-
-pub fn is_gateway_link(id: LinkId) -> bool {
-    id % 2 == 1
-}
 
 /// A link, as its events name it.
 #[derive(Clone, Copy)]

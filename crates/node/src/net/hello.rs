@@ -5,6 +5,7 @@
 //! replaced, and the others told, one at a time.
 
 use cluster::Config;
+use gateway::ReplicaId;
 use prost::Message;
 use sha2::{Digest, Sha256};
 
@@ -110,6 +111,11 @@ impl Identity {
     pub fn new(config: Config, me: usize) -> anyhow::Result<Identity> {
         let tls = tls::PeerTls::load(&config, me)?;
         Ok(Identity { placement: placement(&config), config, me, tls })
+    }
+
+    /// Panics unless `node` hosts `shard`, which [`Self::admit`] has checked for each link.
+    pub fn replica_on(&self, node: usize, shard: usize) -> ReplicaId {
+        ReplicaId { shard, lane: self.config.lane_of(shard, node).expect("the node hosts it") }
     }
 
     pub fn hello(&self, route: Route) -> Hello {

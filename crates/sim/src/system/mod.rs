@@ -5,8 +5,8 @@
 //! the [`adversary`], which draws a [`workload`] and faults from a seed, and by the scripts in
 //! `tests/cluster`.
 //!
-//! Only the event loop is a stand-in, in `node` and `storage`. Everything that it drives is the
-//! code that ships.
+//! Only sockets, threads and disks are stand-ins, in `node`, `sockets` and `storage`. Everything
+//! that they drive, from the `host` crate down, is the code that ships.
 
 pub mod adversary;
 mod clients;

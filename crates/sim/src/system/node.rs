@@ -1,10 +1,14 @@
-//! One computer, and a stand-in for the event loop of the program on it.
+//! One computer. Its program is the `host` crate, driven here by simulated sockets and threads.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use gateway::{Gateway, ReplicaId};
+use host::{
+    GatewayOutput, GatewaySide, Link, ReplicaInput, ReplicaOutput, ReplicaSide, ToGateway,
+    ToReplica,
+};
 use order::{Now, Time};
 use store::SimulatedDisk;
 use wire::{Request, Response};
@@ -20,11 +24,17 @@ const EPOCH: Time = 1_800_000_000_000_000_000;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub enum Input {
-    Peer { shard: usize, lane: usize, bytes: Bytes },
+    Peer {
+        shard: usize,
+        lane: usize,
+        bytes: Bytes,
+    },
     Link(usize, End, Frame),
     DialTimeout(usize),
     Socket(usize, Up),
     Disk(usize, Done),
+    /// From the gateway's thread to the replicas'.
+    GatewayLeft,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -34,15 +44,7 @@ pub enum Crash {
     PowerLoss,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Phase {
-    Serving,
-    GatewayLeaving,
-    ReplicasLeaving,
-    Left,
-}
-
-/// The gateway can have a thread of its own, and then either side can stall while the other runs.
+/// Each side has a thread, so either can stall while the other runs.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Side {
     Gateway,
@@ -52,9 +54,10 @@ pub enum Side {
 impl Input {
     fn side(&self) -> Side {
         match self {
-            Input::Peer { .. } | Input::Link(_, End::Replica, _) | Input::Disk(..) => {
-                Side::Replicas
-            }
+            Input::Peer { .. }
+            | Input::Link(_, End::Replica, _)
+            | Input::Disk(..)
+            | Input::GatewayLeft => Side::Replicas,
             _ => Side::Gateway,
         }
     }
@@ -77,9 +80,8 @@ pub struct Node {
 /// Everything that a crash loses.
 pub struct Process {
     pub id: ProcessId,
-    pub gateway: Gateway,
-    pub hosted: Vec<Hosted>,
-    pub phase: Phase,
+    pub gateway_side: GatewaySide,
+    pub replica_side: ReplicaSide<Hosted>,
     pub inbox: VecDeque<Input>,
     pub next_turn: Duration,
     pub paused_until: Duration,
@@ -87,15 +89,19 @@ pub struct Process {
     pub coming_pause: Option<(usize, Duration)>,
     /// A side that does not run, and until when.
     pub stall: Option<(Side, Duration)>,
-    /// Of the replicas' last turn, as of which they answer the gateway's thread.
-    replicas_ran: Now,
+    /// By [`Side`], the latest time that its thread has read.
+    last_ran: [Now; 2],
     /// States to fetch: the shard, and the lane that has it.
     pub fetches: Vec<(usize, usize)>,
     launched: Duration,
     skew: i64,
     sockets: Sockets,
-    /// The gateway's links, each with whether it is up yet.
-    dialled: BTreeMap<ReplicaId, (usize, bool)>,
+    /// The gateway's links, each with its index in the network. Local links go through the network
+    /// too, with no delay, so that they suffer the same stalls and resets.
+    dialled: BTreeMap<Link, usize>,
+    /// The indexes of those that are not open yet.
+    dialling: BTreeSet<usize>,
+    /// The indexes of the links that the replicas have accepted.
     accepted: BTreeSet<usize>,
 }
 
@@ -119,6 +125,8 @@ impl Node {
             Now { mono: Duration::ZERO, wall: wall(net.now + net.plan.drift(node), self.skew) };
         let open = |(&shard, disk)| Hosted::open(shard, node, self.address, disk, now, net);
         let hosted = self.disks.iter().map(open).collect();
+        let lane = net.plan.region(node);
+        let local = self.disks.keys().map(|&shard| ReplicaId { shard, lane }).collect();
         let routes = vec![net.plan.nearest_lanes(node); net.plan.shards];
         let config = gateway::Config {
             generation: self.address as u32,
@@ -130,20 +138,20 @@ impl Node {
         };
         let process = self.process.insert(Process {
             id: ProcessId { node, boot: net.boots[node] },
-            gateway: Gateway::new(config, net.dice.bits()),
-            hosted,
-            phase: Phase::Serving,
+            gateway_side: GatewaySide::new(Gateway::new(config, net.dice.bits()), node, local),
+            replica_side: ReplicaSide::new(hosted, now),
             inbox: VecDeque::new(),
             next_turn: Duration::MAX,
             paused_until: Duration::ZERO,
             coming_pause: None,
             stall: None,
-            replicas_ran: now,
+            last_ran: [now; 2],
             fetches: Vec::new(),
             launched: net.now,
             skew: self.skew,
             sockets: Sockets::default(),
             dialled: BTreeMap::new(),
+            dialling: BTreeSet::new(),
             accepted: BTreeSet::new(),
         });
         process.wake_at(net.now, net);
@@ -154,7 +162,7 @@ impl Node {
         let Some(process) = self.process.take() else { return };
         self.has_power = crash == Crash::Kill;
         if self.has_power {
-            let dialled = process.dialled.values().map(|&(link, _)| (link, End::Replica));
+            let dialled = process.dialled.values().map(|&link| (link, End::Replica));
             let accepted = process.accepted.iter().map(|&link| (link, End::Gateway));
             dialled.chain(accepted).for_each(|(link, to)| net.send(link, to, Frame::Close));
         }
@@ -165,7 +173,7 @@ impl Node {
         });
         let connections = process.sockets.connections().chain(unread);
         connections.for_each(|connection| sockets::send(connection, Down::Closed, net));
-        for hosted in process.hosted {
+        for hosted in process.replica_side.into_hosted() {
             let disk = &self.disks[&hosted.shard];
             hosted.interrupt(disk, &mut net.dice);
             if crash == Crash::PowerLoss {
@@ -198,28 +206,27 @@ impl Process {
         }
     }
 
-    pub fn replica(&mut self, shard: usize) -> &mut Hosted {
-        self.hosted.iter_mut().find(|hosted| hosted.shard == shard).expect("it is hosted here")
+    pub fn leave(&mut self, net: &Network) {
+        let now = self.clocks(net);
+        self.last_ran[Side::Gateway as usize] = now;
+        self.gateway_side.leave(now.mono);
     }
 
-    /// One pass of the event loop. A pause can come between any two of its steps; what the state
+    /// One turn of both threads. A pause can come between any two of its steps; what the state
     /// machines had to say by then goes out late.
     pub fn turn(&mut self, net: &mut Network) {
         type Step = fn(&mut Process, Now, &mut Network);
         const STEPS: [(Option<Side>, Step); 6] = [
             (None, Process::take_input),
-            (Some(Side::Gateway), |process, now, _| process.gateway.advance(now.mono)),
+            (Some(Side::Gateway), |process, now, _| process.gateway_side.advance(now.mono)),
             (Some(Side::Gateway), Process::follow_gateway),
-            (Some(Side::Replicas), Process::advance_replicas),
+            (Some(Side::Replicas), |process, now, _| process.replica_side.advance(now)),
             (Some(Side::Replicas), Process::follow_replicas),
             (None, Process::finish_turn),
         ];
         let now = self.clocks(net);
         self.next_turn = Duration::MAX;
         self.stall.take_if(|(_, until)| *until <= net.now);
-        if self.runs(Side::Gateway) {
-            self.follow_gateway(now, net);
-        }
         for (side, step) in STEPS {
             if let Some((_, length)) = self.coming_pause.take_if(|(steps, _)| *steps == 0) {
                 self.paused_until = net.now + length;
@@ -236,165 +243,198 @@ impl Process {
         self.stall.is_none_or(|(stalled, _)| stalled != side)
     }
 
-    fn advance_replicas(&mut self, now: Now, _: &mut Network) {
-        self.hosted.iter_mut().for_each(|it| it.replica.advance(now));
-        self.replicas_ran = now;
+    fn take_input(&mut self, now: Now, net: &mut Network) {
+        for side in [Side::Replicas, Side::Gateway] {
+            if !self.runs(side) {
+                continue;
+            }
+            let (inputs, others) = self.inbox.drain(..).partition(|input| input.side() == side);
+            self.inbox = others;
+            let last_ran = std::mem::replace(&mut self.last_ran[side as usize], now);
+            let arrived = if net.plan.stamps_early() { last_ran } else { now };
+            match side {
+                Side::Replicas => self.feed_replicas(arrived, inputs, net),
+                Side::Gateway => self.feed_gateway(arrived.mono, inputs, net),
+            }
+        }
     }
 
-    fn take_input(&mut self, now: Now, net: &mut Network) {
-        for input in std::mem::take(&mut self.inbox) {
-            match input {
-                _ if !self.runs(input.side()) => self.inbox.push_back(input),
+    fn feed_replicas(&mut self, now: Now, inputs: VecDeque<Input>, net: &mut Network) {
+        for input in inputs {
+            let input = match input {
                 Input::Peer { shard, lane, bytes } => {
-                    let order = self.replica(shard).replica.order_mut();
-                    order.handle_message(now, lane, bytes).expect("peers follow the protocol");
+                    ReplicaInput::Peer { from: ReplicaId { shard, lane }, socket: 0, bytes }
                 }
-                Input::Link(link, End::Replica, frame) => self.hear_gateway(now, link, frame, net),
-                Input::Link(link, End::Gateway, frame) => self.hear_replica(now, link, frame, net),
-                Input::DialTimeout(link) => {
-                    if self.dialled.get(&net.links[link].replica) == Some(&(link, false)) {
-                        net.send(link, End::Replica, Frame::Close);
-                        self.hear_replica(now, link, Frame::Close, net);
-                    }
+                Input::Link(index, _, frame) => {
+                    ReplicaInput::Link(Link::Socket(index as u64), self.decode(index, frame, net))
                 }
-                Input::Socket(connection, Up::Connect(_)) if self.phase != Phase::Serving => {
+                Input::GatewayLeft => ReplicaInput::Leave,
+                Input::Disk(shard, done) => {
+                    self.replica_side.shard_mut(shard).collect(now, done, self.id, net);
+                    continue;
+                }
+                Input::DialTimeout(_) | Input::Socket(..) => unreachable!("it is the gateway's"),
+            };
+            self.replica_side.handle_inputs(&mut vec![input], || now);
+        }
+    }
+
+    fn decode(&mut self, index: usize, frame: Frame, net: &Network) -> ToReplica {
+        match frame {
+            Frame::Open => {
+                self.accepted.insert(index);
+                let link = &net.links[index];
+                ToReplica::Open {
+                    replica: link.replica,
+                    from: link.ends[End::Gateway as usize].node,
+                }
+            }
+            Frame::Data(bytes) => {
+                ToReplica::Request(Request::decode(bytes).expect("a gateway encoded it"))
+            }
+            Frame::Close => {
+                self.accepted.remove(&index);
+                ToReplica::Close
+            }
+        }
+    }
+
+    fn feed_gateway(&mut self, now: Duration, inputs: VecDeque<Input>, net: &mut Network) {
+        for input in inputs {
+            match input {
+                Input::Link(index, _, frame) => self.hear_replica(now, index, frame, net),
+                Input::DialTimeout(index) if self.dialling.contains(&index) => {
+                    net.send(index, End::Replica, Frame::Close);
+                    self.hear_replica(now, index, Frame::Close, net);
+                }
+                Input::Socket(connection, Up::Connect(_)) if !self.gateway_side.is_serving() => {
                     sockets::send(connection, Down::Closed, net);
                 }
                 Input::Socket(connection, up) => {
-                    self.sockets.handle(now.mono, connection, up, &mut self.gateway);
+                    self.sockets.handle(now, connection, up, self.gateway_side.gateway_mut());
                 }
-                Input::Disk(shard, done) => {
-                    let me = self.id;
-                    self.replica(shard).collect(now, done, me, net);
-                }
-            }
-        }
-        if !self.runs(Side::Gateway) {
-            return;
-        }
-        let as_of = if net.plan.is_threaded { self.replicas_ran } else { now };
-        self.sockets.read(now.mono, &mut self.gateway, &mut |shard, question| {
-            let hosted = self.hosted.iter_mut().find(|hosted| hosted.shard == shard)?;
-            hosted.replica.read_at_once(as_of, question)
-        });
-    }
-
-    fn hear_gateway(&mut self, now: Now, link: usize, frame: Frame, net: &mut Network) {
-        let (shard, is_open) = (net.links[link].replica.shard, self.accepted.contains(&link));
-        match frame {
-            Frame::Open => {
-                self.accepted.insert(link);
-                net.send(link, End::Gateway, Frame::Open);
-                self.replica(shard).replica.handle_link_opened(now, link as u64);
-            }
-            Frame::Data(bytes) if is_open => {
-                let request = Request::decode(bytes).expect("a gateway encoded it");
-                let replica = &mut self.replica(shard).replica;
-                replica.handle_request(now, link as u64, request).expect("gateways are honest");
-            }
-            Frame::Data(_) => {}
-            Frame::Close => {
-                self.accepted.remove(&link);
-                self.replica(shard).replica.handle_link_closed(link as u64);
-            }
-        }
-    }
-
-    fn hear_replica(&mut self, now: Now, link: usize, frame: Frame, net: &mut Network) {
-        let (node, id) = (self.id.node, net.links[link].replica);
-        let Some((_, is_up)) = self.dialled.get_mut(&id).filter(|it| it.0 == link) else { return };
-        match frame {
-            Frame::Open => {
-                *is_up = true;
-                self.gateway.handle_link_up(now.mono, id);
-            }
-            Frame::Data(bytes) => {
-                let response = Response::decode(bytes).expect("a replica encoded it");
-                net.trace(|| format!("  n{node} < s{}.{} {response:?}", id.shard, id.lane));
-                self.gateway.handle_response(now.mono, id, response);
-            }
-            Frame::Close => {
-                net.trace(|| format!("  n{node} < s{}.{} closed", id.shard, id.lane));
-                self.dialled.remove(&id);
-                self.gateway.handle_link_down(now.mono, id);
-            }
-        }
-    }
-
-    fn follow_gateway(&mut self, now: Now, net: &mut Network) {
-        let node = self.id.node;
-        while let Some(event) = self.gateway.poll_event() {
-            match event {
-                gateway::Event::Close(client) => self.sockets.close(client),
-                gateway::Event::Abort(client) => {
-                    if let Some(connection) = self.sockets.connection_of(client) {
-                        sockets::send(connection, Down::Closed, net);
-                        self.sockets.handle(now.mono, connection, Up::Reset, &mut self.gateway);
-                    }
-                }
-                gateway::Event::Dial(id) => {
-                    let link = net.dial(self.id, id);
-                    assert!(self.dialled.insert(id, (link, false)).is_none(), "dialled twice");
-                    let timeout = Event::Input(self.id, Input::DialTimeout(link));
-                    net.schedule(net.now + DIAL_TIMEOUT, timeout);
-                }
-                gateway::Event::HangUp(id) => {
-                    net.trace(|| format!("  n{node} > s{}.{} hangs up", id.shard, id.lane));
-                    if let Some((link, _)) = self.dialled.remove(&id) {
-                        net.send(link, End::Replica, Frame::Close);
-                    }
-                }
-                // Every socket is looked at in every turn.
                 _ => {}
             }
         }
-        while let Some((id, request)) = self.gateway.poll_request() {
-            net.trace(|| format!("  n{node} > s{}.{} {request:?}", id.shard, id.lane));
-            if let Some(&(link, true)) = self.dialled.get(&id) {
+        self.sockets.read(now, &mut self.gateway_side, &mut |shard, question| {
+            self.replica_side.read_local(shard, question)
+        });
+    }
+
+    fn hear_replica(&mut self, now: Duration, index: usize, frame: Frame, net: &mut Network) {
+        self.dialling.remove(&index);
+        let Some((&link, _)) = self.dialled.iter().find(|(_, it)| **it == index) else { return };
+        let message = match frame {
+            Frame::Open => ToGateway::Opened,
+            Frame::Data(bytes) => {
+                ToGateway::Response(Response::decode(bytes).expect("a replica encoded it"))
+            }
+            Frame::Close => {
+                self.dialled.remove(&link);
+                ToGateway::Closed
+            }
+        };
+        let ReplicaId { shard, lane } = net.links[index].replica;
+        net.trace(|| format!("  n{} < s{shard}.{lane} {message:?}", self.id.node));
+        self.gateway_side.handle_messages(&mut vec![(link, message)], || now);
+    }
+
+    fn follow_gateway(&mut self, now: Now, net: &mut Network) {
+        while let Some(output) = self.gateway_side.poll_output() {
+            match output {
+                GatewayOutput::Client(gateway::Event::Close(client)) => self.sockets.close(client),
+                GatewayOutput::Client(gateway::Event::Abort(client)) => {
+                    if let Some(connection) = self.sockets.connection_of(client) {
+                        sockets::send(connection, Down::Closed, net);
+                        let gateway = self.gateway_side.gateway_mut();
+                        self.sockets.handle(now.mono, connection, Up::Reset, gateway);
+                    }
+                }
+                // Every socket is looked at in every turn.
+                GatewayOutput::Client(_) => {}
+                GatewayOutput::CheckPassword(_) => unreachable!("no simulated client logs in"),
+                GatewayOutput::Link(link, message) => self.send_to_replica(link, message, net),
+                GatewayOutput::Left { .. } => {
+                    net.schedule(net.now, Event::Input(self.id, Input::GatewayLeft));
+                }
+            }
+        }
+    }
+
+    fn send_to_replica(&mut self, link: Link, message: ToReplica, net: &mut Network) {
+        if let ToReplica::Open { replica, .. } = message {
+            self.dialled.insert(link, net.dial(self.id, replica));
+        }
+        let Some(&index) = self.dialled.get(&link) else { return };
+        let ReplicaId { shard, lane } = net.links[index].replica;
+        net.trace(|| format!("  n{} > s{shard}.{lane} {message:?}", self.id.node));
+        match message {
+            ToReplica::Open { .. } => {
+                self.dialling.insert(index);
+                let timeout = Event::Input(self.id, Input::DialTimeout(index));
+                net.schedule(net.now + DIAL_TIMEOUT, timeout);
+            }
+            ToReplica::Request(request) => {
                 let mut bytes = Vec::new();
                 request.encode(&mut bytes);
-                net.send(link, End::Replica, Frame::Data(bytes.into()));
+                net.send(index, End::Replica, Frame::Data(bytes.into()));
+            }
+            ToReplica::Close => {
+                self.dialled.remove(&link);
+                net.send(index, End::Replica, Frame::Close);
             }
         }
     }
 
     fn follow_replicas(&mut self, now: Now, net: &mut Network) {
         let node = self.id.node;
-        for hosted in &mut self.hosted {
+        for hosted in self.replica_side.hosted_mut() {
             let shard = hosted.shard;
-            while let Some((link, response)) = hosted.replica.poll_response() {
-                if self.accepted.contains(&(link as usize)) {
-                    let mut bytes = Vec::new();
-                    response.encode(&mut bytes);
-                    net.send(link as usize, End::Gateway, Frame::Data(bytes.into()));
-                }
-            }
-            while let Some(message) = hosted.replica.order_mut().poll_message() {
-                net.send_to_peer(node, net.plan.host(shard, message.to), shard, message);
-            }
+            self.fetches.extend(hosted.submit(now, self.id, net).map(|lane| (shard, lane)));
             while let Some(event) = hosted.replica.order_mut().poll_event() {
                 net.trace(|| format!("  s{shard}.{} {event}", net.plan.region(node)));
             }
-            self.fetches.extend(hosted.submit(now, self.id, net).map(|lane| (shard, lane)));
         }
+        while let Some(output) = self.replica_side.poll_output() {
+            match output {
+                ReplicaOutput::Link(Link::Local(index) | Link::Socket(index), message) => {
+                    self.send_to_gateway(index as usize, message, net);
+                }
+                ReplicaOutput::Peer { shard, message } => {
+                    net.send_to_peer(node, net.plan.host(shard, message.to), shard, message);
+                }
+                ReplicaOutput::Reject { why, .. } => panic!("a node broke the protocol: {why}"),
+            }
+        }
+    }
+
+    fn send_to_gateway(&mut self, index: usize, message: ToGateway, net: &mut Network) {
+        let frame = match message {
+            ToGateway::Opened => Frame::Open,
+            ToGateway::Response(response) => {
+                let mut bytes = Vec::new();
+                response.encode(&mut bytes);
+                Frame::Data(bytes.into())
+            }
+            ToGateway::Closed => {
+                self.accepted.remove(&index);
+                Frame::Close
+            }
+        };
+        net.send(index, End::Gateway, frame);
     }
 
     fn finish_turn(&mut self, now: Now, net: &mut Network) {
         let mut wake = self.stall.map_or(Duration::MAX, |(_, until)| until - self.launched);
         if self.runs(Side::Gateway) {
-            wake = wake.min(self.sockets.write(now.mono, self.id.node, &mut self.gateway, net));
-            wake = wake.min(self.gateway.next_wake());
+            let gateway = self.gateway_side.gateway_mut();
+            wake = wake.min(self.sockets.write(now.mono, self.id.node, gateway, net));
+            // Writing can itself release a client's next commands, or end a connection.
+            self.follow_gateway(now, net);
+            wake = wake.min(self.gateway_side.next_wake());
         }
         if self.runs(Side::Replicas) {
-            if self.phase == Phase::GatewayLeaving && self.gateway.has_left() {
-                self.hosted.iter_mut().for_each(|hosted| hosted.replica.leave(now));
-                self.phase = Phase::ReplicasLeaving;
-            }
-            let has_retired = self.hosted.iter().any(|it| it.replica.order().is_retired());
-            if has_retired || self.hosted.iter().all(|hosted| hosted.replica.has_left()) {
-                self.phase = Phase::Left;
-            }
-            wake = self.hosted.iter().map(|it| it.replica.next_wake()).fold(wake, Duration::min);
+            wake = wake.min(self.replica_side.next_wake());
         }
         self.wake_at(self.launched + wake.max(now.mono + Duration::from_micros(10)), net);
     }

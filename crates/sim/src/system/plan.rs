@@ -23,8 +23,6 @@ pub struct Plan {
     pub regions: usize,
     /// One node in each region hosts all shards. Otherwise each replica has a node of its own.
     pub is_packed: bool,
-    /// Each gateway has a thread of its own.
-    pub is_threaded: bool,
     /// Scales the round trips between regions.
     pub distance: f64,
     pub jitter: Duration,
@@ -45,6 +43,9 @@ pub struct Plan {
     /// A rule of the order to break.
     #[cfg(feature = "mutations")]
     pub without: Option<order::Rule>,
+    /// Breaks a safety rule: a node dates its input by a clock reading from before it arrived.
+    #[cfg(feature = "mutations")]
+    pub stamps_early: bool,
 }
 
 impl Plan {
@@ -53,7 +54,6 @@ impl Plan {
             shards,
             regions,
             is_packed: false,
-            is_threaded: false,
             distance: 1.0,
             jitter: Duration::ZERO,
             bandwidths: Vec::new(),
@@ -67,13 +67,14 @@ impl Plan {
             checkpoint_every: Duration::from_secs(5),
             #[cfg(feature = "mutations")]
             without: None,
+            #[cfg(feature = "mutations")]
+            stamps_early: false,
         }
     }
 
     pub fn draw(dice: &mut Dice) -> Plan {
         Plan {
             is_packed: dice.chance(0.4),
-            is_threaded: dice.chance(0.5),
             distance: dice.pick(&[1.0, 1.0, 1.0, 0.3, 0.02]),
             jitter: dice.millis(&[0, 0, 1, 10]),
             sync_time: dice.millis(&[0, 1, 1, 8]),
@@ -103,6 +104,14 @@ impl Plan {
     /// The disks that an acknowledged write is on.
     pub fn copies(&self) -> usize {
         self.regions / 2 + 1
+    }
+
+    /// Whether input is dated too early, which only a build with `mutations` can ask for.
+    pub fn stamps_early(&self) -> bool {
+        #[cfg(feature = "mutations")]
+        return self.stamps_early;
+        #[cfg(not(feature = "mutations"))]
+        false
     }
 
     pub fn nodes(&self) -> usize {

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use gateway::{ClientId, Gateway, Nearby};
+use host::GatewaySide;
 
 use super::clients::Down;
 use super::network::{Event, Network};
@@ -59,8 +60,9 @@ impl Sockets {
         }
     }
 
-    pub fn read(&mut self, now: Duration, gateway: &mut Gateway, nearby: Nearby) {
+    pub fn read(&mut self, now: Duration, side: &mut GatewaySide, read_local: Nearby) {
         for socket in self.0.values_mut() {
+            let gateway = side.gateway_mut();
             let has_hung_up = socket.unread.back() == Some(&None);
             if has_hung_up
                 && !gateway.wants_input(socket.client)
@@ -69,12 +71,14 @@ impl Sockets {
                 gateway.handle_eof(now, socket.client);
                 socket.unread.clear();
             }
-            while gateway.wants_input(socket.client)
+            while side.gateway().wants_input(socket.client)
                 && let Some(bytes) = socket.unread.pop_front()
             {
                 match bytes {
-                    Some(bytes) => gateway.handle_input_beside(now, socket.client, &bytes, nearby),
-                    None => gateway.handle_eof(now, socket.client),
+                    Some(bytes) => {
+                        side.handle_client_input(socket.client, &bytes, read_local, || now);
+                    }
+                    None => side.gateway_mut().handle_eof(now, socket.client),
                 }
             }
         }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use host::HostedReplica;
 use order::{Now, Order, Write};
 use replica::checkpoint::{self, Capture, Checkpointer};
 use replica::transfer::{self, Receiver};
@@ -53,6 +54,20 @@ pub struct Hosted {
     /// What a broken transfer left.
     partial: Option<Receiver>,
     next_checkpoint: Duration,
+}
+
+impl HostedReplica for Hosted {
+    fn shard(&self) -> usize {
+        self.shard
+    }
+
+    fn replica(&self) -> &Replica {
+        &self.replica
+    }
+
+    fn replica_mut(&mut self) -> &mut Replica {
+        &mut self.replica
+    }
 }
 
 impl Hosted {

@@ -54,7 +54,7 @@ impl World {
                 .iter_mut()
                 .for_each(|(_, length)| *length = PAUSE_MAX.min(*length));
             process.stall.iter_mut().for_each(|(_, until)| *until = last.min(*until));
-            for hosted in &mut process.hosted {
+            for hosted in process.replica_side.hosted_mut() {
                 hosted.replica.order_mut().limit_log(order::LogRoom::default());
             }
             process.wake_at(now, &mut self.net);
@@ -79,7 +79,7 @@ impl World {
         }
         let is_idle = |world: &World| {
             let mut processes = world.nodes.iter().filter_map(|node| node.process.as_ref());
-            processes.all(|process| process.gateway.is_idle())
+            processes.all(|process| process.gateway_side.gateway().is_idle())
         };
         let is_idle = self.run_until(RECOVERY, is_idle)?;
         promise!("bounds", is_idle, "a gateway with no clients still has work");

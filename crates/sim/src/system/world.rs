@@ -10,7 +10,7 @@ use store::SimulatedDisk;
 
 use super::clients::{ClientEnd, Down};
 use super::network::{End, Event, Frame, Network, ProcessId};
-use super::node::{Crash, Input, Node, Phase, Process, Side, wall};
+use super::node::{Crash, Input, Node, Process, Side, wall};
 use super::storage::Done;
 use super::{History, Plan, Verdict, promise, sockets};
 use crate::dice::Dice;
@@ -101,12 +101,15 @@ impl World {
 
     pub fn replicas(&self) -> impl Iterator<Item = (usize, &Replica)> {
         let processes = self.nodes.iter().filter_map(|node| node.process.as_ref());
-        processes.flat_map(|process| process.hosted.iter().map(|it| (it.shard, &it.replica)))
+        processes.flat_map(|process| {
+            process.replica_side.hosted().iter().map(|it| (it.shard, &it.replica))
+        })
     }
 
     /// Every node is up, with every lane open.
     pub fn is_whole(&self) -> bool {
-        let is_serving = |it: &Process| it.phase == Phase::Serving && it.paused_until <= self.now();
+        let is_serving =
+            |it: &Process| it.gateway_side.is_serving() && it.paused_until <= self.now();
         self.nodes.len() == self.plan().nodes()
             && self.nodes.iter().all(|node| node.process.as_ref().is_some_and(is_serving))
             && self.replicas().all(|(_, replica)| {
@@ -137,11 +140,10 @@ impl World {
         self.net.trace(|| format!("n{node} leaves"));
         self.history.leaves.push((node, self.net.now));
         if let Some(process) = self.nodes[node].process.as_mut()
-            && process.phase == Phase::Serving
+            && process.gateway_side.is_serving()
             && process.paused_until <= self.net.now
         {
-            process.phase = Phase::GatewayLeaving;
-            process.gateway.leave(process.clocks(&self.net).mono);
+            process.leave(&self.net);
             process.wake_at(self.net.now, &mut self.net);
         }
     }
@@ -154,12 +156,11 @@ impl World {
         }
     }
 
-    /// Stops one of the node's two threads, if it has two.
+    /// Stops one of the node's two threads.
     pub fn stall_thread(&mut self, node: usize, side: Side, length: Duration) {
         self.fault(|| format!("n{node}'s thread for the {side:?} stalls for {length:?}"));
         let (now, process) = (self.net.now, self.nodes[node].process.as_mut());
-        if let Some(process) = process.filter(|it| self.net.plan.is_threaded && it.stall.is_none())
-        {
+        if let Some(process) = process.filter(|it| it.stall.is_none()) {
             process.stall = Some((side, now + length));
             process.wake_at(now, &mut self.net);
             self.history.pauses.extend((side == Side::Gateway).then_some((
@@ -223,7 +224,9 @@ impl World {
     pub fn limit_logs(&mut self, node: usize, room: LogRoom) {
         self.fault(|| format!("n{node}'s logs have {room:?}"));
         if let Some(process) = &mut self.nodes[node].process {
-            process.hosted.iter_mut().for_each(|it| it.replica.order_mut().limit_log(room));
+            for hosted in process.replica_side.hosted_mut() {
+                hosted.replica.order_mut().limit_log(room);
+            }
             process.wake_at(self.net.now, &mut self.net);
         }
     }
@@ -356,13 +359,13 @@ impl World {
         }
         let clocks = process.clocks(&self.net);
         let most_lead = if self.net.plan.drifts.is_empty() { MOST_LEAD } else { REACTION };
-        for hosted in &mut process.hosted {
+        let is_staying = process.replica_side.is_serving();
+        for hosted in process.replica_side.hosted_mut() {
             if hosted.replica.order().is_started() {
                 node.rebuilding.remove(&hosted.shard);
             }
             let order = hosted.replica.order();
             promise!("replacing", !order.is_retired() || machine != id.node, "n{machine} retires");
-            let is_staying = matches!(process.phase, Phase::Serving | Phase::GatewayLeaving);
             let is_open = is_staying && order.open_term().is_some();
             self.history.note_lane(hosted.shard, id.node, now, is_open);
             if order.open_term().is_some() && !self.history.has_skew && node.skew == 0 {
@@ -391,7 +394,7 @@ impl World {
             }
         }
         let fetches = std::mem::take(&mut process.fetches);
-        if process.phase == Phase::Left {
+        if process.replica_side.exit().is_some() {
             self.net.trace(|| format!("n{} has left", id.node));
             node.crash(Crash::Kill, &mut self.net);
             if machine != id.node {
@@ -408,7 +411,7 @@ impl World {
         let is_cut = self.net.is_cut(id.node, source) || self.net.is_cut(source, id.node);
         let process = self.nodes[source].process.as_mut();
         let snapshot = process.filter(|it| !is_cut && it.paused_until <= now).map(|process| {
-            let replica = &mut process.replica(shard).replica;
+            let replica = &mut process.replica_side.shard_mut(shard).replica;
             let snapshot = replica.snapshot();
             replica.order_mut().retain_from(&snapshot.cut, 0);
             replica.order_mut().end_retention();

@@ -88,7 +88,7 @@ impl Table {
     }
 
     pub fn new_id(&mut self) -> LinkId {
-        self.last_id += 2;
+        self.last_id += 1;
         self.last_id
     }
 
@@ -137,12 +137,14 @@ impl Table {
         });
     }
 
-    /// Drops a link over which something senseless came. Its last event is `Down`.
-    pub fn reject(&mut self, now: Duration, end: End, why: String) {
-        let name = self.identity.config.nodes[end.route.node].name.clone();
+    /// Drops a link over which something senseless came, and logs why. Its last event is `Down`.
+    pub fn reject(&mut self, now: Duration, id: LinkId, why: impl ToString) {
+        let Some(&Link { route: Some(route), dialled, .. }) = self.links.get(&id) else { return };
+        let name = self.identity.config.nodes[route.node].name.clone();
+        let why = why.to_string();
         self.complain(now, &name, &why);
-        self.close(end.id);
-        self.events.push_front(Event::Down(end, why));
+        self.close(id);
+        self.events.push_front(Event::Down(End { id, route, dialled }, why));
     }
 
     /// Queues one frame, if the link still exists.
@@ -172,9 +174,8 @@ impl Table {
         }
     }
 
-    pub fn next_wake(&self) -> Duration {
-        let is_idle = self.reads.is_empty() && self.writes.is_empty() && self.events.is_empty();
-        if is_idle { Duration::MAX } else { Duration::ZERO }
+    pub fn has_work(&self) -> bool {
+        !(self.reads.is_empty() && self.writes.is_empty() && self.events.is_empty())
     }
 
     /// Gives each readable link one bounded turn. Gateways that must wait are first in the next.

@@ -289,7 +289,7 @@ fn strangers_that_say_nothing_make_way_for_a_peer() {
     while strangers.len() < STRANGERS_MAX + 50 {
         strangers.extend((0..50).map(|_| TcpStream::connect(address).unwrap()));
         let count = strangers.len() as u64;
-        rig.run_until(|rig| rig.b.links.last_id == 2 * count);
+        rig.run_until(|rig| rig.b.links.last_id == count);
     }
     assert_eq!(rig.b.links.links.len(), STRANGERS_MAX);
     rig.connect(Kind::Gateway);

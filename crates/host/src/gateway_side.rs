@@ -1,0 +1,199 @@
+//! The gateway, and its links to replicas.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use gateway::{Attempt, ClientId, Event, Gateway, Nearby, ReplicaId};
+use rustc_hash::FxHashMap;
+
+use crate::{LEAVE_TIMEOUT, Link, ToGateway, ToReplica};
+
+/// What the gateway side needs its caller to do.
+#[expect(clippy::large_enum_variant, reason = "nearly all are requests")]
+pub enum GatewayOutput {
+    /// An event about a client's socket. It is never about a link.
+    Client(Event),
+    /// Answer with [`Gateway::handle_verdict`].
+    CheckPassword(Attempt),
+    Link(Link, ToReplica),
+    /// The gateway has left, or has run out of time for it. Pass [`crate::ReplicaInput::Leave`] on.
+    Left {
+        in_time: bool,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Serving,
+    /// The gateway is finishing its clients' commands, for which it still needs the replicas.
+    Leaving {
+        deadline: Duration,
+    },
+    Left,
+}
+
+struct Dialled {
+    link: Link,
+    is_open: bool,
+}
+
+pub struct GatewaySide {
+    gateway: Gateway,
+    node: usize,
+    /// The replicas on this node.
+    local: Vec<ReplicaId>,
+    /// The gateway has at most one link to each replica. These two maps mirror each other.
+    links: FxHashMap<ReplicaId, Dialled>,
+    replicas: FxHashMap<Link, ReplicaId>,
+    dials: u64,
+    phase: Phase,
+    /// The gateway has been told something since it last advanced, or is about to be.
+    must_advance: bool,
+    outputs: VecDeque<GatewayOutput>,
+}
+
+impl GatewaySide {
+    /// `local` lists the replicas that `node` hosts.
+    pub fn new(gateway: Gateway, node: usize, local: Vec<ReplicaId>) -> GatewaySide {
+        GatewaySide {
+            gateway,
+            node,
+            local,
+            links: FxHashMap::default(),
+            replicas: FxHashMap::default(),
+            dials: 0,
+            phase: Phase::Serving,
+            must_advance: false,
+            outputs: VecDeque::new(),
+        }
+    }
+
+    pub fn gateway(&self) -> &Gateway {
+        &self.gateway
+    }
+
+    /// For what happens to clients' sockets. Their bytes go to [`Self::handle_client_input`].
+    pub fn gateway_mut(&mut self) -> &mut Gateway {
+        &mut self.gateway
+    }
+
+    /// Takes bytes that a client has sent.
+    /// `read_local` leads to [`crate::ReplicaSide::read_local`], if that side is free.
+    pub fn handle_client_input(
+        &mut self,
+        client: ClientId,
+        bytes: &[u8],
+        read_local: Nearby,
+        clock: impl FnOnce() -> Duration,
+    ) {
+        self.gateway.handle_input_beside(clock(), client, bytes, read_local);
+    }
+
+    /// Empties `messages`. Those on a link that the gateway has since closed are dropped.
+    pub fn handle_messages(
+        &mut self,
+        messages: &mut Vec<(Link, ToGateway)>,
+        clock: impl FnOnce() -> Duration,
+    ) {
+        if messages.is_empty() {
+            return;
+        }
+        let now = clock();
+        for (link, message) in messages.drain(..) {
+            let Some(&replica) = self.replicas.get(&link) else { continue };
+            match message {
+                ToGateway::Opened => {
+                    self.links.insert(replica, Dialled { link, is_open: true });
+                    self.gateway.handle_link_up(now, replica);
+                }
+                ToGateway::Response(response) => {
+                    self.gateway.handle_response(now, replica, response);
+                }
+                ToGateway::Closed => {
+                    self.forget_link(replica);
+                    self.gateway.handle_link_down(now, replica);
+                }
+            }
+        }
+    }
+
+    /// Takes no more commands, and answers those in flight. [`GatewayOutput::Left`] follows.
+    pub fn leave(&mut self, now: Duration) {
+        if self.phase == Phase::Serving {
+            self.gateway.leave(now);
+            self.phase = Phase::Leaving { deadline: now + LEAVE_TIMEOUT };
+        }
+    }
+
+    /// False from the moment that it begins to leave.
+    pub fn is_serving(&self) -> bool {
+        self.phase == Phase::Serving
+    }
+
+    pub fn advance(&mut self, now: Duration) {
+        self.must_advance = false;
+        self.gateway.advance(now);
+        if let Phase::Leaving { deadline } = self.phase
+            && (self.gateway.has_left() || now >= deadline)
+        {
+            self.phase = Phase::Left;
+            self.outputs.push_back(GatewayOutput::Left { in_time: self.gateway.has_left() });
+        }
+    }
+
+    pub fn next_wake(&self) -> Duration {
+        match self.phase {
+            _ if self.must_advance => Duration::ZERO,
+            Phase::Leaving { .. } if self.gateway.has_left() => Duration::ZERO,
+            Phase::Leaving { deadline } => self.gateway.next_wake().min(deadline),
+            Phase::Serving | Phase::Left => self.gateway.next_wake(),
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<GatewayOutput> {
+        while let Some(event) = self.gateway.poll_event() {
+            self.must_advance |= matches!(event, Event::Abort(_) | Event::HangUp(_));
+            match event {
+                Event::Dial(replica) => self.dial(replica),
+                Event::HangUp(replica) => self.hang_up(replica),
+                _ => return Some(GatewayOutput::Client(event)),
+            }
+        }
+        if let Some(attempt) = self.gateway.poll_attempt() {
+            return Some(GatewayOutput::CheckPassword(attempt));
+        }
+        if let Some(output) = self.outputs.pop_front() {
+            return Some(output);
+        }
+        loop {
+            let (replica, request) = self.gateway.poll_request()?;
+            // A request without an open link was made for one that has since been closed.
+            if let Some(&Dialled { link, is_open: true }) = self.links.get(&replica) {
+                return Some(GatewayOutput::Link(link, ToReplica::Request(request)));
+            }
+        }
+    }
+
+    fn dial(&mut self, replica: ReplicaId) {
+        self.dials += 1;
+        let is_local = self.local.contains(&replica);
+        let link = if is_local { Link::Local(self.dials) } else { Link::Socket(self.dials) };
+        let older = self.links.insert(replica, Dialled { link, is_open: false });
+        assert!(older.is_none(), "the gateway dialled {replica:?} twice");
+        self.replicas.insert(link, replica);
+        let open = ToReplica::Open { replica, from: self.node };
+        self.outputs.push_back(GatewayOutput::Link(link, open));
+    }
+
+    fn hang_up(&mut self, replica: ReplicaId) {
+        if let Some(link) = self.forget_link(replica) {
+            self.outputs.push_back(GatewayOutput::Link(link, ToReplica::Close));
+        }
+    }
+
+    fn forget_link(&mut self, replica: ReplicaId) -> Option<Link> {
+        let link = self.links.remove(&replica)?.link;
+        self.replicas.remove(&link);
+        Some(link)
+    }
+}

@@ -1,0 +1,65 @@
+//! What joins a node's gateway and its replicas, as two pure state machines. The real node and the
+//! cluster simulator both run them, and differ only in how they move bytes.
+//!
+//! ```text
+//!   clients ──┐                    local links                    ┌── peers
+//!             ├── GatewaySide ═══════════════════ ReplicaSide ────┼── other nodes' gateways
+//!   other  ───┘        └╌╌╌╌╌╌╌╌╌ a local read ╌╌╌╌╌╌╌╌┘          └── disks
+//!   nodes' replicas
+//! ```
+//!
+//! A gateway talks to a replica over a [`Link`]. It sends [`ToReplica`] and receives [`ToGateway`],
+//! whether the replica is on this node or on another.
+//!
+//! # The clock is read after the input
+//!
+//! A read is linearizable only if it is answered as of an instant after it arrived, and a process
+//! can be paused between any two instructions. If it read the clock, paused, and then read a socket,
+//! it would date a new request in the past and answer from old state. So the methods that take input
+//! do not accept a time. They accept input that is already in memory, and a function that reads the
+//! clock, which they then call.
+
+mod gateway_side;
+mod replica_side;
+
+use std::time::Duration;
+
+use gateway::ReplicaId;
+use wire::{Request, Response};
+
+pub use gateway_side::{GatewayOutput, GatewaySide};
+pub use replica_side::{Exit, HostedReplica, ReplicaInput, ReplicaOutput, ReplicaSide};
+
+/// How long the gateway, and then the replicas, may take to leave.
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Names one connection between a gateway and a replica. No name is used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Link {
+    /// Both ends are on this node, and know the link by the same number.
+    Local(u64),
+    /// The other end is on another node. Each side numbers its own sockets.
+    Socket(u64),
+}
+
+/// What a replica receives on a link.
+#[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are requests")]
+pub enum ToReplica {
+    /// The gateway of node `from` asks for a link to `replica`.
+    Open {
+        replica: ReplicaId,
+        from: usize,
+    },
+    Request(Request),
+    Close,
+}
+
+/// What a gateway receives on a link.
+#[derive(Debug)]
+pub enum ToGateway {
+    Opened,
+    Response(Response),
+    /// The link has ended, or could not be opened.
+    Closed,
+}

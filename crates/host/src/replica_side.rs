@@ -1,0 +1,269 @@
+//! The replicas on one node, and the links that lead to them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use gateway::ReplicaId;
+use order::{Now, Outgoing};
+use replica::Replica;
+use rustc_hash::FxHashMap;
+use wire::{Found, Question};
+
+use crate::{LEAVE_TIMEOUT, Link, ToGateway, ToReplica};
+
+/// How long a node stays after its replicas have left, so that their last messages get out.
+const LINGER: Duration = Duration::from_millis(50);
+
+/// A replica, together with whatever the caller keeps for it, such as its disk.
+pub trait HostedReplica {
+    fn shard(&self) -> usize;
+    fn replica(&self) -> &Replica;
+    fn replica_mut(&mut self) -> &mut Replica;
+}
+
+#[expect(clippy::large_enum_variant, reason = "nearly all are requests")]
+pub enum ReplicaInput {
+    /// From a gateway.
+    Link(Link, ToReplica),
+    /// A message from another replica of a hosted shard, and the socket that brought it.
+    Peer { from: ReplicaId, socket: u64, bytes: Bytes },
+    /// The last connection to that replica has ended.
+    PeerLost(ReplicaId),
+    /// This node's gateway has left, so the replicas may.
+    Leave,
+    /// Other nodes say that another machine has taken this one's place.
+    Replaced,
+}
+
+/// What the replica side needs its caller to do.
+pub enum ReplicaOutput {
+    /// To a gateway. After [`ToGateway::Closed`] the caller closes the link.
+    Link(Link, ToGateway),
+    /// To another replica of this shard, if there is a connection to it.
+    Peer { shard: usize, message: Outgoing },
+    /// A gateway or a peer broke the protocol. The caller reports that, and drops any socket.
+    Reject { link: Link, why: String },
+}
+
+/// Why a node must stop.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Exit {
+    /// It was asked to leave. `in_time` is false if its replicas could not hand everything over.
+    Left { in_time: bool },
+    /// Another machine has taken its place.
+    Retired,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Serving,
+    Leaving { deadline: Duration },
+    Lingering { until: Duration, in_time: bool },
+    Stopped(Exit),
+}
+
+/// The replica's end of a gateway's link.
+#[derive(Clone, Copy)]
+struct Accepted {
+    shard: usize,
+    /// The gateway's node.
+    from: usize,
+    /// What the replica calls the link. It needs numbers that rise in the order of opening.
+    number: replica::LinkId,
+}
+
+pub struct ReplicaSide<H> {
+    hosted: Vec<H>,
+    /// The gateways' open links. These two maps mirror each other.
+    accepted: FxHashMap<Link, Accepted>,
+    links: FxHashMap<replica::LinkId, Link>,
+    last_number: replica::LinkId,
+    phase: Phase,
+    /// The latest time that the replicas were given.
+    now: Now,
+    outputs: VecDeque<ReplicaOutput>,
+}
+
+impl<H: HostedReplica> ReplicaSide<H> {
+    pub fn new(hosted: Vec<H>, now: Now) -> Self {
+        ReplicaSide {
+            hosted,
+            accepted: FxHashMap::default(),
+            links: FxHashMap::default(),
+            last_number: 0,
+            phase: Phase::Serving,
+            now,
+            outputs: VecDeque::new(),
+        }
+    }
+
+    pub fn hosted(&self) -> &[H] {
+        &self.hosted
+    }
+
+    /// For the replicas' disks.
+    pub fn hosted_mut(&mut self) -> &mut [H] {
+        &mut self.hosted
+    }
+
+    pub fn into_hosted(self) -> Vec<H> {
+        self.hosted
+    }
+
+    /// Panics unless `shard` is hosted here.
+    pub fn shard_mut(&mut self, shard: usize) -> &mut H {
+        let hosted = self.hosted.iter_mut().find(|hosted| hosted.shard() == shard);
+        hosted.expect("links lead only to hosted shards")
+    }
+
+    /// Empties `inputs`.
+    pub fn handle_inputs(&mut self, inputs: &mut Vec<ReplicaInput>, clock: impl FnOnce() -> Now) {
+        let now = clock();
+        self.now = now;
+        for input in inputs.drain(..) {
+            match input {
+                ReplicaInput::Link(link, message) => self.handle_link(link, message),
+                ReplicaInput::Peer { from, socket, bytes } => {
+                    let order = self.replica_mut(from.shard).order_mut();
+                    if let Err(error) = order.handle_message(now, from.lane, bytes) {
+                        self.reject(Link::Socket(socket), error);
+                    }
+                }
+                ReplicaInput::PeerLost(peer) => {
+                    self.replica_mut(peer.shard).order_mut().handle_link_lost(now, peer.lane);
+                }
+                ReplicaInput::Leave if self.phase == Phase::Serving => {
+                    self.hosted.iter_mut().for_each(|hosted| hosted.replica_mut().leave(now));
+                    self.phase = Phase::Leaving { deadline: now.mono + LEAVE_TIMEOUT };
+                }
+                ReplicaInput::Leave => {}
+                ReplicaInput::Replaced => self.phase = Phase::Stopped(Exit::Retired),
+            }
+        }
+    }
+
+    /// Answers a read of this node's own gateway, if `shard` is hosted here and the read need not wait.
+    ///
+    /// The question says when the read arrived. The replica's timers stay at this side's last turn:
+    /// they may move only after the peers' sockets have been read, or a healthy peer would seem silent.
+    pub fn read_local(&mut self, shard: usize, question: Question) -> Option<Found> {
+        let hosted = self.hosted.iter_mut().find(|hosted| hosted.shard() == shard)?;
+        hosted.replica_mut().read_at_once(self.now, question)
+    }
+
+    pub fn advance(&mut self, now: Now) {
+        self.now = now;
+        for hosted in &mut self.hosted {
+            hosted.replica_mut().advance(now);
+        }
+        self.phase = self.next_phase(now.mono);
+    }
+
+    pub fn next_wake(&self) -> Duration {
+        let phase_ends = match self.phase {
+            Phase::Leaving { deadline } => deadline,
+            Phase::Lingering { until, .. } => until,
+            Phase::Serving | Phase::Stopped(_) => Duration::MAX,
+        };
+        self.replicas().map(Replica::next_wake).fold(phase_ends, Duration::min)
+    }
+
+    pub fn poll_output(&mut self) -> Option<ReplicaOutput> {
+        if let Some(output) = self.outputs.pop_front() {
+            return Some(output);
+        }
+        for hosted in &mut self.hosted {
+            while let Some((number, response)) = hosted.replica_mut().poll_response() {
+                if let Some(&link) = self.links.get(&number) {
+                    return Some(ReplicaOutput::Link(link, ToGateway::Response(response)));
+                }
+            }
+            if let Some(message) = hosted.replica_mut().order_mut().poll_message() {
+                return Some(ReplicaOutput::Peer { shard: hosted.shard(), message });
+            }
+        }
+        None
+    }
+
+    /// False from the moment that the replicas begin to leave.
+    pub fn is_serving(&self) -> bool {
+        self.phase == Phase::Serving
+    }
+
+    /// Once this is some, the node stops.
+    pub fn exit(&self) -> Option<Exit> {
+        if let Phase::Stopped(exit) = self.phase { Some(exit) } else { None }
+    }
+
+    fn next_phase(&self, now: Duration) -> Phase {
+        if self.replicas().any(|replica| replica.order().is_retired()) {
+            return Phase::Stopped(Exit::Retired);
+        }
+        let have_left = self.replicas().all(Replica::has_left);
+        match self.phase {
+            Phase::Leaving { deadline } if have_left || now >= deadline => {
+                Phase::Lingering { until: now + LINGER, in_time: have_left }
+            }
+            Phase::Lingering { until, in_time } if now >= until => {
+                Phase::Stopped(Exit::Left { in_time })
+            }
+            phase => phase,
+        }
+    }
+
+    fn handle_link(&mut self, link: Link, message: ToReplica) {
+        let now = self.now;
+        match message {
+            ToReplica::Open { replica, from } => self.open(link, replica.shard, from),
+            ToReplica::Request(request) => {
+                let Some(&Accepted { shard, number, .. }) = self.accepted.get(&link) else {
+                    return;
+                };
+                if let Err(error) = self.replica_mut(shard).handle_request(now, number, request) {
+                    self.reject(link, error);
+                    self.close(link);
+                }
+            }
+            ToReplica::Close => self.forget(link),
+        }
+    }
+
+    fn open(&mut self, link: Link, shard: usize, from: usize) {
+        // A gateway has one link to a replica at a time, so an older one is dead even if no reset came.
+        let older = self.accepted.iter().find(|(_, it)| it.shard == shard && it.from == from);
+        if let Some((&older, _)) = older {
+            self.close(older);
+        }
+        self.last_number += 1;
+        let (now, number) = (self.now, self.last_number);
+        self.accepted.insert(link, Accepted { shard, from, number });
+        self.links.insert(number, link);
+        self.outputs.push_back(ReplicaOutput::Link(link, ToGateway::Opened));
+        self.replica_mut(shard).handle_link_opened(now, number);
+    }
+
+    fn close(&mut self, link: Link) {
+        self.forget(link);
+        self.outputs.push_back(ReplicaOutput::Link(link, ToGateway::Closed));
+    }
+
+    fn forget(&mut self, link: Link) {
+        if let Some(Accepted { shard, number, .. }) = self.accepted.remove(&link) {
+            self.links.remove(&number);
+            self.replica_mut(shard).handle_link_closed(number);
+        }
+    }
+
+    fn reject(&mut self, link: Link, why: impl ToString) {
+        self.outputs.push_back(ReplicaOutput::Reject { link, why: why.to_string() });
+    }
+
+    fn replicas(&self) -> impl Iterator<Item = &Replica> {
+        self.hosted.iter().map(H::replica)
+    }
+
+    fn replica_mut(&mut self, shard: usize) -> &mut Replica {
+        self.shard_mut(shard).replica_mut()
+    }
+}

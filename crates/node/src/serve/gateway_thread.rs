@@ -1,0 +1,223 @@
+//! Connects the gateway side to clients, to other nodes' replicas and to the replica thread.
+
+use std::ops::ControlFlow;
+use std::sync::{Arc, RwLock, mpsc};
+use std::time::Duration;
+
+use anyhow::Result;
+use gateway::Attempt;
+use host::{GatewayOutput, GatewaySide, Link, ReplicaInput, ToGateway, ToReplica};
+use order::Now;
+use tracing::{debug, error, info, warn};
+use wire::Response;
+
+use super::SharedReplicas;
+use super::event_loop::Handler;
+use super::mailbox::{Receiver, Sender};
+use super::replica_thread::Mail;
+use crate::clients::Clients;
+use crate::clock::Clock;
+use crate::http::Probe;
+use crate::links::{Event, Table};
+use crate::net::hello::{Identity, Kind, Route};
+use crate::net::tls::ClientTls;
+use crate::net::{Listener, ReadBuffer};
+use crate::passwords::Passwords;
+use crate::poller::{ACCEPTS_MAX, Source};
+
+/// What signals ask for.
+pub enum Command {
+    Leave,
+    Reload(Box<Identity>, Option<ClientTls>),
+}
+
+/// `start` assembles this, and from then on only its loop touches it.
+pub struct GatewayThread {
+    pub clock: Clock,
+    pub identity: Arc<Identity>,
+    /// The same, for the threads that dial transfers and answer HTTP.
+    pub shared_identity: Arc<RwLock<Arc<Identity>>>,
+    pub commands: mpsc::Receiver<Command>,
+    pub side: GatewaySide,
+    pub listener: Listener,
+    pub clients: Clients,
+    pub passwords: Passwords,
+    /// The sockets of the gateway's links to other nodes' replicas.
+    pub links: Table,
+    pub replicas: Arc<SharedReplicas>,
+    pub inbox: Receiver<(Link, ToGateway)>,
+    pub outbox: Sender<Mail>,
+    pub probe: Probe,
+    pub buffer: ReadBuffer,
+    /// Scratch space, empty between turns.
+    pub messages: Vec<(Link, ToGateway)>,
+}
+
+impl Handler for GatewayThread {
+    fn handle_ready(&mut self, now: Duration, source: Source, event: &mio::event::Event) {
+        match source {
+            Source::Client(id) => {
+                self.clients.handle_ready(now, self.side.gateway_mut(), id, event)
+            }
+            Source::Link(id) => self.links.handle_ready(id, event),
+            Source::Listener => self.listener.handle_ready(),
+            Source::Wake => {}
+        }
+    }
+
+    fn read(&mut self, polled: Duration) {
+        self.read_links(polled);
+        self.accept();
+        self.clients.note_poll(polled, self.listener.is_drained());
+        self.clients.read(&mut self.side, &mut self.replicas.reader(), &mut self.buffer);
+        while let Ok(command) = self.commands.try_recv() {
+            self.handle_command(self.clock.mono(), command);
+        }
+        while let Some((verdict, clients)) = self.passwords.poll(|id| self.clients.has_hung_up(id))
+        {
+            for client in clients {
+                self.side.gateway_mut().handle_verdict(self.clock.mono(), client, verdict);
+            }
+        }
+    }
+
+    fn advance(&mut self, now: Now) -> Result<ControlFlow<()>> {
+        self.side.advance(now.mono);
+        self.carry_out(now.mono);
+        Ok(ControlFlow::Continue(()))
+    }
+
+    fn tick(&mut self, polled: Duration, now: Duration) {
+        self.listener.retry();
+        self.links.tick(polled);
+        if let Some(sample) = self.probe.tick(now, &self.identity.config, &mut self.side) {
+            self.outbox.push(Mail::Sample(Box::new(sample)));
+        }
+    }
+
+    fn write(&mut self, polled: Duration, now: Duration) {
+        self.links.write(now);
+        self.clients.write(now, self.side.gateway_mut());
+        self.clients.look(polled, self.side.gateway_mut());
+        // Writing can itself release a client's next commands, or end a connection.
+        self.carry_out(self.clock.mono());
+    }
+
+    fn next_wake(&self) -> Duration {
+        let has_work = self.listener.is_ready() || self.clients.has_work() || self.links.has_work();
+        if has_work { Duration::ZERO } else { self.side.next_wake() }
+    }
+}
+
+impl GatewayThread {
+    fn read_links(&mut self, polled: Duration) {
+        self.inbox.take(&mut self.messages);
+        self.links.read(polled, &mut self.buffer);
+        while let Some(event) = self.links.poll_event() {
+            let (end, message) = match event {
+                Event::Up(end) => (end, ToGateway::Opened),
+                Event::Down(end, _) => (end, ToGateway::Closed),
+                Event::Frame(end, frame) => match Response::decode(frame) {
+                    Ok(response) => (end, ToGateway::Response(response)),
+                    Err(why) => {
+                        self.links.reject(polled, end.id, why);
+                        (end, ToGateway::Closed)
+                    }
+                },
+                Event::Replaced => {
+                    self.outbox.push(Mail::Input(ReplicaInput::Replaced));
+                    continue;
+                }
+                Event::Transfer(..) => unreachable!("this thread accepts no links"),
+            };
+            self.messages.push((Link::Socket(end.id), message));
+        }
+        self.side.handle_messages(&mut self.messages, || self.clock.mono());
+    }
+
+    fn accept(&mut self) {
+        for _ in 0..ACCEPTS_MAX {
+            let Some((stream, from)) = self.listener.accept() else { break };
+            let gateway = self.side.gateway_mut();
+            if let Err(error) = self.clients.accept(self.clock.mono(), gateway, stream, from) {
+                debug!(%from, %error, "lost a client as it connected");
+            }
+        }
+    }
+
+    /// Does all that the gateway side asks.
+    fn carry_out(&mut self, now: Duration) {
+        while let Some(output) = self.side.poll_output() {
+            match output {
+                GatewayOutput::Client(event) => self.handle_client_event(now, event),
+                GatewayOutput::CheckPassword(Attempt { client, from, user, password }) => {
+                    if let Some(verdict) = self.passwords.check(client, from, &user, &password) {
+                        self.side.gateway_mut().handle_verdict(now, client, verdict);
+                    }
+                }
+                GatewayOutput::Link(link, message) => self.send(now, link, message),
+                GatewayOutput::Left { in_time } => {
+                    if !in_time {
+                        warn!("leaving takes too long, so going on without waiting for clients");
+                    }
+                    info!("leaving: closing this node's lanes");
+                    self.outbox.push(Mail::Input(ReplicaInput::Leave));
+                }
+            }
+        }
+        self.outbox.flush();
+    }
+
+    fn handle_client_event(&mut self, now: Duration, event: gateway::Event) {
+        use gateway::Event::*;
+        let gateway = self.side.gateway_mut();
+        match event {
+            Output(client) => self.clients.schedule_write(client),
+            Resume(client) => self.clients.schedule_read(client),
+            AwaitDelivery(client) => self.clients.await_delivery(now, gateway, client),
+            Close(client) => self.clients.close(now, client),
+            Abort(client) => self.clients.abort(now, gateway, client),
+            Dial(_) | HangUp(_) => unreachable!("the gateway side handles links itself"),
+        }
+    }
+
+    fn send(&mut self, now: Duration, link: Link, message: ToReplica) {
+        let Link::Socket(id) = link else {
+            return self.outbox.push(Mail::Input(ReplicaInput::Link(link, message)));
+        };
+        match message {
+            ToReplica::Open { replica, .. } => {
+                let node = self.identity.config.hosts(replica.shard)[replica.lane];
+                self.links.dial(now, id, Route { kind: Kind::Gateway, shard: replica.shard, node });
+            }
+            ToReplica::Request(request) => {
+                self.links.send(now, id, |outbox| outbox.push(|out| request.encode(out)));
+            }
+            ToReplica::Close => self.links.close(id),
+        }
+    }
+
+    fn handle_command(&mut self, now: Duration, command: Command) {
+        match command {
+            Command::Leave => {
+                info!("leaving: finishing the commands in flight");
+                self.listener.close();
+                self.side.leave(now);
+            }
+            Command::Reload(identity, client_tls) => {
+                if let Err(error) = self.passwords.set_users(&identity.config.users) {
+                    return error!("the cluster file was not reloaded: {error:#}");
+                }
+                let mut unchanged = identity.config.users.clone();
+                unchanged.retain(|user| self.identity.config.users.contains(user));
+                self.side.gateway_mut().review_users(now, &unchanged);
+                self.identity = Arc::from(identity);
+                *self.shared_identity.write().expect("no holder panics") = self.identity.clone();
+                self.links.set_identity(self.identity.clone());
+                self.outbox.push(Mail::Reload(self.identity.clone()));
+                self.clients.set_tls(client_tls);
+                info!("reloaded addresses, users and certificates");
+            }
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! Connects the replica side to the peer port, the disks and the gateway thread.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use gateway::ReplicaId;
+use host::{Exit, Link, ReplicaInput, ReplicaOutput, ToGateway, ToReplica};
+use order::Now;
+use tracing::{error, warn};
+use wire::Request;
+
+use super::SharedReplicas;
+use super::event_loop::Handler;
+use super::mailbox::{Receiver, Sender};
+use crate::clock::Clock;
+use crate::http::Sample;
+use crate::links::{End, Event, Links};
+use crate::net::hello::{Identity, Kind, Route};
+use crate::poller::Source;
+
+#[derive(Debug, thiserror::Error)]
+#[error("this node has retired: another machine or founding has taken its place, as logged above")]
+pub struct Retired;
+
+/// What the gateway thread sends to this one.
+#[expect(clippy::large_enum_variant, reason = "nearly all are requests")]
+pub enum Mail {
+    Input(ReplicaInput),
+    /// A report to complete with the replicas' counters.
+    Sample(Box<Sample>),
+    /// New addresses and certificates.
+    Reload(Arc<Identity>),
+}
+
+pub struct ReplicaThread {
+    clock: Clock,
+    identity: Arc<Identity>,
+    replicas: Arc<SharedReplicas>,
+    links: Links,
+    inbox: Receiver<Mail>,
+    outbox: Sender<(Link, ToGateway)>,
+    /// When the replicas must advance next. It is kept here so that asking needs no lock.
+    next_wake: Duration,
+    /// Scratch space, empty between turns.
+    mail: Vec<Mail>,
+    inputs: Vec<ReplicaInput>,
+}
+
+impl ReplicaThread {
+    pub fn new(
+        clock: Clock,
+        identity: Arc<Identity>,
+        replicas: Arc<SharedReplicas>,
+        links: Links,
+        inbox: Receiver<Mail>,
+        outbox: Sender<(Link, ToGateway)>,
+    ) -> ReplicaThread {
+        let (next_wake, mail, inputs) = Default::default();
+        ReplicaThread { clock, identity, replicas, links, inbox, outbox, next_wake, mail, inputs }
+    }
+
+    /// Returns what an event on a socket means to the replicas, if anything.
+    fn translate(&mut self, now: Duration, event: Event) -> Option<ReplicaInput> {
+        let from_gateway = |end: End, message| ReplicaInput::Link(Link::Socket(end.id), message);
+        Some(match event {
+            Event::Up(end) if end.route.kind == Kind::Gateway => {
+                let replica = self.identity.replica_on(self.identity.me, end.route.shard);
+                from_gateway(end, ToReplica::Open { replica, from: end.route.node })
+            }
+            Event::Frame(end, frame) if end.route.kind == Kind::Gateway => {
+                let request = Request::decode(frame);
+                let request = request.map_err(|why| self.links.table.reject(now, end.id, why));
+                from_gateway(end, request.map_or(ToReplica::Close, ToReplica::Request))
+            }
+            Event::Down(end, _) if end.route.kind == Kind::Gateway => {
+                from_gateway(end, ToReplica::Close)
+            }
+            Event::Up(_) => return None,
+            Event::Frame(end, bytes) => {
+                ReplicaInput::Peer { from: self.peer(end), socket: end.id, bytes }
+            }
+            Event::Down(end, _) => ReplicaInput::PeerLost(self.peer(end)),
+            Event::Replaced => ReplicaInput::Replaced,
+            Event::Transfer(route, stream) => {
+                self.replicas.lock().shard_mut(route.shard).storage.acceptor().serve(stream);
+                return None;
+            }
+        })
+    }
+
+    fn peer(&self, end: End) -> ReplicaId {
+        self.identity.replica_on(end.route.node, end.route.shard)
+    }
+
+    fn read_mail(&mut self) {
+        self.inbox.take(&mut self.mail);
+        for mail in self.mail.drain(..) {
+            match mail {
+                Mail::Input(input) => self.inputs.push(input),
+                Mail::Sample(sample) => {
+                    let side = self.replicas.lock();
+                    let config = &self.identity.config;
+                    sample.complete(self.clock.now(), config, side.hosted(), &self.links);
+                }
+                Mail::Reload(identity) => {
+                    self.links.table.set_identity(identity.clone());
+                    self.identity = identity;
+                }
+            }
+        }
+    }
+
+    fn carry_out(&mut self, now: Duration, output: ReplicaOutput) {
+        let table = &mut self.links.table;
+        match output {
+            ReplicaOutput::Link(link @ Link::Local(_), message) => {
+                self.outbox.push((link, message))
+            }
+            ReplicaOutput::Link(Link::Socket(id), message) => match message {
+                // The handshake has told the gateway already.
+                ToGateway::Opened => {}
+                ToGateway::Response(response) => {
+                    table.send(now, id, |outbox| outbox.push(|out| response.encode(out)));
+                }
+                ToGateway::Closed => table.close(id),
+            },
+            ReplicaOutput::Peer { shard, message } => {
+                let kind = if message.bulk { Kind::Bulk } else { Kind::Live };
+                let node = self.identity.config.hosts(shard)[message.to];
+                self.links.send_to_peer(now, Route { kind, shard, node }, message.bytes);
+            }
+            ReplicaOutput::Reject { link: Link::Socket(id), why } => table.reject(now, id, why),
+            ReplicaOutput::Reject { link: Link::Local(_), why } => {
+                error!("a replica refused its own node's gateway: {why}");
+            }
+        }
+    }
+}
+
+impl Handler for ReplicaThread {
+    fn handle_ready(&mut self, _: Duration, source: Source, event: &mio::event::Event) {
+        self.links.handle_ready(source, event);
+    }
+
+    fn read(&mut self, polled: Duration) {
+        self.links.read(polled);
+        while let Some(event) = self.links.poll_event(polled) {
+            let input = self.translate(polled, event);
+            self.inputs.extend(input);
+        }
+        self.read_mail();
+        if !self.inputs.is_empty() {
+            self.replicas.lock().handle_inputs(&mut self.inputs, || self.clock.now());
+        }
+    }
+
+    fn advance(&mut self, now: Now) -> Result<ControlFlow<()>> {
+        let replicas = self.replicas.clone();
+        let mut side = replicas.lock();
+        for hosted in side.hosted_mut() {
+            hosted.collect(now)?;
+        }
+        side.advance(now);
+        for hosted in side.hosted_mut() {
+            hosted.submit(now);
+        }
+        while let Some(output) = side.poll_output() {
+            self.carry_out(now.mono, output);
+        }
+        self.next_wake = side.next_wake();
+        match side.exit() {
+            None => Ok(ControlFlow::Continue(())),
+            Some(Exit::Retired) => bail!(Retired),
+            Some(Exit::Left { in_time }) => {
+                if !in_time {
+                    warn!("leaving takes too long, so going on without waiting for the replicas");
+                }
+                Ok(ControlFlow::Break(()))
+            }
+        }
+    }
+
+    fn tick(&mut self, polled: Duration, _: Duration) {
+        self.links.tick(polled);
+    }
+
+    fn write(&mut self, _: Duration, now: Duration) {
+        self.outbox.flush();
+        self.links.table.write(now);
+    }
+
+    fn next_wake(&self) -> Duration {
+        if self.links.has_work() { Duration::ZERO } else { self.next_wake }
+    }
+}

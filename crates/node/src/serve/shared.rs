@@ -1,0 +1,74 @@
+//! The replica side, behind a lock so that the gateway thread can read without waking anyone.
+//!
+//! The replica thread has priority. The gateway thread takes the lock for one read at a time, and
+//! never sleeps for it. If the lock stays taken, the read goes over the local link like any other
+//! request. So neither a heartbeat nor a client waits for the other thread's backlog.
+
+use std::hint;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use host::ReplicaSide;
+use wire::{Found, Question};
+
+use crate::hosted::Hosted;
+
+/// How long a read waits for the lock. An ordinary turn of the replica thread is shorter. Giving up
+/// sooner is a vicious circle, since the reads that then use the link lengthen that thread's next turn.
+const LOCK_WAIT: Duration = Duration::from_micros(150);
+
+pub struct SharedReplicas {
+    shards: Vec<usize>,
+    /// The replica thread is waiting for the lock.
+    is_wanted: AtomicBool,
+    side: Mutex<ReplicaSide<Hosted>>,
+}
+
+impl SharedReplicas {
+    pub fn new(side: ReplicaSide<Hosted>) -> SharedReplicas {
+        let shards = side.hosted().iter().map(|hosted| hosted.shard).collect();
+        SharedReplicas { shards, is_wanted: AtomicBool::new(false), side: Mutex::new(side) }
+    }
+
+    /// For the replica thread. It waits for one read at most.
+    pub fn lock(&self) -> MutexGuard<'_, ReplicaSide<Hosted>> {
+        self.side.try_lock().unwrap_or_else(|_| {
+            self.is_wanted.store(true, Relaxed);
+            let side = self.side.lock().expect("no holder panics");
+            self.is_wanted.store(false, Relaxed);
+            side
+        })
+    }
+
+    /// Answers the local reads of one turn of the gateway thread. After one of them has waited in
+    /// vain, the others do not wait, because the replica thread is then in a long turn.
+    pub fn reader(&self) -> impl FnMut(usize, Question) -> Option<Found> {
+        let mut wait = LOCK_WAIT;
+        move |shard, question| {
+            if !self.shards.contains(&shard) {
+                return None;
+            }
+            let Some(mut side) = self.try_lock_for(wait) else {
+                wait = Duration::ZERO;
+                return None;
+            };
+            side.read_local(shard, question)
+        }
+    }
+
+    fn try_lock_for(&self, wait: Duration) -> Option<MutexGuard<'_, ReplicaSide<Hosted>>> {
+        let mut began = None;
+        loop {
+            if !self.is_wanted.load(Relaxed)
+                && let Ok(side) = self.side.try_lock()
+            {
+                return Some(side);
+            }
+            if wait.is_zero() || began.get_or_insert_with(Instant::now).elapsed() > wait {
+                return None;
+            }
+            hint::spin_loop();
+        }
+    }
+}
