@@ -73,6 +73,16 @@ struct Adversary {
 
 /// Runs one seed up to its judgement.
 pub fn play(seed: u64, weather: Option<Weather>, is_traced: bool) -> Verdict<World> {
+    play_altered(seed, weather, is_traced, |_| {})
+}
+
+/// As [`play`], after `alter` has changed the plan that the seed drew, say to break a rule.
+pub fn play_altered(
+    seed: u64,
+    weather: Option<Weather>,
+    is_traced: bool,
+    alter: impl FnOnce(&mut Plan),
+) -> Verdict<World> {
     use Weather::*;
     let mut dice = Dice::new(seed);
     let drawn = dice
@@ -94,6 +104,7 @@ pub fn play(seed: u64, weather: Option<Weather>, is_traced: bool) -> Verdict<Wor
     }
     // Long enough for idle links to be dropped, and for held writes to give up on the nearest replica.
     let slowness = if weather == Stormy && dice.chance(0.03) { 6 } else { 1 };
+    alter(&mut plan);
     let mut world = World::new(plan, dice.bits());
     if is_traced {
         println!("{weather:?} {:?}", world.plan());
