@@ -2,40 +2,90 @@
 //!
 //! Linearizable reads rest on one invariant. If one node reads its `earliest` bound, and any node
 //! later reads its `latest` bound, then the first reading is not above the second.
+//!
+//! - Each node keeps a *steady clock* (`steady`), which runs with its monotonic clock and ignores
+//!   its wall clock. Its *vote* is a span that this clock promises to stay in for a few seconds.
+//! - Pings tell a node what its peers' votes read now (`peer`). Its peers are the nodes of its
+//!   region and the replicas of its shards.
+//! - `earliest` is a time that a majority of votes has reached, and `latest` is one that a majority
+//!   has not passed. Two majorities share a voter, so the invariant holds (`clock`).
+//! - Nodes steer towards each other and towards the majority's wall clocks. That keeps the bounds
+//!   narrow and the time right, but the invariant does not depend on it.
+//!
+//! `docs/clocks.md` tells the whole story, and lists what is assumed.
+//!
+//! # Driving a [`Clock`]
+//!
+//! It has no clock or socket of its own. Give it input with the `handle_*` methods, call
+//! [`Clock::advance`] after each round of input and at [`Clock::next_wake`], then drain
+//! [`Clock::poll_message`] and take the new [`Clock::proof`]. Links may lose, repeat, delay and
+//! reorder messages. Read the monotonic clock after a message has arrived, never before.
+
+#![warn(missing_docs)]
+
+mod clock;
+mod message;
+mod peer;
+mod proof;
+#[cfg(test)]
+mod simulation;
+mod span;
+mod steady;
+mod view;
 
 use std::time::Duration;
+
+pub use clock::{Clock, Config, Status};
+pub use message::Error;
+pub use proof::{Bounds, Proof};
 
 /// Nanoseconds since the Unix epoch.
 pub type Time = u64;
 
-/// What a node knows about the cluster's clock at one instant.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Bounds {
-    /// The cluster's clock has certainly reached this time.
-    pub earliest: Time,
-    /// The cluster's clock has certainly not passed this time. Absent while the node has no proof.
-    pub latest: Option<Time>,
+/// A time, an instant of a monotonic clock, or a difference between two of them.
+type Nanos = i64;
+
+const MICROSECOND: Nanos = 1_000;
+const MILLISECOND: Nanos = 1_000_000;
+const SECOND: Nanos = 1_000_000_000;
+
+/// Two nodes' monotonic clocks are assumed to differ in rate by at most this many parts per million.
+const DRIFT_PPM: i64 = 200;
+/// A steady clock is steered by at most this many parts per million without notice.
+const TRIM_PPM: i64 = 200;
+
+fn nanos(duration: Duration) -> Nanos {
+    duration.as_nanos() as Nanos
 }
 
-/// Evidence from which [`Bounds`] follow at any later instant of the node's monotonic clock.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Proof {
-    taken_at: Duration,
-    bounds: Bounds,
+fn parts_per_million(of: Nanos, parts: i64) -> Nanos {
+    (i128::from(of) * i128::from(parts) / 1_000_000) as Nanos
 }
 
-impl Proof {
-    /// Takes a wall clock at its word.
-    pub fn trusting(mono: Duration, wall: Time) -> Proof {
-        Proof { taken_at: mono, bounds: Bounds { earliest: wall, latest: Some(wall) } }
+/// The rules that the simulator takes out, one at a time, to show that it would notice.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Rule {
+    RegionMajority,
+    ShardMajority,
+    VoteCoversRegion,
+    RoundTrip,
+    Drift,
+    VotesExpire,
+    Notice,
+    SlowDescent,
+    JoinAroundVotes,
+    StartAboveDisks,
+    MajorityOfWalls,
+}
+
+impl Rule {
+    #[cfg(not(test))]
+    fn is_kept(self) -> bool {
+        true
     }
 
-    /// The bounds at this instant of the monotonic clock.
-    pub fn at(&self, mono: Duration) -> Bounds {
-        let Some(latest) = self.bounds.latest else { return self.bounds };
-        let shift = |time: Time| {
-            (time + mono.as_nanos() as Time).saturating_sub(self.taken_at.as_nanos() as Time)
-        };
-        Bounds { earliest: shift(self.bounds.earliest), latest: Some(shift(latest)) }
+    #[cfg(test)]
+    fn is_kept(self) -> bool {
+        simulation::TAKEN_OUT.get() != Some(self)
     }
 }

@@ -1,0 +1,112 @@
+//! A ping and its answer.
+
+use prost::Message as _;
+
+use crate::Nanos;
+use crate::span::Span;
+
+/// Later times than this, in the year 2116, are taken as this. It keeps all sums from overflowing.
+pub const TIME_MAX: Nanos = 1 << 62;
+/// Nine years of a monotonic clock.
+const MONO_MAX: Nanos = 1 << 58;
+
+/// A message from a peer that cannot be right.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The bytes do not decode.
+    #[error("cannot decode a clock message: {0}")]
+    Decode(#[from] prost::DecodeError),
+    /// The bytes decode to something impossible.
+    #[error("a clock message holds an impossible time")]
+    Invalid,
+    /// The sender shares neither a region nor a shard with this node.
+    #[error("a clock message came from a node that is not a peer")]
+    Stranger,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Message {
+    #[prost(message, required, tag = "1")]
+    pub ping: Ping,
+    /// Present if this message answers `ping`.
+    #[prost(message, optional, tag = "2")]
+    pub pong: Option<Pong>,
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Ping {
+    /// Tells one start of the pinging node from another.
+    #[prost(fixed64, tag = "1")]
+    pub life: u64,
+    #[prost(int64, tag = "2")]
+    pub sent: Nanos,
+    /// The pinging node has news, and asks to be pinged at once.
+    #[prost(bool, tag = "3")]
+    pub has_news: bool,
+}
+
+/// All times are as of the instant `mono`.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Pong {
+    #[prost(fixed64, tag = "1")]
+    pub life: u64,
+    #[prost(int64, tag = "2")]
+    pub mono: Nanos,
+    #[prost(sfixed64, tag = "3")]
+    pub wall: Nanos,
+    /// The last order time on the node's disk.
+    #[prost(sfixed64, tag = "4")]
+    pub saved: Nanos,
+    /// The node has run for so long that a sound clock would have passed `saved`.
+    #[prost(bool, tag = "5")]
+    pub is_saved_past: bool,
+    /// Absent until the node has started its steady clock.
+    #[prost(message, optional, tag = "6")]
+    pub voter: Option<Voter>,
+    /// The wall clocks that it hears in its region, its own included. Only for peers in a shard.
+    #[prost(sfixed64, repeated, tag = "7")]
+    pub region_walls: Vec<Nanos>,
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Voter {
+    /// Its steady clock.
+    #[prost(sfixed64, tag = "1")]
+    pub time: Nanos,
+    #[prost(message, required, tag = "2")]
+    pub vote: Span,
+    /// The median of its region's steady clocks.
+    #[prost(message, required, tag = "3")]
+    pub region_time: Span,
+    /// Its vote, widened to cover the bounds that its region's votes give.
+    #[prost(message, required, tag = "4")]
+    pub shard_vote: Span,
+    /// Whether a majority of its region cast those votes.
+    #[prost(bool, tag = "5")]
+    pub has_region: bool,
+}
+
+impl Message {
+    pub fn parse(bytes: &[u8]) -> Result<Message, Error> {
+        let message = Message::decode(bytes)?;
+        let is_sound = message.pong.as_ref().is_none_or(Pong::is_sound);
+        (is_sound && is_mono(message.ping.sent)).then_some(message).ok_or(Error::Invalid)
+    }
+}
+
+impl Pong {
+    fn is_sound(&self) -> bool {
+        let is_time = |time: &Nanos| (-MONO_MAX..=TIME_MAX + MONO_MAX).contains(time);
+        let is_span = |it: &Span| is_time(&it.low) && is_time(&it.high) && it.low <= it.high;
+        let is_voter = |it: Voter| {
+            [Span::point(it.time), it.vote, it.region_time, it.shard_vote].iter().all(is_span)
+        };
+        is_mono(self.mono)
+            && [self.wall, self.saved].iter().chain(&self.region_walls).all(is_time)
+            && self.voter.is_none_or(is_voter)
+    }
+}
+
+fn is_mono(instant: Nanos) -> bool {
+    (0..MONO_MAX).contains(&instant)
+}

@@ -1,0 +1,70 @@
+//! What a replica is given: bounds that it can work out for itself at any later instant.
+
+use std::time::Duration;
+
+use crate::span::Span;
+use crate::{MILLISECOND, Nanos, Time, nanos};
+
+/// A proof gives a `latest` for this long after it was made.
+pub(crate) const PROOF_LIFE: Nanos = 500 * MILLISECOND;
+
+/// What a node knows about the cluster's clock at one instant.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Bounds {
+    /// The cluster's clock has certainly reached this time.
+    pub earliest: Time,
+    /// The cluster's clock has certainly not passed this time. Absent while the node has no proof.
+    pub latest: Option<Time>,
+}
+
+/// Evidence from which [`Bounds`] follow at any later instant of the node's monotonic clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Proof(Evidence);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Evidence {
+    #[default]
+    None,
+    /// The cluster's clock is exactly this far ahead of the monotonic clock.
+    Trust(Nanos),
+    /// At the instant `made`, votes gave `span`, and older proofs gave `reached` as `earliest`.
+    Votes { made: Nanos, span: Span, reached: Nanos },
+}
+
+impl Proof {
+    /// Takes a wall clock at its word.
+    pub fn trusting(mono: Duration, wall: Time) -> Proof {
+        Proof(Evidence::Trust(wall as Nanos - nanos(mono)))
+    }
+
+    /// The proof that follows this one, if votes give `span` now.
+    pub(crate) fn renewed(&self, now: Nanos, span: Span) -> Proof {
+        let reached = self.at(Duration::from_nanos(now as u64)).earliest as Nanos;
+        Proof(Evidence::Votes { made: now, span, reached })
+    }
+
+    /// The bounds at this instant of the monotonic clock, or when the proof was made if that is later.
+    pub fn at(&self, mono: Duration) -> Bounds {
+        let time = |time: Nanos| time.max(0) as Time;
+        match self.0 {
+            Evidence::None => Bounds::default(),
+            Evidence::Trust(offset) => {
+                let now = time(nanos(mono) + offset);
+                Bounds { earliest: now, latest: Some(now) }
+            }
+            Evidence::Votes { made, span, reached } => {
+                let age = (nanos(mono) - made).max(0);
+                let covered = age.min(PROOF_LIFE);
+                let span = span.plus(Span::point(covered)).aged(covered);
+                let earliest = (span.low + at_least(age - covered)).max(reached + at_least(age));
+                let latest = (age == covered).then(|| time(span.high.max(earliest)));
+                Bounds { earliest: time(earliest), latest }
+            }
+        }
+    }
+}
+
+/// Every steady clock gains at least this much in the given time, whatever it is doing.
+fn at_least(elapsed: Nanos) -> Nanos {
+    elapsed - elapsed / 8
+}

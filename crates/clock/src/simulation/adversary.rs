@@ -1,0 +1,180 @@
+//! One seeded run: a random cluster meets random faults, and must then recover.
+
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::world::{EPOCH, Shape, Verdict, World};
+use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND};
+
+const DAY: Nanos = 86_400 * SECOND;
+const FAULTS: usize = 14;
+/// A node must have a proof after this long without a new fault. It may first wait out its disk.
+const PROOF_WITHIN: Nanos = 4 * SECOND;
+
+struct Adversary {
+    world: World,
+    /// The nodes whose wall clocks may be anything: one region, or a few nodes.
+    unreliable: Vec<usize>,
+    /// The error that all other wall clocks share, give or take 20 ms.
+    common_error: Nanos,
+    has_set_walls_back: bool,
+}
+
+pub fn run(seed: u64) -> Verdict {
+    let mut dice = ChaCha8Rng::seed_from_u64(!seed);
+    let mut pick = |options: &[Nanos]| *options.choose(&mut dice).expect("there are options");
+    let shape = Shape {
+        regions: pick(&[1, 3, 3, 4, 4, 5]) as usize,
+        shards: pick(&[1, 2, 3, 3, 4, 5]) as usize,
+        jitter: pick(&[0, 0, 100, 3_000]) * MICROSECOND,
+        asymmetry: pick(&[0, 0, 0, 20]) * MILLISECOND,
+    };
+    let common_error = pick(&[0, 0, 0, -EPOCH + DAY]);
+    let world = World::new(seed, shape);
+    let mut adversary =
+        Adversary { world, unreliable: Vec::new(), common_error, has_set_walls_back: false };
+    adversary.play().map_err(|why| format!("seed {seed}, {shape:?}: {why}"))
+}
+
+impl Adversary {
+    fn play(&mut self) -> Verdict {
+        let Shape { regions, shards, .. } = self.world.shape;
+        if regions >= 3 {
+            let count = self.pick(&[1, shards]);
+            self.unreliable = (0..count).collect();
+        }
+        for node in 0..self.world.nodes.len() {
+            self.world.nodes[node].drift_ppm = self.pick(&[-99, -30, 0, 50, 99]);
+        }
+        self.set_walls(self.common_error);
+        self.world.start_all()?;
+        self.world.run(SECOND)?;
+        for _ in 0..FAULTS {
+            self.strike()?;
+            let calm = self.pick(&[0, 50, 300, 1_000, 2_500, 5_000]) * MILLISECOND;
+            self.world.run(calm)?;
+            if calm >= PROOF_WITHIN {
+                self.check_proofs()?;
+            }
+        }
+        self.heal()
+    }
+
+    fn strike(&mut self) -> Verdict {
+        let count = self.world.nodes.len();
+        let victim = self.world.dice.random_range(0..count);
+        let (region, shard) = (self.world.nodes[victim].region, self.world.nodes[victim].shard);
+        let reach = self.pick(&["node", "node", "region", "shard"]);
+        let is_hit = |&index: &usize| match reach {
+            "region" => self.world.nodes[index].region == region,
+            "shard" => self.world.nodes[index].shard == shard,
+            _ => index == victim,
+        };
+        let victims: Vec<_> = (0..count).filter(is_hit).collect();
+        let until = self.world.now + self.pick(&[30, 400, 900]) * MILLISECOND;
+        let side = self.pick(&[1, 2]);
+        let slowness = self.pick(&[2, 30, 300]) * MILLISECOND;
+        match self.world.dice.random_range(0..12) {
+            0 => victims.iter().for_each(|&node| self.world.nodes[node].clock = None),
+            1 | 2 => victims.iter().for_each(|&node| self.world.start(node)),
+            3 => victims.iter().for_each(|&node| self.world.nodes[node].paused_until = until),
+            4 | 5 => victims.iter().for_each(|&node| self.world.nodes[node].side = side),
+            6 => return self.slow_down(victim, slowness),
+            7 => self.mend(),
+            8 => self.jump_unreliable_walls(),
+            9 => self.set_walls(self.common_error),
+            10 => self.correct_walls_forward(),
+            _ => return self.start_cold(),
+        }
+        Ok(())
+    }
+
+    /// Only a link that has been measured can be known to have slowed down in one direction.
+    fn slow_down(&mut self, node: usize, slowness: Nanos) -> Verdict {
+        self.mend();
+        self.world.run(PROOF_WITHIN)?;
+        self.world.nodes[node].slowness = slowness;
+        self.world.run(PROOF_WITHIN)?;
+        self.world.nodes[node].slowness = 0;
+        self.check_proofs()
+    }
+
+    fn start_cold(&mut self) -> Verdict {
+        self.world.nodes.iter_mut().for_each(|node| node.clock = None);
+        let outage = self.pick(&[0, 2 * SECOND]);
+        self.world.run(outage)?;
+        let set_back = self.pick(&[0, 0, DAY]);
+        self.has_set_walls_back |= set_back > 0;
+        if self.has_set_walls_back {
+            self.world.forget_unsaved_times();
+        }
+        self.set_walls(self.common_error - set_back);
+        self.world.nodes.iter_mut().for_each(|node| node.side = 0);
+        self.world.start_all()
+    }
+
+    fn correct_walls_forward(&mut self) {
+        let corrected = self.common_error.max(0) + self.pick(&[60 * MILLISECOND, DAY]);
+        self.set_walls(corrected);
+    }
+
+    fn set_walls(&mut self, common_error: Nanos) {
+        self.common_error = common_error;
+        self.world.ahead_max = self.world.ahead_max.max(common_error + 100 * MILLISECOND);
+        for node in &mut self.world.nodes {
+            node.wall_error = common_error + self.world.dice.random_range(-20..=20) * MILLISECOND;
+        }
+        self.jump_unreliable_walls();
+    }
+
+    fn jump_unreliable_walls(&mut self) {
+        let error = self.pick(&[3 * MILLISECOND, 200 * MILLISECOND, 5 * SECOND, 30 * DAY]);
+        let error = self.common_error + error * self.pick(&[-1, 1]);
+        self.unreliable.iter().for_each(|&node| self.world.nodes[node].wall_error = error);
+    }
+
+    fn mend(&mut self) {
+        for node in 0..self.world.nodes.len() {
+            self.world.nodes[node].side = 0;
+            if self.world.nodes[node].clock.is_none() {
+                self.world.start(node);
+            }
+        }
+    }
+
+    fn check_proofs(&self) -> Verdict {
+        let running = || self.world.nodes.iter().enumerate().filter(|(_, it)| it.clock.is_some());
+        for (index, node) in running() {
+            let in_touch =
+                running().filter(|(_, it)| it.shard == node.shard && it.side == node.side);
+            if in_touch.count() > self.world.shape.regions / 2 && self.world.width(index).is_none()
+            {
+                return Err(format!("node {index} hears most of its shard, but has no proof"));
+            }
+        }
+        Ok(())
+    }
+
+    fn heal(&mut self) -> Verdict {
+        self.mend();
+        self.world.run(15 * SECOND)?;
+        let Shape { jitter, asymmetry, .. } = self.world.shape;
+        let widest = 2 * MILLISECOND + 3 * jitter + 2 * asymmetry;
+        for node in 0..self.world.nodes.len() {
+            let width = self.world.width(node);
+            if width.is_none_or(|width| width > widest) {
+                return Err(format!("after healing, the bounds of node {node} span {width:?} ns"));
+            }
+            let behind = self.common_error - self.world.ahead(node).expect("it runs");
+            if behind > 80 * MILLISECOND {
+                return Err(format!("after healing, node {node} is {behind} ns behind the walls"));
+            }
+        }
+        Ok(())
+    }
+
+    fn pick<T: Copy>(&mut self, options: &[T]) -> T {
+        *options.choose(&mut self.world.dice).expect("there are options")
+    }
+}

@@ -1,0 +1,199 @@
+//! A seeded simulator of the clock protocol, and the tests that use it.
+//!
+//! `CLOCK_SEEDS=5000 cargo test -p waybill-clock random` tries more seeds than usual.
+
+mod adversary;
+mod wild_steering;
+mod world;
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use self::world::{EPOCH, Shape, Verdict, World};
+use crate::{Clock, Config, MICROSECOND, MILLISECOND, Nanos, Rule, SECOND};
+
+const SEEDS: u64 = 100;
+
+thread_local! {
+    pub static TAKEN_OUT: Cell<Option<Rule>> = const { Cell::new(None) };
+}
+
+fn run(seed: u64) -> Verdict {
+    wild_steering::run(seed)?;
+    adversary::run(seed)
+}
+
+#[test]
+fn random_faults_break_nothing() {
+    let seeds = std::env::var("CLOCK_SEEDS").map_or(SEEDS, |count| count.parse().unwrap());
+    let failures: Vec<_> = std::thread::scope(|scope| {
+        let share = move |first| (first..seeds).step_by(4).filter_map(|seed| run(seed).err());
+        let threads =
+            [0, 1, 2, 3].map(|first| scope.spawn(move || share(first).collect::<Vec<_>>()));
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    });
+    assert!(failures.is_empty(), "{} failed:\n{}", failures.len(), failures.join("\n"));
+}
+
+#[test]
+fn taking_out_any_rule_is_caught() {
+    use Rule::*;
+    let rules = [
+        RegionMajority,
+        ShardMajority,
+        VoteCoversRegion,
+        RoundTrip,
+        Drift,
+        VotesExpire,
+        Notice,
+        SlowDescent,
+        JoinAroundVotes,
+        StartAboveDisks,
+        MajorityOfWalls,
+    ];
+    let is_missed = |&rule: &Rule| {
+        TAKEN_OUT.set(Some(rule));
+        // It must be caught as a wrong time, not as a slow recovery.
+        let mut failures = (0..SEEDS).filter_map(|seed| run(seed).err());
+        let caught = failures.find(|why| why.contains("`earliest`") || why.contains("ahead of"));
+        println!("{rule:?}: {caught:?}");
+        caught.is_none()
+    };
+    assert_eq!(rules.into_iter().filter(is_missed).collect::<Vec<_>>(), []);
+}
+
+/// Machines whose wall clocks are up to 40 ms apart, and which drift by up to 50 ppm.
+fn machines(regions: usize, shards: usize) -> World {
+    let mut world =
+        World::new(1, Shape { regions, shards, jitter: 50 * MICROSECOND, asymmetry: 0 });
+    for (index, node) in world.nodes.iter_mut().enumerate() {
+        node.wall_error = (index as Nanos * 17 % 41 - 20) * MILLISECOND;
+        node.drift_ppm = index as i64 * 37 % 101 - 50;
+    }
+    world
+}
+
+/// The widest bounds that these nodes have in the next few seconds.
+fn widest(world: &mut World, nodes: impl Iterator<Item = usize> + Clone) -> Result<Nanos, String> {
+    let mut widest = 0;
+    for _ in 0..200 {
+        world.run(10 * MILLISECOND)?;
+        for node in nodes.clone() {
+            widest = widest.max(world.width(node).ok_or(format!("node {node} has no proof"))?);
+        }
+    }
+    println!("widest {widest} ns");
+    Ok(widest)
+}
+
+#[test]
+fn a_lone_node_has_its_proof_at_once() {
+    let mut world = machines(1, 1);
+    world.start(0);
+    assert_eq!(world.width(0), Some(0));
+}
+
+#[test]
+fn machines_that_start_apart_are_soon_in_step() -> Verdict {
+    let mut world = machines(4, 4);
+    world.start_all()?;
+    world.run(700 * MILLISECOND)?;
+    widest(&mut world, 0..16)?;
+    world.run(3 * SECOND)?;
+    assert!(widest(&mut world, 0..16)? < MILLISECOND);
+    Ok(())
+}
+
+#[test]
+fn a_shard_keeps_its_proof_when_every_other_node_is_dead() -> Verdict {
+    let mut world = machines(4, 3);
+    world.start_all()?;
+    world.run(6 * SECOND)?;
+    let survivors = [0, 3, 6];
+    (0..12).filter(|it| !survivors.contains(it)).for_each(|node| world.nodes[node].clock = None);
+    for _ in 0..5 {
+        assert!(widest(&mut world, survivors.into_iter())? < 4 * MILLISECOND);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_slow_or_stuttering_node_does_not_widen_the_others() -> Verdict {
+    let mut world = machines(4, 3);
+    world.start_all()?;
+    world.run(6 * SECOND)?;
+    world.nodes[0].slowness = 80 * MILLISECOND;
+    for _ in 0..20 {
+        world.nodes[0].paused_until = world.now + 1500 * MILLISECOND;
+        assert!(widest(&mut world, 1..12)? < 1500 * MICROSECOND);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_large_cluster_needs_few_messages() -> Verdict {
+    let mut world = machines(3, 60);
+    world.start_all()?;
+    world.run(12 * SECOND)?;
+    world.messages = 0;
+    assert!(widest(&mut world, 0..180)? < 4 * MILLISECOND);
+    let each_second = world.messages / 180 / 2;
+    assert!(each_second < 50, "{each_second} messages a second from each node");
+    Ok(())
+}
+
+#[test]
+fn the_clock_follows_the_majority_of_walls_both_ways() -> Verdict {
+    let mut world = machines(3, 1);
+    world.nodes.iter_mut().for_each(|node| node.wall_error = -EPOCH);
+    world.start_all()?;
+    world.run(5 * SECOND)?;
+    world.nodes[..2].iter_mut().for_each(|node| node.wall_error = 0);
+    world.run(6 * SECOND)?;
+    assert!(world.ahead(2).unwrap().abs() < 25 * MILLISECOND);
+    assert!(widest(&mut world, 0..3)? < 2 * MILLISECOND);
+
+    world.nodes[..2].iter_mut().for_each(|node| node.wall_error = -60 * MILLISECOND);
+    world.run(600 * SECOND)?;
+    let ahead_of_wall = world.nodes[0].clock.as_ref().unwrap().status().ahead_of_wall.unwrap();
+    assert!(ahead_of_wall.abs() < 2 * MILLISECOND, "{ahead_of_wall}");
+    Ok(())
+}
+
+#[test]
+fn the_clock_follows_order_time_that_is_far_ahead() -> Verdict {
+    let mut world = machines(3, 2);
+    world.ahead_max = 3601 * SECOND;
+    world.start_all()?;
+    world.run(5 * SECOND)?;
+    let order_time = (EPOCH + 3600 * SECOND) as u64;
+    world.nodes[0].clock.as_mut().unwrap().handle_order_time(order_time);
+    world.run(6 * SECOND)?;
+    assert!((0..6).all(|node| world.bounds(node).earliest > order_time));
+    Ok(())
+}
+
+#[test]
+fn senseless_messages_are_refused_or_harmless() {
+    let config = |me| Config { me, regions: vec![0, 1, 2], shards: vec![vec![0, 1]], life: 1 };
+    let mut dice = ChaCha8Rng::seed_from_u64(0);
+    for _ in 0..2000 {
+        let mut clocks = [0, 1].map(|me| Clock::new(config(me), Duration::ZERO, EPOCH as u64, 0));
+        assert!(clocks[0].handle_message(Duration::ZERO, 0, 2, &[]).is_err());
+        for step in 0..40 {
+            let (mono, from) = (Duration::from_millis(step as u64 * 25), step % 2);
+            clocks[from].advance(mono, EPOCH as u64);
+            clocks[from].status();
+            while let Some((to, mut bytes)) = clocks[from].poll_message() {
+                if dice.random_bool(0.2) {
+                    let place = dice.random_range(0..bytes.len());
+                    bytes[place] = dice.random();
+                }
+                let _ = clocks[to].handle_message(mono, EPOCH as u64, from, &bytes);
+            }
+        }
+    }
+}

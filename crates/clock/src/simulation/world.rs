@@ -1,0 +1,320 @@
+//! Nodes with imperfect clocks on an imperfect network. The invariant is checked after every event.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{Bounds, Clock, Config, MICROSECOND, MILLISECOND, Nanos, SECOND, Status, Time};
+use crate::{nanos, parts_per_million};
+
+/// What a right wall clock reads when a run begins.
+pub const EPOCH: Nanos = 1_800_000_000 * SECOND;
+/// How far ahead of the cluster's clock a replica keeps the order time on its disk.
+const CEILING_LEAD: Nanos = SECOND;
+/// One-way trips between regions, in milliseconds.
+const TRIPS: [[Nanos; 5]; 5] = [
+    [0, 35, 40, 75, 60],
+    [35, 0, 70, 55, 90],
+    [40, 70, 0, 110, 95],
+    [75, 55, 110, 0, 150],
+    [60, 90, 95, 150, 0],
+];
+
+pub type Verdict = Result<(), String>;
+
+/// Every region has one node for each shard.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Shape {
+    pub regions: usize,
+    pub shards: usize,
+    /// The most that any message is held up at random.
+    pub jitter: Nanos,
+    /// The most that one direction between two regions is slower than the other.
+    pub asymmetry: Nanos,
+}
+
+pub struct Node {
+    pub region: usize,
+    pub shard: usize,
+    pub drift_ppm: i64,
+    pub wall_error: Nanos,
+    pub paused_until: Nanos,
+    /// Nodes hear each other only if they are on the same side.
+    pub side: usize,
+    /// Extra time that all that it sends takes.
+    pub slowness: Nanos,
+    pub clock: Option<Clock>,
+    started: Nanos,
+    wake: Nanos,
+    disk: Time,
+    earliest: Time,
+    /// Whether it claims the invariant across its region, and across the cluster.
+    claims: [Claim; 2],
+}
+
+/// An `earliest` outlives the proof that gave it, so a claim counts once it has held for a while.
+#[derive(Clone, Copy, Default)]
+struct Claim {
+    is_made: bool,
+    last_withheld: Option<Nanos>,
+}
+
+impl Claim {
+    fn counts(self, now: Nanos) -> bool {
+        self.is_made && self.last_withheld.is_none_or(|last| last + SECOND < now)
+    }
+}
+
+enum Event {
+    Wake(usize),
+    Message { from: usize, to: usize, bytes: Vec<u8> },
+}
+
+pub struct World {
+    pub shape: Shape,
+    pub dice: ChaCha8Rng,
+    pub now: Nanos,
+    pub nodes: Vec<Node>,
+    pub messages: usize,
+    /// No node may take the cluster's clock to be further ahead of the right time than this.
+    pub ahead_max: Nanos,
+    trips: Vec<Vec<Nanos>>,
+    events: BTreeMap<(Nanos, u64), Event>,
+    last_event: u64,
+    /// The highest `earliest` so far: in each shard, and among the nodes that claim as much, in each
+    /// region and in the whole cluster.
+    reached_in_shard: Vec<Time>,
+    reached_in_region: Vec<Time>,
+    reached: Time,
+}
+
+impl World {
+    /// All nodes are down, and their wall clocks are right.
+    pub fn new(seed: u64, shape: Shape) -> World {
+        let mut dice = ChaCha8Rng::seed_from_u64(seed);
+        let new_node = |index| Node {
+            region: index / shape.shards,
+            shard: index % shape.shards,
+            drift_ppm: 0,
+            wall_error: 0,
+            paused_until: 0,
+            side: 0,
+            slowness: 0,
+            clock: None,
+            started: 0,
+            wake: 0,
+            disk: 0,
+            earliest: 0,
+            claims: Default::default(),
+        };
+        let mut trip = |ms: Nanos| match ms {
+            0 => 20 * MICROSECOND,
+            _ => ms * MILLISECOND + dice.random_range(0..=shape.asymmetry),
+        };
+        World {
+            shape,
+            trips: TRIPS.iter().map(|row| row.iter().map(|&ms| trip(ms)).collect()).collect(),
+            dice,
+            now: 0,
+            nodes: (0..shape.regions * shape.shards).map(new_node).collect(),
+            messages: 0,
+            ahead_max: 100 * MILLISECOND,
+            events: BTreeMap::new(),
+            last_event: 0,
+            reached_in_shard: vec![0; shape.shards],
+            reached_in_region: vec![0; shape.regions],
+            reached: 0,
+        }
+    }
+
+    /// Starts a node, or restarts it if it is running.
+    pub fn start(&mut self, me: usize) {
+        let Shape { regions, shards, .. } = self.shape;
+        let hosts = |shard| (0..regions).map(|region| region * shards + shard).collect();
+        let config = Config {
+            me,
+            regions: self.nodes.iter().map(|node| node.region).collect(),
+            shards: (0..shards).map(hosts).collect(),
+            life: self.dice.random(),
+        };
+        let node = &mut self.nodes[me];
+        node.started = self.now;
+        node.earliest = 0;
+        node.paused_until = 0;
+        node.clock = Some(Clock::new(config, Duration::ZERO, node.wall(self.now), node.disk));
+        self.advance(me);
+    }
+
+    pub fn start_all(&mut self) -> Verdict {
+        let gap = 100 * MILLISECOND / self.nodes.len() as Nanos;
+        (0..self.nodes.len()).try_for_each(|node| {
+            self.start(node);
+            self.run(gap)
+        })
+    }
+
+    /// With every node down and every wall clock set back, only the disks remember the time. So the
+    /// invariant still holds for the times that a replica could apply: those on most of its disks.
+    pub fn forget_unsaved_times(&mut self) {
+        for (shard, reached) in self.reached_in_shard.iter_mut().enumerate() {
+            let nodes = self.nodes.iter().filter(|node| node.shard == shard);
+            let mut disks: Vec<_> = nodes.map(|node| node.disk).collect();
+            disks.sort_unstable();
+            *reached = disks[(disks.len() - 1) / 2].min(*reached);
+            self.reached = self.reached.min(*reached);
+        }
+        self.reached_in_region.iter_mut().for_each(|it| *it = self.reached.min(*it));
+    }
+
+    pub fn bounds(&self, node: usize) -> Bounds {
+        self.nodes[node].bounds(self.now)
+    }
+
+    pub fn width(&self, node: usize) -> Option<Nanos> {
+        let Bounds { earliest, latest } = self.bounds(node);
+        Some((latest? - earliest) as Nanos)
+    }
+
+    /// The cluster's clock on this node, minus the right time.
+    pub fn ahead(&self, node: usize) -> Option<Nanos> {
+        let node = &self.nodes[node];
+        Some(node.clock.as_ref()?.ahead_of_mono() + nanos(node.mono(self.now)) - EPOCH - self.now)
+    }
+
+    pub fn run(&mut self, span: Nanos) -> Verdict {
+        let end = self.now + span;
+        while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) {
+            let ((at, _), event) = next.remove_entry();
+            self.now = at;
+            self.handle(event);
+            self.check().map_err(|why| format!("at {} ms, {why}", self.now / MILLISECOND))?;
+        }
+        self.now = end;
+        Ok(())
+    }
+
+    fn handle(&mut self, event: Event) {
+        let (Event::Wake(to) | Event::Message { to, .. }) = event;
+        let node = &mut self.nodes[to];
+        if node.paused_until > self.now {
+            let until = node.paused_until;
+            return self.schedule(until, event);
+        }
+        let (mono, wall) = (node.mono(self.now), node.wall(self.now));
+        let Some(clock) = &mut node.clock else { return };
+        match event {
+            Event::Wake(_) if node.wake > self.now => return,
+            Event::Wake(_) => {}
+            Event::Message { from, bytes, .. } => {
+                clock.handle_message(mono, wall, from, &bytes).expect("the message is sound");
+            }
+        }
+        self.advance(to);
+    }
+
+    fn advance(&mut self, me: usize) {
+        let node = &mut self.nodes[me];
+        let (mono, wall) = (node.mono(self.now), node.wall(self.now));
+        let clock = node.clock.as_mut().expect("it runs");
+        clock.advance(mono, wall);
+        if clock.status().error.is_some() {
+            node.disk = node.disk.max((clock.ahead_of_mono() + nanos(mono) + CEILING_LEAD) as Time);
+        }
+        let wake = self.now + nanos(clock.next_wake() - mono) + 30 * MICROSECOND;
+        let messages: Vec<_> = std::iter::from_fn(|| clock.poll_message()).collect();
+        if wake < node.wake || node.wake <= self.now {
+            node.wake = wake;
+            self.schedule(wake, Event::Wake(me));
+        }
+        for (to, bytes) in messages {
+            self.send(me, to, bytes);
+        }
+    }
+
+    fn send(&mut self, from: usize, to: usize, bytes: Vec<u8>) {
+        self.messages += 1;
+        let (sender, receiver) = (&self.nodes[from], &self.nodes[to]);
+        if sender.side == receiver.side {
+            let trip = self.trips[sender.region][receiver.region] + sender.slowness;
+            let at = self.now + trip + self.dice.random_range(0..=self.shape.jitter);
+            self.schedule(at, Event::Message { from, to, bytes });
+        }
+    }
+
+    fn schedule(&mut self, at: Nanos, event: Event) {
+        self.last_event += 1;
+        self.events.insert((at, self.last_event), event);
+    }
+
+    /// Paused nodes count too, since they could wake at any instant and use their old proofs.
+    fn check(&mut self) -> Verdict {
+        let now = self.now;
+        for (index, node) in self.nodes.iter_mut().enumerate() {
+            let Some(clock) = &node.clock else { continue };
+            let Bounds { earliest, latest } = node.bounds(now);
+            if earliest < std::mem::replace(&mut node.earliest, earliest) {
+                return Err(format!("the `earliest` of node {index} went back"));
+            }
+            let Status { has_region, is_proved_across_shards, .. } = clock.status();
+            for (claim, is_made) in
+                node.claims.iter_mut().zip([has_region, is_proved_across_shards])
+            {
+                claim.is_made = is_made;
+                if latest.is_some() && !is_made {
+                    claim.last_withheld = Some(now);
+                }
+            }
+            let raise = |reached: &mut Time| *reached = earliest.max(*reached);
+            raise(&mut self.reached_in_shard[node.shard]);
+            if node.claims[0].counts(now) {
+                raise(&mut self.reached_in_region[node.region]);
+            }
+            if node.claims[1].counts(now) {
+                raise(&mut self.reached);
+            }
+        }
+        (0..self.nodes.len()).try_for_each(|node| self.check_node(node))
+    }
+
+    fn check_node(&self, index: usize) -> Verdict {
+        let node = &self.nodes[index];
+        if let Some(ahead) = self.ahead(index).filter(|&ahead| ahead > self.ahead_max) {
+            return Err(format!("node {index} is {ahead} ns ahead of the right time"));
+        }
+        let Some(latest) = self.bounds(index).latest else { return Ok(()) };
+        let covers = |reached: Time, slack: Nanos, place: &str| match reached.checked_sub(latest) {
+            Some(by) if by as Nanos > slack => Err(format!(
+                "node {index} has a `latest` {by} ns below an `earliest` in its {place}"
+            )),
+            _ => Ok(()),
+        };
+        // An estimate is off by at most half of a link's asymmetry, and two estimates are involved.
+        let unprovable = self.shape.asymmetry + self.shape.jitter;
+        covers(self.reached_in_shard[node.shard], unprovable, "shard")?;
+        if node.claims[0].counts(self.now) {
+            covers(self.reached_in_region[node.region], 0, "region")?;
+        }
+        if node.claims[1].counts(self.now) {
+            covers(self.reached, unprovable, "cluster")?;
+        }
+        Ok(())
+    }
+}
+
+impl Node {
+    fn mono(&self, now: Nanos) -> Duration {
+        let age = now - self.started;
+        Duration::from_nanos((age + parts_per_million(age, self.drift_ppm)) as u64)
+    }
+
+    fn wall(&self, now: Nanos) -> Time {
+        (EPOCH + now + parts_per_million(now, self.drift_ppm) + self.wall_error).max(0) as Time
+    }
+
+    fn bounds(&self, now: Nanos) -> Bounds {
+        let bounds = |clock: &Clock| clock.proof(self.shard).at(self.mono(now));
+        self.clock.as_ref().map(bounds).unwrap_or_default()
+    }
+}

@@ -1,0 +1,121 @@
+//! Intervals of time, and what a group of them agrees on.
+
+use crate::{DRIFT_PPM, MILLISECOND, Nanos, Rule, TRIM_PPM, parts_per_million};
+
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct Span {
+    #[prost(sfixed64, tag = "1")]
+    pub low: Nanos,
+    #[prost(sfixed64, tag = "2")]
+    pub high: Nanos,
+}
+
+impl Span {
+    pub fn point(time: Nanos) -> Span {
+        Span { low: time, high: time }
+    }
+
+    pub fn width(self) -> Nanos {
+        self.high - self.low
+    }
+
+    pub fn middle(self) -> Nanos {
+        self.low + self.width() / 2
+    }
+
+    /// The middle, or in a wide span a time near its lower end. A clock that starts behind is soon
+    /// moved forward, but one that starts ahead takes the cluster with it.
+    pub fn cautious_guess(self) -> Nanos {
+        self.middle().min(self.low + 20 * MILLISECOND)
+    }
+
+    /// The time in this span that is nearest to `time`.
+    pub fn nearest(self, time: Nanos) -> Nanos {
+        time.clamp(self.low, self.high)
+    }
+
+    pub fn plus(self, other: Span) -> Span {
+        Span { low: self.low + other.low, high: self.high + other.high }
+    }
+
+    pub fn widened(self, by: Nanos) -> Span {
+        Span { low: self.low - by, high: self.high + by }
+    }
+
+    /// Allows for all that a steady clock can drift and be trimmed in this long.
+    pub fn aged(self, age: Nanos) -> Span {
+        let rate = if Rule::Drift.is_kept() { DRIFT_PPM + TRIM_PPM } else { 0 };
+        self.widened(parts_per_million(age, rate))
+    }
+
+    /// The least span that contains both.
+    pub fn cover(self, other: Span) -> Span {
+        Span { low: self.low.min(other.low), high: self.high.max(other.high) }
+    }
+
+    pub fn overlap(self, other: Span) -> Option<Span> {
+        let both = Span { low: self.low.max(other.low), high: self.high.min(other.high) };
+        (both.low <= both.high).then_some(both)
+    }
+}
+
+/// The lower and the upper ends of some spans, each sorted by itself.
+pub struct Tally {
+    lows: Vec<Nanos>,
+    highs: Vec<Nanos>,
+}
+
+impl FromIterator<Span> for Tally {
+    fn from_iter<T: IntoIterator<Item = Span>>(spans: T) -> Tally {
+        let (mut lows, mut highs): (Vec<_>, Vec<_>) =
+            spans.into_iter().map(|span| (span.low, span.high)).unzip();
+        lows.sort_unstable();
+        highs.sort_unstable();
+        Tally { lows, highs }
+    }
+}
+
+impl Tally {
+    pub fn len(&self) -> usize {
+        self.lows.len()
+    }
+
+    pub fn is_majority_of(&self, members: usize) -> bool {
+        self.len() > members / 2
+    }
+
+    /// From the last time that a majority of `members` has reached, to the first that a majority has
+    /// not passed. If too few have been counted for that, the result covers all of them.
+    pub fn majority(&self, members: usize) -> Option<Span> {
+        let count = self.len().min(members / 2 + 1);
+        let high = *self.highs.get(count.checked_sub(1)?)?;
+        Some(Span { low: self.lows[self.len() - count], high })
+    }
+
+    /// What a starting member's vote must cover, given these votes of the others. It has forgotten
+    /// its former votes, which peers may still be using, so it must change no majority's verdict.
+    pub fn first_vote(&self, members: usize) -> Option<Span> {
+        let span = self.majority(members - 1)?;
+        Some(if Rule::JoinAroundVotes.is_kept() { span } else { Span::point(span.middle()) })
+    }
+
+    /// Where the median lies, if each span holds one value.
+    pub fn median(&self) -> Option<Span> {
+        let (lower, upper) = (self.len().checked_sub(1)? / 2, self.len() / 2);
+        let middle = |ends: &[Nanos]| ends[lower].midpoint(ends[upper]);
+        Some(Span { low: middle(&self.lows), high: middle(&self.highs) })
+    }
+}
+
+/// Where the last time lies that more than `weight` of these weighted clocks have reached.
+pub fn reached_by(mut clocks: Vec<(Span, u64)>, weight: u64) -> Option<Span> {
+    let mut find = |end: fn(&Span) -> Nanos| {
+        clocks.sort_unstable_by_key(|(span, _)| -end(span));
+        let mut sum = 0;
+        clocks.iter().find_map(|(span, its_weight)| {
+            sum += its_weight;
+            (sum > weight).then(|| end(span))
+        })
+    };
+    Some(Span { low: find(|span| span.low)?, high: find(|span| span.high)? })
+}

@@ -1,0 +1,73 @@
+//! A node's own clock, and the promise that it makes about it.
+//!
+//! Peers go on using a vote for a while after it was cast. So a steady clock may be trimmed slightly
+//! at any time, but a larger move needs *notice*: the vote covers both the old and the new time
+//! until every older vote has expired. After a move back, the vote's upper end then comes down
+//! slowly, because an `earliest` that was once proved keeps running.
+
+use std::collections::VecDeque;
+
+use crate::span::Span;
+use crate::{Nanos, Rule, TRIM_PPM, parts_per_million};
+
+/// The rate at which a vote's upper end comes down. `Proof` counts on this being under an eighth.
+const DESCENT_PPM: i64 = 100_000;
+
+pub struct Steady {
+    notice: Nanos,
+    /// The instant up to which the clock has been run.
+    now: Nanos,
+    /// The monotonic clock plus all trimming so far. The times below are offsets from it.
+    base: Nanos,
+    trim_ppm: i64,
+    offset: Nanos,
+    /// Former offsets that the vote must still cover, each with the instant when that ends.
+    former: VecDeque<(Span, Nanos)>,
+    /// The upper end of the vote.
+    top: Nanos,
+}
+
+impl Steady {
+    /// Starts at `time` in `span`, with a vote that covers all of it for the period of notice.
+    pub fn new(now: Nanos, time: Nanos, span: Span, notice: Nanos) -> Steady {
+        let former = VecDeque::from([(span, now + notice)]);
+        Steady { notice, now, base: 0, trim_ppm: 0, offset: time, former, top: span.high }
+    }
+
+    pub fn run_to(&mut self, now: Nanos) {
+        let elapsed = now - self.now;
+        self.now = now;
+        self.base += elapsed + parts_per_million(elapsed, self.trim_ppm);
+        // The descent goes first, so that it takes no credit for time when it was still held up.
+        let descent = match Rule::SlowDescent.is_kept() {
+            true => parts_per_million(elapsed, DESCENT_PPM),
+            false => self.top,
+        };
+        self.top = self.covered().high.max(self.top - descent);
+        self.former.retain(|&(_, until)| now < until);
+    }
+
+    pub fn time(&self) -> Nanos {
+        self.base + self.offset
+    }
+
+    pub fn vote(&self) -> Span {
+        Span { low: self.base + self.covered().low, high: self.base + self.top }
+    }
+
+    pub fn trim(&mut self, ppm: i64) {
+        self.trim_ppm = ppm.clamp(-TRIM_PPM, TRIM_PPM);
+    }
+
+    pub fn move_to(&mut self, time: Nanos) {
+        if Rule::Notice.is_kept() {
+            self.former.push_back((Span::point(self.offset), self.now + self.notice));
+        }
+        self.offset = time - self.base;
+        self.top = self.top.max(self.offset);
+    }
+
+    fn covered(&self) -> Span {
+        self.former.iter().fold(Span::point(self.offset), |all, &(span, _)| all.cover(span))
+    }
+}

@@ -1,0 +1,109 @@
+//! All that a node knows at one instant, and the conclusions that it draws. Nothing here has state.
+
+use crate::message::{Pong, Voter};
+use crate::peer::Reading;
+use crate::span::{Span, Tally, reached_by};
+use crate::{MILLISECOND, Nanos, Rule};
+
+/// Without a majority of its region, a node assumes that it is this close to those it cannot hear.
+const UNHEARD_WITHIN: Nanos = MILLISECOND;
+/// What one replica's region weighs among wall clocks. Any small count of nodes divides it.
+const REGION_WEIGHT: u64 = 720_720;
+
+/// The members of a region or a shard that are in touch, this node included.
+pub struct Group<'a> {
+    pub members: usize,
+    pub heard: Vec<Member<'a>>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Member<'a> {
+    pub reading: Reading<'a>,
+    pub region_size: usize,
+}
+
+impl<'a> Member<'a> {
+    /// This node, which needs no ping.
+    pub fn own(pong: &'a Pong, region_size: usize) -> Member<'a> {
+        Member { reading: Reading { pong, gained: Span::point(0), surely_gained: 0 }, region_size }
+    }
+}
+
+impl Group<'_> {
+    pub fn is_majority_heard(&self) -> bool {
+        self.heard.len() > self.members / 2
+    }
+
+    /// One span from each member that votes, brought up to date.
+    pub fn tally(&self, span: impl Fn(Voter) -> Span) -> Tally {
+        self.readings().filter_map(|it| Some(span(it.pong.voter?).plus(it.gained))).collect()
+    }
+
+    /// The bounds that a region's votes give, and whether a majority cast them.
+    pub fn region_bounds(&self) -> Option<(Span, bool)> {
+        let votes = self.tally(|voter| voter.vote);
+        let is_majority = votes.is_majority_of(self.members);
+        let margin = if is_majority { 0 } else { UNHEARD_WITHIN };
+        Some((votes.majority(self.members)?.widened(margin), is_majority))
+    }
+
+    /// The bounds that a majority of a shard's votes gives, and whether each of those votes speaks
+    /// for a majority of its region.
+    pub fn shard_bounds(&self) -> Option<(Span, bool)> {
+        [true, false].into_iter().find_map(|needs_region| {
+            let counts = |voter: &Voter| voter.has_region || !needs_region;
+            let vote = |it: Reading| Some(it.pong.voter.filter(counts)?.shard_vote.plus(it.gained));
+            let votes: Tally = self.readings().filter_map(vote).collect();
+            let bounds = votes.majority(self.members)?;
+            votes.is_majority_of(self.members).then_some((bounds, needs_region))
+        })
+    }
+
+    /// A time that the foremost steady clock has certainly reached.
+    pub fn foremost(&self) -> Option<Nanos> {
+        self.readings().filter_map(|it| Some(it.pong.voter?.time + it.surely_gained)).max()
+    }
+
+    /// The last order time on any member's disk, and whether a sound clock would have passed it.
+    pub fn last_saved(&self) -> (Nanos, bool) {
+        self.readings().map(|it| (it.pong.saved, it.pong.is_saved_past)).max().unwrap_or_default()
+    }
+
+    /// The least that each member's wall clock can read.
+    pub fn walls(&self) -> Vec<Nanos> {
+        self.readings().map(|it| it.pong.wall + it.gained.low).collect()
+    }
+
+    /// The last time that most of the wall clocks in touch have reached, whether they are counted
+    /// by node or by region.
+    pub fn wall_of_those_heard(&self) -> Span {
+        let median = |walls: Vec<(Span, u64)>| {
+            let weight: u64 = walls.iter().map(|(_, weight)| weight).sum();
+            reached_by(walls, weight / 2).expect("a node hears itself")
+        };
+        let by_node = median(self.region_walls(|member| member.region_size));
+        let by_region = median(self.region_walls(|member| member.reading.pong.region_walls.len()));
+        if by_node.low < by_region.low { by_node } else { by_region }
+    }
+
+    /// The last time that most of the cluster's wall clocks are known to have reached.
+    pub fn wall_of_majority(&self) -> Option<Span> {
+        let half = self.members as u64 * REGION_WEIGHT / 2;
+        let half = if Rule::MajorityOfWalls.is_kept() { half } else { 0 };
+        reached_by(self.region_walls(|member| member.region_size), half)
+    }
+
+    /// The wall clocks of the members' regions. Each region's weight is split into this many shares.
+    fn region_walls(&self, shares: impl Fn(&Member) -> usize) -> Vec<(Span, u64)> {
+        let walls = self.heard.iter().flat_map(|member| {
+            let weight = REGION_WEIGHT / shares(member).max(1) as u64;
+            let walls = member.reading.pong.region_walls.iter().take(member.region_size);
+            walls.map(move |&wall| (Span::point(wall).plus(member.reading.gained), weight))
+        });
+        walls.collect()
+    }
+
+    fn readings(&self) -> impl Iterator<Item = Reading<'_>> {
+        self.heard.iter().map(|member| member.reading)
+    }
+}
