@@ -77,6 +77,10 @@ pub struct Tuning {
     /// fsyncs on a busy shard, and adds about as much to each write.
     #[serde(with = "humantime_serde")]
     pub batch_interval: Option<Duration>,
+    /// What a write's time allows, beyond the network's delays, for fsyncs, batching and jitter.
+    /// Every write takes this much longer. With too little, reads wait for writes that are late.
+    #[serde(with = "humantime_serde")]
+    pub commit_margin: Option<Duration>,
     /// How long a lightly loaded node lets input gather. More saves wake-ups on a machine that is
     /// short of cores, and adds about as much to each hop of a command.
     #[serde(with = "humantime_serde")]

@@ -12,6 +12,8 @@ use crate::net::tls::ClientTls;
 
 /// With 5 GB, about a minute of a hot queue. A restart takes 20 s.
 const RETAINED_SHARE: f64 = 0.125;
+/// The default commit margin is this plus the batch interval.
+const UNBATCHED_MARGIN: Duration = Duration::from_millis(7);
 
 pub fn load(path: &Path, name: &str) -> Result<(Identity, Option<ClientTls>)> {
     let config = Config::load(path)?;
@@ -78,6 +80,7 @@ pub fn order(config: &Config, shard: usize, lane: usize) -> order::Config {
     if let Some(interval) = config.tuning.beat_interval {
         (order.idle_beat, order.active_beat) = (interval, order.active_beat.min(interval));
     }
+    order.commit_margin = config.tuning.commit_margin.unwrap_or(UNBATCHED_MARGIN + batch);
     order.patience = config.tuning.suspect_after.unwrap_or(order.patience);
     match config.tuning.retain_for_peers {
         Some(bytes) => order.retained_bytes = bytes,

@@ -53,8 +53,7 @@ impl Order {
         }
         if self.rounds.hurried < Some(since) {
             self.rounds.hurried = Some(self.now.mono);
-            (self.beats.wanted, self.beats.hurry) = (true, true);
-            self.wake_now();
+            self.hurry_beats();
         }
         None
     }

@@ -31,6 +31,8 @@ pub(crate) struct Beats {
     pub wanted: bool,
     /// The next beat should ask for echoes at once.
     pub hurry: bool,
+    /// The time of the last beat that did. Its echoes will get the horizon that far.
+    pub hurried_to: Time,
     /// The highest time that someone is waiting for the horizon to reach.
     pub awaited: Time,
     /// My envelopes since the last beat.
@@ -48,8 +50,24 @@ impl Beats {
 
 impl Order {
     pub(crate) fn beat_interval(&self) -> Duration {
-        let active = within(self.beats.last_envelope, self.now.mono, ACTIVE_FOR);
+        self.beat_interval_at(self.now.mono)
+    }
+
+    /// The longest that it can be until the next beat, since the shard may turn idle meanwhile.
+    pub(crate) fn next_beat_interval(&self) -> Duration {
+        self.beat_interval_at(self.now.mono + self.config.active_beat)
+    }
+
+    fn beat_interval_at(&self, instant: Duration) -> Duration {
+        let active = within(self.beats.last_envelope, instant, ACTIVE_FOR);
         if active { self.config.active_beat } else { self.config.idle_beat }
+    }
+
+    /// Beats soon, and has every peer answer at once.
+    pub(crate) fn hurry_beats(&mut self) {
+        self.beats.wanted = true;
+        self.beats.hurry = true;
+        self.wake_now();
     }
 
     /// How long news may wait for more to join it: `wanted`, or less on a short round trip.
@@ -76,7 +94,7 @@ impl Order {
         }
     }
 
-    fn beat(&mut self) {
+    pub(crate) fn beat(&mut self) {
         let (me, now) = (self.config.me, self.now.mono);
         let time = self.tick();
         let promise = self.promise(time);
@@ -88,6 +106,9 @@ impl Order {
         (self.beats.last_sent, self.beats.wanted) = (Some(now), false);
 
         let hurry = std::mem::take(&mut self.beats.hurry);
+        if hurry {
+            self.beats.hurried_to = time;
+        }
         let unsent = std::mem::take(&mut self.beats.unsent);
         if self.config.replicas == 1 {
             return;
@@ -151,6 +172,7 @@ impl Order {
                 beat.lanes[me].seal.is_some_and(|it| it.term == self.lanes[me].top);
         }
         if !self.is_started() {
+            self.life.note_beat(beat.time);
             return Ok(());
         }
         self.count_time(author, message.sent, beat.time);
@@ -167,7 +189,11 @@ impl Order {
         if let Some(echo) = beat.lanes[me].echo.filter(|_| message.boots[me] == self.boot()) {
             self.count_echo(author, echo, message.wall);
         }
-        self.beats.wanted |= beat.hurry;
+        if beat.hurry {
+            // If my promises are held back now, I beat again as soon as they are let go.
+            self.beats.awaited = self.beats.awaited.max(beat.time);
+            self.beats.wanted = true;
+        }
         Ok(())
     }
 

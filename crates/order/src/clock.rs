@@ -15,17 +15,12 @@ use crate::{MAX_REPLICAS, Now, Rule, Time, nanos, plausible};
 /// Peers' wall clocks are only estimated, so ours may differ by this much before it is overruled.
 const WALL_TOLERANCE: Duration = Duration::from_millis(5);
 
-/// Smaller differences in distance are not worth a head start.
-const REMOTE_BEYOND: Duration = Duration::from_millis(15);
-
 #[derive(Default)]
 pub(crate) struct Clock {
     /// At or above every time sent, received or observed.
     pub latest: Time,
     /// The highest ceiling logged, which may not be on disk yet.
     pub ceiling: Time,
-    /// How far ahead of the wall this replica stamps and promises.
-    head_start: Time,
     tolerated_skew: Duration,
 }
 
@@ -63,9 +58,15 @@ impl Order {
         if held != own && self.peers.iter().any(may_agree) { own } else { held }
     }
 
-    /// A time at or above the wall clock, and every time sent, received or observed.
+    /// The time for a new envelope: the wall clock plus the head start, and at least every time
+    /// sent, received or observed.
     pub fn clock(&self, now: Now) -> Time {
-        self.clock.latest.max(self.wall(now) + self.clock.head_start)
+        self.clock.latest.max(self.wall(now) + nanos(self.head_start.get()))
+    }
+
+    /// How far ahead of the wall clock this replica stamps, promises and vouches.
+    pub fn head_start(&self) -> Duration {
+        self.head_start.get()
     }
 
     /// Half the shard's shortest round trip to a majority, as last known. A write that is stamped by
@@ -84,6 +85,25 @@ impl Order {
         }
     }
 
+    /// Gets the horizon to `time` as soon as can be, for a read that waits for it.
+    ///
+    /// A lone replica does it at once. Where RTTs are shorter than the heartbeat interval, the
+    /// peers are asked for a heartbeat, which takes one RTT. On a wider network nothing is sent:
+    /// the heartbeats that will get the horizon there are on their way already.
+    pub fn await_horizon(&mut self, time: Time) {
+        let time = plausible(time);
+        if time <= self.horizon() || !self.is_started() {
+            return;
+        }
+        self.observe(time);
+        if self.config.replicas == 1 {
+            self.beat();
+            self.advance_commit();
+        } else if !self.head_start.outlasts_heartbeat() && time > self.beats.hurried_to {
+            self.hurry_beats();
+        }
+    }
+
     /// Moves the clock on, and returns as much of it as may be sent.
     pub(crate) fn tick(&mut self) -> Time {
         self.review_distances();
@@ -91,19 +111,10 @@ impl Order {
         self.clock.latest.min(self.sendable())
     }
 
-    /// A replica that is farther from a majority than any other takes that much longer over its own
-    /// writes whatever it does. By stamping them that much ahead, it has them saved before anyone
-    /// else's writes come to wait for them.
     fn review_distances(&mut self) {
-        let mine = self.majority_rtt(self.config.me);
-        let (mut shortest, mut farthest_other) = (mine, None);
-        for trip in self.config.others().filter_map(|peer| self.majority_rtt(peer)) {
-            shortest = Some(shortest.map_or(trip, |shortest| shortest.min(trip)));
-            farthest_other = farthest_other.max(Some(trip));
-        }
-        let both = mine.zip(farthest_other);
-        let remoteness = both.map(|(mine, other)| mine.saturating_sub(other + REMOTE_BEYOND));
-        self.clock.head_start = nanos(remoteness.unwrap_or_default().min(self.config.head_start));
+        let (delays, interval) = (self.delays(), self.next_beat_interval());
+        self.head_start.review(&self.config, &delays, interval);
+        let shortest = (0..self.config.replicas).filter_map(|it| self.majority_rtt(it)).min();
         self.clock.tolerated_skew = shortest.map_or(self.clock.tolerated_skew, |trip| trip / 2);
     }
 

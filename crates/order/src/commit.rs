@@ -119,9 +119,9 @@ impl Order {
         self.progress.horizon = self.progress.horizon.max(promised.fold(limit, Time::min));
         self.raise_applied_time();
 
-        let behind = self.progress.vouched.saturating_sub(self.progress.applied_time);
+        let behind = self.apply_lag();
         self.progress.caught_up = self.is_current()
-            || (self.progress.caught_up && behind < nanos(FALLEN_BEHIND) && !self.is_stranded());
+            || (self.progress.caught_up && behind < FALLEN_BEHIND && !self.is_stranded());
     }
 
     fn count_acknowledgements(&mut self, lane: usize) {
@@ -153,6 +153,13 @@ impl Order {
         progress.applied_time = progress.applied_time.max(progress.horizon.min(before_next));
     }
 
+    /// How far the applied time trails the majority's clocks. Those run a head start ahead of what
+    /// may be applied yet, which is no lag.
+    fn apply_lag(&self) -> Duration {
+        let Progress { vouched, applied_time, .. } = self.progress;
+        Duration::from_nanos(vouched.saturating_sub(applied_time)).saturating_sub(self.head_start())
+    }
+
     /// Whether the others are saving envelopes without me, and my disk has put them off for long.
     pub(crate) fn is_outrun(&self) -> bool {
         let Progress { vouched, horizon, .. } = self.progress;
@@ -168,20 +175,19 @@ impl Order {
     /// Whether this replica applies as promptly as the network allows, and no backlog lies on its
     /// links. One would make it seem current with what it has heard, but its echoes come late.
     pub(crate) fn keeps_pace(&self) -> bool {
-        let Progress { vouched, applied_time, .. } = self.progress;
         let allowed = self.widest_rtt() + self.beat_interval() * 2 + PACE_SLACK;
         let echoes = self.peers.iter().filter_map(|peer| peer.word.echoed);
         let prompt = echoes.filter(|&(sent, _)| sent + allowed >= self.now.mono);
-        applied_time + nanos(allowed) >= vouched && prompt.count() >= self.config.majority()
+        self.apply_lag() <= allowed && prompt.count() >= self.config.majority()
     }
 
     /// Whether this replica is close enough behind the majority for others to wait on its lane.
     pub(crate) fn is_current(&self) -> bool {
-        let Progress { vouched, horizon, applied_time, .. } = self.progress;
+        let Progress { vouched, horizon, .. } = self.progress;
         let rtt = self.widest_rtt();
         vouched > 0
             && horizon + nanos(rtt + HORIZON_LAG_MAX) >= vouched
-            && applied_time + nanos(rtt * 2 + APPLY_LAG_MAX) >= vouched
+            && self.apply_lag() <= rtt * 2 + APPLY_LAG_MAX
             && !self.is_stranded()
     }
 }

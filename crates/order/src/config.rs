@@ -56,8 +56,11 @@ pub struct Config {
     pub patience: Duration,
     /// How far a lane's promises may trail the majority's clocks, beyond a round trip.
     pub trail_limit: Duration,
-    /// The most by which a replica far from the rest runs its clock ahead, to spare them the wait.
-    pub head_start: Duration,
+    /// What the head start allows, beyond the network's delays, for fsyncs, batching and jitter.
+    /// It shrinks in proportion where an envelope is saved in under 50 ms.
+    pub commit_margin: Duration,
+    /// The longest head start, however long the RTTs are.
+    pub max_head_start: Duration,
     /// How long an envelope that a peer holds may be missing here before it is fetched.
     pub repair_after: Duration,
     /// How far ahead of the clock the ceiling is written. A restart waits this long at most.
@@ -96,7 +99,8 @@ impl Config {
             idle_beat: Duration::from_millis(25),
             patience: Duration::from_millis(70),
             trail_limit: Duration::from_millis(150),
-            head_start: Duration::from_millis(400),
+            commit_margin: Duration::from_millis(8),
+            max_head_start: Duration::from_millis(500),
             repair_after: Duration::from_millis(30),
             ceiling_lead: Duration::from_secs(1),
             retained_bytes: 128 << 20,

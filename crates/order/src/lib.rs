@@ -49,6 +49,7 @@ mod disk;
 mod envelope;
 mod fetch;
 mod founding;
+mod head_start;
 mod lane;
 mod link;
 mod message;
@@ -84,7 +85,7 @@ pub type Time = u64;
 pub struct Now {
     /// Time since any fixed start. Never goes back.
     pub mono: Duration,
-    /// The wall clock. May be wrong, and may jump.
+    /// The cluster's clock, as this machine knows it. If it is wrong or jumps, that costs only time.
     pub wall: Time,
 }
 

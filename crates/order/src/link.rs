@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::head_start::Delays;
 use crate::message::{Body, Message};
 use crate::order::Order;
 use crate::peer::{RTT_MAX, within};
-use crate::{MAX_REPLICAS, nanos, nth_highest, record};
+use crate::{Config, MAX_REPLICAS, nanos, nth_highest, record};
 
 /// A message for the peer of lane `to`.
 #[derive(Clone, Debug)]
@@ -121,6 +122,30 @@ impl Order {
         }
         let rtt = Duration::from_micros(self.peers[from].word.rtts[to].into());
         (self.is_present(from) && !rtt.is_zero()).then_some(rtt.min(RTT_MAX))
+    }
+
+    /// The delays among the replicas that are in service, this one included.
+    ///
+    /// A replica whose lane is closed is dead, slow or behind, so its acknowledgements cannot be
+    /// relied on, and its gateways go elsewhere. It counts only if there is no majority without it.
+    pub(crate) fn delays(&self) -> Delays {
+        let Config { me, replicas, .. } = self.config;
+        let is_open = |it: usize| !self.lanes[it].is_decided(self.lanes[it].top);
+        let in_service = |it: usize| it == me || (self.is_present(it) && is_open(it));
+        let suffice = (0..replicas).filter(|&it| in_service(it)).count() >= self.config.majority();
+        let counts = |it: usize| in_service(it) || (!suffice && self.is_present(it));
+
+        let mut delays = Delays::default();
+        for from in (0..replicas).filter(|&it| counts(it)) {
+            delays[from][from] = Some(Duration::ZERO);
+            for to in (0..from).filter(|&it| counts(it)) {
+                let reports = [self.rtt_between(from, to), self.rtt_between(to, from)];
+                let delay = reports.into_iter().flatten().min().map(|rtt| rtt / 2);
+                delays[from][to] = delay;
+                delays[to][from] = delay;
+            }
+        }
+        delays
     }
 
     /// How much later than directly a lane's promises come by the quickest third replica.

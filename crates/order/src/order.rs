@@ -15,6 +15,7 @@ use crate::disk::Disk;
 use crate::envelope::{Envelope, Position};
 use crate::fetch::Fetches;
 use crate::founding::Lineage;
+use crate::head_start::HeadStart;
 use crate::lane::Lane;
 use crate::link::Outgoing;
 use crate::message::{Body, Message};
@@ -58,6 +59,7 @@ pub struct Order {
     pub(crate) beats: Beats,
     pub(crate) rounds: Rounds,
     pub(crate) watch: Watch,
+    pub(crate) head_start: HeadStart,
     pub(crate) sealings: Sealings,
     pub(crate) fetches: Fetches,
     pub(crate) retention: Retention,
@@ -126,6 +128,7 @@ impl Order {
             beats: Beats::default(),
             rounds: Rounds::default(),
             watch: Watch::default(),
+            head_start: HeadStart::default(),
             sealings: Sealings::default(),
             fetches: Fetches::default(),
             retention: Retention::default(),

@@ -23,7 +23,7 @@ use crate::record::{Boot, Boots, Member, Record, TermRecord};
 use crate::seal::Sealings;
 use crate::status::Event;
 use crate::watch::Watch;
-use crate::{Error, MAX_REPLICAS, Rule, nanos};
+use crate::{Error, MAX_REPLICAS, Rule, Time, nanos};
 
 pub(crate) const HELLO_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -40,8 +40,19 @@ pub(crate) enum Life {
     Retired,
 }
 
+impl Life {
+    /// Notes the time in a beat from a peer that is running.
+    pub fn note_beat(&mut self, time: Time) {
+        if let Life::Asking(asking) = self {
+            asking.shard_time = asking.shard_time.max(time);
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Asking {
+    /// The latest time that a running peer has vouched for.
+    shard_time: Time,
     /// When enough peers had first answered.
     witnessed: Option<Duration>,
     round: u64,
@@ -274,12 +285,15 @@ impl Order {
         })
     }
 
-    /// Starting above the old ceiling at once would drag the shard's clock ahead of the wall. So
-    /// wait for the wall, unless it is far off or the shard's clock is ahead of it anyway.
+    /// Starting above the old ceiling at once would drag the shard's clock ahead, and every write
+    /// would wait for that. So wait until the wall clock or a running peer gets there, unless it is
+    /// far off.
     fn has_waited_out_clock(&mut self) -> bool {
         let Life::Asking(asking) = &mut self.life else { return false };
         let since = *asking.witnessed.get_or_insert(self.now.mono);
-        let ahead = self.clock.latest.saturating_sub(self.wall(self.now));
+        let shard_time = asking.shard_time;
+        let reached = shard_time.max(self.wall(self.now));
+        let ahead = self.clock.latest.saturating_sub(reached);
         // A ceiling is furthest ahead after a slow fsync, or a pause that passed for one.
         let longest = self.config.ceiling_lead * 2 + SYNC_TIME_MAX * 3;
         let near = ahead <= nanos(longest);

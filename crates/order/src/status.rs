@@ -102,6 +102,8 @@ pub struct Status {
     pub applied_count: u64,
     /// How far the applied time trails the clock.
     pub lag: Duration,
+    /// See [`Order::head_start`].
+    pub head_start: Duration,
     /// The silence after which a lane would now be suspected.
     pub patience: Duration,
     /// Memory held by applied envelopes that a peer lacks.
@@ -185,6 +187,7 @@ impl Order {
             applied_time: self.progress.applied_time,
             applied_count: self.progress.applied_count,
             lag: Duration::from_nanos(clock.saturating_sub(self.progress.applied_time)),
+            head_start: self.head_start(),
             patience: self.shared_patience(),
             retained_bytes: self.retained_bytes(),
             unapplied_bytes: self.unapplied_bytes(),

@@ -328,6 +328,7 @@ impl Adversary {
         }
         if self.dice.chance(0.1) {
             self.world.ask_barrier(machine);
+            self.world.await_horizon(machine);
         }
         if self.dice.chance(0.1) {
             self.world.hold_promises(machine, self.dice.chance(0.3));

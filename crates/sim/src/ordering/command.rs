@@ -8,7 +8,7 @@ use clap::Args;
 use order::{Config, Rule};
 
 use super::adversary::{self, Options, Tally};
-use super::latency::{DEFAULT_RTTS, Experiment, Outcome, REGIONS, Trouble};
+use super::latency::{DEFAULT_RTTS, Experiment, Outcome, REGIONS, Rtts, Trouble, percentile};
 use crate::seeds::sweep;
 
 /// Every rule that can be broken, by its name on the command line.
@@ -110,7 +110,9 @@ pub struct Latency {
     #[arg(long, value_name = "MS")]
     idle_beat: Option<f64>,
     #[arg(long, value_name = "MS")]
-    head_start: Option<f64>,
+    commit_margin: Option<f64>,
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..=5))]
+    replicas: u8,
     /// Envelopes a second from each region, up to 1000
     #[arg(long, default_value_t = 500.0)]
     rate: f64,
@@ -123,14 +125,17 @@ pub struct Latency {
 
 impl Latency {
     pub fn run(self) -> ExitCode {
-        println!("{:<26}{:>22}{:>22}   max  seals  msg/s fsync/s", "ms", "p50", "p99");
+        println!(
+            "{:<26}{:>20}{:>20}{:>6}{:>10}{:>10}  seals  msg/s fsync/s",
+            "ms", "write p50", "write p99", "max", "horizon", "final"
+        );
         for (name, rtts, trouble) in experiments() {
-            if !name.contains(&self.filter) {
+            if !name.contains(&self.filter) || !trouble.fits(self.replicas.into()) {
                 continue;
             }
             let (length, load) = (Duration::from_secs(self.seconds), (self.rate / 1000.0).min(1.0));
             match (Experiment { config: self.config(), rtts, trouble, length, load }).run() {
-                Ok(outcome) => print_row(&name, &outcome),
+                Ok(outcome) => print_row(&name, &outcome, self.replicas.into()),
                 Err(violation) => {
                     println!("{name} breaks {violation}");
                     return ExitCode::FAILURE;
@@ -138,11 +143,14 @@ impl Latency {
             }
         }
         println!("regions: {}", REGIONS.join(" / "));
+        println!(
+            "horizon: p99/max of how long any read waits; final: a read of a key being written"
+        );
         ExitCode::SUCCESS
     }
 
     fn config(&self) -> Config {
-        let usual = Config::new(0, REGIONS.len(), self.seed);
+        let usual = Config::new(0, self.replicas.into(), self.seed);
         let or = |millis: Option<f64>, usual| {
             millis.map_or(usual, |ms| Duration::from_secs_f64(ms / 1e3))
         };
@@ -153,21 +161,23 @@ impl Latency {
             beat_gap: or(self.beat_gap, usual.beat_gap),
             active_beat: or(self.active_beat, usual.active_beat),
             idle_beat: or(self.idle_beat, usual.idle_beat),
-            head_start: or(self.head_start, usual.head_start),
+            commit_margin: or(self.commit_margin, usual.commit_margin),
             ..usual
         }
     }
 }
 
-fn experiments() -> Vec<(String, [[u64; 4]; 4], Trouble)> {
+fn experiments() -> Vec<(String, Rtts, Trouble)> {
     let ms = Duration::from_millis;
     let doubled = DEFAULT_RTTS.map(|row| row.map(|rtt| rtt * 2));
-    let remote_ap = [[0, 60, 80, 300], [60, 0, 140, 300], [80, 140, 0, 300], [300, 300, 300, 0]];
+    let mut remote_ap = DEFAULT_RTTS;
+    remote_ap[3] = [300; 5];
+    remote_ap.iter_mut().for_each(|row| row[3] = 300);
     let mut all = vec![
         ("calm".into(), DEFAULT_RTTS, Trouble::None),
-        ("calm, all 0".into(), [[0; 4]; 4], Trouble::None),
-        ("calm, all 60".into(), [[60; 4]; 4], Trouble::None),
-        ("calm, all 150".into(), [[150; 4]; 4], Trouble::None),
+        ("calm, all 0".into(), [[0; 5]; 5], Trouble::None),
+        ("calm, all 60".into(), [[60; 5]; 5], Trouble::None),
+        ("calm, all 150".into(), [[150; 5]; 5], Trouble::None),
         ("calm, doubled".into(), doubled, Trouble::None),
         ("rough: doubled, jitter 50".into(), doubled, Trouble::Jitter(ms(50))),
         ("calm, ap 300 from all".into(), remote_ap, Trouble::None),
@@ -210,17 +220,24 @@ fn experiments() -> Vec<(String, [[u64; 4]; 4], Trouble)> {
     all
 }
 
-fn print_row(name: &str, outcome: &Outcome) {
-    let millis = |time: Duration| format!("{:.0}", time.as_secs_f64() * 1e3);
-    let by_region = |percent| {
-        let cell = |region| outcome.percentile(region, percent).map_or("-".into(), millis);
-        [0, 1, 2, 3].map(cell).join("/")
+fn print_row(name: &str, outcome: &Outcome, replicas: usize) {
+    let cell = |sorted: &[Duration], percent| {
+        let time = percentile(sorted, percent);
+        time.map_or("-".into(), |time| format!("{:.0}", time.as_secs_f64() * 1e3))
     };
+    let by_region = |percent| {
+        let cells = outcome.replies[..replicas].iter().map(|sorted| cell(sorted, percent));
+        cells.collect::<Vec<_>>().join("/")
+    };
+    let tail = |sorted| format!("{}/{}", cell(sorted, 99.0), cell(sorted, 100.0));
+    let slowest = outcome.replies.iter().filter_map(|sorted| sorted.last()).max();
     println!(
-        "{name:<26}{:>22}{:>22}{:>6}{:>7}{:>7.0}{:>8.1}",
+        "{name:<26}{:>20}{:>20}{:>6}{:>10}{:>10}{:>7}{:>7.0}{:>8.1}",
         by_region(50.0),
         by_region(99.0),
-        millis(outcome.slowest()),
+        slowest.map_or(0, Duration::as_millis),
+        tail(&outcome.horizon_lags),
+        tail(&outcome.final_lags),
         outcome.seals,
         outcome.messages_per_second,
         outcome.fsyncs_per_second,

@@ -134,6 +134,16 @@ impl World {
         self.call(index, |order, now| order.hold_promises(holds.then(|| order.clock(now))));
     }
 
+    /// Has the replica wait for its horizon to reach the clock, as a read does. Returns that time.
+    pub fn await_horizon(&mut self, index: usize) -> Time {
+        let mut floor = 0;
+        self.call(index, |order, now| {
+            floor = order.wall(now);
+            order.await_horizon(floor);
+        });
+        floor
+    }
+
     pub fn leave(&mut self, index: usize) {
         self.note(index, || "is told to leave".into());
         self.call(index, Order::leave);

@@ -1,4 +1,4 @@
-//! Commit latency in virtual time: four regions, steady writes, and no cost for CPU.
+//! Commit latency in virtual time: a replica in each region, steady writes, and no cost for CPU.
 //!
 //! It shows what the protocol and its timers cost on a given network, apart from everything else.
 //! Links behave like TCP: nothing is lost or overtaken, but a lost packet stalls the stream.
@@ -6,16 +6,24 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use order::{Config, Event};
+use order::{Config, Event, MAX_REPLICAS};
 
+use super::machine::EPOCH;
 use super::network::Link;
 use super::world::World;
 use crate::Violation;
 
 pub const REGIONS: [&str; 4] = ["us-east", "us-west", "eu", "ap"];
-/// Round trips in milliseconds between the regions above.
-pub const DEFAULT_RTTS: [[u64; 4]; 4] =
-    [[0, 60, 80, 150], [60, 0, 140, 100], [80, 140, 0, 150], [150, 100, 150, 0]];
+/// Round trips in milliseconds between regions. A shard of fewer replicas uses the first ones.
+pub type Rtts = [[u64; MAX_REPLICAS]; MAX_REPLICAS];
+/// Between the regions above, and a fifth.
+pub const DEFAULT_RTTS: Rtts = [
+    [0, 60, 80, 150, 120],
+    [60, 0, 140, 100, 150],
+    [80, 140, 0, 150, 130],
+    [150, 100, 150, 0, 110],
+    [120, 150, 130, 110, 0],
+];
 
 const STEP: Duration = Duration::from_millis(1);
 const WARM_UP: Duration = Duration::from_secs(3);
@@ -55,6 +63,16 @@ pub enum Trouble {
 }
 
 impl Trouble {
+    /// Whether a shard of this size has the regions that it names, and can outlast it.
+    pub fn fits(self, replicas: usize) -> bool {
+        use Trouble::*;
+        match self {
+            BadLink(a, b, _) | BrokenLink(a, b) => a.max(b).max(2) < replicas,
+            Throttled(region) | Skew(region, _) => region < replicas,
+            _ => self.victim().is_none_or(|region| region.max(2) < replicas),
+        }
+    }
+
     /// The region whose own clients would go elsewhere, and are not measured.
     fn victim(self) -> Option<usize> {
         use Trouble::*;
@@ -71,7 +89,7 @@ impl Trouble {
 #[derive(Clone, Debug)]
 pub struct Experiment {
     pub config: Config,
-    pub rtts: [[u64; 4]; 4],
+    pub rtts: Rtts,
     pub trouble: Trouble,
     pub length: Duration,
     /// The chance that a region has a write in any one millisecond.
@@ -80,8 +98,15 @@ pub struct Experiment {
 
 #[derive(Debug, Default)]
 pub struct Outcome {
-    /// From a write's arrival to its reply, sorted, for each region.
-    pub latencies: [Vec<Duration>; 4],
+    /// From a write's arrival until its place in the order is final, sorted, for each region.
+    pub latencies: [Vec<Duration>; MAX_REPLICAS],
+    /// The same until its reply, which also waits for the clock to reach the write's time.
+    pub replies: [Vec<Duration>; MAX_REPLICAS],
+    /// How far the horizon was behind the clock, in each millisecond and region, sorted.
+    /// Every read waits that long.
+    pub horizon_lags: Vec<Duration>,
+    /// The same for the oldest envelope that was not final. Reads of its keys wait that long.
+    pub final_lags: Vec<Duration>,
     /// Terms that were sealed.
     pub seals: usize,
     /// For one node.
@@ -91,13 +116,16 @@ pub struct Outcome {
 
 impl Outcome {
     pub fn percentile(&self, region: usize, percent: f64) -> Option<Duration> {
-        let sorted = &self.latencies[region];
-        sorted.get((sorted.len().checked_sub(1)? as f64 * percent / 100.0) as usize).copied()
+        percentile(&self.latencies[region], percent)
     }
 
     pub fn slowest(&self) -> Duration {
         self.latencies.iter().filter_map(|sorted| sorted.last()).copied().max().unwrap_or_default()
     }
+}
+
+pub fn percentile(sorted: &[Duration], percent: f64) -> Option<Duration> {
+    sorted.get((sorted.len().checked_sub(1)? as f64 * percent / 100.0) as usize).copied()
 }
 
 /// One region's clients. A write that a seal makes void is sent again, and keeps its arrival time.
@@ -120,10 +148,12 @@ impl Experiment {
 
     pub fn run(&self) -> Result<Outcome, Violation> {
         let mut world = self.build()?;
-        let (mut outcome, mut clients) = (Outcome::default(), <[Clients; 4]>::default());
-        let mut thaw = [Duration::ZERO; 4];
+        let replicas = self.config.replicas;
+        let mut outcome = Outcome::default();
+        let mut clients: Vec<Clients> = (0..replicas).map(|_| Clients::default()).collect();
+        let mut thaw = [Duration::ZERO; MAX_REPLICAS];
         let steps = self.length.as_millis() as usize;
-        let witness = (self.trouble.victim().unwrap_or(3) + 1) % 4;
+        let witness = (self.trouble.victim().unwrap_or(3) + 1) % replicas;
         let counters = |world: &World| {
             let now = world.machines[witness].clocks(world.now);
             world.order(witness).expect("the witness lives").status(now).counters
@@ -147,26 +177,43 @@ impl Experiment {
                 clients.submit(&mut world, region)?;
             }
             world.run_for(STEP)?;
+            self.sample_lags(&world, &mut outcome);
             for (op, replied) in world.replies.drain(..) {
                 let region = world.judge.ops[op].lane;
+                let due = Duration::from_nanos(world.judge.ops[op].time.saturating_sub(EPOCH));
                 let arrivals = clients[region].in_flight.remove(&op).unwrap_or_default();
                 outcome.latencies[region].extend(arrivals.iter().map(|&arrived| replied - arrived));
+                outcome.replies[region].extend(arrivals.iter().map(|&it| replied.max(due) - it));
             }
         }
         for (region, clients) in clients.iter().enumerate() {
             let unanswered = clients.waiting.iter().chain(clients.in_flight.values().flatten());
-            outcome.latencies[region].extend(unanswered.map(|&arrived| world.now - arrived));
-            outcome.latencies[region].retain(|_| Some(region) != self.trouble.victim());
-            outcome.latencies[region].sort();
+            for times in [&mut outcome.latencies[region], &mut outcome.replies[region]] {
+                times.extend(unanswered.clone().map(|&arrived| world.now - arrived));
+                times.retain(|_| Some(region) != self.trouble.victim());
+                times.sort();
+            }
         }
+        outcome.horizon_lags.sort();
+        outcome.final_lags.sort();
         outcome.seals = count_seals(&world.events);
         Ok(outcome)
     }
 
+    fn sample_lags(&self, world: &World, outcome: &mut Outcome) {
+        let clock = EPOCH + world.now.as_nanos() as u64;
+        let lag = |time| Duration::from_nanos(clock.saturating_sub(time));
+        let regions = (0..self.config.replicas).filter(|&it| Some(it) != self.trouble.victim());
+        for order in regions.filter_map(|region| world.order(region)) {
+            outcome.horizon_lags.push(lag(order.horizon()));
+            outcome.final_lags.push(lag(order.applied_time()));
+        }
+    }
+
     fn build(&self) -> Result<World, Violation> {
         let mut world = World::new(self.config.clone());
-        for region in 0..4 {
-            for to in 0..4 {
+        for region in 0..self.config.replicas {
+            for to in 0..self.config.replicas {
                 world.links[region][to] = self.link(region, to);
             }
             world.machines[region].sync_time = Duration::from_micros(500);

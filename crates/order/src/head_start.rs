@@ -1,0 +1,82 @@
+//! How far ahead of the cluster's clock a replica stamps, promises and vouches.
+//!
+//! An envelope's time is the time at which it becomes visible, on every replica at once. So its
+//! author stamps it ahead by as long as it takes for every replica to learn that it is saved, plus a
+//! margin. The author's promises then also reach every replica before the clock does, and a read
+//! does not wait for the horizon. A wrong head start costs time, and never safety.
+//!
+//! The head start follows from the RTTs alone, and each RTT is the least of the last second or two.
+//! Nothing that the head start causes can change it, and neither load nor a stutter inflates it.
+
+use std::time::Duration;
+
+use crate::{Config, MAX_REPLICAS};
+
+/// Where saving an envelope takes less than this, the margin shrinks in proportion.
+const FULL_MARGIN_FROM: Duration = Duration::from_millis(50);
+
+/// The one-way delay between each pair of the replicas that count, where it is known.
+pub(crate) type Delays = [[Option<Duration>; MAX_REPLICAS]; MAX_REPLICAS];
+
+#[derive(Default)]
+pub(crate) struct HeadStart {
+    length: Duration,
+    outlasts_heartbeat: bool,
+}
+
+impl HeadStart {
+    pub fn get(&self) -> Duration {
+        self.length
+    }
+
+    /// Whether each promise stays ahead of the clock until the next heartbeat replaces it.
+    ///
+    /// That is not so where RTTs are shorter than the heartbeat interval. Covering the interval
+    /// there would make every write several times slower, so reads ask for heartbeats instead.
+    pub fn outlasts_heartbeat(&self) -> bool {
+        self.outlasts_heartbeat
+    }
+
+    /// Works the head start out afresh. It stays as it was while no majority is in reach.
+    pub fn review(&mut self, config: &Config, delays: &Delays, heartbeat_interval: Duration) {
+        let Some(saved) = time_to_save(config, delays) else { return };
+        self.outlasts_heartbeat = heartbeat_interval <= saved;
+        let farthest = delays[config.me].into_iter().flatten().max().unwrap_or_default();
+        let promise_life = match self.outlasts_heartbeat {
+            true => farthest + heartbeat_interval,
+            false => Duration::ZERO,
+        };
+        let share = saved.min(FULL_MARGIN_FROM).div_duration_f64(FULL_MARGIN_FROM);
+        let margin = config.commit_margin.mul_f64(share);
+        self.length = (saved.max(promise_life) + margin).min(config.max_head_start);
+    }
+}
+
+/// How long it takes until every replica knows that one of my envelopes is saved.
+///
+/// A far replica is the last to learn that of its own envelopes, and it allows for itself only as
+/// long as the quickest lane takes. Any lead of one lane over another is added to the first lane's
+/// writes whenever the second fails or is late.
+fn time_to_save(config: &Config, delays: &Delays) -> Option<Duration> {
+    let replicas = || 0..config.replicas;
+    let known_at = |author, observer| known_saved_at(config, delays, author, observer);
+    let everywhere = |author| replicas().filter_map(|it| known_at(author, it)).max();
+    let at_peers = config.others().filter_map(|it| known_at(config.me, it)).max();
+    let quickest = replicas().filter_map(everywhere).min();
+    everywhere(config.me).min(at_peers.max(quickest))
+}
+
+/// How long after `author` sends an envelope `observer` has a majority's acknowledgements of it.
+fn known_saved_at(
+    config: &Config,
+    delays: &Delays,
+    author: usize,
+    observer: usize,
+) -> Option<Duration> {
+    let mut acknowledgements: [Duration; MAX_REPLICAS] = std::array::from_fn(|saver| {
+        let legs = delays[author][saver].zip(delays[saver][observer]);
+        legs.map_or(Duration::MAX, |(there, onward)| there + onward)
+    });
+    acknowledgements.sort_unstable();
+    Some(acknowledgements[config.majority() - 1]).filter(|&it| it < Duration::MAX)
+}
