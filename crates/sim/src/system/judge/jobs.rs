@@ -4,10 +4,16 @@
 //! reads of every list must match.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::model::Model;
-use crate::system::history::Ask;
+use crate::system::history::{Ask, Call};
 use crate::system::{History, Verdict, promise};
+
+/// A reply that comes this long after its command was sent, plus the hold, may have been discarded.
+const LATE_AFTER: Duration = Duration::from_millis(2500);
+/// A node knows only this well when a command arrived.
+const ARRIVAL_ERROR: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 struct Item {
@@ -17,6 +23,8 @@ struct Item {
     lost: usize,
     /// Pops whose delivery no node can be blamed for doubting.
     doubtful: usize,
+    /// Pops that were answered so late that the ledger must list them.
+    overdue: usize,
     /// Its entries in the final ledger, and those that clients removed.
     entries: usize,
     /// The ids of the entries that ever said so.
@@ -33,7 +41,13 @@ pub fn check(history: &History, model: &Model) -> Verdict<u64> {
             let item = items.entry(item.clone()).or_default();
             let is_torn = calls().any(|call| history.connections[call.connection].is_torn);
             item.lost += usize::from(calls().all(|call| call.success().is_none()));
-            item.doubtful += usize::from(history.has_faults || is_torn);
+            let may_be_late = calls().any(|it| is_later(history, it, LATE_AFTER - ARRIVAL_ERROR));
+            item.doubtful += usize::from(history.has_faults || is_torn || may_be_late);
+            // A repeat of a `WB.ONCE` withdraws its entry, and a blocking pop has its timeout too.
+            let is_plain =
+                |call: &Call| !matches!(call.ask, Ask::Once(..)) && call.ask.timeout().is_none();
+            let is_overdue = |it| is_plain(it) && is_later(history, it, LATE_AFTER + ARRIVAL_ERROR);
+            item.overdue += usize::from(!history.has_faults && calls().all(is_overdue));
             (item.pops, item.last_pop) = (item.pops + 1, write);
         }
     }
@@ -50,12 +64,20 @@ pub fn check(history: &History, model: &Model) -> Verdict<u64> {
     }
     model.settled.iter().for_each(|item| items.entry(item.clone()).or_default().entries += 1);
     for (name, item) in &items {
-        let Item { pops, lost, doubtful, entries, ref called_undelivered, last_pop } = *item;
+        let Item { pops, lost, doubtful, overdue, entries, ref called_undelivered, last_pop } =
+            *item;
         let pop = || history.describe(last_pop);
         promise!("accounting", entries >= lost, "{name} is nowhere, after {}", pop());
         promise!("accounting", entries <= pops, "{name} is in the ledger twice, after {}", pop());
+        promise!("ledger", entries >= overdue, "{name} came late, and is not in doubt: {}", pop());
         promise!("ledger", entries <= doubtful, "{name} is in doubt for no reason: {}", pop());
         promise!("ledger", called_undelivered.len() <= lost, "{name} was delivered: {}", pop());
     }
     Ok(items.values().map(|item| item.entries as u64).sum())
+}
+
+/// Whether the call was answered more than `limit` after it was sent, beyond its connection's hold.
+fn is_later(history: &History, call: &Call, limit: Duration) -> bool {
+    let hold = history.connections[call.connection].hold;
+    call.success().is_some_and(|(answered, _)| answered > call.sent + hold + limit)
 }
