@@ -78,6 +78,16 @@ fn so_it_does_with_three_shards() {
     assert!(report.passed);
 }
 
+/// This loses data if a node acknowledges a write before its sync. A plain power loss seldom does.
+#[test]
+fn no_write_is_acknowledged_before_it_is_synced() {
+    let report = run(|check| {
+        check.duration = Duration::from_secs(12);
+        check.faults = Some(vec![Kind::Brownout]);
+    });
+    assert!(report.passed);
+}
+
 #[test]
 fn redis_with_asynchronous_replicas_fails() {
     let report = run(|check| {

@@ -15,6 +15,9 @@ use super::{Act, Shim};
 /// Long enough for a node that acknowledged unsynced writes to acknowledge some that it lost.
 const LAST_GASP: Duration = Duration::from_millis(400);
 
+/// A sync in a brownout. It is below [`LAST_GASP`], and above any delay between regions.
+const BROWNOUT_SYNC: Duration = Duration::from_millis(200);
+
 /// In the last line of a node that stops because of its disk.
 const GIVES_UP: &str = "nothing acknowledged is lost";
 const EXIT_TIME: Duration = Duration::from_millis(200);
@@ -90,6 +93,21 @@ impl Act<'_> {
         self.remark_if_unfelt(struck)?;
         self.hold();
         self.revive()
+    }
+
+    /// A node that acknowledges a write before its sync does so for one batch only, and then hangs.
+    /// With quick disks those batches are small and differ from node to node, so some other disk
+    /// nearly always has the write. Slow syncs make them large enough to overlap on all nodes.
+    pub(super) fn brown_out(&mut self) -> Result<()> {
+        self.aim_at("all");
+        for node in &self.window.nodes {
+            self.shim()?.set(node, Knob::SyncDelayMicros, BROWNOUT_SYNC.as_micros() as i64)?;
+            self.shim()?.set(node, Knob::Disk, Disk::Slow as i64)?;
+        }
+        std::thread::sleep(BROWNOUT_SYNC * 7 / 2);
+        self.cut_power("all")?;
+        let mut nodes = self.window.nodes.iter();
+        nodes.try_for_each(|node| self.shim()?.set(node, Knob::Disk, Disk::Sound as i64))
     }
 
     pub(super) fn empty_disk(&mut self) -> Result<()> {

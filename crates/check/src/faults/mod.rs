@@ -154,6 +154,7 @@ impl Act<'_> {
             Kind::FailingDisk => self.break_disk(Disk::Failing),
             Kind::TornLog => self.cut_power(node),
             Kind::PowerLoss => self.cut_power("all"),
+            Kind::Brownout => self.brown_out(),
             Kind::FlippedBits => self.flip_bits(),
             Kind::OldDisk => self.old_disk(),
             Kind::EmptyDisk => self.empty_disk(),

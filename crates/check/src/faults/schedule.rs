@@ -52,6 +52,8 @@ pub enum Kind {
     KillAll,
     /// All nodes lose power in the middle of their writes
     PowerLoss,
+    /// The same after slow syncs, so that much is waiting for every disk when the power goes
+    Brownout,
     /// One shard is filled until it refuses writes
     MemoryLimit,
     /// A region's nodes are sent writes as fast as their sockets take them
@@ -73,7 +75,7 @@ impl Kind {
 
     pub fn needs_shim(self) -> bool {
         use Kind::*;
-        matches!(self, SlowDisk | FullDisk | FailingDisk | TornLog | PowerLoss)
+        matches!(self, SlowDisk | FullDisk | FailingDisk | TornLog | PowerLoss | Brownout)
             || self.skews_clock()
     }
 
@@ -90,6 +92,13 @@ impl Kind {
     fn may_overlap(self, other: Kind) -> bool {
         let both = |is: fn(Kind) -> bool| is(self) && is(other);
         let is_pressure = |kind| matches!(kind, Kind::Overload | Kind::Starve | Kind::Failover);
+        // A brownout sets the state of every disk, and would end another fault of one.
+        let sets_disks = |kind| {
+            matches!(kind, Kind::Brownout | Kind::SlowDisk | Kind::FullDisk | Kind::FailingDisk)
+        };
+        if both(sets_disks) && [self, other].contains(&Kind::Brownout) {
+            return false;
+        }
         !(both(Kind::loses_disk) || both(Kind::skews_clock) || both(is_pressure))
     }
 }

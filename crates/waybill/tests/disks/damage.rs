@@ -8,7 +8,7 @@ use lab::Client;
 use lab::local::free_ports;
 use store::{Options, RealDisk};
 
-use crate::common::{WAYBILL, call, eventually};
+use crate::common::{TestCluster, WAYBILL, call, eventually};
 use crate::rig::*;
 
 #[test]
@@ -61,12 +61,8 @@ fn a_flipped_bit_in_a_checkpoint_is_repaired_from_peers() {
     assert_repairs_damage_in("pack", SMALL);
 }
 
-/// As bad memory might: the value changes before its checksum is made.
-#[test]
-fn a_difference_that_no_checksum_shows_is_reported_and_not_copied_onto() {
-    let cluster =
-        start(1, "storage.digest_interval = '200ms'\ntuning.retain_for_peers = '128 KiB'");
-    fill(&cluster, "eu", 0..100);
+/// Changes key 7 in eu's log as bad memory might, before its checksum is made, and restarts eu.
+fn spoil_a_value(cluster: &TestCluster) {
     cluster.stop("eu").unwrap();
     let path = cluster.data_dir("eu-0").join("shard-0");
     let open = || store::open(Arc::new(RealDisk::new(&path).unwrap()), Options::new(1 << 30, 1));
@@ -80,7 +76,15 @@ fn a_difference_that_no_checksum_shows_is_reported_and_not_copied_onto() {
     }
     fs::remove_dir_all(&path).unwrap();
     open().unwrap().log.append(&records).unwrap();
-    start_again(&cluster, "eu");
+    start_again(cluster, "eu");
+}
+
+#[test]
+fn a_difference_that_no_checksum_shows_is_reported_and_not_copied_onto() {
+    let cluster =
+        start(1, "storage.digest_interval = '200ms'\ntuning.retain_for_peers = '128 KiB'");
+    fill(&cluster, "eu", 0..100);
+    spoil_a_value(&cluster);
     await_log(&cluster, "eu-0", "REPLICAS DIFFER");
     await_log(&cluster, "ap-0", "REPLICAS DIFFER");
 
@@ -91,6 +95,36 @@ fn a_difference_that_no_checksum_shows_is_reported_and_not_copied_onto() {
     await_log(&cluster, "eu-0", "will copy everything afresh");
     await_log(&cluster, "eu-0", INSTALLED);
     assert_has(&mut cluster.client("eu"), 0..1000);
+}
+
+/// A checkpoint rewrites only the slots that have changed, and the spoilt one has not.
+#[test]
+fn a_spoilt_checkpoint_is_replaced_whole_when_the_state_is_copied_afresh() {
+    let cluster = start(1, "storage.log_size = '4 MiB'\ntuning.retain_for_peers = '128 KiB'");
+    fill(&cluster, "eu", 0..100);
+    spoil_a_value(&cluster);
+    let is_spoilt = |prefix| {
+        let mut files = files(&cluster.data_dir("eu-0"), prefix).into_iter().flat_map(fs::read);
+        files.any(|file| file.windows(10).any(|window| window == b"x00000007,"))
+    };
+    // The log is cut only once the checkpoint is complete.
+    eventually("a checkpoint to take the value over from the log", || {
+        call(&mut cluster.client("eu"), &format!("SET filler {}", "v".repeat(50_000)));
+        (is_spoilt("pack") && !is_spoilt("log")).then_some(())
+    });
+
+    cluster.kill("eu").unwrap();
+    fill(&cluster, "ap", 100..1000);
+    start_again(&cluster, "eu");
+    await_log(&cluster, "eu-0", "will copy everything afresh");
+    await_log(&cluster, "eu-0", INSTALLED);
+    cluster.kill("eu").unwrap();
+    start_again(&cluster, "eu");
+    eventually("the lane to open", || {
+        cluster.log("eu-0").rsplit("listening").next()?.contains("opened").then_some(())
+    });
+    assert_has(&mut cluster.client("eu"), 0..1000);
+    assert!(!is_spoilt("pack"));
 }
 
 #[test]
