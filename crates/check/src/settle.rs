@@ -111,13 +111,20 @@ fn read_list(client: &mut Client, key: &str) -> Result<Got> {
 }
 
 fn read_ledger(client: &mut Client, key: &str) -> Result<Vec<(String, bool)>> {
-    let entry = |entry: Got| {
-        if let Got::List(fields) = &entry
-            && let [_, Got::Text(item), _, _, Got::Text(status)] = &fields[..]
-        {
-            return Ok((item.clone(), status == "undelivered"));
+    let (mut entries, mut last) = (Vec::new(), 0);
+    loop {
+        let request = ["WB.UNCLAIMED", key, &PAGE.to_string(), &last.to_string()];
+        let page = call_for_list(client, &request)?;
+        if page.is_empty() {
+            return Ok(entries);
         }
-        bail!("WB.UNCLAIMED gave {entry:?}")
-    };
-    call_for_list(client, &["WB.UNCLAIMED", key])?.into_iter().map(entry).collect()
+        for entry in page {
+            let Got::List(fields) = &entry else { bail!("WB.UNCLAIMED gave {entry:?}") };
+            let [Got::Int(id), Got::Text(item), _, _, Got::Text(status)] = &fields[..] else {
+                bail!("WB.UNCLAIMED gave {entry:?}")
+            };
+            entries.push((item.clone(), status == "undelivered"));
+            last = *id;
+        }
+    }
 }

@@ -70,7 +70,7 @@ impl Checked {
         }
         Some(LedgerCommand::parse(args)?.map(|command| Checked {
             command: None,
-            slots: smallvec![slot(command.key())],
+            slots: command.key().map(slot).into_iter().collect(),
             is_write: command.is_write(),
         }))
     }
@@ -80,7 +80,11 @@ impl Checked {
     }
 
     fn scope(&self) -> Scope {
-        self.command.map_or(Scope::Keys, |command| command.scope)
+        match self.command {
+            Some(command) => command.scope,
+            None if self.slots.is_empty() => Scope::AllShards(Merge::Concat),
+            None => Scope::Keys,
+        }
     }
 
     fn is_keyed(&self) -> bool {

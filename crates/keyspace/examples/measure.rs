@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use std::hint::black_box;
 use std::io::Write;
 use std::time::{Duration, Instant};
-use waybill_keyspace::{Effects, Keyspace, SlotBuilder, lookup};
+use waybill_keyspace::{Effects, Keyspace, Meter, SlotBuilder, lookup};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -60,6 +60,7 @@ impl Driver {
         assert!(!black_box(reply).is_error());
         self.effects.taken.clear();
         self.effects.ready.clear();
+        self.effects.meter = Meter::default();
     }
 }
 

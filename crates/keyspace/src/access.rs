@@ -1,61 +1,84 @@
 //! How commands reach keys. A [`Reader`] hides expired keys and notes what the answer depended on;
-//! a [`Writer`] hides them too, and stamps what changes. Commands deal with neither.
+//! a [`Writer`] hides them too, and stamps what changes. Both charge the request's [`Meter`].
+//! Commands deal with none of this.
 
 use crate::collections::position_of;
-use crate::errors::{COSTLY_PATTERN, OTHER_SHARD, REPLY_TOO_LARGE};
+use crate::errors::OTHER_SHARD;
 use crate::keyspace::Keyspace;
-use crate::limits::REPLY_BYTES_MAX;
+use crate::limits::cost;
+use crate::meter::{Excess, Meter};
+use crate::slot::Slot;
+use crate::undo::UndoLog;
 use crate::value::{Entry, Label};
 use bytes::Bytes;
 use resp::Reply;
 
-/// What writes did beyond their replies. They only add to it; the caller drains it.
+/// What goes with one request through its commands: its budget, and what they did beyond replying.
+/// Commands only add to the lists; the caller drains them, and renews the meter for each request.
 ///
 /// The keys are the command's own arguments, so copy any that are to be kept for long.
-#[derive(Debug, Default, PartialEq)]
+#[derive(Default)]
 pub struct Effects {
+    pub meter: Meter,
+    /// With an undo log, the meter can stop a request at any point, and the caller must then roll
+    /// it back. Without one, it can stop a request only before its first change.
+    pub undo: Option<UndoLog>,
+    /// The request is a blocking pop that has waited. As in Redis, it passes over a key that has
+    /// become something other than a list in the meantime.
+    pub is_woken: bool,
     /// Items that a pop, rather than a move, handed to the client.
     pub taken: Taken,
     /// Keys that became a list.
     pub ready: Vec<Bytes>,
     /// The lists that a blocking command found empty.
     pub blocked_on: Vec<Bytes>,
-    /// Work that neither a request's size nor its reply's shows, in rough nanoseconds. It is the
-    /// same on every replica, so the caller can stop a run of costly commands at the same place.
-    pub strain: usize,
+    /// The position of the string that was last edited in place, which is known not to be shared.
+    /// The caller must clear this whenever a snapshot may have been taken.
+    pub unshared_string: Option<u64>,
 }
 
-/// Items with their lists' keys, copied end to end: that costs less than sharing each.
+/// Items with their lists' keys. Small ones are copied end to end: that costs less than sharing each.
 #[derive(Debug, Default, PartialEq)]
 pub struct Taken {
     bytes: Vec<u8>,
     lengths: Vec<(usize, usize)>,
+    large_items: Vec<Bytes>,
 }
 
 impl Taken {
     const KEPT_BYTES: usize = 64 << 10;
+    const LARGE_BYTES: usize = 4 << 10;
 
     #[inline]
-    pub(crate) fn push(&mut self, key: &[u8], item: &[u8]) {
+    pub(crate) fn push(&mut self, key: &[u8], item: &Bytes) {
         self.bytes.extend_from_slice(key);
-        self.bytes.extend_from_slice(item);
+        if item.len() < Self::LARGE_BYTES {
+            self.bytes.extend_from_slice(item);
+        } else {
+            self.large_items.push(item.clone());
+        }
         self.lengths.push((key.len(), item.len()));
     }
 
     /// Each key with its item.
     #[inline]
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (&[u8], &[u8])> {
-        let mut rest = &self.bytes[..];
+        let (mut rest, mut large_items) = (&self.bytes[..], self.large_items.iter());
         self.lengths.iter().map(move |&(key, item)| {
-            let both;
-            (both, rest) = rest.split_at(key + item);
-            both.split_at(key)
+            let mut take = |length| rest.split_off(..length).expect("it was pushed");
+            let key = take(key);
+            if item < Self::LARGE_BYTES {
+                (key, take(item))
+            } else {
+                (key, &large_items.next().expect("it was pushed")[..])
+            }
         })
     }
 
     #[inline]
     pub fn clear(&mut self) {
         self.lengths.clear();
+        self.large_items.clear();
         self.bytes.clear();
         self.bytes.shrink_to(Self::KEPT_BYTES);
     }
@@ -71,16 +94,16 @@ pub struct Reading {
     pub expires: u64,
     /// False if the reply would differ within that stretch: a draw, or the time left to live.
     pub is_repeatable: bool,
-    /// As [`Effects::strain`].
-    pub strain: usize,
+    /// What the read cost, as a [`Meter`] counts it.
+    pub work: usize,
 }
 
 /// A key, hashed once.
 #[derive(Clone, Copy)]
 pub(crate) struct Place<'a> {
     pub key: &'a [u8],
-    slot: u16,
-    position: u64,
+    pub slot: u16,
+    pub position: u64,
 }
 
 impl<'a> Place<'a> {
@@ -94,11 +117,15 @@ impl<'a> Place<'a> {
     }
 }
 
-/// A command that ran into a limit may have worked all the way up to it.
 #[inline]
-pub(crate) fn strain_of_refusal(reply: &Reply) -> usize {
-    let is_refusal = reply.is_error() && [REPLY_TOO_LARGE, COSTLY_PATTERN].contains(reply);
-    if is_refusal { REPLY_BYTES_MAX } else { 0 }
+fn lookup_cost(key: &[u8]) -> usize {
+    cost::LOOKUP + 4 * cost::compare(key.len())
+}
+
+/// Any use of a packed entry may scan it or copy it whole.
+#[inline]
+fn packed_cost(bytes: usize) -> usize {
+    bytes.min(1000) + bytes / 4
 }
 
 fn unix_millis(time: u64) -> i64 {
@@ -108,7 +135,7 @@ fn unix_millis(time: u64) -> i64 {
 pub(crate) struct Reader<'a> {
     keyspace: &'a Keyspace,
     pub time: u64,
-    pub strain: usize,
+    pub meter: &'a Meter,
     random: u64,
     stamp: u64,
     expires: u64,
@@ -116,11 +143,11 @@ pub(crate) struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
-    pub fn new(keyspace: &'a Keyspace, time: u64, salt: u64) -> Self {
+    pub fn new(keyspace: &'a Keyspace, time: u64, salt: u64, meter: &'a Meter) -> Self {
         Reader {
             keyspace,
             time,
-            strain: 0,
+            meter,
             random: time ^ salt.rotate_left(32),
             stamp: 0,
             expires: u64::MAX,
@@ -129,9 +156,8 @@ impl<'a> Reader<'a> {
     }
 
     pub fn finish(self, reply: Reply) -> Reading {
-        let strain = self.strain + strain_of_refusal(&reply);
         let Reader { stamp, expires, is_repeatable, .. } = self;
-        Reading { reply, stamp, expires, is_repeatable, strain }
+        Reading { reply, stamp, expires, is_repeatable, work: self.meter.work() }
     }
 
     pub fn now_millis(&mut self) -> i64 {
@@ -141,6 +167,8 @@ impl<'a> Reader<'a> {
 
     #[inline]
     pub fn get(&mut self, key: &[u8]) -> Result<Option<&'a Entry>, Reply> {
+        self.meter.charge(lookup_cost(key));
+        self.meter.check().map_err(Excess::reply)?;
         let place = Place::new(self.keyspace, key)?;
         let slot = self.keyspace.slot(place.slot);
         let Some(entry) = slot.entries.get(place.position, key) else {
@@ -154,16 +182,17 @@ impl<'a> Reader<'a> {
         }
         self.stamp = self.stamp.max(label.stamp);
         self.expires = self.expires.min(label.end());
+        self.meter.charge(entry.packed_size().map_or(0, packed_cost));
         Ok(Some(entry))
     }
 
-    /// For an answer that depends on every key: the keyspace, in which the caller must skip
-    /// expired entries, and the number of keys that are alive.
+    /// For an answer that depends on every key: the keyspace, and the number of keys that are alive.
     pub fn everything(&mut self) -> (&'a Keyspace, usize) {
         let mut alive = self.keyspace.key_count();
-        self.strain += 4 * self.keyspace.slots().len();
+        self.meter.charge(4 * self.keyspace.slots().len());
         self.stamp = self.stamp.max(self.keyspace.changed());
         for (_, slot) in self.keyspace.slots_ending_by(self.time) {
+            self.meter.charge(2 * cost::LOOKUP);
             let ended = slot.endings.keys.rank(self.time.saturating_add(1));
             alive -= ended;
             let mut ends = slot.endings.keys.iter_from(ended - 1).map(|(end, _)| end);
@@ -175,10 +204,26 @@ impl<'a> Reader<'a> {
         (self.keyspace, alive)
     }
 
+    /// Every entry, expired or not, from the one of rank `rank` in slot `first`, with its slot and
+    /// its position. The caller must also call [`Reader::everything`].
+    pub fn entries_from(
+        &self,
+        first: u16,
+        rank: usize,
+    ) -> impl Iterator<Item = (u16, u64, &'a Entry)> + use<'a> {
+        let Reader { keyspace, meter, .. } = *self;
+        let entries = (first..keyspace.slots().end).flat_map(move |slot| {
+            let rank = if slot == first { rank } else { 0 };
+            let entries = keyspace.slot(slot).entries.iter_from(rank).reading_ahead();
+            entries.map(move |(position, entry)| (slot, position, entry))
+        });
+        entries.take_while(|_| meter.charge(cost::NEXT_ENTRY))
+    }
+
     /// A random number below `bound`. Replicas must draw alike across versions, so this uses the
     /// fixed hash rather than a generator that a library might change.
     pub fn draw(&mut self, bound: usize) -> usize {
-        self.strain += 200;
+        self.meter.charge(cost::LOOKUP);
         self.is_repeatable = false;
         self.random = position_of(&self.random.to_le_bytes());
         ((u128::from(self.random) * bound as u128) >> 64) as usize
@@ -200,9 +245,22 @@ impl<'a> Writer<'a> {
         unix_millis(self.time)
     }
 
+    #[inline]
+    pub fn meter(&self) -> &Meter {
+        &self.effects.meter
+    }
+
+    /// See [`Meter::charge_request`].
+    #[inline]
+    pub fn charge_request(&self, work: usize) {
+        self.meter().charge_request(work);
+    }
+
     /// Fails for a key of another shard, so a command places all its keys before it changes any.
     #[inline]
     pub fn place<'k>(&self, key: &'k [u8]) -> Result<Place<'k>, Reply> {
+        self.charge_request(lookup_cost(key));
+        self.meter().check().map_err(Excess::reply)?;
         Place::new(self.keyspace, key)
     }
 
@@ -218,34 +276,105 @@ impl<'a> Writer<'a> {
     }
 
     pub fn put(&mut self, place: Place, entry: Entry) {
-        if entry.label().is_alive(self.time) {
-            self.keyspace
-                .change_slot(place.slot, |slot| slot.put(place.position, place.key, entry));
-        } else {
+        self.charge_request(cost::copy(entry.weight()));
+        self.put_shared(place, entry);
+    }
+
+    /// As [`Writer::put`], for an entry that shares its value with another and took no work to make.
+    pub fn put_shared(&mut self, place: Place, entry: Entry) {
+        if !entry.label().is_alive(self.time) {
             self.remove(place);
+            return;
         }
+        if self.effects.undo.is_some() || entry.weight() > self.meter().room() {
+            let replaced = self.get(place).map_or(0, Entry::weight);
+            self.effects.undo.iter_mut().for_each(|undo| undo.note_released(replaced));
+            if entry.weight().saturating_sub(replaced) > self.meter().room() {
+                self.meter().stop(Excess::Memory);
+            }
+        }
+        self.effects.unshared_string = None;
+        self.charge_request(entry.packed_size().map_or(0, packed_cost));
+        self.change(place, |slot| (slot.put(place.position, place.key, entry), true));
     }
 
     /// Returns whether the key was there.
     pub fn remove(&mut self, place: Place) -> bool {
-        let (present, time) = (self.get(place).is_some(), self.time);
-        if present {
-            let Place { key, slot, position } = place;
-            self.keyspace.change_slot(slot, |slot| slot.remove(position, key, time, time));
-        }
-        present
+        let time = self.time;
+        let remove = |slot: &mut Slot| (slot.remove(place.position, place.key, time, time), true);
+        self.get(place).is_some() && self.change(place, remove).is_some()
     }
 
     /// Runs `change` on the key, if it is there. After `Ok` the key is stamped, or removed if it is
     /// an emptied list or hash. With `Err`, `change` must have changed nothing.
+    ///
+    /// `change` has no meter, so it cannot iterate. A command that has to search does that first,
+    /// through [`Writer::get`], while it can still be refused.
     #[inline]
     pub fn edit<R>(
         &mut self,
-        Place { key, slot, position }: Place,
+        place: Place,
         change: impl FnOnce(&mut Entry) -> Result<R, Reply>,
     ) -> Result<Option<R>, Reply> {
-        let time = self.time;
-        self.keyspace.change_slot(slot, |slot| slot.edit(position, key, time, change))
+        let (time, before) = (self.time, self.keyspace.used_bytes());
+        let mut packed = 0;
+        let outcome = self.change(place, |slot| {
+            let outcome = slot.edit(place.position, place.key, time, |entry| {
+                packed = entry.packed_size().map_or(0, packed_cost);
+                change(entry)
+            });
+            let has_changed = matches!(outcome, Ok(Some(_)));
+            (outcome, has_changed)
+        });
+        let growth = self.keyspace.used_bytes().saturating_sub(before);
+        self.charge_request(2 * packed + cost::copy(growth));
+        // Without an outcome the meter has stopped the command, and this reply will be replaced.
+        outcome.unwrap_or(Err(Reply::Nil))
+    }
+
+    /// Every change to a key passes through here. `change` returns its result, and whether it
+    /// changed anything. It does not run if the meter has stopped the request.
+    #[inline]
+    fn change<R>(
+        &mut self,
+        place: Place,
+        change: impl FnOnce(&mut Slot) -> (R, bool),
+    ) -> Option<R> {
+        self.charge_request(cost::CHANGE);
+        if self.effects.undo.is_some() {
+            self.save(place);
+        }
+        self.meter().check().ok()?;
+        let before = self.keyspace.used_bytes();
+        let (result, has_changed) = self.keyspace.change_slot(place.slot, change);
+        let after = self.keyspace.used_bytes();
+        match &mut self.effects.undo {
+            Some(undo) => {
+                undo.note_released(before.saturating_sub(after));
+                self.effects.meter.resize(before, after);
+            }
+            None if has_changed => self.effects.meter.commit(),
+            None => {}
+        }
+        Some(result)
+    }
+
+    /// Saves a key in the undo log, and charges for rolling it back in case that is needed.
+    fn save(&mut self, place: Place) {
+        let Some(undo) = &mut self.effects.undo else { return };
+        if undo.save(self.keyspace, place) {
+            let is_large = self.get(place).is_some_and(|entry| entry.packed_size().is_none());
+            let unsharing = if is_large { cost::UNSHARE } else { 0 };
+            self.charge_request(cost::SAVE + place.key.len() + unsharing);
+        }
+    }
+
+    /// Charges for the copy that an edit makes of a long string if a snapshot shares it. Replicas
+    /// differ in their snapshots, so each edit pays unless it follows another of the same string.
+    pub fn charge_unsharing(&mut self, place: Place, bytes: usize) {
+        if self.effects.unshared_string.replace(place.position) != Some(place.position) {
+            self.charge_request(cost::copy(bytes));
+        }
     }
 
     /// Sets or clears the expiry of a key that is there. One that is not in the future removes it.
@@ -261,8 +390,15 @@ impl<'a> Writer<'a> {
     }
 
     pub fn clear(&mut self) {
-        if self.keyspace.key_count() > 0 {
-            self.keyspace.clear(self.time);
+        self.charge_request(50 * cost::CHANGE);
+        if self.keyspace.key_count() == 0 || self.meter().check().is_err() {
+            return;
         }
+        match &mut self.effects.undo {
+            Some(undo) => undo.save_everything(self.keyspace),
+            None => self.effects.meter.commit(),
+        }
+        self.meter().resize(self.keyspace.used_bytes(), 0);
+        self.keyspace.clear(self.time);
     }
 }

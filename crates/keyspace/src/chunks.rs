@@ -94,11 +94,11 @@ fn put_key<'a>(
         }
         Value::List(list) => {
             put_numbers(&[list.len() as u64], out);
-            Box::new(list.iter().map(|item| (item, None)))
+            Box::new(list.unmetered().map(|item| (item, None)))
         }
         Value::Hash(hash) => {
             put_numbers(&[hash.len() as u64], out);
-            Box::new(hash.iter().map(|(name, value)| (name, Some(value.as_slice()))))
+            Box::new(hash.unmetered().map(|(name, value)| (name, Some(value.as_slice()))))
         }
     }
 }

@@ -4,6 +4,7 @@ use crate::access::{Reader, Writer};
 use crate::collections::position_of;
 use crate::commands::TABLE;
 use crate::errors;
+use crate::limits::{ARGUMENTS_MAX, KEY_BYTES_MAX, KEYS_MAX, POP_KEYS_MAX, REPLY_BYTES_MAX};
 use bytes::Bytes;
 use resp::Reply;
 use smallvec::SmallVec;
@@ -25,8 +26,6 @@ pub struct Command {
     pub access: Access,
     /// May add data, and so is refused when memory is full.
     pub grows: bool,
-    /// A write that can add to [`crate::Effects::strain`] when it succeeds.
-    pub strains: bool,
     /// Takes items off a list.
     pub pops: bool,
     pub scope: Scope,
@@ -152,7 +151,7 @@ impl Merge {
                     other => vec![other],
                 });
                 let whole = Reply::Array(items.collect());
-                crate::limits::ReplyBudget::check(0, whole.weight()).err().unwrap_or(whole)
+                if whole.weight() > REPLY_BYTES_MAX { errors::REPLY_TOO_LARGE } else { whole }
             }
             Merge::Any => {
                 parts.retain(|part| *part != Reply::Nil);
@@ -167,9 +166,23 @@ impl Merge {
 }
 
 impl Command {
+    /// Checks the number of arguments, against the command's arity and the limits on any request.
     #[inline]
     pub fn check_arity(&self, args: &[Bytes]) -> Result<(), Reply> {
-        if fits_arity(self.arity, args) { Ok(()) } else { Err(errors::arity(self.name)) }
+        if !fits_arity(self.arity, args) {
+            return Err(errors::arity(self.name));
+        }
+        let is_small = args.len() <= POP_KEYS_MAX
+            && args.iter().map(Bytes::len).sum::<usize>() <= KEY_BYTES_MAX;
+        if is_small || self.fits_limits(args) { Ok(()) } else { Err(errors::TOO_MANY_ARGUMENTS) }
+    }
+
+    fn fits_limits(&self, args: &[Bytes]) -> bool {
+        args.len() <= ARGUMENTS_MAX && {
+            let keys = self.keys(args);
+            keys.len() <= if self.pops { POP_KEYS_MAX } else { KEYS_MAX }
+                && keys.iter().map(|key| key.len()).sum::<usize>() <= KEY_BYTES_MAX
+        }
     }
 
     /// The keys that the command names. A malformed command may name none: it can then run on any

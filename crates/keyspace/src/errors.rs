@@ -16,7 +16,15 @@ pub const NOT_FINITE: Reply = error("ERR increment would produce NaN or Infinity
 pub const OVERFLOW: Reply = error("ERR increment or decrement would overflow");
 pub const NO_SUCH_KEY: Reply = error("ERR no such key");
 pub const REPLY_TOO_LARGE: Reply = error("ERR reply is too large, ask for less at a time");
-pub const COSTLY_PATTERN: Reply = error("ERR pattern is too costly to match");
+pub const TOO_COSTLY: Reply = error(
+    "ERR the command would hold up its shard for too long, so it did nothing; do less at a time \
+     (SCAN in place of KEYS, for example)",
+);
+pub const NO_ROOM: Reply = error("OOM command not allowed when it would exceed 'maxmemory'");
+pub const TOO_MANY_ARGUMENTS: Reply = error(
+    "ERR request is too large: a command may have 131072 arguments, of which 25000 may be keys \
+     (1024 for a pop), with 8 MiB in all its keys",
+);
 pub const OTHER_SHARD: Reply =
     error("CROSSSLOT Keys in request don't hash to the same slot; give them a common {tag}");
 

@@ -1,8 +1,10 @@
 //! A range of slots, with running totals and the order in which they have keys to expire.
 
-use crate::access::{self, Effects, Reader, Reading, Writer};
+use crate::access::{Effects, Reader, Reading, Writer};
 use crate::collections::{Tree, position_of};
 use crate::command::{Command, Handler};
+use crate::limits::{KEY_BYTES_MAX, cost};
+use crate::meter::Meter;
 use crate::slot::Slot;
 use crate::{chunks, reaper};
 use bytes::Bytes;
@@ -45,6 +47,9 @@ impl Keyspace {
     /// Runs any command at `time`, which becomes the stamp of what it changes, and must never
     /// decrease. A blocking command that finds nothing answers as it does inside `MULTI`, and
     /// sets [`Effects::blocked_on`].
+    ///
+    /// If [`Effects::meter`] stops the command, the reply says so. The command has then changed
+    /// nothing, or nothing that [`Effects::undo`] cannot take back.
     pub fn execute(
         &mut self,
         command: &Command,
@@ -53,15 +58,13 @@ impl Keyspace {
         effects: &mut Effects,
     ) -> Reply {
         let Handler::Write(write) = command.handler else {
-            let reading = self.read(command, args, time);
-            effects.strain += reading.strain;
-            return reading.reply;
+            return self.read_metered(command, args, time, 0, &effects.meter).reply;
         };
         let mut writer = Writer::new(self, time, effects);
+        writer.charge_request(args.len() * cost::ARGUMENT);
         let (Ok(reply) | Err(reply)) =
             command.check_arity(args).and_then(|()| write(&mut writer, args));
-        effects.strain += access::strain_of_refusal(&reply);
-        reply
+        metered(reply, &effects.meter)
     }
 
     /// Runs a read, judging expiry at `time`.
@@ -72,35 +75,55 @@ impl Keyspace {
     /// As [`Keyspace::read`], with `salt` varying the draws of `RANDOMKEY` and `HRANDFIELD`, which
     /// otherwise depend on `time` alone. Only for reads that no other replica repeats.
     pub fn read_salted(&self, command: &Command, args: &[Bytes], time: u64, salt: u64) -> Reading {
-        let mut reader = Reader::new(self, time, salt);
+        self.read_metered(command, args, time, salt, &Meter::default())
+    }
+
+    #[inline]
+    fn read_metered(
+        &self,
+        command: &Command,
+        args: &[Bytes],
+        time: u64,
+        salt: u64,
+        meter: &Meter,
+    ) -> Reading {
+        let mut reader = Reader::new(self, time, salt, meter);
+        meter.charge(args.len() * cost::ARGUMENT);
         let (Ok(reply) | Err(reply)) = match command.handler {
             Handler::Read(read) => command.check_arity(args).and_then(|()| read(&mut reader, args)),
             Handler::Write(_) => Err(Reply::error("ERR a write cannot run as a read")),
         };
-        reader.finish(reply)
+        reader.finish(metered(reply, meter))
     }
 
     /// When `key` last changed: its stamp, its ending if it has expired by `time`, or for an absent
     /// key the last removal from its slot. Zero for a key of another shard.
     pub fn stamp(&self, key: &[u8], time: u64) -> u64 {
-        let mut reader = Reader::new(self, time, 0);
+        let meter = Meter::default();
+        meter.commit();
+        let mut reader = Reader::new(self, time, 0, &meter);
         let _ = reader.get(key);
         reader.finish(Reply::Nil).stamp
     }
 
     pub fn has_list(&self, key: &[u8], time: u64) -> bool {
-        matches!(Reader::new(self, time, 0).get(key), Ok(Some(entry)) if entry.list().is_ok())
+        let meter = Meter::default();
+        let found = Reader::new(self, time, 0, &meter).get(key);
+        matches!(found, Ok(Some(entry)) if entry.list().is_ok())
     }
 
     /// Frees up to `budget` keys that have expired by `time`, earliest first, and counts them.
     /// They already read as absent, but this can raise the stamps of their slots' absent keys, so
     /// all replicas must sweep at the same places in the order.
     pub fn sweep(&mut self, time: u64, budget: usize) -> usize {
+        let mut key_bytes = 0;
         for swept in 0..budget {
-            let Some((number, _)) = self.slots_ending_by(time).next() else { return swept };
+            let next = self.slots_ending_by(time).next().filter(|_| key_bytes < KEY_BYTES_MAX);
+            let Some((number, _)) = next else { return swept };
             self.change_slot(number, |slot| {
                 let (end, key) = slot.endings.keys.nth(0).expect("the slot has an ending");
                 let key = key.clone();
+                key_bytes += key.len();
                 slot.remove(position_of(&key), &key, end, time);
             });
         }
@@ -167,6 +190,10 @@ impl Keyspace {
         self.changed
     }
 
+    pub(crate) fn restore_changed(&mut self, changed: u64) {
+        self.changed = changed;
+    }
+
     /// The slots that hold keys expired by `time`.
     pub(crate) fn slots_ending_by(&self, time: u64) -> impl Iterator<Item = (u16, &Slot)> {
         let ended = self.endings.iter().take_while(move |(end, _)| *end <= time && *end < u64::MAX);
@@ -213,6 +240,16 @@ impl Keyspace {
             slot.endings.first.and_then(|end| self.endings.insert(end, &name, name));
         }
         result
+    }
+}
+
+/// Charges for a command's reply, and replaces it if the meter has stopped the command.
+#[inline]
+fn metered(reply: Reply, meter: &Meter) -> Reply {
+    meter.charge_reply(&reply);
+    match meter.check() {
+        Ok(()) => reply,
+        Err(excess) => excess.reply(),
     }
 }
 

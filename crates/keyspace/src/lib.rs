@@ -7,14 +7,15 @@
 //!   by a fixed hash. No reply depends on the shape that a structure happens to have, so a replica
 //!   that loaded a checkpoint agrees with one that ran the history.
 //! - **No command can do harm.** A panic or a long stall here would hit all replicas at once.
-//!   Commands check everything before they change anything, and [`limits`] bounds what a small
-//!   request can cost.
+//!   Commands check everything before they change anything, and a [`Meter`] stops any request
+//!   that costs more than [`limits`] allows.
 //! - **A snapshot is a clone.** Every structure is copy-on-write in small pieces, so cloning a
 //!   [`Keyspace`] takes constant time, and so does the next write, whatever the size of the value.
 //!
 //! From the top: `commands` has the table and one file for each type. Commands reach keys through
-//! `access`, which handles expiry and stamps. A `keyspace` is a range of `slot`s, each a tree of
-//! `value`s, built from `collections`. `chunks` turns a slot into bytes and back.
+//! `access`, which handles expiry, stamps, the `meter` and the `undo` log. A `keyspace` is a range
+//! of `slot`s, each a tree of `value`s, built from `collections`. `chunks` turns a slot into bytes
+//! and back.
 
 mod access;
 mod chunks;
@@ -24,8 +25,10 @@ mod commands;
 pub mod errors;
 mod keyspace;
 pub mod limits;
+mod meter;
 mod reaper;
 mod slot;
+mod undo;
 mod value;
 
 pub use access::{Effects, Reading, Taken};
@@ -33,7 +36,9 @@ pub use chunks::{ChunkError, SlotBuilder};
 pub use command::{Access, Command, Group, KeySpec, Merge, Scope, commands, fits_arity, lookup};
 pub use commands::{cursor_slot, glob_matches};
 pub use keyspace::Keyspace;
+pub use meter::{Excess, Meter};
 pub use slot::Slot;
+pub use undo::UndoLog;
 
 /// All the causal metadata that a key has: the order time of its last change.
 pub const STAMP_BYTES: usize = size_of::<u64>();

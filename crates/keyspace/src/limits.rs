@@ -1,44 +1,89 @@
-//! What one command may cost. These are constants rather than settings because they decide
+//! What one request may cost. These are constants rather than settings because they decide
 //! replies, which must be the same on every replica.
 
-use resp::Reply;
+/// The work that one command or transaction may cause, in estimated nanoseconds.
+pub const WORK_MAX: usize = 32_000_000;
+
+/// The arguments of one command. This bounds the work of commands that are never refused for it.
+pub const ARGUMENTS_MAX: usize = 1 << 17;
+
+/// The keys that one command may name. A pop may name fewer, since it may have to wait on each.
+pub const KEYS_MAX: usize = 25_000;
+pub const POP_KEYS_MAX: usize = 1024;
+
+/// The bytes in all the keys that one command names.
+pub const KEY_BYTES_MAX: usize = 8 << 20;
+
+/// The items that one request may pop. Each may later need an entry in the unclaimed ledger.
+pub const POPPED_ITEMS_MAX: usize = 25_000;
 
 /// How far `APPEND` and `SETRANGE` may grow a string.
 pub const STRING_BYTES_MAX: usize = 16 << 20;
 
-/// The largest reply, counting [`REPLY_ELEMENT_BYTES`] for each element beside its contents.
+/// The largest reply that a gateway may put together from the replies of several shards.
 pub const REPLY_BYTES_MAX: usize = 128 << 20;
-pub const REPLY_ELEMENT_BYTES: usize = 64;
 
 /// The largest table that `LCS` fills: what Redis allows itself when strings have the same limit.
 pub const LCS_CELLS_MAX: usize = STRING_BYTES_MAX / 4;
 
-/// `COUNT` is only a hint, and a scan takes no more than this from it.
-pub const SCAN_COUNT_MAX: usize = 100_000;
-
-/// The most fields that one `HRANDFIELD` may return.
-pub const DRAWS_MAX: usize = 100_000;
-
 /// A longer timeout is cut to this, a century, so that it can be added to any time.
 pub const BLOCK_MILLIS_MAX: u64 = 100 * 365 * 24 * 3_600_000;
 
-/// The backtracking that one command may spend on its pattern.
-pub const GLOB_STEPS_MAX: usize = 1 << 24;
+/// The price of each kind of work, in estimated nanoseconds. The `costliest` benchmark of the
+/// `replica` crate checks them against a clock.
+pub mod cost {
+    use super::STRING_BYTES_MAX;
+    use resp::Reply;
 
-/// Counts a reply's elements against [`REPLY_BYTES_MAX`].
-#[derive(Default)]
-pub(crate) struct ReplyBudget(usize);
+    /// Decoding and parsing one argument.
+    pub const ARGUMENT: usize = 40;
+    /// Finding a key, or a field of a large hash, which usually misses the processor's cache.
+    pub const LOOKUP: usize = 400;
+    /// Replacing or removing what was found.
+    pub const CHANGE: usize = 300;
+    /// Stepping to the next key, or the next field of a large hash.
+    pub const NEXT_ENTRY: usize = 120;
+    /// Stepping to the next item of a list.
+    pub const NEXT_ITEM: usize = 6;
+    /// Saving a key in the undo log, and restoring it if need be.
+    pub const SAVE: usize = 1200;
+    /// The first change in a transaction to a list or a large hash, which copies a part of it.
+    pub const UNSHARE: usize = 4000;
 
-impl ReplyBudget {
-    pub fn spend(&mut self, element: &[u8]) -> Result<(), Reply> {
-        self.0 += element.len() + REPLY_ELEMENT_BYTES;
-        Self::check(0, self.0)
+    /// Hashing or comparing a string.
+    #[inline]
+    pub fn compare(bytes: usize) -> usize {
+        bytes / 4
     }
 
-    pub fn check(elements: usize, bytes: usize) -> Result<(), Reply> {
-        if elements.saturating_mul(REPLY_ELEMENT_BYTES).saturating_add(bytes) > REPLY_BYTES_MAX {
-            return Err(crate::errors::REPLY_TOO_LARGE);
+    /// Storing a string, or copying it out of the state.
+    #[inline]
+    pub fn copy(bytes: usize) -> usize {
+        70 + counted(bytes) / 2
+    }
+
+    /// Encoding a reply and sending it on.
+    #[inline(always)]
+    pub fn reply(reply: &Reply) -> usize {
+        match reply {
+            Reply::Bulk(bytes) | Reply::Verbatim(bytes) => 40 + counted(bytes.len()) * 3 / 4,
+            Reply::Array(items) | Reply::Set(items) => 40 + of_items(items),
+            Reply::Map(pairs) | Reply::Pairs(pairs) => 40 + of_pairs(pairs),
+            _ => 40,
         }
-        Ok(())
+    }
+
+    fn of_items(items: &[Reply]) -> usize {
+        items.iter().map(reply).sum()
+    }
+
+    fn of_pairs(pairs: &[(Reply, Reply)]) -> usize {
+        pairs.iter().map(|(key, value)| reply(key) + reply(value)).sum()
+    }
+
+    /// An operator may allow longer values, and a request for just one of them must still pass.
+    #[inline]
+    fn counted(bytes: usize) -> usize {
+        bytes.min(STRING_BYTES_MAX)
     }
 }

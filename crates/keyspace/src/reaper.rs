@@ -7,7 +7,10 @@ use std::sync::LazyLock;
 use std::sync::mpsc::{Sender, channel};
 
 /// Freeing less than this takes a few milliseconds at worst, and usually microseconds.
-const INLINE_BYTES_MAX: usize = 2 << 20;
+const INLINE_BYTES_MAX: usize = 256 << 10;
+
+/// One `DEL` can free a hundred thousand values, so each may make only a few calls to the allocator.
+const INLINE_ALLOCATIONS_MAX: usize = 8;
 
 static REAPER: LazyLock<Sender<Box<dyn Send>>> = LazyLock::new(|| {
     let (sender, receiver) = channel();
@@ -22,4 +25,10 @@ pub fn discard(value: impl Send + 'static, bytes: usize) {
     if bytes > INLINE_BYTES_MAX {
         let _ = REAPER.send(Box::new(value));
     }
+}
+
+/// Drops a value that holds about `bytes`, in about so many `allocations`.
+#[inline]
+pub fn discard_value(value: impl Send + 'static, bytes: usize, allocations: usize) {
+    discard(value, if allocations > INLINE_ALLOCATIONS_MAX { usize::MAX } else { bytes });
 }

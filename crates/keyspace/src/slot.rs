@@ -97,7 +97,8 @@ impl Slot {
     fn release(&mut self, entry: Entry) {
         let weight = entry.weight();
         self.weight -= weight;
-        reaper::discard(entry, weight);
+        let allocations = entry.allocations();
+        reaper::discard_value(entry, weight, allocations);
     }
 
     pub(crate) fn digest(&self) -> u64 {
@@ -106,10 +107,10 @@ impl Slot {
             let label = entry.label();
             let value = match entry.value() {
                 Value::String(string) => mix(string.as_slice(), 1),
-                Value::List(list) => list.iter().fold(2, |digest, item| mix(item, digest)),
+                Value::List(list) => list.unmetered().fold(2, |digest, item| mix(item, digest)),
                 // A sum, because equal hashes may hold their fields in different orders.
                 Value::Hash(hash) => hash
-                    .iter()
+                    .unmetered()
                     .map(|(name, value)| mix(value.as_slice(), mix(name, 3)))
                     .fold(0, u64::wrapping_add),
             };

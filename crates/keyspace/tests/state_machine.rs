@@ -7,7 +7,7 @@ mod generate;
 use arbtest::arbtest;
 use bytes::Bytes;
 use generate::Generator;
-use keyspace::{Access, ChunkError, Effects, Keyspace, SlotBuilder, commands, lookup};
+use keyspace::{Access, ChunkError, Effects, Keyspace, SlotBuilder, UndoLog, commands, lookup};
 use rand::RngExt;
 use resp::Reply;
 use std::collections::BTreeSet;
@@ -55,7 +55,11 @@ fn a_replica_that_loads_chunks_agrees_with_one_that_ran_the_history() {
     for step in 0..60_000 {
         time += generator.rng.random_range(0..2) * 700_000;
         let (_, args) = generator.command();
-        assert_eq!(execute(&mut ran, &args, time), execute(&mut loaded, &args, time), "{args:?}");
+        let [ours, theirs] = [&mut ran, &mut loaded].map(|keyspace| {
+            let (reply, effects) = execute(keyspace, &args, time);
+            (reply, effects.meter, effects.taken, effects.ready, effects.blocked_on)
+        });
+        assert_eq!(ours, theirs, "{args:?}");
         if step % 37 == 0 {
             assert_eq!(ran.sweep(time, 1), loaded.sweep(time, 1));
         }
@@ -71,6 +75,51 @@ fn a_replica_that_loads_chunks_agrees_with_one_that_ran_the_history() {
     run(&mut ran, &format!("del {}", generator.keys().join(" ")), time);
     ran.sweep(time, usize::MAX);
     assert_eq!((ran.used_bytes(), ran.key_count(), ran.next_expiry()), (0, 0, None));
+}
+
+#[test]
+fn a_rollback_restores_contents_and_stamps() {
+    let slot = cluster::slot_of(b"t");
+    let mut generator = Generator::new(3, "{t}", true);
+    let (mut keyspace, mut time) = (Keyspace::new(slot..slot + 1), START);
+    for round in 0..5000 {
+        time += MS / 3;
+        execute(&mut keyspace, &generator.command().1, time);
+        let before = summary(&keyspace, slot);
+        let mut effects = Effects { undo: Some(UndoLog::default()), ..Effects::default() };
+        for step in 0..8 {
+            let args = if round % 10 == step { words("flushall") } else { generator.command().1 };
+            keyspace.execute(lookup(&args[0]).unwrap(), &args, time + 1, &mut effects);
+        }
+        effects.undo.unwrap().roll_back(&mut keyspace);
+        assert_eq!(summary(&keyspace, slot), before);
+    }
+}
+
+/// Each command is left a little work to spend, so that the meter runs out at every point in it.
+#[test]
+fn a_command_that_the_meter_stops_has_changed_nothing() {
+    let slot = cluster::slot_of(b"t");
+    let mut generator = Generator::new(4, "{t}", true);
+    let (mut keyspace, mut stopped) = (Keyspace::new(slot..slot + 1), 0);
+    for time in (0..40_000).map(|step| START + step * MS / 3) {
+        let (command, args) = generator.command();
+        let mut unlimited = keyspace.clone();
+        let (expected, _) = execute(&mut unlimited, &args, time);
+        let before = summary(&keyspace, slot);
+        let mut effects = Effects::default();
+        effects.meter.charge(keyspace::limits::WORK_MAX - generator.rng.random_range(0..1000));
+        let reply = keyspace.execute(command, &args, time, &mut effects);
+        if let Err(excess) = effects.meter.check() {
+            assert_eq!((reply, summary(&keyspace, slot)), (excess.reply(), before), "{args:?}");
+            stopped += 1;
+        } else if !command.name.ends_with("scan") {
+            // A scan that is short of time gives a shorter page instead.
+            assert_eq!((reply, summary(&keyspace, slot)), (expected, summary(&unlimited, slot)));
+        }
+        keyspace = unlimited;
+    }
+    assert!(stopped > 1000, "only {stopped} were stopped");
 }
 
 #[test]
@@ -91,7 +140,6 @@ fn only_named_keys_change_and_every_change_is_stamped() {
         let before: Vec<_> = keys.iter().map(|key| observe(&keyspace, key, time)).collect();
         let (command, args) = generator.command();
         let (reply, effects) = execute(&mut keyspace, &args, time);
-        assert!(effects.strain == 0 || command.access == Access::Read || command.strains);
         for ((key, seen), before) in keys.iter().zip(&mut seen).zip(before) {
             assert!(before.1 > seen.1 || before == *seen, "{key} expired without a new stamp");
             *seen = observe(&keyspace, key, time);
@@ -246,13 +294,16 @@ fn pops_report_what_they_took_and_moves_do_not() {
     assert_eq!(effects("blpop p q 0").blocked_on, words("p q"));
     assert_eq!(effects("blmpop 0 2 p q left").blocked_on, words("p q"));
     assert_eq!(effects("blmove q p left left 0").blocked_on, words("q"));
-    assert_eq!(effects("lpop q"), Effects::default());
+    let idle = effects("lpop q");
+    assert!(idle.blocked_on.is_empty() && idle.ready.is_empty() && taken(idle).is_empty());
     assert_eq!(effects("rpush q 1 2 3 4 5 6 7").ready, words("q"));
     assert_eq!(taken(effects("lpop q")), words("q 1"));
     assert_eq!(taken(effects("rpop q 2")), words("q 7 q 6"));
     assert_eq!(taken(effects("blpop p q 0")), words("q 2"));
     assert_eq!(taken(effects("blmpop 0 2 p q left count 2")), words("q 3 q 4"));
-    assert_eq!(effects("brpoplpush q p 0"), Effects { ready: words("p"), ..Effects::default() });
+    let moved = effects("brpoplpush q p 0");
+    assert_eq!(moved.ready, words("p"));
+    assert!(moved.blocked_on.is_empty() && taken(moved).is_empty());
 }
 
 #[test]

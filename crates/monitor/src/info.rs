@@ -41,6 +41,7 @@ pub fn sections(report: &Report, client_port: &str) -> Sections {
         "sessions": sum(|it| it.data.sessions),
         "waiters": sum(|it| it.data.waiters),
         "once_ids": sum(|it| it.data.once_ids),
+        "once_bytes": sum(|it| it.data.once_bytes),
     };
     let persistence = fields! {
         "log_bytes": sum(|it| it.disk.log_bytes),

@@ -74,6 +74,7 @@ const OF_REPLICA: &[Metric<Replica>] = &[
     ("unclaimed", Gauge, "Popped items whose delivery is in doubt", |it| it.data.unclaimed as f64),
     ("waiters", Gauge, "Blocked pops, from all regions", |it| it.data.waiters as f64),
     ("once_ids", Gauge, "WB.ONCE ids remembered", |it| it.data.once_ids as f64),
+    ("once_bytes", Gauge, "Memory of WB.ONCE ids and replies", |it| it.data.once_bytes as f64),
     ("log_bytes", Gauge, "What a restart would replay", |it| it.disk.log_bytes as f64),
     ("log_syncs", Counter, "Syncs of the log", |it| it.disk.syncs as f64),
     ("log_sync_seconds", Counter, "Time spent in those syncs", |it| it.disk.sync_s),

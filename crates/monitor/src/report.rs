@@ -137,6 +137,7 @@ pub struct Data {
     pub waiters: u64,
     pub sessions: u64,
     pub once_ids: u64,
+    pub once_bytes: u64,
     pub ops_applied: u64,
 }
 

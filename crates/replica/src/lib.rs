@@ -35,10 +35,10 @@ use wire::{Found, Malformed, Question, Request, Reservation, Response, Stamp, St
 use intake::Intake;
 use links::Links;
 use moments::Moments;
+pub use payload::Payload;
 use reads::Reads;
 pub use salvage::{Backup, Salvaged};
-use state::State;
-pub use state::{Step, StepKind, Tables};
+pub use state::{State, Step, StepKind, Tables};
 
 /// Chosen by the caller: each link gets a higher one than the links opened before it.
 pub type LinkId = u64;
@@ -46,6 +46,7 @@ pub type LinkId = u64;
 /// Applied in one `advance`, so that a backlog cannot keep this replica from beating.
 const APPLY_OPS: u64 = 4096;
 const APPLY_BYTES: usize = 4 << 20;
+const APPLY_WORK: usize = 4_000_000;
 
 /// How long a leaving replica waits for its gateways to move elsewhere.
 const DRAIN_LIMIT: Duration = Duration::from_secs(1);
@@ -104,6 +105,8 @@ pub struct Stats {
     pub waiters: usize,
     pub unclaimed: usize,
     pub once_ids: usize,
+    /// The part of `used_bytes` that `WB.ONCE` ids and their replies take.
+    pub once_bytes: usize,
     pub waiting_reads: usize,
     pub ops_applied: u64,
 }
@@ -291,6 +294,11 @@ impl Replica {
         Stats { waiting_reads: self.reads.waiting(), ..self.state.stats() }
     }
 
+    /// Panics if the replicated state contradicts itself. A simulator can call it at every step.
+    pub fn check_invariants(&self) {
+        self.state.check_invariants();
+    }
+
     /// The ops applied since the last call. None are recorded until the first.
     pub fn take_trail(&mut self) -> Vec<Step> {
         self.state.trail.replace(Vec::new()).unwrap_or_default()
@@ -298,7 +306,7 @@ impl Replica {
 
     fn apply_commits(&mut self, now: Now) {
         let stop_at = self.state.ops_applied + APPLY_OPS;
-        let mut bytes = 0;
+        let (mut bytes, mut work) = (0, 0);
         (self.has_backlog, self.wall_catches_up) = (false, Duration::MAX);
         // Looking for the next envelope passes over fillers, which moves the applied time.
         while !self.has_backlog && !self.waits_for_wall(now) {
@@ -315,7 +323,9 @@ impl Replica {
                     self.links.send_to_session(session, [status, verdict]);
                 }
             }
-            self.has_backlog = self.state.ops_applied >= stop_at || bytes >= APPLY_BYTES;
+            work += self.state.last_work();
+            self.has_backlog =
+                self.state.ops_applied >= stop_at || bytes >= APPLY_BYTES || work >= APPLY_WORK;
         }
         self.meet_moments();
         for session in self.state.take_notified() {

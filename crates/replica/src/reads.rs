@@ -27,7 +27,7 @@ const RESUME_INTERVAL: Duration = Duration::from_micros(250);
 
 const MAX_WAITING: usize = 100_000;
 
-/// Bytes of replies made in one turn, with their strain counted as bytes. A short pipeline can ask
+/// The work of the reads in one turn, which is about one unit for each byte of reply. A short pipeline can ask
 /// for gigabytes, and making them all at once would silence this replica's beats and keep every
 /// other client waiting.
 const TURN_BYTES: usize = 4 << 20;
@@ -250,7 +250,7 @@ impl Reads {
             return None;
         }
         self.answered += 1;
-        self.turn_bytes += reading.reply.weight() + reading.strain;
+        self.turn_bytes += reading.work;
         Some(Found {
             stamp: reading.stamp,
             // This can be below the stamp, when several lanes share a time. The gateway then asks

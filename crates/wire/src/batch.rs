@@ -31,7 +31,8 @@ pub struct Batch {
     /// No copy was applied before this. Tells a new session from one that has been forgotten.
     #[prost(fixed64, tag = "7")]
     pub born: Time,
-    /// This copy is void if it is ordered later.
+    /// This copy is void if it is ordered later. The pops that it parks can take effect only by
+    /// then too, until a renewal covers them.
     #[prost(fixed64, tag = "8")]
     pub deadline: Time,
     /// The gateway has every [`Outcomes`] up to this number.
@@ -54,10 +55,6 @@ pub struct Batch {
     /// For each op, how many bytes it leaves out because the one before begins with them too.
     #[prost(bytes = "bytes", tag = "15")]
     pub repeats: Bytes,
-    /// The pops that it parks can take effect only by `deadline`, until a renewal covers them. False
-    /// only in logs from before format 3, which must replay as they first ran.
-    #[prost(bool, tag = "16")]
-    pub has_leases: bool,
     /// Lets the pops that were parked in outcomes up to `received` take effect until this time. Such a
     /// batch repeats all the session's `cancels`, so it covers no pop that its client has given up.
     #[prost(fixed64, optional, tag = "17")]

@@ -6,8 +6,10 @@ use resp::{Reply, parse_integer};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum LedgerCommand<'a> {
-    /// `WB.UNCLAIMED key [count]`
-    List { key: &'a Bytes, count: usize },
+    /// `WB.UNCLAIMED`: one shard's keys that have entries. A gateway joins all shards' replies.
+    Keys,
+    /// `WB.UNCLAIMED key [count [after-id]]`
+    List { key: &'a Bytes, count: usize, after: u64 },
     /// `WB.REQUEUE key id [LEFT|RIGHT]`
     Requeue { key: &'a Bytes, id: u64, left: bool },
     /// `WB.DROP key id`
@@ -25,8 +27,14 @@ impl<'a> LedgerCommand<'a> {
 
     fn parse_arguments(name: &str, args: &'a [Bytes]) -> Result<Self, Reply> {
         Ok(match (name, args) {
-            ("wb.unclaimed", [key]) => Self::List { key, count: usize::MAX },
-            ("wb.unclaimed", [key, count]) => Self::List { key, count: number(count)? as usize },
+            ("wb.unclaimed", []) => Self::Keys,
+            ("wb.unclaimed", [key]) => Self::List { key, count: usize::MAX, after: 0 },
+            ("wb.unclaimed", [key, count]) => {
+                Self::List { key, count: number(count)? as usize, after: 0 }
+            }
+            ("wb.unclaimed", [key, count, after]) => {
+                Self::List { key, count: number(count)? as usize, after: number(after)? }
+            }
             ("wb.requeue", [key, id]) => Self::Requeue { key, id: number(id)?, left: true },
             ("wb.requeue", [key, id, end]) => {
                 let left = end.eq_ignore_ascii_case(b"left");
@@ -43,13 +51,18 @@ impl<'a> LedgerCommand<'a> {
         })
     }
 
-    pub fn key(&self) -> &'a Bytes {
-        let (Self::List { key, .. } | Self::Requeue { key, .. } | Self::Drop { key, .. }) = self;
-        key
+    /// `None` for the command that concerns every shard.
+    pub fn key(&self) -> Option<&'a Bytes> {
+        match self {
+            Self::Keys => None,
+            Self::List { key, .. } | Self::Requeue { key, .. } | Self::Drop { key, .. } => {
+                Some(key)
+            }
+        }
     }
 
     pub fn is_write(&self) -> bool {
-        !matches!(self, Self::List { .. })
+        !matches!(self, Self::Keys | Self::List { .. })
     }
 }
 

@@ -57,4 +57,7 @@ pub enum Malformed {
     Encoding(#[from] prost::DecodeError),
     #[error("malformed message: {0}")]
     Content(&'static str),
+    /// The one case that a client can cause. It gets this text.
+    #[error("the transaction is too large: its commands may have 131072 arguments in all")]
+    TooLarge,
 }

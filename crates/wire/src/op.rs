@@ -40,6 +40,8 @@ pub struct Once {
     pub digest: Bytes,
 }
 
+const TRANSACTION_ARGUMENTS_MAX: usize = 1 << 17;
+
 const COMMAND: u8 = 0;
 const TRANSACTION: u8 = 1;
 const ONCE: u8 = 2;
@@ -102,7 +104,7 @@ impl Op {
                 let watches = get_list(input, |input| {
                     Ok(Watch { key: get_string(input)?, stamp: decode_varint(input)? })
                 })?;
-                Op::Transaction { watches, commands: get_list(input, get_args)? }
+                Op::Transaction { watches, commands: get_commands(input)? }
             }
             ONCE => Op::Once(Once::get(input)?, get_args(input)?),
             CLAIM => Op::Claim(Once::get(input)?),
@@ -223,9 +225,19 @@ fn get_args(input: &mut Bytes) -> Result<Args, Malformed> {
     if args.is_empty() { Err(Malformed::Content("a command with no name")) } else { Ok(args) }
 }
 
+/// Gives up on a huge transaction early, since even decoding it would take too long.
+fn get_commands(input: &mut Bytes) -> Result<Vec<Args>, Malformed> {
+    let mut arguments = 0;
+    get_list(input, |input| {
+        let args = get_args(input)?;
+        arguments += args.len();
+        if arguments > TRANSACTION_ARGUMENTS_MAX { Err(Malformed::TooLarge) } else { Ok(args) }
+    })
+}
+
 fn get_list<T>(
     input: &mut Bytes,
-    get: impl Fn(&mut Bytes) -> Result<T, Malformed>,
+    mut get: impl FnMut(&mut Bytes) -> Result<T, Malformed>,
 ) -> Result<Vec<T>, Malformed> {
     (0..get_length(input)?).map(|_| get(input)).collect()
 }

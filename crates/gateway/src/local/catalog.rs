@@ -64,8 +64,9 @@ const fn ledger(name: &'static str, arity: i32, access: Access) -> Description {
 /// These run on the shards, as [`wire::LedgerCommand`]s.
 #[rustfmt::skip]
 const LEDGER: [Description; 3] = [
-    ledger("wb.unclaimed", -2, Access::Read)
-        .doc("key [count]", "Lists pops that may not have arrived: id, item, Unix ms, node, state."),
+    ledger("wb.unclaimed", -1, Access::Read)
+        .doc("[key [count [after-id]]]", "Lists pops that may not have arrived: id, item, Unix ms, node, state. \
+             With no key, lists the keys that have any, with their counts."),
     ledger("wb.requeue", -3, Access::Write)
         .doc("key id [LEFT | RIGHT]", "Pushes an unclaimed item back on its list."),
     ledger("wb.drop", 3, Access::Write)

@@ -378,7 +378,6 @@ impl Session {
             received: self.received,
             settlement,
             cancels: self.waiters.forgotten(),
-            has_leases: true,
             ..Batch::default()
         }
     }

@@ -5,6 +5,7 @@
 
 use super::End;
 use super::framing::{self, LONG, long_length, prefix_size};
+use bytes::Bytes;
 use std::ops::Range;
 use triomphe::Arc;
 
@@ -147,11 +148,26 @@ impl Block {
         item
     }
 
+    /// The item of a block that holds just one large item. The result shares the block's buffer.
+    #[inline]
+    pub fn share_large_item(&self) -> Option<Bytes> {
+        (self.len == 1 && self.size() > BLOCK_BYTES).then(|| {
+            let prefix = prefix_size(self.size());
+            Bytes::from_owner(self.clone()).slice(prefix..self.size() - prefix)
+        })
+    }
+
     /// Gives back spare room, if there is much of it.
     pub fn shrink(&mut self) {
         if self.size() < self.buffer.len() / 4 * 3 {
             *self = Block::exact(&[self.framed()], self.len());
         }
+    }
+}
+
+impl AsRef<[u8]> for Block {
+    fn as_ref(&self) -> &[u8] {
+        self.framed()
     }
 }
 

@@ -5,7 +5,10 @@
 
 use super::End;
 use super::block::{BLOCK_BYTES, Block, framed_size};
+use crate::limits::cost;
+use crate::meter::Meter;
 use crate::reaper;
+use bytes::Bytes;
 use ecow::EcoVec;
 use smallvec::SmallVec;
 use std::ops::Range;
@@ -37,16 +40,44 @@ impl List {
         self.size
     }
 
-    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &[u8]> {
+    /// Every item, for checkpoints and digests. Commands use the metered iterators below.
+    pub fn unmetered(&self) -> impl DoubleEndedIterator<Item = &[u8]> {
         self.groups.iter().flatten().flat_map(Block::items)
     }
 
-    /// The items from `index` on.
-    pub fn iter_from(&self, index: usize) -> impl Iterator<Item = &[u8]> {
-        self.locate(index).into_iter().flat_map(|(at, skip)| {
+    /// The items from `index` on, each charged as if it were copied into a reply.
+    pub fn items_from(&self, index: usize, meter: &Meter) -> impl Iterator<Item = &[u8]> {
+        let start = meter.charge(self.seek_cost(index)).then(|| self.locate(index)).flatten();
+        let items = start.into_iter().flat_map(|(at, skip)| {
             let later = self.groups[at.group + 1..].iter().flatten();
             self.groups[at.group][at.block..].iter().chain(later).flat_map(Block::items).skip(skip)
-        })
+        });
+        items.take_while(|item| meter.charge_copy(item.len()))
+    }
+
+    /// The items as seen from `end`, each charged as if it were only compared with another.
+    pub fn scan(&self, end: End, meter: &Meter) -> impl Iterator<Item = &[u8]> {
+        let mut items = self.unmetered();
+        let next = move || if end == End::Left { items.next() } else { items.next_back() };
+        std::iter::from_fn(next).take_while(|item| meter.charge(scan_cost(1, item.len())))
+    }
+
+    /// The work of finding `index`: passing blocks from the nearer end, and then items in a block.
+    pub fn seek_cost(&self, index: usize) -> usize {
+        let distance = index.min(self.len.saturating_sub(index));
+        let item_bytes = self.size / self.len.max(1);
+        let blocks = (distance / 64).max(distance * item_bytes / 4096).min(distance);
+        4 * blocks + index.min(self.items_in_a_block()) * cost::NEXT_ITEM
+    }
+
+    /// The work of rebuilding one block, to change an item that is not at an end.
+    pub fn rewrite_cost(&self) -> usize {
+        self.items_in_a_block() * cost::NEXT_ITEM + cost::copy(self.size.min(8192))
+    }
+
+    /// An estimate from the contents alone, since replicas do not agree on where blocks end.
+    fn items_in_a_block(&self) -> usize {
+        self.len.min(8192 * self.len / self.size.max(1) + 1)
     }
 
     #[inline]
@@ -61,13 +92,14 @@ impl List {
         self.size += framed_size(item);
     }
 
-    /// Removes the item at `end`, and lends it to `take`.
     #[inline]
-    pub fn pop<R>(&mut self, end: End, take: impl FnOnce(&[u8]) -> R) -> Option<R> {
+    pub fn pop(&mut self, end: End) -> Option<Bytes> {
         let at = self.edge(end)?;
         let block = self.block_mut(at);
+        let shared = block.share_large_item();
         let item = block.pop(end);
-        let (size, taken) = (framed_size(item), take(item));
+        let size = framed_size(item);
+        let taken = shared.unwrap_or_else(|| Bytes::copy_from_slice(item));
         if block.len() == 0 {
             self.remove_block(at);
         }
@@ -84,7 +116,7 @@ impl List {
             let group = &self.groups[at.group];
             let group_len = || group.iter().map(Block::len).sum::<usize>();
             if self.len - keep < self.block(at).len() {
-                self.pop(end, |_| ());
+                self.pop(end);
             } else if self.len - keep < group_len() {
                 self.replace_block(at, []);
             } else {
@@ -106,11 +138,10 @@ impl List {
         if index == self.len { self.push(End::Right, item) } else { self.splice(index, 0, item) }
     }
 
-    /// Removes the first `limit` copies of `item` as seen from `end`. Returns their number, and
-    /// that of the items up to the last one, or of all if it had to look at all.
-    pub fn remove(&mut self, item: &[u8], end: End, limit: usize) -> (usize, usize) {
+    /// Removes the first `limit` copies of `item` as seen from `end`, and returns their number.
+    pub fn remove(&mut self, item: &[u8], end: End, limit: usize) -> usize {
         let mut found: Vec<(Address, SmallVec<[Range<usize>; 1]>)> = Vec::new();
-        let (mut removed, mut passed) = (0, 0);
+        let mut removed = 0;
         let mut addresses = self.addresses();
         while removed < limit
             && let Some(at) =
@@ -125,13 +156,6 @@ impl List {
                 0..excess
             });
             removed += spans.len();
-            // Counted in items, not blocks: replicas agree on the one and not on the other.
-            let all = self.block(at).spans();
-            passed += match end {
-                _ if removed < limit => self.block(at).len(),
-                End::Left => all.take_while(|it| Some(&it.0) != spans.last()).count() + 1,
-                End::Right => all.skip_while(|it| it.0 != spans[0]).count(),
-            };
             if !spans.is_empty() {
                 found.push((at, spans));
             }
@@ -144,7 +168,7 @@ impl List {
         for (at, spans) in found {
             self.cut_out(at, &spans);
         }
-        (removed, passed)
+        removed
     }
 
     fn cut_out(&mut self, at: Address, spans: &[Range<usize>]) {
@@ -168,6 +192,9 @@ impl List {
         if before.len() + new.size() + after.len() <= BLOCK_BYTES {
             let joined = Block::exact(&[before, new.framed(), after], offset + 1 + after_len);
             self.replace_block(at, [joined]);
+        } else if after.len() == block.size() {
+            // The block may be one huge item, which must not be copied.
+            self.replace_block(at, [new, block.clone()]);
         } else {
             let parts = [Block::exact(&[before], offset), new, Block::exact(&[after], after_len)];
             self.replace_block(at, parts);
@@ -253,6 +280,12 @@ impl List {
     }
 }
 
+/// The work of comparing `items` items, of `bytes` in all, with another.
+#[inline]
+pub fn scan_cost(items: usize, bytes: usize) -> usize {
+    items * cost::NEXT_ITEM + bytes / 16
+}
+
 /// With no spare room, since most lists never need a second block.
 fn group_of(block: Block) -> EcoVec<Block> {
     let mut group = EcoVec::with_capacity(1);
@@ -268,8 +301,8 @@ mod tests {
     fn assert_same(list: &List, model: &[Vec<u8>]) {
         assert_eq!(list.len(), model.len());
         assert_eq!(list.size(), model.iter().map(|item| framed_size(item)).sum::<usize>());
-        assert!(list.iter().eq(model.iter().map(Vec::as_slice)));
-        assert!(list.iter().rev().eq(model.iter().rev().map(Vec::as_slice)));
+        assert!(list.unmetered().eq(model.iter().map(Vec::as_slice)));
+        assert!(list.unmetered().rev().eq(model.iter().rev().map(Vec::as_slice)));
     }
 
     #[test]
@@ -290,7 +323,7 @@ mod tests {
                 }
                 450..750 => {
                     let expected = (len > 0).then(|| model.remove(edge(len - 1)));
-                    assert_eq!(list.pop(end, <[u8]>::to_vec), expected);
+                    assert_eq!(list.pop(end).map(Vec::from), expected);
                 }
                 750..850 => {
                     list.insert(index, &item);
@@ -306,19 +339,17 @@ mod tests {
                     while copies.len() > limit {
                         copies.remove(copies.len() - 1 - edge(copies.len() - 1));
                     }
-                    let passed = match end {
-                        _ if copies.len() < limit => len,
-                        End::Left => copies[limit - 1] + 1,
-                        End::Right => len - copies[0],
-                    };
-                    assert_eq!(list.remove(&item, end, limit), (copies.len(), passed));
+                    assert_eq!(list.remove(&item, end, limit), copies.len());
                     copies.iter().rev().for_each(|i| drop(model.remove(*i)));
                 }
                 990 => {
                     list.trim(end, index);
                     model.drain(edge(len - index)..edge(len - index) + index);
                 }
-                _ => assert!(list.iter_from(index).eq(model[index..].iter().map(Vec::as_slice))),
+                _ => {
+                    let rest = model[index..].iter().map(Vec::as_slice);
+                    assert!(list.items_from(index, &Meter::default()).eq(rest));
+                }
             }
             if step % 50 == 0 {
                 assert_same(&frozen.0, &frozen.1);

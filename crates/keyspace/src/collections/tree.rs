@@ -24,6 +24,10 @@ const WIDTH_MIN: usize = WIDTH_MAX / 4;
 /// An item that carries its own name.
 pub trait Named: Clone {
     fn name(&self) -> &[u8];
+
+    /// Loads the item into the processor's cache. A loop of these overlaps its cache misses, which
+    /// a loop that does real work on each item cannot.
+    fn warm(&self) {}
 }
 
 #[derive(Clone)]
@@ -137,7 +141,10 @@ impl<T: Named> Tree<T> {
                     node = &mut children.make_mut()[index].tree.root;
                 }
                 Node::Leaf(cells) => {
-                    return search.find(cells).ok().map(|index| &mut cells.make_mut()[index].1);
+                    return search
+                        .find(cells)
+                        .ok()
+                        .map(|index| &mut warmed(cells).make_mut()[index].1);
                 }
             }
         }
@@ -198,7 +205,7 @@ impl<T: Named> Tree<T> {
 
     fn insert_below(&mut self, mut search: Search, item: T) -> Option<T> {
         let replaced = match &mut self.root {
-            Node::Leaf(cells) => match search.find(cells) {
+            Node::Leaf(cells) => match search.find(warmed(cells)) {
                 Ok(index) => Some(mem::replace(&mut cells.make_mut()[index].1, item)),
                 Err(index) => {
                     insert_snugly(cells, index, (search.position, item));
@@ -218,7 +225,10 @@ impl<T: Named> Tree<T> {
 
     fn remove_below(&mut self, mut search: Search) -> Option<T> {
         let removed = match &mut self.root {
-            Node::Leaf(cells) => cells.remove(search.find(cells).ok()?).1,
+            Node::Leaf(cells) => {
+                let index = search.find(cells).ok()?;
+                warmed(cells).remove(index).1
+            }
             Node::Inner(children) => {
                 let index = search.descend(children);
                 let removed = children.make_mut()[index].tree.remove_below(search)?;
@@ -271,6 +281,15 @@ impl<T: Named> Tree<T> {
             _ => unreachable!("all leaves are at one depth"),
         }
     }
+}
+
+/// Prepares a leaf for a change. If a snapshot shares it, each item is about to be cloned.
+#[inline]
+fn warmed<T: Named>(cells: &mut EcoVec<(u64, T)>) -> &mut EcoVec<(u64, T)> {
+    if !cells.is_unique() {
+        cells.iter().for_each(|(_, item)| item.warm());
+    }
+    cells
 }
 
 fn split_if_wide<T: Named>(children: &mut EcoVec<Child<T>>, index: usize) {
@@ -333,6 +352,23 @@ impl<'a, T> Iter<'a, T> {
     }
 }
 
+impl<'a, T: Named> Iter<'a, T> {
+    /// The same items, several times as fast for a caller that reads many of them.
+    pub fn reading_ahead(mut self) -> impl Iterator<Item = (u64, &'a T)> {
+        // A caller that takes only one item should not pay for more.
+        let mut warm = 1;
+        std::iter::from_fn(move || {
+            let next = self.next()?;
+            if warm == 0 {
+                warm = self.cells.clone().take(32).inspect(|(_, item)| item.warm()).count();
+            } else {
+                warm -= 1;
+            }
+            Some(next)
+        })
+    }
+}
+
 impl<'a, T> Iterator for Iter<'a, T> {
     type Item = (u64, &'a T);
 
@@ -350,6 +386,10 @@ impl<'a, T> Iterator for Iter<'a, T> {
 }
 
 impl Named for Arc<[u8]> {
+    fn warm(&self) {
+        std::hint::black_box(Arc::strong_count(self));
+    }
+
     fn name(&self) -> &[u8] {
         self
     }

@@ -33,11 +33,10 @@ pub fn add(db: &mut Writer, key: &[u8], amount: i64) -> Outcome {
 pub fn incrbyfloat(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let place = db.place(&args[1])?;
     let (old, expiry) = match db.get(place) {
-        Some(entry) => (Float::parse(entry.string()?.as_slice()), entry.label().expiry),
+        Some(entry) => (Float::read(entry.string()?.as_slice(), db.meter()), entry.label().expiry),
         None => (Some(Float::ZERO), None),
     };
-    let (old, amount) = old.zip(Float::parse(&args[2])).ok_or(NOT_FLOAT)?;
-    db.effects.strain += old.strain() + amount.strain();
+    let (old, amount) = old.zip(Float::read(&args[2], db.meter())).ok_or(NOT_FLOAT)?;
     let new = old.add(amount).ok_or(NOT_FINITE)?;
     db.put(place, Entry::of_string(db.label(place, expiry), new.as_bytes()));
     Ok(Reply::Bulk(new.into()))

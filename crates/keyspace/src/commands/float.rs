@@ -4,6 +4,7 @@
 //! out as 0.3 where an `f64` would not. We use the 80-bit format of x86 in software, so that the
 //! digits are the same as there, and the same on every replica's processor.
 
+use crate::meter::Meter;
 use rustc_apfloat::ieee::X87DoubleExtended as Extended;
 use rustc_apfloat::{Float as _, Round, Status};
 use std::fmt::Write;
@@ -18,7 +19,7 @@ impl Float {
 
     /// Reads a decimal number or an infinity.
     pub fn parse(text: &[u8]) -> Option<Float> {
-        let text = str::from_utf8(text).ok().filter(|text| text.len() <= TEXT_BYTES_MAX)?;
+        let text = (text.len() <= TEXT_BYTES_MAX).then(|| str::from_utf8(text).ok())??;
         // The standard library's grammar is C's, but for hexadecimal, so it can vet the text.
         let rough: f64 = text.parse().ok().filter(|rough: &f64| !rough.is_nan())?;
         if !text.bytes().any(|byte| byte.is_ascii_digit()) {
@@ -33,9 +34,23 @@ impl Float {
         self.0.is_finite()
     }
 
-    /// The rough nanoseconds that it takes to read and print: a huge number has thousands of digits.
-    pub fn strain(self) -> usize {
-        if self.0.is_finite_non_zero() { 100 * self.0.ilogb().unsigned_abs() as usize } else { 0 }
+    /// As [`Float::parse`], and charges for reading and printing the number.
+    pub fn read(text: &[u8], meter: &Meter) -> Option<Float> {
+        let number = meter.charge(Float::parsing_cost(text)).then(|| Float::parse(text))??;
+        meter.charge(number.printing_cost()).then_some(number)
+    }
+
+    /// A huge number has thousands of digits.
+    fn printing_cost(self) -> usize {
+        let exponent = if self.0.is_finite_non_zero() { self.0.ilogb().unsigned_abs() } else { 0 };
+        1000 + 100 * exponent as usize
+    }
+
+    /// The work of [`Float::parse`], which is high for a long text or one with an exponent.
+    pub fn parsing_cost(text: &[u8]) -> usize {
+        let text = &text[..text.len().min(TEXT_BYTES_MAX)];
+        let has_exponent = text.iter().any(|byte| matches!(byte, b'e' | b'E'));
+        100 * text.len() + if has_exponent { 100_000 } else { 0 }
     }
 
     /// The sum as text, unless it is not finite.

@@ -1,67 +1,47 @@
 //! Redis's glob patterns: `*`, `?`, `[a-z]`, `[^a]` and `\` to escape.
 //!
 //! Only the latest `*` is ever retried, so a match costs at most the product of the two lengths,
-//! never exponential time. Even that can be a lot, so a command has a budget.
+//! never exponential time. Even that can be a lot, so each step is charged to a meter.
 
-use crate::errors::COSTLY_PATTERN;
-use crate::limits::GLOB_STEPS_MAX;
-use resp::Reply;
+use crate::meter::Meter;
 
-/// Each text brings this much budget of its own, so ordinary patterns can visit any number of keys.
-const STEPS_PER_TEXT: usize = 512;
-
-pub struct Glob<'a> {
-    pattern: &'a [u8],
-    steps_left: usize,
-    budget: usize,
-}
+/// The work of matching one byte of a pattern.
+const STEP_COST: usize = 4;
 
 /// Whether `text` fits `pattern`. A match that would cost too much counts as none.
 pub fn glob_matches(pattern: &[u8], text: &[u8]) -> bool {
-    Glob::new(pattern).matches(text).unwrap_or(false)
+    matches(pattern, text, &Meter::default())
 }
 
-impl<'a> Glob<'a> {
-    pub fn new(pattern: &'a [u8]) -> Self {
-        Glob { pattern, steps_left: GLOB_STEPS_MAX, budget: GLOB_STEPS_MAX }
+/// Whether `text` fits `pattern`. False once the meter is exhausted.
+pub fn matches(mut pattern: &[u8], mut text: &[u8], meter: &Meter) -> bool {
+    if text.is_empty() {
+        return matches!(pattern, b"" | b"*");
     }
-
-    /// The rough nanoseconds spent so far, with those of fetching each text.
-    pub fn strain(&self) -> usize {
-        (self.budget - GLOB_STEPS_MAX) / 8 + 4 * (self.budget - self.steps_left)
-    }
-
-    pub fn matches(&mut self, mut text: &[u8]) -> Result<bool, Reply> {
-        let mut pattern = self.pattern;
-        if text.is_empty() {
-            return Ok(matches!(pattern, b"" | b"*"));
-        }
-        self.steps_left += STEPS_PER_TEXT;
-        self.budget += STEPS_PER_TEXT;
-        let mut retry = None;
-        loop {
-            let before = pattern.len();
-            let fits = match (pattern, text) {
-                ([b'*'], _) | ([], []) => return Ok(true),
-                ([b'*', rest @ ..], _) => {
-                    pattern = rest;
-                    retry = Some((pattern, text));
-                    true
-                }
-                (_, []) => return Ok(false),
-                ([], _) => false,
-                (_, [byte, rest @ ..]) => {
-                    text = rest;
-                    take_token(&mut pattern, *byte)
-                }
-            };
-            let left = self.steps_left.checked_sub(1.max(before - pattern.len()));
-            self.steps_left = left.ok_or(COSTLY_PATTERN)?;
-            if !fits {
-                let Some((after_star, [_, rest @ ..])) = retry else { return Ok(false) };
-                (pattern, text) = (after_star, rest);
+    let mut retry = None;
+    loop {
+        let before = pattern.len();
+        let fits = match (pattern, text) {
+            ([b'*'], _) | ([], []) => return true,
+            ([b'*', rest @ ..], _) => {
+                pattern = rest;
                 retry = Some((pattern, text));
+                true
             }
+            (_, []) => return false,
+            ([], _) => false,
+            (_, [byte, rest @ ..]) => {
+                text = rest;
+                take_token(&mut pattern, *byte)
+            }
+        };
+        if !meter.charge(STEP_COST * 1.max(before - pattern.len())) {
+            return false;
+        }
+        if !fits {
+            let Some((after_star, [_, rest @ ..])) = retry else { return false };
+            (pattern, text) = (after_star, rest);
+            retry = Some((pattern, text));
         }
     }
 }

@@ -6,7 +6,7 @@ use super::{blob_or_nil, count, flag};
 use crate::access::{Place, Reader, Writer};
 use crate::command::Outcome;
 use crate::errors::{NOT_FINITE, NOT_FLOAT, OVERFLOW, SYNTAX, error};
-use crate::limits::ReplyBudget;
+use crate::limits::cost;
 use crate::value::{Blob, Entry, Hash, Label, Table};
 use bytes::Bytes;
 use resp::Reply;
@@ -22,15 +22,27 @@ fn read<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Hash<'a>, Reply> {
 }
 
 fn current<'a>(db: &'a Writer, place: Place, name: &[u8]) -> Result<Option<&'a [u8]>, Reply> {
-    Ok(db.get(place).map_or(Ok(Hash::EMPTY), Entry::hash)?.get(name).map(Blob::as_slice))
+    let hash = db.get(place).map_or(Ok(Hash::EMPTY), Entry::hash)?;
+    Ok(hash.get(name, db.meter()).map(Blob::as_slice))
 }
 
 fn unpacked(hash: Hash<'_>) -> Fields<'_> {
-    hash.iter().map(|(name, value)| (name, value.as_slice())).collect()
+    hash.unmetered().map(|(name, value)| (name, value.as_slice())).collect()
+}
+
+/// Charges for changing more than one field. The change to the key pays for the first.
+#[inline]
+fn charge_fields(db: &Writer, place: Place, fields: usize) {
+    if fields > 1 {
+        let is_packed = db.get(place).is_none_or(|entry| entry.packed_size().is_some());
+        let each = if is_packed && Hash::may_pack(fields) { fields } else { 3 * cost::LOOKUP };
+        db.meter().charge(fields * each);
+    }
 }
 
 /// Sets fields, making the hash if need be, and counts the new ones.
 fn store<T: AsRef<[u8]>>(db: &mut Writer, place: Place, pairs: &[[T; 2]]) -> Result<usize, Reply> {
+    charge_fields(db, place, pairs.len());
     let edited = db.edit(place, |entry| {
         if let Some(table) = entry.table_mut() {
             return Ok(insert_all(table, pairs));
@@ -85,8 +97,9 @@ pub fn hsetnx(db: &mut Writer, args: &[Bytes]) -> Outcome {
 }
 
 pub fn hdel(db: &mut Writer, args: &[Bytes]) -> Outcome {
-    let names = &args[2..];
-    let removed = db.edit(db.place(&args[1])?, |entry| {
+    let (place, names) = (db.place(&args[1])?, &args[2..]);
+    charge_fields(db, place, names.len());
+    let removed = db.edit(place, |entry| {
         if let Some(table) = entry.table_mut() {
             let removed = names.iter().filter(|name| table.remove(name)).count();
             return if removed > 0 { Ok(removed) } else { Err(count(0)) };
@@ -94,7 +107,13 @@ pub fn hdel(db: &mut Writer, args: &[Bytes]) -> Outcome {
         let (smaller, removed) = {
             let mut fields = unpacked(entry.hash()?);
             let before = fields.len();
-            fields.retain(|field| !names.iter().any(|name| name == field.0));
+            if names.len() <= fields.inline_size() {
+                fields.retain(|field| !names.iter().any(|name| name == field.0));
+            } else {
+                let mut kept: BTreeSet<&[u8]> = fields.iter().map(|field| field.0).collect();
+                names.iter().for_each(|name| _ = kept.remove(&name[..]));
+                fields.retain(|field| kept.contains(field.0));
+            }
             if fields.len() == before {
                 return Err(count(0));
             }
@@ -118,32 +137,34 @@ pub fn hincrby(db: &mut Writer, args: &[Bytes]) -> Outcome {
 }
 
 pub fn hincrbyfloat(db: &mut Writer, args: &[Bytes]) -> Outcome {
-    let (amount, place) = (Float::parse(&args[3]).ok_or(NOT_FLOAT)?, db.place(&args[1])?);
+    let (amount, place) =
+        (Float::read(&args[3], db.meter()).ok_or(NOT_FLOAT)?, db.place(&args[1])?);
     if !amount.is_finite() {
         return Err(error("ERR value is NaN or Infinity"));
     }
-    let old = current(db, place, &args[2])?.map_or(Some(Float::ZERO), Float::parse);
+    let old = current(db, place, &args[2])?
+        .map_or(Some(Float::ZERO), |text| Float::read(text, db.meter()));
     let old = old.ok_or(error("ERR hash value is not a float"))?;
-    db.effects.strain += old.strain() + amount.strain();
     let new = old.add(amount).ok_or(NOT_FINITE)?;
     store(db, place, &[[&args[2][..], new.as_bytes()]])?;
     Ok(Reply::Bulk(new.into()))
 }
 
+fn field<'a>(db: &mut Reader<'a>, args: &[Bytes]) -> Result<Option<Blob<'a>>, Reply> {
+    Ok(read(db, &args[1])?.get(&args[2], db.meter))
+}
+
 pub fn hget(db: &mut Reader, args: &[Bytes]) -> Outcome {
-    Ok(blob_or_nil(read(db, &args[1])?.get(&args[2])))
+    field(db, args).map(blob_or_nil)
 }
 
 pub fn hmget(db: &mut Reader, args: &[Bytes]) -> Outcome {
-    let (hash, mut budget) = (read(db, &args[1])?, ReplyBudget::default());
-    let values = args[2..].iter().map(|name| hash.get(name));
-    let values =
-        values.map(|value| value.map_or(Ok(Reply::Nil), |value| element(value, &mut budget)));
-    values.collect::<Result<_, _>>().map(Reply::Array)
+    let hash = read(db, &args[1])?;
+    Ok(Reply::Array(args[2..].iter().map(|name| blob_or_nil(hash.get(name, db.meter))).collect()))
 }
 
 pub fn hexists(db: &mut Reader, args: &[Bytes]) -> Outcome {
-    Ok(flag(read(db, &args[1])?.get(&args[2]).is_some()))
+    Ok(flag(field(db, args)?.is_some()))
 }
 
 pub fn hlen(db: &mut Reader, args: &[Bytes]) -> Outcome {
@@ -151,53 +172,34 @@ pub fn hlen(db: &mut Reader, args: &[Bytes]) -> Outcome {
 }
 
 pub fn hstrlen(db: &mut Reader, args: &[Bytes]) -> Outcome {
-    Ok(count(read(db, &args[1])?.get(&args[2]).map_or(0, |value| value.as_slice().len())))
+    Ok(count(field(db, args)?.map_or(0, |value| value.as_slice().len())))
 }
 
 pub fn hgetall(db: &mut Reader, args: &[Bytes]) -> Outcome {
-    pair_replies(read_whole(db, &args[1])?.iter()).map(Reply::Map)
+    Ok(Reply::Map(pairs(read(db, &args[1])?.fields_from(0, db.meter))))
 }
 
 pub fn hkeys(db: &mut Reader, args: &[Bytes]) -> Outcome {
-    array(read_whole(db, &args[1])?.iter().map(|(name, _)| Blob::Packed(name)))
+    Ok(names(read(db, &args[1])?.fields_from(0, db.meter)))
 }
 
 pub fn hvals(db: &mut Reader, args: &[Bytes]) -> Outcome {
-    array(read_whole(db, &args[1])?.iter().map(|(_, value)| value))
+    let fields = read(db, &args[1])?.fields_from(0, db.meter);
+    Ok(Reply::Array(fields.map(|(_, value)| value.to_reply()).collect()))
 }
 
-/// Refuses at once a hash that has too many fields for any reply.
-fn read_whole<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Hash<'a>, Reply> {
-    let hash = read(db, key)?;
-    if let Hash::Table(_) = hash {
-        ReplyBudget::check(hash.len(), 0)?;
-    }
-    Ok(hash)
+fn names<'a>(fields: impl Iterator<Item = (&'a [u8], Blob<'a>)>) -> Reply {
+    Reply::Array(fields.map(|(name, _)| Reply::bulk(name)).collect())
 }
 
-fn element(blob: Blob, budget: &mut ReplyBudget) -> Outcome {
-    budget.spend(blob.as_slice())?;
-    Ok(blob.to_reply())
-}
-
-fn array<'a>(blobs: impl Iterator<Item = Blob<'a>>) -> Outcome {
-    let mut budget = ReplyBudget::default();
-    blobs.map(|blob| element(blob, &mut budget)).collect::<Result<_, _>>().map(Reply::Array)
-}
-
-fn pair_replies<'a>(
-    fields: impl Iterator<Item = (&'a [u8], Blob<'a>)>,
-) -> Result<Vec<(Reply, Reply)>, Reply> {
-    let budget = &mut ReplyBudget::default();
-    fields
-        .map(|(name, value)| Ok((element(Blob::Packed(name), budget)?, element(value, budget)?)))
-        .collect()
+fn pairs<'a>(fields: impl Iterator<Item = (&'a [u8], Blob<'a>)>) -> Vec<(Reply, Reply)> {
+    fields.map(|(name, value)| (Reply::bulk(name), value.to_reply())).collect()
 }
 
 pub fn hrandfield(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let Some(wanted) = args.get(2) else {
         let hash = read(db, &args[1])?;
-        let field = hash.iter_from(db.draw(hash.len())).next();
+        let field = hash.fields_from(db.draw(hash.len()), db.meter).next();
         return Ok(field.map_or(Reply::Nil, |(name, _)| Reply::bulk(name)));
     };
     let wanted = symmetric_integer(wanted)?;
@@ -211,19 +213,15 @@ pub fn hrandfield(db: &mut Reader, args: &[Bytes]) -> Outcome {
     }
     let hash = read(db, &args[1])?;
     let ranks = draw_ranks(db, hash.len(), wanted)?;
-    let fields = ranks.into_iter().filter_map(|rank| hash.iter_from(rank).next());
-    if with_values {
-        pair_replies(fields).map(Reply::Pairs)
-    } else {
-        array(fields.map(|(name, _)| Blob::Packed(name)))
-    }
+    let fields = ranks.into_iter().filter_map(|rank| hash.fields_from(rank, db.meter).next());
+    Ok(if with_values { Reply::Pairs(pairs(fields)) } else { names(fields) })
 }
 
 /// Up to `wanted` distinct ranks below `len`, or if it is negative, that many with repeats.
 fn draw_ranks(db: &mut Reader, len: usize, wanted: i64) -> Result<Vec<usize>, Reply> {
     let most = if wanted < 0 && len > 0 { usize::MAX } else { len };
     let draws = usize::try_from(wanted.abs()).map_or(most, |wanted| wanted.min(most));
-    if draws > crate::limits::DRAWS_MAX {
+    if draws > crate::limits::WORK_MAX / cost::LOOKUP {
         return Err(crate::errors::REPLY_TOO_LARGE);
     }
     if wanted < 0 {

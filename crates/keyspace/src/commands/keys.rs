@@ -36,7 +36,7 @@ pub fn renamenx(db: &mut Writer, args: &[Bytes]) -> Outcome {
 fn move_key(db: &mut Writer, args: &[Bytes], replace: bool) -> Result<bool, Reply> {
     let source = db.place(&args[1])?;
     db.get(source).ok_or(NO_SUCH_KEY)?;
-    Ok(args[1] != args[2] && duplicate(db, source, &args[2], replace)? && db.remove(source))
+    Ok(args[1] != args[2] && transfer(db, source, &args[2], replace, false)?)
 }
 
 pub fn copy(db: &mut Writer, args: &[Bytes]) -> Outcome {
@@ -54,11 +54,7 @@ pub fn copy(db: &mut Writer, args: &[Bytes]) -> Outcome {
     if args[1] == args[2] {
         return Err(error("ERR source and destination objects are the same"));
     }
-    let source = db.place(&args[1])?;
-    // The string is shared for now, and the first edit of either key pays for the copy.
-    let string = db.get(source).and_then(|entry| entry.string().ok());
-    db.effects.strain += string.map_or(0, |string| string.as_slice().len());
-    duplicate(db, source, &args[2], replace).map(flag)
+    transfer(db, db.place(&args[1])?, &args[2], replace, true).map(flag)
 }
 
 fn check_database(index: &[u8]) -> Result<(), Reply> {
@@ -72,16 +68,27 @@ fn check_database(index: &[u8]) -> Result<(), Reply> {
 }
 
 /// Gives `target` the value and expiry of `source`, and says whether it did.
-fn duplicate(db: &mut Writer, source: Place, target: &Bytes, replace: bool) -> Result<bool, Reply> {
+fn transfer(
+    db: &mut Writer,
+    source: Place,
+    target: &Bytes,
+    replace: bool,
+    keep_source: bool,
+) -> Result<bool, Reply> {
     let place = db.place(target)?;
     let Some(entry) = db.get(source).filter(|_| replace || db.get(place).is_none()) else {
         return Ok(false);
     };
     let entry = entry.relabelled(db.label(place, entry.label().expiry));
-    if entry.list().is_ok() {
+    if let Ok(list) = entry.list() {
+        db.charge_request(list.size() >> 16);
         db.effects.ready.push(target.clone());
     }
-    db.put(place, entry);
+    if !keep_source {
+        // First, so that the value never counts twice against the memory limit.
+        db.remove(source);
+    }
+    db.put_shared(place, entry);
     Ok(true)
 }
 

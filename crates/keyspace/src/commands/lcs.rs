@@ -6,6 +6,7 @@ use crate::access::Reader;
 use crate::command::Outcome;
 use crate::errors::{SYNTAX, error};
 use crate::limits::LCS_CELLS_MAX;
+use crate::meter::{Excess, Meter};
 use bytes::Bytes;
 use resp::Reply;
 
@@ -32,8 +33,7 @@ pub fn lcs(db: &mut Reader, args: &[Bytes]) -> Outcome {
     if length_only && indexes {
         return Err(error("ERR If you want both the length and indexes, please just use IDX."));
     }
-    let runs = common_runs(first, second)?;
-    db.strain += 2 * (first.len() + 1) * (second.len() + 1);
+    let runs = common_runs(first, second, db.meter)?;
     let length = count(runs.iter().map(|run| run.length).sum());
     if length_only {
         return Ok(length);
@@ -58,12 +58,15 @@ fn operand<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<&'a [u8], Reply> {
 }
 
 /// The runs of one longest subsequence, last first. Ties break as they do in Redis.
-fn common_runs(first: &[u8], second: &[u8]) -> Result<Vec<Run>, Reply> {
-    if (first.len() + 1).saturating_mul(second.len() + 1) > LCS_CELLS_MAX {
+fn common_runs(first: &[u8], second: &[u8], meter: &Meter) -> Result<Vec<Run>, Reply> {
+    let cells = (first.len() + 1).saturating_mul(second.len() + 1);
+    if cells > LCS_CELLS_MAX {
         return Err(error(
             "ERR Insufficient memory, transient memory for LCS exceeds proto-max-bulk-len",
         ));
     }
+    meter.charge(4 * (cells + first.len() + second.len()));
+    meter.check().map_err(Excess::reply)?;
     // The limit keeps the shorter string, and so every length here, within 2,048.
     let width = second.len() + 1;
     let mut lengths = vec![0u16; (first.len() + 1) * width];

@@ -3,25 +3,24 @@
 use super::args::{self, at_least, integer, is};
 use super::count;
 use crate::access::{Place, Reader, Writer};
-use crate::collections::{End, List};
+use crate::collections::{End, List, scan_cost};
 use crate::command::Outcome;
 use crate::errors::{NO_SUCH_KEY, SYNTAX, error};
-use crate::limits::ReplyBudget;
+use crate::limits::cost;
 use crate::value::Entry;
 use bytes::Bytes;
 use resp::Reply;
 use std::ops::Range;
 
-/// The rough nanoseconds that it takes to look at one item.
-const ITEM_STRAIN: usize = 8;
-
-/// The same for finding an index, which passes whole blocks from the nearer end.
-fn seeking(list: &List, index: usize) -> usize {
-    index.min(list.len() - index) / 16
-}
+/// Adding one item at an end, beside copying its bytes.
+const PUSH_COST: usize = 20;
 
 fn read<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Option<&'a List>, Reply> {
     db.get(key)?.map(Entry::list).transpose()
+}
+
+fn current<'a>(db: &'a Writer, place: Place) -> Result<Option<&'a List>, Reply> {
+    db.get(place).map(Entry::list).transpose()
 }
 
 /// Resolves an index that may count from the end.
@@ -45,6 +44,7 @@ fn extend(
     end: End,
     items: &[Bytes],
 ) -> Result<Option<usize>, Reply> {
+    db.charge_request(items.len() * PUSH_COST);
     db.edit(place, |entry| {
         let list = entry.list_mut()?;
         items.iter().for_each(|item| list.push(end, item));
@@ -75,31 +75,16 @@ pub fn llen(db: &mut Reader, args: &[Bytes]) -> Outcome {
 pub fn lindex(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let list = read(db, &args[1])?.ok_or(Reply::Nil)?;
     let index = resolve(integer(&args[2])?, list.len());
-    db.strain += index.map_or(0, |index| seeking(list, index));
-    Ok(index.and_then(|index| list.iter_from(index).next()).map_or(Reply::Nil, Reply::bulk))
+    let item = index.and_then(|index| list.items_from(index, db.meter).next());
+    Ok(item.map_or(Reply::Nil, Reply::bulk))
 }
 
 pub fn lrange(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let (start, stop) = (integer(&args[2])?, integer(&args[3])?);
     let list = read(db, &args[1])?.ok_or(Reply::Array(Vec::new()))?;
     let range = resolve_range(start, stop, list.len());
-    db.strain += seeking(list, range.start);
-    let items = || list.iter_from(range.start).take(range.len());
-    check_reply(list, range.len(), items())?;
-    Ok(Reply::Array(items().map(Reply::bulk).collect()))
-}
-
-/// Checks that `count` `items` of `list` fit in a reply, if possible without reading them.
-pub fn check_reply<'a>(
-    list: &List,
-    count: usize,
-    items: impl Iterator<Item = &'a [u8]>,
-) -> Result<(), Reply> {
-    ReplyBudget::check(count, list.size()).or_else(|_| {
-        ReplyBudget::check(count, 0)?;
-        let mut budget = ReplyBudget::default();
-        items.take(count).try_for_each(|item| budget.spend(item))
-    })
+    let items = list.items_from(range.start, db.meter).take(range.len());
+    Ok(Reply::Array(items.map(Reply::bulk).collect()))
 }
 
 pub fn lpos(db: &mut Reader, args: &[Bytes]) -> Outcome {
@@ -125,30 +110,27 @@ pub fn lpos(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let empty = List::default();
     let list = read(db, &args[1])?.unwrap_or(&empty);
     let unless_zero = |limit| if limit == 0 { usize::MAX } else { limit };
-    let mut items = list.iter();
-    let mut matches = (0..list.len().min(unless_zero(reach)))
-        .inspect(|_| db.strain += ITEM_STRAIN)
-        .filter(|_| (if rank > 0 { items.next() } else { items.next_back() }) == Some(&args[2]))
+    let items = list.scan(if rank > 0 { End::Left } else { End::Right }, db.meter);
+    let mut matches = items
+        .take(unless_zero(reach))
+        .enumerate()
+        .filter(|(_, item)| *item == args[2])
         .skip(usize::try_from(rank.unsigned_abs() - 1).unwrap_or(usize::MAX))
-        .map(|steps| count(if rank > 0 { steps } else { list.len() - 1 - steps }));
-    let Some(wanted) = wanted else { return Ok(matches.next().unwrap_or(Reply::Nil)) };
-    let mut budget = ReplyBudget::default();
-    let matches = matches.take(unless_zero(wanted)).map(|index| budget.spend(&[]).map(|()| index));
-    matches.collect::<Result<_, _>>().map(Reply::Array)
+        .take_while(|_| db.meter.charge_copy(0))
+        .map(|(steps, _)| count(if rank > 0 { steps } else { list.len() - 1 - steps }));
+    Ok(match wanted {
+        Some(wanted) => Reply::Array(matches.take(unless_zero(wanted)).collect()),
+        None => matches.next().unwrap_or(Reply::Nil),
+    })
 }
 
 pub fn lset(db: &mut Writer, args: &[Bytes]) -> Outcome {
-    let mut strain = 0;
-    let edited = db.edit(db.place(&args[1])?, |entry| {
-        let list = entry.list_mut()?;
-        let index =
-            resolve(integer(&args[2])?, list.len()).ok_or(error("ERR index out of range"))?;
-        list.set(index, &args[3]);
-        strain = seeking(list, index);
-        Ok(Reply::OK)
-    });
-    db.effects.strain += strain;
-    edited?.ok_or(NO_SUCH_KEY)
+    let place = db.place(&args[1])?;
+    let list = current(db, place)?.ok_or(NO_SUCH_KEY)?;
+    let index = resolve(integer(&args[2])?, list.len()).ok_or(error("ERR index out of range"))?;
+    db.meter().charge(list.seek_cost(index) + list.rewrite_cost());
+    db.edit(place, |entry| entry.list_mut().map(|list| list.set(index, &args[3])))?;
+    Ok(Reply::OK)
 }
 
 pub fn linsert(db: &mut Writer, args: &[Bytes]) -> Outcome {
@@ -156,39 +138,52 @@ pub fn linsert(db: &mut Writer, args: &[Bytes]) -> Outcome {
     if !after && !is(&args[2], "before") {
         return Err(SYNTAX);
     }
-    let mut passed = 0;
-    let len = db.edit(db.place(&args[1])?, |entry| {
-        let list = entry.list_mut()?;
-        let pivot = list.iter().inspect(|_| passed += 1).position(|item| item == args[3]);
-        list.insert(pivot.ok_or(Reply::Integer(-1))? + usize::from(after), &args[4]);
-        Ok(list.len())
-    });
-    db.effects.strain += passed * ITEM_STRAIN;
-    Ok(count(len?.unwrap_or(0)))
+    let place = db.place(&args[1])?;
+    let list = current(db, place)?.ok_or(count(0))?;
+    let pivot = list.scan(End::Left, db.meter()).position(|item| item == args[3]);
+    let index = pivot.ok_or(Reply::Integer(-1))? + usize::from(after);
+    let len = list.len() + 1;
+    db.meter().charge(list.seek_cost(index) + list.rewrite_cost());
+    db.edit(place, |entry| entry.list_mut().map(|list| list.insert(index, &args[4])))?;
+    Ok(count(len))
 }
 
 pub fn lrem(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let wanted = integer(&args[2])?;
     let end = if wanted < 0 { End::Right } else { End::Left };
     let limit = usize::try_from(wanted.unsigned_abs()).ok().filter(|limit| *limit > 0);
-    let mut passed = 0;
-    let removed = db.edit(db.place(&args[1])?, |entry| {
-        let removed;
-        (removed, passed) = entry.list_mut()?.remove(&args[3], end, limit.unwrap_or(usize::MAX));
-        if removed > 0 { Ok(removed) } else { Err(count(0)) }
-    });
-    db.effects.strain += passed * ITEM_STRAIN;
-    Ok(count(removed?.unwrap_or(0)))
+    let place = db.place(&args[1])?;
+    let list = current(db, place)?.ok_or(count(0))?;
+    // The copies are counted first, while the command can still be refused.
+    let (mut copies, mut passed, mut bytes) = (0, 0, 0);
+    for item in list.scan(end, db.meter()) {
+        passed += 1;
+        bytes += item.len();
+        copies += usize::from(item == args[3]);
+        if Some(copies) == limit {
+            break;
+        }
+    }
+    if copies == 0 {
+        return Ok(count(0));
+    }
+    let rewriting = (copies * list.rewrite_cost()).min(list.rewrite_cost() + bytes + 2 * passed);
+    db.meter().charge(scan_cost(passed, bytes) + rewriting + copies * cost::copy(0));
+    db.edit(place, |entry| Ok(entry.list_mut()?.remove(&args[3], end, copies)))?;
+    Ok(count(copies))
 }
 
 pub fn ltrim(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let (start, stop) = (integer(&args[2])?, integer(&args[3])?);
-    db.edit(db.place(&args[1])?, |entry| {
+    let trimmed = db.edit(db.place(&args[1])?, |entry| {
         let list = entry.list_mut()?;
-        let kept = resolve_range(start, stop, list.len());
+        let (kept, len, size) = (resolve_range(start, stop, list.len()), list.len(), list.size());
         list.trim(End::Right, list.len() - kept.end);
         list.trim(End::Left, kept.start);
-        Ok(())
+        Ok((len - list.len(), size - list.size()))
     })?;
+    // Only the items of two blocks are dropped one by one, and the rest a group at a time.
+    let (items, bytes) = trimmed.unwrap_or_default();
+    db.charge_request(items.min(8192) * cost::copy(0) + (bytes >> 3).min(1 << 20) + (bytes >> 12));
     Ok(Reply::OK)
 }

@@ -3,6 +3,9 @@
 //! To add a command, add a row to `table` and a function to its type's file. The function gets
 //! arguments whose count fits the row's arity. It must check everything before it changes
 //! anything, and in the order in which Redis does, so that the same error wins.
+//!
+//! The meter charges a command for the keys, elements and bytes that it touches. The command has
+//! to charge it only for computation of its own, as `LCS` does, and must do so before that starts.
 
 mod args;
 mod counters;

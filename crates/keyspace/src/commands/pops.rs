@@ -5,11 +5,13 @@
 
 use super::args::{self, at_least, is};
 use super::float::Float;
-use super::lists::{self, check_reply};
+use super::lists;
 use crate::access::Writer;
 use crate::collections::End;
 use crate::command::Outcome;
 use crate::errors::{self, SYNTAX, error};
+use crate::limits::{POPPED_ITEMS_MAX, WORK_MAX, cost};
+use crate::meter::Excess;
 use crate::value::Entry;
 use bytes::Bytes;
 use resp::Reply;
@@ -20,11 +22,17 @@ type Timeout = Result<Option<Duration>, Reply>;
 #[inline]
 fn remove_one(db: &mut Writer, key: &[u8], end: End) -> Result<Option<Bytes>, Reply> {
     let place = db.place(key)?;
-    Ok(db.edit(place, |entry| Ok(entry.list_mut()?.pop(end, Bytes::copy_from_slice)))?.flatten())
+    let item = db.edit(place, |entry| Ok(entry.list_mut()?.pop(end)))?;
+    Ok(item.flatten())
 }
 
 #[inline]
 fn hand_over(db: &mut Writer, key: &Bytes, item: Bytes) -> Reply {
+    // The item was copied out of its list, and its receipt has a copy of its key.
+    db.meter().charge(cost::copy(item.len()) + 2 * cost::copy(key.len()));
+    if db.effects.taken.iter().len() >= POPPED_ITEMS_MAX {
+        db.meter().stop(Excess::Reply);
+    }
     db.effects.taken.push(key, &item);
     Reply::Bulk(item)
 }
@@ -36,15 +44,22 @@ fn take_many(
     end: End,
     wanted: usize,
 ) -> Result<Option<Reply>, Reply> {
-    let items = db.edit(db.place(key)?, |entry| {
+    let place = db.place(key)?;
+    let Some(entry) = db.get(place) else { return Ok(None) };
+    let list = entry.list()?;
+    let wanted = wanted.min(list.len());
+    if wanted == 0 {
+        return Err(Reply::Array(Vec::new()));
+    }
+    // The reply is priced first, while the command can still be refused. A single pop never is.
+    let price = |item: &[u8]| 3 * (cost::copy(key.len()) + cost::copy(item.len()));
+    let total = || list.scan(end, db.meter()).take(wanted).map(price).sum::<usize>();
+    if wanted > 1 && (wanted > POPPED_ITEMS_MAX || total() > WORK_MAX) {
+        db.meter().stop(Excess::Reply);
+    }
+    let items = db.edit(place, |entry| {
         let list = entry.list_mut()?;
-        let wanted = wanted.min(list.len());
-        match end {
-            _ if wanted == 0 => return Err(Reply::Array(Vec::new())),
-            End::Left => check_reply(list, wanted, list.iter())?,
-            End::Right => check_reply(list, wanted, list.iter().rev())?,
-        }
-        Ok((0..wanted).filter_map(|_| list.pop(end, Bytes::copy_from_slice)).collect::<Vec<_>>())
+        Ok((0..wanted).filter_map(|_| list.pop(end)).collect::<Vec<_>>())
     })?;
     Ok(items.map(|items| {
         Reply::Array(items.into_iter().map(|item| hand_over(db, key, item)).collect())
@@ -65,15 +80,23 @@ pub fn pop(db: &mut Writer, args: &[Bytes], end: End) -> Outcome {
 }
 
 pub fn blocking_pop(db: &mut Writer, args: &[Bytes], end: End) -> Outcome {
+    charge_timeout(db, &args[args.len() - 1]);
     last_timeout(args)?;
     let keys = &args[1..args.len() - 1];
     for key in keys {
-        if let Some(item) = remove_one(db, key, end)? {
+        if !is_passed_over(db, key)?
+            && let Some(item) = remove_one(db, key, end)?
+        {
             return Ok(Reply::Array(vec![Reply::bulk(key), hand_over(db, key, item)]));
         }
     }
     db.effects.blocked_on.extend_from_slice(keys);
     Ok(Reply::NilArray)
+}
+
+/// See [`crate::Effects::is_woken`].
+fn is_passed_over(db: &Writer, key: &[u8]) -> Result<bool, Reply> {
+    Ok(db.effects.is_woken && db.get(db.place(key)?).is_some_and(|entry| entry.list().is_err()))
 }
 
 /// The arguments of `LMPOP`, from the number of keys on.
@@ -101,7 +124,9 @@ impl<'a> MultiPop<'a> {
 
     fn run(&self, db: &mut Writer) -> Outcome {
         for key in self.keys {
-            if let Some(items) = take_many(db, key, self.end, self.wanted)? {
+            if !is_passed_over(db, key)?
+                && let Some(items) = take_many(db, key, self.end, self.wanted)?
+            {
                 return Ok(Reply::Array(vec![Reply::bulk(key), items]));
             }
         }
@@ -115,6 +140,7 @@ pub fn lmpop(db: &mut Writer, args: &[Bytes]) -> Outcome {
 
 pub fn blmpop(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let pop = MultiPop::parse(&args[2..])?;
+    charge_timeout(db, &args[1]);
     timeout(&args[1])?;
     let reply = pop.run(db)?;
     if reply == Reply::NilArray {
@@ -137,9 +163,10 @@ fn move_item(db: &mut Writer, args: &[Bytes], from: End, to: End) -> Outcome {
         // In one edit, or a list of one item would vanish for a moment and lose its expiry.
         let item = db.edit(source, |entry| {
             let list = entry.list_mut()?;
-            Ok(list.pop(from, Bytes::copy_from_slice).inspect(|item| list.push(to, item)))
+            Ok(list.pop(from).inspect(|item| list.push(to, item)))
         })?;
-        return Ok(item.flatten().map_or(Reply::Nil, Reply::Bulk));
+        let item = item.flatten().inspect(|item| db.charge_request(cost::copy(item.len())));
+        return Ok(item.map_or(Reply::Nil, Reply::Bulk));
     }
     if let Some(Err(wrong_type)) = db.get(target).map(Entry::list) {
         return db.get(source).map_or(Ok(Reply::Nil), |_| Err(wrong_type));
@@ -150,12 +177,14 @@ fn move_item(db: &mut Writer, args: &[Bytes], from: End, to: End) -> Outcome {
 }
 
 pub fn blmove(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    charge_timeout(db, &args[5]);
     blmove_timeout(args)?;
     let (Ok(reply) | Err(reply)) = lmove(db, args);
     Ok(block_if_nil(db, &args[1], reply))
 }
 
 pub fn brpoplpush(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    charge_timeout(db, &args[3]);
     last_timeout(args)?;
     let (Ok(reply) | Err(reply)) = rpoplpush(db, args);
     Ok(block_if_nil(db, &args[1], reply))
@@ -181,6 +210,10 @@ pub fn blmove_timeout(args: &[Bytes]) -> Timeout {
 pub fn blmpop_timeout(args: &[Bytes]) -> Timeout {
     MultiPop::parse(&args[2..])?;
     timeout(&args[1])
+}
+
+fn charge_timeout(db: &Writer, seconds: &[u8]) {
+    db.charge_request(Float::parsing_cost(seconds));
 }
 
 fn timeout(seconds: &[u8]) -> Timeout {

@@ -5,17 +5,19 @@
 //! so a scan returns each key that stays put exactly once. It also fits a JavaScript number.
 
 use super::args::{self, integer, is};
-use super::glob::Glob;
+use super::glob;
 use crate::access::Reader;
 use crate::collections::Named;
 use crate::command::Outcome;
 use crate::errors::{self, OTHER_SHARD, SYNTAX, error};
-use crate::keyspace::Keyspace;
-use crate::limits::{REPLY_BYTES_MAX, ReplyBudget, SCAN_COUNT_MAX};
+use crate::meter::Meter;
 use crate::value::{Blob, Entry, Hash};
 use bytes::Bytes;
 use cluster::SLOTS;
 use resp::Reply;
+
+/// `COUNT` is only a hint, and a page ends once its reply is this large.
+const PAGE_BYTES: usize = 2 << 20;
 
 /// The slot at which a `SCAN` resumes. A shard that runs out of keys returns the cursor of the
 /// next shard's first slot, or 0 if it is the last.
@@ -31,21 +33,21 @@ fn parse_cursor(text: &[u8]) -> Result<u64, Reply> {
 
 struct Options<'a> {
     count: usize,
-    glob: Glob<'a>,
+    pattern: &'a [u8],
     type_name: Option<&'a Bytes>,
 }
 
 impl<'a> Options<'a> {
     fn parse(words: &'a [Bytes], of_keys: bool) -> Result<Self, Reply> {
-        let mut options = Options { count: 10, glob: Glob::new(b"*"), type_name: None };
+        let mut options = Options { count: 10, pattern: b"*", type_name: None };
         let mut words = words.iter();
         while let Some(word) = words.next() {
             let value = args::value(&mut words)?;
             match () {
                 () if is(word, "count") && integer(value)? > 0 => {
-                    options.count = integer(value)?.min(SCAN_COUNT_MAX as i64) as usize;
+                    options.count = usize::try_from(integer(value)?).unwrap_or(usize::MAX);
                 }
-                () if is(word, "match") => options.glob = Glob::new(value),
+                () if is(word, "match") => options.pattern = value,
                 () if is(word, "type") && of_keys => options.type_name = Some(value),
                 () => return Err(SYNTAX),
             }
@@ -54,97 +56,83 @@ impl<'a> Options<'a> {
     }
 }
 
-/// Visits about `count` items, which come with their cursors. `visit` adds an item to the reply if
-/// it belongs there. Returns the reply, with the cursor `last` if the items ran out.
+/// Visits about `count` items, which come with their cursors, or fewer if they are costly. `visit`
+/// adds an item to the reply if it belongs there. Returns the reply, with the cursor `last` if the
+/// items ran out.
 fn page<T>(
     items: impl Iterator<Item = (u64, T)>,
     count: usize,
     last: u64,
-    mut visit: impl FnMut(T, &mut Vec<Reply>) -> Result<(), Reply>,
-) -> Outcome {
-    let (mut found, mut weight, mut previous, mut next) = (Vec::new(), 0, None, last);
+    meter: &Meter,
+    mut visit: impl FnMut(T, &mut Vec<Reply>),
+) -> Reply {
+    let (mut found, mut bytes, mut previous, mut next) = (Vec::new(), 0, None, last);
     for (visited, (cursor, item)) in items.enumerate() {
+        let is_full = visited >= count || bytes > PAGE_BYTES || meter.is_time_to_pause();
         // Items that share a cursor must share a page, or the next page would repeat some.
-        if (visited >= count || weight > REPLY_BYTES_MAX / 8) && previous != Some(cursor) {
+        if is_full && previous.is_some_and(|previous| previous != cursor) {
             next = cursor;
             break;
         }
         previous = Some(cursor);
         let before = found.len();
-        visit(item, &mut found)?;
-        weight += found[before..].iter().map(Reply::weight).sum::<usize>();
-        ReplyBudget::check(found.len(), weight)?;
+        visit(item, &mut found);
+        bytes += found[before..].iter().map(Reply::weight).sum::<usize>();
     }
-    Ok(Reply::Array(vec![Reply::Bulk(next.to_string().into()), Reply::Array(found)]))
+    Reply::Array(vec![Reply::Bulk(next.to_string().into()), Reply::Array(found)])
 }
 
-/// Every entry, expired or not, from the one of rank `rank` in slot `first`, with its cursor.
-fn entries_from(
-    keyspace: &Keyspace,
-    first: u16,
-    rank: usize,
-) -> impl Iterator<Item = (u64, &Entry)> {
-    (first..keyspace.slots().end).flat_map(move |slot| {
-        let entries = keyspace.slot(slot).entries.iter_from(if slot == first { rank } else { 0 });
-        entries.map(move |(position, entry)| (u64::from(slot) << 32 | position >> 32, entry))
-    })
+/// The entry's key as a reply, if it is alive and fits the pattern.
+fn matching_key(db: &Reader, entry: &Entry, pattern: &[u8]) -> Option<Reply> {
+    let is_wanted = entry.label().is_alive(db.time)
+        && glob::matches(pattern, entry.name(), db.meter)
+        && db.meter.charge_copy(entry.name().len());
+    is_wanted.then(|| Reply::bulk(entry.name()))
 }
 
 pub fn scan(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let (slot, position) = (cursor_slot(args)?, parse_cursor(&args[1])? << 32);
-    let Options { count, mut glob, type_name } = Options::parse(&args[2..], true)?;
+    let Options { count, pattern, type_name } = Options::parse(&args[2..], true)?;
     let (keyspace, _) = db.everything();
     if !keyspace.slots().contains(&slot) {
         return Err(OTHER_SHARD);
     }
-    let entries = entries_from(keyspace, slot, keyspace.slot(slot).entries.rank(position));
+    let entries = db.entries_from(slot, keyspace.slot(slot).entries.rank(position));
+    let entries =
+        entries.map(|(slot, position, entry)| (u64::from(slot) << 32 | position >> 32, entry));
     let next_shard = (u64::from(keyspace.slots().end) % SLOTS as u64) << 32;
-    let reply = page(entries, count, next_shard, |entry, found| {
-        if entry.label().is_alive(db.time)
-            && type_name.is_none_or(|name| is(name, entry.type_name()))
-            && glob.matches(entry.name())?
-        {
-            found.push(Reply::bulk(entry.name()));
+    Ok(page(entries, count, next_shard, db.meter, |entry, found| {
+        if type_name.is_none_or(|name| is(name, entry.type_name())) {
+            found.extend(matching_key(db, entry, pattern));
         }
-        Ok(())
-    });
-    db.strain += glob.strain() + 64 * count.min(keyspace.key_count());
-    reply
+    }))
 }
 
 pub fn hscan(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let position = parse_cursor(&args[2])? << 32;
     let hash = db.get(&args[1])?.map(Entry::hash).transpose()?;
     // Redis does not look at the options when the key is absent.
-    let Options { count, mut glob, .. } = Options::parse(hash.map_or(&[], |_| &args[3..]), false)?;
+    let Options { count, pattern, .. } = Options::parse(hash.map_or(&[], |_| &args[3..]), false)?;
+    let meter = db.meter;
     let visit = |(name, value): (&[u8], Blob), found: &mut Vec<Reply>| {
-        if glob.matches(name)? {
+        if glob::matches(pattern, name, meter) {
             found.extend([Reply::bulk(name), value.to_reply()]);
         }
-        Ok(())
     };
-    let reply = match hash.unwrap_or(Hash::EMPTY) {
+    Ok(match hash.unwrap_or(Hash::EMPTY) {
         Hash::Table(table) => {
-            page(table.scan(position).map(|(at, f)| (at >> 32, f)), count, 0, visit)
+            let fields = table.scan(position, meter).map(|(at, field)| (at >> 32, field));
+            page(fields, count, 0, meter, visit)
         }
-        packed => page(packed.iter().map(|field| (0, field)), count, 0, visit),
-    };
-    db.strain += glob.strain();
-    reply
+        packed => page(packed.fields_from(0, meter).map(|it| (0, it)), count, 0, meter, visit),
+    })
 }
 
 pub fn keys(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let (keyspace, _) = db.everything();
-    let (mut glob, mut budget, mut found) =
-        (Glob::new(&args[1]), ReplyBudget::default(), Vec::new());
-    for (_, entry) in entries_from(keyspace, keyspace.slots().start, 0) {
-        if entry.label().is_alive(db.time) && glob.matches(entry.name())? {
-            budget.spend(entry.name())?;
-            found.push(Reply::bulk(entry.name()));
-        }
-    }
-    db.strain += glob.strain();
-    Ok(Reply::Array(found))
+    let entries = db.entries_from(keyspace.slots().start, 0);
+    let found = entries.filter_map(|(_, _, entry)| matching_key(db, entry, &args[1]));
+    Ok(Reply::Array(found.collect()))
 }
 
 pub fn randomkey(db: &mut Reader, _: &[Bytes]) -> Outcome {
@@ -153,8 +141,7 @@ pub fn randomkey(db: &mut Reader, _: &[Bytes]) -> Outcome {
     while let Some(rest) = rank.checked_sub(keyspace.slot(slot).entries.len()) {
         (slot, rank) = (slot + 1, rest);
     }
-    let wrapped = entries_from(keyspace, keyspace.slots().start, 0);
-    let mut entries = entries_from(keyspace, slot, rank).chain(wrapped);
-    let alive = entries.find(|(_, entry)| entry.label().is_alive(db.time));
-    Ok(alive.map_or(Reply::Nil, |(_, entry)| Reply::bulk(entry.name())))
+    let wrapped = db.entries_from(keyspace.slots().start, 0);
+    let mut entries = db.entries_from(slot, rank).chain(wrapped);
+    Ok(entries.find_map(|(_, _, entry)| matching_key(db, entry, b"*")).unwrap_or(Reply::Nil))
 }

@@ -6,7 +6,7 @@ use super::{blob_or_nil, count, flag};
 use crate::access::{Place, Reader, Writer};
 use crate::command::Outcome;
 use crate::errors::{SYNTAX, error};
-use crate::limits::{ReplyBudget, STRING_BYTES_MAX};
+use crate::limits::STRING_BYTES_MAX;
 use crate::value::{Blob, Entry};
 use bytes::Bytes;
 use resp::Reply;
@@ -29,10 +29,8 @@ pub fn get(db: &mut Reader, args: &[Bytes]) -> Outcome {
 }
 
 pub fn mget(db: &mut Reader, args: &[Bytes]) -> Outcome {
-    let mut budget = ReplyBudget::default();
     let values = args[1..].iter().map(|key| {
         let value = db.get(key)?.and_then(|entry| entry.string().ok());
-        budget.spend(value.map_or(&[], Blob::as_slice))?;
         Ok(blob_or_nil(value))
     });
     values.collect::<Result<_, _>>().map(Reply::Array)
@@ -52,6 +50,7 @@ pub fn getrange(db: &mut Reader, args: &[Bytes]) -> Outcome {
     if first > last || (start < 0 && start > end && end < 0) {
         return Ok(Reply::bulk(""));
     }
+    db.meter.charge_copy((last - first) as usize);
     // A copy: sharing a slice would make the next write copy the whole string.
     Ok(Reply::bulk(&value.as_slice()[first as usize..=last as usize]))
 }
@@ -203,17 +202,17 @@ fn overwrite(db: &mut Writer, place: Place, offset: usize, part: &[u8]) -> Outco
     if end > STRING_BYTES_MAX {
         return Err(error("ERR string exceeds maximum allowed size (proto-max-bulk-len)"));
     }
+    let old_length = current(db, place)?.map_or(0, |value| value.as_slice().len());
+    let length = old_length.max(end);
     if db.get(place).is_none() {
         store(db, place, b"", None);
     }
-    let (mut length, mut padding) = (0, 0);
+    db.charge_unsharing(place, old_length);
     db.edit(place, |entry| {
         entry.edit_string(|value| {
-            (length, padding) = (value.len().max(end), offset.saturating_sub(value.len()));
             value.resize(length, 0);
             value[offset..end].copy_from_slice(part);
         })
     })?;
-    db.effects.strain += padding;
     Ok(count(length))
 }

@@ -32,7 +32,7 @@ pub static TABLE: &[Command] = &[
         .doc("key", "Adds one to a counter."),
     write(String, "incrby", 3, counters::incrby).grows()
         .doc("key increment", "Adds to a counter."),
-    write(String, "incrbyfloat", 3, counters::incrbyfloat).grows().strains()
+    write(String, "incrbyfloat", 3, counters::incrbyfloat).grows()
         .doc("key increment", "Adds a fraction to a counter."),
     read(String, "lcs", -3, lcs::lcs).at(TWO)
         .doc("key1 key2 [LEN] [IDX] [MINMATCHLEN length] [WITHMATCHLEN]",
@@ -52,7 +52,7 @@ pub static TABLE: &[Command] = &[
         .doc("key seconds value", "Sets a string that expires in so many seconds."),
     write(String, "setnx", 3, strings::msetnx).grows()
         .doc("key value", "Sets a string, if the key does not exist."),
-    write(String, "setrange", 4, strings::setrange).grows().strains()
+    write(String, "setrange", 4, strings::setrange).grows()
         .doc("key offset value", "Overwrites part of a string."),
     read(String, "strlen", 2, strings::strlen)
         .doc("key", "Returns a string's length."),
@@ -78,7 +78,7 @@ pub static TABLE: &[Command] = &[
         .doc("source destination timeout", "RPOPLPUSH, waiting for an item."),
     read(List, "lindex", 3, lists::lindex)
         .doc("key index", "Returns the item at an index."),
-    write(List, "linsert", 5, lists::linsert).grows().strains()
+    write(List, "linsert", 5, lists::linsert).grows()
         .doc("key <BEFORE | AFTER> pivot item", "Inserts an item beside another."),
     read(List, "llen", 2, lists::llen)
         .doc("key", "Returns a list's length."),
@@ -98,9 +98,9 @@ pub static TABLE: &[Command] = &[
         .doc("key item [item ...]", "LPUSH, if the list exists."),
     read(List, "lrange", 4, lists::lrange)
         .doc("key start stop", "Returns a range of items."),
-    write(List, "lrem", 4, lists::lrem).strains()
+    write(List, "lrem", 4, lists::lrem)
         .doc("key count item", "Removes copies of an item."),
-    write(List, "lset", 4, lists::lset).grows().strains()
+    write(List, "lset", 4, lists::lset).grows()
         .doc("key index item", "Replaces the item at an index."),
     write(List, "ltrim", 4, lists::ltrim)
         .doc("key start stop", "Keeps only a range of items."),
@@ -123,7 +123,7 @@ pub static TABLE: &[Command] = &[
         .doc("key", "Returns all fields and values."),
     write(Hash, "hincrby", 4, hashes::hincrby).grows()
         .doc("key field increment", "Adds to a field."),
-    write(Hash, "hincrbyfloat", 4, hashes::hincrbyfloat).grows().strains()
+    write(Hash, "hincrbyfloat", 4, hashes::hincrbyfloat).grows()
         .doc("key field increment", "Adds a fraction to a field."),
     read(Hash, "hkeys", 2, hashes::hkeys)
         .doc("key", "Returns all fields."),
@@ -146,7 +146,7 @@ pub static TABLE: &[Command] = &[
     read(Hash, "hvals", 2, hashes::hvals)
         .doc("key", "Returns all values."),
 
-    write(Key, "copy", -3, keys::copy).grows().at(TWO).strains()
+    write(Key, "copy", -3, keys::copy).grows().at(TWO)
         .doc("source destination [DB 0] [REPLACE]", "Copies a key."),
     read(Key, "dbsize", 1, keys::dbsize).keyless(AllShards(Sum))
         .doc("", "Counts the keys."),
@@ -223,7 +223,6 @@ const fn row(
         arity,
         access,
         grows: false,
-        strains: false,
         pops: false,
         scope: Scope::Keys,
         blocking: false,
@@ -240,10 +239,6 @@ impl Command {
     /// Moves do not count, unlike in Redis: workers must be able to drain a full node.
     const fn grows(self) -> Self {
         Command { grows: true, ..self }
-    }
-
-    const fn strains(self) -> Self {
-        Command { strains: true, ..self }
     }
 
     const fn pops(self) -> Self {

@@ -215,6 +215,23 @@ impl Entry {
         }
     }
 
+    /// Roughly how many calls to the allocator it takes to free the entry.
+    #[inline]
+    pub fn allocations(&self) -> usize {
+        let Form::Boxed(object) = &self.0 else { return 1 };
+        match &object.body {
+            Body::String(_) => 1,
+            Body::List(list) => list.len().min(list.size() >> 13),
+            Body::Hash(table) => Hash::Table(table).len(),
+        }
+    }
+
+    /// The bytes of an entry that is one small allocation, which any use may scan or copy whole.
+    #[inline]
+    pub fn packed_size(&self) -> Option<usize> {
+        if let Form::Packed(bytes) = &self.0 { Some(bytes.len()) } else { None }
+    }
+
     /// The memory that the entry takes. It is estimated from the contents alone, so that every
     /// replica gets the same number.
     #[inline]
@@ -256,6 +273,14 @@ fn unpack(bytes: &[u8]) -> (Label<'_>, &[u8]) {
 }
 
 impl Named for Entry {
+    #[inline]
+    fn warm(&self) {
+        black_box(match &self.0 {
+            Form::Packed(bytes) => Arc::strong_count(bytes) + usize::from(bytes[FLAGS_AT]),
+            Form::Boxed(object) => Arc::strong_count(object),
+        });
+    }
+
     #[inline]
     fn name(&self) -> &[u8] {
         // Whoever compares the name wants the value next. Its cache misses can overlap with this one.

@@ -3,6 +3,8 @@
 
 use super::{Blob, SHARED_BYTES_MIN};
 use crate::collections::{Named, Tree, framing, position_of};
+use crate::limits::cost;
+use crate::meter::{Excess, Meter};
 use bytes::Bytes;
 use smallvec::SmallVec;
 use triomphe::Arc;
@@ -48,27 +50,51 @@ impl<'a> Hash<'a> {
         }
     }
 
+    /// Finds nothing once the meter is exhausted.
     #[inline]
-    pub fn get(self, name: &[u8]) -> Option<Blob<'a>> {
-        match self {
+    pub fn get(self, name: &[u8], meter: &Meter) -> Option<Blob<'a>> {
+        let found = match self {
             Hash::Packed(bytes) => {
-                packed_fields(bytes).find(|field| field.0 == name).map(|field| field.1)
+                let scanning = bytes.len().min(4 * PACKED_FIELDS_MAX);
+                let mut fields = meter.charge(scanning).then(|| packed_fields(bytes))?;
+                fields.find(|field| field.0 == name)?.1
             }
-            Hash::Table(table) => table.fields.get(position_of(name), name).map(|f| f.parts().1),
-        }
+            Hash::Table(table) => {
+                let fields = meter.charge(cost::LOOKUP).then_some(&table.fields)?;
+                fields.get(position_of(name), name)?.parts().1
+            }
+        };
+        meter.charge_copy(found.copied_bytes()).then_some(found)
     }
 
-    pub fn iter(self) -> impl Iterator<Item = (&'a [u8], Blob<'a>)> {
-        self.iter_from(0)
+    /// The fields from the one of `rank` on, each charged as if it were copied into a reply.
+    pub fn fields_from(
+        self,
+        rank: usize,
+        meter: &Meter,
+    ) -> impl Iterator<Item = (&'a [u8], Blob<'a>)> {
+        let seeking = if rank == 0 { 0 } else { cost::LOOKUP };
+        let fields = meter.charge(seeking).then(|| self.unmetered_from(rank));
+        fields.into_iter().flatten().take_while(|&field| charge_field(field, meter))
     }
 
-    pub fn iter_from(self, rank: usize) -> impl Iterator<Item = (&'a [u8], Blob<'a>)> {
+    /// Every field. A command may use this only on a packed hash.
+    pub fn unmetered(self) -> impl Iterator<Item = (&'a [u8], Blob<'a>)> {
+        self.unmetered_from(0)
+    }
+
+    fn unmetered_from(self, rank: usize) -> impl Iterator<Item = (&'a [u8], Blob<'a>)> {
         let (packed, table) = match self {
             Hash::Packed(bytes) => (bytes, None),
-            Hash::Table(table) => (&[][..], Some(table.fields.iter_from(rank))),
+            Hash::Table(table) => (&[][..], Some(table.fields.iter_from(rank).reading_ahead())),
         };
         packed_fields(packed).skip(rank).chain(table.into_iter().flatten().map(|(_, f)| f.parts()))
     }
+}
+
+fn charge_field((name, value): (&[u8], Blob), meter: &Meter) -> bool {
+    meter.charge_as(Excess::Reply, cost::NEXT_ENTRY + cost::copy(name.len()))
+        && meter.charge_copy(value.copied_bytes())
 }
 
 #[inline]
@@ -91,8 +117,14 @@ impl Table {
     }
 
     /// The fields at `position` and above, with their positions.
-    pub fn scan(&self, position: u64) -> impl Iterator<Item = (u64, (&[u8], Blob<'_>))> {
-        self.fields.iter_from(self.fields.rank(position)).map(|(at, field)| (at, field.parts()))
+    pub fn scan(
+        &self,
+        position: u64,
+        meter: &Meter,
+    ) -> impl Iterator<Item = (u64, (&[u8], Blob<'_>))> {
+        let fields = self.fields.iter_from(self.fields.rank(position)).reading_ahead();
+        let fields = fields.map(|(at, field)| (at, field.parts()));
+        fields.take_while(|&(_, field)| charge_field(field, meter))
     }
 
     /// Returns whether the field is new.
@@ -159,6 +191,14 @@ impl Field {
 }
 
 impl Named for Field {
+    #[inline]
+    fn warm(&self) {
+        std::hint::black_box(match self {
+            Field::Packed(bytes) => Arc::strong_count(bytes) + usize::from(bytes[0]),
+            Field::Shared(parts) => Arc::strong_count(parts),
+        });
+    }
+
     #[inline]
     fn name(&self) -> &[u8] {
         self.parts().0

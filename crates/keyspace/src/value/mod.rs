@@ -28,6 +28,12 @@ impl<'a> Blob<'a> {
         }
     }
 
+    /// The bytes that [`Blob::to_reply`] copies.
+    #[inline]
+    pub fn copied_bytes(self) -> usize {
+        if let Blob::Packed(bytes) = self { bytes.len() } else { 0 }
+    }
+
     #[inline]
     pub fn to_reply(self) -> resp::Reply {
         match self {

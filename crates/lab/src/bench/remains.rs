@@ -67,23 +67,37 @@ fn read_from(client: &mut Client, setting: &Setting) -> Result<Remains> {
         }
         let in_progress = read_list(client, &Setting::in_progress(&list), bytes)?;
         remains.in_progress.0.extend(in_progress.into_iter().flatten());
-        match client.call(&["WB.UNCLAIMED", &list])? {
-            Reply::Array(entries) => {
-                let JobSet(unclaimed) = remains.unclaimed.get_or_insert_default();
-                for entry in entries {
-                    let Reply::Array(fields) = entry else { bail!("a ledger entry is {entry:?}") };
-                    unclaimed.extend(fields.get(1).and_then(|item| id_of(item, bytes)));
-                }
-            }
-            Reply::Error(error) if error.starts_with("ERR unknown command") => {}
-            other => bail!("WB.UNCLAIMED got {other:?}"),
+        if let Some(items) = read_ledger(client, &list)? {
+            let JobSet(unclaimed) = remains.unclaimed.get_or_insert_default();
+            unclaimed.extend(items.iter().filter_map(|item| id_of(item, bytes)));
         }
     }
     Ok(remains)
 }
 
+/// The items in a list's ledger, or `None` from a server that has no ledgers.
+fn read_ledger(client: &mut Client, list: &str) -> Result<Option<Vec<Reply>>> {
+    let (mut items, mut reply) = (Vec::new(), client.call(&["WB.UNCLAIMED", list])?);
+    loop {
+        let entries = match reply {
+            Reply::Array(entries) => entries,
+            Reply::Error(error) if error.starts_with("ERR unknown command") => return Ok(None),
+            other => bail!("WB.UNCLAIMED got {other:?}"),
+        };
+        let mut last = None;
+        for entry in entries {
+            let Reply::Array(fields) = &entry else { bail!("a ledger entry is {entry:?}") };
+            let [Reply::Integer(id), item, ..] = &fields[..] else { bail!("{entry:?} has no id") };
+            last = Some(id.to_string());
+            items.push(item.clone());
+        }
+        let Some(last) = last else { return Ok(Some(items)) };
+        reply = client.call(&["WB.UNCLAIMED", list, "1000000", &last])?;
+    }
+}
+
 fn read_list(client: &mut Client, list: &str, item_bytes: usize) -> Result<Vec<Option<u64>>> {
-    let (mut ids, page) = (Vec::new(), PAGE_BYTES.div_ceil(item_bytes));
+    let (mut ids, page) = (Vec::new(), PAGE_BYTES.div_ceil(item_bytes.max(100)));
     loop {
         let (first, last) = (ids.len().to_string(), (ids.len() + page - 1).to_string());
         let reply = client.call(&["LRANGE", list, &first, &last])?;

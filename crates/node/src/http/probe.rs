@@ -158,6 +158,7 @@ impl Parts<'_> {
             waiters: stats.waiters as u64,
             sessions: stats.sessions as u64,
             once_ids: stats.once_ids as u64,
+            once_bytes: stats.once_bytes as u64,
             ops_applied: stats.ops_applied,
         }
     }

@@ -1,19 +1,15 @@
-//! Runs one op against the state: a command, a `WB.ONCE`, or a woken waiter.
+//! Runs one op against the state. Every request passes through here, and gets its meter here.
 
 use bytes::Bytes;
 use cluster::slot_of;
-use keyspace::{Access, Command, Reading};
+use keyspace::{Access, Command, Excess, Meter, Reading};
 use order::Time;
 use resp::{Protocol, Reply};
 use smallvec::SmallVec;
-use wire::{Cancel, LedgerCommand, Malformed, Once, Op, Outcome};
+use wire::{LedgerCommand, Malformed, Op};
 
 use super::outcomes::OutcomesBuilder;
-use super::waiters::Waiter;
-use super::{State, StepKind};
-
-const ONCE_MISMATCH: &str = "ERR this WB.ONCE id was already used with another command";
-const ONCE_REPEATED: &str = "UNKNOWN this WB.ONCE id was sent again, and that copy now waits";
+use super::{State, ledger};
 
 /// What a read depends on.
 pub enum Footprint {
@@ -37,7 +33,7 @@ pub fn grows(op: &Decoded) -> bool {
     }
 }
 
-pub fn command_grows(args: &[Bytes]) -> bool {
+fn command_grows(args: &[Bytes]) -> bool {
     keyspace::lookup(&args[0]).is_some_and(|command| command.grows)
 }
 
@@ -49,7 +45,7 @@ impl State {
             stamp,
             expires: Time::MAX,
             is_repeatable: false,
-            strain: 0,
+            work: 0,
         };
         let args = match op {
             Op::Command(args) => args,
@@ -62,8 +58,10 @@ impl State {
             Ok(Target::Keyspace(command)) if command.access == Access::Read => {
                 self.keyspace.read_salted(command, args, time.max(self.tables.stamp), salt)
             }
-            Ok(Target::Ledger(LedgerCommand::List { key, count })) => {
-                plain(self.tables.ledger.list(key, count), self.tables.stamp)
+            Ok(Target::Ledger(command)) if !command.is_write() => {
+                let meter = Meter::default();
+                let reply = self.read_ledger(command, &meter);
+                Reading { work: meter.work(), ..plain(reply, self.tables.stamp) }
             }
             Ok(_) => plain(Reply::error("ERR not a read"), 0),
             Err(reply) => plain(reply, 0),
@@ -71,7 +69,7 @@ impl State {
     }
 
     pub fn footprint(&self, op: &Op) -> Footprint {
-        if self.tables.waiters.any_crosses_slots() {
+        if self.tables.waiters.any_crosses_slots() || self.has_wake_backlog() {
             return Footprint::Everything;
         }
         match op {
@@ -102,209 +100,100 @@ impl State {
                 return out.push_reply(mark);
             }
         };
+        let used_bytes = self.used_bytes();
+        let room = self.budget.room(used_bytes, encoded.len());
+        self.effects.meter = match op {
+            Op::Transaction { .. } => Meter::for_transaction(room, encoded.len()),
+            _ => Meter::new(room),
+        };
+        let mut once_id = None;
         let reply = match op {
-            Op::Command(args) => self.run_command(args),
+            Op::Command(args) => {
+                // On a full shard, what a command stores is known only once it has run.
+                let is_undoable = self.budget.is_full(used_bytes);
+                let run = |state: &mut State| state.run_lone_command(args, encoded.len());
+                self.all_or_nothing(is_undoable, run).unwrap_or_else(Excess::reply)
+            }
             Op::Transaction { watches, commands } => self.run_transaction(watches, commands),
-            Op::Once(once, args) => self.run_once(session, once, args, out),
-            Op::Claim(once) => self.claim(session, once),
+            Op::Once(once, args) => {
+                let (reply, id) = self.run_once(session, once, args, encoded.len(), out);
+                once_id = Some(id);
+                reply
+            }
+            Op::Claim(once) => self.claim(once),
             Op::Stamp(_) => Reply::error("ERR not a write"),
         };
+        self.budget.charge_op(self.effects.meter.work(), encoded.len());
         if !self.effects.blocked_on.is_empty() {
             self.park(session, encoded, op, out);
             return;
         }
-        let once = if let Op::Once(once, _) = op { Some(&once.id) } else { None };
         reply.encode(protocol, &mut out.replies);
         for (key, item) in self.effects.taken.iter() {
-            out.add_receipt(key, item, once.map_or(&[], |once| once));
+            out.add_receipt(key, item, once_id.as_ref().map_or(&[], |id| id));
         }
         self.effects.taken.clear();
         out.push_reply(mark);
-        out.has_loose_ends |= once.is_some() && out.mark().receipts > mark.receipts;
+        out.has_loose_ends |= once_id.is_some() && out.mark().receipts > mark.receipts;
     }
 
-    /// Hands newly pushed items to whoever has waited longest. A woken move can wake others.
-    pub(super) fn serve_waiters(&mut self) {
-        let mut served = 0;
-        while let Some(key) = self.effects.ready.get(served).cloned() {
-            while let Some(waiter) = self.tables.waiters.first_for(&key)
-                && self.keyspace.has_list(&key, self.tables.stamp)
-            {
-                if !self.has_lease(&waiter) {
-                    self.cancel_waiter(waiter.session, Cancel { op: waiter.id, timed_out: false });
-                    self.note_before_push();
-                    continue;
-                }
-                self.tables.waiters.remove(waiter.session, waiter.id);
-                let mut out = OutcomesBuilder::new(waiter.id);
-                self.run_op(waiter.session, &waiter.op, &Op::decode(waiter.op.clone()), &mut out);
-                self.post(waiter.session, &mut out);
-            }
-            served += 1;
-        }
-        self.effects.ready.clear();
-    }
-
-    pub(super) fn cancel_waiter(&mut self, session: u64, cancel: Cancel) {
-        if let Some(waiter) = self.tables.waiters.remove(session, cancel.op) {
-            let (op, protocol) = Op::decode(waiter.op.clone()).expect("it has run before");
-            // Its nil is an effect too: it says that the list is empty at this place in the order.
-            let timed_out = cancel.timed_out && self.has_lease(&waiter);
-            if let (Op::Once(once, _), true) = (&op, timed_out) {
-                self.remember(session, once, &Reply::NilArray);
-            }
-            let kind = if timed_out { StepKind::TimedOut } else { StepKind::Withdrawn };
-            self.note(&waiter.op, || kind);
-            self.end_wait(&waiter, timed_out.then_some((Reply::NilArray, protocol)));
-        }
-    }
-
-    /// Ends the waits of a gateway that has fallen silent.
-    pub(super) fn dismiss_waiters(&mut self, session: u64) {
-        while let Some(op) = self.tables.waiters.first_of(session) {
-            self.cancel_waiter(session, Cancel { op, timed_out: false });
-        }
-    }
-
-    fn has_lease(&self, waiter: &Waiter) -> bool {
-        self.tables.sessions[&waiter.session].has_lease(waiter, self.tables.stamp)
-    }
-
-    fn end_wait(&mut self, waiter: &Waiter, reply: Option<(Reply, Protocol)>) {
-        let mut out = OutcomesBuilder::new(waiter.id);
-        let mark = out.mark();
-        match reply {
-            Some((reply, protocol)) => {
-                reply.encode(protocol, &mut out.replies);
-                out.push_reply(mark);
-            }
-            None => out.push_silent(Outcome::Void),
-        }
-        self.post(waiter.session, &mut out);
-    }
-
-    fn park(&mut self, session: u64, encoded: &[u8], op: &Op, out: &mut OutcomesBuilder) {
-        let (once, args) = match op {
-            Op::Once(once, args) => (&once.id[..], args),
-            Op::Command(args) => (&[][..], args),
-            _ => unreachable!("only a lone command blocks"),
-        };
-        let command = keyspace::lookup(&args[0]).expect("it has just run");
-        let keys = command.keys(args);
-        let id = out.next_op();
-        let place = self.places.binary_search_by_key(&id.index, |place| place.index);
-        // Copied, or each waiter would keep a whole envelope alive.
-        self.tables.waiters.park(Waiter {
-            ticket: 0,
-            session,
-            id,
-            since: place.map_or(self.tables.stamp, |found| self.places[found].since),
-            deadline: self.first_lease,
-            parked_in: self.tables.sessions[&session].next_number(),
-            op: Bytes::copy_from_slice(encoded),
-            keys: self.effects.blocked_on.drain(..).map(|k| Bytes::copy_from_slice(&k)).collect(),
-            once: Bytes::copy_from_slice(once),
-            crosses_slots: keys.windows(2).any(|pair| slot_of(pair[0]) != slot_of(pair[1])),
-        });
-        out.push_silent(Outcome::Parked);
-        out.has_loose_ends = true;
-    }
-
+    #[inline]
     pub(super) fn run_command(&mut self, args: &[Bytes]) -> Reply {
         match self.resolve(args) {
             Ok(Target::Keyspace(command)) => {
                 self.keyspace.execute(command, args, self.tables.stamp, &mut self.effects)
             }
-            Ok(Target::Ledger(command)) => self.run_on_ledger(command),
+            Ok(Target::Ledger(LedgerCommand::Drop { key, id })) => self.settle_entry(key, id, None),
+            Ok(Target::Ledger(LedgerCommand::Requeue { key, id, left })) => {
+                self.settle_entry(key, id, Some(if left { "lpush" } else { "rpush" }))
+            }
+            Ok(Target::Ledger(command)) => self.read_ledger(command, &self.effects.meter),
             Err(reply) => reply,
         }
     }
 
-    fn run_on_ledger(&mut self, command: LedgerCommand) -> Reply {
-        match command {
-            LedgerCommand::List { key, count } => self.tables.ledger.list(key, count),
-            LedgerCommand::Drop { key, id } => {
-                Reply::Integer(self.tables.ledger.remove(key, id).is_some().into())
-            }
-            LedgerCommand::Requeue { key, id, left } => {
-                let Some(entry) = self.tables.ledger.get(key, id) else { return Reply::Integer(0) };
-                let push = Bytes::from(if left { "lpush" } else { "rpush" });
-                let reply = self.run_command(&[push, key.clone(), entry.item.clone()]);
-                if reply.is_error() {
-                    return reply;
-                }
-                self.tables.ledger.remove(key, id);
-                Reply::Integer(1)
-            }
-        }
+    fn read_ledger(&self, command: LedgerCommand, meter: &Meter) -> Reply {
+        let reply = match command {
+            LedgerCommand::List { key, count, after } => self.tables.ledger.list(key, count, after),
+            LedgerCommand::Keys => self.tables.ledger.list_keys(),
+            _ => unreachable!("the caller runs the writes"),
+        };
+        meter.charge_reply(&reply);
+        meter.check().map_or_else(Excess::reply, |()| reply)
     }
 
-    fn run_once(
-        &mut self,
-        session: u64,
-        once: &Once,
-        args: &[Bytes],
-        out: &mut OutcomesBuilder,
-    ) -> Reply {
-        let time = self.tables.stamp;
-        match self.tables.once.get(&once.id, time).cloned() {
-            Some(record) if record.digest != once.digest => return Reply::error(ONCE_MISMATCH),
-            Some(record) if !record.reply.is_empty() => {
-                // This answer is now the one whose delivery settles the items.
-                let mut receipts = self.tables.ledger.withdraw(&once.id, record.time);
-                if let Some(earlier) = self.tables.sessions.get_mut(&record.session) {
-                    receipts.extend(earlier.withdraw(&once.id, record.time));
-                }
-                receipts.iter().for_each(|it| out.add_receipt(&it.key, &it.item, &it.once));
-                self.tables.once.record(once, record.reply.clone(), session, time);
-                let stored = Reply::decode(&record.reply).ok().flatten();
-                return stored.expect("a stored reply is whole").0;
+    /// Takes an entry off the ledger. With a `push` command, its item goes back on its list.
+    fn settle_entry(&mut self, key: &Bytes, id: u64, push: Option<&'static str>) -> Reply {
+        let Some(entry) = self.tables.ledger.get(key, id).cloned() else {
+            return Reply::Integer(0);
+        };
+        self.effects.meter.charge_request(2 * ledger::ENTRY_COST + key.len());
+        if let Some(push) = push {
+            self.effects.meter.resize(entry.bytes(), 0);
+            let reply = self.run_command(&[push.into(), key.clone(), entry.item.clone()]);
+            if reply.is_error() {
+                return reply;
             }
-            _ => {}
         }
-        if let Some(earlier) = self.tables.waiters.with_once(&once.id) {
-            self.tables.waiters.remove(earlier.session, earlier.id);
-            self.end_wait(&earlier, Some((Reply::error(ONCE_REPEATED), Protocol::Resp2)));
-        }
-        let reply = self.run_command(args);
-        if self.effects.blocked_on.is_empty() {
-            self.remember(session, once, &reply);
-        } else {
-            self.claim(session, once);
-        }
-        reply
-    }
-
-    fn claim(&mut self, session: u64, once: &Once) -> Reply {
-        let time = self.tables.stamp;
-        match self.tables.once.get(&once.id, time) {
-            Some(record) if record.digest != once.digest => return Reply::error(ONCE_MISMATCH),
-            Some(record) if !record.reply.is_empty() => {}
-            _ => self.tables.once.record(once, Bytes::new(), session, time),
-        }
-        Reply::OK
-    }
-
-    fn remember(&mut self, session: u64, once: &Once, reply: &Reply) {
-        let mut stored = Vec::new();
-        reply.encode_lossless(&mut stored);
-        self.tables.once.record(once, stored.into(), session, self.tables.stamp);
+        self.prepare_ledger_change();
+        self.tables.ledger.remove(key, id);
+        self.revoke_reply(&entry);
+        Reply::Integer(1)
     }
 
     /// The gateway has checked all this. It is checked again because a mistake here would stop
-    /// every replica at once, and again at each restart.
+    /// every replica at once, and again at each restart. The keyspace checks its own commands.
+    #[inline]
     fn resolve<'a>(&self, args: &'a [Bytes]) -> Result<Target<'a>, Reply> {
-        let (target, is_mine) = if let Some(command) = keyspace::lookup(&args[0]) {
-            command.check_arity(args)?;
-            let owns_all = self.slots.len() == cluster::SLOTS;
-            let is_mine = owns_all || command.keys(args).iter().all(|key| self.owns(key));
-            (Target::Keyspace(command), is_mine)
+        if let Some(command) = keyspace::lookup(&args[0]) {
+            return Ok(Target::Keyspace(command));
+        }
+        let command = LedgerCommand::parse(args).ok_or(Reply::error("ERR unknown command"))??;
+        if command.key().is_none_or(|key| self.owns(key)) {
+            Ok(Target::Ledger(command))
         } else {
-            let command =
-                LedgerCommand::parse(args).ok_or(Reply::error("ERR unknown command"))??;
-            (Target::Ledger(command), self.owns(command.key()))
-        };
-        if is_mine { Ok(target) } else { Err(Reply::error("ERR the key is in another shard")) }
+            Err(keyspace::errors::OTHER_SHARD)
+        }
     }
 
     pub(super) fn owns(&self, key: &[u8]) -> bool {

@@ -7,13 +7,24 @@ use order::Time;
 use prost::Message;
 use resp::Reply;
 
+use super::once::OnceId;
 use super::receipts::Receipt;
 
 /// An entry's share of the map, roughly.
 const ENTRY_BYTES: usize = 256;
 
-/// A longer listing is cut off here. Dealing with those entries shows the next.
-const LISTING_BYTES: usize = 64 << 20;
+/// A longer listing is cut off here. A client can ask for the entries after the last one.
+const LISTING_BYTES: usize = 8 << 20;
+const LISTING_ENTRIES: usize = 25_000;
+const LISTING_KEYS: usize = 1000;
+
+/// The work of adding or removing an entry, in estimated nanoseconds.
+pub const ENTRY_COST: usize = 1200;
+
+/// [`ENTRY_COST`], with that of copying the strings.
+pub fn entry_cost(receipt: &Receipt) -> usize {
+    ENTRY_COST + receipt.key.len() + receipt.item.len() / 2
+}
 
 #[derive(Clone, Message)]
 pub struct Unclaimed {
@@ -49,7 +60,7 @@ impl Unclaimed {
         }
     }
 
-    fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         ENTRY_BYTES + self.key.len() + self.item.len()
     }
 
@@ -69,6 +80,8 @@ pub struct Ledger {
     entries: OrdMap<(Bytes, u64), Unclaimed>,
     /// The entries that a repeated `WB.ONCE` would take back: their keys, by its id and theirs.
     by_once: OrdMap<(Bytes, u64), Bytes>,
+    /// How many entries each key has.
+    counts: OrdMap<Bytes, usize>,
     pub last_id: u64,
     bytes: usize,
 }
@@ -83,6 +96,7 @@ impl Ledger {
 
     pub fn restore(&mut self, entry: Unclaimed) {
         self.bytes += entry.bytes();
+        *self.counts.entry(entry.key.clone()).or_default() += 1;
         if !entry.once.is_empty() {
             self.by_once.insert((entry.once.clone(), entry.id), entry.key.clone());
         }
@@ -97,6 +111,10 @@ impl Ledger {
         let entry = self.entries.remove(&(key.clone(), id))?;
         self.by_once.remove(&(entry.once.clone(), id));
         self.bytes -= entry.bytes();
+        match self.counts.get_mut(key).expect("every entry is counted") {
+            1 => drop(self.counts.remove(key)),
+            count => *count -= 1,
+        }
         Some(entry)
     }
 
@@ -107,8 +125,9 @@ impl Ledger {
     }
 
     /// Removes and returns the items of the `WB.ONCE` pop that was last answered at `time`.
-    pub fn withdraw(&mut self, once: &Bytes, time: Time) -> Vec<Receipt> {
-        let candidates = self.by_once.range((once.clone(), 0)..=(once.clone(), u64::MAX));
+    pub fn withdraw(&mut self, once: &OnceId, time: Time) -> Vec<Receipt> {
+        let once = Bytes::copy_from_slice(once);
+        let candidates = self.by_once.range((once.clone(), 0)..=(once, u64::MAX));
         let entries: Vec<(Bytes, u64)> = candidates
             .filter(|((_, id), key)| self.get(key, *id).is_some_and(|e| e.popped_at == time))
             .map(|((_, id), key)| (key.clone(), *id))
@@ -119,16 +138,38 @@ impl Ledger {
         removed.map(receipt).collect()
     }
 
-    /// The reply to `WB.UNCLAIMED`, oldest first.
-    pub fn list(&self, key: &Bytes, count: usize) -> Reply {
+    /// The reply to `WB.UNCLAIMED`: the entries with ids above `after`, oldest first.
+    pub fn list(&self, key: &Bytes, count: usize, after: u64) -> Reply {
         let mut bytes = 0;
-        let entries = self.entries.range((key.clone(), 0)..=(key.clone(), u64::MAX)).take(count);
-        let fitting = entries.take_while(|(_, entry)| {
+        let entries = self.entries.range((key.clone(), after + 1)..=(key.clone(), u64::MAX));
+        let fitting = entries.take(count.min(LISTING_ENTRIES)).take_while(|(_, entry)| {
             let fits = bytes < LISTING_BYTES;
             bytes += entry.item.len() + entry.node.len();
             fits
         });
         Reply::Array(fitting.map(|(_, entry)| entry.describe()).collect())
+    }
+
+    /// The reply to `WB.UNCLAIMED` with no key: pairs of a key and its number of entries.
+    pub fn list_keys(&self) -> Reply {
+        let mut bytes = 0;
+        let fitting = self.counts.iter().take(LISTING_KEYS).take_while(|(key, _)| {
+            let fits = bytes < LISTING_BYTES;
+            bytes += key.len();
+            fits
+        });
+        let pair = |(key, &count): (&Bytes, &usize)| {
+            Reply::Array(vec![Reply::Bulk(key.clone()), Reply::Integer(count as i64)])
+        };
+        Reply::Array(fitting.map(pair).collect())
+    }
+
+    pub fn check_invariants(&self) {
+        assert_eq!(self.bytes, self.iter().map(Unclaimed::bytes).sum());
+        assert_eq!(self.len(), self.counts.values().sum());
+        assert_eq!(self.by_once.len(), self.iter().filter(|it| !it.once.is_empty()).count());
+        assert!(self.iter().all(|entry| entry.id <= self.last_id));
+        assert!(self.iter().all(|entry| !entry.undelivered || entry.once.is_empty()));
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Unclaimed> {
@@ -139,6 +180,7 @@ impl Ledger {
         self.entries.len()
     }
 
+    #[inline]
     pub fn bytes(&self) -> usize {
         self.bytes
     }

@@ -2,14 +2,19 @@
 //!
 //! Nothing here may depend on which replica runs it, on a clock, or on a hash map's order.
 
+mod blocking;
+mod budget;
 mod execute;
 mod ledger;
 mod once;
 mod outcomes;
 mod receipts;
+mod repeats;
 mod rollback;
 mod session;
 mod tables;
+#[cfg(test)]
+mod tests;
 mod trail;
 mod transaction;
 mod waiters;
@@ -27,7 +32,10 @@ use wire::{
     split_ops,
 };
 
+use budget::Budget;
 pub use execute::Footprint;
+use ledger::Ledger;
+use once::OnceTable;
 use outcomes::OutcomesBuilder;
 use session::{Admission, Session};
 pub use tables::Tables;
@@ -42,10 +50,6 @@ pub const CHORE_INTERVAL: Duration = Duration::from_millis(100);
 /// Expired keys that one envelope frees.
 const SWEEP_BUDGET: usize = 512;
 
-/// The strain, in rough nanoseconds, past which the rest of a batch is void and must be sent again.
-/// Every replica applies it at the same moment, so a long one would stop the whole shard.
-const BATCH_STRAIN: usize = 32_000_000;
-
 pub struct State {
     slots: Range<u16>,
     pub keyspace: Keyspace,
@@ -53,12 +57,14 @@ pub struct State {
     /// Scratch space, empty between ops.
     effects: Effects,
     outcomes: OutcomesBuilder,
+    /// The ledger and the `WB.ONCE` records as they were, if the request in progress has changed
+    /// them and may yet be rolled back.
+    tables_before: Option<(Ledger, OnceTable)>,
     /// Of the envelope being applied.
-    memory_limit: usize,
-    outbox_limit: usize,
+    budget: Budget,
     /// Of the batch being applied.
     places: Vec<Place>,
-    first_lease: Option<Time>,
+    batch_deadline: Time,
     /// Sessions with new outcomes. Like the count below, it is not replicated.
     notified: Vec<u64>,
     pub ops_applied: u64,
@@ -74,10 +80,10 @@ impl State {
             tables,
             effects: Effects::default(),
             outcomes: OutcomesBuilder::default(),
-            memory_limit: usize::MAX,
-            outbox_limit: usize::MAX,
+            tables_before: None,
+            budget: Budget::new(&Payload::default()),
             places: Vec::new(),
-            first_lease: None,
+            batch_deadline: 0,
             notified: Vec::new(),
             ops_applied: 0,
             trail: None,
@@ -93,16 +99,41 @@ impl State {
     pub fn apply(&mut self, time: Time, payload: Bytes) -> Vec<(u64, Response)> {
         // Two lanes can share a time, and `WATCH` must still tell their writes apart.
         self.tables.stamp = time.max(self.tables.stamp + 1);
-        self.do_chores();
         // Skipping what cannot be read would let replicas of different versions drift apart.
         let payload = Payload::decode(payload).expect("a committed envelope holds batches");
-        self.memory_limit = payload.memory_limit.map_or(usize::MAX, |limit| limit as usize);
-        self.outbox_limit = payload.outbox_limit.map_or(usize::MAX, |limit| limit as usize);
+        self.budget = Budget::new(&payload);
+        self.effects.unshared_string = None;
+        self.do_chores();
         let verdicts = payload.batches.into_iter().filter_map(|batch| {
             let session = batch.session;
             self.apply_batch(batch).map(|verdict| (session, verdict))
         });
         verdicts.collect()
+    }
+
+    /// The work that the last envelope took beyond what its size accounts for, in estimated
+    /// nanoseconds.
+    pub fn last_work(&self) -> usize {
+        self.budget.work()
+    }
+
+    /// Whether some blocked pops have items waiting for them. Until they are woken, any envelope
+    /// may change their keys, though none of its ops names them.
+    pub fn has_wake_backlog(&self) -> bool {
+        !self.tables.wake_backlog.is_empty()
+    }
+
+    /// Panics if the state contradicts itself. Call it between envelopes. It takes time in
+    /// proportion to the waiters, the ledger and the outboxes, but not to the keys.
+    pub fn check_invariants(&self) {
+        assert!(self.effects.taken.iter().len() == 0 && self.effects.ready.is_empty());
+        assert!(self.effects.blocked_on.is_empty());
+        assert!(self.effects.undo.is_none() && self.tables_before.is_none());
+        self.tables.check_invariants();
+        for key in self.tables.waiters.iter().flat_map(|waiter| &waiter.keys) {
+            let has_item = self.keyspace.has_list(key, self.tables.stamp);
+            assert!(!has_item || self.tables.wake_backlog.contains(key), "a pop waits in vain");
+        }
     }
 
     pub fn take_notified(&mut self) -> Vec<u64> {
@@ -117,10 +148,14 @@ impl State {
             let life = if self.tables.waiters.has_any(id) { WAITER_LEASE } else { SESSION_LIFE };
             session.next_overdue().min(session.last_heard + span(life))
         });
-        let others = [self.keyspace.next_expiry(), self.tables.once.next_expiry()];
+        let has_backlog =
+            self.has_wake_backlog() || self.tables.sessions.values().any(Session::is_settling);
+        let backlog = has_backlog.then_some(self.tables.next_chores);
+        let others = [self.keyspace.next_expiry(), self.tables.once.next_expiry(), backlog];
         sessions.chain(others.into_iter().flatten()).min().unwrap_or(Time::MAX)
     }
 
+    #[inline]
     pub fn used_bytes(&self) -> usize {
         self.keyspace.used_bytes() + self.tables.bytes()
     }
@@ -136,6 +171,7 @@ impl State {
             waiters: self.tables.waiters.len(),
             unclaimed: self.tables.ledger.len(),
             once_ids: self.tables.once.len(),
+            once_bytes: self.tables.once.bytes(),
             ops_applied: self.ops_applied,
             ..Stats::default()
         }
@@ -158,12 +194,12 @@ impl State {
         let admission = session.admit(&batch, time);
         let mut verdict = None;
         if let Some(settlement) = &batch.settlement {
-            session.settle(settlement, &mut self.tables.ledger);
+            session.settle(settlement, &mut self.tables.ledger, &mut self.budget);
             let is_awaited = batch.ops.is_empty() || !settlement.doubts.is_empty();
             verdict = is_awaited.then_some(Response::Settled(batch.serial));
         }
         self.places = std::mem::take(&mut batch.places);
-        self.first_lease = batch.has_leases.then_some(batch.deadline);
+        self.batch_deadline = batch.deadline;
         match admission {
             Admission::Next => self.run_ops(batch.session, batch.seq, batch.whole_ops()),
             Admission::Nothing => {}
@@ -182,35 +218,33 @@ impl State {
     fn run_ops(&mut self, session: u64, seq: u64, ops: Bytes) {
         let mut outcomes = std::mem::take(&mut self.outcomes);
         outcomes.first = OpId { seq, index: 0 };
-        let mut uncollected = self.tables.sessions[&session].outbox_bytes;
-        let keyspace_limit = self.memory_limit.saturating_sub(self.tables.bytes());
+        let mut is_outbox_full = self.is_outbox_full(session);
         let mut is_stalled = false;
-        self.effects.strain = 0;
         let mut decoder = OpDecoder::new(&ops);
         for op in split_ops(&ops) {
             let decoded = decoder.decode(op);
             self.ops_applied += 1;
-            is_stalled |= uncollected > self.outbox_limit
-                || self.effects.strain > BATCH_STRAIN
-                || self.keyspace.used_bytes() > keyspace_limit && execute::grows(decoded);
+            is_stalled |= is_outbox_full
+                || self.budget.is_spent()
+                || self.budget.is_full(self.used_bytes()) && execute::grows(decoded);
             if op.is_empty() || is_stalled {
                 outcomes.push_silent(Outcome::Void);
             } else {
                 // The next steps may answer an op of this very batch again, or take its items over.
                 // The first answer must be in the outbox by then.
                 if outcomes.has_loose_ends && Op::is_once(op) {
-                    uncollected = self.post(session, &mut outcomes);
+                    is_outbox_full = self.post(session, &mut outcomes);
                 }
                 let (id, start) = (outcomes.next_op(), outcomes.replies.len());
                 self.run_op(session, op, decoded, &mut outcomes);
                 self.note_run(op, session, id, &outcomes.replies[start..]);
                 if outcomes.has_loose_ends && !self.effects.ready.is_empty() {
-                    uncollected = self.post(session, &mut outcomes);
+                    is_outbox_full = self.post(session, &mut outcomes);
                 }
                 self.serve_waiters();
             }
             if outcomes.is_large() {
-                uncollected = self.post(session, &mut outcomes);
+                is_outbox_full = self.post(session, &mut outcomes);
             }
         }
         self.post(session, &mut outcomes);
@@ -220,13 +254,18 @@ impl State {
         }
     }
 
-    /// Puts outcomes in a session's outbox, and returns the bytes now in it.
-    fn post(&mut self, id: u64, outcomes: &mut OutcomesBuilder) -> usize {
+    /// Puts outcomes in a session's outbox, and returns whether that is now full.
+    fn post(&mut self, id: u64, outcomes: &mut OutcomesBuilder) -> bool {
         self.notified.push(id);
         let time = self.tables.stamp;
-        let session = self.session(id);
-        session.post(outcomes, time);
-        session.outbox_bytes
+        self.session(id).post(outcomes, time);
+        self.is_outbox_full(id)
+    }
+
+    fn is_outbox_full(&self, id: u64) -> bool {
+        let sessions = &self.tables.sessions;
+        let total = || sessions.values().map(|session| session.outbox_bytes).sum();
+        self.budget.is_outbox_full(sessions[&id].outbox_bytes, total)
     }
 
     fn session(&mut self, id: u64) -> &mut Session {
@@ -243,7 +282,8 @@ impl State {
         self.tables.next_chores = time + span(CHORE_INTERVAL);
         let mut silent = Vec::new();
         self.tables.sessions.retain(|&id, session| {
-            session.move_overdue(time, &mut self.tables.ledger);
+            session.resume_settling(&mut self.tables.ledger, &mut self.budget);
+            session.move_overdue(time, &mut self.tables.ledger, &mut self.budget);
             let silence = time - session.last_heard;
             if silence >= span(WAITER_LEASE) && self.tables.waiters.has_any(id) {
                 silent.push(id);
@@ -252,5 +292,6 @@ impl State {
             silence < span(SESSION_LIFE) || session.has_receipts() || session.reprieve(time)
         });
         silent.into_iter().for_each(|session| self.dismiss_waiters(session));
+        self.serve_backlog();
     }
 }

@@ -11,6 +11,9 @@ use super::receipts::{self, Receipts};
 /// Outcomes are cut about here, so that a frame never needs much more than one reply.
 const OUTCOMES_BYTES: usize = 1 << 20;
 
+/// They are also cut here, since the receipts of one go to the ledger in one step if they must.
+const RECEIPTS_BYTES: usize = 128 << 10;
+
 /// Outcomes that are still being written.
 #[derive(Default)]
 pub struct OutcomesBuilder {
@@ -73,7 +76,7 @@ impl OutcomesBuilder {
     }
 
     pub fn is_large(&self) -> bool {
-        self.replies.len() >= OUTCOMES_BYTES
+        self.replies.len() >= OUTCOMES_BYTES || self.receipts.len() >= RECEIPTS_BYTES
     }
 
     /// Takes the outcomes so far, if there are any, and goes on with the next op.

@@ -19,7 +19,7 @@ pub struct Receipt {
     pub key: Bytes,
     #[prost(bytes = "bytes", tag = "3")]
     pub item: Bytes,
-    /// The `WB.ONCE` id of the pop, or empty. A repeat of it takes the item over.
+    /// The hashed `WB.ONCE` id of the pop, or empty. A repeat of it takes the item over.
     #[prost(bytes = "bytes", tag = "4")]
     pub once: Bytes,
     /// In a packed receipt, these may stand for the item: where it is in [`Receipts::replies`].

@@ -10,16 +10,15 @@ use order::Time;
 use prost::Message;
 use wire::{Batch, OpId, Outcomes, ReceiptId, Settlement, span};
 
-use super::ledger::{Ledger, Unclaimed};
+use super::budget::Budget;
+use super::ledger::{self, Ledger, Unclaimed};
+use super::once::{Handover, OnceId};
 use super::outcomes::OutcomesBuilder;
 use super::receipts::{Receipt, Receipts};
 use super::waiters::Waiter;
 
 /// A pop that is not confirmed by then goes to the ledger.
 const CONFIRM_WITHIN: Duration = Duration::from_secs(5);
-
-/// Items that one round of chores moves to the ledger, for each session.
-const OVERDUE_BUDGET: usize = 4096;
 
 /// A restarted session numbers its outcomes this far above the last that its gateway had. So none
 /// can be mistaken for one from before the restart that was still on its way.
@@ -73,6 +72,8 @@ pub struct Session {
     /// Oldest first.
     pub receipts: VecDeque<Receipts>,
     pub overdue: Arc<Vec<Overdue>>,
+    /// A settlement that concerns too many items for one envelope. The chores finish it.
+    pub settling: Option<Settlement>,
 }
 
 pub enum Admission {
@@ -94,6 +95,7 @@ impl Session {
             outbox_bytes: 0,
             receipts: VecDeque::new(),
             overdue: Arc::default(),
+            settling: None,
         }
     }
 
@@ -110,6 +112,7 @@ impl Session {
             }
         }
         self.overdue = Arc::default();
+        self.settling = None;
         self.outbox.clear();
         self.outbox_bytes = 0;
         self.counters.has_ended = true;
@@ -160,8 +163,7 @@ impl Session {
     /// Whether the waiter may take effect at `time`.
     pub fn has_lease(&self, waiter: &Waiter, time: Time) -> bool {
         let Counters { renewed_through, renewed_until, .. } = self.counters;
-        waiter.deadline.is_none_or(|deadline| time <= deadline)
-            || waiter.parked_in <= renewed_through && time <= renewed_until
+        time <= waiter.deadline || waiter.parked_in <= renewed_through && time <= renewed_until
     }
 
     /// Of the outcomes that will be posted next.
@@ -196,18 +198,42 @@ impl Session {
         self.outbox.range(start..).map(Arc::as_ref)
     }
 
-    pub fn settle(&mut self, settlement: &Settlement, ledger: &mut Ledger) {
+    pub fn settle(&mut self, settlement: &Settlement, ledger: &mut Ledger, budget: &mut Budget) {
+        let mut settlement = settlement.clone();
+        if let Some(unfinished) = self.settling.take() {
+            // The gateway may not repeat the doubts that it has been told were heard.
+            settlement.doubts.extend(unfinished.doubts);
+            settlement.doubts.sort_by_key(|doubt| doubt.receipt);
+            settlement.doubts.dedup();
+        }
+        self.settling = Some(settlement);
+        self.resume_settling(ledger, budget);
+    }
+
+    pub fn is_settling(&self) -> bool {
+        self.settling.is_some()
+    }
+
+    /// Carries out the latest settlement, as far as there is time.
+    pub fn resume_settling(&mut self, ledger: &mut Ledger, budget: &mut Budget) {
+        let Some(settlement) = self.settling.take() else { return };
         let undecided: BTreeSet<ReceiptId> = settlement.undecided.iter().copied().collect();
         let doubts: BTreeMap<ReceiptId, bool> =
             settlement.doubts.iter().map(|doubt| (doubt.receipt, doubt.undelivered)).collect();
         let is_open = |id: &ReceiptId| id.number > settlement.through || undecided.contains(id);
+        let mut is_finished = true;
         Arc::make_mut(&mut self.overdue).retain(|overdue| {
+            if !budget.has_time_to_spare() {
+                is_finished = false;
+                return true;
+            }
             match doubts.get(&overdue.receipt) {
                 Some(true) => ledger.mark_undelivered(&overdue.key, overdue.entry),
                 Some(false) => {}
                 None if is_open(&overdue.receipt) => return true,
                 None => drop(ledger.remove(&overdue.key, overdue.entry)),
             }
+            budget.charge(ledger::ENTRY_COST);
             false
         });
         let named: BTreeSet<u64> =
@@ -216,15 +242,20 @@ impl Session {
             let Receipts { number, time, .. } = *receipts;
             if !named.contains(&number) {
                 return number > settlement.through;
+            } else if !budget.has_time_to_spare() {
+                is_finished = false;
+                return true;
             }
             receipts.retain(|receipt| {
                 let id = ReceiptId { number, position: receipt.position };
                 let Some(&undelivered) = doubts.get(&id) else { return is_open(&id) };
+                budget.charge(ledger::entry_cost(receipt));
                 ledger.add(Unclaimed::new(receipt, time, &self.node, undelivered));
                 false
             });
             !receipts.is_empty()
         });
+        self.settling = (!is_finished).then_some(settlement);
     }
 
     pub fn has_receipts(&self) -> bool {
@@ -239,11 +270,11 @@ impl Session {
         self.receipts.front().map_or(Time::MAX, |oldest| oldest.time + span(CONFIRM_WITHIN))
     }
 
-    pub fn move_overdue(&mut self, time: Time, ledger: &mut Ledger) {
-        let stop_at = self.overdue.len() + OVERDUE_BUDGET;
-        while self.next_overdue() <= time && self.overdue.len() < stop_at {
+    pub fn move_overdue(&mut self, time: Time, ledger: &mut Ledger, budget: &mut Budget) {
+        while self.next_overdue() <= time && budget.has_time_to_spare() {
             let receipts = self.receipts.pop_front().expect("one is overdue");
             for receipt in receipts.iter() {
+                budget.charge(ledger::entry_cost(&receipt));
                 let unclaimed = Unclaimed::new(&receipt, receipts.time, &self.node, false);
                 let id = ReceiptId { number: receipts.number, position: receipt.position };
                 let key = unclaimed.key.clone();
@@ -253,15 +284,28 @@ impl Session {
         }
     }
 
-    /// Removes and returns the receipts of the `WB.ONCE` pop that was last answered at `time`.
-    pub fn withdraw(&mut self, once: &[u8], time: Time) -> Vec<Receipt> {
-        let start = self.receipts.partition_point(|receipts| receipts.time < time);
-        let mut withdrawn = Vec::new();
-        for receipts in self.receipts.range_mut(start..).take_while(|each| each.time == time) {
-            withdrawn.extend(receipts.iter().filter(|receipt| receipt.once == once));
-            receipts.retain(|receipt| receipt.once != once);
+    /// Removes and returns the receipts of a `WB.ONCE` pop.
+    pub fn withdraw(&mut self, once: &OnceId, handover: Handover) -> Vec<Receipt> {
+        let start = self.receipts.partition_point(|receipts| receipts.number < handover.number);
+        let is_wanted = |receipt: &Receipt| receipt.once == once[..];
+        let candidates = self.receipts.range_mut(start..).take_while(|it| it.time == handover.time);
+        for receipts in candidates {
+            let withdrawn: Vec<Receipt> = receipts.iter().filter(is_wanted).collect();
+            if !withdrawn.is_empty() {
+                receipts.retain(|receipt| !is_wanted(receipt));
+                return withdrawn;
+            }
         }
-        withdrawn
+        Vec::new()
+    }
+
+    pub fn check_invariants(&self, time: Time) {
+        assert!(self.last_heard <= time);
+        assert_eq!(self.outbox_bytes, self.outbox.iter().map(|it| it.replies.len()).sum());
+        assert!(self.outbox.iter().is_sorted_by_key(|outcomes| outcomes.number));
+        assert!(self.outbox.back().is_none_or(|last| last.number <= self.counters.last_number));
+        assert!(self.receipts.iter().is_sorted_by_key(|it| it.number));
+        assert!(self.receipts.iter().is_sorted_by_key(|it| it.time));
     }
 }
 

@@ -1,15 +1,15 @@
 //! The replicated state beside the keys, and its form in a checkpoint.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use order::Time;
 use prost::Message;
-use wire::{Malformed, Op, Outcomes};
+use wire::{Malformed, Op, Outcomes, Settlement};
 
 use super::ledger::{Ledger, Unclaimed};
-use super::once::{OnceRecord, OnceTable};
+use super::once::{OnceTable, SavedOnceTable};
 use super::receipts::Receipts;
 use super::session::{Counters, Overdue, Session};
 use super::waiters::{Waiter, Waiters};
@@ -22,6 +22,8 @@ pub struct Tables {
     pub(super) next_chores: Time,
     pub(super) sessions: BTreeMap<u64, Session>,
     pub(super) waiters: Waiters,
+    /// Lists that may have items for blocked pops, which no envelope has had time to wake yet.
+    pub(super) wake_backlog: VecDeque<Bytes>,
     pub(super) ledger: Ledger,
     pub(super) once: OnceTable,
 }
@@ -42,8 +44,10 @@ struct SavedTables {
     ledger: Vec<Unclaimed>,
     #[prost(uint64, tag = "7")]
     last_ledger_id: u64,
-    #[prost(message, repeated, tag = "8")]
-    once: Vec<OnceRecord>,
+    #[prost(message, required, tag = "8")]
+    once: SavedOnceTable,
+    #[prost(bytes = "bytes", repeated, tag = "9")]
+    wake_backlog: Vec<Bytes>,
 }
 
 #[derive(Message)]
@@ -62,6 +66,8 @@ struct SavedSession {
     receipts: Vec<Receipts>,
     #[prost(message, repeated, tag = "7")]
     overdue: Vec<Overdue>,
+    #[prost(message, optional, tag = "8")]
+    settling: Option<Settlement>,
 }
 
 impl Tables {
@@ -75,6 +81,7 @@ impl Tables {
             outbox: session.outbox.iter().map(|each| Outcomes::clone(each)).collect(),
             receipts: session.receipts.clone().into(),
             overdue: session.overdue.to_vec(),
+            settling: session.settling.clone(),
         });
         let saved = SavedTables {
             stamp: self.stamp,
@@ -84,7 +91,8 @@ impl Tables {
             last_ticket: self.waiters.last_ticket,
             ledger: self.ledger.iter().cloned().collect(),
             last_ledger_id: self.ledger.last_id,
-            once: self.once.iter().cloned().collect(),
+            once: self.once.save(),
+            wake_backlog: self.wake_backlog.clone().into(),
         };
         saved.encode_to_vec()
     }
@@ -103,6 +111,7 @@ impl Tables {
                 outbox: session.outbox.into_iter().map(Arc::new).collect(),
                 receipts: session.receipts.into(),
                 overdue: Arc::new(session.overdue),
+                settling: session.settling,
             };
             tables.sessions.insert(session.id, restored);
         }
@@ -116,13 +125,23 @@ impl Tables {
         tables.waiters.last_ticket = saved.last_ticket;
         saved.ledger.into_iter().for_each(|entry| tables.ledger.restore(entry));
         tables.ledger.last_id = saved.last_ledger_id;
-        saved.once.into_iter().for_each(|record| tables.once.restore(record));
+        tables.once = OnceTable::load(saved.once)?;
+        tables.wake_backlog = saved.wake_backlog.into();
         Ok(tables)
     }
 
     /// Of the parts that clients can make grow.
+    #[inline]
     pub fn bytes(&self) -> usize {
-        self.ledger.bytes() + self.once.bytes()
+        self.ledger.bytes() + self.once.bytes() + self.waiters.bytes()
+    }
+
+    pub(super) fn check_invariants(&self) {
+        self.sessions.values().for_each(|session| session.check_invariants(self.stamp));
+        assert!(self.waiters.iter().all(|waiter| self.sessions.contains_key(&waiter.session)));
+        self.waiters.check_invariants();
+        self.ledger.check_invariants();
+        self.once.check_invariants();
     }
 
     pub(crate) fn outcomes_after(

@@ -1,75 +1,94 @@
-//! Runs a `MULTI`, within bounds on its time and memory: it holds up every replica while it runs.
+//! Runs a request all or nothing: if its meter stops it, whatever it has changed is rolled back.
 
-use bytes::Bytes;
-use keyspace::{Access, Effects};
+use keyspace::limits::cost;
+use keyspace::{Excess, UndoLog};
 use resp::{Args, Reply};
 use wire::Watch;
 
 use super::State;
-use super::execute::command_grows;
 
-/// Replies in one transaction beyond this are dropped, since every replica must hold them.
-const TRANSACTION_REPLY_BYTES: usize = 128 << 20;
-
-/// More than any transaction can carry, so only commands like `SETRANGE` can get this far.
-const TRANSACTION_GROWTH_BYTES: usize = 1 << 30;
-
-/// The strain and reply bytes of one transaction, about a quarter of a second. Past it the reads
-/// are skipped, or if there are many writes that strain, the whole transaction is undone.
-const TRANSACTION_STRAIN: usize = 256_000_000;
-const STRAINING_WRITES_TRUSTED: usize = 8;
-
-const TOO_COSTLY: &str = "EXECABORT Transaction discarded because it takes too long to run";
-const READ_SKIPPED: &str = "ERR the read was skipped, since its transaction takes too long to run";
-const REPLY_TOO_LARGE: &str = "ERR the command ran, but its transaction's replies are too large";
+const TOO_COSTLY: &str = "EXECABORT Transaction discarded because it takes too long to run; \
+    nothing was changed, so split it into smaller ones";
+const REPLY_TOO_LARGE: &str = "EXECABORT Transaction discarded because its replies are too large; \
+    nothing was changed, so split it into smaller ones";
 
 impl State {
     pub(super) fn run_transaction(&mut self, watches: &[Watch], commands: &[Args]) -> Reply {
-        let time = self.tables.stamp;
-        let has_changed = |watch: &Watch| {
-            !self.owns(&watch.key) || self.keyspace.stamp(&watch.key, time) > watch.stamp
-        };
-        if watches.iter().any(has_changed) {
-            return Reply::NilArray;
-        }
-        // A snapshot makes every write after it copy something, so only a suspect gets one.
-        let is_straining = |args: &&Args| keyspace::lookup(&args[0]).is_some_and(|it| it.strains);
-        let is_suspect = commands.iter().filter(is_straining).count() > STRAINING_WRITES_TRUSTED;
-        let mut undo = is_suspect.then(|| (self.keyspace.clone(), self.tables.ledger.clone()));
-        let strain_limit = self.effects.strain + TRANSACTION_STRAIN;
-        let (mut replies, mut bytes) = (Vec::with_capacity(commands.len()), 0);
-        for args in commands {
-            let is_spent = self.effects.strain + bytes > strain_limit;
-            if is_spent && let Some(before) = undo.take() {
-                (self.keyspace, self.tables.ledger) = before;
-                self.effects = Effects { strain: self.effects.strain, ..Effects::default() };
-                return Reply::error(TOO_COSTLY);
+        let outcome = self.all_or_nothing(true, |state| {
+            if watches.iter().any(|watch| state.has_changed(watch)) {
+                return Reply::NilArray;
             }
-            replies.push(if is_spent && is_read(args) {
-                Reply::error(READ_SKIPPED)
-            } else {
-                self.run_in_transaction(args, &mut bytes)
-            });
-        }
-        self.effects.blocked_on.clear();
-        Reply::Array(replies)
+            let mut replies = Vec::with_capacity(commands.len());
+            for args in commands {
+                if !state.effects.meter.charge(2 * cost::ARGUMENT) {
+                    break;
+                }
+                replies.push(state.run_command(args));
+            }
+            // Nothing blocks in a transaction.
+            state.effects.blocked_on.clear();
+            Reply::Array(replies)
+        });
+        outcome.unwrap_or_else(|excess| match excess {
+            Excess::Work => Reply::error(TOO_COSTLY),
+            Excess::Reply => Reply::error(REPLY_TOO_LARGE),
+            Excess::Memory => excess.reply(),
+        })
     }
 
-    /// `bytes` counts the transaction's replies.
-    fn run_in_transaction(&mut self, args: &[Bytes], bytes: &mut usize) -> Reply {
-        let memory_limit = self.memory_limit.saturating_add(TRANSACTION_GROWTH_BYTES);
-        if self.used_bytes() > memory_limit && command_grows(args) {
-            return Reply::error("OOM the transaction has grown far beyond 'maxmemory'");
+    /// Returns the reply of `run`, or the reason why the meter stopped it and it changed nothing.
+    ///
+    /// Unless `is_undoable`, `run` must be one command, which the meter can stop only before its
+    /// first change. That spares ordinary commands the undo log.
+    #[inline]
+    pub(super) fn all_or_nothing(
+        &mut self,
+        is_undoable: bool,
+        run: impl FnOnce(&mut State) -> Reply,
+    ) -> Result<Reply, Excess> {
+        if is_undoable {
+            self.effects.undo = Some(UndoLog::default());
+            self.effects.unshared_string = None;
         }
-        let taken = self.effects.taken.iter().len();
-        let reply = self.run_command(args);
-        *bytes += reply.weight();
-        // A pop's reply is always kept: it is no larger than the data that it removed.
-        let is_kept = *bytes <= TRANSACTION_REPLY_BYTES || self.effects.taken.iter().len() > taken;
-        if is_kept { reply } else { Reply::error(REPLY_TOO_LARGE) }
+        let ready = self.effects.ready.len();
+        let reply = run(self);
+        let verdict = self.effects.meter.check();
+        if is_undoable {
+            self.close_undo_log(verdict.is_err());
+        }
+        if verdict.is_err() {
+            self.effects.taken.clear();
+            self.effects.blocked_on.clear();
+            self.effects.ready.truncate(ready);
+        }
+        verdict.map(|()| reply)
     }
-}
 
-fn is_read(args: &[Bytes]) -> bool {
-    keyspace::lookup(&args[0]).is_some_and(|command| command.access == Access::Read)
+    /// Call this before a command changes the ledger, which may change `WB.ONCE` records too.
+    pub(super) fn prepare_ledger_change(&mut self) {
+        if self.effects.undo.is_none() {
+            self.effects.meter.commit();
+        } else if self.tables_before.is_none() {
+            self.tables_before = Some((self.tables.ledger.clone(), self.tables.once.clone()));
+        }
+    }
+
+    fn close_undo_log(&mut self, must_roll_back: bool) {
+        let undo = self.effects.undo.take().expect("it was opened for this request");
+        let tables_before = self.tables_before.take();
+        if must_roll_back {
+            undo.roll_back(&mut self.keyspace);
+            if let Some((ledger, once)) = tables_before {
+                self.tables.ledger = ledger;
+                self.tables.once = once;
+            }
+        }
+    }
+
+    /// Also true once the meter is exhausted, when the answer no longer matters.
+    fn has_changed(&self, watch: &Watch) -> bool {
+        !self.effects.meter.charge(cost::LOOKUP + 2 * watch.key.len())
+            || !self.owns(&watch.key)
+            || self.keyspace.stamp(&watch.key, self.tables.stamp) > watch.stamp
+    }
 }

@@ -37,8 +37,8 @@ pub struct Waiter {
     #[prost(fixed64, tag = "8")]
     pub since: Time,
     /// Of the copy that parked it. Only a renewal lets it take effect later.
-    #[prost(fixed64, optional, tag = "9")]
-    pub deadline: Option<Time>,
+    #[prost(fixed64, tag = "9")]
+    pub deadline: Time,
     /// The number of the outcomes that say that it is parked.
     #[prost(uint64, tag = "10")]
     pub parked_in: u64,
@@ -51,6 +51,17 @@ pub struct Waiters {
     by_once: OrdMap<Bytes, Arc<Waiter>>,
     pub last_ticket: u64,
     crossing: usize,
+    bytes: usize,
+}
+
+/// The work of parking or removing a waiter with so many keys, in estimated nanoseconds.
+pub fn cost(keys: usize, op_bytes: usize) -> usize {
+    1500 + 1000 * keys + 2 * op_bytes
+}
+
+/// The memory that such a waiter takes, roughly.
+pub fn bytes(keys: usize, op_bytes: usize) -> usize {
+    256 + 128 * keys + 2 * op_bytes
 }
 
 impl Waiters {
@@ -68,22 +79,23 @@ impl Waiters {
         if !waiter.once.is_empty() {
             self.by_once.insert(waiter.once.clone(), waiter.clone());
         }
+        self.bytes += bytes(waiter.keys.len(), waiter.op.len());
         self.crossing += usize::from(waiter.crosses_slots);
         self.by_op.insert((waiter.session, waiter.id), waiter);
     }
 
-    pub fn remove(&mut self, session: u64, id: OpId) -> Option<Arc<Waiter>> {
-        let waiter = self.by_op.remove(&(session, id))?;
+    pub fn remove(&mut self, session: u64, id: OpId) {
+        let waiter = self.by_op.remove(&(session, id)).expect("the caller found it");
         for key in &waiter.keys {
             self.lines.remove(&(key.clone(), waiter.since, waiter.ticket));
         }
         self.by_once.remove(&waiter.once);
         self.crossing -= usize::from(waiter.crosses_slots);
-        Some(waiter)
+        self.bytes -= bytes(waiter.keys.len(), waiter.op.len());
     }
 
-    pub fn get(&self, session: u64, id: OpId) -> Option<&Waiter> {
-        self.by_op.get(&(session, id)).map(Arc::as_ref)
+    pub fn get(&self, session: u64, id: OpId) -> Option<&Arc<Waiter>> {
+        self.by_op.get(&(session, id))
     }
 
     pub fn first_for(&self, key: &Bytes) -> Option<Arc<Waiter>> {
@@ -115,6 +127,24 @@ impl Waiters {
     pub fn len(&self) -> usize {
         self.by_op.len()
     }
+
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn check_invariants(&self) {
+        for ((key, _, _), waiter) in &self.lines {
+            assert!(waiter.keys.contains(key) && self.get(waiter.session, waiter.id).is_some());
+        }
+        for waiter in self.iter() {
+            let place = |key: &Bytes| (key.clone(), waiter.since, waiter.ticket);
+            assert!(waiter.keys.iter().all(|key| self.lines.contains_key(&place(key))));
+        }
+        assert_eq!(self.by_once.len(), self.iter().filter(|it| !it.once.is_empty()).count());
+        assert_eq!(self.crossing, self.iter().filter(|it| it.crosses_slots).count());
+        assert_eq!(self.bytes, self.iter().map(|it| bytes(it.keys.len(), it.op.len())).sum());
+    }
 }
 
 #[cfg(test)]
@@ -136,7 +166,7 @@ mod tests {
     }
 
     fn empty() -> Batch {
-        Batch { session: 1, deadline: Time::MAX, has_leases: true, ..Batch::default() }
+        Batch { session: 1, deadline: Time::MAX, ..Batch::default() }
     }
 
     fn push() -> Batch {
@@ -148,8 +178,8 @@ mod tests {
     }
 
     /// What becomes of a pop that parked at time 1. The tables go through a checkpoint at each step.
-    fn fate(has_leases: bool, later: impl IntoIterator<Item = (Time, Batch)>) -> Outcome {
-        let pop = Batch { deadline: DEADLINE, has_leases, ..command(1, &["blpop", "q", "0"]) };
+    fn fate(later: impl IntoIterator<Item = (Time, Batch)>) -> Outcome {
+        let pop = Batch { deadline: DEADLINE, ..command(1, &["blpop", "q", "0"]) };
         let mut state = State::new(0..16384, Keyspace::new(0..16384), Tables::default());
         for (time, batch) in [(1, pop)].into_iter().chain(later) {
             let payload = Payload { batches: vec![batch], ..Payload::default() };
@@ -161,27 +191,22 @@ mod tests {
 
     #[test]
     fn a_pop_is_served_up_to_its_deadline_or_the_end_of_a_renewal() {
-        assert_eq!(fate(true, [(DEADLINE, push())]), Outcome::Took);
-        assert_eq!(fate(true, [(DEADLINE + 1, push())]), Outcome::Void);
-        assert_eq!(fate(true, [(2, renewal(1, 5000)), (5000, push())]), Outcome::Took);
-        assert_eq!(fate(true, [(2, renewal(1, 5000)), (5001, push())]), Outcome::Void);
+        assert_eq!(fate([(DEADLINE, push())]), Outcome::Took);
+        assert_eq!(fate([(DEADLINE + 1, push())]), Outcome::Void);
+        assert_eq!(fate([(2, renewal(1, 5000)), (5000, push())]), Outcome::Took);
+        assert_eq!(fate([(2, renewal(1, 5000)), (5001, push())]), Outcome::Void);
     }
 
     #[test]
     fn a_renewal_does_not_cover_a_pop_that_its_gateway_has_not_heard_of() {
-        assert_eq!(fate(true, [(2, renewal(0, 5000)), (2000, push())]), Outcome::Void);
+        assert_eq!(fate([(2, renewal(0, 5000)), (2000, push())]), Outcome::Void);
     }
 
     #[test]
     fn a_timeout_needs_the_lease_too_and_gets_none_from_its_own_batch() {
         let cancels = vec![Cancel { op: POP, timed_out: true }];
         let timeout = Batch { cancels, ..renewal(1, 5000) };
-        assert_eq!(fate(true, [(DEADLINE, timeout.clone())]), Outcome::Replied);
-        assert_eq!(fate(true, [(DEADLINE + 1, timeout)]), Outcome::Void);
-    }
-
-    #[test]
-    fn a_log_from_before_leases_replays_as_it_ran() {
-        assert_eq!(fate(false, [(DEADLINE + 1, push())]), Outcome::Took);
+        assert_eq!(fate([(DEADLINE, timeout.clone())]), Outcome::Replied);
+        assert_eq!(fate([(DEADLINE + 1, timeout)]), Outcome::Void);
     }
 }

@@ -120,6 +120,7 @@ impl Rig {
             replica.order_mut().handle_synced(self.now, write.id);
             replica.advance(self.now);
         }
+        replica.check_invariants();
         while let Some((_, response)) = replica.poll_response() {
             for response in bend(response, self.odds[1], &mut self.dice) {
                 self.gateway.handle_response(self.now.mono, ReplicaId { shard, lane: 0 }, response);

@@ -1,0 +1,165 @@
+//! Counts what one request costs, and stops it when that is too much.
+//!
+//! A clock cannot decide where to stop, because every replica must stop at the same place. So the
+//! meter counts *work*: estimated nanoseconds, computed from the contents of requests and values
+//! and never from the way that a replica happens to store them. `limits` has the prices.
+//!
+//! Commands do not have to remember the meter. `access` charges for each key that they reach and
+//! each byte that they store, the collections charge for each element that they yield, and
+//! [`crate::Keyspace::execute`] charges for the reply. Once the meter is exhausted, iterators end
+//! early and writes do nothing, so the command soon returns and its reply is replaced by an error.
+
+use crate::errors::{NO_ROOM, REPLY_TOO_LARGE, TOO_COSTLY};
+use crate::limits::{WORK_MAX, cost};
+use resp::Reply;
+use std::cell::Cell;
+
+/// The reason for which a request was stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Excess {
+    Work,
+    /// The work went into gathering or writing the reply.
+    Reply,
+    Memory,
+}
+
+impl Excess {
+    #[cold]
+    pub fn reply(self) -> Reply {
+        match self {
+            Excess::Work => TOO_COSTLY,
+            Excess::Reply => REPLY_TOO_LARGE,
+            Excess::Memory => NO_ROOM,
+        }
+    }
+}
+
+/// The budget of one request. The default has no limit on memory.
+#[derive(Debug, PartialEq)]
+pub struct Meter {
+    work: Cell<usize>,
+    work_limit: Cell<usize>,
+    /// Work that is reported, but does not count toward the limit.
+    exempt_work: Cell<usize>,
+    /// The bytes that the request may still add to the state.
+    room: Cell<usize>,
+    excess: Cell<Option<Excess>>,
+    is_transaction: bool,
+}
+
+impl Default for Meter {
+    fn default() -> Meter {
+        Meter::new(usize::MAX)
+    }
+}
+
+impl Meter {
+    /// A meter for a lone command that may add `room` bytes to the state.
+    #[inline]
+    pub fn new(room: usize) -> Meter {
+        Meter {
+            work: Cell::new(0),
+            work_limit: Cell::new(WORK_MAX),
+            exempt_work: Cell::new(0),
+            room: Cell::new(room),
+            excess: Cell::new(None),
+            is_transaction: false,
+        }
+    }
+
+    /// A meter for many commands, which carry `request_bytes` in all. Storing those is not counted.
+    pub fn for_transaction(room: usize, request_bytes: usize) -> Meter {
+        let work_limit = Cell::new(WORK_MAX + request_bytes / 2);
+        Meter { is_transaction: true, work_limit, ..Meter::new(room) }
+    }
+
+    /// The work done so far, whether or not the request was stopped.
+    #[inline]
+    pub fn work(&self) -> usize {
+        self.work.get() + self.exempt_work.get()
+    }
+
+    /// Fails if the request has been stopped.
+    #[inline]
+    pub fn check(&self) -> Result<(), Excess> {
+        self.excess.get().map_or(Ok(()), Err)
+    }
+
+    /// Counts work that is about to be done. Returns false if it must not be done.
+    #[inline]
+    pub fn charge(&self, work: usize) -> bool {
+        self.charge_as(Excess::Work, work)
+    }
+
+    /// Counts the work of encoding a reply and sending it on.
+    #[inline]
+    pub fn charge_reply(&self, reply: &Reply) -> bool {
+        self.charge_as(Excess::Reply, cost::reply(reply))
+    }
+
+    /// Counts work that the size of a command bounds. A lone write is never refused for that, but a
+    /// transaction, which can repeat it, may be.
+    #[inline]
+    pub fn charge_request(&self, work: usize) {
+        if self.is_transaction {
+            self.charge(work);
+        } else {
+            self.exempt_work.set(self.exempt_work.get() + work);
+        }
+    }
+
+    /// Stops the request. The first reason is the one that its client is told.
+    pub fn stop(&self, reason: Excess) {
+        self.excess.set(self.excess.get().or(Some(reason)));
+    }
+
+    /// Counts a change in the size of the state.
+    #[inline]
+    pub fn resize(&self, before: usize, after: usize) {
+        match self.room.get().saturating_add(before).checked_sub(after) {
+            Some(room) => self.room.set(room),
+            None => self.stop(Excess::Memory),
+        }
+    }
+
+    /// Lifts the limits, for a request that has made a change which cannot be undone.
+    #[inline]
+    pub fn commit(&self) {
+        self.work_limit.set(usize::MAX);
+        self.room.set(usize::MAX);
+    }
+
+    #[inline]
+    pub(crate) fn room(&self) -> usize {
+        self.room.get()
+    }
+
+    /// Whether a command that can return part of its answer, such as `SCAN`, should do so now.
+    pub(crate) fn is_time_to_pause(&self) -> bool {
+        self.work.get() > WORK_MAX / 4
+    }
+
+    /// Counts the work of copying a string of `bytes` into a reply.
+    #[inline]
+    pub(crate) fn charge_copy(&self, bytes: usize) -> bool {
+        self.charge_as(Excess::Reply, cost::copy(bytes))
+    }
+
+    #[inline]
+    pub(crate) fn charge_as(&self, reason: Excess, work: usize) -> bool {
+        let total = self.work.get().saturating_add(work);
+        if total > self.work_limit.get() {
+            self.run_out(reason);
+            return false;
+        }
+        self.work.set(total);
+        self.excess.get().is_none()
+    }
+
+    /// The work that was asked for will not be done, so the count stops at the limit.
+    #[cold]
+    fn run_out(&self, reason: Excess) {
+        self.stop(reason);
+        self.work.set(self.work_limit.get());
+    }
+}

@@ -1,0 +1,105 @@
+//! An undo log, which lets a request that is stopped halfway leave nothing changed.
+//!
+//! The log keeps each key's old entry. Entries are copy-on-write, so that costs a reference count.
+//! A clone of the whole keyspace would do too, but then each write would copy a path of the tree.
+
+use crate::access::Place;
+use crate::collections::Named;
+use crate::keyspace::Keyspace;
+use crate::reaper;
+use crate::value::Entry;
+use rustc_hash::FxHashMap;
+
+#[derive(Default)]
+pub struct UndoLog {
+    steps: Vec<Step>,
+    /// For the position of each saved key, its index in `steps`.
+    saved: FxHashMap<u64, usize>,
+    /// The bytes that the request removed, which only this log may be keeping alive.
+    released: usize,
+}
+
+enum Step {
+    Key(SavedKey),
+    /// The keyspace before a `FLUSHALL`.
+    Everything(Keyspace),
+}
+
+struct SavedKey {
+    slot: u16,
+    position: u64,
+    entry: Result<Entry, AbsentKey>,
+    slot_changed: u64,
+    slot_removed: u64,
+    keyspace_changed: u64,
+}
+
+struct AbsentKey(Box<[u8]>);
+
+impl SavedKey {
+    fn key(&self) -> &[u8] {
+        self.entry.as_ref().map_or_else(|absent| &absent.0[..], Entry::name)
+    }
+
+    fn restore(self, keyspace: &mut Keyspace) {
+        keyspace.change_slot(self.slot, |slot| {
+            match &self.entry {
+                Ok(entry) => slot.put(self.position, self.key(), entry.clone()),
+                Err(AbsentKey(key)) if slot.entries.get(self.position, key).is_some() => {
+                    slot.remove(self.position, key, 0, 0);
+                }
+                Err(_) => {}
+            }
+            slot.changed = self.slot_changed;
+            slot.removed = self.slot_removed;
+        });
+        keyspace.restore_changed(self.keyspace_changed);
+    }
+}
+
+impl UndoLog {
+    /// Puts the keyspace back as it was when the log was made, stamps included.
+    pub fn roll_back(mut self, keyspace: &mut Keyspace) {
+        while let Some(step) = self.steps.pop() {
+            match step {
+                Step::Key(saved) => saved.restore(keyspace),
+                Step::Everything(before) => *keyspace = before,
+            }
+        }
+    }
+
+    /// Saves a key that is about to change. Returns false if it has been saved already.
+    pub(crate) fn save(&mut self, keyspace: &Keyspace, place: Place) -> bool {
+        let earlier = self.saved.get(&place.position).map(|&index| &self.steps[index]);
+        if matches!(earlier, Some(Step::Key(saved)) if saved.key() == place.key) {
+            return false;
+        }
+        let slot = keyspace.slot(place.slot);
+        let entry = slot.entries.get(place.position, place.key).cloned();
+        self.saved.insert(place.position, self.steps.len());
+        self.steps.push(Step::Key(SavedKey {
+            slot: place.slot,
+            position: place.position,
+            entry: entry.ok_or_else(|| AbsentKey(place.key.into())),
+            slot_changed: slot.changed,
+            slot_removed: slot.removed,
+            keyspace_changed: keyspace.changed(),
+        }));
+        true
+    }
+
+    pub(crate) fn save_everything(&mut self, keyspace: &Keyspace) {
+        self.released += keyspace.used_bytes();
+        self.steps.push(Step::Everything(keyspace.clone()));
+    }
+
+    pub(crate) fn note_released(&mut self, bytes: usize) {
+        self.released = self.released.saturating_add(bytes);
+    }
+}
+
+impl Drop for UndoLog {
+    fn drop(&mut self) {
+        reaper::discard(std::mem::take(&mut self.steps), self.released);
+    }
+}

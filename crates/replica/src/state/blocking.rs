@@ -1,0 +1,157 @@
+//! Parks blocking pops, wakes them when an item comes, and ends their waits.
+//!
+//! One push can wake any number of them. Those that an envelope has no time for stay parked, and
+//! their lists go on a backlog that the chores work off.
+
+use bytes::Bytes;
+use cluster::slot_of;
+use resp::{Protocol, Reply};
+use wire::{Cancel, Op, Outcome};
+
+use super::once::identify;
+use super::outcomes::OutcomesBuilder;
+use super::waiters::{self, Waiter};
+use super::{State, StepKind};
+
+impl State {
+    /// Runs a command that is not in a transaction, and so may block. Parking it is then paid for.
+    #[inline]
+    pub(super) fn run_lone_command(&mut self, args: &[Bytes], op_bytes: usize) -> Reply {
+        let reply = self.run_command(args);
+        let keys = self.effects.blocked_on.len();
+        if keys > 0 {
+            self.effects.meter.charge_request(waiters::cost(keys, op_bytes));
+            self.effects.meter.resize(0, waiters::bytes(keys, op_bytes));
+        }
+        reply
+    }
+
+    pub(super) fn park(
+        &mut self,
+        session: u64,
+        encoded: &[u8],
+        op: &Op,
+        out: &mut OutcomesBuilder,
+    ) {
+        let (once, args) = match op {
+            Op::Once(once, args) => (&once.id[..], args),
+            Op::Command(args) => (&[][..], args),
+            _ => unreachable!("only a lone command blocks"),
+        };
+        let command = keyspace::lookup(&args[0]).expect("it has just run");
+        let keys = command.keys(args);
+        let id = out.next_op();
+        let place = self.places.binary_search_by_key(&id.index, |place| place.index);
+        // Copied, or each waiter would keep a whole envelope alive.
+        self.tables.waiters.park(Waiter {
+            ticket: 0,
+            session,
+            id,
+            since: place.map_or(self.tables.stamp, |found| self.places[found].since),
+            deadline: self.batch_deadline,
+            parked_in: self.tables.sessions[&session].next_number(),
+            op: Bytes::copy_from_slice(encoded),
+            keys: self.effects.blocked_on.drain(..).map(|k| Bytes::copy_from_slice(&k)).collect(),
+            once: Bytes::copy_from_slice(once),
+            crosses_slots: keys.windows(2).any(|pair| slot_of(pair[0]) != slot_of(pair[1])),
+        });
+        out.push_silent(Outcome::Parked);
+        out.has_loose_ends = true;
+    }
+
+    /// Hands newly pushed items to whoever has waited longest. A woken move can wake others.
+    #[inline]
+    pub(super) fn serve_waiters(&mut self) {
+        let mut served = 0;
+        while let Some(key) = self.effects.ready.get(served).cloned() {
+            self.serve_line(&key);
+            served += 1;
+        }
+        self.effects.ready.clear();
+    }
+
+    /// Goes on waking the pops that earlier envelopes had no time for.
+    pub(super) fn serve_backlog(&mut self) {
+        while self.budget.has_time_to_spare()
+            && let Some(key) = self.tables.wake_backlog.pop_front()
+        {
+            self.budget.charge(waiters::cost(1, key.len()));
+            self.effects.ready.push(key);
+            self.serve_waiters();
+        }
+    }
+
+    fn serve_line(&mut self, key: &Bytes) {
+        while let Some(waiter) = self.tables.waiters.first_for(key)
+            && self.keyspace.has_list(key, self.tables.stamp)
+        {
+            if !self.budget.has_time_to_spare() {
+                return self.tables.wake_backlog.push_back(Bytes::copy_from_slice(key));
+            }
+            if !self.has_lease(&waiter) || self.is_outbox_full(waiter.session) {
+                // Its gateway will send it again, and it will get its place back.
+                self.cancel_waiter(waiter.session, Cancel { op: waiter.id, timed_out: false });
+                self.note_before_push();
+                continue;
+            }
+            self.remove_waiter(&waiter);
+            let mut out = OutcomesBuilder::new(waiter.id);
+            self.effects.is_woken = true;
+            self.run_op(waiter.session, &waiter.op, &Op::decode(waiter.op.clone()), &mut out);
+            self.effects.is_woken = false;
+            self.post(waiter.session, &mut out);
+        }
+    }
+
+    pub(super) fn cancel_waiter(&mut self, session: u64, cancel: Cancel) {
+        let Some(waiter) = self.tables.waiters.get(session, cancel.op).cloned() else { return };
+        self.remove_waiter(&waiter);
+        let (op, protocol) = Op::decode(waiter.op.clone()).expect("it has run before");
+        // Its nil is an effect too: it says that the lists are empty at this place in the order.
+        let timed_out = cancel.timed_out && self.has_lease(&waiter) && !self.is_owed_item(&waiter);
+        if let (Op::Once(once, _), true) = (&op, timed_out) {
+            self.remember(identify(once), Some(&Reply::NilArray), None);
+        }
+        let kind = if timed_out { StepKind::TimedOut } else { StepKind::Withdrawn };
+        self.note(&waiter.op, || kind);
+        self.end_wait(&waiter, timed_out.then_some((Reply::NilArray, protocol)));
+    }
+
+    /// Ends the waits of a gateway that has fallen silent, as far as there is time.
+    pub(super) fn dismiss_waiters(&mut self, session: u64) {
+        while self.budget.has_time_to_spare()
+            && let Some(op) = self.tables.waiters.first_of(session)
+        {
+            self.cancel_waiter(session, Cancel { op, timed_out: false });
+        }
+    }
+
+    pub(super) fn remove_waiter(&mut self, waiter: &Waiter) {
+        self.budget.charge(waiters::cost(waiter.keys.len(), waiter.op.len()));
+        self.tables.waiters.remove(waiter.session, waiter.id);
+    }
+
+    /// Answers a waiter that has been removed. With no reply, its pop never happened.
+    pub(super) fn end_wait(&mut self, waiter: &Waiter, reply: Option<(Reply, Protocol)>) {
+        let mut out = OutcomesBuilder::new(waiter.id);
+        let mark = out.mark();
+        match reply {
+            Some((reply, protocol)) => {
+                reply.encode(protocol, &mut out.replies);
+                out.push_reply(mark);
+            }
+            None => out.push_silent(Outcome::Void),
+        }
+        self.post(waiter.session, &mut out);
+    }
+
+    fn has_lease(&self, waiter: &Waiter) -> bool {
+        self.tables.sessions[&waiter.session].has_lease(waiter, self.tables.stamp)
+    }
+
+    /// Whether one of its lists has an item, and it is parked only because of the backlog.
+    fn is_owed_item(&self, waiter: &Waiter) -> bool {
+        self.has_wake_backlog()
+            && waiter.keys.iter().any(|key| self.keyspace.has_list(key, self.tables.stamp))
+    }
+}

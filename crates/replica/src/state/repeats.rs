@@ -1,0 +1,165 @@
+//! Runs a `WB.ONCE`: the first use of an id runs its command, and a repeat gets the same reply.
+
+use bytes::Bytes;
+use keyspace::Excess;
+use keyspace::limits::cost;
+use resp::{Protocol, Reply};
+use wire::Once;
+
+use super::State;
+use super::budget::Shortage;
+use super::ledger::{self, Unclaimed};
+use super::once::{Handover, OnceId, OnceRecord, SMALL_REPLY_BYTES, ShortDigest, identify};
+use super::outcomes::OutcomesBuilder;
+
+const MISMATCH: &str = "ERR this WB.ONCE id was already used with another command";
+const REPLACED: &str = "UNKNOWN this WB.ONCE id was sent again, and that copy now waits";
+const REVOKED: &str = "ERR the item that this WB.ONCE id popped was not claimed, and has been \
+    requeued or dropped since; pop again with a new id";
+const NO_ROOM: &str = "OOM WB.ONCE has no room to remember the reply, so the command did not run; \
+    room returns as ids expire, within five minutes";
+
+/// The work of finding an id's record and writing a new one.
+const RECORD_COST: usize = 1500;
+
+impl State {
+    /// Returns the reply, and the id under which to keep the receipts for any items that it pops.
+    pub(super) fn run_once(
+        &mut self,
+        session: u64,
+        once: &Once,
+        args: &[Bytes],
+        op_bytes: usize,
+        out: &mut OutcomesBuilder,
+    ) -> (Reply, OnceId) {
+        let (id, digest) = identify(once);
+        self.effects.meter.charge_request(RECORD_COST);
+        let reply = match self.tables.once.get(&id, self.tables.stamp) {
+            Some(record) if record.digest != digest => Reply::error(MISMATCH),
+            Some(record) if !record.reply.is_empty() => self.repeat(session, &id, record, out),
+            _ => {
+                if let Some(earlier) = self.tables.waiters.with_once(&once.id) {
+                    self.remove_waiter(&earlier);
+                    self.end_wait(&earlier, Some((Reply::error(REPLACED), Protocol::Resp2)));
+                }
+                self.run_first(session, (id, digest), args, op_bytes)
+            }
+        };
+        (reply, id)
+    }
+
+    /// Ties an id to its command, in a shard that will not run the command.
+    pub(super) fn claim(&mut self, once: &Once) -> Reply {
+        let (id, digest) = identify(once);
+        self.effects.meter.charge_request(RECORD_COST);
+        match self.tables.once.get(&id, self.tables.stamp) {
+            Some(record) if record.digest != digest => return Reply::error(MISMATCH),
+            Some(record) if !record.reply.is_empty() => {}
+            _ if self.once_shortage() == Some(Shortage::AllReplies) => {
+                return Reply::error(NO_ROOM);
+            }
+            _ => self.remember((id, digest), None, None),
+        }
+        Reply::OK
+    }
+
+    /// Remembers an id's reply, or with none, only that the id is taken.
+    pub(super) fn remember(
+        &mut self,
+        (id, digest): (OnceId, ShortDigest),
+        reply: Option<&Reply>,
+        handover: Option<Handover>,
+    ) {
+        let mut encoded = Vec::new();
+        reply.inspect(|reply| reply.encode_lossless(&mut encoded));
+        encoded.shrink_to_fit();
+        self.budget.charge(encoded.len() / 2);
+        let record = OnceRecord { digest, reply: encoded.into(), handover };
+        self.tables.once.put(&id, record, self.tables.stamp);
+    }
+
+    /// Stops a repeat from handing out an item that has been requeued or dropped, since someone
+    /// else may have it by then. Any other items of the same pop stay in the ledger.
+    pub(super) fn revoke_reply(&mut self, entry: &Unclaimed) {
+        if let Ok(id) = OnceId::try_from(&entry.once[..])
+            && let Some(record) = self.tables.once.get(&id, self.tables.stamp)
+            // The id may have been forgotten since, and used for another pop.
+            && record.handover.is_some_and(|handover| handover.time == entry.popped_at)
+        {
+            self.remember((id, record.digest), Some(&Reply::error(REVOKED)), None);
+        }
+    }
+
+    fn run_first(
+        &mut self,
+        session: u64,
+        identity: (OnceId, ShortDigest),
+        args: &[Bytes],
+        op_bytes: usize,
+    ) -> Reply {
+        let shortage = self.once_shortage();
+        let is_undoable = shortage.is_some() || self.budget.is_full(self.used_bytes());
+        let mut has_room = true;
+        let outcome = self.all_or_nothing(is_undoable, |state| {
+            let before = state.used_bytes();
+            let reply = state.run_lone_command(args, op_bytes);
+            let freed = before.saturating_sub(state.used_bytes());
+            has_room = shortage.is_none_or(|shortage| fits(&reply, freed, shortage));
+            if !has_room {
+                state.effects.meter.stop(Excess::Memory);
+            }
+            reply
+        });
+        let reply = match outcome {
+            // A lack of memory passes, so it is not remembered and a repeat may run.
+            Err(_) if !has_room => return Reply::error(NO_ROOM),
+            Err(Excess::Memory) => return Excess::Memory.reply(),
+            Err(excess) => excess.reply(),
+            Ok(reply) => reply,
+        };
+        let has_items = self.effects.taken.iter().len() > 0;
+        let handover = has_items.then(|| self.handover_to(session));
+        self.remember(identity, self.effects.blocked_on.is_empty().then_some(&reply), handover);
+        reply
+    }
+
+    fn repeat(
+        &mut self,
+        session: u64,
+        id: &OnceId,
+        mut record: OnceRecord,
+        out: &mut OutcomesBuilder,
+    ) -> Reply {
+        if let Some(earlier) = record.handover {
+            // This answer is now the one whose delivery settles the items.
+            let mut receipts = self.tables.ledger.withdraw(id, earlier.time);
+            if let Some(session) = self.tables.sessions.get_mut(&earlier.session) {
+                receipts.extend(session.withdraw(id, earlier));
+            }
+            receipts.iter().for_each(|it| out.add_receipt(&it.key, &it.item, &it.once));
+            self.budget.charge(receipts.iter().map(ledger::entry_cost).sum());
+            record.handover = Some(self.handover_to(session));
+        }
+        let stored = Reply::decode(&record.reply).ok().flatten();
+        let (reply, length) = stored.expect("a stored reply is whole");
+        self.budget.charge(cost::copy(length) + cost::reply(&reply));
+        self.tables.once.put(id, record, self.tables.stamp);
+        reply
+    }
+
+    fn handover_to(&self, session: u64) -> Handover {
+        let number = self.tables.sessions[&session].next_number();
+        Handover { session, number, time: self.tables.stamp }
+    }
+
+    fn once_shortage(&self) -> Option<Shortage> {
+        let once = &self.tables.once;
+        self.budget.once_shortage(self.used_bytes(), once.bytes(), once.large_bytes())
+    }
+}
+
+/// Whether a reply may be remembered despite a shortage. It may if its command has `freed` about as
+/// much as it takes, as a pop or a delete does.
+fn fits(reply: &Reply, freed: usize, shortage: Shortage) -> bool {
+    reply.weight() <= freed + SMALL_REPLY_BYTES && (freed > 0 || shortage == Shortage::LargeReplies)
+}

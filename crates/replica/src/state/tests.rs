@@ -1,0 +1,428 @@
+//! Whole requests against one state: what they may cost, and what happens when they cost more.
+
+use std::collections::BTreeMap;
+
+use keyspace::errors::{NO_ROOM, REPLY_TOO_LARGE, TOO_COSTLY, TOO_MANY_ARGUMENTS};
+use keyspace::limits::{ARGUMENTS_MAX, KEYS_MAX, WORK_MAX};
+use resp::{Args, Protocol, Reply};
+use wire::{Cancel, Doubt, ONCE_WINDOW, Once, ReceiptId, Settlement, push_op};
+
+use super::*;
+
+const MIB: usize = 1 << 20;
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Plays the gateways. Each has a session, and collects its outcomes with its next batch.
+struct Rig {
+    state: State,
+    time: Time,
+    memory_limit: Option<u64>,
+    next_seqs: BTreeMap<u64, u64>,
+}
+
+/// In `line`, the word `x:N` stands for N bytes.
+fn words(line: &str) -> Args {
+    let word = |word: &str| match word.strip_prefix("x:") {
+        Some(length) => Bytes::from(vec![b'x'; length.parse().unwrap()]),
+        None => Bytes::copy_from_slice(word.as_bytes()),
+    };
+    line.split(' ').map(word).collect()
+}
+
+fn command(line: &str) -> Op {
+    Op::Command(words(line))
+}
+
+fn once(id: &str, line: &str) -> Op {
+    let digest = Bytes::copy_from_slice(line.as_bytes());
+    Op::Once(Once { id: format!("default\0{id}").into(), digest }, words(line))
+}
+
+fn multi<'a>(lines: impl IntoIterator<Item = &'a str>) -> Op {
+    Op::Transaction { watches: Vec::new(), commands: lines.into_iter().map(words).collect() }
+}
+
+fn numbered(prefix: &str, count: usize) -> String {
+    (0..count).map(|number| format!(" {prefix}{number}")).collect()
+}
+
+#[track_caller]
+fn assert_error(reply: Reply, start: &str) {
+    let is_expected = matches!(&reply, Reply::Error(text) if text.starts_with(start));
+    assert!(is_expected, "{:.200}", format!("{reply:?}"));
+}
+
+impl Rig {
+    fn new() -> Rig {
+        let state = State::new(0..16384, Keyspace::new(0..16384), Tables::default());
+        Rig { state, time: span(SECOND), memory_limit: None, next_seqs: BTreeMap::new() }
+    }
+
+    fn limited_to(bytes: usize) -> Rig {
+        Rig { memory_limit: Some(bytes as u64), ..Rig::new() }
+    }
+
+    fn received(&self, session: u64) -> u64 {
+        self.state.tables.sessions.get(&session).map_or(0, |it| it.next_number() - 1)
+    }
+
+    fn batch(&mut self, session: u64, ops: &[Op]) -> Batch {
+        let mut encoded = Vec::new();
+        ops.iter().for_each(|op| push_op(&mut encoded, &op.encode(Protocol::Resp2)));
+        let (received, born) = (self.received(session), self.time);
+        let mut batch = Batch { session, received, born, deadline: Time::MAX, ..Batch::default() };
+        if !ops.is_empty() {
+            let seq = self.next_seqs.entry(session).or_insert(0);
+            *seq += 1;
+            batch.seq = *seq;
+            batch.ops = encoded.into();
+        }
+        batch
+    }
+
+    /// Applies one envelope, and returns the outcomes that it gave `session`.
+    fn apply(&mut self, session: u64, batches: Vec<Batch>) -> Vec<(Outcome, Reply)> {
+        let received = self.received(session);
+        let payload = Payload { batches, memory_limit: self.memory_limit, outbox_limit: None };
+        self.time += 1000;
+        self.state.apply(self.time, payload.encode_to_vec().into());
+        self.state.check_invariants();
+        assert!(self.state.last_work() < 3 * WORK_MAX);
+        let outcomes = self.state.tables.outcomes_after(session, received).flat_map(|it| it.iter());
+        let decode = |bytes: &[u8]| Reply::decode(bytes).unwrap().map_or(Reply::Nil, |it| it.0);
+        outcomes.map(|(_, outcome, reply)| (outcome, decode(&reply))).collect()
+    }
+
+    fn send(&mut self, session: u64, ops: &[Op]) -> Vec<(Outcome, Reply)> {
+        let batch = self.batch(session, ops);
+        self.apply(session, vec![batch])
+    }
+
+    fn run_op(&mut self, op: Op) -> Reply {
+        let (outcome, reply) = self.send(1, &[op]).remove(0);
+        assert_ne!(outcome, Outcome::Void);
+        reply
+    }
+
+    fn run(&mut self, line: &str) -> Reply {
+        self.run_op(command(line))
+    }
+
+    fn read(&self, line: &str) -> Reply {
+        self.state.read(&command(line), self.time, 0).reply
+    }
+
+    /// Lets time pass, and has the session send a batch with no ops.
+    fn wait(&mut self, session: u64, time: Duration) -> Vec<(Outcome, Reply)> {
+        self.time += span(time);
+        self.send(session, &[])
+    }
+
+    /// Reports that the session's last `count` outcomes may not have reached their clients.
+    fn doubt(&mut self, session: u64, count: u64) {
+        let through = self.received(session);
+        let doubt =
+            |number| Doubt { receipt: ReceiptId { number, position: 0 }, undelivered: false };
+        let doubts = (through + 1 - count..=through).map(doubt).collect();
+        let settlement = Some(Settlement { through, undecided: Vec::new(), doubts });
+        let batch = Batch { settlement, ..self.batch(session, &[]) };
+        self.apply(session, vec![batch]);
+    }
+
+    fn restart(&mut self) {
+        let bytes = self.state.used_bytes();
+        self.state.tables = Tables::decode(self.state.tables.encode().into()).unwrap();
+        assert_eq!(self.state.used_bytes(), bytes);
+    }
+
+    fn fill_list(&mut self, key: &str, items: usize) {
+        let line = format!("rpush {key}{}", " job".repeat(100_000));
+        (0..items / 100_000).for_each(|_| assert!(!self.run(&line).is_error()));
+    }
+}
+
+#[test]
+fn a_repeated_pop_does_not_hand_out_an_item_that_has_left_the_ledger() {
+    for settle in ["wb.requeue q 1", "wb.drop q 1"] {
+        // The item gets to the ledger by its gateway's doubt, or by its gateway's silence.
+        for is_doubted in [true, false] {
+            let mut rig = Rig::new();
+            rig.run("rpush q a b");
+            rig.send(2, &[once("id", "lpop q 2")]);
+            if is_doubted {
+                rig.doubt(2, 1);
+            }
+            rig.wait(1, 6 * SECOND);
+            assert_eq!(rig.run(settle), Reply::Integer(1));
+            rig.restart();
+            assert_error(rig.run_op(once("id", "lpop q 2")), "ERR the item that this WB.ONCE");
+            assert_eq!(rig.state.stats().unclaimed, 1, "the other item is still accounted for");
+        }
+    }
+}
+
+#[test]
+fn a_repeated_pop_takes_its_item_off_the_ledger_so_that_it_cannot_be_requeued() {
+    let mut rig = Rig::new();
+    rig.run("rpush q a");
+    rig.send(2, &[once("id", "lpop q")]);
+    rig.doubt(2, 1);
+    assert_eq!(rig.run_op(once("id", "lpop q")), Reply::bulk("a"));
+    assert_eq!(rig.run("wb.requeue q 1"), Reply::Integer(0));
+}
+
+#[test]
+fn requeueing_an_old_entry_leaves_a_later_use_of_its_id_alone() {
+    let mut rig = Rig::new();
+    rig.run("rpush q a b");
+    rig.send(2, &[once("id", "lpop q")]);
+    rig.doubt(2, 1);
+    rig.wait(1, ONCE_WINDOW + SECOND);
+    assert_eq!(rig.run_op(once("id", "lpop q")), Reply::bulk("b"));
+    assert_eq!(rig.run("wb.requeue q 1"), Reply::Integer(1));
+    assert_eq!(rig.run_op(once("id", "lpop q")), Reply::bulk("b"));
+}
+
+#[test]
+fn the_ledger_lists_its_keys_with_their_counts() {
+    let mut rig = Rig::new();
+    rig.send(2, &["rpush p a", "rpush q b c", "lpop q 2", "lpop p"].map(command));
+    rig.wait(1, 6 * SECOND);
+    let pair = |key, count| Reply::Array(vec![Reply::bulk(key), Reply::Integer(count)]);
+    assert_eq!(rig.read("wb.unclaimed"), Reply::Array(vec![pair("p", 1), pair("q", 2)]));
+    assert_eq!(rig.read("wb.unclaimed q 9 2"), Reply::Array(Vec::new()));
+    assert!(matches!(rig.read("wb.unclaimed q 9 1"), Reply::Array(entries) if entries.len() == 1));
+    rig.send(1, &["wb.drop q 1", "wb.drop p 3"].map(command));
+    assert_eq!(rig.read("wb.unclaimed"), Reply::Array(vec![pair("q", 1)]));
+}
+
+#[test]
+fn a_costly_transaction_changes_nothing() {
+    let mut rig = Rig::new();
+    rig.run("rpush big x:1000000");
+    rig.run("rpush q lost job");
+    rig.send(2, &[once("id", "lpop q")]);
+    rig.doubt(2, 1);
+    rig.send(3, &[command("blpop empty 0")]);
+    let (before, time) = (rig.state.used_bytes(), rig.time);
+    let start = ["lpop q", "wb.requeue q 1", "rpush empty item", "del q"];
+    let moves = std::iter::repeat_n("lmove big big left right", 1000);
+    assert_error(rig.run_op(multi(start.into_iter().chain(moves))), "EXECABORT");
+
+    assert_eq!(rig.state.used_bytes(), before);
+    assert!(rig.state.keyspace.stamp(b"big", rig.time) < time, "a WATCH would see a change");
+    assert_eq!(rig.read("lrange q 0 -1"), Reply::Array(vec![Reply::bulk("job")]));
+    assert_eq!(rig.state.stats().waiters, 1);
+    assert_eq!(rig.run_op(once("id", "lpop q")), Reply::bulk("lost"));
+}
+
+#[test]
+fn a_transaction_of_pops_cannot_make_a_huge_reply() {
+    let mut rig = Rig::new();
+    rig.run("rpush q x:15000000");
+    (0..10).for_each(|number| _ = rig.run(&format!("copy q {number}")));
+    let pops: Vec<_> = (0..10).map(|number| format!("lpop {number}")).collect();
+    assert_error(rig.run_op(multi(pops.iter().map(String::as_str))), "EXECABORT");
+    assert_eq!(rig.read("dbsize"), Reply::Integer(11));
+}
+
+#[test]
+fn long_searches_and_large_replies_are_refused() {
+    let mut rig = Rig::new();
+    rig.fill_list("q", 6_000_000);
+    for line in ["lrem q 0 job", "lrem q 1 absent", "linsert q before absent a", "lpos q absent"] {
+        assert_eq!(rig.run(line), TOO_COSTLY, "{line}");
+    }
+    for line in ["lrange q 0 -1", "lpop q 1000000", "lmpop 1 q right count 30000"] {
+        assert_eq!(rig.run(line), REPLY_TOO_LARGE, "{line}");
+    }
+    assert_eq!(rig.read("lpos q absent"), TOO_COSTLY);
+    assert_eq!(rig.read("llen q"), Reply::Integer(6_000_000));
+    assert_eq!(rig.run("lrem q -1 job"), Reply::Integer(1));
+}
+
+#[test]
+fn keys_is_refused_on_a_large_shard_and_scan_goes_in_steps() {
+    let mut rig = Rig::new();
+    for part in 0..20 {
+        rig.run(&format!("mset{}", numbered(&format!("{part}:"), 50_000)));
+    }
+    assert!(rig.read("keys *").is_error());
+    let (mut cursor, mut found) = (String::from("0"), 0);
+    loop {
+        let Reply::Array(page) = rig.read(&format!("scan {cursor} count 1000000")) else {
+            panic!()
+        };
+        let [Reply::Bulk(next), Reply::Array(keys)] = &page[..] else { panic!() };
+        found += keys.len();
+        cursor = String::from_utf8_lossy(next).into();
+        if cursor == "0" {
+            break;
+        }
+    }
+    assert_eq!(found, 500_000);
+}
+
+#[test]
+fn large_writes_deletes_and_single_pops_are_never_refused_for_their_cost() {
+    for memory_limit in [None, Some(0)] {
+        let mut rig = Rig::new();
+        // Longer than any value that the default settings allow.
+        assert_eq!(rig.run("rpush q x:60000000"), Reply::Integer(1));
+        assert!(!rig.run_op(multi(["rpush p x:15000000"; 4])).is_error());
+        let keys = numbered("k", KEYS_MAX);
+        assert_eq!(rig.run(&format!("mset{keys}")), Reply::OK);
+        rig.memory_limit = memory_limit;
+        assert_eq!(rig.run(&format!("del{keys}")), Reply::Integer(KEYS_MAX as i64 / 2));
+        for line in ["lmove q r left left", "lmpop 1 r left", "blpop p 0", "expire p 1", "flushall"]
+        {
+            assert!(!rig.run(line).is_error(), "{line}");
+        }
+        assert_eq!(rig.read("dbsize"), Reply::Integer(0));
+    }
+}
+
+#[test]
+fn a_request_with_too_many_arguments_gets_its_own_error() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.run(&format!("rpush{}", " k".repeat(ARGUMENTS_MAX))), TOO_MANY_ARGUMENTS);
+    assert_eq!(rig.run(&format!("del{}", " k".repeat(KEYS_MAX + 1))), TOO_MANY_ARGUMENTS);
+    assert_eq!(rig.run("del x:5000000 x:5000000"), TOO_MANY_ARGUMENTS);
+    let transaction = multi(std::iter::repeat_n("del k", ARGUMENTS_MAX));
+    assert_error(rig.run_op(transaction), "ERR the transaction is too large");
+    assert_error(rig.run(&format!("blpop{} 0", numbered("k", 1025))), "ERR request is too large");
+}
+
+#[test]
+fn costly_ops_are_spread_over_envelopes_and_ordinary_ones_are_not() {
+    let mut rig = Rig::new();
+    rig.run("rpush q x:1000000");
+    let moves = vec![command("lmove q q left right"); 100];
+    let batches = vec![rig.batch(1, &moves[..20]), rig.batch(2, &moves)];
+    let outcomes = rig.apply(2, batches);
+    let done = outcomes.iter().take_while(|(outcome, _)| *outcome == Outcome::Replied).count();
+    assert!(done < 20 && outcomes[done..].iter().all(|(outcome, _)| *outcome == Outcome::Void));
+
+    let ordinary = ["rpush p x:200", "lpop p", "hset h state done"].map(command);
+    let ordinary: Vec<_> = ordinary.iter().cycle().take(150_000).cloned().collect();
+    assert!(rig.send(1, &ordinary).iter().all(|(outcome, _)| *outcome != Outcome::Void));
+}
+
+#[test]
+fn a_refused_request_does_not_delay_those_behind_it() {
+    let mut rig = Rig::new();
+    rig.run("rpush q x:1000000");
+    let outcomes = rig.send(1, &[multi(["lmove q q left right"; 1000]), command("incr n")]);
+    assert_eq!(outcomes[1], (Outcome::Replied, Reply::Integer(1)));
+}
+
+#[test]
+fn one_push_wakes_many_moves_in_steps() {
+    let mut rig = Rig::new();
+    rig.send(2, &vec![command("blmove q q left right 0"); 60]);
+    rig.run("rpush q x:1000000");
+    let waiting = rig.state.stats().waiters;
+    assert!((30..60).contains(&waiting), "{waiting}");
+    assert!(matches!(rig.state.footprint(&command("llen other")), Footprint::Everything));
+    assert!(rig.state.next_chore() <= rig.time + span(CHORE_INTERVAL));
+
+    // The list is not empty, so a timeout must not say that it is.
+    let cancels = vec![Cancel { op: OpId { seq: 1, index: 59 }, timed_out: true }];
+    let batch = Batch { cancels, ..rig.batch(2, &[]) };
+    assert_eq!(rig.apply(2, vec![batch])[0].0, Outcome::Void);
+
+    rig.restart();
+    let woken: usize = (0..10).map(|_| rig.wait(2, CHORE_INTERVAL).len()).sum();
+    assert_eq!(woken, waiting - 1);
+    assert!(!rig.state.has_wake_backlog());
+}
+
+#[test]
+fn a_woken_pop_passes_over_a_key_that_has_become_a_string() {
+    for line in ["blpop a b 0", "blmpop 0 2 a b left"] {
+        let mut rig = Rig::new();
+        rig.send(2, &[command(line)]);
+        let batch = rig.batch(1, &["set a text", "rpush b item"].map(command));
+        assert_eq!(rig.apply(2, vec![batch])[0].0, Outcome::Took);
+        assert_error(rig.run(line), "WRONGTYPE");
+    }
+}
+
+#[test]
+fn many_doubted_items_go_to_the_ledger_in_steps() {
+    let mut rig = Rig::new();
+    rig.fill_list("q", 100_000);
+    (0..5).for_each(|_| _ = rig.send(2, &[command("lpop q 20000")]));
+    rig.doubt(2, 5);
+    assert!(rig.state.stats().unclaimed < 100_000);
+    // A later settlement confirms everything that it does not name.
+    rig.restart();
+    rig.doubt(2, 0);
+    (0..5).for_each(|_| _ = rig.wait(1, CHORE_INTERVAL));
+    assert_eq!((rig.state.stats().unclaimed, rig.state.stats().unconfirmed), (100_000, 0));
+}
+
+#[test]
+fn no_command_takes_the_state_far_past_its_memory_limit() {
+    let mut rig = Rig::limited_to(100 * MIB);
+    rig.run("rpush q x:20000000 x:20000000 x:20000000 x:20000000 job");
+    assert_eq!(rig.run("copy q other"), NO_ROOM);
+    assert_eq!(rig.run_op(multi(["set a 1", "copy q other"])), NO_ROOM);
+    assert_eq!(rig.read("dbsize"), Reply::Integer(1));
+
+    // These commands are not marked as growing, and are measured all the same.
+    rig.memory_limit = Some(MIB as u64);
+    for line in ["lmove q x:100000 right left", "rename q x:100000", "blpop x:100000 0"] {
+        assert_eq!(rig.run(line), NO_ROOM, "{line}");
+    }
+    assert_eq!(rig.run("lmove q active right left"), Reply::bulk("job"));
+    assert_eq!(rig.run("rename q p"), Reply::OK);
+}
+
+#[test]
+fn large_once_replies_cannot_fill_a_shard() {
+    let mut rig = Rig::limited_to(16 * MIB);
+    rig.run("set v x:1000000");
+    rig.run("rpush q x:1000000");
+    let replies: Vec<_> = (0..40).map(|id| rig.run_op(once(&id.to_string(), "getex v"))).collect();
+    assert_error(replies[39].clone(), "OOM WB.ONCE");
+    assert!(rig.state.used_bytes() < 12 * MIB);
+    for op in [once("0", "getex v"), once("pop", "lpop q"), once("push", "rpush q job")] {
+        assert!(!rig.run_op(op).is_error());
+    }
+    rig.wait(1, ONCE_WINDOW + SECOND);
+    assert!(!rig.run_op(once("39", "getex v")).is_error());
+}
+
+#[test]
+fn small_once_replies_stop_at_the_limit_but_let_workers_drain() {
+    let mut rig = Rig::limited_to(MIB);
+    rig.run("rpush q a b");
+    rig.run("set filler x:2000000");
+    assert_eq!(rig.run_op(once("move", "lmove q active left left")), Reply::bulk("a"));
+    let polls: Vec<_> = (0..10_000).map(|id| once(&id.to_string(), "lpop empty")).collect();
+    assert_error(rig.send(1, &polls).pop().unwrap().1, "OOM WB.ONCE");
+    assert!(rig.state.stats().once_bytes < MIB / 7);
+    assert_eq!(rig.run_op(once("pop", "lpop q")), Reply::bulk("b"));
+}
+
+#[test]
+fn the_guides_recipe_takes_under_300_bytes_a_job() {
+    let mut rig = Rig::new();
+    for number in 0..1000 {
+        let job = format!("job:{number:036}");
+        let recipe = [
+            "hset J state queued",
+            "rpush ready J",
+            "lmove ready active left right",
+            "hset J state done",
+            "lrem active 1 J",
+        ];
+        for (step, line) in recipe.into_iter().enumerate() {
+            rig.run_op(once(&format!("{step}{number:038}"), &line.replace('J', &job)));
+        }
+        rig.run(&format!("del {job}"));
+    }
+    assert_eq!(rig.state.used_bytes(), rig.state.stats().once_bytes);
+    assert!(rig.state.used_bytes() < 300 * 1000, "{}", rig.state.used_bytes());
+}
