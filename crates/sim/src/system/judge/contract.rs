@@ -59,6 +59,7 @@ fn check_errors(history: &History, model: &Model, plan: &Plan) -> Verdict {
         }
         let is_allowed = match call.error_code() {
             None => true,
+            Some("ERR") if model.is_revoked(id) => matches!(call.ask, Ask::Once(..)),
             Some("OOM") => plan.max_memory < usize::MAX,
             Some("TRYAGAIN") => history.has_faults || was_starting(history, call),
             Some("UNKNOWN") => history.has_faults && !call.ask.writes().is_empty(),

@@ -1,7 +1,7 @@
 //! Runs the clients' writes one at a time, in the order that the replicas claim. It shares no code
 //! with them.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bytes::Bytes;
 use cluster::{shard_of, slot_of};
@@ -42,6 +42,8 @@ pub struct Model {
     pub flush_shards: HashMap<CallId, usize>,
     /// Items that were taken off the ledger.
     pub settled: Vec<String>,
+    /// The pops that took those items. A repeat of one must get an error.
+    revoked: HashSet<WriteId>,
     pub woken: u64,
     pub repeats: u64,
 
@@ -119,6 +121,11 @@ impl Model {
         Some((write, self.effects.get(&write)?))
     }
 
+    /// Whether the call is a pop of which an item has been requeued or dropped.
+    pub fn is_revoked(&self, call: CallId) -> bool {
+        self.write_of.get(&call).is_some_and(|write| self.revoked.contains(write))
+    }
+
     /// Whether the call is the only one that sent its write.
     pub fn is_sole(&self, call: CallId) -> bool {
         self.write_of.get(&call).is_some_and(|write| self.attempts[write].len() == 1)
@@ -146,6 +153,8 @@ impl Model {
             promise!("exactly once", matches!(ask, Ask::Once(..)), "{} ran twice", described());
             self.repeats += 1;
             if !was_waiting {
+                let (is_error, is_revoked) = (reply.starts_with(b"-"), self.is_revoked(write));
+                promise!("exactly once", is_error == is_revoked, "repeat of {}", described());
                 return Ok(());
             }
         }
@@ -220,6 +229,8 @@ impl Model {
         };
         if claimed == Some(&Answer::Number(1)) {
             let item = listed_item(history, key, id);
+            let pops = self.effects.iter().filter(|(_, effect)| effect.took.contains(&item));
+            self.revoked.extend(pops.max_by_key(|(_, effect)| effect.position).map(|it| *it.0));
             self.settled.push(item.clone());
             if verb == "WB.REQUEUE" {
                 self.keys.execute(write, &["LPUSH", key, &item]);
