@@ -22,6 +22,8 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 - [keyspace-structures.md](keyspace-structures.md): a B+ tree for keys, and packed blocks for lists
 - [redis-compatibility.md](redis-compatibility.md): matching Redis by asking it
 - [small-requests-large-costs.md](small-requests-large-costs.md): bounding what a short request can cause
+- [metering.md](metering.md): one meter for every request, in place of marking costly commands
+- [once-records.md](once-records.md): packing `WB.ONCE` records, and a repeated pop after a requeue
 
 **The node**
 

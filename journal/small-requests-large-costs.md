@@ -1,5 +1,7 @@
 # Small requests with large costs
 
+[metering.md](metering.md) has since replaced the count of strain that is described here.
+
 ## The problem
 
 In Redis a costly command stalls one server. Here a costly *write* stalls every replica of its shard at
