@@ -11,10 +11,22 @@ use bytes::Bytes;
 use ecow::EcoVec;
 use resp::Reply;
 use std::ops::Range;
+use std::sync::Arc;
 
 const ROW_SLOTS: usize = 128;
 
-/// One shard's keys. A clone is a snapshot, and costs two reference counts.
+/// Shared by a keyspace and all its clones, however they have changed since. Only within one
+/// lineage does "this slot has not changed" mean that its contents are the same. No command sees it.
+#[derive(Clone, Default)]
+pub struct Lineage(Arc<()>);
+
+impl PartialEq for Lineage {
+    fn eq(&self, other: &Lineage) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+/// One shard's keys. A clone is a snapshot, and costs a few reference counts.
 ///
 /// Times are order times: nanoseconds since the Unix epoch. Methods that take a slot number panic
 /// if it is outside the shard.
@@ -29,19 +41,29 @@ pub struct Keyspace {
     expiring: usize,
     weight: usize,
     changed: u64,
+    lineage: Lineage,
 }
 
 impl Keyspace {
     pub fn new(slots: Range<u16>) -> Self {
-        Keyspace::empty_since(slots, 0)
+        Keyspace::in_lineage(slots, Lineage::default())
     }
 
-    fn empty_since(slots: Range<u16>, time: u64) -> Self {
+    /// An empty keyspace, into which to load a saved member of `lineage`.
+    pub fn in_lineage(slots: Range<u16>, lineage: Lineage) -> Self {
+        Keyspace::empty_since(slots, 0, lineage)
+    }
+
+    pub fn lineage(&self) -> Lineage {
+        self.lineage.clone()
+    }
+
+    fn empty_since(slots: Range<u16>, time: u64, lineage: Lineage) -> Self {
         let slot = Slot { changed: time, removed: time, ..Slot::default() };
         let row = EcoVec::from_elem(slot, ROW_SLOTS);
         let rows = EcoVec::from_elem(row, slots.len().div_ceil(ROW_SLOTS));
         let endings = Tree::default();
-        Keyspace { slots, rows, endings, keys: 0, expiring: 0, weight: 0, changed: time }
+        Keyspace { slots, rows, endings, keys: 0, expiring: 0, weight: 0, changed: time, lineage }
     }
 
     /// Runs any command at `time`, which becomes the stamp of what it changes, and must never
@@ -181,7 +203,8 @@ impl Keyspace {
     }
 
     pub(crate) fn clear(&mut self, time: u64) {
-        let old = std::mem::replace(self, Keyspace::empty_since(self.slots(), time));
+        let old =
+            std::mem::replace(self, Keyspace::empty_since(self.slots(), time, self.lineage()));
         let weight = old.weight;
         reaper::discard(old, weight);
     }

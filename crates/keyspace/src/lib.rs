@@ -35,7 +35,7 @@ pub use access::{Effects, Reading, Taken};
 pub use chunks::{ChunkError, SlotBuilder};
 pub use command::{Access, Command, Group, KeySpec, Merge, Scope, commands, fits_arity, lookup};
 pub use commands::{cursor_slot, glob_matches};
-pub use keyspace::Keyspace;
+pub use keyspace::{Keyspace, Lineage};
 pub use meter::{Excess, Meter};
 pub use slot::Slot;
 pub use undo::UndoLog;

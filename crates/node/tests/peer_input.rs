@@ -110,7 +110,7 @@ impl World {
         let now = self.now;
         self.replicas[lane].advance(now);
         if let Some(write) = self.replicas[lane].order_mut().poll_write() {
-            self.replicas[lane].order_mut().handle_synced(now, write.id);
+            self.replicas[lane].order_mut().handle_synced(now, write.persist_in(&mut Vec::new()));
         }
         while let Some(message) = self.replicas[lane].order_mut().poll_message() {
             if Some(message.to) != silent {

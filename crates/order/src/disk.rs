@@ -16,13 +16,32 @@ use crate::record::{Boot, Record};
 use crate::watch::Peak;
 use crate::{MAX_REPLICAS, Now, Time};
 
-/// Records to append to the log and fsync, before calling [`Order::handle_synced`] with `id`.
-#[derive(Clone, Debug)]
+/// Records to append to the log and fsync, by way of [`Write::persist`].
+#[derive(Debug)]
 pub struct Write {
     /// Counts up from 1 in each `Order`.
     pub id: u64,
     /// A crash may keep any prefix of these.
     pub records: Vec<Bytes>,
+}
+
+/// Proof that a [`Write`] is on disk. [`Order::handle_synced`] needs it and only persisting the write
+/// makes it, so a write cannot be acknowledged ahead of its sync by mistake.
+#[derive(Debug)]
+pub struct Synced(u64);
+
+impl Write {
+    /// Calls `append`, which must return `Ok` only once the records are durable.
+    pub fn persist<E>(self, append: impl FnOnce(&[Bytes]) -> Result<(), E>) -> Result<Synced, E> {
+        append(&self.records)?;
+        Ok(Synced(self.id))
+    }
+
+    /// For tests and simulators, whose disk is a list in memory.
+    pub fn persist_in(self, log: &mut Vec<Bytes>) -> Synced {
+        log.extend(self.records);
+        Synced(self.id)
+    }
 }
 
 /// How many more bytes the log can take, beyond those that are synced. By default, any number.
@@ -179,7 +198,7 @@ impl Order {
     }
 
     /// Reports that a [`Write`] is on disk.
-    pub fn handle_synced(&mut self, now: Now, write: u64) {
+    pub fn handle_synced(&mut self, now: Now, Synced(write): Synced) {
         self.set_now(now);
         let done = self.disk.in_flight.take().expect("a write is in flight");
         assert_eq!(done.id, write, "writes complete in order");

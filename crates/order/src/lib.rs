@@ -68,7 +68,7 @@ mod watch;
 use std::time::Duration;
 
 pub use config::{Config, MAX_REPLICAS, Rule};
-pub use disk::{LogRoom, Write, hurried};
+pub use disk::{LogRoom, Synced, Write, hurried};
 pub use envelope::{Envelope, Position};
 pub use founding::{founding_record, is_founding_record};
 pub use link::Outgoing;

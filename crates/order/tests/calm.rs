@@ -39,8 +39,7 @@ impl Shard {
         order.advance(self.now);
         self.applied[me].extend(std::iter::from_fn(|| order.poll_commit()));
         if let Some(write) = order.poll_write() {
-            order.handle_synced(self.now, write.id);
-            self.records.extend(write.records);
+            order.handle_synced(self.now, write.persist_in(&mut self.records));
         }
         while let Some(out) = self.replicas[me].poll_message() {
             self.messages.push((me, out.to, out.bytes.clone()));
@@ -134,7 +133,7 @@ fn a_damaged_message_never_panics() {
             order.advance(shard.now);
             while order.poll_commit().is_some() {}
             if let Some(write) = order.poll_write() {
-                order.handle_synced(shard.now, write.id);
+                order.handle_synced(shard.now, write.persist_in(&mut Vec::new()));
             }
             order.status(shard.now);
         }

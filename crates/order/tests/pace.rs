@@ -76,7 +76,7 @@ impl Shard {
             let applies = if me == SLOW { self.slow_applies } else { usize::MAX };
             std::iter::from_fn(|| order.poll_commit()).take(applies).for_each(drop);
             if let Some(write) = order.poll_write() {
-                order.handle_synced(now, write.id);
+                order.handle_synced(now, write.persist_in(&mut Vec::new()));
             }
             while let Some(out) = order.poll_message() {
                 if !(self.is_cut && [me, out.to].contains(&SLOW)) {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keyspace::{Keyspace, Slot, SlotBuilder};
+use keyspace::{Keyspace, Lineage, Slot, SlotBuilder};
 use order::{Cut, Time};
 use store::{Checkpoints, Disk, Error, Log, Options, PartId, Position, Result};
 
@@ -48,6 +48,8 @@ pub struct Checkpointer {
     slots: Range<u16>,
     /// The checkpoint on disk has every change up to this time.
     saved_time: Time,
+    /// The lineage of the state that it holds. A state of any other is written whole.
+    lineage: Lineage,
 }
 
 /// Opens the disk, which may be empty, of a replica that owns `slots`.
@@ -56,7 +58,7 @@ pub fn open(disk: Arc<dyn Disk>, options: Options, slots: Range<u16>) -> Result<
     let mut head = head.into_iter().flatten();
     let cut = head.next().map(Cut::decode).transpose().map_err(unintelligible)?;
     let saved_time = cut.as_ref().map_or(0, Cut::time);
-    let checkpointer = Checkpointer { checkpoints, slots, saved_time };
+    let checkpointer = Checkpointer { checkpoints, slots, saved_time, lineage: Lineage::default() };
     Ok(Recovered { log, checkpointer, cut, records: head.chain(records).collect(), torn_tail })
 }
 
@@ -71,7 +73,7 @@ impl Checkpointer {
     }
 
     pub fn empty_keyspace(&self) -> Keyspace {
-        Keyspace::new(self.slots.clone())
+        Keyspace::in_lineage(self.slots.clone(), self.lineage.clone())
     }
 
     pub fn saved_slots(&self) -> impl Iterator<Item = u16> {
@@ -100,18 +102,17 @@ impl Checkpointer {
     /// After [`Error::is_disk_full`] the previous checkpoint stands, and saving may be tried again.
     pub fn save(&mut self, capture: Capture, pace: impl FnMut(Written)) -> Result<u64> {
         let time = capture.snapshot.cut.time();
+        let lineage = capture.snapshot.keyspace.lineage();
         let outcome = self.write(capture, pace);
         match &outcome {
-            Ok(_) => self.saved_time = time,
+            Ok(_) => {
+                self.saved_time = time;
+                self.lineage = lineage;
+            }
             Err(error) if error.is_disk_full() => self.checkpoints.remove_unused()?,
             Err(_) => {}
         }
         outcome
-    }
-
-    /// Makes the next checkpoint a whole one, for a state that does not descend from the last.
-    pub fn distrust_saved(&mut self) {
-        self.saved_time = 0;
     }
 
     pub fn bytes(&self) -> u64 {
@@ -124,7 +125,7 @@ impl Checkpointer {
 
     fn write(&mut self, capture: Capture, mut pace: impl FnMut(Written)) -> Result<u64> {
         let Snapshot { cut, keyspace, tables } = capture.snapshot;
-        let since = self.saved_time;
+        let since = if keyspace.lineage() == self.lineage { self.saved_time } else { 0 };
         let changed =
             self.slots.clone().filter(|&slot| since == 0 || keyspace.slot_changed(slot) > since);
         let (mut draft, wanted) =

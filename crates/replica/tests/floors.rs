@@ -12,7 +12,7 @@ fn run(replica: &mut Replica, now: &mut Now, millis: u32) -> Vec<Response> {
     for _ in 0..millis {
         replica.advance(*now);
         while let Some(write) = replica.order_mut().poll_write() {
-            replica.order_mut().handle_synced(*now, write.id);
+            replica.order_mut().handle_synced(*now, write.persist_in(&mut Vec::new()));
         }
         *now = Now { mono: now.mono + step, wall: now.wall + span(step) };
     }

@@ -53,7 +53,7 @@ impl Shard {
                 while !self.are_disks_hung
                     && let Some(write) = order.poll_write()
                 {
-                    order.handle_synced(now, write.id);
+                    order.handle_synced(now, write.persist_in(&mut Vec::new()));
                 }
             }
             self.now =
@@ -297,8 +297,7 @@ impl Lone {
     fn sync(&mut self) {
         let order = self.shard.replicas[0].order_mut();
         while let Some(write) = order.poll_write() {
-            self.log.extend(write.records);
-            order.handle_synced(self.shard.now, write.id);
+            order.handle_synced(self.shard.now, write.persist_in(&mut self.log));
         }
     }
 

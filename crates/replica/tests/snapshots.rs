@@ -93,6 +93,28 @@ fn a_chain_of_incremental_checkpoints_and_crashes_loads_the_last_one_or_the_one_
     }
 }
 
+#[test]
+fn a_checkpoint_is_incremental_across_a_restart_and_whole_for_a_state_from_elsewhere() {
+    let save = |recovered: &mut Recovered, history: &mut History| {
+        let capture =
+            Capture { snapshot: history.advance(0), restated: Vec::new(), log_position: 0 };
+        recovered.checkpointer.save(capture, |_| {}).unwrap()
+    };
+    let (mut ours, mut theirs, disk) = (History::new(0), History::new(0), SimulatedDisk::default());
+    ours.run(&format!("SET key {}", "o".repeat(5000)));
+    theirs.run(&format!("SET key {}", "t".repeat(5000)));
+    assert!(save(&mut open(&disk), &mut ours) > 5000);
+
+    let mut recovered = open(&disk);
+    ours.keyspace = recovered.checkpointer.load().unwrap().0;
+    ours.run("SET other 1");
+    assert!(save(&mut recovered, &mut ours) < 5000);
+
+    theirs.run("SET other 1");
+    save(&mut recovered, &mut theirs);
+    assert_eq!(digest(&open(&disk).checkpointer.load().unwrap().0), digest(&theirs.keyspace));
+}
+
 fn receive(
     receiver: &mut Receiver,
     from: &Snapshot,

@@ -106,3 +106,23 @@ fn a_paced_transfer_of_one_large_value_ends() {
     assert!(cluster.log("ap-0").contains("installed a peer's state"));
     assert_reads(&cluster, "ap", "GET big", &value);
 }
+
+/// us-west has acknowledged the write, and cannot apply it while it crawls to eu and ap. The write
+/// fills its log, so it takes a checkpoint and cuts the log.
+#[test]
+fn a_checkpoint_keeps_a_write_that_is_held_but_not_yet_applied() {
+    let settings = "storage.log_size = '2 MiB'";
+    let cluster = TestCluster::start_with(1, |options| options.settings = settings.into());
+    let (mut client, value) = (patient_client(&cluster, "us-east"), large_value(1_500_000));
+    let crawl = Impairment { bytes_per_second: Some(50_000), ..Impairment::default() };
+    ["eu", "ap"].into_iter().for_each(|region| cluster.slow(region, None, crawl).unwrap());
+    std::thread::scope(|scope| {
+        let write = scope.spawn(|| client.call(&["SET", "big", &value]).unwrap());
+        let manifest = cluster.data_dir("us-west-0").join("shard-0/manifest");
+        eventually("a checkpoint that restates the write", || {
+            (std::fs::metadata(&manifest).ok()?.len() > value.len() as u64).then_some(())
+        });
+        cluster.heal().unwrap();
+        assert_eq!(write.join().unwrap(), Reply::OK);
+    });
+}

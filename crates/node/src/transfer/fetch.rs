@@ -20,13 +20,10 @@ pub(crate) struct Fetcher {
     host: Host,
     /// What a broken transfer left.
     partial: Option<Receiver>,
-    /// Our own state proved no fit base, so this transfer started from nothing.
-    is_whole: bool,
 }
 
 pub(crate) struct Fetched {
     pub snapshot: Snapshot,
-    pub is_whole: bool,
     pub progress: Transfer,
     /// While this is open, the peer keeps the envelopes that follow the snapshot.
     _link: Box<dyn Stream>,
@@ -34,7 +31,7 @@ pub(crate) struct Fetched {
 
 impl Fetcher {
     pub fn new(host: Host) -> Fetcher {
-        Fetcher { host, partial: None, is_whole: false }
+        Fetcher { host, partial: None }
     }
 
     /// For when the log has done the job instead. What was left would pin ever older data.
@@ -61,7 +58,7 @@ impl Fetcher {
             fetched = self.receive(lane, true).with_context(failure)?;
             fetched.progress.bytes += bytes;
         }
-        (self.partial, self.is_whole) = (None, false);
+        self.partial = None;
         Ok(fetched)
     }
 
@@ -87,14 +84,12 @@ impl Fetcher {
             match receiver.add(piece) {
                 Ok(None) => {}
                 Ok(Some(snapshot)) => {
-                    let is_whole = self.is_whole;
-                    return Ok(Fetched { snapshot, is_whole, progress, _link: input.into_inner() });
+                    return Ok(Fetched { snapshot, progress, _link: input.into_inner() });
                 }
                 Err(problem) => {
                     error!(from = progress.from, "{problem}; will copy everything afresh");
                     remote.post(|turn| turn.storage.status.digest_mismatches += 1);
                     *receiver = Receiver::empty(slots.clone());
-                    self.is_whole = true;
                     return Err(problem.into());
                 }
             }

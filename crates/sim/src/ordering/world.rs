@@ -138,9 +138,9 @@ impl World {
                 if let Some((next, _)) = process.checkpoint.as_mut().filter(|it| write.id >= it.1) {
                     next.log.extend(write.records.iter().cloned());
                 }
-                machine.disk.log.extend(write.records.iter().cloned());
-                process.order.handle_synced(now, write.id);
-                for op in write.records.iter().filter_map(|record| decode_op(record)) {
+                let ops = Vec::from_iter(write.records.iter().filter_map(|it| decode_op(it)));
+                process.order.handle_synced(now, write.persist_in(&mut machine.disk.log));
+                for op in ops {
                     let Op { lane, position, .. } = self.judge.ops[op];
                     self.note(index, || format!("has {}{position} on disk", letter(lane)));
                 }

@@ -143,8 +143,8 @@ impl Hosted {
         match done {
             Done::Synced => {
                 let write = self.writing.take().expect("one write at a time");
-                self.log.append(&write.records).expect(DISK);
-                self.replica.order_mut().handle_synced(now, write.id);
+                let synced = write.persist(|records| self.log.append(records)).expect(DISK);
+                self.replica.order_mut().handle_synced(now, synced);
                 if let Some(saving) = self.saving.as_mut().filter(|saving| saving.awaits_sync) {
                     (saving.capture.log_position, saving.awaits_sync) = (self.log.end(), false);
                     self.finish_in(net.dice.millis(&[1, 30, 300]), Done::Saved, me, net);

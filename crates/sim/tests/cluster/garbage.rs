@@ -117,7 +117,7 @@ impl Rig {
         let (replica, _) = &mut self.replicas[shard];
         replica.advance(self.now);
         while let Some(write) = replica.order_mut().poll_write() {
-            replica.order_mut().handle_synced(self.now, write.id);
+            replica.order_mut().handle_synced(self.now, write.persist_in(&mut Vec::new()));
             replica.advance(self.now);
         }
         replica.check_invariants();
