@@ -12,15 +12,17 @@
 //! A disk that has no founding yet takes one, once and for good, in one of three ways:
 //!
 //! - A peer's founding lists this disk's token.
-//! - As many peers as a start needs are in one founding. This disk joins as an empty one would.
+//! - As many peers as a start needs confirm one founding. This disk joins as an empty one would.
 //! - Enough disks for a start have no founding either, and at least half of all are marked for the
 //!   same origin. The others among them are empty.
 //!
 //! So one stray disk can neither draw the others into its founding, nor keep them from making one.
+//! It retires when a majority has confirmed to it that they are in another.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use rand::RngExt;
 
 use crate::message::{Body, Hello, Message};
 use crate::order::Order;
@@ -104,17 +106,36 @@ enum Claim {
     Founded(Founding),
 }
 
+impl Claim {
+    fn is_in(&self, founding: &Founding) -> bool {
+        matches!(self, Claim::Founded(theirs) if theirs.is_same_as(founding))
+    }
+}
+
+/// Asks the outsiders to confirm their foundings. A claim alone may have been on its way since before
+/// its disk was replaced.
+#[derive(Default)]
+struct Challenge {
+    nonce: u64,
+    answered: [bool; MAX_REPLICAS],
+}
+
 /// This disk's founding, and what is known of the peers that do not share it.
 #[derive(Default)]
 pub(crate) struct Lineage {
     mark: Option<Mark>,
     founding: Option<Founding>,
     outsiders: [Option<Claim>; MAX_REPLICAS],
+    challenge: Option<Challenge>,
 }
 
 impl Lineage {
     pub fn founding(&self) -> Option<&Founding> {
         self.founding.as_ref()
+    }
+
+    pub fn challenge(&self) -> Option<u64> {
+        self.challenge.as_ref().map(|challenge| challenge.nonce)
     }
 
     /// Whether this disk has been part of its founding from the beginning.
@@ -184,21 +205,29 @@ impl Lineage {
         })
     }
 
-    fn outsiders_in(&self, founding: &Founding) -> usize {
-        self.foreign().filter(|other| other.is_same_as(founding)).count()
+    /// How many of `peers` say that they are in `founding`.
+    fn count_in(&self, founding: &Founding, peers: [bool; MAX_REPLICAS]) -> usize {
+        let claims = self.outsiders.iter().zip(peers).filter(|&(_, counts)| counts);
+        claims.filter(|(it, _)| it.as_ref().is_some_and(|it| it.is_in(founding))).count()
     }
 
-    /// Whether a majority of the replicas are in a founding that this disk can never join.
-    fn is_outvoted(&self, config: &Config) -> bool {
-        self.foreign()
-            .any(|it| !self.fits(it, config) && self.outsiders_in(it) >= config.majority())
+    /// The peers whose claims are known to be fresh.
+    fn confirmed(&self) -> [bool; MAX_REPLICAS] {
+        self.challenge.as_ref().map(|challenge| challenge.answered).unwrap_or_default()
+    }
+
+    /// Whether a majority of the replicas, counting only `peers`, are in one founding that this disk
+    /// can never join.
+    fn is_outvoted_by(&self, peers: [bool; MAX_REPLICAS], config: &Config) -> bool {
+        let has_majority = |it: &Founding| self.count_in(it, peers) >= config.majority();
+        self.foreign().any(|it| !self.fits(it, config) && has_majority(it))
     }
 
     /// The founding that a disk without one may now take.
     fn choose(&self, config: &Config) -> Option<Founding> {
         let lists_me = |it: &&Founding| self.mark.is_some_and(|mark| it.lists(config.me, mark));
         let can_join = |it: &&Founding| {
-            self.fits(it, config) && self.outsiders_in(it) >= config.start_quorum()
+            self.fits(it, config) && self.count_in(it, self.confirmed()) >= config.start_quorum()
         };
         let existing = self.foreign().find(lists_me).or_else(|| self.foreign().find(can_join));
         existing.cloned().or_else(|| self.found(config))
@@ -233,7 +262,7 @@ impl Order {
     pub(crate) fn admit(&mut self, message: &Message) -> bool {
         let author = message.author as usize;
         if self.lineage.shares(message.founding.as_ref(), &self.config) {
-            self.lineage.outsiders[author] = None;
+            self.note_claim(author, None);
             return true;
         }
         let claim = match (&message.founding, &message.body) {
@@ -241,25 +270,60 @@ impl Order {
             (None, Some(Body::Hello(Hello { mark: Some(mark), .. }))) => Claim::Marked(*mark),
             (None, _) => Claim::Empty,
         };
-        if self.lineage.outsiders[author].as_ref() != Some(&claim) {
-            if self.lineage.clashes_with(&claim, &self.config) {
-                self.emit(Event::OtherFounding { lane: author });
+        self.note_claim(author, Some(claim));
+        match (&message.body, message.challenge, &mut self.lineage.challenge) {
+            (Some(Body::Confirm(nonce)), _, Some(mine)) if *nonce == mine.nonce => {
+                mine.answered[author] = true;
             }
-            self.lineage.outsiders[author] = Some(claim);
-            self.review_founding();
+            (Some(Body::Confirm(_)), ..) => {}
+            (_, Some(nonce), _) if self.lineage.founding.is_some() => {
+                self.send(author, Body::Confirm(nonce));
+            }
+            _ => {}
         }
+        self.review_founding();
         self.lineage.shares(message.founding.as_ref(), &self.config)
     }
 
+    fn note_claim(&mut self, peer: usize, claim: Option<Claim>) {
+        if self.lineage.outsiders[peer] == claim {
+            return;
+        }
+        if claim.as_ref().is_some_and(|claim| self.lineage.clashes_with(claim, &self.config)) {
+            self.emit(Event::OtherFounding { lane: peer });
+        }
+        if let (Life::Unfounded { next_hello }, Some(Claim::Founded(_))) = (&mut self.life, &claim)
+        {
+            // The peer may have had no founding to confirm when the last challenge reached it.
+            *next_hello = Duration::ZERO;
+        }
+        self.lineage.outsiders[peer] = claim;
+        self.lineage.challenge.iter_mut().for_each(|challenge| challenge.answered[peer] = false);
+        self.review_challenge();
+    }
+
+    /// A challenge runs while this disk has no founding, or seems to be outvoted.
+    fn review_challenge(&mut self) {
+        let lineage = &mut self.lineage;
+        if lineage.founding.is_some() && !lineage.is_outvoted_by([true; MAX_REPLICAS], &self.config)
+        {
+            lineage.challenge = None;
+        } else if lineage.challenge.is_none() {
+            lineage.challenge =
+                Some(Challenge { nonce: self.rng.random(), ..Challenge::default() });
+        }
+    }
+
     /// Takes a founding if one is to be had, or stops if the shard has gone on in another.
-    pub(crate) fn review_founding(&mut self) {
+    fn review_founding(&mut self) {
         if self.lineage.founding.is_none()
             && let Some(founding) = self.lineage.choose(&self.config)
         {
             self.log(Record::Founding(founding.clone()));
             self.lineage.founding = Some(founding);
+            self.review_challenge();
             self.begin_boot();
-        } else if self.lineage.is_outvoted(&self.config) {
+        } else if self.lineage.is_outvoted_by(self.lineage.confirmed(), &self.config) {
             // Nothing is logged, so the disk is as good as ever if the peers' disks are put back.
             self.life = Life::Retired;
             self.tenure.abandon();
@@ -282,6 +346,7 @@ impl Order {
             self.begin_boot();
         } else {
             self.life = Life::Unfounded { next_hello: Duration::ZERO };
+            self.review_challenge();
             self.review_founding();
         }
     }

@@ -61,6 +61,7 @@ impl Order {
             deaf_to: unheard.map(|peer| 1 << peer).sum(),
             envelopes,
             body,
+            challenge: self.lineage.challenge(),
             founding: self.lineage.founding().cloned(),
         };
         Packet { to, bulk, bytes: record::encode(&message) }

@@ -33,11 +33,14 @@ pub(crate) struct Message {
     /// Envelope records, of any lane. They are valid whoever brings them.
     #[prost(bytes = "bytes", repeated, tag = "8")]
     pub envelopes: Vec<Bytes>,
-    #[prost(oneof = "Body", tags = "9, 10, 11, 12, 13, 14")]
+    #[prost(oneof = "Body", tags = "9, 10, 11, 12, 13, 14, 17")]
     pub body: Option<Body>,
     /// Absent while the author's disk has none.
     #[prost(message, optional, tag = "15")]
     pub founding: Option<Founding>,
+    /// Asks the replicas outside the author's founding to confirm their own.
+    #[prost(fixed64, optional, tag = "16")]
+    pub challenge: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, prost::Oneof)]
@@ -54,6 +57,9 @@ pub(crate) enum Body {
     Fetch(Fetch),
     #[prost(message, tag = "14")]
     Chunk(Chunk),
+    /// Hands a challenge back to a replica outside the author's founding.
+    #[prost(fixed64, tag = "17")]
+    Confirm(u64),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -257,7 +263,7 @@ impl Body {
                 ensure(beat.lanes.iter().all(LaneReport::is_sane), "lane report")
             }
             Body::Vote(vote) => ensure(is_lane(vote.lane) && vote.is_sane(), "vote"),
-            Body::Hello(_) => Ok(()),
+            Body::Hello(_) | Body::Confirm(_) => Ok(()),
             Body::Answer(answer) => {
                 ensure(answer.clock < MAX_NUMBER && answer.stocks.len() == replicas, "answer")?;
                 ensure(answer.stocks.iter().all(Stock::is_sane), "answer")?;
@@ -338,7 +344,7 @@ pub fn message_kind(bytes: &Bytes) -> Option<MessageKind> {
             Step::Sealed(_) => MessageKind::Sealed,
         },
         Some(Body::Hello(_)) => MessageKind::Hello,
-        Some(Body::Answer(_)) => MessageKind::Answer,
+        Some(Body::Answer(_) | Body::Confirm(_)) => MessageKind::Answer,
         Some(Body::Fetch(_)) => MessageKind::Fetch,
         Some(Body::Chunk(_)) => MessageKind::Chunk,
     })

@@ -212,7 +212,7 @@ impl Order {
             Some(Body::Hello(hello)) => self.handle_hello(&message, *hello),
             Some(Body::Answer(answer)) => self.handle_answer(&message, answer)?,
             Some(Body::Fetch(fetch)) => self.handle_fetch(author, *fetch),
-            Some(Body::Chunk(_)) | None => {}
+            Some(Body::Chunk(_) | Body::Confirm(_)) | None => {}
         }
         Ok(())
     }

@@ -281,10 +281,17 @@ impl Session {
     /// The shard has gone back to an earlier state. Gives up on the ops that it will never answer.
     fn restart(&mut self, now: Duration, notice: &Outcomes, done: &mut Vec<Completion>) {
         self.received = notice.number;
-        self.forget_waiters(done);
-        while let Some(oldest) = self.open.front()
-            && (oldest.seq < notice.first.seq || oldest.answered > 0)
-        {
+        let mut owners = Vec::from_iter(self.waiters.give_up_all(self.next.seq));
+        while let Some(oldest) = self.open.front().filter(|it| it.seq < notice.first.seq) {
+            owners.extend(&oldest.owners[oldest.answered..]);
+            self.give_up_oldest(now);
+        }
+        // Those took effect before the notice or never, so their clients need wait for no lease.
+        let lapses_at = notice.time;
+        let forgotten = |owner| Completion { owner, result: Completed::Forgotten { lapses_at } };
+        done.extend(owners.into_iter().map(forgotten));
+        // A batch that was partly answered must not be answered again from its beginning.
+        if let Some(oldest) = self.open.front().filter(|it| it.answered > 0) {
             self.forget(oldest.owners[oldest.answered..].iter().copied(), done);
             self.give_up_oldest(now);
         }
