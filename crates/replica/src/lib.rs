@@ -70,6 +70,9 @@ pub struct Config {
     pub max_outbox_bytes: usize,
     /// The least time between two envelopes. A write to an idle lane does not wait.
     pub batch_interval: Duration,
+    /// Keeps the sessions that should be restarted.
+    #[cfg(feature = "mutations")]
+    pub without_session_restarts: bool,
 }
 
 impl Config {
@@ -80,6 +83,8 @@ impl Config {
             max_memory: usize::MAX,
             max_outbox_bytes: 256 << 20,
             batch_interval: Duration::from_millis(1),
+            #[cfg(feature = "mutations")]
+            without_session_restarts: false,
         }
     }
 }
@@ -144,8 +149,11 @@ impl Replica {
         order.check_ops_with(payload::check);
         let (keyspace, tables) =
             saved.unwrap_or_else(|| (Keyspace::new(config.slots.clone()), Tables::default()));
+        let state = State::new(config.slots.clone(), keyspace, tables);
+        #[cfg(feature = "mutations")]
+        let state = state.without_session_restarts(config.without_session_restarts);
         Replica {
-            state: State::new(config.slots.clone(), keyspace, tables),
+            state,
             intake: Intake::new(&config),
             reads: Reads::default(),
             links: Links::default(),

@@ -13,6 +13,7 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 #[derive(Parser)]
 enum Command {
     Cluster(system::command::Faults),
+    Foundings(system::command::Foundings),
     Order(ordering::command::Faults),
     Latency(ordering::command::Latency),
 }
@@ -20,6 +21,7 @@ enum Command {
 fn main() -> ExitCode {
     match Command::parse() {
         Command::Cluster(command) => command.run(),
+        Command::Foundings(command) => command.run(),
         Command::Order(command) => command.run(),
         Command::Latency(command) => command.run(),
     }

@@ -6,8 +6,9 @@ mod large_write;
 use order::Rule;
 use waybill_sim::ordering::adversary::{self, Options};
 use waybill_sim::ordering::command::RULES;
+use waybill_sim::ordering::operator::{self, Deed};
 use waybill_sim::seeds::sweep;
-use waybill_sim::system::Plan;
+use waybill_sim::system::{self, Plan};
 
 #[test]
 fn each_removed_rule_is_caught() {
@@ -35,4 +36,31 @@ fn each_removed_rule_is_caught() {
 fn a_whole_cluster_stops_if_large_envelopes_travel_whole() {
     let verdict = large_write::play(Plan { without: Some(Rule::Pieces), ..Plan::new(1, 4) });
     assert_eq!(verdict.unwrap_err().promise, "progress");
+}
+
+/// Each deed leaves one disk of another founding, which then overrules, stops or retires the others.
+#[test]
+fn a_founding_without_an_identity_is_caught() {
+    let intact = Options { replicas: Some(4), ..Options::default() };
+    let broken = Options { without: Some(Rule::FoundingIdentity), ..intact };
+    for deed in [Deed::Form, Deed::Restore, Deed::Recover, Deed::RestoreOne, Deed::WrongFolder] {
+        let verdict = sweep(0..200, 2, |seed| operator::run(seed, broken, &[deed]).0, drop);
+        let Err((seed, violation)) = verdict else { panic!("no seed notices it in {deed:?}") };
+        println!("in {deed:?}, seed {seed} breaks {violation}");
+        assert_eq!(operator::run(seed, intact, &[deed]).0.err(), None, "seed {seed} fails anyway");
+    }
+}
+
+#[test]
+fn a_session_that_outlives_its_founding_is_caught() {
+    use system::operator::{Deed, Options, run};
+
+    for deed in [Deed::Form, Deed::Restore, Deed::Recover, Deed::PutBack] {
+        let intact = Options { deed: Some(deed), ..Options::default() };
+        let broken = Options { without_session_restarts: true, ..intact };
+        let verdict = sweep(0..200, 2, |seed| run(seed, broken), drop);
+        let Err((seed, violation)) = verdict else { panic!("no seed notices it in {deed:?}") };
+        println!("in {deed:?}, seed {seed} breaks {violation}");
+        assert_eq!(run(seed, intact).err(), None, "seed {seed} fails anyway");
+    }
 }

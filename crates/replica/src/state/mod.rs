@@ -70,6 +70,8 @@ pub struct State {
     pub ops_applied: u64,
     /// Kept only on request.
     pub trail: Option<Vec<Step>>,
+    /// False only when the simulator takes the fix out.
+    restarts_sessions: bool,
 }
 
 impl State {
@@ -87,6 +89,7 @@ impl State {
             notified: Vec::new(),
             ops_applied: 0,
             trail: None,
+            restarts_sessions: true,
         }
     }
 

@@ -28,9 +28,14 @@ impl Tables {
 }
 
 impl State {
+    #[cfg(feature = "mutations")]
+    pub fn without_session_restarts(self, is_without: bool) -> State {
+        State { restarts_sessions: !is_without, ..self }
+    }
+
     /// Restarts the batch's session if its gateway remembers a past that this shard does not.
     pub(super) fn restart_if_rolled_back(&mut self, batch: &Batch) {
-        if self.session(batch.session).is_rolled_back(batch) {
+        if self.restarts_sessions && self.session(batch.session).is_rolled_back(batch) {
             let time = self.tables.stamp;
             self.tables.end_session(batch.session);
             self.session(batch.session).restart(batch.received, time);

@@ -23,7 +23,7 @@ use crate::{Violation, require};
 
 const DAY: i64 = 86_400_000_000_000;
 /// How long the survivors get to recover. The longest back-off alone is 8 s.
-const RECOVERY_LIMIT: Duration = Duration::from_secs(30);
+pub(super) const RECOVERY_LIMIT: Duration = Duration::from_secs(30);
 const TRIPWIRES: [MessageKind; 8] = {
     use MessageKind::*;
     [Envelopes, Prepare, Fenced, Fenced, Accept, Accepted, Answer, Chunk]
@@ -166,18 +166,18 @@ fn draw_config(dice: &mut Dice, options: Options) -> Config {
     }
 }
 
-struct Adversary {
-    world: World,
+pub(super) struct Adversary {
+    pub world: World,
     dice: Dice,
     climate: Climate,
     lanes: usize,
     /// Earlier states of each machine's disk.
-    backups: Vec<Vec<Disk>>,
+    pub backups: Vec<Vec<Disk>>,
     disks_lost: u64,
 }
 
 impl Adversary {
-    fn new(seed: u64, options: Options) -> Adversary {
+    pub fn new(seed: u64, options: Options) -> Adversary {
         let mut dice = Dice::new(seed);
         let config = draw_config(&mut dice, options);
         let lanes = config.replicas;
@@ -200,15 +200,15 @@ impl Adversary {
             self.world.run_for(self.climate.weather.delay * 10 + Duration::from_millis(40))?;
         }
         for _ in 0..self.climate.scenes {
-            self.set_scene()?;
-            if self.dice.chance(self.climate.ambush) {
-                self.play_ambush()?;
-            } else {
-                self.play_scene()?;
-            }
+            self.play_any_scene()?;
         }
         self.demand_recovery()?;
         self.check_lasting_promises()
+    }
+
+    pub fn play_any_scene(&mut self) -> Result<(), Violation> {
+        self.set_scene()?;
+        if self.dice.chance(self.climate.ambush) { self.play_ambush() } else { self.play_scene() }
     }
 
     fn any_machine(&mut self) -> usize {
@@ -405,7 +405,7 @@ impl Adversary {
         self.world.machines[machine].skew = self.dice.pick(skews);
     }
 
-    fn calm_down(&mut self) {
+    pub fn calm_down(&mut self) {
         let calm = Link { delay: self.climate.weather.delay, ..Link::default() };
         self.world.links.iter_mut().for_each(|links| links.fill(calm));
         for index in 0..self.world.machines.len() {
@@ -477,10 +477,15 @@ impl Adversary {
         Ok(())
     }
 
-    fn check_lasting_promises(&self) -> Result<(), Violation> {
-        let World { judge, machines, now, .. } = &self.world;
+    pub fn check_durability(&self) -> Result<(), Violation> {
+        let World { judge, machines, .. } = &self.world;
         let copies = self.world.copies_promised();
-        judge.order.iter().try_for_each(|&op| judge.durable(op, machines, copies))?;
+        judge.order.iter().try_for_each(|&op| judge.durable(op, machines, copies))
+    }
+
+    fn check_lasting_promises(&self) -> Result<(), Violation> {
+        self.check_durability()?;
+        let World { judge, machines, now, .. } = &self.world;
         let a_minute_ahead = EPOCH + (*now + Duration::from_secs(60)).as_nanos() as u64;
         let excused =
             self.climate.clocks == Clocks::Wild || self.lanes == 1 || machines.len() > self.lanes;
@@ -489,7 +494,7 @@ impl Adversary {
         })
     }
 
-    fn tally(&self) -> Tally {
+    pub fn tally(&self) -> Tally {
         let count = |is: fn(&Event) -> bool| self.world.events.iter().filter(|it| is(it)).count();
         Tally {
             runs: 1,

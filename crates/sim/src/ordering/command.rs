@@ -4,11 +4,12 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anstream::println;
-use clap::Args;
+use clap::{Args, ValueEnum};
 use order::{Config, Rule};
 
 use super::adversary::{self, Options, Tally};
 use super::latency::{DEFAULT_RTTS, Experiment, Outcome, REGIONS, Rtts, Trouble, percentile};
+use super::operator::{self, Deed};
 use crate::seeds::sweep;
 
 /// Every rule that can be broken, by its name on the command line.
@@ -24,12 +25,16 @@ pub const RULES: [(&str, Rule); 9] = [
     ("pieces", Rule::Pieces),
 ];
 
+/// The rule that only an operator's deeds put to the test.
+const OPERATOR_RULE: (&str, Rule) = ("founding-identity", Rule::FoundingIdentity);
+
 fn parse_rule(name: &str) -> Result<Rule, String> {
     if !cfg!(feature = "mutations") {
         return Err("this needs a debug build with `--features mutations`".into());
     }
-    let found = RULES.iter().find(|rule| rule.0 == name);
-    found.map(|rule| rule.1).ok_or(format!("choose from {}", RULES.map(|rule| rule.0).join(", ")))
+    let rules = || RULES.into_iter().chain([OPERATOR_RULE]);
+    let names = Vec::from_iter(rules().map(|rule| rule.0)).join(", ");
+    rules().find(|rule| rule.0 == name).map(|rule| rule.1).ok_or(format!("choose from {names}"))
 }
 
 /// Attack the ordering protocol with seeded faults
@@ -56,6 +61,9 @@ pub struct Faults {
     /// Make the links slow, and some ops large
     #[arg(long)]
     narrow: bool,
+    /// Add an operator, who does these deeds between the faults, or any if none is named
+    #[arg(long, value_enum, value_name = "DEED", num_args = 0..)]
+    operator: Option<Vec<Deed>>,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -74,7 +82,11 @@ impl Faults {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let (began, mut total) = (Instant::now(), Tally::default());
         let run = |seed| {
-            let (verdict, trace) = adversary::run(seed, options);
+            let (verdict, trace) = match self.operator.as_deref() {
+                None => adversary::run(seed, options),
+                Some([]) => operator::run(seed, options, Deed::value_variants()),
+                Some(deeds) => operator::run(seed, options, deeds),
+            };
             trace.iter().for_each(|line| println!("{line}"));
             verdict
         };

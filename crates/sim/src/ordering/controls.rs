@@ -28,7 +28,7 @@ impl World {
         self.recover(index, 0).is_ok_and(|order| order.is_retired())
     }
 
-    fn recover(&self, index: usize, seed: u64) -> Result<Order, Violation> {
+    pub(super) fn recover(&self, index: usize, seed: u64) -> Result<Order, Violation> {
         let machine = &self.machines[index];
         let (me, address) = (machine.lane, machine.address);
         let config = Config { me, address, seed, ..self.config.clone() };
@@ -57,6 +57,7 @@ impl World {
         self.crash(index);
         let age = if disk.log.is_empty() { "empty" } else { "old" };
         (self.machines[index].disk, self.machines[index].rebuilding) = (disk, true);
+        self.machines[index].is_stray = false;
         self.note(index, || format!("gets an {age} disk"));
     }
 

@@ -26,7 +26,11 @@ pub struct Disk {
 
 impl Disk {
     pub fn founding() -> Disk {
-        Disk { checkpoint: None, log: vec![order::founding_record(0, 1)] }
+        Disk::formed(1)
+    }
+
+    pub fn formed(token: u64) -> Disk {
+        Disk { checkpoint: None, log: vec![order::founding_record(0, token)] }
     }
 
     /// How many envelopes of the order the checkpoint stands for.

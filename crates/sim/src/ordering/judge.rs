@@ -30,9 +30,19 @@ pub struct Judge {
     /// The one sequence that every replica must follow.
     pub order: Vec<usize>,
     pub highest_horizon: Time,
+    /// Ops below this number were written in an earlier founding.
+    first_op: usize,
+    /// This founding began with a backup's state, which every replica must have.
+    pub is_restored: bool,
 }
 
 impl Judge {
+    /// Begins a new order, which has none of the earlier ops.
+    pub fn begin_founding(&mut self, is_restored: bool) {
+        let ops = std::mem::take(&mut self.ops);
+        *self = Judge { first_op: ops.len(), ops, is_restored, ..Judge::default() };
+    }
+
     pub fn written(&mut self, envelope: &Envelope) -> Result<(), Violation> {
         let Envelope { lane, term, seq, time, .. } = *envelope;
         let (op, missed) = (self.ops.len(), time <= self.highest_horizon);
@@ -47,6 +57,9 @@ impl Judge {
     /// Checks the envelope that a replica applied at `place`, and returns its op.
     pub fn applied(&mut self, place: usize, envelope: &Envelope) -> Result<usize, Violation> {
         let op = decode_op(&envelope.ops).expect("every op is one of ours");
+        require(op >= self.first_op, "founding", || {
+            format!("{} is applied, though it is of an earlier founding", name(envelope))
+        })?;
         let intact = (self.ops[op].lane, self.ops[op].time) == (envelope.lane, envelope.time)
             && self.ops[op].bytes == envelope.ops;
         require(intact, "agreement", || format!("{} was altered", name(envelope)))?;

@@ -19,6 +19,8 @@ pub struct Machine {
     pub rebuilding: bool,
     /// Another machine has been given its lane.
     pub replaced: bool,
+    /// The disk belongs to another founding than the shard's.
+    pub is_stray: bool,
     /// How far its wall clock is off, in nanoseconds.
     pub skew: i64,
     pub sync_time: Duration,
@@ -80,6 +82,7 @@ impl Machine {
             disk,
             rebuilding: false,
             replaced: false,
+            is_stray: false,
             skew: 0,
             sync_time: Duration::from_millis(1),
             disk_hung: false,

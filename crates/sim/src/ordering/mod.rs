@@ -1,8 +1,9 @@
 //! One shard's ordering protocol under a virtual clock.
 //!
 //! A [`World`] holds the replicas with their disks and links, and a judge that watches everything
-//! they commit. Three things drive it: the [`adversary`], which draws faults from a seed; the
-//! [`latency`] experiments; and the golden scripts in `tests/scripts`.
+//! they commit. Four things drive it: the [`adversary`], which draws faults from a seed; the
+//! [`operator`], who founds the shard anew between those and makes mistakes; the [`latency`]
+//! experiments; and the golden scripts in `tests/scripts`.
 
 pub mod adversary;
 pub mod command;
@@ -13,6 +14,7 @@ pub mod latency;
 mod machine;
 mod narrow;
 mod network;
+pub mod operator;
 mod world;
 
 pub use network::Link;

@@ -174,8 +174,11 @@ impl World {
         process.order.advance(now);
         require(process.order.next_wake() > now.mono, "progress", || "it never sleeps".into())?;
         self.tell_events(index);
-        self.apply(index)?;
-        self.check_barrier(index)?;
+        self.check_founding(index)?;
+        if !self.machines[index].is_stray {
+            self.apply(index)?;
+            self.check_barrier(index)?;
+        }
         while let Some(outgoing) = self.process(index).order.poll_message() {
             self.enqueue(index, outgoing);
         }
@@ -206,6 +209,20 @@ impl World {
                 other => other.to_string(),
             });
         }
+    }
+
+    fn check_founding(&self, index: usize) -> Result<(), Violation> {
+        let machine = &self.machines[index];
+        let Some(process) = &machine.process else { return Ok(()) };
+        let is_started = process.order.is_started();
+        if machine.is_stray {
+            return require(!is_started, "founding", || "a disk of another founding votes".into());
+        }
+        require(process.applied <= self.judge.order.len(), "founding", || {
+            "a replica has installed a checkpoint of another founding".into()
+        })?;
+        let has_state = !self.judge.is_restored || machine.disk.checkpoint.is_some();
+        require(has_state || !is_started, "founding", || "it votes without the backup".into())
     }
 
     fn apply(&mut self, index: usize) -> Result<(), Violation> {

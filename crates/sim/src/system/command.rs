@@ -9,6 +9,7 @@ use clap::Args;
 
 use super::adversary::{self, Weather};
 use super::judge::Tally;
+use super::operator::{self, Deed};
 use crate::seeds::sweep;
 
 /// Attack a whole cluster with seeded faults, and judge what its clients saw
@@ -63,5 +64,53 @@ impl Faults {
             }
         }
         ExitCode::FAILURE
+    }
+}
+
+/// Found one shard of a running cluster anew, and judge what its clients see afterwards
+#[derive(Args)]
+pub struct Foundings {
+    /// How many seeds to run
+    #[arg(long, default_value_t = 1000)]
+    seeds: u64,
+    /// Run this one seed, and print all that happens
+    #[arg(long, value_name = "SEED")]
+    replay: Option<u64>,
+    /// [default: each seed chooses]
+    #[arg(long, value_enum)]
+    deed: Option<Deed>,
+    /// Have shards keep the sessions of an earlier founding, to see it caught
+    #[cfg(feature = "mutations")]
+    #[arg(long)]
+    without_session_restarts: bool,
+    /// [default: one for each core]
+    #[arg(long)]
+    threads: Option<usize>,
+}
+
+impl Foundings {
+    pub fn run(self) -> ExitCode {
+        let seeds = self.replay.map_or(0..self.seeds, |seed| seed..seed + 1);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let options = operator::Options {
+            deed: self.deed,
+            trace: self.replay.is_some(),
+            #[cfg(feature = "mutations")]
+            without_session_restarts: self.without_session_restarts,
+            #[cfg(not(feature = "mutations"))]
+            without_session_restarts: false,
+        };
+        let (began, mut total) = (Instant::now(), operator::Tally::default());
+        let run = |seed| operator::run(seed, options);
+        match sweep(seeds, self.threads.unwrap_or(cores), run, |tally| total += tally) {
+            Ok(()) => {
+                println!("clean in {:.0?}: {total:?}", began.elapsed());
+                ExitCode::SUCCESS
+            }
+            Err((seed, violation)) => {
+                println!("seed {seed} breaks {violation}\nsee why with --replay {seed}");
+                ExitCode::FAILURE
+            }
+        }
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! A [`World`] runs the nodes and the network between them, and writes all that clients send and
 //! get into a [`History`]. The [`judge`] holds that against the promises. Worlds are driven by
-//! the [`adversary`], which draws a [`workload`] and faults from a seed, and by the scripts in
-//! `tests/cluster`.
+//! the [`adversary`], which draws a [`workload`] and faults from a seed, by the [`operator`], who
+//! founds a shard anew, and by the scripts in `tests/cluster`.
 //!
 //! Only sockets, threads and disks are stand-ins, in `node`, `sockets` and `storage`. Everything
 //! that they drive, from the `host` crate down, is the code that ships.
@@ -15,6 +15,7 @@ pub mod history;
 pub mod judge;
 mod network;
 mod node;
+pub mod operator;
 pub mod plan;
 mod sockets;
 mod storage;

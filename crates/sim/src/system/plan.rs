@@ -46,6 +46,8 @@ pub struct Plan {
     /// Breaks a safety rule: a node dates its input by a clock reading from before it arrived.
     #[cfg(feature = "mutations")]
     pub stamps_early: bool,
+    /// Breaks the replicas on purpose. Needs the `mutations` feature.
+    pub without_session_restarts: bool,
 }
 
 impl Plan {
@@ -69,6 +71,7 @@ impl Plan {
             without: None,
             #[cfg(feature = "mutations")]
             stamps_early: false,
+            without_session_restarts: false,
         }
     }
 

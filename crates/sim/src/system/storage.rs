@@ -7,7 +7,7 @@ use host::HostedReplica;
 use order::{Now, Order, Write};
 use replica::checkpoint::{self, Capture, Checkpointer};
 use replica::transfer::{self, Receiver};
-use replica::{Replica, Snapshot};
+use replica::{Backup, Replica, Snapshot};
 use store::{Log, Options, SimulatedDisk};
 
 use super::Plan;
@@ -22,9 +22,27 @@ fn options() -> Options {
 }
 
 pub fn founding_disk() -> SimulatedDisk {
+    formed_disk(1)
+}
+
+/// What `waybill form` leaves.
+pub fn formed_disk(token: u64) -> SimulatedDisk {
     let disk = SimulatedDisk::default();
     let mut opened = store::open(Arc::new(disk.clone()), options()).expect(DISK);
-    opened.log.append(&[order::founding_record(0, 1)]).expect(DISK);
+    opened.log.append(&[order::founding_record(0, token)]).expect(DISK);
+    disk
+}
+
+/// What `waybill restore` leaves.
+pub fn restored_disk(backup: &Backup, plan: &Plan, token: u64) -> SimulatedDisk {
+    let (disk, slots) = (SimulatedDisk::default(), backup.snapshot.keyspace.slots());
+    let mut opened = checkpoint::open(Arc::new(disk.clone()), options(), slots).expect(DISK);
+    let founding = backup.clone().into_founding(plan.regions, token, opened.log.end());
+    let mut capture = founding.expect("a backup's time is valid");
+    if plan.without_session_restarts {
+        capture.snapshot.tables = backup.snapshot.tables.clone();
+    }
+    opened.checkpointer.save(capture, |_| {}).expect(DISK);
     disk
 }
 
@@ -101,6 +119,8 @@ impl Hosted {
             max_memory,
             max_outbox_bytes,
             batch_interval,
+            #[cfg(feature = "mutations")]
+            without_session_restarts: net.plan.without_session_restarts,
             ..replica::Config::new(lane, slots)
         };
         let mut replica = Replica::new(config, order, saved);

@@ -1,6 +1,6 @@
 //! The nodes and the network, and the controls by which things go wrong.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
@@ -29,6 +29,8 @@ pub struct World {
     pub(super) clients: Vec<ClientEnd>,
     /// The state that each shard had after some number of envelopes, as first seen.
     fingerprints: BTreeMap<(usize, u64), u64>,
+    /// Nodes with a disk of another founding, which may therefore retire.
+    pub(super) strays: BTreeSet<usize>,
     pub transfers: u64,
     pub retirements: u64,
 }
@@ -42,6 +44,7 @@ impl World {
             net: Network::new(plan, Dice::new(seed)),
             clients: Vec::new(),
             fingerprints: BTreeMap::new(),
+            strays: BTreeSet::new(),
             transfers: 0,
             retirements: 0,
         };
@@ -365,7 +368,10 @@ impl World {
                 node.rebuilding.remove(&hosted.shard);
             }
             let order = hosted.replica.order();
-            promise!("replacing", !order.is_retired() || machine != id.node, "n{machine} retires");
+            let is_stray = self.strays.contains(&machine);
+            let may_retire = machine != id.node || is_stray;
+            promise!("replacing", !order.is_retired() || may_retire, "n{machine} retires");
+            promise!("founding", !is_stray || !order.is_started(), "n{machine}'s old disk votes");
             let is_open = is_staying && order.open_term().is_some();
             self.history.note_lane(hosted.shard, id.node, now, is_open);
             if order.open_term().is_some() && !self.history.has_skew && node.skew == 0 {

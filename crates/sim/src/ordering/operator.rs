@@ -1,0 +1,328 @@
+//! An operator, between the adversary's faults: backups, foundings, and mistakes with them.
+//!
+//! A run is a few *deeds*. Each begins with a whole shard. Some found it anew, perhaps while one
+//! machine is out of reach and keeps its disk. Others are mistakes on one machine. A disk that does
+//! not belong to the shard's present founding is a *stray*: it must never take part, and the others
+//! must go on without it. The adversary then plays its scenes, and the operator empties the stray.
+//!
+//! The order knows nothing of the state, so a backup is just a time here.
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+use order::{Config, Order, Time};
+
+use super::adversary::{Adversary, Options, RECOVERY_LIMIT, Tally};
+use super::disk::Disk;
+use super::judge::letter;
+use super::machine::Input;
+use super::world::World;
+use crate::dice::Dice;
+use crate::{Violation, require};
+
+const DEEDS_IN_A_RUN: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub enum Deed {
+    /// `form` on every machine that can be reached
+    Form,
+    /// `restore` on every machine that can be reached
+    Restore,
+    /// The same, from what `recover` makes of one disk
+    Recover,
+    /// `form` on one machine
+    FormOne,
+    /// `restore` on one machine
+    RestoreOne,
+    /// One machine gets a disk from an earlier founding
+    OldFolder,
+    /// One machine gets a disk from another cluster
+    WrongFolder,
+    /// A second machine is started for a lane by mistake, and the first is then reinstated
+    Usurp,
+    /// `trust-disk`, on disks that deserve it
+    TrustDisk,
+}
+
+/// Runs one seed, whose deeds are drawn from `deeds`. Returns the verdict and any trace.
+pub fn run(seed: u64, options: Options, deeds: &[Deed]) -> (Result<Tally, Violation>, Vec<String>) {
+    // A replaced machine that outlives a founding would be a second stray.
+    let adversary = Adversary::new(seed, Options { replacement: Some(0.0), ..options });
+    let mut operator = Operator {
+        adversary,
+        dice: Dice::new(!seed),
+        backups: Vec::new(),
+        origin: None,
+        abandoned: Vec::new(),
+    };
+    let verdict = operator.play(deeds).map(|()| operator.adversary.tally());
+    (verdict, operator.adversary.world.trace.unwrap_or_default())
+}
+
+struct Operator {
+    adversary: Adversary,
+    dice: Dice,
+    backups: Vec<Time>,
+    /// The backup with which the present founding began.
+    origin: Option<Time>,
+    /// Every lane's disk at the end of each earlier founding.
+    abandoned: Vec<Vec<Disk>>,
+}
+
+impl Operator {
+    fn world(&mut self) -> &mut World {
+        &mut self.adversary.world
+    }
+
+    fn lanes(&self) -> usize {
+        self.adversary.world.config.replicas
+    }
+
+    fn play(&mut self, deeds: &[Deed]) -> Result<(), Violation> {
+        self.make_whole()?;
+        for _ in 0..DEEDS_IN_A_RUN {
+            let (deed, victim) = (self.dice.pick(deeds), self.dice.below(self.lanes()));
+            self.back_up(victim);
+            self.world().note(victim, || format!("OPERATOR {deed:?}"));
+            self.perform(deed, victim)?;
+            self.play_scenes(deed)?;
+            self.empty_strays()?;
+            self.make_whole()?;
+            self.adversary.check_durability()?;
+        }
+        Ok(())
+    }
+
+    fn back_up(&mut self, source: usize) {
+        let time = self.world().order(source).expect("the shard is whole").applied_time();
+        self.backups.push(time);
+    }
+
+    fn perform(&mut self, deed: Deed, victim: usize) -> Result<(), Violation> {
+        let backup = self.dice.pick(&self.backups);
+        match deed {
+            Deed::Form => self.found(None, victim),
+            Deed::Restore => self.found(Some(backup), victim),
+            Deed::Recover => {
+                let survivor = self.dice.below(self.lanes());
+                self.world().crash(survivor);
+                let now = self.adversary.world.machines[survivor].clocks(self.adversary.world.now);
+                let time = self.world().recover(survivor, 0)?.clock(now);
+                self.found(Some(time), victim)
+            }
+            // A lone replica has no one to save it from a mistake.
+            _ if self.lanes() == 1 => Ok(()),
+            Deed::FormOne => {
+                let disk = self.marked_disk(None);
+                self.misplace(victim, disk, false)
+            }
+            Deed::RestoreOne => {
+                let disk = self.marked_disk(Some(backup));
+                self.misplace(victim, disk, self.origin != Some(backup))
+            }
+            Deed::OldFolder if self.abandoned.is_empty() => Ok(()),
+            Deed::OldFolder => {
+                let disk = self.abandoned[self.dice.below(self.abandoned.len())][victim].clone();
+                self.misplace(victim, disk, true)
+            }
+            Deed::WrongFolder => {
+                let disk = self.disk_of_another_cluster(victim)?;
+                self.misplace(victim, disk, true)
+            }
+            Deed::Usurp => self.usurp(victim),
+            Deed::TrustDisk => self.restart_a_bare_majority(victim),
+        }
+    }
+
+    /// What `form` or `restore` leaves.
+    fn marked_disk(&mut self, backup: Option<Time>) -> Disk {
+        let token = self.dice.bits();
+        let Some(time) = backup else { return Disk::formed(token) };
+        let (cut, log) = order::founding_at(time, 0, self.lanes(), token).expect("a time is valid");
+        Disk { checkpoint: Some(cut), log }
+    }
+
+    /// Founds the shard anew. `absent` may be out of reach, and come back with its disk.
+    fn found(&mut self, backup: Option<Time>, absent: usize) -> Result<(), Violation> {
+        let lanes = self.lanes();
+        let absent = (lanes >= 3 && self.dice.chance(0.7)).then_some(absent);
+        (0..lanes).for_each(|machine| self.stop(machine));
+        let disks = self.world().machines.iter().map(|machine| machine.disk.clone()).collect();
+        self.abandoned.push(disks);
+        self.origin = backup;
+        self.world().judge.begin_founding(backup.is_some());
+        for index in 0..lanes {
+            self.adversary.backups[index] = vec![Disk::default()];
+            if Some(index) == absent {
+                let machine = &mut self.world().machines[index];
+                (machine.is_stray, machine.rebuilding) = (true, true);
+                continue;
+            }
+            let (disk, is_new_machine) = (self.marked_disk(backup), self.dice.chance(0.5));
+            self.adversary.backups[index].push(disk.clone());
+            let machine = &mut self.world().machines[index];
+            machine.disk = disk;
+            machine.address += u64::from(is_new_machine);
+        }
+        // Otherwise the founders meet in the midst of the faults, with the stray among them.
+        if lanes >= 4 && self.dice.chance(0.5) {
+            let founders = Vec::from_iter((0..lanes).filter(|&it| Some(it) != absent));
+            self.demand_commits(&founders)?;
+        }
+        Ok(())
+    }
+
+    /// Ends a process. What was sent to or from it goes with its connections.
+    fn stop(&mut self, machine: usize) {
+        let world = self.world();
+        world.crash(machine);
+        world.lose_in_flight(machine);
+        world.parked.retain(|(to, input)| match input {
+            Input::Message { from, .. } => ![*from, *to].contains(&machine),
+            _ => true,
+        });
+    }
+
+    /// Starts one machine on the wrong disk. If the others are a majority, they must not care.
+    fn misplace(&mut self, victim: usize, disk: Disk, is_stray: bool) -> Result<(), Violation> {
+        if self.lanes() == 3 {
+            // A late message can make a replica start over, which two of three cannot do alone.
+            self.world().parked.retain(|(_, input)| !matches!(input, Input::Message { .. }));
+        }
+        self.stop(victim);
+        self.world().swap_disk(victim, disk);
+        self.world().machines[victim].is_stray = is_stray;
+        self.world().power_on(victim)?;
+        self.world().run_for(Duration::from_millis(300))?;
+        let others = Vec::from_iter((0..self.lanes()).filter(|&it| it != victim));
+        if self.lanes() >= 3 { self.demand_commits(&others) } else { self.check_no_one_retired() }
+    }
+
+    /// A disk of a shard that has been through more restarts than this one, at other addresses.
+    fn disk_of_another_cluster(&mut self, lane: usize) -> Result<Disk, Violation> {
+        let config = Config { seed: self.dice.bits(), ..self.adversary.world.config.clone() };
+        let mut other = World::new(config);
+        for machine in &mut other.machines {
+            machine.disk = Disk::formed(self.dice.bits());
+            machine.address = 9;
+        }
+        for _ in 0..self.dice.pick(&[1, 10]) {
+            (0..self.lanes()).for_each(|machine| other.crash(machine));
+            (0..self.lanes()).try_for_each(|machine| other.power_on(machine))?;
+            other.run_for(Duration::from_millis(400))?;
+        }
+        Ok(other.machines[lane].disk.clone())
+    }
+
+    fn usurp(&mut self, victim: usize) -> Result<(), Violation> {
+        let world = self.world();
+        let usurper = world.replace(victim);
+        world.power_on(usurper)?;
+        let deadline = world.now + RECOVERY_LIMIT;
+        // Of two machines whose claims overlap, either may keep the lane.
+        while !world.has_retired(victim) || world.machines[usurper].rebuilding {
+            require(world.now < deadline, "progress", || "a replaced machine runs on".into())?;
+            world.run_for(Duration::from_millis(100))?;
+        }
+        // The operator throws the second machine away, and raises the first one's generation.
+        world.machines.pop();
+        world.agenda.retain(|_, (to, _)| *to != usurper);
+        world.parked.retain(|(to, _)| *to != usurper);
+        world.crash(victim);
+        let machine = &mut world.machines[victim];
+        (machine.replaced, machine.rebuilding) = (false, true);
+        machine.address += 2;
+        // As after any replacement, a copy from before its first start would pass for the old machine.
+        self.adversary.backups[victim] = vec![machine.disk.clone()];
+        Ok(())
+    }
+
+    /// Leaves only a majority up, and restarts those on the operator's word.
+    fn restart_a_bare_majority(&mut self, first: usize) -> Result<(), Violation> {
+        let lanes = self.lanes();
+        (0..lanes).for_each(|machine| self.world().crash(machine));
+        let majority = Vec::from_iter((0..=lanes / 2).map(|step| (first + step) % lanes));
+        majority.iter().try_for_each(|&machine| self.trust(machine))?;
+        self.demand_commits(&majority)
+    }
+
+    fn trust(&mut self, machine: usize) -> Result<(), Violation> {
+        let record = self.world().recover(machine, 0)?.trusting_record();
+        self.world().machines[machine].disk.log.extend(record);
+        Ok(())
+    }
+
+    fn play_scenes(&mut self, deed: Deed) -> Result<(), Violation> {
+        for _ in 0..self.dice.pick(&[1, 3, 6]) {
+            let copies = self.adversary.backups.clone();
+            self.adversary.play_any_scene()?;
+            self.check_no_one_retired()?;
+            for (index, copies) in copies.into_iter().enumerate() {
+                let machine = &self.adversary.world.machines[index];
+                let deserves_trust = machine.process.is_none() && !machine.rebuilding;
+                // No copy is kept of a stray or a trusted disk, which would come back unannounced.
+                if machine.is_stray || deed == Deed::TrustDisk {
+                    self.adversary.backups[index] = copies;
+                }
+                if deed == Deed::TrustDisk && deserves_trust {
+                    self.trust(index)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// With four replicas or more, the others can even start while the stray runs.
+    fn empty_strays(&mut self) -> Result<(), Violation> {
+        let Some(stray) = self.world().machines.iter().position(|it| it.is_stray) else {
+            return Ok(());
+        };
+        if self.lanes() >= 4 {
+            self.world().power_on(stray)?;
+            self.demand_commits(&Vec::from_iter((0..self.lanes()).filter(|&it| it != stray)))?;
+        }
+        self.world().wipe(stray);
+        Ok(())
+    }
+
+    fn make_whole(&mut self) -> Result<(), Violation> {
+        self.demand_commits(&Vec::from_iter(0..self.lanes()))
+    }
+
+    /// Ends the faults. Each of `machines` must then commit a write, and have all earlier ones.
+    fn demand_commits(&mut self, machines: &[usize]) -> Result<(), Violation> {
+        self.adversary.calm_down();
+        let world = &self.adversary.world;
+        let (deadline, first_new_op) = (world.now + RECOVERY_LIMIT, world.judge.ops.len());
+        loop {
+            self.check_no_one_retired()?;
+            let world = self.world();
+            let mut waiting = Vec::new();
+            for &machine in machines {
+                world.power_on(machine)?;
+                let new_ops = &world.judge.ops[first_new_op..];
+                if !new_ops.iter().any(|op| op.lane == machine && op.acknowledged) {
+                    waiting.push(letter(machine));
+                    world.write(machine)?;
+                }
+            }
+            let is_on = |world: &World, &it: &usize| world.order(it).is_some_and(Order::is_started);
+            if waiting.is_empty() && machines.iter().all(|it| is_on(world, it)) {
+                return Ok(());
+            }
+            require(world.now < deadline, "progress", || {
+                format!("{waiting:?} never commit again")
+            })?;
+            world.run_for(Duration::from_millis(40))?;
+        }
+    }
+
+    fn check_no_one_retired(&self) -> Result<(), Violation> {
+        let world = &self.adversary.world;
+        let retired = |&it: &usize| world.order(it).is_some_and(Order::is_retired);
+        let wronged = (0..self.lanes()).filter(retired).find(|&it| !world.machines[it].is_stray);
+        require(wronged.is_none(), "retirement", || {
+            format!("{:?} retires, though its disk is sound", wronged.map(letter))
+        })
+    }
+}
