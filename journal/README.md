@@ -52,6 +52,7 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 - [catching-up.md](catching-up.md): a log copied three times, and a donor that was innocent
 - [rebuilding.md](rebuilding.md): a rebuild that never ended, and how much log a sender must keep
 - [backup-and-recovery.md](backup-and-recovery.md): backups at one point of the order, and recovery from one disk
+- [foundings.md](foundings.md): naming a founding without a coordinator, and sessions that outlive one
 
 **Operating**
 

@@ -184,7 +184,8 @@ impl Operator {
     }
 
     fn replica(&mut self, node: usize) -> &mut replica::Replica {
-        &mut self.world.nodes[node].process.as_mut().expect("it runs").replica(SHARD).replica
+        let process = self.world.nodes[node].process.as_mut().expect("it runs");
+        &mut process.replica_side.shard_mut(SHARD).replica
     }
 
     /// As `waybill recover` does, applies all that a stopped node holds.
