@@ -325,6 +325,7 @@ pub enum MessageKind {
     Answer,
     Fetch,
     Chunk,
+    Confirm,
 }
 
 /// The kind of an encoded message, if it is one that this build knows.
@@ -344,7 +345,8 @@ pub fn message_kind(bytes: &Bytes) -> Option<MessageKind> {
             Step::Sealed(_) => MessageKind::Sealed,
         },
         Some(Body::Hello(_)) => MessageKind::Hello,
-        Some(Body::Answer(_) | Body::Confirm(_)) => MessageKind::Answer,
+        Some(Body::Answer(_)) => MessageKind::Answer,
+        Some(Body::Confirm(_)) => MessageKind::Confirm,
         Some(Body::Fetch(_)) => MessageKind::Fetch,
         Some(Body::Chunk(_)) => MessageKind::Chunk,
     })
