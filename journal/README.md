@@ -30,6 +30,8 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 - [one-loop.md](one-loop.md): one event loop, and what a local read costs
 - [links.md](links.md): links between nodes, and what to do when one goes silent
 - [delivery.md](delivery.md): knowing that a pop's reply arrived
+- [late-replies.md](late-replies.md): a client that times out, keeps its socket and discards the reply
+- [pipeline-retries.md](pipeline-retries.md): an error that made go-redis repeat applied writes
 
 **Speed**
 
@@ -57,6 +59,7 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 **Operating**
 
 - [tls-and-passwords.md](tls-and-passwords.md): binding links to a cluster, and checking passwords
+- [crowding-out.md](crowding-out.md): idle sockets, password guessers and unfinished commands
 - [seeing.md](seeing.md): one picture of a cluster that has no centre
 - [following-the-guide.md](following-the-guide.md): the operations guide on real machines, and a balancer that split a pool
 - [scale.md](scale.md): what grows with the cluster, what breaks at 1,000 nodes, and adding shards
