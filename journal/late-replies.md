@@ -37,7 +37,7 @@ pop itself was read, so a patient worker's job was doubted. The test with real p
 
 The simulator then flagged 11 of 600 seeds for an item in doubt with no fault. In nine, a pop had waited for more than 2.5 s
 in its pipeline, so it really was late, and the judge now demands an entry for such a pop as well as allowing one. In another
-the reply took 2.42 s. Arrival times are rounded down by up to 100 ms, and the limit now allows for that. All eleven now pass.
+the reply took 2.42 s. Arrival times are rounded down by up to 100 ms, which errs on the safe side, and the judge allows for that.
 
 ## What the stock clients showed
 

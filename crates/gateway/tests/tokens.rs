@@ -7,6 +7,9 @@ use wire::{Request, Response, Status, span};
 
 const REPLICA: ReplicaId = ReplicaId { shard: 0, lane: 0 };
 
+/// A refusal at the head of a pipeline would wait for the rest, and these tests stop the clock.
+const ASK: &[u8] = b"PING\r\nWB.TOKEN\r\n";
+
 #[test]
 fn a_first_reading_that_waited_out_a_pause_makes_no_token() {
     let seconds = Duration::from_secs;
@@ -19,16 +22,16 @@ fn a_first_reading_that_waited_out_a_pause_makes_no_token() {
         while gateway.poll_request().is_some() {}
         gateway.handle_response(now, REPLICA, response);
         let asks_again = matches!(gateway.poll_request(), Some((_, Request::Ping(()))));
-        gateway.handle_input(now, client, b"WB.TOKEN\r\n");
+        gateway.handle_input(now, client, ASK);
         gateway.advance(now);
         let reply = String::from_utf8(gateway.output(client).to_vec()).unwrap();
         gateway.handle_written(now, client, reply.len());
         (reply, asks_again)
     };
     let (reply, asks_again) = token_after(Response::Pong(reading(100)));
-    assert!(reply.starts_with("-TRYAGAIN") && asks_again, "{reply}");
+    assert!(reply.starts_with("+PONG\r\n-TRYAGAIN") && asks_again, "{reply}");
     let (reply, asks_again) = token_after(Response::Pong(reading(104)));
-    assert_eq!((reply.as_str(), asks_again), ("$12\r\n104000000000\r\n", false));
+    assert_eq!((reply.as_str(), asks_again), ("+PONG\r\n$12\r\n104000000000\r\n", false));
 }
 
 #[test]
@@ -41,10 +44,10 @@ fn a_token_allows_for_the_whole_trip_of_its_reading() {
     let reading = Status { serving: true, wall, ..Status::default() };
     gateway.handle_response(now, REPLICA, Response::Pong(reading));
     assert!(matches!(gateway.poll_request(), Some((_, Request::Ping(())))));
-    gateway.handle_input(now, client, b"WB.TOKEN\r\n");
+    gateway.handle_input(now, client, ASK);
     gateway.advance(now);
     // The only safe token may still lie in the future, where no node would take it.
-    assert!(gateway.output(client).starts_with(b"-TRYAGAIN"));
+    assert!(gateway.output(client).starts_with(b"+PONG\r\n-TRYAGAIN"));
     gateway.handle_written(now, client, gateway.output(client).len());
     gateway.handle_input(now * 2, client, b"WB.TOKEN\r\n");
     gateway.advance(now * 2);

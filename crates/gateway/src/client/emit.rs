@@ -23,7 +23,7 @@ impl Client {
             match entry.state {
                 State::Void if self.in_flight.awaited == 0 => self.resolve_void(context),
                 State::Done => {
-                    if self.holds_refused_read_back(context.now) {
+                    if self.holds_refusal_back(context.now) {
                         self.set_timer(context.now + PAUSE / 2, context);
                         break;
                     }

@@ -28,11 +28,13 @@ pub fn without_retry(reply: &Reply) -> Reply {
 }
 
 impl Client {
-    /// Whether the head is a refused read that must wait for the rest of its pipeline to arrive. A
+    /// Whether the head is a refusal that must wait for the rest of its pipeline to arrive. A
     /// refused write waits for that anyway, in [`super::cut`].
-    pub(super) fn holds_refused_read_back(&self, now: Duration) -> bool {
+    pub(super) fn holds_refusal_back(&self, now: Duration) -> bool {
         let head = &self.queue[0];
-        let is_refused = matches!(head.failure, Some(Failure::Unreadable | Failure::Overloaded));
+        let verdict = head.extras.as_ref().and_then(|extras| extras.verdict.as_ref());
+        let is_refused = matches!(head.failure, Some(Failure::Unreadable | Failure::Overloaded))
+            || verdict.is_some_and(invites_retry);
         is_refused
             && head.begins_pipeline
             && now < head.began + HOLD_ERROR_FOR
