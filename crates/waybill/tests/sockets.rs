@@ -194,8 +194,8 @@ fn a_pipeline_that_begins_with_tryagain_has_applied_nothing() {
 fn unfinished_commands_and_transactions_are_bounded_for_the_whole_node() {
     let cluster = TestCluster::start(1);
     let argument = format!("${}\r\n{}\r\n", 15 << 20, "x".repeat(15 << 20));
-    let unfinished = format!("*5\r\n$4\r\nMGET\r\n{}", argument.repeat(3));
-    let transaction = format!("MULTI\r\n*4\r\n$4\r\nMGET\r\n{}", argument.repeat(3));
+    let unfinished = format!("*6\r\n$5\r\nRPUSH\r\n$1\r\nq\r\n{}", argument.repeat(3));
+    let transaction = format!("MULTI\r\n*5\r\n$5\r\nRPUSH\r\n$1\r\nq\r\n{}", argument.repeat(3));
     let hoard = |request: &String| {
         let mut socket = cluster.socket("eu");
         socket.write_all(request.as_bytes()).unwrap();
@@ -216,7 +216,9 @@ fn unfinished_commands_and_transactions_are_bounded_for_the_whole_node() {
     });
     // The hoarders that are left do not keep out an honest large command.
     let value = "x".repeat(15 << 20);
-    assert_eq!(call(&mut client, &format!("EXISTS {value} {value} {value}")), Reply::Integer(0));
+    call(&mut client, "MULTI");
+    let reply = call(&mut client, &format!("RPUSH q {value} {value} {value}"));
+    assert_eq!(reply, Reply::simple("QUEUED"));
 }
 
 #[test]
