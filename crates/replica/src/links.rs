@@ -17,6 +17,9 @@ pub struct Links {
     /// Each open link, with the session that is attached through it.
     open: BTreeMap<LinkId, Option<u64>>,
     attachments: BTreeMap<u64, Attachment>,
+    /// For each open link that has been detached: the session, and the last outcomes that it was
+    /// sent. A link loses nothing, and sending large outcomes twice would only clog a slow one.
+    left_off: BTreeMap<LinkId, (u64, u64)>,
     responses: VecDeque<(LinkId, Response)>,
 }
 
@@ -28,6 +31,7 @@ impl Links {
     pub fn close(&mut self, link: LinkId) {
         self.detach(link);
         self.open.remove(&link);
+        self.left_off.remove(&link);
     }
 
     pub fn attach(&mut self, link: LinkId, attach: &Attach) {
@@ -37,14 +41,17 @@ impl Links {
             return;
         }
         self.open.insert(link, Some(attach.session));
-        self.attachments.insert(attach.session, Attachment { link, sent: attach.received });
+        let earlier = self.left_off.remove(&link).filter(|&(session, _)| session == attach.session);
+        let sent = earlier.map_or(0, |(_, sent)| sent).max(attach.received);
+        self.attachments.insert(attach.session, Attachment { link, sent });
     }
 
     pub fn detach(&mut self, link: LinkId) {
         if let Some(session) = self.open.get_mut(&link).and_then(Option::take)
             && self.attachments.get(&session).is_some_and(|attachment| attachment.link == link)
+            && let Some(Attachment { sent, .. }) = self.attachments.remove(&session)
         {
-            self.attachments.remove(&session);
+            self.left_off.insert(link, (session, sent));
         }
     }
 

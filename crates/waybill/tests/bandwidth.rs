@@ -126,3 +126,20 @@ fn a_checkpoint_keeps_a_write_that_is_held_but_not_yet_applied() {
         assert_eq!(write.join().unwrap(), Reply::OK);
     });
 }
+
+/// The reply takes 6 s to reach the gateway, which drops a link that is silent for 3 s. The shard
+/// would then send the same reply again on the next link, ahead of every later one.
+#[test]
+fn a_large_reply_crosses_a_slow_detour() {
+    let (cluster, value) = (TestCluster::start(2), large_value(6_000_000));
+    let in_shard_0 = |key: &String| cluster::shard_of(cluster::slot_of(key.as_bytes()), 2) == 0;
+    let key = (0..).map(|number| format!("jobs:{number}")).find(in_shard_0).unwrap();
+    let reply = patient_client(&cluster, "us-east").call(&["RPUSH", &key, &value]);
+    assert_eq!(reply.unwrap(), Reply::Integer(1));
+    cluster.kill("ap-0").unwrap();
+    let how = Impairment { bytes_per_second: Some(1_000_000), ..Impairment::default() };
+    cluster.slow("ap", None, how).unwrap();
+    let mut client = patient_client(&cluster, "ap-1");
+    assert!(call(&mut client, &format!("LPOP {key}")) == Reply::bulk(&value), "the job is lost");
+    assert_eq!(call(&mut client, &format!("RPUSH {key} next")), Reply::Integer(1));
+}

@@ -57,6 +57,10 @@ pub enum Response {
     Pong(Status),
     #[prost(message, tag = "9")]
     Stamped(Stamp),
+    /// Part of a large response has arrived, so the link is alive. No replica sends this: the
+    /// gateway's own node makes it.
+    #[prost(message, tag = "15")]
+    Progress(()),
 }
 
 #[derive(Clone, PartialEq, Message)]

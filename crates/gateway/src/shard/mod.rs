@@ -356,7 +356,7 @@ impl Shard {
             Response::Rejected(serial) => self.must_resend |= self.session.is_current(serial),
             Response::Settled(serial) => self.session.deliveries.settled(serial),
             Response::Stamped(stamp) => self.stamps.note(stamp),
-            Response::Reserved(_) => {}
+            Response::Reserved(_) | Response::Progress(()) => {}
             Response::Status(status) | Response::Pong(status) => {
                 self.must_resend |= is_route && status.term != link.status.term;
                 link.set_status(now, status);

@@ -65,6 +65,7 @@ enum Phase {
 pub enum Arrival {
     Up,
     Frame(Bytes),
+    Progress,
 }
 
 pub struct Link {
@@ -170,6 +171,7 @@ impl Link {
         buffer: &mut ReadBuffer,
         mut arrive: impl FnMut(Route, Arrival),
     ) -> Result<(), Fault> {
+        let mut is_mid_frame = false;
         for _ in 0..if self.carries_responses() { READS_OF_REQUESTS_MAX } else { READS_MAX } {
             if !self.wants_read() {
                 break;
@@ -183,10 +185,20 @@ impl Link {
                     matches!(self.phase, Phase::AwaitingHello | Phase::AwaitingAnswer);
                 let limit = if is_greeting { HELLO_BYTES_MAX } else { FRAME_BYTES_MAX };
                 let frame = self.decoder.next(&mut input, limit);
-                if let Some(frame) = frame.map_err(|error| Fault::Refused(error.to_string()))? {
+                let frame = frame.map_err(|error| Fault::Refused(error.to_string()))?;
+                is_mid_frame = frame.is_none();
+                if let Some(frame) = frame {
                     self.handle_frame(now, identity, frame, &mut arrive)?;
                 }
             }
+        }
+        // A gateway watches its own links, and would take a slow, large response for silence.
+        let is_watched = |route: &Route| route.kind == Kind::Gateway && self.dialled;
+        if let Some(route) = self.route.filter(is_watched)
+            && is_mid_frame
+            && self.is_up()
+        {
+            arrive(route, Arrival::Progress);
         }
         if self.socket.has_ended() {
             return Err(Fault::Lost("the other end closed it".into()));

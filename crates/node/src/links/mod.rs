@@ -40,6 +40,8 @@ pub struct End {
 pub enum Event {
     Up(End),
     Frame(End, Bytes),
+    /// Part of a large frame has come, on a link that this node's gateway has dialled.
+    Progress(End),
     /// Ends each dial and each link that was up, and says why.
     Down(End, String),
     Transfer(Route, Box<Stream>),

@@ -124,6 +124,7 @@ impl GatewayThread {
                         (end, ToGateway::Closed)
                     }
                 },
+                Event::Progress(end) => (end, ToGateway::Response(Response::Progress(()))),
                 Event::Replaced => {
                     self.outbox.push(Mail::Input(ReplicaInput::Replaced));
                     continue;

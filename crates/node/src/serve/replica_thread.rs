@@ -77,7 +77,7 @@ impl ReplicaThread {
             Event::Down(end, _) if end.route.kind == Kind::Gateway => {
                 from_gateway(end, ToReplica::Close)
             }
-            Event::Up(_) => return None,
+            Event::Up(_) | Event::Progress(_) => return None,
             Event::Frame(end, bytes) => {
                 ReplicaInput::Peer { from: self.peer(end), socket: end.id, bytes }
             }

@@ -199,6 +199,7 @@ impl Message for Response {
             Response::Unanswerable(it) | Response::Rejected(it) | Response::Settled(it) => vec![it],
             Response::Stamped(it) => vec![&mut it.below, &mut it.time],
             Response::Reserved(it) => vec![&mut it.round, &mut it.time],
+            Response::Progress(()) => Vec::new(),
             Response::Status(it) | Response::Pong(it) => {
                 vec![&mut it.clock, &mut it.wall, it.term.get_or_insert(0)]
             }

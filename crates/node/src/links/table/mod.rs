@@ -132,7 +132,9 @@ impl Table {
         }
         self.unresolved.retain(|(end, _)| end.id != id);
         self.events.retain(|event| match event {
-            Event::Up(end) | Event::Frame(end, _) | Event::Down(end, _) => end.id != id,
+            Event::Up(end) | Event::Frame(end, _) | Event::Progress(end) | Event::Down(end, _) => {
+                end.id != id
+            }
             Event::Transfer(..) | Event::Replaced => true,
         });
     }
@@ -198,6 +200,7 @@ impl Table {
             requests += if brings_requests { arrivals.len() } else { 0 };
             self.events.extend(arrivals.drain(..).map(|(route, arrival)| match arrival {
                 Arrival::Up => Event::Up(End { id, route, dialled }),
+                Arrival::Progress => Event::Progress(End { id, route, dialled }),
                 Arrival::Frame(frame) => Event::Frame(End { id, route, dialled }, frame),
             }));
             self.settle(now, id, result);
