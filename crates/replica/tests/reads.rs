@@ -235,8 +235,12 @@ fn so_is_a_peers_envelope_that_holds_one_or_holds_garbage() {
         let [liar, honest] = &mut replicas[..] else { unreachable!() };
         let (liar, honest) = (liar.order_mut(), honest.order_mut());
         assert!(liar.append(now, liar.clock(now) + 1, ops.into()));
-        liar.advance(now);
-        let error = honest.handle_message(now, 0, liar.poll_message().unwrap().bytes).unwrap_err();
+        // A large envelope comes in paced pieces, and is checked once it is whole.
+        let mut messages = (0..20).flat_map(|millis| {
+            liar.advance(Now { mono: now.mono + Duration::from_millis(millis), ..now });
+            Vec::from_iter(std::iter::from_fn(|| liar.poll_message()))
+        });
+        let error = messages.find_map(|it| honest.handle_message(now, 0, it.bytes).err()).unwrap();
         assert!(error.to_string().ends_with(complaint), "{error}");
         assert_eq!(honest.unapplied(0, Time::MAX).count(), 0);
     }
