@@ -120,6 +120,13 @@ impl Story {
             }
             Event::Starting { boot } => info!(event = "starting", shard, boot, "{event}"),
             Event::Started { boot } => info!(event = "started", shard, boot, "{event}"),
+            Event::Slow => warn!(
+                event = "slow",
+                shard,
+                "this node stalls or its disk is slow, while its peers are healthy: its lane is \
+                 closed until it keeps pace again"
+            ),
+            Event::NoLongerSlow => info!(event = "no_longer_slow", shard, "{event}"),
             Event::NeedsCheckpoint => info!(event = "needs_checkpoint", shard, "{event}"),
             Event::Installed { .. } => info!(event = "installed", shard, "{event}"),
             Event::Retired => warn!(

@@ -15,7 +15,8 @@ use crate::message::{Beat, Body, Echo, LaneReport, Message, Promise, Stock};
 use crate::order::Order;
 use crate::peer::within;
 use crate::record::TermRecord;
-use crate::{Error, Rule, Time, nanos};
+use crate::status::Event;
+use crate::{Config, Error, Rule, Time, nanos};
 
 /// How long after its last envelope a shard still beats at the active rate.
 const ACTIVE_FOR: Duration = Duration::from_secs(1);
@@ -114,6 +115,9 @@ impl Order {
             return;
         }
         let (records, chunks_after) = self.fill_beat(unsent);
+        let lateness = self.straggler.report(now, me, self.disk.waiting(now));
+        self.peers[me].word.lateness = lateness;
+        self.review_straggler();
         let lanes = (0..self.config.replicas).map(|lane| self.report(lane)).collect();
         let beat = Beat { time, lanes, hurry, chunks_after };
         self.post(self.pack(None, Some(Body::Beat(beat)), records));
@@ -147,6 +151,7 @@ impl Order {
             promise: word.promise,
             echo: word.beat.map(echo),
             rtt: self.rtt_between(self.config.me, index).map_or(0, |rtt| rtt.as_micros() as u32),
+            lateness: self.peers[self.config.me].word.lateness[index].as_millis() as u32,
         }
     }
 
@@ -167,6 +172,7 @@ impl Order {
         if message.sent == word.newest {
             for (lane, report) in beat.lanes.iter().enumerate() {
                 (word.stocks[lane], word.rtts[lane]) = (report.stock, report.rtt);
+                word.lateness[lane] = Duration::from_millis(report.lateness.into());
             }
             word.knows_my_seal =
                 beat.lanes[me].seal.is_some_and(|it| it.term == self.lanes[me].top);
@@ -175,7 +181,7 @@ impl Order {
             self.life.note_beat(beat.time);
             return Ok(());
         }
-        self.count_time(author, message.sent, beat.time);
+        self.count_time(message, beat.time);
         for (lane, report) in beat.lanes.iter().enumerate() {
             let seen = &mut self.peers[author].word.seen[lane];
             *seen = report.seen().max(*seen);
@@ -197,15 +203,50 @@ impl Order {
         Ok(())
     }
 
-    fn count_time(&mut self, author: usize, sent: u64, time: Time) {
-        let (now, peer) = (self.now.mono, &mut self.peers[author]);
+    /// How long a peer's last time had been behind the clock when its next came, after `gap`.
+    ///
+    /// A wrong clock is no reason to close a lane. So this is at most what the gap and the RTT
+    /// explain, given how far ahead of its own clock the peer sends its times.
+    fn overdue(&self, message: &Message, time: Time, gap: Duration) -> Duration {
+        let peer = &self.peers[message.author as usize];
+        let behind = Duration::from_nanos(self.wall(self.now).saturating_sub(peer.word.time));
+        let lead = Duration::from_nanos(time.saturating_sub(message.wall));
+        behind.min((gap + peer.rtt()).saturating_sub(lead + self.config.idle_beat))
+    }
+
+    fn review_straggler(&mut self) {
+        let Config { me, replicas, .. } = self.config;
+        let reports = std::array::from_fn(|it| {
+            (it == me || (it < replicas && self.is_present(it)))
+                .then(|| self.peers[it].word.lateness)
+        });
+        let was_slow = self.is_slow();
+        self.straggler.review(self.now.mono, &self.config, &reports, self.lanes[me].is_closed());
+        if self.is_slow() != was_slow {
+            self.emit(if was_slow { Event::NoLongerSlow } else { Event::Slow });
+        }
+    }
+
+    /// Whether this replica is late while a majority of the others are not: it stutters, is starved
+    /// or has a slow disk. Its lane is then kept closed, and reads are better sent to a peer.
+    pub fn is_slow(&self) -> bool {
+        self.straggler.is_me()
+    }
+
+    fn count_time(&mut self, message: &Message, time: Time) {
+        let (author, sent, now) = (message.author as usize, message.sent, self.now.mono);
+        let gap = now - self.peers[author].ticked.unwrap_or(now);
+        let overdue = self.overdue(message, time, gap);
         self.clock.raise(time);
+        let peer = &mut self.peers[author];
         if peer.word.beat.is_none_or(|(echo, _)| (sent, time) > (echo.sent, echo.time)) {
             peer.word.beat = Some((Echo { sent, time, age: 0 }, now));
         }
         if time > peer.word.time {
             let same_boot = peer.word.time > 0;
-            let gap = now - peer.ticked.unwrap_or(now);
+            if same_boot {
+                self.straggler.note_heartbeat(now, author, gap, overdue);
+            }
             if same_boot && gap <= OUTAGE {
                 peer.gaps.record(now, gap);
             }

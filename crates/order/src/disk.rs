@@ -204,6 +204,7 @@ impl Order {
         assert_eq!(done.id, write, "writes complete in order");
         let took = self.now.mono - done.since;
         self.disk.sync_times.record(self.now.mono, took.min(SYNC_TIME_MAX));
+        self.straggler.note_fsync(self.now.mono, took);
         if done.durable.lanes != self.disk.durable.lanes {
             self.beats.wanted = true;
         }

@@ -61,6 +61,7 @@ mod record;
 mod seal;
 mod start;
 mod status;
+mod straggler;
 mod succession;
 mod tenure;
 mod watch;

@@ -99,6 +99,9 @@ pub(crate) struct LaneReport {
     /// The author's round trip to the owner in microseconds, or 0 if it does not hear it.
     #[prost(uint32, tag = "7")]
     pub rtt: u32,
+    /// How late the author finds the owner's heartbeats, or its own disk, in milliseconds.
+    #[prost(uint32, tag = "8")]
+    pub lateness: u32,
 }
 
 impl LaneReport {

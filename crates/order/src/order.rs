@@ -25,6 +25,7 @@ use crate::record::{self, Boot, Member, Record, TermRecord};
 use crate::seal::Sealings;
 use crate::start::Life;
 use crate::status::{Counters, Event};
+use crate::straggler::Straggler;
 use crate::tenure::Tenure;
 use crate::watch::Watch;
 use crate::{Config, Error, MAX_NUMBER, MAX_REPLICAS, Now, Rule, ensure};
@@ -59,6 +60,7 @@ pub struct Order {
     pub(crate) beats: Beats,
     pub(crate) rounds: Rounds,
     pub(crate) watch: Watch,
+    pub(crate) straggler: Straggler,
     pub(crate) head_start: HeadStart,
     pub(crate) sealings: Sealings,
     pub(crate) fetches: Fetches,
@@ -128,6 +130,7 @@ impl Order {
             beats: Beats::default(),
             rounds: Rounds::default(),
             watch: Watch::default(),
+            straggler: Straggler::default(),
             head_start: HeadStart::default(),
             sealings: Sealings::default(),
             fetches: Fetches::default(),

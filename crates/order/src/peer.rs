@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use crate::envelope::Position;
 use crate::message::{Echo, Promise, Stock};
+use crate::straggler::Report;
 use crate::watch::Peak;
 use crate::{MAX_REPLICAS, Time, nanos, plausible};
 
@@ -29,6 +30,8 @@ pub(crate) struct Word {
     pub stocks: [Stock; MAX_REPLICAS],
     /// Its round trip to each replica, as in its beats.
     pub rtts: [u32; MAX_REPLICAS],
+    /// How late it finds each replica, as in its beats.
+    pub lateness: Report,
     /// Whether it knows the seal of my lane's highest term.
     pub knows_my_seal: bool,
     /// The send time of its newest message, on its own clock.

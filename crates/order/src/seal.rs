@@ -98,7 +98,10 @@ impl Order {
         let head = self.lanes[lane].head;
         let held = if head.term == term { head.seq } else { 0 };
         let report = FenceReport { ballot, held, accepted: self.lanes[lane].term(term).accepted };
-        let durably = self.config.keeps(Rule::FenceDurability);
+        // The first ballot does not count the owner's report, which only prompts the others to
+        // fence. An owner that gives up its lane for a slow disk must not wait for that disk.
+        let counts = lane != self.config.me || !is_first(ballot);
+        let durably = counts && self.config.keeps(Rule::FenceDurability);
         self.cast(vote(lane, term, Step::Fenced(report)), durably);
     }
 

@@ -94,6 +94,8 @@ pub struct Status {
     pub boot: u64,
     /// See [`Order::hears_majority`].
     pub hears_majority: bool,
+    /// See [`Order::is_slow`].
+    pub is_slow: bool,
     /// See [`Order::horizon`].
     pub horizon: Time,
     /// See [`Order::applied_time`].
@@ -139,6 +141,8 @@ pub enum Event {
     Opened { term: u64 },
     Suspected { lane: usize, term: u64, suspicion: Suspicion },
     Sealed { lane: usize, end: Position },
+    Slow,
+    NoLongerSlow,
     NeedsCheckpoint,
     Installed { time: Time },
     Retired,
@@ -164,6 +168,8 @@ impl fmt::Display for Event {
             Event::Sealed { lane, end } => {
                 write!(f, "term {} of lane {lane} is sealed at seq {}", end.term, end.seq)
             }
+            Event::Slow => write!(f, "late while its peers are not, so its lane is kept closed"),
+            Event::NoLongerSlow => write!(f, "no longer later than its peers"),
             Event::NeedsCheckpoint => write!(f, "too far behind to fetch; a checkpoint is needed"),
             Event::Installed { time } => write!(f, "installed a peer's checkpoint at time {time}"),
             Event::Retired => write!(f, "retired: a machine at another address has this lane"),
@@ -183,6 +189,7 @@ impl Order {
             phase: self.phase(),
             boot: self.boot().number,
             hears_majority: self.hears_majority(),
+            is_slow: self.is_slow(),
             horizon: self.progress.horizon,
             applied_time: self.progress.applied_time,
             applied_count: self.progress.applied_count,

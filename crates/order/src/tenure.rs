@@ -185,7 +185,7 @@ impl Order {
             }
             Some(running) if !running.open => self.count_answers(running),
             // Through another lane, this replica's gateways get the majority's pace.
-            Some(_) if self.is_outrun() => self.ask_for_seal(),
+            Some(_) if self.is_outrun() || self.is_slow() => self.ask_for_seal(),
             Some(_) => {}
             None if self.lanes[me].is_closed() => self.knock_if_fit(),
             // A term left over from an earlier boot: no need for the others to wait for silence.
@@ -206,7 +206,7 @@ impl Order {
     fn knock_if_fit(&mut self) {
         let (me, now) = (self.config.me, self.now.mono);
         // Holding back spares the open lanes. If there are none, someone has to write.
-        let is_rested = self.has_kept_pace() && now >= self.tenure.next_knock;
+        let is_rested = self.has_kept_pace() && !self.is_slow() && now >= self.tenure.next_knock;
         let may_try = is_rested || self.lanes.iter().all(|it| it.is_closed());
         let disk_works = self.sendable() > self.clock(self.now)
             && !self.is_log_full()

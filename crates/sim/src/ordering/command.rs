@@ -208,6 +208,8 @@ fn experiments() -> Vec<(String, Rtts, Trouble)> {
         ("rough: ap lags 100", Trouble::Lag(3, ms(100))),
         ("rough: ap lags 300", Trouble::Lag(3, ms(300))),
         ("rough: all starved 200", Trouble::Starved(ms(200))),
+        ("slow: all 150 in 200", Trouble::AllPulsed(ms(150), ms(200))),
+        ("slow: all disks 100", Trouble::SlowDisks(ms(100))),
         ("clock of us-west +5", Trouble::Skew(1, 5)),
         ("clock a day ahead", Trouble::Skew(3, 86_400_000)),
         ("clock a day behind", Trouble::Skew(3, -86_400_000)),
@@ -215,6 +217,12 @@ fn experiments() -> Vec<(String, Rtts, Trouble)> {
     all.extend(troubles.map(|(name, trouble)| (name.into(), DEFAULT_RTTS, trouble)));
     for (region, name) in REGIONS.iter().enumerate() {
         all.push((format!("rough: {name} throttled"), DEFAULT_RTTS, Trouble::Throttled(region)));
+        let slow = [
+            ("150 in 200", Trouble::Pulsed(region, ms(150), ms(200))),
+            ("disk 100", Trouble::SlowDisk(region, ms(100))),
+            ("disk 500", Trouble::SlowDisk(region, ms(500))),
+        ];
+        all.extend(slow.map(|(how, it)| (format!("slow: {name} {how}"), DEFAULT_RTTS, it)));
     }
     let failures = [
         ("kill", Trouble::Kill as fn(usize) -> Trouble),

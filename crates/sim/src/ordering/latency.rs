@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use order::{Config, Event, MAX_REPLICAS};
+use order::{Config, Event, LaneState, MAX_REPLICAS, Order};
 
 use super::machine::EPOCH;
 use super::network::Link;
@@ -26,6 +26,7 @@ pub const DEFAULT_RTTS: Rtts = [
 ];
 
 const STEP: Duration = Duration::from_millis(1);
+const SYNC_TIME: Duration = Duration::from_micros(500);
 const WARM_UP: Duration = Duration::from_secs(3);
 const DRAIN: Duration = Duration::from_secs(3);
 
@@ -45,6 +46,15 @@ pub enum Trouble {
     Stutter(usize, Duration),
     /// One node stops for 20 to 100 ms at a time, a quarter of the time. Its region is measured too.
     Throttled(usize),
+    /// One node is stopped for the first duration in every second one, from a quarter of the way
+    /// through until three quarters.
+    Pulsed(usize, Duration, Duration),
+    /// Every node is, each in its own phase.
+    AllPulsed(Duration, Duration),
+    /// One node's fsyncs take this long, for the same half of the time.
+    SlowDisk(usize, Duration),
+    /// Every node's fsyncs do.
+    SlowDisks(Duration),
     /// Every node freezes, as on a starved machine.
     Starved(Duration),
     /// Everything that one node sends is this much later.
@@ -78,6 +88,7 @@ impl Trouble {
         use Trouble::*;
         match self {
             Stutter(region, _) | Lag(region, _) | Sever(region) => Some(region),
+            Pulsed(region, ..) | SlowDisk(region, _) => Some(region),
             Kill(region) | Cut(region) | HangDisk(region) | Leave(region) | Restart(region) => {
                 Some(region)
             }
@@ -107,11 +118,23 @@ pub struct Outcome {
     pub horizon_lags: Vec<Duration>,
     /// The same for the oldest envelope that was not final. Reads of its keys wait that long.
     pub final_lags: Vec<Duration>,
+    /// For each millisecond, what was true of the victim.
+    pub victim: Vec<Victim>,
     /// Terms that were sealed.
     pub seals: usize,
     /// For one node.
     pub messages_per_second: f64,
     pub fsyncs_per_second: f64,
+}
+
+/// The troubled replica and its effect on the others, at one instant.
+#[derive(Clone, Copy, Debug)]
+pub struct Victim {
+    /// Whether any other replica waits for its lane.
+    pub is_waited_for: bool,
+    pub knows_it_is_slow: bool,
+    /// The furthest that another replica's horizon is behind the clock.
+    pub horizon_lag: Duration,
 }
 
 impl Outcome {
@@ -163,6 +186,9 @@ impl Experiment {
             if step == steps / 4 {
                 self.strike(&mut world)?;
             }
+            if (steps / 4..=steps * 3 / 4).contains(&step) {
+                self.slow_down(&mut world, step - steps / 4, step == steps * 3 / 4);
+            }
             if step == steps {
                 let (after, seconds) = (counters(&world), self.length.as_secs_f64());
                 outcome.messages_per_second =
@@ -204,7 +230,19 @@ impl Experiment {
         let clock = EPOCH + world.now.as_nanos() as u64;
         let lag = |time| Duration::from_nanos(clock.saturating_sub(time));
         let regions = (0..self.config.replicas).filter(|&it| Some(it) != self.trouble.victim());
-        for order in regions.filter_map(|region| world.order(region)) {
+        let others = regions.filter_map(|region| Some((region, world.order(region)?)));
+        if let Some(victim) = self.trouble.victim() {
+            let waits = |(region, order): (usize, &Order)| {
+                let now = world.machines[region].clocks(world.now);
+                order.status(now).lanes[victim].state != LaneState::Sealed
+            };
+            outcome.victim.push(Victim {
+                is_waited_for: others.clone().any(waits),
+                knows_it_is_slow: world.order(victim).is_some_and(Order::is_slow),
+                horizon_lag: others.clone().map(|it| lag(it.1.horizon())).max().unwrap_or_default(),
+            });
+        }
+        for (_, order) in others {
             outcome.horizon_lags.push(lag(order.horizon()));
             outcome.final_lags.push(lag(order.applied_time()));
         }
@@ -216,7 +254,7 @@ impl Experiment {
             for to in 0..self.config.replicas {
                 world.links[region][to] = self.link(region, to);
             }
-            world.machines[region].sync_time = Duration::from_micros(500);
+            world.machines[region].sync_time = SYNC_TIME;
             if let Trouble::Skew(wrong, millis) = self.trouble {
                 world.machines[wrong].skew = millis * 1_000_000;
             }
@@ -262,6 +300,29 @@ impl Experiment {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Plays the troubles that last for a while, `elapsed` steps after they began.
+    fn slow_down(&self, world: &mut World, elapsed: usize, is_over: bool) {
+        let or_usual = |sync_time| if is_over { SYNC_TIME } else { sync_time };
+        let mut pulse = |region, millis: usize, stop: Duration, period: Duration| {
+            if !is_over && millis as u128 % period.as_millis() < stop.as_millis() {
+                world.pause(region);
+            } else {
+                world.resume(region);
+            }
+        };
+        match self.trouble {
+            Trouble::Pulsed(region, stop, period) => pulse(region, elapsed, stop, period),
+            Trouble::AllPulsed(stop, period) => {
+                (0..self.config.replicas).for_each(|it| pulse(it, elapsed + it * 37, stop, period));
+            }
+            Trouble::SlowDisk(region, time) => world.machines[region].sync_time = or_usual(time),
+            Trouble::SlowDisks(time) => {
+                world.machines.iter_mut().for_each(|it| it.sync_time = or_usual(time));
+            }
+            _ => {}
+        }
     }
 
     fn stutter(&self, world: &mut World, region: usize, thaw: &mut Duration) {

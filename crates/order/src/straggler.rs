@@ -1,0 +1,127 @@
+//! Finding out that this replica is the slow one.
+//!
+//! A replica that stutters, is starved or has a slow disk never falls silent for long, so the
+//! failure detector lets it be. But each time its promises run out, reads wait in every region.
+//!
+//! Every replica therefore measures the *lateness* of each peer's heartbeats, and of its own fsyncs,
+//! and reports it in its heartbeats. A replica that is late while a majority of the others are not
+//! is a *straggler*: it has its lane sealed, and does not reopen it. If the others are late too,
+//! the shard cannot do better without it, and nothing is sealed.
+
+use std::time::Duration;
+
+use crate::watch::Peak;
+use crate::{Config, MAX_REPLICAS, nth_highest};
+
+/// Lateness fades by a factor of e in this time. So 100 ms of it means late a tenth of the time.
+const MEMORY: Duration = Duration::from_secs(1);
+/// One delay counts for no more than this, however long it was: it is over, and may not recur.
+const ONE_DELAY_MAX: Duration = Duration::from_millis(80);
+/// This bounds how long a replica that has recovered stays out.
+const LATENESS_MAX: Duration = Duration::from_millis(400);
+/// The lateness at which a replica becomes a straggler, and below which it may reopen its lane.
+const STRAGGLES_FROM: Duration = Duration::from_millis(120);
+const RECOVERS_BELOW: Duration = Duration::from_millis(30);
+/// A promise that is overdue by less than this is put down to the network's jitter.
+const HEARTBEAT_TOLERANCE: Duration = Duration::from_millis(20);
+/// A shard loses about this much by doing without one disk, so a quicker fsync is not late.
+const FSYNC_TOLERANCE: Duration = Duration::from_millis(40);
+
+/// The sum of recent delays, fading exponentially.
+#[derive(Clone, Copy, Default)]
+struct Lateness {
+    sum: Duration,
+    as_of: Duration,
+}
+
+impl Lateness {
+    fn get(&self, now: Duration) -> Duration {
+        let age = now.saturating_sub(self.as_of).div_duration_f64(MEMORY);
+        self.sum.mul_f64((-age).exp())
+    }
+
+    fn add(&mut self, now: Duration, delay: Duration) {
+        if !delay.is_zero() {
+            self.sum = (self.get(now) + delay.min(ONE_DELAY_MAX)).min(LATENESS_MAX);
+            self.as_of = now;
+        }
+    }
+}
+
+/// How late one replica finds each peer's heartbeats, and in its own place, its own disk.
+pub(crate) type Report = [Duration; MAX_REPLICAS];
+
+#[derive(Default)]
+pub(crate) struct Straggler {
+    heartbeats: [Lateness; MAX_REPLICAS],
+    fsyncs: Lateness,
+    /// The worst that each replica has been lately, in the shard's view.
+    worst: [Peak; MAX_REPLICAS],
+    is_me: bool,
+}
+
+impl Straggler {
+    pub fn is_me(&self) -> bool {
+        self.is_me
+    }
+
+    /// Notes a heartbeat that came `gap` after the last one, whose time was by then `overdue`.
+    pub fn note_heartbeat(&mut self, now: Duration, peer: usize, gap: Duration, overdue: Duration) {
+        self.heartbeats[peer].add(now, overdue.saturating_sub(HEARTBEAT_TOLERANCE).min(gap));
+    }
+
+    pub fn note_fsync(&mut self, now: Duration, took: Duration) {
+        self.fsyncs.add(now, took.saturating_sub(FSYNC_TOLERANCE));
+    }
+
+    /// What this replica tells its peers. `syncing_for` is the age of the fsync in flight.
+    pub fn report(&self, now: Duration, me: usize, syncing_for: Duration) -> Report {
+        let mut report = self.heartbeats.map(|lateness| lateness.get(now));
+        // A disk that hangs is thus given up in half a second, before the promises have to stop.
+        let hanging = syncing_for.saturating_sub(FSYNC_TOLERANCE) / 4;
+        report[me] = (self.fsyncs.get(now) + hanging).min(LATENESS_MAX);
+        report
+    }
+
+    /// Judges this replica by the latest report of each replica that is present, its own included.
+    pub fn review(
+        &mut self,
+        now: Duration,
+        config: &Config,
+        reports: &[Option<Report>; MAX_REPLICAS],
+        is_lane_closed: bool,
+    ) {
+        // After a long stall of its own, a replica hears no one until it has read its backlog.
+        if reports.iter().flatten().count() < config.majority() {
+            return;
+        }
+        let lateness: [_; MAX_REPLICAS] = std::array::from_fn(|it| agreed_lateness(reports, it));
+        for (worst, lateness) in self.worst.iter_mut().zip(lateness) {
+            worst.record(now, lateness.unwrap_or_default());
+        }
+        let mine = lateness[config.me].unwrap_or_default();
+        let is_out = self.is_me || is_lane_closed;
+        // On a machine that starves everyone, each replica is the worst in turn. So a replica gives
+        // up its lane only if the others have been far better for several seconds.
+        let is_healthy = |&peer: &usize| match lateness[peer] {
+            Some(theirs) if is_out => theirs <= mine / 2,
+            Some(_) => self.worst[peer].get(now) <= mine / 3,
+            // A straggler that has just woken has not heard from everyone yet.
+            None => self.is_me,
+        };
+        let is_late = mine >= if is_out { RECOVERS_BELOW } else { STRAGGLES_FROM };
+        // One peer's bad moment does not bring a straggler back.
+        let needed = config.majority() - usize::from(self.is_me);
+        self.is_me = is_late && config.others().filter(is_healthy).count() >= needed;
+    }
+}
+
+/// How late a replica is: by its own disk, or as most of its peers find it. One peer's word is not
+/// enough, since a replica that stalls finds everyone else late.
+fn agreed_lateness(reports: &[Option<Report>; MAX_REPLICAS], replica: usize) -> Option<Duration> {
+    let disk = reports[replica]?[replica];
+    let peers = (0..MAX_REPLICAS).filter(|&peer| peer != replica);
+    let findings = peers.filter_map(|peer| Some(reports[peer]?[replica]));
+    let most = findings.clone().count() / 2 + 1;
+    Some(disk.max(nth_highest(findings, most)))
+}
