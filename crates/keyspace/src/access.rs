@@ -7,7 +7,6 @@ use crate::errors::OTHER_SHARD;
 use crate::keyspace::Keyspace;
 use crate::limits::cost;
 use crate::meter::{Excess, Meter};
-use crate::slot::Slot;
 use crate::undo::UndoLog;
 use crate::value::{Entry, Label};
 use bytes::Bytes;
@@ -275,34 +274,57 @@ impl<'a> Writer<'a> {
         entry.filter(|entry| entry.label().is_alive(self.time))
     }
 
+    #[inline]
     pub fn put(&mut self, place: Place, entry: Entry) {
-        self.charge_request(cost::copy(entry.weight()));
-        self.put_shared(place, entry);
+        let weight = entry.weight();
+        self.charge_request(cost::copy(weight));
+        self.store(place, entry, weight);
     }
 
     /// As [`Writer::put`], for an entry that shares its value with another and took no work to make.
     pub fn put_shared(&mut self, place: Place, entry: Entry) {
+        let weight = entry.weight();
+        self.store(place, entry, weight);
+    }
+
+    #[inline]
+    fn store(&mut self, place: Place, entry: Entry, weight: usize) {
         if !entry.label().is_alive(self.time) {
             self.remove(place);
             return;
         }
-        if self.effects.undo.is_some() || entry.weight() > self.meter().room() {
-            let replaced = self.get(place).map_or(0, Entry::weight);
-            self.effects.undo.iter_mut().for_each(|undo| undo.note_released(replaced));
-            if entry.weight().saturating_sub(replaced) > self.meter().room() {
-                self.meter().stop(Excess::Memory);
-            }
+        if self.effects.undo.is_some() || weight > self.meter().room() {
+            self.make_room(place, weight);
         }
         self.effects.unshared_string = None;
         self.charge_request(entry.packed_size().map_or(0, packed_cost));
-        self.change(place, |slot| (slot.put(place.position, place.key, entry), true));
+        if let Some(before) = self.prepare_change(place) {
+            let Place { key, slot, position } = place;
+            self.keyspace.change_slot(slot, |slot| slot.put(position, key, entry));
+            self.record_change(before);
+        }
+    }
+
+    /// Stops the request if an entry of this weight does not fit in place of the present one.
+    #[inline(never)]
+    fn make_room(&mut self, place: Place, weight: usize) {
+        let replaced = self.get(place).map_or(0, Entry::weight);
+        self.effects.undo.iter_mut().for_each(|undo| undo.note_released(replaced));
+        if weight.saturating_sub(replaced) > self.meter().room() {
+            self.meter().stop(Excess::Memory);
+        }
     }
 
     /// Returns whether the key was there.
     pub fn remove(&mut self, place: Place) -> bool {
-        let time = self.time;
-        let remove = |slot: &mut Slot| (slot.remove(place.position, place.key, time, time), true);
-        self.get(place).is_some() && self.change(place, remove).is_some()
+        let is_present = self.get(place).is_some();
+        let Some(before) = is_present.then(|| self.prepare_change(place)).flatten() else {
+            return false;
+        };
+        let (Place { key, slot, position }, time) = (place, self.time);
+        self.keyspace.change_slot(slot, |slot| slot.remove(position, key, time, time));
+        self.record_change(before);
+        true
     }
 
     /// Runs `change` on the key, if it is there. After `Ok` the key is stamped, or removed if it is
@@ -316,50 +338,45 @@ impl<'a> Writer<'a> {
         place: Place,
         change: impl FnOnce(&mut Entry) -> Result<R, Reply>,
     ) -> Result<Option<R>, Reply> {
-        let (time, before) = (self.time, self.keyspace.used_bytes());
-        let mut packed = 0;
-        let outcome = self.change(place, |slot| {
-            let outcome = slot.edit(place.position, place.key, time, |entry| {
-                packed = entry.packed_size().map_or(0, packed_cost);
+        // If the meter has stopped the command, this reply will be replaced.
+        let Some(before) = self.prepare_change(place) else { return Err(Reply::Nil) };
+        let (Place { key, slot, position }, time) = (place, self.time);
+        let meter = &self.effects.meter;
+        let outcome = self.keyspace.change_slot(slot, |slot| {
+            slot.edit(position, key, time, |entry| {
+                meter.charge_request(2 * entry.packed_size().map_or(0, packed_cost));
                 change(entry)
-            });
-            let has_changed = matches!(outcome, Ok(Some(_)));
-            (outcome, has_changed)
+            })
         });
-        let growth = self.keyspace.used_bytes().saturating_sub(before);
-        self.charge_request(2 * packed + cost::copy(growth));
-        // Without an outcome the meter has stopped the command, and this reply will be replaced.
-        outcome.unwrap_or(Err(Reply::Nil))
+        if let Ok(Some(_)) = &outcome {
+            self.charge_request(cost::copy(self.keyspace.used_bytes().saturating_sub(before)));
+            self.record_change(before);
+        }
+        outcome
     }
 
-    /// Every change to a key passes through here. `change` returns its result, and whether it
-    /// changed anything. It does not run if the meter has stopped the request.
+    /// Comes before every change to a key. Returns the size of the keyspace, or `None` if the meter
+    /// has stopped the request and nothing may change.
     #[inline]
-    fn change<R>(
-        &mut self,
-        place: Place,
-        change: impl FnOnce(&mut Slot) -> (R, bool),
-    ) -> Option<R> {
+    fn prepare_change(&mut self, place: Place) -> Option<usize> {
         self.charge_request(cost::CHANGE);
         if self.effects.undo.is_some() {
             self.save(place);
         }
-        self.meter().check().ok()?;
-        let before = self.keyspace.used_bytes();
-        let (result, has_changed) = self.keyspace.change_slot(place.slot, change);
+        self.meter().check().is_ok().then(|| self.keyspace.used_bytes())
+    }
+
+    /// Comes after every change, with the size that the keyspace had before it.
+    #[inline]
+    fn record_change(&mut self, before: usize) {
+        let Some(undo) = &mut self.effects.undo else { return self.effects.meter.commit() };
         let after = self.keyspace.used_bytes();
-        match &mut self.effects.undo {
-            Some(undo) => {
-                undo.note_released(before.saturating_sub(after));
-                self.effects.meter.resize(before, after);
-            }
-            None if has_changed => self.effects.meter.commit(),
-            None => {}
-        }
-        Some(result)
+        undo.note_released(before.saturating_sub(after));
+        self.effects.meter.resize(before, after);
     }
 
     /// Saves a key in the undo log, and charges for rolling it back in case that is needed.
+    #[inline(never)]
     fn save(&mut self, place: Place) {
         let Some(undo) = &mut self.effects.undo else { return };
         if undo.save(self.keyspace, place) {
@@ -394,11 +411,9 @@ impl<'a> Writer<'a> {
         if self.keyspace.key_count() == 0 || self.meter().check().is_err() {
             return;
         }
-        match &mut self.effects.undo {
-            Some(undo) => undo.save_everything(self.keyspace),
-            None => self.effects.meter.commit(),
-        }
-        self.meter().resize(self.keyspace.used_bytes(), 0);
+        let before = self.keyspace.used_bytes();
+        self.effects.undo.iter_mut().for_each(|undo| undo.save_everything(self.keyspace));
         self.keyspace.clear(self.time);
+        self.record_change(before);
     }
 }

@@ -84,9 +84,12 @@ impl Keyspace {
         };
         let mut writer = Writer::new(self, time, effects);
         writer.charge_request(args.len() * cost::ARGUMENT);
-        let (Ok(reply) | Err(reply)) =
-            command.check_arity(args).and_then(|()| write(&mut writer, args));
-        metered(reply, &effects.meter)
+        if let Err(reply) = command.check_arity(args) {
+            return reply;
+        }
+        let (Ok(mut reply) | Err(mut reply)) = write(&mut writer, args);
+        charge_reply(&mut reply, &effects.meter);
+        reply
     }
 
     /// Runs a read, judging expiry at `time`.
@@ -111,11 +114,12 @@ impl Keyspace {
     ) -> Reading {
         let mut reader = Reader::new(self, time, salt, meter);
         meter.charge(args.len() * cost::ARGUMENT);
-        let (Ok(reply) | Err(reply)) = match command.handler {
+        let (Ok(mut reply) | Err(mut reply)) = match command.handler {
             Handler::Read(read) => command.check_arity(args).and_then(|()| read(&mut reader, args)),
             Handler::Write(_) => Err(Reply::error("ERR a write cannot run as a read")),
         };
-        reader.finish(metered(reply, meter))
+        charge_reply(&mut reply, meter);
+        reader.finish(reply)
     }
 
     /// When `key` last changed: its stamp, its ending if it has expired by `time`, or for an absent
@@ -268,11 +272,10 @@ impl Keyspace {
 
 /// Charges for a command's reply, and replaces it if the meter has stopped the command.
 #[inline]
-fn metered(reply: Reply, meter: &Meter) -> Reply {
-    meter.charge_reply(&reply);
-    match meter.check() {
-        Ok(()) => reply,
-        Err(excess) => excess.reply(),
+fn charge_reply(reply: &mut Reply, meter: &Meter) {
+    meter.charge_reply(reply);
+    if let Err(excess) = meter.check() {
+        *reply = excess.reply();
     }
 }
 

@@ -29,9 +29,12 @@ impl Endings {
     /// Records that a key's end has moved. `None` is a key that is absent or has no expiry.
     #[inline]
     fn update(&mut self, key: &[u8], old: Option<u64>, new: Option<u64>) {
-        if old == new {
-            return;
+        if old != new {
+            self.move_end(key, old, new);
         }
+    }
+
+    fn move_end(&mut self, key: &[u8], old: Option<u64>, new: Option<u64>) {
         if let Some(end) = old {
             self.keys.remove(end, key).expect("every expiry is indexed");
         }

@@ -89,7 +89,6 @@ impl UndoLog {
     }
 
     pub(crate) fn save_everything(&mut self, keyspace: &Keyspace) {
-        self.released += keyspace.used_bytes();
         self.steps.push(Step::Everything(keyspace.clone()));
     }
 

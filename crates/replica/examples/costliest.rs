@@ -2,7 +2,7 @@
 //!
 //!     cargo run --release -p waybill-replica --example costliest -- known
 //!     cargo run --release -p waybill-replica --example costliest -- fuzz [SECONDS] [SEED]
-//!     cargo run --release -p waybill-replica --example costliest -- ordinary
+//!     cargo run --release -p waybill-replica --example costliest -- ordinary [ROUNDS]
 //!
 //! `known` and `fuzz` run against a shard full of huge and awkward values, just after a snapshot,
 //! and fail if a request takes over 100 ms. `fuzz` builds its requests from the command table, so
@@ -59,6 +59,9 @@ const KNOWN: &[(&str, Form)] = &[
     ("lpop long 1000000", Form::Alone),
     ("hrandfield wide -15000", Form::Alone),
     ("lrem long 0 absent", Form::Alone),
+    ("lpos jobs absent", Form::Pipeline),
+    ("incrbyfloat string 1", Form::Multi(26_000)),
+    ("incr key#", Form::Multi(26_000)),
     ("lrem jobs 0 x:200", Form::Alone),
     ("lrange long 0 -1", Form::Alone),
     ("lrange long 0 249999", Form::Alone),
@@ -259,7 +262,7 @@ fn fuzz(keyspace: &Keyspace, duration: Duration, seed: u64) -> ExitCode {
 }
 
 /// What metering costs the commands of a job queue.
-fn ordinary() -> ExitCode {
+fn ordinary(rounds: u64) -> ExitCode {
     let mut shard = Shard::new(Keyspace::new(SLOTS));
     let lines = ["rpush q x:200", "lpop q", "hset job# state queued", "set key# x:100"];
     let batches = lines.map(|line| {
@@ -270,7 +273,7 @@ fn ordinary() -> ExitCode {
         (1..=1000).map(|number| Op::Command(Expander::default().args(&format!("get key{number}")))),
     );
     let mut times = [(); 5].map(|()| Vec::new());
-    for _ in 0..2000 {
+    for _ in 0..rounds {
         batches.iter().zip(&mut times).for_each(|(ops, times)| times.push(shard.apply(ops)));
         let start = Instant::now();
         reads.iter().for_each(|op| _ = std::hint::black_box(shard.state.read(op, 0, 0)));
@@ -290,7 +293,7 @@ fn main() -> ExitCode {
     match args.first().map(String::as_str) {
         Some("known") => report(&awkward_keyspace(), KNOWN.iter().copied()),
         Some("fuzz") => fuzz(&awkward_keyspace(), Duration::from_secs(number(1, 60)), number(2, 1)),
-        Some("ordinary") => ordinary(),
+        Some("ordinary") => ordinary(number(1, 2000)),
         _ => panic!("say known, fuzz or ordinary"),
     }
 }

@@ -73,6 +73,20 @@ impl Block {
         Items(self.framed())
     }
 
+    /// As [`Block::items`], for a caller that reads many of them.
+    pub fn warmed_items(&self) -> Items<'_> {
+        self.warm();
+        self.items()
+    }
+
+    /// Loads the block into the processor's cache. Each item says where the next one is, so without
+    /// this their cache misses would come one after another.
+    pub fn warm(&self) {
+        if self.len > 1 {
+            std::hint::black_box(self.framed().iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
+        }
+    }
+
     /// Each item, with where it lies in [`Block::framed`].
     pub fn spans(&self) -> impl Iterator<Item = (Range<usize>, &[u8])> {
         let mut end = 0;

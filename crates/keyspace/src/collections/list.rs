@@ -50,14 +50,16 @@ impl List {
         let start = meter.charge(self.seek_cost(index)).then(|| self.locate(index)).flatten();
         let items = start.into_iter().flat_map(|(at, skip)| {
             let later = self.groups[at.group + 1..].iter().flatten();
-            self.groups[at.group][at.block..].iter().chain(later).flat_map(Block::items).skip(skip)
+            let rest = self.groups[at.group][at.block + 1..].iter().chain(later);
+            self.block(at).items().skip(skip).chain(rest.flat_map(Block::warmed_items))
         });
         items.take_while(|item| meter.charge_copy(item.len()))
     }
 
     /// The items as seen from `end`, each charged as if it were only compared with another.
     pub fn scan(&self, end: End, meter: &Meter) -> impl Iterator<Item = &[u8]> {
-        let mut items = self.unmetered();
+        meter.charge(scan_cost(0, self.size.min(8192)));
+        let mut items = self.groups.iter().flatten().flat_map(Block::warmed_items);
         let next = move || if end == End::Left { items.next() } else { items.next_back() };
         std::iter::from_fn(next).take_while(|item| meter.charge(scan_cost(1, item.len())))
     }
@@ -92,7 +94,7 @@ impl List {
         self.size += framed_size(item);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn pop(&mut self, end: End) -> Option<Bytes> {
         let at = self.edge(end)?;
         let block = self.block_mut(at);
@@ -147,6 +149,7 @@ impl List {
             && let Some(at) =
                 if end == End::Left { addresses.next() } else { addresses.next_back() }
         {
+            self.block(at).warm();
             let mut spans: SmallVec<_> =
                 self.block(at).spans().filter(|span| span.1 == item).map(|span| span.0).collect();
             let excess = spans.len().saturating_sub(limit - removed);
@@ -283,7 +286,7 @@ impl List {
 /// The work of comparing `items` items, of `bytes` in all, with another.
 #[inline]
 pub fn scan_cost(items: usize, bytes: usize) -> usize {
-    items * cost::NEXT_ITEM + bytes / 16
+    items * cost::NEXT_ITEM + bytes / 8
 }
 
 /// With no spare room, since most lists never need a second block.

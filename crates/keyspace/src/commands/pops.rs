@@ -19,14 +19,16 @@ use std::time::Duration;
 
 type Timeout = Result<Option<Duration>, Reply>;
 
-#[inline]
+#[inline(always)]
 fn remove_one(db: &mut Writer, key: &[u8], end: End) -> Result<Option<Bytes>, Reply> {
     let place = db.place(key)?;
-    let item = db.edit(place, |entry| Ok(entry.list_mut()?.pop(end)))?;
-    Ok(item.flatten())
+    // Passing the item out through the layers of results would copy it at each, measurably.
+    let mut item = None;
+    db.edit(place, |entry| entry.list_mut().map(|list| item = list.pop(end)))?;
+    Ok(item)
 }
 
-#[inline]
+#[inline(always)]
 fn hand_over(db: &mut Writer, key: &Bytes, item: Bytes) -> Reply {
     // The item was copied out of its list, and its receipt has a copy of its key.
     db.meter().charge(cost::copy(item.len()) + 2 * cost::copy(key.len()));

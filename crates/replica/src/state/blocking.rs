@@ -60,7 +60,6 @@ impl State {
     }
 
     /// Hands newly pushed items to whoever has waited longest. A woken move can wake others.
-    #[inline]
     pub(super) fn serve_waiters(&mut self) {
         let mut served = 0;
         while let Some(key) = self.effects.ready.get(served).cloned() {

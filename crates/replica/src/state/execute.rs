@@ -110,9 +110,12 @@ impl State {
         let reply = match op {
             Op::Command(args) => {
                 // On a full shard, what a command stores is known only once it has run.
-                let is_undoable = self.budget.is_full(used_bytes);
-                let run = |state: &mut State| state.run_lone_command(args, encoded.len());
-                self.all_or_nothing(is_undoable, run).unwrap_or_else(Excess::reply)
+                let attempt = self.begin(self.budget.is_full(used_bytes));
+                let mut reply = self.run_lone_command(args, encoded.len());
+                if let Err(excess) = self.finish(attempt) {
+                    reply = excess.reply();
+                }
+                reply
             }
             Op::Transaction { watches, commands } => self.run_transaction(watches, commands),
             Op::Once(once, args) => {
@@ -183,11 +186,15 @@ impl State {
 
     /// The gateway has checked all this. It is checked again because a mistake here would stop
     /// every replica at once, and again at each restart. The keyspace checks its own commands.
-    #[inline]
+    #[inline(always)]
     fn resolve<'a>(&self, args: &'a [Bytes]) -> Result<Target<'a>, Reply> {
         if let Some(command) = keyspace::lookup(&args[0]) {
             return Ok(Target::Keyspace(command));
         }
+        self.resolve_ledger(args)
+    }
+
+    fn resolve_ledger<'a>(&self, args: &'a [Bytes]) -> Result<Target<'a>, Reply> {
         let command = LedgerCommand::parse(args).ok_or(Reply::error("ERR unknown command"))??;
         if command.key().is_none_or(|key| self.owns(key)) {
             Ok(Target::Ledger(command))

@@ -241,10 +241,12 @@ impl State {
                 let (id, start) = (outcomes.next_op(), outcomes.replies.len());
                 self.run_op(session, op, decoded, &mut outcomes);
                 self.note_run(op, session, id, &outcomes.replies[start..]);
-                if outcomes.has_loose_ends && !self.effects.ready.is_empty() {
-                    is_outbox_full = self.post(session, &mut outcomes);
+                if !self.effects.ready.is_empty() {
+                    if outcomes.has_loose_ends {
+                        is_outbox_full = self.post(session, &mut outcomes);
+                    }
+                    self.serve_waiters();
                 }
-                self.serve_waiters();
             }
             if outcomes.is_large() {
                 is_outbox_full = self.post(session, &mut outcomes);

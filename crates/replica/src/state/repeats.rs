@@ -98,24 +98,20 @@ impl State {
         op_bytes: usize,
     ) -> Reply {
         let shortage = self.once_shortage();
-        let is_undoable = shortage.is_some() || self.budget.is_full(self.used_bytes());
-        let mut has_room = true;
-        let outcome = self.all_or_nothing(is_undoable, |state| {
-            let before = state.used_bytes();
-            let reply = state.run_lone_command(args, op_bytes);
-            let freed = before.saturating_sub(state.used_bytes());
-            has_room = shortage.is_none_or(|shortage| fits(&reply, freed, shortage));
-            if !has_room {
-                state.effects.meter.stop(Excess::Memory);
-            }
-            reply
-        });
-        let reply = match outcome {
+        let before = self.used_bytes();
+        let attempt = self.begin(shortage.is_some() || self.budget.is_full(before));
+        let reply = self.run_lone_command(args, op_bytes);
+        let freed = before.saturating_sub(self.used_bytes());
+        let has_room = shortage.is_none_or(|shortage| fits(&reply, freed, shortage));
+        if !has_room {
+            self.effects.meter.stop(Excess::Memory);
+        }
+        let reply = match self.finish(attempt) {
+            Ok(()) => reply,
             // A lack of memory passes, so it is not remembered and a repeat may run.
             Err(_) if !has_room => return Reply::error(NO_ROOM),
             Err(Excess::Memory) => return Excess::Memory.reply(),
             Err(excess) => excess.reply(),
-            Ok(reply) => reply,
         };
         let has_items = self.effects.taken.iter().len() > 0;
         let handover = has_items.then(|| self.handover_to(session));

@@ -12,56 +12,50 @@ const TOO_COSTLY: &str = "EXECABORT Transaction discarded because it takes too l
 const REPLY_TOO_LARGE: &str = "EXECABORT Transaction discarded because its replies are too large; \
     nothing was changed, so split it into smaller ones";
 
+/// A request that has begun. It must be passed to [`State::finish`].
+#[must_use]
+pub(super) struct Attempt {
+    /// How many lists were ready for their waiters before it.
+    ready: usize,
+}
+
 impl State {
     pub(super) fn run_transaction(&mut self, watches: &[Watch], commands: &[Args]) -> Reply {
-        let outcome = self.all_or_nothing(true, |state| {
-            if watches.iter().any(|watch| state.has_changed(watch)) {
-                return Reply::NilArray;
-            }
-            let mut replies = Vec::with_capacity(commands.len());
-            for args in commands {
-                if !state.effects.meter.charge(2 * cost::ARGUMENT) {
-                    break;
-                }
-                replies.push(state.run_command(args));
-            }
-            // Nothing blocks in a transaction.
-            state.effects.blocked_on.clear();
-            Reply::Array(replies)
-        });
-        outcome.unwrap_or_else(|excess| match excess {
-            Excess::Work => Reply::error(TOO_COSTLY),
-            Excess::Reply => Reply::error(REPLY_TOO_LARGE),
-            Excess::Memory => excess.reply(),
-        })
+        let attempt = self.begin(true);
+        let may_run = !watches.iter().any(|watch| self.has_changed(watch));
+        let reply = if may_run { self.run_commands(commands) } else { Reply::NilArray };
+        match self.finish(attempt) {
+            Ok(()) => reply,
+            Err(Excess::Work) => Reply::error(TOO_COSTLY),
+            Err(Excess::Reply) => Reply::error(REPLY_TOO_LARGE),
+            Err(Excess::Memory) => Excess::Memory.reply(),
+        }
     }
 
-    /// Returns the reply of `run`, or the reason why the meter stopped it and it changed nothing.
-    ///
-    /// Unless `is_undoable`, `run` must be one command, which the meter can stop only before its
-    /// first change. That spares ordinary commands the undo log.
+    /// Unless `is_undoable`, the request must be one command, which the meter can stop only before
+    /// its first change. That spares ordinary commands the undo log.
     #[inline]
-    pub(super) fn all_or_nothing(
-        &mut self,
-        is_undoable: bool,
-        run: impl FnOnce(&mut State) -> Reply,
-    ) -> Result<Reply, Excess> {
+    pub(super) fn begin(&mut self, is_undoable: bool) -> Attempt {
         if is_undoable {
             self.effects.undo = Some(UndoLog::default());
             self.effects.unshared_string = None;
         }
-        let ready = self.effects.ready.len();
-        let reply = run(self);
+        Attempt { ready: self.effects.ready.len() }
+    }
+
+    /// Fails if the meter has stopped the request, and then leaves nothing of it changed.
+    #[inline]
+    pub(super) fn finish(&mut self, attempt: Attempt) -> Result<(), Excess> {
         let verdict = self.effects.meter.check();
-        if is_undoable {
+        if self.effects.undo.is_some() {
             self.close_undo_log(verdict.is_err());
         }
         if verdict.is_err() {
             self.effects.taken.clear();
             self.effects.blocked_on.clear();
-            self.effects.ready.truncate(ready);
+            self.effects.ready.truncate(attempt.ready);
         }
-        verdict.map(|()| reply)
+        verdict
     }
 
     /// Call this before a command changes the ledger, which may change `WB.ONCE` records too.
@@ -71,6 +65,19 @@ impl State {
         } else if self.tables_before.is_none() {
             self.tables_before = Some((self.tables.ledger.clone(), self.tables.once.clone()));
         }
+    }
+
+    fn run_commands(&mut self, commands: &[Args]) -> Reply {
+        let mut replies = Vec::with_capacity(commands.len());
+        for args in commands {
+            if !self.effects.meter.charge(2 * cost::ARGUMENT) {
+                break;
+            }
+            replies.push(self.run_command(args));
+        }
+        // Nothing blocks in a transaction.
+        self.effects.blocked_on.clear();
+        Reply::Array(replies)
     }
 
     fn close_undo_log(&mut self, must_roll_back: bool) {
