@@ -16,7 +16,7 @@ const MISMATCH: &str = "ERR this WB.ONCE id was already used with another comman
 const REPLACED: &str = "UNKNOWN this WB.ONCE id was sent again, and that copy now waits";
 const REVOKED: &str = "ERR the item that this WB.ONCE id popped was not claimed, and has been \
     requeued or dropped since; pop again with a new id";
-const NO_ROOM: &str = "OOM WB.ONCE has no room to remember the reply, so the command did not run; \
+const NO_ROOM: &str = "OOM WB.ONCE has no room to remember the reply, so this attempt did nothing; \
     room returns as ids expire, within five minutes";
 
 /// The work of finding an id's record and writing a new one.
@@ -126,6 +126,10 @@ impl State {
         mut record: OnceRecord,
         out: &mut OutcomesBuilder,
     ) -> Reply {
+        // A repeat renews its record, and that takes room too.
+        if self.once_shortage() == Some(Shortage::AllReplies) {
+            return Reply::error(NO_ROOM);
+        }
         if let Some(earlier) = record.handover {
             // This answer is now the one whose delivery settles the items.
             let mut receipts = self.tables.ledger.withdraw(id, earlier.time);

@@ -402,6 +402,7 @@ fn small_once_replies_stop_at_the_limit_but_let_workers_drain() {
     assert_eq!(rig.run_op(once("move", "lmove q active left left")), Reply::bulk("a"));
     let polls: Vec<_> = (0..10_000).map(|id| once(&id.to_string(), "lpop empty")).collect();
     assert_error(rig.send(1, &polls).pop().unwrap().1, "OOM WB.ONCE");
+    rig.send(1, &vec![polls[0].clone(); 10_000]);
     assert!(rig.state.stats().once_bytes < MIB / 7);
     assert_eq!(rig.run_op(once("pop", "lpop q")), Reply::bulk("b"));
 }
