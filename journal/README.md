@@ -9,6 +9,7 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 - [commit-rules.md](commit-rules.md): how many disks a write waits for
 - [failover.md](failover.md): sealing a dead lane in two one-way trips
 - [slow-lanes.md](slow-lanes.md): keeping one bad link or slow node from setting everyone's tail
+- [large-messages.md](large-messages.md): large envelopes in pieces, and deadlines that follow progress
 - [beat-intervals.md](beat-intervals.md): how often to beat, for latency and for idle cost
 
 **Clients and commands**
@@ -48,6 +49,7 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 
 - [log-format.md](log-format.md): what a sync costs, and telling a torn tail from damage
 - [checkpoints.md](checkpoints.md): writing only changed slots, within twice the data
+- [planted-glue-bugs.md](planted-glue-bugs.md): an early acknowledgement and a stale checkpoint that the tests missed
 - [disk-bound.md](disk-bound.md): slowing writers to keep the disk in bounds, and a restart that took 20 GB
 - [rejoining.md](rejoining.md): a catch-up that never ended, and keeping pace before reopening
 - [healing.md](healing.md): ten minutes away, and three million held writes
