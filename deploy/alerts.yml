@@ -59,13 +59,21 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.node }} hears {{ $labels.peer }} only through a relay" }
-      - alert: WaybillClockAhead
-        # Delay makes an offset low, so only a positive one is proof. A clock that is behind shows
-        # as all its peers being ahead. This sees one shard at a time; watch NTP as well.
-        expr: waybill_peer_clock_offset_seconds > 0.02
+      - alert: WaybillNoClockProof
+        expr: waybill_clock_proved == 0
         for: 1m
         labels: { severity: warning }
-        annotations: { summary: "{{ $labels.peer }} is {{ $value | humanizeDuration }} ahead of {{ $labels.node }}" }
+        annotations: { summary: "{{ $labels.node }} has no proof of the time, so others serve in its place" }
+      - alert: WaybillClockError
+        expr: waybill_clock_error_seconds > 0.01
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Reads on {{ $labels.node }} may wait {{ $value | humanizeDuration }} for its clock" }
+      - alert: WaybillWallClockOff
+        expr: abs(waybill_clock_wall_ahead_seconds) > 0.1
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "The wall clock of {{ $labels.node }} is {{ $value | humanizeDuration }} from the cluster's" }
       - alert: WaybillMemoryNearlyFull
         expr: max by (cluster, shard) (waybill_data_bytes / waybill_data_limit_bytes) > 0.85
         for: 1m

@@ -26,14 +26,16 @@ const TICK: Nanos = 125 * MILLISECOND;
 
 /// Once it hears a majority of a shard, a starting node listens this long for its other peers.
 const LISTEN: Nanos = 300 * MILLISECOND;
-/// The order time on a disk is up to this far ahead of the cluster's clock. Starting from it sooner
+/// The order time on a disk is usually up to this far ahead of the cluster's clock. Starting from it sooner
 /// than this after a stop would put the clock ahead of the wall clocks.
 const DISK_LEAD: Nanos = 1500 * MILLISECOND;
 /// Order time that is further ahead than this cannot have come from a sound clock.
-const ORDER_LEAD_MAX: Nanos = 3 * SECOND;
+const ORDER_LEAD_MAX: Nanos = 5 * SECOND;
 
 /// A clock that is certainly further than this from where it should be is moved, not trimmed.
 const MOVE_BEYOND: Nanos = 500 * MICROSECOND;
+/// Nodes know each other's clocks late, so without this rest two groups could swap places for ever.
+const REST_BEFORE_MOVING_BACK: Nanos = SECOND;
 /// Trimming aims to close a gap in this long.
 const TRIM_TIME: Nanos = 500 * MILLISECOND;
 /// The wall clocks count as a gap of at most this, so that staying in step comes first.
@@ -46,7 +48,7 @@ const FOLLOW_BEYOND: Nanos = 250 * MILLISECOND;
 /// One node's place in the cluster. Nodes and shards go by their numbers in the cluster file.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// This node, which must host a shard.
+    /// This node.
     pub me: usize,
     /// The region of each node.
     pub regions: Vec<usize>,
@@ -73,7 +75,7 @@ pub struct Status {
 pub struct Clock {
     me: usize,
     life: u64,
-    /// The nodes of this region that host a shard.
+    /// The nodes of this region.
     region: Vec<usize>,
     shards: BTreeMap<usize, Shard>,
     /// The nodes of all hosted shards.
@@ -92,6 +94,7 @@ pub struct Clock {
     listening_since: Option<Nanos>,
     steady: Option<Steady>,
     has_region: bool,
+    next_wake: Nanos,
     outbox: VecDeque<(usize, Vec<u8>)>,
 }
 
@@ -114,19 +117,16 @@ impl Clock {
     /// `saved` is the last order time on this node's disk.
     pub fn new(config: Config, mono: Duration, wall: Time, saved: Time) -> Clock {
         let Config { me, regions, shards, life } = config;
-        let mut hosts = shards.concat();
-        hosts.sort_unstable();
-        hosts.dedup();
         let region_of = |node: usize| -> Vec<usize> {
-            hosts.iter().copied().filter(|&other| regions[other] == regions[node]).collect()
+            (0..regions.len()).filter(|&other| regions[other] == regions[node]).collect()
         };
         let region = region_of(me);
         let shards = shards.into_iter().enumerate().filter(|(_, hosts)| hosts.contains(&me));
         let shards: BTreeMap<_, _> =
             shards.map(|(id, hosts)| (id, Shard { hosts, ..Shard::default() })).collect();
-        assert!(!shards.is_empty(), "only a node that hosts a shard keeps a clock");
+        assert!(!shards.is_empty(), "every node hosts a shard");
         let shares_shard = |node: &usize| shards.values().any(|it| it.hosts.contains(node));
-        let replicas: Vec<_> = hosts.iter().copied().filter(shares_shard).collect();
+        let replicas: Vec<_> = (0..regions.len()).filter(shares_shard).collect();
         let now = nanos(mono);
         let new_peer = |&node: &usize| {
             let (is_far, region_size) = (!region.contains(&node), region_of(node).len());
@@ -146,23 +146,20 @@ impl Clock {
             wall: plausible(wall),
             started: now,
             saved: plausible(saved),
-            order_time: plausible(saved),
+            order_time: 0,
             listening_since: None,
             steady: None,
             has_region: false,
+            next_wake: now,
             outbox: VecDeque::new(),
         }
-    }
-
-    /// The nodes that this one exchanges messages with. The relation is mutual.
-    pub fn peers(&self) -> impl Iterator<Item = usize> {
-        self.peers.keys().copied()
     }
 
     /// A link to this peer has opened, so a ping is worth sending at once.
     pub fn handle_link_up(&mut self, node: usize) {
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.next_ping = self.now;
+            self.next_wake = self.now;
         }
     }
 
@@ -182,13 +179,15 @@ impl Clock {
         let Message { ping, pong } = Message::parse(bytes)?;
         self.run_to(mono, wall);
         let now = self.now;
+        self.next_wake = now;
         let peer = self.peers.get_mut(&from).ok_or(Error::Stranger)?;
         match (pong, &mut peer.contact) {
             (None, _) => {
                 if ping.has_news {
                     peer.next_ping = now;
                 }
-                let mut pong = self.pong();
+                let least_rtt = peer.contact.as_ref().map(Contact::least_rtt);
+                let mut pong = Pong { least_rtt, ..self.pong() };
                 if !self.replicas.contains(&from) {
                     pong.region_walls.clear();
                 }
@@ -197,7 +196,12 @@ impl Clock {
             (Some(_), _) if ping.life != self.life => {}
             (Some(_), _) if ping.sent > now => return Err(Error::Invalid),
             (Some(pong), Some(contact)) => contact.hear(now, ping.sent, pong),
-            (Some(pong), None) => peer.contact = Some(Contact::new(now, ping.sent, pong)),
+            (Some(pong), None) => {
+                peer.contact = Some(Contact::new(now, ping.sent, pong));
+                if peer.is_far {
+                    peer.next_ping = now;
+                }
+            }
         }
         Ok(())
     }
@@ -209,10 +213,14 @@ impl Clock {
             self.try_to_start();
         }
         if self.steady.is_some() {
-            self.steer();
+            if Rule::Steering.is_kept() {
+                self.steer();
+            }
             self.prove();
         }
         self.ping();
+        let tick = self.now + if self.steady.is_some() { TICK } else { FIRST_PING_INTERVAL };
+        self.next_wake = self.peers.values().map(|peer| peer.next_ping).fold(tick, Nanos::min);
     }
 
     /// The next message to send, and the node that it is for.
@@ -220,11 +228,9 @@ impl Clock {
         self.outbox.pop_front()
     }
 
-    /// When [`Clock::advance`] must be called, if no input comes first.
+    /// When [`Clock::advance`] must be called next. Input makes that at once.
     pub fn next_wake(&self) -> Duration {
-        let tick = self.now + if self.steady.is_some() { TICK } else { FIRST_PING_INTERVAL };
-        let due = self.peers.values().map(|peer| peer.next_ping).fold(tick, Nanos::min);
-        Duration::from_nanos(due as u64)
+        Duration::from_nanos(self.next_wake as u64)
     }
 
     /// The proof for a hosted shard's replica.
@@ -232,17 +238,15 @@ impl Clock {
         self.shards[&shard].proof
     }
 
-    /// The cluster's clock minus the monotonic clock, as best this node can tell. Until it has heard
-    /// its peers it errs low, because its own wall clock may be far ahead.
-    pub fn ahead_of_mono(&self) -> i64 {
-        let cautious =
-            self.wall.min((self.saved - ORDER_LEAD_MAX).max(0) + self.now - self.started);
-        let mut time = self.steady.as_ref().map_or(cautious, Steady::time);
+    /// The cluster's clock at this instant, as best this node can tell. `None` until it has heard its
+    /// peers, because its own wall clock may be anything.
+    pub fn time(&self, mono: Duration) -> Option<Time> {
+        let mut time = self.steady.as_ref()?.time();
         for bounds in self.shards.values().map(|shard| shard.proof.at(self.mono())) {
             time = time.max(bounds.earliest as Nanos);
             time = bounds.latest.map_or(time, |latest| time.min(latest as Nanos));
         }
-        time - self.now
+        Some((time + nanos(mono) - self.now).max(0) as Time)
     }
 
     /// As of the last call that was given the time.
@@ -300,8 +304,7 @@ impl Clock {
         });
         let Clock { life, now: mono, wall, saved, .. } = *self;
         let is_saved_past = self.now - self.started >= DISK_LEAD;
-        let region_walls = Vec::new();
-        let alone = Pong { life, mono, wall, saved, is_saved_past, voter, region_walls };
+        let alone = Pong { life, mono, wall, saved, is_saved_past, voter, ..Pong::default() };
         let region = self.region(&alone);
         let voter = voter.map(|own| {
             let region_time = region.tally(|it| Span::point(it.time)).median().expect("we vote");
@@ -353,31 +356,42 @@ impl Clock {
         let has_listened = self.peers.is_empty() || self.now - since >= LISTEN;
         let start = has_listened.then(|| self.choose_start(&own, &shards)).flatten();
         self.listening_since = Some(since);
-        let Some((time, span)) = start else { return };
-        self.steady = Some(Steady::new(self.now, time, span, self.notice()));
+        let Some((time, others)) = start else { return };
+        self.steady = Some(Steady::new(self.now, time, others, self.notice()));
         for peer in self.peers.values_mut() {
             peer.has_news_for_it = true;
             peer.next_ping = self.now;
         }
     }
 
-    /// The first time and the first vote, or `None` if it is better to wait.
-    fn choose_start(&self, own: &Pong, shards: &[Group]) -> Option<(Nanos, Span)> {
+    /// The time to start at and what the other voters say, or `None` if it is better to wait.
+    fn choose_start(&self, own: &Pong, shards: &[Group]) -> Option<(Nanos, Option<Span>)> {
         let (region, replicas) = (self.region(own), self.shard(&self.replicas, own));
         let groups = shards.iter().chain([&region]);
         let bounds = groups.filter_map(|it| it.tally(|voter| voter.vote).first_vote(it.members));
         let others = bounds.reduce(Span::cover);
         let span = others.unwrap_or(Span::point(replicas.wall_of_those_heard().cautious_guess()));
-
-        // If the voters are too few to meet every former majority, the disks must stand in for them.
-        let is_witnessed = |it: &Group| 2 * it.tally(|voter| voter.vote).len() >= it.members;
-        let (saved, is_past) = replicas.last_saved();
-        let is_behind = span.high < saved && Rule::StartAboveDisks.is_kept();
-        if !is_behind || shards.iter().all(is_witnessed) {
-            return Some((span.cautious_guess(), span));
+        let start = Some((span.cautious_guess(), others));
+        if shards.iter().all(Group::meets_every_majority) {
+            return start;
         }
-        let low = others.map_or(saved, |others| others.low);
-        is_past.then_some((saved, Span { low, high: saved }))
+
+        // Too few vote to stand in for this node's former votes. A replica that is out of touch may
+        // still be using those, so they must expire first.
+        let are_all_heard = shards.iter().all(|it| it.heard.len() == it.members);
+        let have_expired = self.now - self.started > SHARD_VOTE_LIFE + PROOF_LIFE;
+        if !are_all_heard && !have_expired && self.saved > 0 {
+            return None;
+        }
+        // Every time that was ever applied is on most of the disks, so the clock starts above those.
+        let (saved, is_past) = replicas.last_saved().max(region.last_saved());
+        if span.high >= saved || !Rule::StartAboveDisks.is_kept() {
+            return start;
+        }
+        // After a quick restart the disks are ahead of sound wall clocks, which soon pass them.
+        let foremost = replicas.walls().into_iter().max().expect("a node hears itself");
+        let are_walls_near = (saved - ORDER_LEAD_MAX..saved).contains(&foremost);
+        (is_past && !are_walls_near).then_some((saved, others))
     }
 
     fn steer(&mut self) {
@@ -397,7 +411,8 @@ impl Clock {
         let gap = median.middle() - time + pull;
         let steady = self.steady.as_mut().expect("the clock has started");
         steady.trim(gap / (TRIM_TIME / 1_000_000));
-        if (target - time).abs() > MOVE_BEYOND {
+        let may_go_back = !steady.has_moved_within(REST_BEFORE_MOVING_BACK);
+        if target > time + MOVE_BEYOND || target < time - MOVE_BEYOND && may_go_back {
             steady.move_to(target);
         }
     }

@@ -76,6 +76,8 @@ enum Rule {
     JoinAroundVotes,
     StartAboveDisks,
     MajorityOfWalls,
+    /// The one rule that the invariant must survive without.
+    Steering,
 }
 
 impl Rule {
@@ -86,6 +88,9 @@ impl Rule {
 
     #[cfg(test)]
     fn is_kept(self) -> bool {
-        simulation::TAKEN_OUT.get() != Some(self)
+        match self {
+            Rule::Steering => simulation::IS_STEERED.get(),
+            rule => simulation::TAKEN_OUT.get() != Some(rule),
+        }
     }
 }

@@ -66,6 +66,9 @@ pub struct Pong {
     /// The wall clocks that it hears in its region, its own included. Only for peers in a shard.
     #[prost(sfixed64, repeated, tag = "7")]
     pub region_walls: Vec<Nanos>,
+    /// The least RTT that it has lately measured to the pinging node.
+    #[prost(int64, optional, tag = "8")]
+    pub least_rtt: Option<Nanos>,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]
@@ -102,6 +105,7 @@ impl Pong {
             [Span::point(it.time), it.vote, it.region_time, it.shard_vote].iter().all(is_span)
         };
         is_mono(self.mono)
+            && self.least_rtt.is_none_or(is_mono)
             && [self.wall, self.saved].iter().chain(&self.region_walls).all(is_time)
             && self.voter.is_none_or(is_voter)
     }

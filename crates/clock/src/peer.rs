@@ -9,12 +9,12 @@ use crate::span::Span;
 use crate::{DRIFT_PPM, MICROSECOND, MILLISECOND, Nanos, Rule, SECOND, parts_per_million};
 
 /// The least RTT is taken over the current period of this length and the one before.
-const RTT_PERIOD: Nanos = 30 * SECOND;
+const RTT_PERIOD: Nanos = 60 * SECOND;
 const NEW_FOR: Nanos = 500 * MILLISECOND;
 /// The estimate of a one-way trip is never trusted more closely than this.
 const LEAST_DOUBT: Nanos = 50 * MICROSECOND;
 
-/// One life of a peer, from its first answer on.
+/// A peer, from its first answer on. What is known of the link outlives the peer's restarts.
 pub struct Contact {
     /// The answer to the newest ping that has been answered.
     pong: Pong,
@@ -52,11 +52,9 @@ impl Contact {
             return;
         }
         // No overlap means that one of the monotonic clocks stood still, as on a suspended machine.
-        let overlap = self.offset_at(now).overlap(measure(now, asked, &pong));
-        let Some(offset) = overlap.filter(|_| pong.life == self.pong.life) else {
-            *self = Contact::new(now, asked, pong);
-            return;
-        };
+        let measured = measure(now, asked, &pong);
+        let overlap = self.offset_at(now).overlap(measured);
+        let offset = overlap.filter(|_| pong.life == self.pong.life).unwrap_or(measured);
         // Pings that were under way together may have been held up by one and the same pause.
         if asked > self.first_heard {
             let disagreement = (now - asked - self.least_rtt()).abs();
@@ -85,13 +83,15 @@ impl Contact {
         }
         let elapsed = self.offset_at(now).plus(Span::point(now - self.pong.mono));
         let proved = elapsed.widened(parts_per_million(elapsed.high, trim_ppm()));
-        let estimate = (self.least_rtt() / 2 - self.doubt - LEAST_DOUBT).max(0);
+        // A node that has started while a link is slow learns the link's usual RTT from its peer.
+        let least_rtt = self.least_rtt().min(self.pong.least_rtt.unwrap_or(Nanos::MAX));
+        let estimate = (least_rtt / 2 - self.doubt - LEAST_DOUBT).max(0);
         let one_way = if is_far { estimate } else { 0 };
         let gained = proved.widened(-one_way.min(proved.width() / 2));
         Some(Reading { pong: &self.pong, gained, surely_gained: proved.low })
     }
 
-    fn least_rtt(&self) -> Nanos {
+    pub fn least_rtt(&self) -> Nanos {
         self.least_rtt[0].min(self.least_rtt[1])
     }
 

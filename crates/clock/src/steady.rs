@@ -15,6 +15,7 @@ const DESCENT_PPM: i64 = 100_000;
 
 pub struct Steady {
     notice: Nanos,
+    started: Nanos,
     /// The instant up to which the clock has been run.
     now: Nanos,
     /// The monotonic clock plus all trimming so far. The times below are offsets from it.
@@ -22,16 +23,27 @@ pub struct Steady {
     trim_ppm: i64,
     offset: Nanos,
     /// Former offsets that the vote must still cover, each with the instant when that ends.
-    former: VecDeque<(Span, Nanos)>,
+    former: VecDeque<(Nanos, Nanos)>,
+    /// What the other voters said when this clock started, while the vote must still cover that.
+    others: Option<Span>,
     /// The upper end of the vote.
     top: Nanos,
 }
 
 impl Steady {
-    /// Starts at `time` in `span`, with a vote that covers all of it for the period of notice.
-    pub fn new(now: Nanos, time: Nanos, span: Span, notice: Nanos) -> Steady {
-        let former = VecDeque::from([(span, now + notice)]);
-        Steady { notice, now, base: 0, trim_ppm: 0, offset: time, former, top: span.high }
+    /// Starts at `time`. The vote covers what the `others` voted, for the period of notice.
+    pub fn new(now: Nanos, time: Nanos, others: Option<Span>, notice: Nanos) -> Steady {
+        Steady {
+            notice,
+            started: now,
+            now,
+            base: 0,
+            trim_ppm: 0,
+            offset: time,
+            others,
+            former: VecDeque::new(),
+            top: others.map_or(time, |others| others.high.max(time)),
+        }
     }
 
     pub fn run_to(&mut self, now: Nanos) {
@@ -45,6 +57,7 @@ impl Steady {
         };
         self.top = self.covered().high.max(self.top - descent);
         self.former.retain(|&(_, until)| now < until);
+        self.others.take_if(|_| now >= self.started + self.notice);
     }
 
     pub fn time(&self) -> Nanos {
@@ -59,15 +72,24 @@ impl Steady {
         self.trim_ppm = ppm.clamp(-TRIM_PPM, TRIM_PPM);
     }
 
+    /// Whether it has been moved within this long, which must be less than the notice.
+    pub fn has_moved_within(&self, period: Nanos) -> bool {
+        self.former.back().is_some_and(|&(_, until)| until - self.notice + period > self.now)
+    }
+
     pub fn move_to(&mut self, time: Nanos) {
         if Rule::Notice.is_kept() {
-            self.former.push_back((Span::point(self.offset), self.now + self.notice));
+            self.former.push_back((self.offset, self.now + self.notice));
         }
         self.offset = time - self.base;
         self.top = self.top.max(self.offset);
     }
 
     fn covered(&self) -> Span {
-        self.former.iter().fold(Span::point(self.offset), |all, &(span, _)| all.cover(span))
+        // The others' clocks drift and are trimmed, and so is this one.
+        let age = self.now - self.started;
+        let others = self.others.map(|it| it.aged(age).widened(parts_per_million(age, TRIM_PPM)));
+        let former = self.former.iter().map(|&(offset, _)| Span::point(offset));
+        former.chain(others).fold(Span::point(self.offset), Span::cover)
     }
 }

@@ -34,6 +34,11 @@ impl Group<'_> {
         self.heard.len() > self.members / 2
     }
 
+    /// Whether every majority includes one of the voters in touch.
+    pub fn meets_every_majority(&self) -> bool {
+        2 * self.tally(|voter| voter.vote).len() >= self.members
+    }
+
     /// One span from each member that votes, brought up to date.
     pub fn tally(&self, span: impl Fn(Voter) -> Span) -> Tally {
         self.readings().filter_map(|it| Some(span(it.pong.voter?).plus(it.gained))).collect()

@@ -1,9 +1,13 @@
-//! The replicas on one node, and the links that lead to them.
+//! The replicas on one node, the links that lead to them, and the cluster's clock.
+//!
+//! Callers pass in the machine's own clocks. The replicas never see its wall clock: they are given the
+//! cluster's clock in its place.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use clock::Clock;
 use gateway::ReplicaId;
 use order::{Now, Outgoing};
 use replica::Replica;
@@ -30,6 +34,10 @@ pub enum ReplicaInput {
     Peer { from: ReplicaId, socket: u64, bytes: Bytes },
     /// The last connection to that replica has ended.
     PeerLost(ReplicaId),
+    /// A clock message from another node, and the socket that brought it.
+    Clock { from: usize, socket: u64, bytes: Bytes },
+    /// A connection for clock messages to that node has opened.
+    ClockLinkUp(usize),
     /// This node's gateway has left, so the replicas may.
     Leave,
     /// Other nodes say that another machine has taken this one's place.
@@ -75,6 +83,7 @@ struct Accepted {
 
 pub struct ReplicaSide<H> {
     hosted: Vec<H>,
+    clock: Clock,
     /// The gateways' open links. These two maps mirror each other.
     accepted: FxHashMap<Link, Accepted>,
     links: FxHashMap<replica::LinkId, Link>,
@@ -86,9 +95,14 @@ pub struct ReplicaSide<H> {
 }
 
 impl<H: HostedReplica> ReplicaSide<H> {
-    pub fn new(hosted: Vec<H>, now: Now) -> Self {
+    pub fn new(hosted: Vec<H>, clock: clock::Config, machine: Now) -> Self {
+        let on_disk = |hosted: &H| hosted.replica().order().clock(Now { wall: 0, ..machine });
+        let saved = hosted.iter().map(on_disk).max().unwrap_or_default();
+        let clock = Clock::new(clock, machine.mono, machine.wall, saved);
+        let now = cluster_time(&clock, machine.mono);
         ReplicaSide {
             hosted,
+            clock,
             accepted: FxHashMap::default(),
             links: FxHashMap::default(),
             last_number: 0,
@@ -100,6 +114,15 @@ impl<H: HostedReplica> ReplicaSide<H> {
 
     pub fn hosted(&self) -> &[H] {
         &self.hosted
+    }
+
+    /// The time to give a replica at this instant.
+    pub fn now(&self, mono: Duration) -> Now {
+        cluster_time(&self.clock, mono)
+    }
+
+    pub fn clock_status(&self) -> clock::Status {
+        self.clock.status()
     }
 
     /// For the replicas' disks.
@@ -119,7 +142,8 @@ impl<H: HostedReplica> ReplicaSide<H> {
 
     /// Empties `inputs`.
     pub fn handle_inputs(&mut self, inputs: &mut Vec<ReplicaInput>, clock: impl FnOnce() -> Now) {
-        let now = clock();
+        let machine = clock();
+        let now = self.now(machine.mono);
         self.now = now;
         for input in inputs.drain(..) {
             match input {
@@ -133,6 +157,13 @@ impl<H: HostedReplica> ReplicaSide<H> {
                 ReplicaInput::PeerLost(peer) => {
                     self.replica_mut(peer.shard).order_mut().handle_link_lost(now, peer.lane);
                 }
+                ReplicaInput::Clock { from, socket, bytes } => {
+                    let Now { mono, wall } = machine;
+                    if let Err(error) = self.clock.handle_message(mono, wall, from, &bytes) {
+                        self.reject(Link::Socket(socket), error);
+                    }
+                }
+                ReplicaInput::ClockLinkUp(node) => self.clock.handle_link_up(node),
                 ReplicaInput::Leave if self.phase == Phase::Serving => {
                     self.hosted.iter_mut().for_each(|hosted| hosted.replica_mut().leave(now));
                     self.phase = Phase::Leaving { deadline: now.mono + LEAVE_TIMEOUT };
@@ -152,7 +183,25 @@ impl<H: HostedReplica> ReplicaSide<H> {
         hosted.replica_mut().read_at_once(self.now, question)
     }
 
-    pub fn advance(&mut self, now: Now) {
+    /// Renews the replicas' proofs. Call it before [`Self::advance`], and send the clock's messages in
+    /// between: any delay in sending them widens the bounds.
+    pub fn advance_clock(&mut self, machine: Now) {
+        if machine.mono < self.clock.next_wake() {
+            return;
+        }
+        for hosted in &self.hosted {
+            self.clock.handle_order_time(hosted.replica().order().horizon());
+        }
+        self.clock.advance(machine.mono, machine.wall);
+    }
+
+    /// The next clock message, and the node to send it to if there is a connection.
+    pub fn poll_clock_message(&mut self) -> Option<(usize, Vec<u8>)> {
+        self.clock.poll_message()
+    }
+
+    pub fn advance(&mut self, mono: Duration) {
+        let now = self.now(mono);
         self.now = now;
         for hosted in &mut self.hosted {
             hosted.replica_mut().advance(now);
@@ -166,7 +215,9 @@ impl<H: HostedReplica> ReplicaSide<H> {
             Phase::Lingering { until, .. } => until,
             Phase::Serving | Phase::Stopped(_) => Duration::MAX,
         };
-        self.replicas().map(Replica::next_wake).fold(phase_ends, Duration::min)
+        self.replicas()
+            .map(Replica::next_wake)
+            .fold(phase_ends.min(self.clock.next_wake()), Duration::min)
     }
 
     pub fn poll_output(&mut self) -> Option<ReplicaOutput> {
@@ -266,4 +317,8 @@ impl<H: HostedReplica> ReplicaSide<H> {
     fn replica_mut(&mut self, shard: usize) -> &mut Replica {
         self.shard_mut(shard).replica_mut()
     }
+}
+
+fn cluster_time(clock: &Clock, mono: Duration) -> Now {
+    Now { mono, wall: clock.time(mono).unwrap_or(0) }
 }

@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use cluster::Config;
 use serde::Serialize;
 
-use crate::clocks::Clocks;
 use crate::overview::{Answer, describe_healing};
 use crate::report::{Activity, Phase, Replica, Report};
 use crate::shard::{Member, Shard, State};
@@ -14,9 +13,10 @@ use crate::words;
 
 const DETAILS_MAX: usize = 3;
 const NEARLY_FULL: f64 = 0.85;
-/// Skew is reported from this share of what is tolerated, but never below the noise.
-const SKEW_SHARE: f64 = 0.5;
-const SKEW_NOISE_MS: f64 = 10.0;
+/// A clock error above this makes reads of quiet keys wait too.
+const CLOCK_ERROR_MS: f64 = 40.0;
+/// The cluster's clock may trail sound wall clocks by a fraction of this.
+const WALL_OFFSET_MS: f64 = 100.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -36,7 +36,6 @@ pub enum Kind {
     Stalled,
     MemoryFull,
     DiskFull,
-    ClocksApart,
     Unreachable,
     CutOff,
     Starting,
@@ -47,7 +46,9 @@ pub enum Kind {
     LinkDown,
     NoReport,
     MemoryNearlyFull,
-    ClocksDrifting,
+    NoClockProof,
+    ClockError,
+    WallClock,
     Errors,
     Unclaimed,
     NoSpareCopy,
@@ -68,7 +69,7 @@ pub struct Finding {
 
 impl Kind {
     fn severity(self) -> Severity {
-        if self <= Kind::ClocksApart { Severity::Critical } else { Severity::Warning }
+        if self <= Kind::DiskFull { Severity::Critical } else { Severity::Warning }
     }
 
     /// A title, to be followed by how many nodes or shards have it, and what to know or do.
@@ -85,8 +86,6 @@ impl Kind {
                 "Writes that add data get OOM. Pop or delete, or raise limits.max_memory."),
             Kind::DiskFull => ("No room for a checkpoint on",
                 "The log keeps growing, and the node stops when it cannot. Free some disk."),
-            Kind::ClocksApart => ("Clocks are too far apart on",
-                "A client that reconnects with no token may see writes to two shards reordered. Fix NTP."),
             Kind::Unreachable => ("No answer from",
                 "Other replicas serve in their place. Start them, or replace their machines."),
             Kind::CutOff => ("Out of touch with a majority:",
@@ -105,7 +104,12 @@ impl Kind {
                 "Their peers hear them, so only their HTTP ports are out of reach from here."),
             Kind::MemoryNearlyFull => ("Memory is nearly full in",
                 "Nothing is evicted: at the limit, writes that add data get OOM."),
-            Kind::ClocksDrifting => ("Clocks are drifting on", "No promise is at risk yet. Fix NTP."),
+            Kind::NoClockProof => ("No proof of the time on",
+                "Other replicas serve in their place. Each needs direct links to a majority of its shard."),
+            Kind::ClockError => ("The clock error is large on",
+                "Reads wait up to this long. It passes soon after a start or a correction; if not, look at the network."),
+            Kind::WallClock => ("The wall clock is off on",
+                "No promise is at risk, but expiry and TIME follow most of the wall clocks. Fix NTP."),
             Kind::Errors => ("Clients are getting errors from",
                 "TRYAGAIN and OOM are safe to send again; UNKNOWN only under WB.ONCE."),
             Kind::Unclaimed => ("Unclaimed jobs in",
@@ -134,12 +138,7 @@ struct Examiner<'a> {
     cases: BTreeMap<Kind, Vec<Case>>,
 }
 
-pub fn examine(
-    config: &Config,
-    answers: &[Answer],
-    shards: &[Shard],
-    clocks: &Clocks,
-) -> Vec<Finding> {
+pub fn examine(config: &Config, answers: &[Answer], shards: &[Shard]) -> Vec<Finding> {
     let mut examiner = Examiner { config, cases: BTreeMap::new() };
     for shard in shards {
         examiner.quorum(shard);
@@ -151,9 +150,10 @@ pub fn examine(
         }
     }
     for (node, answer) in answers.iter().enumerate() {
-        answer.iter().for_each(|reached| examiner.errors(node, &reached.report));
+        let Ok(report) = answer else { continue };
+        examiner.errors(node, report);
+        examiner.clock(node, report);
     }
-    examiner.clocks(clocks);
     examiner.cases.into_iter().map(|(kind, cases)| gather(config, kind, cases)).collect()
 }
 
@@ -221,8 +221,8 @@ impl Examiner<'_> {
     fn member(&mut self, shard: &Shard, member: &Member, answer: &Answer) {
         let silence = match answer {
             Err(why) => why,
-            Ok(reached) if reached.report.activity == Activity::Stalled => "the process is stalled",
-            Ok(reached) if reached.report.activity == Activity::Recovering => "reading the disk",
+            Ok(report) if report.activity == Activity::Stalled => "the process is stalled",
+            Ok(report) if report.activity == Activity::Recovering => "reading the disk",
             Ok(_) => "does not host the shard that the cluster file says",
         };
         let (kind, detail) = match (member.state, member.replica) {
@@ -283,20 +283,23 @@ impl Examiner<'_> {
         self.note(Kind::Errors, Subject::Node(node), 0.0, detail);
     }
 
-    fn clocks(&mut self, clocks: &Clocks) {
-        let tolerated = clocks.tolerated_ms.unwrap_or_default();
-        if clocks.skew_ms < (tolerated * SKEW_SHARE).max(SKEW_NOISE_MS) {
-            return;
-        }
-        let is_harmful = self.config.shard_count() > 1 && clocks.skew_ms >= tolerated;
-        let kind = if is_harmful { Kind::ClocksApart } else { Kind::ClocksDrifting };
-        for (node, &offset) in clocks.offsets_ms.iter().enumerate() {
-            // Of two clocks this far apart, one at least is half as far from any third.
-            if offset.abs() >= clocks.skew_ms * 0.4 {
-                let side = if offset > 0.0 { "ahead of" } else { "behind" };
-                let detail = format!("{} {side} the rest", words::span(offset.abs()));
-                self.note(kind, Subject::Node(node), offset.abs(), detail);
+    fn clock(&mut self, node: usize, report: &Report) {
+        let (Some(clock), subject) = (report.clock, Subject::Node(node)) else { return };
+        // A node that is starting or cut off has no proof either, and has a finding already.
+        let is_in_touch = |it: &Replica| it.phase == Phase::Running && it.hears_majority;
+        match clock.error_ms {
+            None if report.replicas.iter().all(is_in_touch) => {
+                self.note(Kind::NoClockProof, subject, 0.0, "too few peers answer its pings");
             }
+            Some(error) if error > CLOCK_ERROR_MS => {
+                self.note(Kind::ClockError, subject, error, words::span(error));
+            }
+            _ => {}
+        }
+        if let Some(ahead) = clock.wall_ahead_ms.filter(|ahead| ahead.abs() > WALL_OFFSET_MS) {
+            let side = if ahead > 0.0 { "ahead of" } else { "behind" };
+            let detail = format!("{} {side} the cluster's clock", words::span(ahead.abs()));
+            self.note(Kind::WallClock, subject, ahead.abs(), detail);
         }
     }
 }

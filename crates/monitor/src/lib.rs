@@ -8,7 +8,7 @@
 //! report, traffic     what one node says
 //! metrics, info       that report, for Prometheus and for INFO
 //! shard               the state of each replica, from its own word and its peers'
-//! clocks              how far apart the clocks provably are
+//! clocks              the clock error, and the wall clocks' offsets
 //! overview            regions, links and shards, side by side
 //! findings            what is wrong, worst first
 //! stop                whether some nodes can be stopped now
@@ -28,7 +28,7 @@ pub mod traffic;
 mod words;
 
 pub use findings::{Finding, Kind, Severity};
-pub use overview::{Answer, Overview, Reached};
+pub use overview::{Answer, Overview};
 pub use report::Report;
 pub use shard::State;
 pub use stop::StopVerdict;

@@ -7,7 +7,7 @@ use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, 
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge, Histogram};
 use prometheus_client::registry::Registry;
 
-use crate::report::{Activity, Need, Peer, Phase, Replica, Report};
+use crate::report::{Activity, Clock, Need, Peer, Phase, Replica, Report};
 use crate::traffic::Latencies;
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -47,6 +47,14 @@ const OF_GATEWAY: &[Metric<Report>] = &[
     ("queued_bytes", Gauge, "Unanswered commands", |it| it.gateway.queued_bytes as f64),
     ("held_bytes", Gauge, "Unanswered commands under WB.HOLD", |it| it.gateway.held_bytes as f64),
     ("output_bytes", Gauge, "Replies that clients have not read", |it| it.gateway.output_bytes as f64),
+];
+
+#[rustfmt::skip]
+const OF_CLOCK: &[Metric<Clock>] = &[
+    ("clock_proved", Gauge, "Whether it has bounds on the cluster's clock", |it| flag(it.error_ms.is_some())),
+    ("clock_proved_across_shards", Gauge, "Whether the order across shards is proved too", |it| flag(it.is_proved_across_shards)),
+    ("clock_error_seconds", Gauge, "The width of those bounds", |it| seconds(it.error_ms)),
+    ("clock_wall_ahead_seconds", Gauge, "The machine's wall clock minus the cluster's clock", |it| seconds(it.wall_ahead_ms)),
 ];
 
 #[rustfmt::skip]
@@ -92,7 +100,6 @@ const OF_PEER: &[Metric<Peer>] = &[
     ("peer_link_up", Gauge, "Whether the direct link works", |it| flag(it.is_linked)),
     ("peer_heard", Gauge, "Whether it is heard by any path", |it| flag(it.is_heard())),
     ("peer_round_trip_seconds", Gauge, "The shortest recent round trip", |it| seconds(it.round_trip_ms)),
-    ("peer_clock_offset_seconds", Gauge, "Its clock minus ours; delay makes this low", |it| seconds(it.clock_offset_ms.filter(|_| it.is_heard()))),
 ];
 
 fn flag(value: bool) -> f64 {
@@ -124,6 +131,9 @@ impl Collector for Report {
             return Ok(());
         }
         encode_table(&mut encoder, OF_GATEWAY, &node)?;
+        if let Some(clock) = &self.clock {
+            encode_table(&mut encoder, OF_CLOCK, &[(Labels::new(), clock)])?;
+        }
 
         let help = "From a command's arrival to its reply, for those that did not fail";
         let mut family = encoder.encode_descriptor("latency_seconds", help, None, Histogram)?;

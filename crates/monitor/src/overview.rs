@@ -13,15 +13,7 @@ use crate::traffic::{Latencies, Traffic};
 use crate::words;
 
 /// What came of asking one node: its report, or why there is none.
-pub type Answer = Result<Reached, String>;
-
-#[derive(Clone, Debug)]
-pub struct Reached {
-    pub report: Report,
-    /// The observer's wall clock around the request, in Unix milliseconds.
-    pub sent_ms: f64,
-    pub received_ms: f64,
-}
+pub type Answer = Result<Report, String>;
 
 #[derive(Debug, Serialize)]
 pub struct Overview {
@@ -99,8 +91,7 @@ impl Overview {
     pub fn new(config: &Config, answers: &[Answer]) -> Overview {
         let shards: Vec<Shard> =
             (0..config.shard_count()).map(|shard| Shard::new(config, shard, answers)).collect();
-        let clocks = Clocks::new(answers, &shards);
-        let findings = findings::examine(config, answers, &shards, &clocks);
+        let findings = findings::examine(config, answers, &shards);
         let data = || shards.iter().filter_map(Shard::freshest).map(|replica| replica.data);
         let regions = config.regions().into_iter();
         Overview {
@@ -116,7 +107,7 @@ impl Overview {
             links: links(config, &shards),
             shards: shards.iter().map(|shard| summarise(config, shard)).collect(),
             findings,
-            clocks,
+            clocks: Clocks::new(answers),
         }
     }
 }
@@ -124,7 +115,7 @@ impl Overview {
 fn region(config: &Config, name: &str, answers: &[Answer], shards: &[Shard]) -> Region {
     let is_here = |node: usize| config.nodes[node].region == name;
     let answers = || (0..answers.len()).filter(|&node| is_here(node)).map(|node| &answers[node]);
-    let reports = || answers().flatten().map(|reached| &reached.report);
+    let reports = || answers().flatten();
     let lanes = || shards.iter().flat_map(|shard| &shard.members).filter(|it| is_here(it.node));
     let rate = |count: fn(&Traffic) -> u64| {
         reports().fold(0.0, |sum, it| sum + it.recent.per_second(count(&it.recent)))

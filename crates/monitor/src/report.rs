@@ -16,9 +16,8 @@ pub struct Report {
     pub version: String,
     pub activity: Activity,
     pub uptime_s: f64,
-    /// The wall clock when the request came, and when the answer left, in Unix milliseconds.
-    pub asked_ms: f64,
-    pub answered_ms: f64,
+    /// `None` while it is recovering or stalled.
+    pub clock: Option<Clock>,
     pub process: Process,
     pub gateway: Gateway,
     /// Since the process began.
@@ -39,6 +38,18 @@ pub enum Activity {
     Leaving,
     /// The thread that serves did not answer the thread that reports.
     Stalled,
+}
+
+/// What a node knows about the cluster's clock.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Clock {
+    /// The width of its bounds on that clock. `None` while one of its replicas has no proof.
+    pub error_ms: Option<f64>,
+    /// False while it hears too few nodes to prove the order across shards.
+    pub is_proved_across_shards: bool,
+    /// The machine's wall clock minus the cluster's clock. `None` until it has heard its peers.
+    pub wall_ahead_ms: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -118,8 +129,6 @@ pub struct Peer {
     /// Since it was last heard by any path. `None` if it never was.
     pub silence_ms: Option<f64>,
     pub round_trip_ms: Option<f64>,
-    /// Its wall clock minus this node's. Delay makes this low, never high.
-    pub clock_offset_ms: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

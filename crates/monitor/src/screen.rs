@@ -144,10 +144,16 @@ impl Screen<'_> {
             let head = self.paint(DIM, format!("{:margin$}", if row == 0 { "links" } else { "" }));
             writeln!(self.text, "{head}{}", cells.collect::<Vec<_>>().join(",  "))?;
         }
-        if let Some(tolerated) = clocks.tolerated_ms {
+        if let Some((error, wall)) = clocks.error_ms.zip(clocks.wall_offset_ms) {
             let head = self.paint(DIM, format!("{:margin$}", "clocks"));
-            let (skew, tolerated) = (span(clocks.skew_ms), span(tolerated));
-            writeln!(self.text, "{head}skew {skew}, of {tolerated} tolerated")?;
+            write!(self.text, "{head}error {},  wall clocks within {}", span(error), span(wall))?;
+            if clocks.nodes_without_proof > 0 {
+                write!(self.text, ",  no proof on {}", clocks.nodes_without_proof)?;
+            }
+            if clocks.nodes_assuming > 0 {
+                write!(self.text, ",  proved by shard only on {}", clocks.nodes_assuming)?;
+            }
+            writeln!(self.text)?;
         }
         for region in regions.iter().filter(|region| region.held_bytes > 0) {
             let head = self.paint(DIM, format!("{:margin$}", "held"));

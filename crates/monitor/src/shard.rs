@@ -84,7 +84,7 @@ impl<'a> Shard<'a> {
     /// `answers` is by node.
     pub fn new(config: &Config, index: usize, answers: &'a [Answer]) -> Shard<'a> {
         let hosts = config.hosts(index);
-        let report = |node: usize| answers[node].as_ref().ok().map(|reached| &reached.report);
+        let report = |node: usize| answers[node].as_ref().ok();
         let replica = |node: usize| report(node).and_then(|report| report.replica(index));
         let witnesses: Vec<&Replica> = hosts.iter().filter_map(|&node| replica(node)).collect();
         let least_lag = witnesses.iter().filter_map(|it| it.lag_ms).fold(STALL_MS, f64::min);

@@ -1,8 +1,8 @@
 //! Made-up reports from 240 nodes, for troubles that are hard to stage with real processes.
 
 use cluster::Config;
-use waybill_monitor::report::{Activity, Data, Lane, Need, Peer, Phase, Replica, Transfer};
-use waybill_monitor::{Answer, Kind, Overview, Reached, Report, Severity, StopVerdict};
+use waybill_monitor::report::{Activity, Clock, Data, Lane, Need, Peer, Phase, Replica, Transfer};
+use waybill_monitor::{Answer, Kind, Overview, Report, Severity, StopVerdict};
 
 const REGIONS: [&str; 4] = ["us-east", "us-west", "eu", "ap"];
 const SHARDS: usize = 60;
@@ -25,7 +25,6 @@ fn healthy(region: usize, shard: usize) -> Answer {
         is_linked: true,
         silence_ms: Some(5.0),
         round_trip_ms: Some(ROUND_TRIPS[region][lane]),
-        clock_offset_ms: Some(0.0),
         ..Peer::default()
     };
     let replica = Replica {
@@ -38,10 +37,9 @@ fn healthy(region: usize, shard: usize) -> Answer {
         data: Data { keys: 10, used_bytes: 500, max_bytes: 1000, ..Data::default() },
         ..Replica::default()
     };
-    let trip = ROUND_TRIPS[0][region] + 1.0;
-    let (asked_ms, answered_ms) = (trip / 2.0, trip / 2.0);
-    let report = Report { asked_ms, answered_ms, replicas: vec![replica], ..Report::default() };
-    Ok(Reached { report, sent_ms: 0.0, received_ms: trip })
+    let clock =
+        Clock { error_ms: Some(0.5), is_proved_across_shards: true, wall_ahead_ms: Some(-3.0) };
+    Ok(Report { clock: Some(clock), replicas: vec![replica], ..Report::default() })
 }
 
 impl Fleet {
@@ -59,7 +57,7 @@ impl Fleet {
     }
 
     fn report(&mut self, region: usize, shard: usize) -> &mut Report {
-        &mut self.answers[index(region, shard)].as_mut().unwrap().report
+        self.answers[index(region, shard)].as_mut().unwrap()
     }
 
     fn replica(&mut self, region: usize, shard: usize) -> &mut Replica {
@@ -89,16 +87,8 @@ impl Fleet {
         }
     }
 
-    /// Moves the clocks of these regions' nodes in one shard.
-    fn skew(&mut self, regions: &[usize], shard: usize, ms: f64) {
-        for &region in regions {
-            let report = self.report(region, shard);
-            (report.asked_ms, report.answered_ms) = (report.asked_ms + ms, report.answered_ms + ms);
-            for other in (0..4).filter(|other| !regions.contains(other)) {
-                self.peer(other, shard, region).clock_offset_ms = Some(ms);
-                self.peer(region, shard, other).clock_offset_ms = Some(-ms);
-            }
-        }
+    fn clock(&mut self, region: usize, shard: usize) -> &mut Clock {
+        self.report(region, shard).clock.as_mut().unwrap()
     }
 
     fn overview(&self) -> Overview {
@@ -121,7 +111,7 @@ impl Fleet {
 fn a_healthy_fleet_has_no_findings_and_counts_each_key_once() {
     let overview = Fleet::new().overview();
     assert_eq!((overview.health, overview.findings.len()), (Severity::Healthy, 0));
-    assert_eq!((overview.keys, overview.clocks.tolerated_ms), (600, Some(40.0)));
+    assert_eq!((overview.keys, overview.clocks.error_ms), (600, Some(0.5)));
 }
 
 #[test]
@@ -185,27 +175,20 @@ fn a_stalled_loop_is_a_node_down_although_its_port_answers() {
 }
 
 #[test]
-fn skew_is_found_in_a_far_region_and_between_whole_shards() {
-    // 30 ms hides inside the observer's 150 ms round trip to ap.
+fn each_trouble_with_a_clock_has_its_own_finding() {
     let mut fleet = Fleet::new();
-    fleet.skew(&[3], 9, -30.0);
-    fleet.expect(&[(Kind::ClocksDrifting, "ap-9: 30 ms behind the rest")]);
-
-    // No beat can show this: the shard's four clocks agree with each other.
-    let mut fleet = Fleet::new();
-    fleet.skew(&[0, 1, 2, 3], 4, 90.5);
-    let who = "us-east-4, us-west-4, eu-4, ap-4: 90 ms ahead of the rest";
-    fleet.expect(&[(Kind::ClocksApart, who)]);
-}
-
-#[test]
-fn delay_is_not_taken_for_skew() {
-    let mut fleet = Fleet::new();
-    fleet.peer(0, 3, 2).clock_offset_ms = Some(-400.0);
-    fleet.peer(1, 3, 3).clock_offset_ms = Some(300.0);
-    fleet.peer(3, 3, 1).clock_offset_ms = Some(300.0);
-    fleet.answers[index(0, 8)].as_mut().unwrap().received_ms = 900.0;
-    fleet.expect(&[]);
+    fleet.clock(0, 1).error_ms = None;
+    fleet.clock(1, 2).error_ms = Some(75.0);
+    fleet.clock(2, 3).is_proved_across_shards = false;
+    fleet.clock(3, 9).wall_ahead_ms = Some(-300.0);
+    fleet.expect(&[
+        (Kind::NoClockProof, "us-east-1: too few peers answer its pings"),
+        (Kind::ClockError, "us-west-2: 75 ms"),
+        (Kind::WallClock, "ap-9: 300 ms behind the cluster's clock"),
+    ]);
+    let clocks = fleet.overview().clocks;
+    assert_eq!((clocks.error_ms, clocks.wall_offset_ms), (Some(75.0), Some(300.0)));
+    assert_eq!((clocks.nodes_without_proof, clocks.nodes_assuming), (1, 1));
 }
 
 #[test]

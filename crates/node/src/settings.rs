@@ -60,6 +60,17 @@ pub fn turn_interval(config: &Config) -> Duration {
     config.tuning.turn_interval.unwrap_or(Duration::from_micros(1250).mul_f64(nodes_per_core))
 }
 
+pub fn clock(config: &Config, me: usize) -> ::clock::Config {
+    let names = config.regions();
+    let region = |node: &cluster::Node| names.iter().position(|&name| name == node.region);
+    ::clock::Config {
+        me,
+        regions: config.nodes.iter().map(|node| region(node).expect("it is listed")).collect(),
+        shards: (0..config.shard_count()).map(|shard| config.hosts(shard).into()).collect(),
+        life: rand::random(),
+    }
+}
+
 pub fn replica(config: &Config, shard: usize, lane: usize) -> replica::Config {
     let mut replica = replica::Config::new(lane, slots_of(shard, config.shard_count()));
     replica.max_memory = config.limits.max_memory;

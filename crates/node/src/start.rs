@@ -136,7 +136,8 @@ fn fit_clients_to_files(config: &Config, me: usize) -> Result<usize> {
     let files = raise_file_limit();
     let outgoing: usize = (0..config.shard_count()).map(|shard| config.hosts(shard).len()).sum();
     let for_each_replica = config.nodes.len() + 64;
-    let for_the_node = 64 + STRANGERS_MAX + outgoing + http::files_needed(config);
+    let for_the_clock = 2 * config.nodes.len();
+    let for_the_node = 64 + for_the_clock + STRANGERS_MAX + outgoing + http::files_needed(config);
     let reserve = for_the_node + config.nodes[me].shards.len() * for_each_replica;
     ensure!(files > reserve, "this process may open {files} files, and needs over {reserve}");
     let limit = config.limits.max_clients.min(files - reserve);
@@ -171,5 +172,6 @@ fn recover_all(
         Ok(Hosted { shard, lane, replica, storage, story: Story::new(config, shard, lane) })
     };
     let hosted = config.nodes[*me].shards.iter().map(recover).collect::<Result<_>>()?;
-    Ok(Arc::new(SharedReplicas::new(ReplicaSide::new(hosted, (hooks.now)()))))
+    let side = ReplicaSide::new(hosted, settings::clock(config, *me), (hooks.now)());
+    Ok(Arc::new(SharedReplicas::new(side)))
 }

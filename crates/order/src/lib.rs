@@ -86,7 +86,8 @@ pub type Time = u64;
 pub struct Now {
     /// Time since any fixed start. Never goes back.
     pub mono: Duration,
-    /// The cluster's clock, as this machine knows it. If it is wrong or jumps, that costs only time.
+    /// The cluster's clock, as this machine knows it, or zero if it does not know it yet. If it is wrong
+    /// or jumps, that costs only time.
     pub wall: Time,
 }
 

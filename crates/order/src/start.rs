@@ -287,7 +287,7 @@ impl Order {
 
     /// Starting above the old ceiling at once would drag the shard's clock ahead, and every write
     /// would wait for that. So wait until the wall clock or a running peer gets there, unless it is
-    /// far off.
+    /// far off. Also wait, for a while, if the node does not know the time yet.
     fn has_waited_out_clock(&mut self) -> bool {
         let Life::Asking(asking) = &mut self.life else { return false };
         let since = *asking.witnessed.get_or_insert(self.now.mono);
@@ -296,10 +296,12 @@ impl Order {
         let ahead = self.clock.latest.saturating_sub(reached);
         // A ceiling is furthest ahead after a slow fsync, or a pause that passed for one.
         let longest = self.config.ceiling_lead * 2 + SYNC_TIME_MAX * 3;
-        let near = ahead <= nanos(longest);
         let ready_at = self.now.mono + Duration::from_nanos(ahead);
         let waited_enough = self.now.mono >= since + longest;
-        !near || waited_enough || self.is_due(ready_at)
+        if self.now.wall == 0 {
+            return waited_enough;
+        }
+        ahead > nanos(longest) || waited_enough || self.is_due(ready_at)
     }
 
     fn flush_start(&mut self) {

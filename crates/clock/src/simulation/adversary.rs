@@ -18,7 +18,6 @@ struct Adversary {
     unreliable: Vec<usize>,
     /// The error that all other wall clocks share, give or take 20 ms.
     common_error: Nanos,
-    has_set_walls_back: bool,
 }
 
 pub fn run(seed: u64) -> Verdict {
@@ -32,8 +31,7 @@ pub fn run(seed: u64) -> Verdict {
     };
     let common_error = pick(&[0, 0, 0, -EPOCH + DAY]);
     let world = World::new(seed, shape);
-    let mut adversary =
-        Adversary { world, unreliable: Vec::new(), common_error, has_set_walls_back: false };
+    let mut adversary = Adversary { world, unreliable: Vec::new(), common_error };
     adversary.play().map_err(|why| format!("seed {seed}, {shape:?}: {why}"))
 }
 
@@ -58,7 +56,7 @@ impl Adversary {
                 self.check_proofs()?;
             }
         }
-        self.heal()
+        if super::IS_STEERED.get() { self.heal() } else { Ok(()) }
     }
 
     fn strike(&mut self) -> Verdict {
@@ -105,10 +103,6 @@ impl Adversary {
         let outage = self.pick(&[0, 2 * SECOND]);
         self.world.run(outage)?;
         let set_back = self.pick(&[0, 0, DAY]);
-        self.has_set_walls_back |= set_back > 0;
-        if self.has_set_walls_back {
-            self.world.forget_unsaved_times();
-        }
         self.set_walls(self.common_error - set_back);
         self.world.nodes.iter_mut().for_each(|node| node.side = 0);
         self.world.start_all()

@@ -19,10 +19,13 @@ const SEEDS: u64 = 100;
 
 thread_local! {
     pub static TAKEN_OUT: Cell<Option<Rule>> = const { Cell::new(None) };
+    pub static IS_STEERED: Cell<bool> = const { Cell::new(true) };
 }
 
 fn run(seed: u64) -> Verdict {
     wild_steering::run(seed)?;
+    // Good steering hides holes in the proof, because clocks that agree need none.
+    IS_STEERED.set(seed % 4 != 3);
     adversary::run(seed)
 }
 

@@ -24,8 +24,7 @@ struct Voter {
 pub fn run(seed: u64) -> Verdict {
     let mut dice = ChaCha8Rng::seed_from_u64(seed);
     let count = 1 + seed as usize % 5;
-    let new_voter =
-        |_| Voter { steady: Steady::new(0, EPOCH, Span::point(EPOCH), NOTICE), votes: vec![] };
+    let new_voter = |_| Voter { steady: Steady::new(0, EPOCH, None, NOTICE), votes: vec![] };
     let mut voters: Vec<_> = (0..count).map(new_voter).collect();
     let mut proofs = [Proof::default(); 4];
     let (mut now, mut reached) = (0, 0);
@@ -46,7 +45,7 @@ pub fn run(seed: u64) -> Verdict {
                 (0..count).filter(|&it| it != restarted).sample(&mut dice, count.div_ceil(2));
             let votes: Tally = others.iter().map(|&it| voters[it].steady.vote()).collect();
             let span = votes.first_vote(count).unwrap();
-            voters[restarted].steady = Steady::new(now, span.middle(), span, NOTICE);
+            voters[restarted].steady = Steady::new(now, span.middle(), Some(span), NOTICE);
         }
 
         let majority: Vec<_> = voters.sample(&mut dice, count / 2 + 1).collect();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Bounds, Clock, Config, MICROSECOND, MILLISECOND, Nanos, SECOND, Status, Time};
+use crate::{Bounds, Clock, Config, MICROSECOND, MILLISECOND, Nanos, Proof, SECOND, Status, Time};
 use crate::{nanos, parts_per_million};
 
 /// What a right wall clock reads when a run begins.
@@ -31,7 +31,7 @@ pub struct Shape {
     pub shards: usize,
     /// The most that any message is held up at random.
     pub jitter: Nanos,
-    /// The most that one direction between two regions is slower than the other.
+    /// The most that one direction of a link between regions is slower than the other.
     pub asymmetry: Nanos,
 }
 
@@ -54,17 +54,11 @@ pub struct Node {
     claims: [Claim; 2],
 }
 
-/// An `earliest` outlives the proof that gave it, so a claim counts once it has held for a while.
 #[derive(Clone, Copy, Default)]
 struct Claim {
     is_made: bool,
-    last_withheld: Option<Nanos>,
-}
-
-impl Claim {
-    fn counts(self, now: Nanos) -> bool {
-        self.is_made && self.last_withheld.is_none_or(|last| last + SECOND < now)
-    }
+    /// The last proof that came without the claim. Its `earliest` lives on in later proofs.
+    unclaimed: Proof,
 }
 
 enum Event {
@@ -88,6 +82,9 @@ pub struct World {
     reached_in_shard: Vec<Time>,
     reached_in_region: Vec<Time>,
     reached: Time,
+    /// By shard, the last time on most of its disks. A replica can apply nothing later, so an
+    /// `earliest` that runs on beyond it while most of the shard is down counts only up to here.
+    saved: Vec<Time>,
 }
 
 impl World {
@@ -113,9 +110,12 @@ impl World {
             0 => 20 * MICROSECOND,
             _ => ms * MILLISECOND + dice.random_range(0..=shape.asymmetry),
         };
+        let regions = || (0..shape.regions * shape.shards).map(|node| node / shape.shards);
+        let trips =
+            regions().map(|from| regions().map(|to| trip(TRIPS[from][to])).collect()).collect();
         World {
             shape,
-            trips: TRIPS.iter().map(|row| row.iter().map(|&ms| trip(ms)).collect()).collect(),
+            trips,
             dice,
             now: 0,
             nodes: (0..shape.regions * shape.shards).map(new_node).collect(),
@@ -126,6 +126,7 @@ impl World {
             reached_in_shard: vec![0; shape.shards],
             reached_in_region: vec![0; shape.regions],
             reached: 0,
+            saved: vec![0; shape.shards],
         }
     }
 
@@ -142,6 +143,7 @@ impl World {
         let node = &mut self.nodes[me];
         node.started = self.now;
         node.earliest = 0;
+        node.claims = Default::default();
         node.paused_until = 0;
         node.clock = Some(Clock::new(config, Duration::ZERO, node.wall(self.now), node.disk));
         self.advance(me);
@@ -153,19 +155,6 @@ impl World {
             self.start(node);
             self.run(gap)
         })
-    }
-
-    /// With every node down and every wall clock set back, only the disks remember the time. So the
-    /// invariant still holds for the times that a replica could apply: those on most of its disks.
-    pub fn forget_unsaved_times(&mut self) {
-        for (shard, reached) in self.reached_in_shard.iter_mut().enumerate() {
-            let nodes = self.nodes.iter().filter(|node| node.shard == shard);
-            let mut disks: Vec<_> = nodes.map(|node| node.disk).collect();
-            disks.sort_unstable();
-            *reached = disks[(disks.len() - 1) / 2].min(*reached);
-            self.reached = self.reached.min(*reached);
-        }
-        self.reached_in_region.iter_mut().for_each(|it| *it = self.reached.min(*it));
     }
 
     pub fn bounds(&self, node: usize) -> Bounds {
@@ -180,7 +169,7 @@ impl World {
     /// The cluster's clock on this node, minus the right time.
     pub fn ahead(&self, node: usize) -> Option<Nanos> {
         let node = &self.nodes[node];
-        Some(node.clock.as_ref()?.ahead_of_mono() + nanos(node.mono(self.now)) - EPOCH - self.now)
+        Some(node.clock.as_ref()?.time(node.mono(self.now))? as Nanos - EPOCH - self.now)
     }
 
     pub fn run(&mut self, span: Nanos) -> Verdict {
@@ -219,8 +208,8 @@ impl World {
         let (mono, wall) = (node.mono(self.now), node.wall(self.now));
         let clock = node.clock.as_mut().expect("it runs");
         clock.advance(mono, wall);
-        if clock.status().error.is_some() {
-            node.disk = node.disk.max((clock.ahead_of_mono() + nanos(mono) + CEILING_LEAD) as Time);
+        if let Some(time) = clock.time(mono) {
+            node.disk = node.disk.max(time + CEILING_LEAD as Time);
         }
         let wake = self.now + nanos(clock.next_wake() - mono) + 30 * MICROSECOND;
         let messages: Vec<_> = std::iter::from_fn(|| clock.poll_message()).collect();
@@ -228,6 +217,11 @@ impl World {
             node.wake = wake;
             self.schedule(wake, Event::Wake(me));
         }
+        let shard = self.nodes[me].shard;
+        let replicas = self.nodes.iter().filter(|node| node.shard == shard);
+        let mut disks: Vec<_> = replicas.map(|node| node.disk).collect();
+        disks.sort_unstable();
+        self.saved[shard] = disks[(disks.len() - 1) / 2];
         for (to, bytes) in messages {
             self.send(me, to, bytes);
         }
@@ -237,7 +231,7 @@ impl World {
         self.messages += 1;
         let (sender, receiver) = (&self.nodes[from], &self.nodes[to]);
         if sender.side == receiver.side {
-            let trip = self.trips[sender.region][receiver.region] + sender.slowness;
+            let trip = self.trips[from][to] + sender.slowness;
             let at = self.now + trip + self.dice.random_range(0..=self.shape.jitter);
             self.schedule(at, Event::Message { from, to, bytes });
         }
@@ -253,7 +247,7 @@ impl World {
         let now = self.now;
         for (index, node) in self.nodes.iter_mut().enumerate() {
             let Some(clock) = &node.clock else { continue };
-            let Bounds { earliest, latest } = node.bounds(now);
+            let earliest = node.bounds(now).earliest;
             if earliest < std::mem::replace(&mut node.earliest, earliest) {
                 return Err(format!("the `earliest` of node {index} went back"));
             }
@@ -262,16 +256,20 @@ impl World {
                 node.claims.iter_mut().zip([has_region, is_proved_across_shards])
             {
                 claim.is_made = is_made;
-                if latest.is_some() && !is_made {
-                    claim.last_withheld = Some(now);
+                if !is_made {
+                    claim.unclaimed = clock.proof(node.shard);
                 }
             }
-            let raise = |reached: &mut Time| *reached = earliest.max(*reached);
+            let usable = earliest.min(self.saved[node.shard]);
+            let raise = |reached: &mut Time| *reached = usable.max(*reached);
             raise(&mut self.reached_in_shard[node.shard]);
-            if node.claims[0].counts(now) {
+            let counts = |it: Claim| {
+                it.is_made && earliest > it.unclaimed.at(node.mono(now)).earliest + 1000
+            };
+            if counts(node.claims[0]) {
                 raise(&mut self.reached_in_region[node.region]);
             }
-            if node.claims[1].counts(now) {
+            if counts(node.claims[1]) {
                 raise(&mut self.reached);
             }
         }
@@ -293,10 +291,10 @@ impl World {
         // An estimate is off by at most half of a link's asymmetry, and two estimates are involved.
         let unprovable = self.shape.asymmetry + self.shape.jitter;
         covers(self.reached_in_shard[node.shard], unprovable, "shard")?;
-        if node.claims[0].counts(self.now) {
+        if node.claims[0].is_made {
             covers(self.reached_in_region[node.region], 0, "region")?;
         }
-        if node.claims[1].counts(self.now) {
+        if node.claims[1].is_made {
             covers(self.reached, unprovable, "cluster")?;
         }
         Ok(())

@@ -21,7 +21,6 @@ mod survey;
 
 use std::sync::{Arc, RwLock};
 use std::thread;
-use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use cluster::Config;
@@ -73,8 +72,4 @@ fn never_preempt() {
 fn runtime() -> std::io::Result<Runtime> {
     // The blocking threads only look names up.
     Builder::new_current_thread().enable_all().max_blocking_threads(16).build()
-}
-
-fn wall_ms() -> f64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64() * 1000.0
 }

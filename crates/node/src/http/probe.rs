@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cluster::{Config, slots_of};
 use gateway::{Gateway, Histogram};
-use host::GatewaySide;
+use host::{GatewaySide, ReplicaSide};
 use monitor::info::Sections;
 use monitor::report::{self, Activity, Report};
 use monitor::traffic::{Latencies, Traffic};
@@ -53,7 +53,19 @@ impl Probe {
 }
 
 impl Sample {
-    pub fn complete(mut self, now: Now, config: &Config, hosted: &[Hosted], links: &Links) {
+    pub fn complete(
+        mut self,
+        mono: Duration,
+        config: &Config,
+        side: &ReplicaSide<Hosted>,
+        links: &Links,
+    ) {
+        let (now, hosted, clock) = (side.now(mono), side.hosted(), side.clock_status());
+        self.report.clock = Some(report::Clock {
+            error_ms: clock.error.map(millis),
+            is_proved_across_shards: clock.is_proved_across_shards,
+            wall_ahead_ms: clock.ahead_of_wall.map(|nanos| -nanos as f64 / 1e6),
+        });
         let parts = Parts { config, links };
         self.report.replicas = hosted.iter().map(|hosted| parts.replica(now, hosted)).collect();
         self.samples.send_replace(Some(Arc::new(self.report)));
@@ -138,7 +150,6 @@ impl Parts<'_> {
             is_linked: self.links.is_linked(shard, node),
             silence_ms: peer.silence.map(millis),
             round_trip_ms: peer.rtt.map(millis),
-            clock_offset_ms: peer.clock_offset.map(|nanos| nanos as f64 / 1e6),
         }
     }
 

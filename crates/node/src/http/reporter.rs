@@ -8,14 +8,14 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use monitor::info::{self, Sections};
-use monitor::report::{Activity, Peer, Process, Report};
+use monitor::report::{Activity, Process, Report};
 use monitor::traffic::Traffic;
 use rustix::param::{clock_ticks_per_second, page_size};
 use tikv_jemalloc_ctl::{epoch, stats};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::{Probe, wall_ms};
+use super::Probe;
 use crate::clock::Clock;
 use crate::net::hello::Identity;
 
@@ -25,8 +25,6 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const BASES: usize = 2;
 /// Asking the allocator costs more than all the rest, so an idle node does it only this often.
 const IDLE_MEASURE: Duration = Duration::from_secs(10);
-/// How fast a link's shortest round trip is forgotten, in case its route has changed.
-const FLOOR_RISE_MS_PER_S: f64 = 0.05;
 /// A loop that takes longer to answer is reported as stalled.
 const STALL: Duration = Duration::from_secs(1);
 
@@ -47,8 +45,6 @@ struct Past {
     bases: VecDeque<Traffic>,
     /// By shard.
     peak_lags_ms: BTreeMap<usize, f64>,
-    /// By shard and lane, the shortest round trip seen, and when.
-    floors_ms: BTreeMap<(usize, usize), (f64, f64)>,
     process: Process,
 }
 
@@ -68,7 +64,7 @@ impl Reporter {
         let probe =
             Probe { is_wanted: is_wanted.clone(), samples: sample_sender, info: info_receiver };
         let client_port = node.client.as_str().rsplit(':').next().unwrap_or_default().into();
-        let past = Mutex::new(Past { floors_ms: stated_floors(identity), ..Past::default() });
+        let past = Mutex::default();
         (Reporter { blank, client_port, clock, is_wanted, samples, info, past }, probe)
     }
 
@@ -101,15 +97,14 @@ impl Reporter {
 
     /// From a sample taken after this call began.
     pub async fn report(&self) -> Report {
-        let asked_ms = wall_ms();
         let mut report = match self.sample().await {
             Ok(sample) => Report::clone(&sample),
             Err(activity) => Report { activity, ..Report::default() },
         };
         self.past().complete(&mut report);
         let Report { cluster, node, region, version, .. } = self.blank.clone();
-        let (uptime_s, answered_ms) = (self.clock.mono().as_secs_f64(), wall_ms());
-        Report { cluster, node, region, version, uptime_s, asked_ms, answered_ms, ..report }
+        let uptime_s = self.clock.mono().as_secs_f64();
+        Report { cluster, node, region, version, uptime_s, ..report }
     }
 
     async fn sample(&self) -> Result<Arc<Report>, Activity> {
@@ -147,35 +142,8 @@ impl Past {
             let peak = self.peak_lags_ms.entry(replica.shard).or_default();
             *peak = if replica.is_behind() { peak.max(lag) } else { lag };
             replica.peak_lag_ms = *peak;
-            for peer in &mut replica.peers {
-                self.discount_queueing(replica.shard, peer, report.total.seconds);
-            }
         }
     }
-
-    /// An offset assumes that a message took half the round trip. Whatever that has grown by may be
-    /// a queue in one direction only, which would pass for skew.
-    fn discount_queueing(&mut self, shard: usize, peer: &mut Peer, now_s: f64) {
-        let Some(trip) = peer.round_trip_ms else { return peer.clock_offset_ms = None };
-        let (floor, seen_s) = self.floors_ms.entry((shard, peer.lane)).or_insert((trip, now_s));
-        *floor = trip.min(*floor + (now_s - *seen_s).max(0.0) * FLOOR_RISE_MS_PER_S);
-        *seen_s = now_s;
-        peer.clock_offset_ms = peer.clock_offset_ms.map(|offset| offset - (trip - *floor) / 2.0);
-    }
-}
-
-/// A node that starts on a congested link never sees it idle, so it begins from the cluster file.
-fn stated_floors(Identity { config, me, .. }: &Identity) -> BTreeMap<(usize, usize), (f64, f64)> {
-    let node = &config.nodes[*me];
-    let mut floors = BTreeMap::new();
-    for &shard in &node.shards {
-        for (lane, &peer) in config.hosts(shard).iter().enumerate() {
-            if let Some(trip) = config.round_trip(&node.region, &config.nodes[peer].region) {
-                floors.insert((shard, lane), (trip.as_secs_f64() * 1000.0, 0.0));
-            }
-        }
-    }
-    floors
 }
 
 /// A figure that cannot be had is zero.
@@ -193,25 +161,5 @@ fn measure_process() -> Process {
         resident_bytes: field(24) * page_size() as u64,
         user_cpu_s: field(14) as f64 / clock_ticks_per_second() as f64,
         system_cpu_s: field(15) as f64 / clock_ticks_per_second() as f64,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_queue_on_the_way_out_does_not_put_a_peer_ahead() {
-        let mut past = Past::default();
-        let mut offset = |now_s, round_trip_ms, measured_ms| {
-            let (round_trip_ms, clock_offset_ms) = (Some(round_trip_ms), Some(measured_ms));
-            let mut peer = Peer { round_trip_ms, clock_offset_ms, ..Peer::default() };
-            past.discount_queueing(0, &mut peer, now_s);
-            peer.clock_offset_ms.unwrap().round()
-        };
-        assert_eq!(offset(0.0, 60.0, 0.0), 0.0);
-        assert_eq!(offset(1.0, 140.0, 40.0), 0.0);
-        assert_eq!(offset(2.0, 60.0, 25.0), 25.0);
-        assert_eq!(offset(3600.0, 140.0, 25.0), 25.0, "a longer route is accepted in time");
     }
 }

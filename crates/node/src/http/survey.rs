@@ -10,11 +10,9 @@ use http_body_util::{BodyExt, Empty, Limited};
 use hyper::Request;
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
-use monitor::{Answer, Reached};
+use monitor::{Answer, Report};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
-
-use super::wall_ms;
 
 /// Two round trips to the far side of the world, and the second for which a stalled node waits.
 pub const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -47,32 +45,27 @@ pub(super) async fn ask_all(config: &Config, nodes: &[usize], timeout: Duration)
         answers[index] = match outcome {
             Err(_) => Err(format!("silent for {timeout:?}")),
             Ok(Err(error)) => Err(describe(&error)),
-            Ok(Ok(Reached { report, .. })) if report.cluster != config.cluster => {
+            Ok(Ok(report)) if report.cluster != config.cluster => {
                 Err("a node of another cluster has the address".into())
             }
-            Ok(Ok(Reached { report, .. })) if report.node != *name => {
-                Err("another node has the address".into())
-            }
-            Ok(Ok(reached)) => Ok(reached),
+            Ok(Ok(report)) if report.node != *name => Err("another node has the address".into()),
+            Ok(Ok(report)) => Ok(report),
         };
     }
     answers
 }
 
-async fn ask(address: Address) -> Result<Reached> {
+async fn ask(address: Address) -> Result<Report> {
     let stream = TcpStream::connect(address.as_str()).await?;
     let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
     let request = Request::get("/report").header("host", address.as_str());
     let request = request.body(Empty::<Bytes>::new())?;
     let exchange = async move {
-        let sent_ms = wall_ms();
         let response = sender.send_request(request).await?;
-        let received_ms = wall_ms();
         ensure!(response.status().is_success(), "answered {}", response.status());
         let body = Limited::new(response.into_body(), REPORT_BYTES_MAX).collect().await;
         let body = body.map_err(|error| anyhow!(error))?.to_bytes();
-        let report = serde_json::from_slice(&body).context("answered, but not with a report")?;
-        Ok(Reached { report, sent_ms, received_ms })
+        serde_json::from_slice(&body).context("answered, but not with a report")
     };
     // The connection's own error reaches the exchange too.
     tokio::join!(exchange, connection).0

@@ -287,6 +287,8 @@ impl Link {
         let silence_max = match self.route.map(|route| route.kind) {
             Some(Kind::Live) => Duration::from_secs(1),
             Some(Kind::Bulk) => Duration::from_secs(8),
+            // In a large region pings are seconds apart, and keep-alives would outnumber them.
+            Some(Kind::Clock) => Duration::from_secs(20),
             _ => return Ok(()),
         };
         if overdue(self.last_heard, silence_max, 4) {

@@ -1,4 +1,5 @@
-//! Keeps a live and a bulk link up between each hosted replica and each of its peers.
+//! Keeps a live and a bulk link up between each hosted replica and each of its peers, and a clock
+//! link to those peers and to every node of the region.
 //!
 //! Both ends dial, and a link carries both directions. So a restarted node is back as soon as it
 //! can dial, and one at a new address is heard before the others have been told where it is.
@@ -17,6 +18,8 @@ use super::{End, LinkId};
 use crate::net::hello::{Identity, Kind, Route};
 
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
+/// A region has many nodes. One that comes back dials the others itself.
+const REDIAL_NEIGHBOUR_AFTER: Duration = Duration::from_secs(1);
 const SPARE_LIFETIME: Duration = Duration::from_millis(500);
 
 pub struct Mesh {
@@ -31,17 +34,23 @@ struct Pair {
     dialled: Option<LinkId>,
     accepted: Option<LinkId>,
     changed: Option<Duration>,
+    /// The two nodes share a region, but no shard.
+    is_neighbour: bool,
 }
 
 impl Mesh {
     pub fn new(identity: &Identity) -> Mesh {
         let &Identity { ref config, me, .. } = identity;
-        let mut pairs = FxHashMap::default();
+        let neighbour = || Pair { is_neighbour: true, ..Pair::default() };
+        let clock_peers = (0..config.nodes.len()).filter(|&node| identity.is_clock_peer(node));
+        let mut pairs: FxHashMap<_, _> =
+            clock_peers.map(|node| (Route::clock(node), neighbour())).collect();
         for &shard in &config.nodes[me].shards {
             for &node in config.hosts(shard).iter().filter(|&&node| node != me) {
                 for kind in [Kind::Live, Kind::Bulk] {
                     pairs.insert(Route { kind, shard, node }, Pair::default());
                 }
+                pairs.insert(Route::clock(node), Pair::default());
             }
         }
         Mesh { me, names: config.nodes.iter().map(|node| node.name.clone()).collect(), pairs }
@@ -61,10 +70,10 @@ impl Mesh {
         if self.me < route.node { dialled.or(accepted) } else { accepted.or(dialled) }
     }
 
-    /// Returns whether this is the first live link to that peer.
+    /// Returns whether this is the first live or clock link to that peer.
     pub fn handle_up(&mut self, now: Duration, end: End, table: &mut Table) -> bool {
-        let is_first = end.route.kind == Kind::Live && self.link(end.route).is_none();
-        if is_first {
+        let is_first = end.route.kind != Kind::Bulk && self.link(end.route).is_none();
+        if is_first && end.route.kind == Kind::Live {
             let (peer, shard) = (&self.names[end.route.node], end.route.shard);
             info!(peer, shard, event = "link_up", "link up");
         }
@@ -95,10 +104,12 @@ impl Mesh {
                 event = "link_down",
                 "link down"
             );
-            // The bulk link shares the live one's fate, and is too quiet to notice as soon.
-            let bulk = self.pair(Route { kind: Kind::Bulk, ..end.route });
-            for id in [bulk.dialled.take(), bulk.accepted.take()].into_iter().flatten() {
-                table.close(id);
+            // The other links share the live one's fate, and are too quiet to notice as soon.
+            for route in [Route { kind: Kind::Bulk, ..end.route }, Route::clock(end.route.node)] {
+                let pair = self.pair(route);
+                for id in [pair.dialled.take(), pair.accepted.take()].into_iter().flatten() {
+                    table.close(id);
+                }
             }
         }
         was_last
@@ -110,8 +121,9 @@ impl Mesh {
             // The higher node closes the spare. If it does not, the two links lead to different
             // machines, and the one that dialled us may be a replacement that must catch up.
             let lifetime = if self.me > route.node { SPARE_LIFETIME } else { 6 * SPARE_LIFETIME };
+            let redial = if pair.is_neighbour { REDIAL_NEIGHBOUR_AFTER } else { REDIAL_AFTER };
             match (pair.dialling, pair.dialled, pair.accepted) {
-                (None, None, None) if settled_for >= REDIAL_AFTER => {
+                (None, None, None) if settled_for >= redial => {
                     let id = table.new_id();
                     pair.dialling = Some(id);
                     table.dial(now, id, route);

@@ -75,6 +75,7 @@ impl Links {
     }
 
     /// For a peer, `Up` comes only when its first live link opens, and `Down` when its last one ends.
+    /// For a clock link, only `Up` comes.
     pub fn poll_event(&mut self, now: Duration) -> Option<Event> {
         loop {
             let event = self.table.poll_event()?;

@@ -28,6 +28,8 @@ pub enum Kind {
     Gateway = 3,
     /// Checkpoints and digests, served by a thread.
     Transfer = 4,
+    /// Pings between the clocks of two nodes. It belongs to no shard.
+    Clock = 5,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -99,6 +101,12 @@ pub struct Route {
     pub node: usize,
 }
 
+impl Route {
+    pub fn clock(node: usize) -> Route {
+        Route { kind: Kind::Clock, shard: 0, node }
+    }
+}
+
 /// One node's view of the cluster, from which it greets and judges others.
 pub struct Identity {
     pub config: Config,
@@ -148,6 +156,10 @@ impl Identity {
             return Err(Refusal { why, is_replaced: true });
         }
         let kind = Kind::try_from(hello.kind).map_err(|_| "this kind of link is unknown")?;
+        if kind == Kind::Clock {
+            let stranger = || format!("{} is no clock peer of {}", hello.from, hello.to).into();
+            return self.is_clock_peer(node).then(|| Route::clock(node)).ok_or_else(stranger);
+        }
         let shard = hello.shard as usize;
         let hosts = |node: usize| self.config.nodes[node].shards.contains(&shard);
         if !hosts(self.me) {
@@ -160,6 +172,13 @@ impl Identity {
             return Err(format!("{} is not a peer in shard {shard}", hello.from).into());
         }
         Ok(Route { kind, shard, node })
+    }
+
+    /// Whether that is another node of this one's region, or of one of its shards.
+    pub fn is_clock_peer(&self, node: usize) -> bool {
+        let (own, other) = (&self.config.nodes[self.me], &self.config.nodes[node]);
+        let shares_shard = own.shards.iter().any(|shard| other.shards.contains(shard));
+        node != self.me && (own.region == other.region || shares_shard)
     }
 
     fn check_sender(&self, hello: &Hello) -> Result<usize, String> {
@@ -180,7 +199,7 @@ impl Identity {
         if hello.placement != self.placement {
             return Err(format!(
                 "the cluster files of {name} and {} differ in their nodes, the order of those, \
-                 or their shards; use one file on all nodes",
+                 their regions or their shards; use one file on all nodes",
                 hello.from.escape_debug()
             ));
         }
@@ -198,11 +217,11 @@ impl Identity {
     }
 }
 
-/// A digest of all that decides node indexes, lanes and slots.
+/// A digest of all that decides node indexes, regions, lanes and slots.
 fn placement(config: &Config) -> u64 {
     let mut digest = Sha256::new();
     for node in &config.nodes {
-        digest.update(format!("{}\n", node.name));
+        digest.update(format!("{} {}\n", node.name, node.region));
     }
     for shard in 0..config.shard_count() {
         config.hosts(shard).iter().for_each(|node| digest.update(format!("{node} ")));

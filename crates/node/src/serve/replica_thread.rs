@@ -46,6 +46,7 @@ pub struct ReplicaThread {
     /// Scratch space, empty between turns.
     mail: Vec<Mail>,
     inputs: Vec<ReplicaInput>,
+    clock_inputs: Vec<ReplicaInput>,
 }
 
 impl ReplicaThread {
@@ -57,8 +58,19 @@ impl ReplicaThread {
         inbox: Receiver<Mail>,
         outbox: Sender<(Link, ToGateway)>,
     ) -> ReplicaThread {
-        let (next_wake, mail, inputs) = Default::default();
-        ReplicaThread { clock, identity, replicas, links, inbox, outbox, next_wake, mail, inputs }
+        let (next_wake, mail, inputs, clock_inputs) = Default::default();
+        ReplicaThread {
+            clock,
+            identity,
+            replicas,
+            links,
+            inbox,
+            outbox,
+            next_wake,
+            mail,
+            inputs,
+            clock_inputs,
+        }
     }
 
     /// Returns what an event on a socket means to the replicas, if anything.
@@ -76,6 +88,12 @@ impl ReplicaThread {
             }
             Event::Down(end, _) if end.route.kind == Kind::Gateway => {
                 from_gateway(end, ToReplica::Close)
+            }
+            Event::Up(end) if end.route.kind == Kind::Clock => {
+                ReplicaInput::ClockLinkUp(end.route.node)
+            }
+            Event::Frame(end, bytes) if end.route.kind == Kind::Clock => {
+                ReplicaInput::Clock { from: end.route.node, socket: end.id, bytes }
             }
             Event::Up(_) | Event::Progress(_) => return None,
             Event::Frame(end, bytes) => {
@@ -102,13 +120,30 @@ impl ReplicaThread {
                 Mail::Sample(sample) => {
                     let side = self.replicas.lock();
                     let config = &self.identity.config;
-                    sample.complete(self.clock.now(), config, side.hosted(), &self.links);
+                    sample.complete(self.clock.mono(), config, &side, &self.links);
                 }
                 Mail::Reload(identity) => {
                     self.links.table.set_identity(identity.clone());
                     self.identity = identity;
                 }
             }
+        }
+    }
+
+    /// This comes first in a turn and writes at once, because any delay widens the clock's bounds.
+    fn exchange_clock_messages(&mut self, polled: Duration) {
+        let mut side = self.replicas.lock();
+        if !self.clock_inputs.is_empty() {
+            side.handle_inputs(&mut self.clock_inputs, || self.clock.now());
+        }
+        side.advance_clock(self.clock.now());
+        let messages = Vec::from_iter(std::iter::from_fn(|| side.poll_clock_message()));
+        drop(side);
+        if !messages.is_empty() {
+            for (node, bytes) in messages {
+                self.links.send_to_peer(polled, Route::clock(node), bytes.into());
+            }
+            self.links.table.write(polled);
         }
     }
 
@@ -147,9 +182,12 @@ impl Handler for ReplicaThread {
     fn read(&mut self, polled: Duration) {
         self.links.read(polled);
         while let Some(event) = self.links.poll_event(polled) {
-            let input = self.translate(polled, event);
-            self.inputs.extend(input);
+            match self.translate(polled, event) {
+                Some(input @ ReplicaInput::Clock { .. }) => self.clock_inputs.push(input),
+                input => self.inputs.extend(input),
+            }
         }
+        self.exchange_clock_messages(polled);
         self.read_mail();
         if !self.inputs.is_empty() {
             self.replicas.lock().handle_inputs(&mut self.inputs, || self.clock.now());
@@ -159,10 +197,11 @@ impl Handler for ReplicaThread {
     fn advance(&mut self, now: Now) -> Result<ControlFlow<()>> {
         let replicas = self.replicas.clone();
         let mut side = replicas.lock();
+        let now = side.now(now.mono);
         for hosted in side.hosted_mut() {
             hosted.collect(now)?;
         }
-        side.advance(now);
+        side.advance(now.mono);
         for hosted in side.hosted_mut() {
             hosted.submit(now);
         }

@@ -74,6 +74,11 @@ pub enum Event {
         bytes: Bytes,
         ticket: Ticket,
     },
+    Clock {
+        from: usize,
+        to: usize,
+        bytes: Bytes,
+    },
     Pump(usize, End),
     ToClient(usize, Down),
 }
@@ -156,6 +161,12 @@ impl Network {
             ticket.sent_at,
             Event::Sent { from, to, shard, bytes: message.bytes, ticket },
         );
+    }
+
+    /// Clock messages have a connection of their own, so they queue behind nothing.
+    pub fn send_to_clock(&mut self, from: usize, to: usize, bytes: Bytes) {
+        let arrival = self.now + self.delay(from, to) + self.lags[to];
+        self.schedule(arrival, Event::Clock { from, to, bytes });
     }
 
     /// Loses what is queued between a node that has crashed and its peers.

@@ -21,12 +21,18 @@ use super::storage::{Done, Hosted, founding_disk};
 /// The true wall clock when a run begins.
 const EPOCH: Time = 1_800_000_000_000_000_000;
 
+const MILLION: u128 = 1_000_000;
+
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub enum Input {
     Peer {
         shard: usize,
         lane: usize,
+        bytes: Bytes,
+    },
+    Clock {
+        from: usize,
         bytes: Bytes,
     },
     Link(usize, End, Frame),
@@ -55,6 +61,7 @@ impl Input {
     fn side(&self) -> Side {
         match self {
             Input::Peer { .. }
+            | Input::Clock { .. }
             | Input::Link(_, End::Replica, _)
             | Input::Disk(..)
             | Input::GatewayLeft => Side::Replicas,
@@ -139,7 +146,7 @@ impl Node {
         let process = self.process.insert(Process {
             id: ProcessId { node, boot: net.boots[node] },
             gateway_side: GatewaySide::new(Gateway::new(config, net.dice.bits()), node, local),
-            replica_side: ReplicaSide::new(hosted, now),
+            replica_side: ReplicaSide::new(hosted, net.plan.clock(node, net.boots[node]), now),
             inbox: VecDeque::new(),
             next_turn: Duration::MAX,
             paused_until: Duration::ZERO,
@@ -188,6 +195,11 @@ impl Node {
     }
 }
 
+/// How far a node's monotonic clock runs in a million true seconds.
+fn mono_rate(node: usize) -> u128 {
+    MILLION.strict_add_signed([-90, 40, 90, -30, 0, 70, -60][node % 7])
+}
+
 pub fn wall(now: Duration, skew: i64) -> Time {
     (EPOCH + now.as_nanos() as u64).saturating_add_signed(skew)
 }
@@ -195,7 +207,18 @@ pub fn wall(now: Duration, skew: i64) -> Time {
 impl Process {
     pub fn clocks(&self, net: &Network) -> Now {
         let drifted = net.now + net.plan.drift(self.id.node);
-        Now { mono: net.now - self.launched, wall: wall(drifted, self.skew) }
+        Now { mono: self.mono_at(net.now), wall: wall(drifted, self.skew) }
+    }
+
+    fn mono_at(&self, time: Duration) -> Duration {
+        let nanos = (time - self.launched).as_nanos() * mono_rate(self.id.node) / MILLION;
+        Duration::from_nanos(nanos as u64)
+    }
+
+    /// The first true time at which the monotonic clock reads this much.
+    fn time_of(&self, mono: Duration) -> Duration {
+        let nanos = (mono.as_nanos() * MILLION).div_ceil(mono_rate(self.id.node));
+        self.launched + Duration::from_nanos(nanos as u64)
     }
 
     pub fn wake_at(&mut self, time: Duration, net: &mut Network) {
@@ -220,7 +243,7 @@ impl Process {
             (None, Process::take_input),
             (Some(Side::Gateway), |process, now, _| process.gateway_side.advance(now.mono)),
             (Some(Side::Gateway), Process::follow_gateway),
-            (Some(Side::Replicas), |process, now, _| process.replica_side.advance(now)),
+            (Some(Side::Replicas), |process, now, _| process.replica_side.advance(now.mono)),
             (Some(Side::Replicas), Process::follow_replicas),
             (None, Process::finish_turn),
         ];
@@ -253,7 +276,10 @@ impl Process {
             let last_ran = std::mem::replace(&mut self.last_ran[side as usize], now);
             let arrived = if net.plan.stamps_early() { last_ran } else { now };
             match side {
-                Side::Replicas => self.feed_replicas(arrived, inputs, net),
+                Side::Replicas => {
+                    self.feed_replicas(arrived, inputs, net);
+                    self.follow_clock(now, net);
+                }
                 Side::Gateway => self.feed_gateway(arrived.mono, inputs, net),
             }
         }
@@ -268,14 +294,29 @@ impl Process {
                 Input::Link(index, _, frame) => {
                     ReplicaInput::Link(Link::Socket(index as u64), self.decode(index, frame, net))
                 }
+                Input::Clock { from, bytes } => {
+                    // The rule that `stamps_early` breaks is about requests.
+                    let input = ReplicaInput::Clock { from, socket: 0, bytes };
+                    let now = self.clocks(net);
+                    self.replica_side.handle_inputs(&mut vec![input], || now);
+                    continue;
+                }
                 Input::GatewayLeft => ReplicaInput::Leave,
                 Input::Disk(shard, done) => {
+                    let now = self.replica_side.now(now.mono);
                     self.replica_side.shard_mut(shard).collect(now, done, self.id, net);
                     continue;
                 }
                 Input::DialTimeout(_) | Input::Socket(..) => unreachable!("it is the gateway's"),
             };
             self.replica_side.handle_inputs(&mut vec![input], || now);
+        }
+    }
+
+    fn follow_clock(&mut self, now: Now, net: &mut Network) {
+        self.replica_side.advance_clock(now);
+        while let Some((to, bytes)) = self.replica_side.poll_clock_message() {
+            net.send_to_clock(self.id.node, to, bytes.into());
         }
     }
 
@@ -387,7 +428,7 @@ impl Process {
     }
 
     fn follow_replicas(&mut self, now: Now, net: &mut Network) {
-        let node = self.id.node;
+        let (node, now) = (self.id.node, self.replica_side.now(now.mono));
         for hosted in self.replica_side.hosted_mut() {
             let shard = hosted.shard;
             self.fetches.extend(hosted.submit(now, self.id, net).map(|lane| (shard, lane)));
@@ -425,7 +466,9 @@ impl Process {
     }
 
     fn finish_turn(&mut self, now: Now, net: &mut Network) {
-        let mut wake = self.stall.map_or(Duration::MAX, |(_, until)| until - self.launched);
+        let mut wake = self
+            .stall
+            .map_or(Duration::MAX, |(_, until)| self.mono_at(until) + Duration::from_nanos(1));
         if self.runs(Side::Gateway) {
             let gateway = self.gateway_side.gateway_mut();
             wake = wake.min(self.sockets.write(now.mono, self.id.node, gateway, net));
@@ -436,6 +479,6 @@ impl Process {
         if self.runs(Side::Replicas) {
             wake = wake.min(self.replica_side.next_wake());
         }
-        self.wake_at(self.launched + wake.max(now.mono + Duration::from_micros(10)), net);
+        self.wake_at(self.time_of(wake.max(now.mono + Duration::from_micros(10))), net);
     }
 }

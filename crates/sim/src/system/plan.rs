@@ -130,6 +130,16 @@ impl Plan {
         if self.is_packed { lane } else { shard * self.regions + lane }
     }
 
+    pub fn clock(&self, me: usize, boot: u64) -> clock::Config {
+        let hosts = |shard| (0..self.regions).map(|lane| self.host(shard, lane)).collect();
+        clock::Config {
+            me,
+            regions: (0..self.nodes()).map(|node| self.region(node)).collect(),
+            shards: (0..self.shards).map(hosts).collect(),
+            life: boot * 1000 + me as u64 * 271,
+        }
+    }
+
     pub fn shards_on(&self, node: usize) -> Vec<usize> {
         (0..self.shards).filter(|&shard| self.host(shard, self.region(node)) == node).collect()
     }

@@ -80,7 +80,12 @@ impl World {
                 Event::Sent { from, to, shard, bytes, ticket } if ticket.is_valid() => {
                     self.net.transmit(from, to, shard, bytes);
                 }
-                Event::Peer { .. } | Event::Sent { .. } => {}
+                Event::Clock { from, to, bytes } if !self.net.is_cut(from, to) => {
+                    for id in self.listeners(to) {
+                        self.deliver(id, Input::Clock { from, bytes: bytes.clone() });
+                    }
+                }
+                Event::Peer { .. } | Event::Sent { .. } | Event::Clock { .. } => {}
                 Event::Pump(link, to) => {
                     if let Some(frame) = self.net.pump(link, to) {
                         let id = self.net.links[link].ends[to as usize];
@@ -360,7 +365,7 @@ impl World {
         if process.paused_until > now {
             self.history.pauses.push((id.node, now, process.paused_until));
         }
-        let clocks = process.clocks(&self.net);
+        let clocks = process.replica_side.now(process.clocks(&self.net).mono);
         let most_lead = if self.net.plan.drifts.is_empty() { MOST_LEAD } else { REACTION };
         let is_staying = process.replica_side.is_serving();
         for hosted in process.replica_side.hosted_mut() {

@@ -98,7 +98,7 @@ function drawMap({ regions, links, shards, clocks }) {
       svg('text', { class: 'toned', x, y: y + 11 }, text));
   });
   fill('map', lines, tags, boxes);
-  fill('clocks', clocks.tolerated_ms === null ? '' : `clock skew ${span(clocks.skew_ms)}`);
+  fill('clocks', clocks.error_ms === null ? '' : `clock error ${span(clocks.error_ms)}, wall clocks within ${span(clocks.wall_offset_ms)}`);
 }
 
 function regionState(region, lanes) {
