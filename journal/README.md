@@ -11,6 +11,7 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 - [slow-lanes.md](slow-lanes.md): keeping one bad link or slow node from setting everyone's tail
 - [large-messages.md](large-messages.md): large envelopes in pieces, and deadlines that follow progress
 - [beat-intervals.md](beat-intervals.md): how often to beat, for latency and for idle cost
+- [proved-clock.md](proved-clock.md): bounds on the cluster's clock, from majorities of votes
 
 **Clients and commands**
 

@@ -13,6 +13,8 @@ use mio::{Registry, Token};
 pub struct Alarm {
     timer: std::os::fd::OwnedFd,
     set_for: Duration,
+    /// The timer runs on a clock that NTP may speed up, so from this time on it may have fired.
+    pending_until: Duration,
 }
 
 #[cfg(target_os = "linux")]
@@ -23,13 +25,14 @@ impl Alarm {
         let fd = std::os::fd::AsRawFd::as_raw_fd(&timer);
         // The poll is edge-triggered, so it reports each expiry once and nobody needs to read the timer.
         registry.register(&mut mio::unix::SourceFd(&fd), token, mio::Interest::READABLE)?;
-        Ok(Alarm { timer, set_for: Duration::ZERO })
+        Ok(Alarm { timer, set_for: Duration::ZERO, pending_until: Duration::ZERO })
     }
 
     /// Makes the next poll end by `due`, which must be after `now`. Returns the timeout for that poll.
     pub fn set(&mut self, now: Duration, due: Duration) -> Option<Duration> {
         use rustix::time::{Itimerspec, TimerfdTimerFlags, timerfd_settime};
-        if std::mem::replace(&mut self.set_for, due) != due {
+        if std::mem::replace(&mut self.set_for, due) != due || now >= self.pending_until {
+            self.pending_until = due - (due - now) / 8;
             let it_value = (due - now).try_into().expect("a loop sleeps for one tick at most");
             let once = Itimerspec { it_value, it_interval: Default::default() };
             timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once).expect("it is valid");

@@ -1,25 +1,37 @@
-//! The time that a node gives its state machines.
+//! The machine's two clocks.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use order::Now;
+use rustix::time::{ClockId, clock_gettime};
+
+/// Time daemons change the rate of Linux's usual monotonic clock, chrony by up to 8%, when they correct
+/// the wall clock. The proof of the cluster's clock needs one that runs evenly.
+#[cfg(target_os = "linux")]
+const MONOTONIC: ClockId = ClockId::MonotonicRaw;
+#[cfg(not(target_os = "linux"))]
+const MONOTONIC: ClockId = ClockId::Monotonic;
 
 #[derive(Clone, Copy)]
 pub struct Clock {
-    started: Instant,
+    started: Duration,
 }
 
 impl Clock {
     pub fn start() -> Clock {
-        Clock { started: Instant::now() }
+        Clock { started: monotonic() }
     }
 
     pub fn mono(self) -> Duration {
-        self.started.elapsed()
+        monotonic() - self.started
     }
 
     pub fn now(self) -> Now {
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Now { mono: self.mono(), wall: wall.as_nanos() as u64 }
     }
+}
+
+fn monotonic() -> Duration {
+    clock_gettime(MONOTONIC).try_into().expect("it is not negative")
 }
