@@ -121,6 +121,11 @@ impl<H: HostedReplica> ReplicaSide<H> {
         cluster_time(&self.clock, mono)
     }
 
+    /// What a hosted shard's replica may rely on.
+    pub fn proof(&self, shard: usize) -> clock::Proof {
+        self.clock.proof(shard)
+    }
+
     pub fn clock_status(&self) -> clock::Status {
         self.clock.status()
     }

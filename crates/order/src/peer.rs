@@ -100,6 +100,10 @@ impl Peer {
     /// After a cut or a pause all peers' backlogs arrive at once. Taken as news, they would outvote
     /// this replica's wall clock, and set it back by the length of the outage.
     pub fn record_wall(&mut self, now: Duration, wall: Time, sent: u64) {
+        // A peer that does not know the time yet must not set this replica's clock back.
+        if wall == 0 {
+            return;
+        }
         let wall = plausible(wall);
         let is_late = self.wall.is_some_and(|last| {
             let passed = sent.wrapping_sub(last.sent);
@@ -126,7 +130,7 @@ impl Peer {
 
     /// Takes the wall clock from a message that ended a round trip.
     pub fn bound_wall(&mut self, now: Duration, wall: Time, rtt: Duration) {
-        if rtt <= RTT_MAX {
+        if rtt <= RTT_MAX && wall > 0 {
             self.wall_bound = Some((plausible(wall), now.saturating_sub(rtt)));
         }
     }
