@@ -370,8 +370,12 @@ impl Clock {
         let groups = shards.iter().chain([&region]);
         let bounds = groups.filter_map(|it| it.tally(|voter| voter.vote).first_vote(it.members));
         let others = bounds.reduce(Span::cover);
-        let span = others.unwrap_or(Span::point(replicas.wall_of_those_heard().cautious_guess()));
-        let start = Some((span.cautious_guess(), others));
+        let span =
+            others.unwrap_or(Span::point(replicas.wall_of_those_heard().cautious_guess(self.wall)));
+        let clearest = [&region, &replicas].into_iter().filter_map(Group::clearest);
+        let guess =
+            clearest.min_by_key(|span| span.width()).unwrap_or(span).cautious_guess(self.wall);
+        let start = Some((span.nearest(guess), others));
         if shards.iter().all(Group::meets_every_majority) {
             return start;
         }

@@ -23,10 +23,12 @@ impl Span {
         self.low + self.width() / 2
     }
 
-    /// The middle, or in a wide span a time near its lower end. A clock that starts behind is soon
-    /// moved forward, but one that starts ahead takes the cluster with it.
-    pub fn cautious_guess(self) -> Nanos {
-        self.middle().min(self.low + 20 * MILLISECOND)
+    /// The time in this span to start a clock at: the node's own wall clock if that fits, or else the
+    /// middle. In a wide span it stays near the lower end, because a clock that starts behind is soon
+    /// moved forward, but one that starts far ahead takes the cluster with it.
+    pub fn cautious_guess(self, wall: Nanos) -> Nanos {
+        let fits = (self.low..=self.high.min(self.low + 100 * MILLISECOND)).contains(&wall);
+        if fits { wall } else { self.middle().min(self.low + 20 * MILLISECOND) }
     }
 
     /// The time in this span that is nearest to `time`.

@@ -64,6 +64,12 @@ impl Group<'_> {
         })
     }
 
+    /// The steady clock that is known most precisely.
+    pub fn clearest(&self) -> Option<Span> {
+        let time = |it: Reading| Some(Span::point(it.pong.voter?.time).plus(it.gained));
+        self.readings().filter_map(time).min_by_key(|span| span.width())
+    }
+
     /// A time that the foremost steady clock has certainly reached.
     pub fn foremost(&self) -> Option<Nanos> {
         self.readings().filter_map(|it| Some(it.pong.voter?.time + it.surely_gained)).max()
