@@ -73,3 +73,13 @@ Three other failures were the simulated operator going beyond what the protocol 
 - A marked disk that has never started, on a machine that has replaced another, retires itself. Emptying it is the cure.
 - Of two machines whose claims to a lane overlap, either may keep it. Raising the `generation` again is the cure.
 - A late message can make a replica start over. With three replicas and a stray disk, writes then stop until the stray is emptied.
+
+## Results
+
+| Run | Result |
+|---|---|
+| `waybill-sim order --operator --seeds 30000` | No violation in 1.1 million commits |
+| `waybill-sim foundings --seeds 2000` | No violation in 221,192 jobs delivered |
+| Without `founding-identity`, four replicas | The first seed fails, for each of `form`, `restore`, `recover`, a restore on one node, and a wrong folder |
+| Without session restarts | An acknowledged job vanishes within the first 19 seeds, for each of `form`, `restore`, `recover`, and disks put back |
+| The three failures above, on real processes | 30 of 30 keys are kept, the healthy replicas take writes, and 0 of 200 jobs vanish |
