@@ -15,8 +15,8 @@ pub use address::Address;
 pub use config::{Config, Error, Node};
 pub use resilience::Resilience;
 pub use security::{Role, Security, User};
-pub use settings::{Limits, Storage, Tuning};
-pub use slots::{SLOTS, shard_of, slot_of, slots_of};
+pub use settings::{Limits, ReadProof, Storage, Tuning};
+pub use slots::{SLOTS, ShardId, SlotMap, shard_of, slot_of, slots_of};
 
 /// The most replicas that one shard may have.
 pub const REPLICAS_MAX: usize = 5;

@@ -28,6 +28,9 @@ pub struct User {
     pub role: Role,
     /// From `waybill hash-password`.
     pub password_hash: String,
+    /// Lets this user read on while a node is cut off, as if each connection had sent `READONLY`.
+    #[serde(default)]
+    pub stale_reads: bool,
 }
 
 /// Each role may do all that the ones before it may.

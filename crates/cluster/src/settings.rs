@@ -85,10 +85,8 @@ pub struct Tuning {
     /// short of cores, and adds about as much to each hop of a command.
     #[serde(with = "humantime_serde")]
     pub turn_interval: Option<Duration>,
-    /// How long the answer to a read of another node's key may also serve other connections that
-    /// ask the same. It spares a hot key's shard, and makes those reads up to that much older.
-    #[serde(with = "humantime_serde")]
-    pub share_reads_for: Option<Duration>,
+    /// What proves that a read has missed no write.
+    pub reads: ReadProof,
     /// The silence after which a lane is suspected.
     #[serde(with = "humantime_serde")]
     pub suspect_after: Option<Duration>,
@@ -100,6 +98,16 @@ pub struct Tuning {
     /// and at least 128 MiB.
     #[serde(deserialize_with = "some_size")]
     pub retain_for_peers: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ReadProof {
+    /// The cluster's clock, which needs no message between regions.
+    #[default]
+    Clock,
+    /// Also a round of heartbeats that a majority echoes, which needs no clock.
+    Quorum,
 }
 
 fn size<'de, D: Deserializer<'de>>(input: D) -> Result<usize, D::Error> {

@@ -6,6 +6,9 @@ use crc::{CRC_16_XMODEM, Crc, Table};
 
 pub const SLOTS: usize = 16384;
 
+/// A shard's number, from 0.
+pub type ShardId = usize;
+
 static CRC16: Crc<u16, Table<16>> = Crc::<u16, Table<16>>::new(&CRC_16_XMODEM);
 
 /// The slot of a key. If the key has a non-empty `{tag}`, only the tag counts.
@@ -39,6 +42,29 @@ pub fn shard_of(slot: u16, shards: usize) -> usize {
 pub fn slots_of(shard: usize, shards: usize) -> Range<u16> {
     let first = |shard: usize| (shard * SLOTS).div_ceil(shards) as u16;
     first(shard)..first(shard + 1)
+}
+
+/// Says which shard owns each slot.
+#[derive(Clone, Debug)]
+pub struct SlotMap {
+    owners: Box<[u16]>,
+    shards: usize,
+}
+
+impl SlotMap {
+    /// Divides the slots among `shards` shards as [`slots_of`] does.
+    pub fn even(shards: usize) -> SlotMap {
+        let owners = (0..SLOTS as u16).map(|slot| shard_of(slot, shards) as u16);
+        SlotMap { owners: owners.collect(), shards }
+    }
+
+    pub fn shard_count(&self) -> usize {
+        self.shards
+    }
+
+    pub fn owner(&self, slot: u16) -> ShardId {
+        self.owners[usize::from(slot)].into()
+    }
 }
 
 #[cfg(test)]

@@ -14,8 +14,10 @@ pub struct Config {
     /// For each shard, its lanes from the nearest to the farthest.
     pub routes: Vec<Vec<usize>>,
     pub limits: resp::Limits,
-    /// Connections start as strangers. The caller must then serve [`Gateway::poll_attempt`].
+    /// Connections start as strangers. The caller must then check the passwords that they send.
     pub requires_login: bool,
+    /// The users who read on while this node is cut off.
+    pub stale_readers: Vec<String>,
     /// Bytes of unanswered commands above which new writes are refused.
     pub max_queued_bytes: usize,
     /// Bytes of commands under `WB.HOLD` above which their connections are not read.
@@ -26,8 +28,6 @@ pub struct Config {
     pub slow_after: Duration,
     /// How often links and sessions are looked at while work is outstanding.
     pub busy_tick: Duration,
-    /// How long a shard's answer may also serve other connections that ask the same.
-    pub share_reads_for: Duration,
     /// Limits that the node and the replicas enforce. They are here for `CONFIG GET`.
     pub max_clients: usize,
     pub max_memory: usize,
@@ -43,12 +43,12 @@ impl Config {
             routes,
             limits: resp::Limits::default(),
             requires_login: false,
+            stale_readers: Vec::new(),
             max_queued_bytes: 256 << 20,
             max_held_bytes: 2 << 30,
             max_output_bytes: 256 << 20,
             slow_after: Duration::from_millis(500),
             busy_tick: Duration::from_millis(10),
-            share_reads_for: Duration::from_millis(20),
             max_clients: 0,
             max_memory: 0,
         }

@@ -13,8 +13,6 @@ const BUCKETS: usize = bucket_of(LONGEST_MICROS) + 1;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
-    /// It needed no shard.
-    Local,
     Read,
     Write,
     Pop,
@@ -22,7 +20,7 @@ pub enum Kind {
     ParkedPop,
 }
 
-/// Of the commands that did not fail, since the gateway began.
+/// The latencies of the commands that did not fail, since the gateway began.
 #[derive(Default)]
 pub struct Latencies {
     pub reads: Histogram,
@@ -35,7 +33,6 @@ pub struct Latencies {
 impl Latencies {
     pub(crate) fn record(&mut self, kind: Kind, took: Duration) {
         match kind {
-            Kind::Local => {}
             Kind::Read => self.reads.record(took),
             Kind::Write => self.writes.record(took),
             Kind::Pop => self.pops.record(took),

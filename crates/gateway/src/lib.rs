@@ -1,86 +1,70 @@
 //! A node's Redis clients, as a pure state machine: bytes in, bytes out, and messages to replicas.
 //!
-//! A command's path runs through the files in this order:
+//! It has four layers. Each calls only those below it, and hands results back up as values.
 //!
-//! 1. [`client::parse`] reads it and queues it on its connection; [`plan`] finds its shards.
-//! 2. [`client::dispatch`] sends it once that keeps the connection's order. A pipeline that spans
-//!    shards first gets one time for all of it from a [`round`].
-//! 3. [`shard`] picks the replica, and sends it again through another if that one fails.
-//! 4. [`client::complete`] takes the result, and [`client::emit`] writes the replies in order.
+//! ```text
+//! connection, commands   bytes and replies; logins, settings, MULTI, and commands that need no shard
+//! plan                   from a data command to ops for hash slots
+//! pipeline               one connection's commands, in order
+//! shards                 sessions and links to the replicas
+//! ```
+//!
+//! `client` joins the layers for one connection, and this file joins the clients to the shards.
 //!
 //! The caller feeds input, calls [`Gateway::advance`], and drains [`Gateway::poll_request`] and
 //! [`Gateway::poll_event`]. It calls `advance` again no later than [`Gateway::next_wake`].
 
 mod client;
-mod clock;
+mod commands;
 mod config;
-mod context;
-mod floor;
+mod connection;
+mod event;
 mod latency;
-mod local;
+mod pipeline;
 mod plan;
-mod round;
-mod shard;
-mod stats;
+mod scheduler;
+mod server;
+mod shards;
+mod slowlog;
+mod splice;
 mod unfinished;
+mod words;
 
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use cluster::ShardId;
+use resp::Args;
 use rustc_hash::FxHashMap;
-use wire::{Found, Question, Request, Response};
+use wire::{Request, Response};
 
-use client::Client;
+pub use client::ReadLocal;
+use client::{Client, Served, Shared};
+use commands::clients::{self, Order};
+pub use commands::{Attempt, Description, catalog};
 pub use config::Config;
-use context::Context;
+pub use connection::Verdict;
+use connection::{PasswordCheck, Profile};
+pub use event::{ClientId, Event, ReplicaId};
 pub use latency::{Histogram, Latencies};
-pub use local::catalog::{Description, catalog};
-pub use local::info::NodeInfo;
-pub use local::login::{Attempt, Verdict};
-use round::Rounds;
-use shard::Completion;
-pub use stats::{Reach, Stats};
+use pipeline::{Interruption, Pacer, Wait};
+use scheduler::Scheduler;
+use server::Server;
+pub use server::{NodeInfo, Reach, Stats, Usage};
+use shards::{Completion, Shards};
 use unfinished::Unfinished;
-
-pub type ClientId = u64;
-
-/// Asks this node's replica of a shard. `None` if there is none, or it cannot answer at once.
-pub type Nearby<'a> = &'a mut dyn FnMut(usize, Question) -> Option<Found>;
 
 /// How often links and sessions are looked at while no work is outstanding.
 const IDLE_TICK: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ReplicaId {
-    pub shard: usize,
-    pub lane: usize,
-}
-
-/// What the gateway needs its caller to do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Event {
-    /// [`Gateway::output`] is no longer empty.
-    Output(ClientId),
-    /// [`Gateway::wants_input`] is true again.
-    Resume(ClientId),
-    /// The output holds popped items. Watch the socket, and call [`Gateway::handle_delivered`].
-    AwaitDelivery(ClientId),
-    /// Write the output, judge its delivery, close the socket, and call [`Gateway::handle_closed`].
-    Close(ClientId),
-    /// Reset the socket now, and call [`Gateway::handle_closed`].
-    Abort(ClientId),
-    /// Answer with [`Gateway::handle_link_up`] or [`Gateway::handle_link_down`].
-    Dial(ReplicaId),
-    /// Close the link. The gateway already counts it as down.
-    HangUp(ReplicaId),
-}
-
 pub struct Gateway {
     clients: FxHashMap<ClientId, Box<Client>>,
-    context: Context,
-    rounds: Rounds,
+    shared: Shared,
+    scheduler: Scheduler,
     unfinished: Unfinished,
-    last_tick: Duration,
+    is_leaving: bool,
+    last_advance: Duration,
     next_tick: Duration,
     /// Scratch space, empty between calls.
     completions: Vec<Completion>,
@@ -91,304 +75,380 @@ impl Gateway {
     pub fn new(config: Config, seed: u64) -> Gateway {
         Gateway {
             clients: FxHashMap::default(),
-            rounds: Rounds::new(&config),
+            scheduler: Scheduler::default(),
             unfinished: Unfinished::new(config.max_unfinished_bytes()),
-            context: Context::new(config, seed),
-            last_tick: Duration::ZERO,
+            shared: Shared {
+                shards: Shards::new(&config, seed),
+                server: Server::new(config),
+                pacer: Pacer::default(),
+                events: VecDeque::new(),
+                attempts: VecDeque::new(),
+            },
+            is_leaving: false,
+            last_advance: Duration::ZERO,
             next_tick: Duration::ZERO,
             completions: Vec::new(),
         }
     }
 
+    // Clients' sockets.
+
     pub fn handle_connect(&mut self, now: Duration, peer: SocketAddr) -> ClientId {
-        self.context.now = now;
-        self.context.stats.connections += 1;
-        self.context.stats.clients += 1;
-        let id = self.context.stats.connections;
-        let mut client = Box::new(Client::new(id, peer, &mut self.context));
-        client.wake(&mut self.context);
+        let Server { config, stats, .. } = &mut self.shared.server;
+        stats.connections += 1;
+        stats.clients += 1;
+        let id = stats.connections;
+        let profile = Profile::new(now, id, peer, config.requires_login);
+        let mut client = Box::new(Client::new(now, profile, config.max_output_bytes));
+        if self.is_leaving {
+            client.dismiss(now, true);
+        }
         self.clients.insert(id, client);
+        self.scheduler.add(id);
         id
     }
 
     pub fn handle_input(&mut self, now: Duration, id: ClientId, bytes: &[u8]) {
-        self.with_client(now, id, |client, context| client.receive(bytes, None, context));
-    }
-
-    /// As [`Self::handle_input`], for a caller that hosts replicas. It saves most of a read's cost.
-    pub fn handle_input_beside(
-        &mut self,
-        now: Duration,
-        id: ClientId,
-        bytes: &[u8],
-        nearby: Nearby,
-    ) {
-        self.with_client(now, id, |client, context| client.receive(bytes, Some(nearby), context));
+        self.with_client(id, |client, _| {
+            if client.is_open() {
+                client.input.receive(now, bytes);
+            }
+        });
     }
 
     /// The client's next input may have waited in its socket since then, as when the node was paused.
     pub fn handle_unread_since(&mut self, id: ClientId, since: Duration) {
-        if let Some(client) = self.clients.get_mut(&id) {
-            client.arrivals.backdate(since);
-        }
+        self.with_client(id, |client, _| client.input.backdate(since));
     }
 
-    /// The client will send no more. Its blocked pop and held writes end; the rest is answered.
+    /// The client will send no more. Its blocked pop and held writes end, and the rest is answered.
     pub fn handle_eof(&mut self, now: Duration, id: ClientId) {
-        self.with_client(now, id, |client, context| client.end_input(context));
+        self.with_client(id, |client, shared| client.end_input(now, &mut shared.shards));
     }
 
     /// The socket is gone. Report what was delivered first.
     pub fn handle_closed(&mut self, now: Duration, id: ClientId) {
-        self.with_client(now, id, |client, context| client.disconnect(context));
+        self.with_client(id, |client, shared| client.disconnect(now, &mut shared.shards));
     }
 
-    /// The client's host has acknowledged this much of all output, and no reset came soon after.
-    pub fn handle_delivered(&mut self, now: Duration, id: ClientId, total_bytes: u64) {
-        self.with_client(now, id, |client, context| client.output.confirm(total_bytes, context));
+    /// The socket has taken this many bytes of [`Gateway::output`]. `now` must be read after the
+    /// write, so that it shows any freeze before it.
+    pub fn handle_written(&mut self, now: Duration, id: ClientId, bytes: usize) {
+        if let Some(client) = self.clients.get_mut(&id) {
+            client.note_written(self.last_advance, now, bytes);
+            client.count_usage(&mut self.shared.server);
+        }
     }
 
     /// By `now`, the client's host had acknowledged only this much of all output.
     pub fn handle_acknowledged(&mut self, now: Duration, id: ClientId, total_bytes: u64) {
-        self.with_client(now, id, |client, _| client.output.note_progress(now, total_bytes));
+        if let Some(client) = self.clients.get_mut(&id) {
+            client.output.note_progress(now, total_bytes);
+        }
+    }
+
+    /// The client's host has acknowledged this much of all output, and no reset came soon after.
+    pub fn handle_delivered(&mut self, id: ClientId, total_bytes: u64) {
+        if let Some(client) = self.clients.get_mut(&id) {
+            client.confirm_delivery(total_bytes, &mut self.shared.shards);
+        }
     }
 
     pub fn wants_input(&self, id: ClientId) -> bool {
-        self.clients.get(&id).is_some_and(|client| client.wants_input())
+        self.clients.get(&id).is_some_and(|client| client.input.wants_more())
     }
 
-    /// Whether the client should get [`Self::handle_eof`] as soon as it hangs up, even if some of
-    /// its input is unread.
-    pub fn is_waiting(&mut self, id: ClientId) -> bool {
-        self.clients.get_mut(&id).is_some_and(|client| client.is_waiting())
+    /// Whether the client's input may go unread for long, behind a blocking pop or held writes. It
+    /// should then get [`Gateway::handle_eof`] as soon as it hangs up.
+    pub fn is_waiting(&self, id: ClientId) -> bool {
+        let client = self.clients.get(&id).filter(|client| client.is_open());
+        client.is_some_and(|it| it.pipeline.is_blocked() || it.pipeline.holds_writes())
     }
 
     pub fn output(&self, id: ClientId) -> &[u8] {
         self.clients.get(&id).map_or(&[], |client| client.output.unwritten())
     }
 
-    /// `now` must be read after the write, so that it shows any freeze before it.
-    pub fn handle_written(&mut self, now: Duration, id: ClientId, bytes: usize) {
-        if let Some(client) = self.clients.get_mut(&id) {
-            let before = client.output.written();
-            client.output.consume(bytes, &mut self.context);
-            client.output.note_progress(now, before);
-            client.review_cut_after_write(self.context.now, now);
-        }
-    }
+    // Links to replicas.
 
     pub fn handle_link_up(&mut self, now: Duration, replica: ReplicaId) {
-        let Context { shards, outputs, .. } = &mut self.context;
-        shards[replica.shard].handle_link_up(now, replica.lane, outputs);
+        self.shared.shards.handle_link_up(now, replica);
     }
 
     pub fn handle_link_down(&mut self, now: Duration, replica: ReplicaId) {
-        self.context.shards[replica.shard].handle_link_down(now, replica.lane);
-        self.context.touch(replica.shard);
+        self.shared.shards.get_mut(replica.shard).handle_link_down(now, replica.lane);
     }
 
     pub fn handle_response(&mut self, now: Duration, replica: ReplicaId, response: Response) {
-        self.context.now = now;
-        let Context { shards, outputs, clock, .. } = &mut self.context;
-        let shard = &mut shards[replica.shard];
-        let wants_ping = match &response {
-            Response::Status(status) => clock.observe(now, status, None),
-            Response::Pong(status) => clock.observe(now, status, shard.pinged_at(replica.lane)),
-            _ => false,
-        };
-        if let Response::Reserved(reservation) = &response {
-            self.rounds.note(replica.shard, reservation);
-        }
-        shard.handle_response(now, replica.lane, response, outputs, &mut self.completions);
-        if wants_ping {
-            shard.ping(now, replica.lane, outputs);
-        }
-        self.context.touch(replica.shard);
-        self.complete(replica.shard);
+        self.shared.shards.handle_response(now, replica, response, &mut self.completions);
+        self.deliver_completions(now, replica.shard);
     }
 
-    pub fn advance(&mut self, now: Duration) {
-        self.context.now = now;
-        self.context.freeze.note_running(now);
-        // Timeouts come first, so that nothing is sent for a command that is already too late.
-        while let Some(id) = self.context.pop_due_timer() {
-            self.with_client(now, id, Client::handle_timer);
-        }
+    // Time.
+
+    /// Does all that the input so far allows.
+    ///
+    /// `now` must be read after that input. A read that `local` answers gets its floor from `now`,
+    /// and an earlier time could let it miss a write that its client has already heard of.
+    pub fn advance(&mut self, now: Duration, local: ReadLocal) {
+        self.scheduler.fire_timers(now);
         if now >= self.next_tick {
             self.tick(now);
         }
-        for position in 0..self.context.touched.len() {
-            self.steer(self.context.touched[position]);
+        self.conclude_round(now, local);
+        let mut position = 0;
+        while let Some(shard) = self.shared.shards.changed(position) {
+            self.steer(now, shard);
+            position += 1;
         }
-        self.rounds.finish(&mut self.clients, &mut self.context);
-        self.serve_clients();
-        if !self.context.recalled.is_empty() {
-            while let Some((shard, completion)) = self.context.recalled.pop() {
-                self.completions.push(completion);
-                self.complete(shard);
+        for id in self.scheduler.take_ready() {
+            if self.scheduler.is_ready(id) {
+                self.serve(now, id, local);
             }
-            self.serve_clients();
         }
-        if self.context.flush_shards() {
-            self.next_tick = self.next_tick.min(now + self.context.config.busy_tick);
+        while let Some(id) = self.unfinished.evict() {
+            self.with_client(id, |client, _| client.evict(now));
         }
-        self.rounds.start(&mut self.clients, &mut self.context);
+        if self.shared.shards.flush(now, self.is_leaving) {
+            self.next_tick = self.next_tick.min(now + self.shared.server.config.busy_tick);
+        }
+        self.begin_round(now);
+        self.shared.shards.continue_round(now);
+        self.last_advance = now;
     }
 
     pub fn next_wake(&self) -> Duration {
-        self.next_tick.min(self.context.next_wake()).min(self.rounds.next_wake())
+        self.next_tick.min(self.scheduler.next_wake()).min(self.shared.shards.next_wake())
     }
 
     pub fn poll_request(&mut self) -> Option<(ReplicaId, Request)> {
-        self.context.outputs.requests.pop_front()
+        self.shared.shards.poll_request()
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.context.outputs.events.pop_front()
+        self.shared.shards.poll_event().or_else(|| self.shared.events.pop_front())
     }
 
-    /// A password to check. Answer with [`Self::handle_verdict`].
+    // Users.
+
+    /// A password to check. Answer with [`Gateway::handle_verdict`].
     pub fn poll_attempt(&mut self) -> Option<Attempt> {
-        self.context.outputs.attempts.pop_front()
+        self.shared.attempts.pop_front()
     }
 
-    pub fn handle_verdict(&mut self, now: Duration, id: ClientId, verdict: Verdict) {
-        self.with_client(now, id, |client, context| {
-            (client.login.is_checking, client.login.verdict) = (false, Some(verdict));
-            client.wake(context);
+    pub fn handle_verdict(&mut self, id: ClientId, verdict: Verdict) {
+        self.with_client(id, |client, _| {
+            client.profile.password_check = PasswordCheck::Done(verdict)
         });
     }
 
     /// Closes the connections of all users but these, and of those whose role has changed. The caller
     /// leaves out a user whose password has changed.
     pub fn review_users(&mut self, now: Duration, users: &[cluster::User]) {
-        self.context.now = now;
-        if !self.context.config.requires_login {
+        if !self.shared.server.config.requires_login {
             return;
         }
-        for client in self.clients.values_mut() {
+        for (&id, client) in &mut self.clients {
             // A login that has not yet taken effect is checked again.
-            client.login.verdict = None;
-            let user = users.iter().find(|user| user.name.as_bytes() == client.settings.user);
-            if client.login.role.is_some() && client.login.role != user.map(|user| user.role) {
-                client.dismiss(&mut self.context);
+            if matches!(client.profile.password_check, PasswordCheck::Done(_)) {
+                client.profile.password_check = PasswordCheck::None;
+            }
+            let user = users.iter().find(|user| user.name == client.profile.user);
+            if client.profile.role().is_some_and(|role| user.is_none_or(|user| user.role != role)) {
+                client.dismiss(now, false);
+                self.scheduler.wake(id);
             }
         }
     }
 
+    /// Applies to connections that log in from now on.
+    pub fn set_stale_readers(&mut self, users: Vec<String>) {
+        self.shared.server.config.stale_readers = users;
+    }
+
+    // The node.
+
     /// Takes no more commands, answers those in flight, and closes each connection.
     pub fn leave(&mut self, now: Duration) {
-        self.context.now = now;
-        self.context.is_leaving = true;
-        self.clients.values_mut().for_each(|client| client.dismiss(&mut self.context));
+        self.is_leaving = true;
+        for (&id, client) in &mut self.clients {
+            client.dismiss(now, true);
+            self.scheduler.wake(id);
+        }
     }
 
     /// Every client is gone, and the shards know what became of their pops.
     pub fn has_left(&self) -> bool {
-        self.context.is_leaving && self.is_idle()
+        self.is_leaving && self.is_idle()
     }
 
     /// It has no clients, and nothing outstanding at any shard.
     pub fn is_idle(&self) -> bool {
-        self.clients.is_empty() && self.context.shards.iter().all(|shard| shard.is_settled())
+        self.clients.is_empty() && self.shared.shards.iter().all(|shard| shard.is_settled())
     }
 
     pub fn stats(&self) -> Stats {
-        self.context.stats
+        self.shared.server.stats
+    }
+
+    pub fn latencies(&self) -> &Latencies {
+        &self.shared.server.latencies
+    }
+
+    /// Counts only the nearest replicas, because an idle link to a far one does not notice a cut.
+    pub fn reach(&self) -> Reach {
+        let nearest = || self.shared.shards.iter().map(|shard| shard.nearest());
+        Reach {
+            readable: nearest().filter(|link| link.takes_reads()).count(),
+            writable: nearest().filter(|link| link.takes_writes()).count(),
+        }
     }
 
     /// Replaces the fields that `INFO` shows beside the gateway's own.
     pub fn set_node_info(&mut self, info: NodeInfo) {
-        self.context.node_info = info;
+        self.shared.server.node_info = info;
     }
 
-    pub fn latencies(&self) -> &Latencies {
-        &self.context.latencies
-    }
-
-    pub fn reach(&self) -> Reach {
-        let shards = || self.context.shards.iter();
-        Reach {
-            readable: shards().filter(|shard| shard.can_read()).count(),
-            writable: shards().filter(|shard| shard.can_write()).count(),
+    /// Panics if the state contradicts itself. Call it after [`Gateway::advance`]. It is slow.
+    pub fn check_invariants(&self) {
+        self.scheduler.check_invariants();
+        self.shared.shards.iter().for_each(|shard| shard.check_invariants());
+        let mut usage = Usage::default();
+        for client in self.clients.values() {
+            client.pipeline.check_invariants();
+            usage.replace(Usage::default(), client.counted_usage());
         }
+        assert_eq!(usage, self.stats().usage);
+        assert_eq!(self.clients.len(), self.stats().clients);
     }
 
-    fn with_client(
-        &mut self,
-        now: Duration,
-        id: ClientId,
-        act: impl FnOnce(&mut Client, &mut Context),
-    ) {
-        self.context.now = now;
+    /// Acts on a client, if it still exists, and has it served.
+    fn with_client(&mut self, id: ClientId, act: impl FnOnce(&mut Client, &mut Shared)) {
         if let Some(client) = self.clients.get_mut(&id) {
-            act(client, &mut self.context);
+            act(client, &mut self.shared);
+            self.scheduler.wake(id);
         }
     }
 
     fn tick(&mut self, now: Duration) {
+        let busy_tick = self.shared.server.config.busy_tick;
         // Time in which this node did not run says nothing about any other.
-        let lost =
-            now.saturating_sub(self.next_tick.max(self.last_tick) + self.context.config.busy_tick);
-        let mut is_busy = false;
-        for index in 0..self.context.shards.len() {
-            let Context { shards, outputs, .. } = &mut self.context;
-            let clients = &self.clients;
-            let is_awaited = |owner: shard::Owner| {
-                clients.get(&owner.client).is_some_and(|client| client.awaits(owner))
-            };
-            is_busy |= shards[index].tick(now, lost, is_awaited, outputs, &mut self.completions);
-            self.complete(index);
-            self.context.touch(index);
+        let lost = now.saturating_sub(self.next_tick + busy_tick);
+        self.next_tick = now + IDLE_TICK;
+        for shard in 0..self.shared.shards.map().shard_count() {
+            self.shared.shards.tick(now, shard, lost, &mut self.completions);
+            self.deliver_completions(now, shard);
         }
-        self.last_tick = now;
-        self.next_tick = now + if is_busy { self.context.config.busy_tick } else { IDLE_TICK };
+    }
+
+    /// Hands a shard's results to their pipelines, or back to it if nobody waits for them any more.
+    fn deliver_completions(&mut self, now: Duration, shard: ShardId) {
+        let shards = &mut self.shared.shards;
+        let mut last_woken = None;
+        for Completion { ticket, result } in self.completions.drain(..) {
+            let taken = match self.clients.get_mut(&ticket.client) {
+                Some(client) => client.pipeline.take_result(now, ticket, result, shards),
+                None => Err(result),
+            };
+            match taken {
+                Err(result) => shards.get_mut(shard).disown(result),
+                Ok(()) if last_woken.replace(ticket.client) != Some(ticket.client) => {
+                    self.scheduler.wake(ticket.client);
+                }
+                Ok(()) => {}
+            }
+        }
     }
 
     /// Lets a shard change replicas, and wakes the clients that waited for it.
-    fn steer(&mut self, index: usize) {
-        let Context { now, shards, outputs, stats, .. } = &mut self.context;
-        let clients = &mut self.clients;
-        let op_to_resend = |owner: shard::Owner| {
-            clients.get_mut(&owner.client).and_then(|client| client.op_to_resend(*now, owner))
-        };
-        stats.resends += u64::from(shards[index].steer(*now, op_to_resend, outputs));
-        self.context.unblock(index);
-    }
-
-    /// Hands a shard's results to their clients, or back to it if nobody waits for them any more.
-    fn complete(&mut self, shard: usize) {
-        for completion in self.completions.drain(..) {
-            let client = self.clients.get_mut(&completion.owner.client);
-            match client.filter(|client| client.awaits(completion.owner)) {
-                Some(client) => client.complete(completion, &mut self.context),
-                None => self.context.shards[shard].disown(completion.result),
-            }
+    fn steer(&mut self, now: Duration, shard: ShardId) {
+        let Shared { server, shards, .. } = &mut self.shared;
+        let is_awaited = self.scheduler.is_waiting_for(shard);
+        if is_awaited {
+            shards.get_mut(shard).note_demand(now);
+            self.next_tick = self.next_tick.min(now + server.config.busy_tick);
+        }
+        if let Some(tickets) = shards.steer(now, shard) {
+            server.stats.resends += u64::from(!tickets.is_empty());
+            let ops = tickets.into_iter().map(|ticket| {
+                self.clients.get_mut(&ticket.client)?.pipeline.op_to_resend(now, ticket)
+            });
+            shards.resend(now, shard, ops.collect());
+        }
+        if is_awaited && shards.get(shard).is_ready() {
+            self.scheduler.wake_waiters(shard);
         }
     }
 
-    fn serve_clients(&mut self) {
-        for id in std::mem::take(&mut self.context.awake) {
-            let Some(client) = self.clients.get_mut(&id) else { continue };
-            client.serve(&mut self.context);
-            self.unfinished
-                .set(id, if client.is_finished() { 0 } else { client.unfinished_bytes() });
-            if let Some(args) = client.survey.take() {
-                self.survey(id, &args);
-            } else if client.is_finished() {
-                self.clients.remove(&id).expect("just served").release(&mut self.context);
-            }
+    fn serve(&mut self, now: Duration, id: ClientId, local: ReadLocal) {
+        let Some(client) = self.clients.get_mut(&id) else { return };
+        let Served { wait, timeout, survey } = client.serve(now, &mut self.shared, local);
+        if client.is_finished() {
+            self.clients.remove(&id);
+            self.scheduler.remove(id);
+            self.unfinished.set(id, 0);
+            self.shared.server.stats.clients -= 1;
+            return;
         }
-        while let Some(id) = self.unfinished.evict() {
-            self.with_client(self.context.now, id, Client::evict);
+        self.unfinished.set(id, client.unfinished_bytes());
+        self.scheduler.sleep(id, wait, client.pipeline.last_logged(), timeout);
+        if let Wait::Shard(shard) = wait {
+            // The next tick dials other replicas, if that is what the shard lacks.
+            self.shared.shards.get_mut(shard).note_demand(now);
+            self.next_tick = self.next_tick.min(now + self.shared.server.config.busy_tick);
+        }
+        if let Some(args) = survey {
+            self.survey(now, id, &args);
         }
     }
 
-    fn survey(&mut self, id: ClientId, args: &[bytes::Bytes]) {
-        let mut client = self.clients.remove(&id).expect("just served");
-        let (Ok(reply) | Err(reply)) =
-            local::client_command::survey(&mut client, args, &mut self.clients, &mut self.context);
-        client.answer(reply, &mut self.context);
-        self.clients.insert(id, client);
+    /// Runs a `CLIENT` command that looks at connections from outside.
+    fn survey(&mut self, now: Duration, id: ClientId, args: &Args) {
+        let connected = self.clients.values().filter(|client| !client.output.is_closed());
+        let all = connected.map(|client| client.summary());
+        let surveyed = clients::survey(now, args, self.clients[&id].summary(), all);
+        let (reply, orders) = surveyed.unwrap_or_else(|error| (error, Vec::new()));
+        self.shared.server.stats.commands += 1;
+        self.with_client(id, |client, _| client.answer_later(now, reply));
+        for (target, order) in orders {
+            self.with_client(target, |client, _| match order {
+                Order::Kill => client.dismiss(now, false),
+                Order::Unblock { with_error } => {
+                    let reason =
+                        if with_error { Interruption::Error } else { Interruption::Timeout };
+                    client.pipeline.interrupt(now, reason);
+                }
+            });
+        }
+    }
+
+    /// Starts a round for all the clients that want one.
+    fn begin_round(&mut self, now: Duration) {
+        let shards = &mut self.shared.shards;
+        if shards.is_in_round() {
+            return;
+        }
+        let mut members = BTreeSet::new();
+        let mut floor = None;
+        self.scheduler.start_round(|id| {
+            let client = self.clients.get_mut(&id);
+            let own = client.and_then(|it| it.pipeline.join_round(now, &mut members, shards));
+            floor = floor.max(own);
+            own.is_some()
+        });
+        if let Some(floor) = floor {
+            shards.begin_round(members, floor);
+        }
+    }
+
+    /// If the round is over, serves its clients while its shards still take the run.
+    fn conclude_round(&mut self, now: Duration, local: ReadLocal) {
+        let Some(members) = self.shared.shards.conclude_round(now) else { return };
+        for id in self.scheduler.end_round() {
+            self.serve(now, id, local);
+        }
+        for shard in members {
+            self.shared.shards.release(now, shard);
+        }
     }
 }

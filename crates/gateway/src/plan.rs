@@ -1,239 +1,397 @@
-//! Turns a data command into what must be sent to which shards.
+//! The routing layer: turns a data command into ops, each for one hash slot.
+//!
+//! A plan names slots and not shards. The slot map is consulted when the plan is sent, so a command
+//! that has waited goes to the shard that owns its slot by then.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::{shard_of, slot_of};
-use keyspace::{Access, Command, Merge, Scope};
+use cluster::{Role, ShardId, SlotMap, slot_of};
+use keyspace::{Command, Merge, Scope};
 use resp::{Args, Protocol, Reply};
 use sha2::{Digest, Sha256};
 use smallvec::{SmallVec, smallvec};
-use wire::{LedgerCommand, Once, Op, WHOLE_SHARD, Watch};
+use wire::{ANY_KEY, LedgerCommand, Once, Op, Watch, fingerprint};
+
+use crate::splice::Splice;
 
 const CROSS_SLOT: &str = "CROSSSLOT Keys in request don't hash to the same slot; \
     give them a common {tag}, as in {jobs}:ready and {jobs}:active";
 
 const MAX_ONCE_ID_BYTES: usize = 256;
 
-/// Slots, or [`WHOLE_SHARD`].
-pub type Slots = SmallVec<[u32; 2]>;
-
-/// One op for one shard.
-pub struct Step {
-    pub shard: usize,
+/// An encoded op, and the slot whose shard must run it.
+pub struct Piece {
+    pub slot: u16,
     pub op: Bytes,
 }
 
-pub struct Plan {
-    pub steps: SmallVec<[Step; 1]>,
-    /// How the steps' replies make one, if there are several.
-    pub merge: Option<Merge>,
-    pub traits: Traits,
-    /// Must succeed before any step is sent.
-    pub claim: Option<Step>,
+/// What the shards must do for a command. Each shard's share of it is a *part*.
+#[derive(Default)]
+pub enum Work {
+    #[default]
+    Nothing,
+    One(Piece),
+    Split(Box<[Piece]>, Merge),
+    /// The same op in every shard but those in which it has already run.
+    Everywhere {
+        op: Bytes,
+        merge: Merge,
+        done: Box<[ShardId]>,
+    },
 }
 
-#[derive(Default)]
-pub struct Traits {
-    /// That it may change. Empty for a read.
-    pub slots: Slots,
+impl Work {
+    /// The shard of each part.
+    pub fn shards<'a>(&'a self, map: &'a SlotMap) -> impl Iterator<Item = ShardId> {
+        let (pieces, everywhere, done) = match self {
+            Work::Nothing => (&[][..], 0, &[][..]),
+            Work::One(piece) => (std::slice::from_ref(piece), 0, &[][..]),
+            Work::Split(pieces, _) => (&pieces[..], 0, &[][..]),
+            Work::Everywhere { done, .. } => (&[][..], map.shard_count(), &done[..]),
+        };
+        let owners = pieces.iter().map(|piece| map.owner(piece.slot));
+        owners.chain((0..everywhere).filter(|shard| !done.contains(shard)))
+    }
+
+    /// As [`Work::shards`], for a caller that must let go of the map.
+    #[inline]
+    pub fn route(&self, map: &SlotMap) -> SmallVec<[ShardId; 1]> {
+        match self.only_shard(map) {
+            Some(shard) => SmallVec::from_buf([shard]),
+            None => self.shards(map).collect(),
+        }
+    }
+
+    /// The op of one part.
+    pub fn op(&self, part: usize) -> Option<&Bytes> {
+        match self {
+            Work::Nothing => None,
+            Work::One(Piece { op, .. }) | Work::Everywhere { op, .. } => Some(op),
+            Work::Split(pieces, _) => Some(&pieces[part].op),
+        }
+    }
+
+    /// The shard that does all the work, if there is only one part.
+    pub fn only_shard(&self, map: &SlotMap) -> Option<ShardId> {
+        if let Work::One(piece) = self { Some(map.owner(piece.slot)) } else { None }
+    }
+
+    /// How the parts' replies make one, if there can be several.
+    pub fn merge(&self) -> Option<Merge> {
+        match self {
+            Work::Nothing | Work::One(_) => None,
+            Work::Split(_, merge) | Work::Everywhere { merge, .. } => Some(*merge),
+        }
+    }
+
+    fn bytes(&self) -> usize {
+        /// What the gateway keeps for each part of a split command, beside its op.
+        const PART_BYTES: usize = 160;
+        match self {
+            Work::Split(pieces, _) => pieces.iter().map(|it| it.op.len() + PART_BYTES).sum(),
+            _ => self.op(0).map_or(0, Bytes::len),
+        }
+    }
+}
+
+/// What a write may change.
+pub struct Change {
+    /// Absent if it may change several slots.
+    pub slot: Option<u16>,
+    /// Fingerprints of its keys.
+    pub keys: SmallVec<[u32; 2]>,
+    /// It may add data, and so is refused when memory is full.
     pub grows: bool,
     /// It takes items off a list.
     pub pops: bool,
+}
+
+/// What few commands have. It is kept out of line so that millions of held writes stay small.
+#[derive(Default)]
+pub struct Special {
     pub is_once: bool,
-    /// For a blocking pop, its timeout.
-    pub blocks: Option<Option<Duration>>,
+    /// Ties a `WB.ONCE` id to its command in another shard. It must succeed before the work is sent.
+    pub claim: Option<Piece>,
+    /// A blocking pop's timeout, which is `MAX` if it has none.
+    pub blocks_for: Option<Duration>,
+    /// The keys of a `WATCH`, one for each part.
+    pub watched: Vec<Bytes>,
+    /// What an `EXEC` adds to its shard's replies.
+    pub splice: Splice,
 }
 
-/// A command that names keys, checked as far as is possible without the data.
-pub struct Checked {
-    command: Option<&'static Command>,
-    /// Those of its keys, in order.
-    slots: Slots,
-    is_write: bool,
+#[derive(Default)]
+pub struct Plan {
+    pub work: Work,
+    /// Absent for a read.
+    pub change: Option<Change>,
+    pub special: Option<Box<Special>>,
 }
 
-impl Checked {
-    /// `None` if it is not a data command.
-    pub fn new(args: &[Bytes]) -> Option<Result<Checked, Reply>> {
-        let slot = |key: &Bytes| u32::from(slot_of(key));
-        if let Some(command) = keyspace::lookup(&args[0]) {
-            return Some(command.check_arity(args).map(|()| Checked {
-                command: Some(command),
-                slots: match command.keys(args)[..] {
-                    [key] => Slots::from_buf_and_len([slot(key); 2], 1),
-                    ref keys => keys.iter().map(|key| slot(key)).collect(),
-                },
-                is_write: command.access == Access::Write,
-            }));
-        }
-        Some(LedgerCommand::parse(args)?.map(|command| Checked {
-            command: None,
-            slots: command.key().map(slot).into_iter().collect(),
-            is_write: command.is_write(),
-        }))
+impl Plan {
+    pub fn read(slot: u16, op: Bytes) -> Plan {
+        Plan { work: Work::One(Piece { slot, op }), ..Plan::default() }
     }
 
     pub fn is_write(&self) -> bool {
-        self.is_write
+        self.change.is_some()
+    }
+
+    pub fn is_once(&self) -> bool {
+        self.special.as_ref().is_some_and(|special| special.is_once)
+    }
+
+    pub fn claim(&self) -> Option<&Piece> {
+        self.special.as_ref()?.claim.as_ref()
+    }
+
+    pub fn blocks_for(&self) -> Option<Duration> {
+        self.special.as_ref()?.blocks_for
+    }
+
+    /// Whether nothing behind it may be parsed before it is answered.
+    pub fn is_barrier(&self) -> bool {
+        self.special.as_ref().is_some_and(|it| it.blocks_for.is_some() || !it.watched.is_empty())
+    }
+
+    /// The memory that it holds, beside its own size.
+    pub fn bytes(&self) -> usize {
+        let special = self.special.as_ref().map(|it| size_of::<Special>() + it.splice.bytes());
+        self.work.bytes() + special.unwrap_or(0)
+    }
+
+    fn special_mut(&mut self) -> &mut Special {
+        self.special.get_or_insert_default()
+    }
+}
+
+/// A command that reads or writes data, with the right number of arguments.
+pub struct DataCommand {
+    /// Absent for the commands on the unclaimed ledger.
+    spec: Option<&'static Command>,
+    args: Args,
+    is_write: bool,
+}
+
+/// What a client's words turn out to be.
+pub enum Recognised {
+    Data(DataCommand),
+    Malformed(Reply),
+    Other(Args),
+}
+
+impl DataCommand {
+    #[inline]
+    pub fn recognise(args: Args) -> Recognised {
+        let spec = keyspace::lookup(&args[0]);
+        let is_write = match spec {
+            Some(spec) => spec.check_arity(&args).map(|()| spec.access == keyspace::Access::Write),
+            None => match LedgerCommand::parse(&args) {
+                Some(parsed) => parsed.map(|command| command.is_write()),
+                None => return Recognised::Other(args),
+            },
+        };
+        match is_write {
+            Ok(is_write) => Recognised::Data(DataCommand { spec, args, is_write }),
+            Err(reply) => Recognised::Malformed(reply),
+        }
+    }
+
+    pub fn args(&self) -> &[Bytes] {
+        &self.args
+    }
+
+    /// The least role that may run it. Only admins may change keys that they do not name.
+    pub fn role(&self) -> Role {
+        match (self.is_write, self.scope().is_keyed()) {
+            (false, _) => Role::ReadOnly,
+            (true, true) => Role::ReadWrite,
+            (true, false) => Role::Admin,
+        }
     }
 
     fn scope(&self) -> Scope {
-        match self.command {
-            Some(command) => command.scope,
-            None if self.slots.is_empty() => Scope::AllShards(Merge::Concat),
+        match self.spec {
+            Some(spec) => spec.scope,
+            None if self.args.len() == 1 => Scope::AllShards(Merge::Concat),
             None => Scope::Keys,
         }
     }
 
-    fn is_keyed(&self) -> bool {
-        self.scope().is_keyed()
+    #[inline]
+    fn keys(&self) -> SmallVec<[&Bytes; 2]> {
+        match self.spec {
+            Some(spec) => spec.keys(&self.args),
+            None => self.args.get(1).into_iter().collect(),
+        }
     }
 
     fn grows(&self) -> bool {
-        self.command.is_some_and(|command| command.grows)
+        self.spec.is_some_and(|spec| spec.grows)
     }
 }
 
-pub struct Planner {
-    pub shards: usize,
+pub enum Planned {
+    /// A read of one shard. It is not encoded yet, because this node's own replica may answer it.
+    Read {
+        slot: u16,
+        op: Op,
+    },
+    Other(Plan),
+}
+
+pub struct Planner<'a> {
+    pub map: &'a SlotMap,
     pub protocol: Protocol,
 }
 
-impl Planner {
+impl Planner<'_> {
     #[inline]
-    pub fn command(&self, checked: Checked, args: Args) -> Result<Plan, Reply> {
-        let Checked { command, is_write, .. } = checked;
-        let (steps, merge) = match checked.scope() {
-            Scope::AllShards(merge) => {
-                let op = self.encode(args);
-                ((0..self.shards).map(|shard| Step { shard, op: op.clone() }).collect(), merge)
+    pub fn command(&self, command: DataCommand) -> Result<Planned, Reply> {
+        let slot = match command.scope() {
+            Scope::AllShards(merge) => return Ok(Planned::Other(self.everywhere(command, merge))),
+            _ if command.is_write => {
+                return self.write(command, None).map(Planned::Other);
             }
-            Scope::EachKey(merge) if !self.is_in_one_shard(&checked.slots) => {
-                let keys = command.expect("it has a scope").keys(&args);
-                let steps = keys.into_iter().zip(&checked.slots).map(|(key, &slot)| Step {
-                    shard: self.shard(slot),
-                    op: self.encode(smallvec![args[0].clone(), key.clone()]),
-                });
-                (steps.collect(), merge)
-            }
-            Scope::Cursor => {
-                let shard = self.shard(keyspace::cursor_slot(&args)?.into());
-                return Ok(self.single(shard, Op::Command(args), Traits::default()));
-            }
-            Scope::Keys | Scope::EachKey(_) => {
-                let (shard, traits) = self.place(checked, &args)?;
-                return Ok(self.single(shard, Op::Command(args), traits));
-            }
+            Scope::Cursor => keyspace::cursor_slot(&command.args)?,
+            Scope::Keys => self.confine(&command.keys())?.unwrap_or(0),
+            Scope::EachKey(merge) => match self.slot_in_one_shard(&command.keys()) {
+                Some(slot) => slot,
+                None => return Ok(Planned::Other(self.split(&command, merge))),
+            },
         };
-        let slots = if is_write { smallvec![WHOLE_SHARD] } else { Slots::new() };
-        let traits = Traits { slots, ..Traits::default() };
-        Ok(Plan { steps, merge: Some(merge), traits, claim: None })
+        Ok(Planned::Read { slot, op: Op::Command(command.args) })
     }
 
     /// `WB.ONCE id command...`. Ids are kept apart by user.
     pub fn once(&self, user: &[u8], id: &[u8], args: Args) -> Result<Plan, Reply> {
-        const NEEDS_WRITE: &str = "ERR WB.ONCE takes a command that writes to named keys";
         if id.is_empty() || id.len() > MAX_ONCE_ID_BYTES {
             return Err(Reply::error("ERR a WB.ONCE id has 1 to 256 bytes"));
         }
-        let checked = Checked::new(&args).ok_or(Reply::error(NEEDS_WRITE))??;
-        if !checked.is_write || !checked.is_keyed() {
-            return Err(Reply::error(NEEDS_WRITE));
-        }
-        let (shard, traits) = self.place(checked, &args)?;
-        let traits = Traits { is_once: true, ..traits };
-        let once = Once { id: [user, b"\0", id].concat().into(), digest: digest(&args) };
+        let command = match DataCommand::recognise(args) {
+            Recognised::Data(command) if command.role() == Role::ReadWrite => command,
+            Recognised::Malformed(reply) => return Err(reply),
+            _ => return Err(Reply::error("ERR WB.ONCE takes a command that writes to named keys")),
+        };
+        let once = Once { id: [user, b"\0", id].concat().into(), digest: digest(&command.args) };
+        let mut plan = self.write(command, Some(once.clone()))?;
         // Only the id's own shard sees every use of it, whatever the keys.
-        let home = self.shard(slot_of(id).into());
-        let claim = (home != shard)
-            .then(|| Step { shard: home, op: Op::Claim(once.clone()).encode(self.protocol) });
-        Ok(Plan { claim, ..self.single(shard, Op::Once(once, args), traits) })
+        let home = slot_of(id);
+        let is_home = plan.work.only_shard(self.map) == Some(self.map.owner(home));
+        let special = plan.special_mut();
+        special.is_once = true;
+        special.claim = (!is_home).then(|| self.piece(home, Op::Claim(once)));
+        Ok(plan)
     }
 
     /// `EXEC`. Even one that only reads goes through the log, which makes it atomic.
     pub fn transaction(
         &self,
         watches: Vec<Watch>,
-        commands: Vec<(Checked, Args)>,
+        commands: Vec<DataCommand>,
+        splice: Splice,
     ) -> Result<Plan, Reply> {
-        let mut slots: Slots = watches.iter().map(|watch| slot_of(&watch.key).into()).collect();
-        for (checked, _) in &commands {
-            slots.extend_from_slice(if checked.is_keyed() {
-                &checked.slots
-            } else {
-                &[WHOLE_SHARD]
-            });
+        let is_keyed = commands.iter().all(|command| command.scope().is_keyed());
+        if !is_keyed && self.map.shard_count() > 1 {
+            return Err(Reply::error(CROSS_SLOT));
         }
-        let shard = self.confine(&mut slots)?;
-        let grows = commands.iter().any(|(checked, _)| checked.grows());
-        let commands = commands.into_iter().map(|(_, args)| args).collect();
-        let op = Op::Transaction { watches, commands };
-        Ok(self.single(shard, op, Traits { slots, grows, ..Traits::default() }))
+        let named = commands.iter().flat_map(DataCommand::keys);
+        let all: Vec<_> = named.chain(watches.iter().map(|watch| &watch.key)).collect();
+        let slot = self.confine(&all)?.filter(|_| is_keyed);
+        let writes = commands.iter().filter(|command| command.is_write);
+        let written = writes.flat_map(DataCommand::keys).map(|key| fingerprint(key));
+        let keys = written.chain((!is_keyed).then_some(ANY_KEY)).collect();
+        let grows = commands.iter().any(DataCommand::grows);
+        let commands = commands.into_iter().map(|command| command.args).collect();
+        Ok(Plan {
+            work: Work::One(self.piece(slot.unwrap_or(0), Op::Transaction { watches, commands })),
+            change: Some(Change { slot, keys, grows, pops: false }),
+            special: (!splice.is_empty())
+                .then(|| Box::new(Special { splice, ..Special::default() })),
+        })
     }
 
-    /// `WATCH`: one step for each key, in order.
-    pub fn stamps(&self, keys: &[Bytes]) -> Plan {
-        let steps = keys.iter().map(|key| Step {
-            shard: self.shard(slot_of(key).into()),
-            op: Op::Stamp(key.clone()).encode(self.protocol),
+    /// `WATCH`: reads the stamp of each key.
+    pub fn watch(&self, keys: Vec<Bytes>) -> Plan {
+        let pieces = keys.iter().map(|key| self.piece(slot_of(key), Op::Stamp(key.clone())));
+        let mut plan = Plan { work: Work::Split(pieces.collect(), Merge::Ok), ..Plan::default() };
+        plan.special_mut().watched = keys;
+        plan
+    }
+
+    #[inline]
+    fn write(&self, command: DataCommand, once: Option<Once>) -> Result<Plan, Reply> {
+        let blocking = command.spec.filter(|spec| spec.blocking);
+        let timeout = blocking.map(|spec| spec.timeout(&command.args)).transpose()?;
+        let keys = command.keys();
+        let change = Change {
+            slot: self.confine(&keys)?,
+            keys: keys.iter().map(|key| fingerprint(key)).collect(),
+            grows: command.grows(),
+            pops: command.spec.is_some_and(|spec| spec.pops),
+        };
+        drop(keys);
+        let op = match once {
+            Some(once) => Op::Once(once, command.args),
+            None => Op::Command(command.args),
+        };
+        let work = Work::One(self.piece(change.slot.unwrap_or(0), op));
+        let mut plan = Plan { work, change: Some(change), special: None };
+        if let Some(timeout) = timeout {
+            plan.special_mut().blocks_for = Some(timeout.unwrap_or(Duration::MAX));
+        }
+        Ok(plan)
+    }
+
+    fn everywhere(&self, command: DataCommand, merge: Merge) -> Plan {
+        let change = Change { slot: None, keys: smallvec![ANY_KEY], grows: false, pops: false };
+        let op = Op::Command(command.args).encode(self.protocol);
+        let work = match self.map.shard_count() {
+            1 => Work::One(Piece { slot: 0, op }),
+            _ => Work::Everywhere { op, merge, done: Box::default() },
+        };
+        Plan { work, change: command.is_write.then_some(change), special: None }
+    }
+
+    /// Makes one command of each key.
+    fn split(&self, command: &DataCommand, merge: Merge) -> Plan {
+        let pieces = command.keys().into_iter().map(|key| {
+            self.piece(slot_of(key), Op::Command(smallvec![command.args[0].clone(), key.clone()]))
         });
-        let traits = Traits::default();
-        Plan { steps: steps.collect(), merge: Some(Merge::Ok), traits, claim: None }
+        Plan { work: Work::Split(pieces.collect(), merge), ..Plan::default() }
+    }
+
+    /// The one slot of these keys, which are to be read or changed atomically. A cluster of one
+    /// shard allows several, and then there is none to return.
+    #[inline]
+    fn confine(&self, keys: &[&Bytes]) -> Result<Option<u16>, Reply> {
+        let mut slots = keys.iter().map(|key| slot_of(key));
+        // A malformed command may name no key. Any shard can say what is wrong with it.
+        let first = slots.next().unwrap_or(0);
+        if slots.all(|slot| slot == first) {
+            Ok(Some(first))
+        } else if self.map.shard_count() == 1 {
+            Ok(None)
+        } else {
+            Err(Reply::error(CROSS_SLOT))
+        }
+    }
+
+    /// The slot of the first key, if one shard owns them all.
+    fn slot_in_one_shard(&self, keys: &[&Bytes]) -> Option<u16> {
+        let mut slots = keys.iter().map(|key| slot_of(key));
+        let first = slots.next().unwrap_or(0);
+        slots.all(|slot| self.map.owner(slot) == self.map.owner(first)).then_some(first)
     }
 
     #[inline]
-    fn place(&self, checked: Checked, args: &[Bytes]) -> Result<(usize, Traits), Reply> {
-        let blocks = checked.command.filter(|command| command.blocking);
-        let blocks = blocks.map(|command| command.timeout(args)).transpose()?;
-        let (grows, can_split) = (checked.grows(), matches!(checked.scope(), Scope::EachKey(_)));
-        let pops = checked.command.is_some_and(|command| command.pops);
-        let Checked { mut slots, is_write, .. } = checked;
-        let shard = if can_split { self.shard(slots[0]) } else { self.confine(&mut slots)? };
-        if blocks.is_some() && slots.len() > 1 {
-            // While it waits, a push to one of its slots can change another.
-            slots.push(WHOLE_SHARD);
-        }
-        let slots = if is_write { slots } else { Slots::new() };
-        Ok((shard, Traits { slots, grows, pops, blocks, is_once: false }))
-    }
-
-    /// The one shard in which these slots can change atomically. Leaves at least one, each once.
-    #[inline]
-    fn confine(&self, slots: &mut Slots) -> Result<usize, Reply> {
-        if slots.len() > 1 {
-            *slots = BTreeSet::from_iter(slots.iter().copied()).into_iter().collect();
-        }
-        match slots[..] {
-            // A malformed command. Any shard can say what is wrong with it.
-            [] => slots.push(0),
-            [slot] if slot != WHOLE_SHARD => {}
-            _ if self.shards == 1 => return Ok(0),
-            _ => return Err(Reply::error(CROSS_SLOT)),
-        }
-        Ok(self.shard(slots[0]))
-    }
-
-    #[inline]
-    fn single(&self, shard: usize, op: Op, traits: Traits) -> Plan {
-        let steps = SmallVec::from_buf([Step { shard, op: op.encode(self.protocol) }]);
-        Plan { steps, merge: None, traits, claim: None }
-    }
-
-    fn encode(&self, args: Args) -> Bytes {
-        Op::Command(args).encode(self.protocol)
-    }
-
-    fn shard(&self, slot: u32) -> usize {
-        shard_of(slot as u16, self.shards)
-    }
-
-    fn is_in_one_shard(&self, slots: &[u32]) -> bool {
-        slots.windows(2).all(|pair| self.shard(pair[0]) == self.shard(pair[1]))
+    fn piece(&self, slot: u16, op: Op) -> Piece {
+        Piece { slot, op: op.encode(self.protocol) }
     }
 }
 
+/// Identifies a command, so that a `WB.ONCE` id which is used for another can be refused.
 fn digest(args: &[Bytes]) -> Bytes {
     let mut hash = Sha256::new();
     let name = Bytes::from(args[0].to_ascii_lowercase());

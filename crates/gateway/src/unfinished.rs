@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 
-use crate::ClientId;
+use crate::event::ClientId;
 
 /// A connection that holds no more than this is not counted, and never evicted.
 const FREE_BYTES: usize = 16 << 10;

@@ -35,12 +35,12 @@ impl Session {
     fn judge(&mut self, verdict: Verdict) -> String {
         let attempt = self.gateway.poll_attempt().unwrap();
         assert_eq!((&attempt.user[..], &attempt.password[..]), (&b"app"[..], &b"secret"[..]));
-        self.gateway.handle_verdict(START, attempt.client, verdict);
+        self.gateway.handle_verdict(attempt.client, verdict);
         self.replies(START)
     }
 
     fn replies(&mut self, now: Duration) -> String {
-        self.gateway.advance(now);
+        self.gateway.advance(now, &mut |_, _| None);
         let replies = String::from_utf8(self.gateway.output(self.client).to_vec()).unwrap();
         self.gateway.handle_written(now, self.client, replies.len());
         replies
@@ -118,7 +118,8 @@ fn a_user_that_is_removed_or_demoted_loses_its_connections() {
         [("app", Role::Admin, false), ("app", Role::ReadOnly, true), ("other", Role::Admin, true)]
     {
         let mut session = Session::of(Role::Admin);
-        let user = User { name: name.into(), role, password_hash: String::new() };
+        let user =
+            User { name: name.into(), role, password_hash: String::new(), stale_reads: false };
         session.gateway.review_users(START, &[user]);
         session.replies(START);
         assert_eq!(session.has_asked(Event::Close), is_closed);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use gateway::{Attempt, ClientId, Event, Gateway, Nearby, ReplicaId};
+use gateway::{Attempt, Event, Gateway, ReadLocal, ReplicaId};
 use rustc_hash::FxHashMap;
 
 use crate::{LEAVE_TIMEOUT, Link, ToGateway, ToReplica};
@@ -72,21 +72,9 @@ impl GatewaySide {
         &self.gateway
     }
 
-    /// For what happens to clients' sockets. Their bytes go to [`Self::handle_client_input`].
+    /// For what happens to clients' sockets.
     pub fn gateway_mut(&mut self) -> &mut Gateway {
         &mut self.gateway
-    }
-
-    /// Takes bytes that a client has sent.
-    /// `read_local` leads to [`crate::ReplicaSide::read_local`], if that side is free.
-    pub fn handle_client_input(
-        &mut self,
-        client: ClientId,
-        bytes: &[u8],
-        read_local: Nearby,
-        clock: impl FnOnce() -> Duration,
-    ) {
-        self.gateway.handle_input_beside(clock(), client, bytes, read_local);
     }
 
     /// Empties `messages`. Those on a link that the gateway has since closed are dropped.
@@ -130,9 +118,12 @@ impl GatewaySide {
         self.phase == Phase::Serving
     }
 
-    pub fn advance(&mut self, now: Duration) {
+    /// Runs the commands that clients have sent so far. `read_local` leads to
+    /// [`crate::ReplicaSide::read_local`], if that side is free.
+    pub fn advance(&mut self, read_local: ReadLocal, clock: impl FnOnce() -> Duration) {
+        let now = clock();
         self.must_advance = false;
-        self.gateway.advance(now);
+        self.gateway.advance(now, read_local);
         if let Phase::Leaving { deadline } = self.phase
             && (self.gateway.has_left() || now >= deadline)
         {

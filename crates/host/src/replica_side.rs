@@ -185,7 +185,7 @@ impl<H: HostedReplica> ReplicaSide<H> {
     /// they may move only after the peers' sockets have been read, or a healthy peer would seem silent.
     pub fn read_local(&mut self, shard: usize, question: Question) -> Option<Found> {
         let hosted = self.hosted.iter_mut().find(|hosted| hosted.shard() == shard)?;
-        hosted.replica_mut().read_at_once(self.now, question)
+        hosted.replica_mut().read_local(self.now, question)
     }
 
     /// Renews the replicas' proofs. Call it before [`Self::advance`], and send the clock's messages in
@@ -209,7 +209,10 @@ impl<H: HostedReplica> ReplicaSide<H> {
         let now = self.now(mono);
         self.now = now;
         for hosted in &mut self.hosted {
-            hosted.replica_mut().advance(now);
+            let proof = self.clock.proof(hosted.shard());
+            let replica = hosted.replica_mut();
+            replica.set_clock(proof);
+            replica.advance(now);
         }
         self.phase = self.next_phase(now.mono);
     }

@@ -134,8 +134,8 @@ pub enum Merge {
 }
 
 impl Merge {
-    /// If any part is an error, the first such is the reply.
-    pub fn merge(self, mut parts: Vec<Reply>) -> Reply {
+    /// If any part is an error, the first such is the reply. `salt` varies a random choice.
+    pub fn merge(self, mut parts: Vec<Reply>, salt: u64) -> Reply {
         if let Some(failed) = parts.iter().position(Reply::is_error) {
             return parts.swap_remove(failed);
         }
@@ -155,10 +155,7 @@ impl Merge {
             }
             Merge::Any => {
                 parts.retain(|part| *part != Reply::Nil);
-                // The parts are random already, so together they can choose among themselves.
-                let mut bytes = Vec::new();
-                parts.iter().for_each(|part| part.encode_lossless(&mut bytes));
-                let chosen = position_of(&bytes).checked_rem(parts.len() as u64);
+                let chosen = position_of(&salt.to_le_bytes()).checked_rem(parts.len() as u64);
                 chosen.map_or(Reply::Nil, |index| parts.swap_remove(index as usize))
             }
         }

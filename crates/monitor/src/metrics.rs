@@ -39,8 +39,6 @@ const OF_GATEWAY: &[Metric<Report>] = &[
     ("refused", Counter, "Commands answered with TRYAGAIN or OOM", |it| it.total.refused as f64),
     ("unknown", Counter, "Writes answered with UNKNOWN", |it| it.total.unknown as f64),
     ("parked_pops", Counter, "Blocking pops answered after a wait", |it| it.total.parked_pops as f64),
-    ("shared_reads", Counter, "Reads that got the answer to another connection's", |it| it.gateway.shared_reads as f64),
-    ("repeated_reads", Counter, "Reads asked again to keep a pipeline in order", |it| it.gateway.repeated_reads as f64),
     ("resends", Counter, "Times that open batches were sent again", |it| it.gateway.resends as f64),
     ("shards", Gauge, "Shards in the cluster", |it| it.gateway.shards as f64),
     ("writable_shards", Gauge, "Shards whose nearest replica takes writes", |it| it.gateway.writable_shards as f64),

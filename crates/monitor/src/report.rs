@@ -74,8 +74,6 @@ pub struct Gateway {
     /// Shards whose nearest replica takes writes.
     pub writable_shards: u64,
     pub resends: u64,
-    pub shared_reads: u64,
-    pub repeated_reads: u64,
     pub queued_bytes: u64,
     /// Of commands under `WB.HOLD`.
     pub held_bytes: u64,

@@ -217,7 +217,7 @@ mod tests {
 
     fn app(password: &[u8]) -> [User; 1] {
         let password_hash = hash_password(password).unwrap();
-        [User { name: "app".into(), role: Role::ReadWrite, password_hash }]
+        [User { name: "app".into(), role: Role::ReadWrite, password_hash, stale_reads: false }]
     }
 
     fn start() -> (Passwords, mpsc::Receiver<()>) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{env, thread};
 
 use anyhow::Result;
-use cluster::{Config, slots_of};
+use cluster::{Config, ReadProof, slots_of};
 
 use crate::net::hello::Identity;
 use crate::net::tls::ClientTls;
@@ -31,11 +31,13 @@ pub fn gateway(config: &Config, me: usize) -> gateway::Config {
         (config.limits.max_clients, config.limits.max_memory);
     gateway.slow_after = config.tuning.slow_after.unwrap_or(gateway.slow_after);
     gateway.busy_tick = gateway.busy_tick.max(turn_interval(config) * 3);
-    let forwards = config.nodes[me].shards.len() < config.shard_count();
-    let fitting = if forwards { gateway.share_reads_for } else { Duration::ZERO };
-    gateway.share_reads_for = config.tuning.share_reads_for.unwrap_or(fitting);
+    gateway.stale_readers = stale_readers(config);
     gateway.requires_login = !config.users.is_empty();
     gateway
+}
+
+pub fn stale_readers(config: &Config) -> Vec<String> {
+    config.users.iter().filter(|user| user.stale_reads).map(|user| user.name.clone()).collect()
 }
 
 /// `WAYBILL_CORES` tells a node its share of a machine that it does not have to itself.
@@ -75,6 +77,7 @@ pub fn replica(config: &Config, shard: usize, lane: usize) -> replica::Config {
     let mut replica = replica::Config::new(lane, slots_of(shard, config.shard_count()));
     replica.max_memory = config.limits.max_memory;
     replica.batch_interval = batch_interval(config);
+    replica.reads_need_quorum = config.tuning.reads == ReadProof::Quorum;
     replica
 }
 

@@ -53,7 +53,9 @@ impl World {
         let replica = |lane| {
             let config = order::Config::new(lane, REPLICAS, lane as u64);
             let order = Order::recover(config, None, [order::founding_record(0, 1)], now).unwrap();
-            Replica::new(replica::Config::new(lane, 0..16384), order, None)
+            let mut replica = Replica::new(replica::Config::new(lane, 0..16384), order, None);
+            replica.set_clock(clock::Proof::trusting(now.mono, now.wall));
+            replica
         };
         let config = gateway::Config::new(0, "fuzz".into(), vec![(0..REPLICAS).collect()]);
         let replicas = (0..REPLICAS).map(replica).collect();
@@ -71,7 +73,7 @@ impl World {
 
     fn step_gateway(&mut self, tamper: Tamper) {
         let now = self.now;
-        self.gateway.advance(now.mono);
+        self.gateway.advance(now.mono, &mut |_, _| None);
         while let Some(event) = self.gateway.poll_event() {
             match event {
                 Event::Dial(id) => {

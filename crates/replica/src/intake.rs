@@ -23,7 +23,7 @@ const WORTH_A_ROUND_BYTES: usize = 4 << 10;
 /// Room for the writes that are in flight when a shard becomes full.
 const MEMORY_SLACK: usize = 32 << 20;
 
-pub const MAX_LEAD: Duration = Duration::from_secs(1);
+const MAX_LEAD: Duration = Duration::from_secs(1);
 
 /// No honest floor is this far ahead, and the clock can never be brought back.
 const MAX_CLOCK_JUMP: Duration = Duration::from_secs(10 * 365 * 86_400);
@@ -53,7 +53,7 @@ pub struct Intake {
 }
 
 /// Lets a client's floor raise the clock, unless it is absurd.
-pub fn observe(now: Now, time: Time, order: &mut Order) -> Result<(), Malformed> {
+fn observe(now: Now, time: Time, order: &mut Order) -> Result<(), Malformed> {
     let clock = order.clock(now);
     if time > clock.saturating_add(span(MAX_CLOCK_JUMP)) {
         return Err(Malformed::Content("a time that is years ahead"));
@@ -111,7 +111,7 @@ impl Intake {
         self.stamp(now, order);
         let [lead, trip] =
             [reserve.lead, reserve.trip].map(|it| Duration::from_nanos(it).min(MAX_LEAD));
-        let time = order.clock(now).max(order.wall(now) + span(lead));
+        let time = order.clock(now) + span(lead);
         let expires = now.mono + trip + RESERVATION_LIFE;
         self.reservations.insert(link, Reservation { time, expires });
         self.hold_promises(order);

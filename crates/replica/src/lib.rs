@@ -4,11 +4,12 @@
 //!
 //! 1. [`intake`] gives a gateway's batch a time and appends it to this replica's lane.
 //! 2. The `order` crate agrees with the other replicas on one sequence of envelopes.
-//! 3. [`state`] applies them. Everything in that folder is replicated: it depends on nothing but
-//!    the envelopes, and is the same on every replica at the same position.
+//! 3. [`state`] applies each envelope once the cluster's clock has reached its time: the *commit
+//!    wait*. Everything in that folder is replicated. It depends on nothing but the envelopes, and
+//!    is the same on every replica at the same position.
 //! 4. [`links`] sends the outcomes to the gateway, if it is attached here.
 //!
-//! [`reads`] answers from the state as soon as a client's floor allows, with no message to a peer.
+//! [`reads`] gives linearizable answers from the state, with no message to a peer.
 //! [`checkpoint`] and [`transfer`] carry a [`Snapshot`] to the disk and to a peer.
 //!
 //! The caller feeds input, calls [`Replica::advance`], and drains [`Replica::poll_response`] and
@@ -28,15 +29,17 @@ mod unapplied;
 use std::ops::Range;
 use std::time::Duration;
 
+use clock::Proof;
 use keyspace::Keyspace;
-use order::{Cut, Now, Order, Time};
+use order::{Cut, Now, Order};
 use wire::{Found, Malformed, Question, Request, Reservation, Response, Stamp, Status, span};
 
 use intake::Intake;
 use links::Links;
 use moments::Moments;
 pub use payload::Payload;
-use reads::Reads;
+pub use reads::ReadWaits;
+use reads::{Reads, View};
 pub use salvage::{Backup, Salvaged};
 pub use state::{State, Step, StepKind, Tables};
 
@@ -50,10 +53,6 @@ const APPLY_WORK: usize = 4_000_000;
 
 /// How long a leaving replica waits for its gateways to move elsewhere.
 const DRAIN_LIMIT: Duration = Duration::from_secs(1);
-
-/// An order time that is further ahead than this comes from a wrong clock, and is not waited for.
-/// With right clocks, the furthest is a run through a distant replica.
-const COMMIT_WAIT: Duration = intake::MAX_LEAD;
 
 /// Gateways are told when the clock has gained or lost this much.
 const CLOCK_SURPRISE: Duration = Duration::from_millis(200);
@@ -73,6 +72,8 @@ pub struct Config {
     /// Keeps the sessions that should be restarted.
     #[cfg(feature = "mutations")]
     pub without_session_restarts: bool,
+    /// Makes every read wait for a round of heartbeats too, so that it rests on no clock.
+    pub reads_need_quorum: bool,
 }
 
 impl Config {
@@ -85,6 +86,7 @@ impl Config {
             batch_interval: Duration::from_millis(1),
             #[cfg(feature = "mutations")]
             without_session_restarts: false,
+            reads_need_quorum: false,
         }
     }
 }
@@ -113,6 +115,7 @@ pub struct Stats {
     /// The part of `used_bytes` that `WB.ONCE` ids and their replies take.
     pub once_bytes: usize,
     pub waiting_reads: usize,
+    pub read_waits: ReadWaits,
     pub ops_applied: u64,
 }
 
@@ -125,6 +128,7 @@ enum Phase {
 
 pub struct Replica {
     config: Config,
+    clock: Proof,
     order: Order,
     state: State,
     intake: Intake,
@@ -138,8 +142,8 @@ pub struct Replica {
     phase: Phase,
     /// `advance` stopped with committed envelopes left to apply.
     has_backlog: bool,
-    /// When to go on, if it stopped at an envelope from the future.
-    wall_catches_up: Duration,
+    /// When the next commit wait ends, of an envelope or of an expiry that a read waits for.
+    commit_wait_ends: Duration,
     next_chore_check: Duration,
 }
 
@@ -155,18 +159,24 @@ impl Replica {
         Replica {
             state,
             intake: Intake::new(&config),
-            reads: Reads::default(),
+            clock: Proof::default(),
+            reads: Reads::new(config.reads_need_quorum),
             links: Links::default(),
             moments: Moments::default(),
             status: Status::default(),
             clock_lead: 0,
             phase: Phase::Running,
             has_backlog: false,
-            wall_catches_up: Duration::MAX,
+            commit_wait_ends: Duration::MAX,
             next_chore_check: Duration::ZERO,
             config,
             order,
         }
+    }
+
+    /// Replaces what this replica knows of the cluster's clock. It applies nothing without a proof.
+    pub fn set_clock(&mut self, proof: Proof) {
+        self.clock = proof;
     }
 
     pub fn order(&self) -> &Order {
@@ -188,7 +198,7 @@ impl Replica {
         self.intake.release(link);
     }
 
-    /// After an error the caller must close the link.
+    /// `now` must be read after the request arrived. After an error the caller must close the link.
     pub fn handle_request(
         &mut self,
         now: Now,
@@ -202,16 +212,19 @@ impl Replica {
                 self.links.send(link, Response::Unanswerable(read.id));
             }
             Request::Read(read) => {
-                let response = self.reads.begin(now, link, read, &mut self.order, &self.state)?;
-                response.into_iter().for_each(|response| self.links.send(link, response));
+                let (reads, mut view) = self.reads_with_view(now);
+                reads.begin(link, read, &mut view)?;
+                self.send_answers();
             }
             Request::Submit(submit) if takes_writes => {
                 let serial = submit.batch.serial;
-                if !self.intake.submit(now, link, submit, &mut self.order)? {
+                if !self.pass_the_present(now)
+                    || !self.intake.submit(now, link, submit, &mut self.order)?
+                {
                     self.links.send(link, Response::Rejected(serial));
                 }
             }
-            Request::Reserve(reserve) if takes_writes => {
+            Request::Reserve(reserve) if takes_writes && self.pass_the_present(now) => {
                 let time = self.intake.reserve(now, link, &reserve, &mut self.order);
                 let reservation = Reservation { round: reserve.round, time };
                 self.links.send(link, Response::Reserved(reservation));
@@ -229,10 +242,14 @@ impl Replica {
         Ok(())
     }
 
-    /// Answers a read of this node's own gateway, if that needs no waiting.
-    pub fn read_at_once(&mut self, now: Now, mut question: Question) -> Option<Found> {
-        let is_ready = self.status.serving && self.order.is_started() && self.reads.has_turn();
-        is_ready.then(|| self.reads.find(now, &mut question, &mut self.order, &self.state))?
+    /// Answers a read of this node's own gateway, if that needs no waiting. `now` is the time of the
+    /// last call to [`Replica::advance`], and the question says when the read arrived.
+    pub fn read_local(&mut self, now: Now, question: Question) -> Option<Found> {
+        if !self.status.serving || !self.order.is_started() {
+            return None;
+        }
+        let (reads, mut view) = self.reads_with_view(now);
+        reads.answer_at_once(question, &mut view)
     }
 
     pub fn advance(&mut self, now: Now) {
@@ -249,14 +266,17 @@ impl Replica {
         self.order.advance(now);
         self.apply_commits(now);
         self.publish_status(now);
-        self.reads.resume(now, &mut self.order, &self.state, &mut self.links);
+        let (reads, mut view) = self.reads_with_view(now);
+        reads.end_turn(&mut view);
+        self.send_answers();
+        self.commit_wait_ends = self.end_of_commit_wait(now);
     }
 
     pub fn next_wake(&self) -> Duration {
         if self.has_backlog || self.reads.has_backlog() {
             return Duration::ZERO;
         }
-        self.order.next_wake().min(self.intake.next_wake()).min(self.wall_catches_up)
+        self.order.next_wake().min(self.intake.next_wake()).min(self.commit_wait_ends)
     }
 
     pub fn poll_response(&mut self) -> Option<(LinkId, Response)> {
@@ -299,7 +319,8 @@ impl Replica {
     }
 
     pub fn stats(&self) -> Stats {
-        Stats { waiting_reads: self.reads.waiting(), ..self.state.stats() }
+        let read_waits = self.reads.waits();
+        Stats { waiting_reads: self.reads.waiting(), read_waits, ..self.state.stats() }
     }
 
     /// Panics if the replicated state contradicts itself. A simulator can call it at every step.
@@ -315,11 +336,13 @@ impl Replica {
     fn apply_commits(&mut self, now: Now) {
         let stop_at = self.state.ops_applied + APPLY_OPS;
         let (mut bytes, mut work) = (0, 0);
-        (self.has_backlog, self.wall_catches_up) = (false, Duration::MAX);
+        let earliest = self.clock.at(now.mono).earliest;
+        self.has_backlog = false;
         // Looking for the next envelope passes over fillers, which moves the applied time.
-        while !self.has_backlog && !self.waits_for_wall(now) {
+        while !self.has_backlog && self.order.next_commit_time().is_some_and(|it| it <= earliest) {
             self.meet_moments();
-            self.reads.meet_aims(now, &mut self.order, &self.state, &mut self.links);
+            let (reads, mut view) = self.reads_with_view(now);
+            reads.resume(&mut view);
             let Some(envelope) = self.order.poll_commit() else { break };
             bytes += envelope.ops.len();
             // Only the lane's owner passes verdicts on: the link that a batch came by leads there.
@@ -341,14 +364,30 @@ impl Replica {
         }
     }
 
-    /// A run through a distant replica gets a time slightly in the future. If a client saw it
-    /// early and then reconnected, its next write could be ordered before what it had seen.
-    fn waits_for_wall(&mut self, now: Now) -> bool {
-        let wait = self.order.next_commit_time().and_then(|it| wait_for_wall(now, it, &self.order));
-        if let Some(wait) = wait {
-            self.wall_catches_up = now.mono + wait;
+    /// When the cluster's clock will have reached the next time that an envelope or a read waits for.
+    fn end_of_commit_wait(&mut self, now: Now) -> Duration {
+        let earliest = self.clock.at(now.mono).earliest;
+        let times = [self.order.next_commit_time(), self.reads.next_due()];
+        let next = times.into_iter().flatten().filter(|&time| time > earliest).min();
+        next.map_or(Duration::MAX, |time| now.mono + Duration::from_nanos(time - earliest))
+    }
+
+    /// Raises the order's clock above every time that anyone can have seen, so that a write which
+    /// arrives now is ordered after them all. False if the cluster's clock is not known.
+    fn pass_the_present(&mut self, now: Now) -> bool {
+        let latest = self.clock.at(now.mono).latest;
+        latest.inspect(|&latest| self.order.observe(latest)).is_some()
+    }
+
+    fn reads_with_view(&mut self, now: Now) -> (&mut Reads, View<'_>) {
+        let view = View { now, clock: &self.clock, order: &mut self.order, state: &self.state };
+        (&mut self.reads, view)
+    }
+
+    fn send_answers(&mut self) {
+        for (link, response) in self.reads.take_responses() {
+            self.links.send(link, response);
         }
-        wait.is_some()
     }
 
     /// Expiry and leases move only with envelopes, so a quiet shard writes empty ones when needed.
@@ -381,7 +420,9 @@ impl Replica {
         let order = &self.order;
         // Once caught up, a replica may fall behind and still read: floors keep the answers right.
         let serving = order.is_started() && (self.status.serving || order.is_caught_up());
-        let takes_writes = serving && order.hears_majority() && self.phase != Phase::Leaving;
+        let has_clock = self.clock.at(now.mono).latest.is_some();
+        let takes_writes =
+            serving && has_clock && order.hears_majority() && self.phase != Phase::Leaving;
         let status = Status {
             serving,
             term: order.open_term().filter(|_| takes_writes),
@@ -405,14 +446,4 @@ impl Replica {
     fn timed_status(&self, now: Now) -> Status {
         Status { clock: self.order.clock(now), wall: self.order.wall(now), ..self.status }
     }
-}
-
-/// How long no client may be shown what happens at `time`, since some right clock may not be there.
-fn wait_for_wall(now: Now, time: Time, order: &Order) -> Option<Duration> {
-    let wall = order.wall(now);
-    let wait = time.saturating_add(span(order.tolerated_skew())).saturating_sub(wall);
-    // The horizon shows a wrong clock even when `time` is old. A replica that waited for each
-    // envelope of its backlog would trail the others by its clock's error for ever.
-    let is_wrong = time.max(order.horizon()) > wall.saturating_add(span(COMMIT_WAIT));
-    (wait > 0 && !is_wrong).then(|| Duration::from_nanos(wait))
 }

@@ -1,302 +1,357 @@
-//! Answers reads from the applied state, as soon as that cannot show a client less than its floor.
+//! Answers reads from the applied state, with no message to a peer.
 //!
-//! The state may be behind the floor and still be right for one key: once the horizon has passed
-//! the floor, this replica holds every write up to it, and can see whether any that is not yet
-//! applied touches the key's slot. Nearly always none does.
+//! A read's *floor* is at least the latest time that the cluster's clock could show when the read
+//! arrived. No replica applies a write before that clock has reached the write's time, so the floor
+//! is above every write that anyone has seen, and an answer that includes it is linearizable.
+//!
+//! The applied state is a little behind the floor, but it is usually right for one key. Once the
+//! horizon has passed the floor, this replica holds every write up to the floor, and can see whether
+//! an unapplied one names the key. Only then does the read wait.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use clock::{Bounds, Proof};
 use order::{Now, Order, Time};
 use resp::Protocol;
-use wire::{Found, Malformed, Op, Question, Read, Response, Validity, WHOLE_SHARD};
+use wire::{ANY_KEY, Found, Malformed, Op, Question, Read, Response, span};
 
-use crate::links::Links;
+use crate::LinkId;
 use crate::state::{Footprint, State};
 use crate::unapplied::UnappliedWrites;
-use crate::{LinkId, intake, wait_for_wall};
 
-/// After this long another replica is the better bet.
-const PATIENCE: Duration = Duration::from_millis(1200);
+/// A read that has waited this long is refused, so that its gateway can try another replica.
+const PATIENCE: Duration = Duration::from_millis(1000);
 
-/// How long a read waits for its aim.
-const AIM_PATIENCE: Duration = Duration::from_millis(400);
-
-/// Waiting reads are looked at no more often than this, however many there are.
-const RESUME_INTERVAL: Duration = Duration::from_micros(250);
+/// How often the waiting reads are checked for having waited in vain.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(25);
 
 const MAX_WAITING: usize = 100_000;
 
-/// The work of the reads in one turn, which is about one unit for each byte of reply. A short pipeline can ask
-/// for gigabytes, and making them all at once would silence this replica's beats and keep every
-/// other client waiting.
-const TURN_BYTES: usize = 4 << 20;
+/// The most that reads may cost between two calls of [`Reads::end_turn`]. A short pipeline can ask
+/// for gigabytes, and making them all at once would delay this replica's heartbeats.
+const TURN_BUDGET: usize = 4 << 20;
+
+/// The parts of the replica that a read consults.
+pub struct View<'a> {
+    pub now: Now,
+    pub clock: &'a Proof,
+    pub order: &'a mut Order,
+    pub state: &'a State,
+}
+
+impl View<'_> {
+    fn bounds(&self) -> Bounds {
+        self.clock.at(self.now.mono)
+    }
+
+    /// Whether the horizon can be expected to reach the present soon.
+    fn is_in_touch(&self) -> bool {
+        self.order.hears_majority() && self.order.is_caught_up()
+    }
+}
+
+/// Why a read cannot be answered yet.
+#[derive(Clone, Copy)]
+enum Obstacle {
+    /// A majority has not yet echoed a heartbeat that left after the read arrived.
+    Quorum,
+    /// The horizon is below the floor.
+    Horizon,
+    /// The answer depends on a write, or an expiry, that takes effect at this time.
+    Write(Time),
+}
 
 struct Pending {
     link: LinkId,
     id: u64,
     op: Op,
     protocol: Protocol,
-    floor: Time,
-    /// It must see what was committed by this instant. Folded into `floor` once that is known.
-    since: Option<Duration>,
-    validity: Validity,
+    /// Absent if the clock had no proof when the read arrived.
+    floor: Option<Time>,
+    stale_floor: Option<Time>,
+    needs_quorum: bool,
+    wants_validity: bool,
     arrived: Duration,
+}
+
+/// Reads that wait for some quantity to reach a threshold, lowest threshold first.
+#[derive(Default)]
+struct WaitList {
+    reads: BTreeMap<(u64, u64), Pending>,
+    added: u64,
+}
+
+impl WaitList {
+    fn add(&mut self, threshold: u64, read: Pending) {
+        self.added += 1;
+        self.reads.insert((threshold, self.added), read);
+    }
+
+    fn lowest(&self) -> Option<u64> {
+        self.reads.keys().next().map(|&(threshold, _)| threshold)
+    }
+
+    fn pop_if(&mut self, is_reached: impl FnOnce(u64) -> bool) -> Option<Pending> {
+        let first = self.reads.first_entry()?;
+        is_reached(first.key().0).then(|| first.remove())
+    }
+}
+
+/// How many reads have had to wait, and for how long in all.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReadWaits {
+    pub answered: u64,
+    pub waited: u64,
+    pub total_wait: Duration,
 }
 
 #[derive(Default)]
 pub struct Reads {
-    waiting: Vec<Pending>,
-    /// Waiting for the applied time to reach their aim, and then in order of arrival.
-    aimed: BTreeMap<(Time, u64), Pending>,
-    aims_taken: u64,
-    next_aim_review: Duration,
-    /// Put off by [`TURN_BYTES`], or by an aim. They get what newer reads leave of each turn.
-    paced: VecDeque<Pending>,
-    turn_bytes: usize,
+    needs_quorum: bool,
     unapplied: UnappliedWrites,
-    next_resume: Duration,
-    /// The salt of the next read.
-    answered: u64,
+    /// By arrival, by floor, and by the time of the write. One list for each [`Obstacle`].
+    for_quorum: WaitList,
+    for_horizon: WaitList,
+    for_write: WaitList,
+    /// Reads that found [`TURN_BUDGET`] spent.
+    for_budget: VecDeque<Pending>,
+    spent: usize,
+    next_review: Duration,
+    waits: ReadWaits,
+    responses: Vec<(LinkId, Response)>,
 }
 
 impl Reads {
-    /// Returns the response, or keeps the read for [`Reads::resume`].
-    pub fn begin(
-        &mut self,
-        now: Now,
-        link: LinkId,
-        read: Read,
-        order: &mut Order,
-        state: &State,
-    ) -> Result<Option<Response>, Malformed> {
-        let validity = read.validity();
+    /// With `needs_quorum`, every read also waits for a round of heartbeats.
+    pub fn new(needs_quorum: bool) -> Reads {
+        Reads { needs_quorum, ..Reads::default() }
+    }
+
+    /// Answers a read of this node's own gateway, if that needs no waiting.
+    pub fn answer_at_once(&mut self, question: Question, view: &mut View) -> Option<Found> {
+        if self.needs_quorum || self.spent >= TURN_BUDGET {
+            return None;
+        }
+        let bounds = view.clock.at(question.arrived);
+        let floor = question.floor.max(bounds.latest?);
+        self.evaluate(question.op, floor, false, bounds, view).ok()
+    }
+
+    /// Takes a gateway's read. The time in `view` must have been read after the request arrived.
+    pub fn begin(&mut self, link: LinkId, read: Read, view: &mut View) -> Result<(), Malformed> {
         let (op, protocol) = Op::decode(read.op)?;
-        if read.floor > order.horizon() {
-            intake::observe(now, read.floor, order)?;
-        }
-        let since = read.age.map(|age| now.mono.saturating_sub(Duration::from_nanos(age)));
-        let Read { id, floor, aim, .. } = read;
-        let arrived = now.mono;
-        let mut read = Pending { link, id, op, protocol, floor, since, validity, arrived };
-        let has_turn = self.has_turn();
-        if has_turn && aim > floor.max(order.applied_time()) && is_current(order) {
-            return Ok(self.begin_aimed(now, read, aim, order, state));
-        }
-        let response = if has_turn { self.attempt(now, &mut read, order, state) } else { None };
-        if response.is_none() {
-            if self.waiting() >= MAX_WAITING {
-                return Ok(Some(Response::Unanswerable(id)));
-            }
-            if has_turn { self.waiting.push(read) } else { self.paced.push_back(read) }
-        }
-        Ok(response)
-    }
-
-    /// An aim is only a wish, so it is never made the read's own floor.
-    fn begin_aimed(
-        &mut self,
-        now: Now,
-        mut read: Pending,
-        aim: Time,
-        order: &mut Order,
-        state: &State,
-    ) -> Option<Response> {
-        // A barrier that is taken later may be higher, and past the aim.
-        if let Some(barrier) = read.since.and_then(|since| order.barrier(now, since)) {
-            (read.floor, read.since) = (read.floor.max(barrier), None);
-        }
-        let floor = aim.max(read.floor);
-        let mut question =
-            Question { op: &read.op, floor, since: read.since, validity: Validity::ToHorizon };
-        if let Some(found) = self.find(now, &mut question, order, state) {
-            return Some(read.answer(found));
-        }
+        let pending = Pending {
+            link,
+            id: read.id,
+            op,
+            protocol,
+            floor: view.bounds().latest.map(|latest| latest.max(read.floor)),
+            stale_floor: read.stale_floor,
+            needs_quorum: self.needs_quorum,
+            wants_validity: read.wants_validity,
+            arrived: view.now.mono,
+        };
         if self.waiting() >= MAX_WAITING {
-            return Some(Response::Unanswerable(read.id));
+            self.refuse(&pending);
+        } else {
+            self.attempt(pending, view);
         }
-        self.aims_taken += 1;
-        self.aimed.insert((aim, self.aims_taken), read);
-        None
+        Ok(())
     }
 
-    /// Answers the reads whose aims have been reached. Call it before applying each envelope.
-    pub fn meet_aims(&mut self, now: Now, order: &mut Order, state: &State, links: &mut Links) {
-        while let Some(first) = self.aimed.first_entry() {
-            if first.key().0 > order.applied_time() && is_current(order) {
-                return;
-            }
-            let read = first.remove();
-            if self.has_turn() {
-                self.answer_or_keep(now, read, order, state, links);
-            } else {
-                self.paced.push_back(read);
-            }
+    /// Answers the reads whose writes have been applied. Calling this before each envelope lets a
+    /// read be answered as of its floor, before a later write replaces the value.
+    pub fn resume(&mut self, view: &mut View) {
+        while let Some(read) = self.for_horizon.pop_if(|floor| floor <= view.order.horizon()) {
+            self.attempt(read, view);
         }
-    }
-
-    /// A distant aim never comes first while nearer ones keep arriving, so all get a look.
-    fn give_up_old_aims(&mut self, now: Now) {
-        if now.mono >= self.next_aim_review {
-            self.next_aim_review = now.mono + AIM_PATIENCE / 8;
-            let old = self.aimed.extract_if(.., |_, read| now.mono >= read.arrived + AIM_PATIENCE);
-            self.paced.extend(old.map(|(_, read)| read));
-        }
-    }
-
-    pub fn resume(&mut self, now: Now, order: &mut Order, state: &State, links: &mut Links) {
-        self.meet_aims(now, order, state, links);
-        self.give_up_old_aims(now);
-        self.unapplied.forget_through(order.applied_time());
-        self.resume_waiting(now, order, state, links);
-        while let Some(read) = self.paced.pop_front() {
-            if now.mono >= read.arrived + PATIENCE {
-                links.send(read.link, Response::Unanswerable(read.id));
-            } else if self.has_turn() {
-                self.answer_or_keep(now, read, order, state, links);
-            } else {
-                self.paced.push_front(read);
-                break;
+        if self.for_write.lowest().is_some() {
+            let in_effect = view.order.applied_time().min(view.bounds().earliest);
+            while let Some(read) = self.for_write.pop_if(|time| time <= in_effect) {
+                self.attempt(read, view);
             }
         }
-        self.turn_bytes = 0;
     }
 
-    /// Whether [`Reads::resume`] has more to do at once.
+    /// Does what remains after the turn's envelopes have been applied, and renews the budget.
+    pub fn end_turn(&mut self, view: &mut View) {
+        let now = view.now;
+        while let Some(read) = self
+            .for_quorum
+            .pop_if(|arrived| view.order.barrier(now, Duration::from_nanos(arrived)).is_some())
+        {
+            self.attempt(read, view);
+        }
+        self.resume(view);
+        if now.mono >= self.next_review {
+            self.next_review = now.mono + REVIEW_INTERVAL;
+            self.review(view);
+        }
+        while self.spent < TURN_BUDGET
+            && let Some(read) = self.for_budget.pop_front()
+        {
+            self.attempt(read, view);
+        }
+        if let Some(floor) = self.for_horizon.lowest() {
+            hurry_horizon(floor, view.bounds(), view);
+        }
+        self.unapplied.forget_through(view.order.applied_time());
+        self.spent = 0;
+    }
+
+    /// The time on the cluster's clock at which a waiting read may become answerable.
+    pub fn next_due(&self) -> Option<Time> {
+        self.for_write.lowest()
+    }
+
+    /// Whether [`Reads::end_turn`] has more to do at once.
     pub fn has_backlog(&self) -> bool {
-        !self.paced.is_empty()
-    }
-
-    fn resume_waiting(&mut self, now: Now, order: &mut Order, state: &State, links: &mut Links) {
-        if self.waiting.is_empty() || self.waiting.len() > 64 && now.mono < self.next_resume {
-            return;
-        }
-        self.next_resume = now.mono + RESUME_INTERVAL * (1 + self.waiting.len() as u32 / 512);
-        let mut waiting = std::mem::take(&mut self.waiting);
-        let mut looked_at = 0;
-        waiting.retain_mut(|read| {
-            if !self.has_turn() {
-                return true;
-            }
-            let response = self.attempt(now, read, order, state);
-            looked_at += usize::from(response.is_none());
-            response.map(|response| links.send(read.link, response)).is_none()
-        });
-        self.paced.extend(waiting.drain(looked_at..));
-        self.waiting = waiting;
-    }
-
-    pub fn has_turn(&self) -> bool {
-        self.turn_bytes < TURN_BYTES
+        !self.for_budget.is_empty()
     }
 
     pub fn waiting(&self) -> usize {
-        self.waiting.len() + self.aimed.len() + self.paced.len()
+        let lists = [&self.for_quorum, &self.for_horizon, &self.for_write];
+        lists.iter().map(|list| list.reads.len()).sum::<usize>() + self.for_budget.len()
     }
 
-    fn answer_or_keep(
-        &mut self,
-        now: Now,
-        mut read: Pending,
-        order: &mut Order,
-        state: &State,
-        links: &mut Links,
-    ) {
-        match self.attempt(now, &mut read, order, state) {
-            Some(response) => links.send(read.link, response),
-            None => self.waiting.push(read),
+    pub fn waits(&self) -> ReadWaits {
+        self.waits
+    }
+
+    pub fn take_responses(&mut self) -> impl Iterator<Item = (LinkId, Response)> {
+        self.responses.drain(..)
+    }
+
+    /// Gives a last attempt to the reads that cannot expect their obstacle to go.
+    fn review(&mut self, view: &mut View) {
+        let is_in_touch = view.is_in_touch();
+        let now = view.now.mono;
+        let mut hopeless = Vec::new();
+        for list in [&mut self.for_quorum, &mut self.for_horizon, &mut self.for_write] {
+            let is_hopeless = |read: &Pending| !is_in_touch || now >= read.arrived + PATIENCE;
+            hopeless.extend(list.reads.extract_if(.., |_, read| is_hopeless(read)));
+        }
+        for (_, read) in hopeless {
+            self.attempt(read, view);
         }
     }
 
-    fn attempt(
-        &mut self,
-        now: Now,
-        read: &mut Pending,
-        order: &mut Order,
-        state: &State,
-    ) -> Option<Response> {
-        if !order.is_started() {
-            return Some(Response::Unanswerable(read.id));
+    /// Answers the read, refuses it, or puts it on a wait list.
+    fn attempt(&mut self, mut read: Pending, view: &mut View) {
+        if !view.order.is_started() || view.now.mono >= read.arrived + PATIENCE {
+            return self.refuse(&read);
         }
-        let mut question = Question {
-            op: &read.op,
-            floor: read.floor,
-            since: read.since,
-            validity: read.validity,
-        };
-        let found = self.find(now, &mut question, order, state);
-        (read.floor, read.since) = (question.floor, question.since);
-        if let Some(found) = found {
-            return Some(read.answer(found));
+        if self.spent >= TURN_BUDGET {
+            return self.for_budget.push_back(read);
         }
-        let is_hopeless = !is_current(order) || now.mono >= read.arrived + PATIENCE;
-        is_hopeless.then_some(Response::Unanswerable(read.id))
-    }
-
-    /// The answer, if the state is fit to give it.
-    pub fn find(
-        &mut self,
-        now: Now,
-        read: &mut Question,
-        order: &mut Order,
-        state: &State,
-    ) -> Option<Found> {
-        let current_through = self.current_through(now, read, order, state)?;
-        let reading = state.read(read.op, read.floor.max(order.applied_time()), self.answered);
-        // Order time can run ahead of the wall, and a key must not be seen to expire early. Any
-        // other stamp was waited for before it was applied.
-        if reading.stamp > state.tables.stamp && wait_for_wall(now, reading.stamp, order).is_some()
+        let Some(mut floor) = read.floor else { return self.answer_stale(&read, view) };
+        if read.needs_quorum
+            && let Some(barrier) = view.order.barrier(view.now, read.arrived)
         {
-            return None;
+            floor = floor.max(barrier);
+            read.floor = Some(floor);
+            read.needs_quorum = false;
         }
-        self.answered += 1;
-        self.turn_bytes += reading.work;
-        Some(Found {
-            stamp: reading.stamp,
-            // This can be below the stamp, when several lanes share a time. The gateway then asks
-            // again, since the next of their envelopes may belong to a run that it has seen part of.
-            valid_until: current_through.min(reading.expires.saturating_sub(1)),
-            reply: reading.reply,
-            is_repeatable: reading.is_repeatable,
-        })
+        let result = if read.needs_quorum {
+            Err(Obstacle::Quorum)
+        } else {
+            self.evaluate(&read.op, floor, read.wants_validity, view.bounds(), view)
+        };
+        match result {
+            Ok(found) => self.answer(&read, found, view),
+            Err(_) if !view.is_in_touch() => self.answer_stale(&read, view),
+            Err(Obstacle::Quorum) => self.for_quorum.add(span(read.arrived), read),
+            Err(Obstacle::Horizon) => self.for_horizon.add(floor, read),
+            Err(Obstacle::Write(time)) => self.for_write.add(time, read),
+        }
     }
 
-    /// The time up to which the state has every write that the read could see, if that is enough.
-    fn current_through(
+    /// Answers by the connection's own floor, if it allows that and this replica has reached it.
+    fn answer_stale(&mut self, read: &Pending, view: &mut View) {
+        let bounds = view.bounds();
+        let in_effect = view.order.applied_time().min(bounds.earliest);
+        let found = read.stale_floor.and_then(|floor| {
+            self.evaluate(&read.op, floor.max(in_effect), read.wants_validity, bounds, view).ok()
+        });
+        match found {
+            Some(found) => self.answer(read, found, view),
+            None => self.refuse(read),
+        }
+    }
+
+    /// Runs the read, if the applied state has every write up to `floor` that it depends on.
+    fn evaluate(
         &mut self,
-        now: Now,
-        read: &mut Question,
-        order: &mut Order,
-        state: &State,
-    ) -> Option<Time> {
-        if let Some(since) = read.since {
-            read.floor = read.floor.max(order.barrier(now, since)?);
-            read.since = None;
+        op: &Op,
+        floor: Time,
+        wants_validity: bool,
+        bounds: Bounds,
+        view: &mut View,
+    ) -> Result<Found, Obstacle> {
+        if view.order.horizon() < floor {
+            hurry_horizon(floor, bounds, view);
+            if view.order.horizon() < floor {
+                return Err(Obstacle::Horizon);
+            }
         }
-        let applied = order.applied_time();
-        let wanted = match read.validity {
-            Validity::ToFloor => read.floor.min(order.horizon()),
-            Validity::ToHorizon => order.horizon(),
+        let wanted = if wants_validity { view.order.horizon() } else { floor };
+        let unchanged_through = self.unchanged_through(op, floor, wanted, view)?;
+        let reading = view.state.read(op, floor, self.waits.answered);
+        self.spent += reading.work;
+        // An expiry is a write at its time, so it has a commit wait too. Every other stamp had its
+        // wait before it was applied.
+        if reading.stamp > view.state.tables.stamp.max(bounds.earliest) {
+            return Err(Obstacle::Write(reading.stamp));
+        }
+        self.waits.answered += 1;
+        // This can be below the stamp when several lanes share a time. The gateway then asks again,
+        // since the next of their envelopes may belong to a run of which it has seen a part.
+        let valid_until = unchanged_through.min(reading.expires.saturating_sub(1));
+        Ok(Found { reply: reading.reply, stamp: reading.stamp, valid_until })
+    }
+
+    /// The time up to which no unapplied write changes what `op` reads, looking as far as `wanted`.
+    fn unchanged_through(
+        &mut self,
+        op: &Op,
+        floor: Time,
+        wanted: Time,
+        view: &View,
+    ) -> Result<Time, Obstacle> {
+        let applied = view.order.applied_time();
+        if applied >= wanted {
+            return Ok(applied);
+        }
+        let Footprint::Keys(mut keys) = view.state.footprint(op) else {
+            return if applied >= floor { Ok(applied) } else { Err(Obstacle::Write(floor)) };
         };
-        let mut through = applied;
-        if wanted > applied
-            && wanted >= read.floor
-            && let Footprint::Slots(slots) = state.footprint(read.op)
-        {
-            self.unapplied.extend_to(wanted, order);
-            let slots = slots.into_iter().map(u32::from).chain([WHOLE_SHARD]);
-            through = slots.map(|slot| self.unapplied.untouched_through(slot)).min()?;
+        keys.push(ANY_KEY);
+        self.unapplied.extend_to(wanted, view.order);
+        let conflicts = keys.iter().filter_map(|&key| self.unapplied.last_write_by(key, floor));
+        if let Some(last) = conflicts.max() {
+            return Err(Obstacle::Write(last));
         }
-        (through >= read.floor).then_some(through)
+        let times = keys.iter().map(|&key| self.unapplied.unchanged_through(key));
+        Ok(times.min().expect("ANY_KEY is among them"))
+    }
+
+    fn answer(&mut self, read: &Pending, found: Found, view: &View) {
+        let waited = view.now.mono.saturating_sub(read.arrived);
+        self.waits.waited += u64::from(!waited.is_zero());
+        self.waits.total_wait += waited;
+        let answer = found.into_answer(read.id, read.protocol);
+        self.responses.push((read.link, Response::Answer(answer)));
+    }
+
+    fn refuse(&mut self, read: &Pending) {
+        self.responses.push((read.link, Response::Unanswerable(read.id)));
     }
 }
 
-impl Pending {
-    fn answer(&self, found: Found) -> Response {
-        Response::Answer(found.into_answer(self.id, self.protocol))
+/// A floor can be in the future. Asking for a horizon beyond the present would delay every write.
+fn hurry_horizon(floor: Time, bounds: Bounds, view: &mut View) {
+    if let Some(latest) = bounds.latest {
+        view.order.await_horizon(floor.min(latest));
     }
-}
-
-fn is_current(order: &Order) -> bool {
-    order.hears_majority() && order.is_caught_up()
 }

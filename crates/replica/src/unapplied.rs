@@ -1,4 +1,5 @@
-//! The slots touched by envelopes between the applied time and some floor below the horizon.
+//! An index of the keys that are written by envelopes which are held but not yet applied.
+//!
 //! It is filled only when a read needs it, so a shard that is only written to pays nothing.
 
 use std::collections::VecDeque;
@@ -11,44 +12,55 @@ use crate::payload::Payload;
 
 #[derive(Default)]
 pub struct UnappliedWrites {
+    /// Every unapplied envelope up to this time is in the index.
     complete_through: Time,
-    times_by_slot: FxHashMap<u32, VecDeque<Time>>,
+    /// For each key's fingerprint, the times of its writes in ascending order.
+    times_by_key: FxHashMap<u32, VecDeque<Time>>,
     oldest_first: VecDeque<(Time, u32)>,
 }
 
 impl UnappliedWrites {
+    /// Indexes the envelopes up to `time`, which must not be above the horizon.
     pub fn extend_to(&mut self, time: Time, order: &Order) {
         self.forget_through(order.applied_time());
         if time <= self.complete_through {
             return;
         }
-        let mut touches = Vec::new();
+        let mut writes = Vec::new();
         for envelope in order.unapplied(self.complete_through, time) {
             let batches = Payload::decode(envelope.ops.clone()).unwrap_or_default().batches;
-            let slots = batches.into_iter().flat_map(|batch| batch.slots);
-            touches.extend(slots.map(|slot| (envelope.time, slot)));
+            let keys = batches.into_iter().flat_map(|batch| batch.keys);
+            writes.extend(keys.map(|key| (envelope.time, key)));
         }
-        touches.sort_unstable();
-        touches.dedup();
-        for &(time, slot) in &touches {
-            self.times_by_slot.entry(slot).or_default().push_back(time);
+        writes.sort_unstable();
+        writes.dedup();
+        for &(time, key) in &writes {
+            self.times_by_key.entry(key).or_default().push_back(time);
         }
-        self.oldest_first.extend(touches);
+        self.oldest_first.extend(writes);
         self.complete_through = time;
     }
 
     pub fn forget_through(&mut self, applied: Time) {
         self.complete_through = self.complete_through.max(applied);
-        while let Some((_, slot)) = self.oldest_first.pop_front_if(|(time, _)| *time <= applied) {
-            let times = self.times_by_slot.get_mut(&slot).expect("both lists hold each touch");
+        while let Some((_, key)) = self.oldest_first.pop_front_if(|(time, _)| *time <= applied) {
+            let times = self.times_by_key.get_mut(&key).expect("both lists hold each write");
             times.pop_front();
             if times.is_empty() {
-                self.times_by_slot.remove(&slot);
+                self.times_by_key.remove(&key);
             }
         }
     }
 
-    pub fn untouched_through(&self, slot: u32) -> Time {
-        self.times_by_slot.get(&slot).map_or(self.complete_through, |times| times[0] - 1)
+    /// The time up to which the key is known to keep its applied value.
+    pub fn unchanged_through(&self, key: u32) -> Time {
+        self.times_by_key.get(&key).map_or(self.complete_through, |times| times[0] - 1)
+    }
+
+    /// The time of the key's last unapplied write at or below `time`.
+    pub fn last_write_by(&self, key: u32, time: Time) -> Option<Time> {
+        let times = self.times_by_key.get(&key)?;
+        let count = times.partition_point(|&write| write <= time);
+        Some(times[count.checked_sub(1)?])
     }
 }

@@ -25,6 +25,7 @@ fn a_write_is_ordered_above_its_floor_even_if_the_clock_falls_back_before_it_is_
     let order =
         Order::recover(order::Config::new(0, 1, 1), None, [order::founding_record(0, 1)], now);
     let mut replica = Replica::new(Config::new(0, 0..16384), order.unwrap(), None);
+    replica.set_clock(clock::Proof::trusting(now.mono, now.wall));
     replica.handle_link_opened(now, 1);
     run(&mut replica, &mut now, 3000);
 

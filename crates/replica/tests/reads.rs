@@ -1,12 +1,14 @@
-//! Up to when an answer says that it holds. A gateway puts a pipeline's reads in order by that alone.
+//! The commit wait, the read floor, and up to when an answer says that it holds.
 
 use std::time::Duration;
 
+use clock::Proof;
 use order::{Now, Order, Time};
 use resp::{Protocol, Reply};
 use waybill_replica::{Config, Replica};
 use wire::{
-    Answer, Batch, Found, Op, Question, Read, Request, Reserve, Response, Submit, Validity, push_op,
+    Answer, Batch, Found, Op, Question, Read, Request, Reserve, Response, Submit, fingerprint,
+    push_op,
 };
 
 const LINK: u64 = 1;
@@ -16,7 +18,7 @@ const MILLISECOND: Time = 1_000_000;
 struct Shard {
     replicas: Vec<Replica>,
     now: Now,
-    are_disks_hung: bool,
+    is_cut: bool,
 }
 
 fn command(text: &'static str) -> Op {
@@ -30,11 +32,11 @@ impl Shard {
             let config = order::Config::new(lane, lanes, lane as u64);
             let order = Order::recover(config, None, [order::founding_record(0, 1)], now).unwrap();
             let mut replica = Replica::new(Config::new(lane, 0..16384), order, None);
+            replica.set_clock(Proof::trusting(now.mono, now.wall));
             replica.handle_link_opened(now, LINK);
             replica
         };
-        let mut shard =
-            Shard { replicas: (0..lanes).map(start).collect(), now, are_disks_hung: false };
+        let mut shard = Shard { replicas: (0..lanes).map(start).collect(), now, is_cut: false };
         shard.run(3000);
         shard
     }
@@ -46,13 +48,13 @@ impl Shard {
             for lane in 0..self.replicas.len() {
                 self.replicas[lane].advance(now);
                 while let Some(message) = self.replicas[lane].order_mut().poll_message() {
-                    let peer = self.replicas[message.to].order_mut();
-                    peer.handle_message(now, lane, message.bytes).unwrap();
+                    if !self.is_cut {
+                        let peer = self.replicas[message.to].order_mut();
+                        peer.handle_message(now, lane, message.bytes).unwrap();
+                    }
                 }
                 let order = self.replicas[lane].order_mut();
-                while !self.are_disks_hung
-                    && let Some(write) = order.poll_write()
-                {
+                while let Some(write) = order.poll_write() {
                     order.handle_synced(now, write.persist_in(&mut Vec::new()));
                 }
             }
@@ -63,31 +65,34 @@ impl Shard {
 
     /// Writes through a lane as a new session, in a run if `at` is given.
     fn write(&mut self, lane: usize, session: u64, commands: &[&'static str], at: Option<Time>) {
-        let (mut ops, mut slots) = (Vec::new(), Vec::new());
+        let (mut ops, mut keys) = (Vec::new(), Vec::new());
         for text in commands {
             push_op(&mut ops, &command(text).encode(Protocol::Resp2));
-            slots.push(cluster::slot_of(text.split(' ').nth(1).unwrap().as_bytes()).into());
+            keys.extend(text.split(' ').skip(1).map(|word| fingerprint(word.as_bytes())));
         }
         let (born, deadline, ops) = (self.now.wall, Time::MAX, ops.into());
         let batch =
-            Batch { session, seq: 1, base: 1, born, deadline, ops, slots, ..Batch::default() };
+            Batch { session, seq: 1, base: 1, born, deadline, ops, keys, ..Batch::default() };
         let submit = Request::Submit(Submit { batch, floor: 0, at });
         for request in [Request::Reserve(Reserve::default()), submit, Request::Release(())] {
             self.replicas[lane].handle_request(self.now, LINK, request).unwrap();
         }
     }
 
+    fn try_read(&mut self, text: &'static str, floor: Time) -> Option<Found> {
+        let question = Question { op: &command(text), floor, arrived: self.now.mono };
+        self.replicas[0].read_local(self.now, question)
+    }
+
     fn read(&mut self, text: &'static str, floor: Time) -> Found {
-        let question =
-            Question { op: &command(text), floor, since: None, validity: Validity::ToFloor };
-        self.replicas[0].read_at_once(self.now, question).expect("nothing stands in its way")
+        self.try_read(text, floor).expect("nothing stands in its way")
     }
 
     /// Sends a read of a pipeline, as another node's gateway would.
-    fn ask(&mut self, text: &'static str, aim: Time) {
+    fn ask(&mut self, text: &'static str, floor: Time, stale_floor: Option<Time>) {
         let op = command(text).encode(Protocol::Resp2);
-        let read = Request::Read(Read { op, aim, has_company: true, ..Read::default() });
-        self.replicas[0].handle_request(self.now, LINK, read).unwrap();
+        let read = Read { id: 0, op, floor, stale_floor, wants_validity: true };
+        self.replicas[0].handle_request(self.now, LINK, Request::Read(read)).unwrap();
     }
 
     fn answer(&mut self) -> Option<Answer> {
@@ -97,118 +102,147 @@ impl Shard {
         })
     }
 
-    /// Increments `a` three times while the disks hang, and returns a time after the second.
-    fn pile_up_writes(&mut self) -> Time {
-        self.are_disks_hung = true;
-        let times = [1, 2, 3].map(|session| {
-            self.write(0, session, &["incr a"], None);
-            self.run(10);
-            self.now.wall - 5 * MILLISECOND
-        });
-        times[1]
+    /// Increments `a` at three times, 10 ms apart and ahead of the clock, and returns the first.
+    fn write_ahead(&mut self) -> Time {
+        let first = self.now.wall + 50 * MILLISECOND;
+        for session in 0..3 {
+            self.write(0, session + 1, &["incr a"], Some(first + session * 10 * MILLISECOND));
+            self.run(2);
+        }
+        first
+    }
+
+    fn run_until(&mut self, time: Time) {
+        self.run(((time - self.now.wall) / MILLISECOND) as u32);
     }
 }
 
 #[test]
-fn an_answer_from_between_two_envelopes_of_one_time_does_not_hold_at_that_time() {
-    let mut shard = Shard::new(2);
+fn a_saved_write_is_not_shown_before_the_clock_has_reached_its_time() {
+    let mut shard = Shard::new(1);
+    let time = shard.write_ahead();
+    shard.run_until(time - MILLISECOND);
+    assert!(shard.replicas[0].order().horizon() > time);
+    assert_eq!(shard.read("get a", 0).reply, Reply::Nil);
+    shard.run(2);
+    assert_eq!(shard.read("get a", 0).reply, Reply::bulk("1"));
+}
+
+/// Another replica may have shown the write already, since its clock has passed that time.
+#[test]
+fn a_read_waits_for_an_unapplied_write_to_its_own_key_and_for_no_other() {
+    let mut shard = Shard::new(1);
+    let time = shard.write_ahead();
+    shard.run_until(time);
+    assert!(shard.try_read("get a", 0).is_none());
+    assert!(shard.try_read("dbsize", 0).is_none());
+    assert_eq!(shard.read("get {a}b", 0).reply, Reply::Nil);
+    shard.ask("get a", 0, None);
+    assert_eq!(shard.answer(), None);
+    shard.run(1);
+    assert_eq!(shard.answer().unwrap().reply, "$1\r\n1\r\n");
+}
+
+#[test]
+fn a_read_waits_for_a_push_that_may_wake_a_move_into_its_key() {
+    let mut shard = Shard::new(1);
+    shard.write(0, 1, &["blmove from to left left 0"], Some(shard.now.wall + 5 * MILLISECOND));
+    shard.run(10);
     let time = shard.now.wall + 5 * MILLISECOND;
+    shard.write(0, 2, &["rpush from job"], Some(time));
+    shard.run_until(time);
+    assert!(shard.try_read("llen to", 0).is_none());
+    shard.run(1);
+    assert_eq!(shard.read("llen to", 0).reply, Reply::Integer(1));
+}
+
+#[test]
+fn no_read_is_answered_from_between_two_envelopes_of_one_time() {
+    let mut shard = Shard::new(2);
+    let time = shard.now.wall + 50 * MILLISECOND;
     // So many that the replica takes a break before the second envelope.
     shard.write(0, 1, &["incr a"; 5000], Some(time));
     shard.write(1, 2, &["incr a"], Some(time));
-    while shard.read("get a", 0).reply == Reply::Nil {
-        shard.run(1);
-    }
-    let found = shard.read("get a", 0);
-    assert_eq!((found.reply, found.stamp), (Reply::bulk("5000"), time));
-    assert!(found.valid_until < time);
+    shard.run_until(time + MILLISECOND);
+    assert_eq!(shard.replicas[0].stats().ops_applied, 5000);
+    assert!(shard.try_read("get a", 0).is_none());
+    shard.run(1);
+    shard.ask("get a", 0, None);
+    shard.run(5);
+    assert_eq!(shard.answer().unwrap().reply, "$4\r\n5001\r\n");
 }
 
 #[test]
-fn an_answer_holds_only_until_its_key_expires() {
+fn an_expiry_ends_an_answer_and_has_a_commit_wait_of_its_own() {
     let mut shard = Shard::new(1);
-    shard.write(0, 1, &["set a alive px 50"], None);
+    shard.write(0, 1, &["set a alive px 50"], Some(shard.now.wall + 5 * MILLISECOND));
     shard.run(10);
-    // The applied time stays behind this write, while the horizon passes the expiry.
-    shard.are_disks_hung = true;
-    shard.write(0, 2, &["incr b"], None);
-    shard.run(100);
-    let order = shard.replicas[0].order();
-    let (applied, horizon) = (order.applied_time(), order.horizon());
-    assert_eq!(shard.read("get a", horizon).reply, Reply::Nil);
-
-    let found = shard.read("get a", applied + 1);
-    assert_eq!(found.reply, Reply::bulk("alive"));
-    assert_eq!(shard.read("get a", found.valid_until).reply, Reply::bulk("alive"));
-}
-
-#[test]
-fn an_aimed_read_is_answered_as_its_time_is_passed() {
-    let mut shard = Shard::new(1);
-    let aim = shard.pile_up_writes();
-    shard.ask("get a", aim);
+    // This moves the horizon past the expiry.
+    shard.write(0, 2, &["incr b"], Some(shard.now.wall + 100 * MILLISECOND));
+    shard.run(5);
+    shard.ask("get a", 0, None);
+    let expiry = shard.answer().unwrap().valid_until + 1;
+    assert_eq!(shard.read("get a", expiry - 1).reply, Reply::bulk("alive"));
+    shard.ask("get a", expiry, None);
+    shard.run_until(expiry);
     assert_eq!(shard.answer(), None);
+    shard.run(1);
+    assert_eq!(shard.answer().unwrap().reply, "$-1\r\n");
+}
+
+#[test]
+fn a_read_with_a_floor_in_the_future_is_answered_as_that_time_is_passed() {
+    let mut shard = Shard::new(1);
+    let floor = shard.write_ahead() + 15 * MILLISECOND;
+    shard.ask("get a", floor, None);
     // All three writes are then applied in one turn.
-    shard.are_disks_hung = false;
-    shard.run(10);
+    shard.now.mono += Duration::from_millis(100);
+    shard.now.wall += 100 * MILLISECOND;
+    shard.run(1);
     let answer = shard.answer().unwrap();
     assert_eq!(answer.reply, "$1\r\n2\r\n");
-    assert!((answer.stamp..=answer.valid_until).contains(&aim));
-}
-
-/// A lone replica's barrier is its horizon, which by then is past the aim.
-#[test]
-fn an_aimed_read_takes_its_barrier_when_it_arrives() {
-    let mut shard = Shard::new(1);
-    shard.write(0, 4, &["set a 0"], None);
-    shard.run(10);
-    let (op, aim) = (command("get a").encode(Protocol::Resp2), shard.now.wall + 15 * MILLISECOND);
-    let read = Read { op, aim, age: Some(MILLISECOND), ..Read::default() };
-    shard.write(0, 5, &["incr a"], None);
-    shard.are_disks_hung = true;
-    shard.run(1);
-    shard.replicas[0].handle_request(shard.now, LINK, Request::Read(read)).unwrap();
-    shard.pile_up_writes();
-    shard.are_disks_hung = false;
-    shard.run(10);
-    let answer = shard.answer().unwrap();
-    assert!((answer.stamp..=answer.valid_until).contains(&aim), "{answer:?}");
-}
-
-#[test]
-fn an_aim_that_is_never_reached_is_given_up() {
-    let mut shard = Shard::new(1);
-    let aim = shard.pile_up_writes();
-    shard.ask("get a", aim);
-    shard.run(500);
-    let answer = shard.answer().unwrap();
-    assert_eq!(answer.reply, "$-1\r\n");
-    assert!(answer.valid_until < aim);
+    assert!((answer.stamp..=answer.valid_until).contains(&floor));
 }
 
 #[test]
 fn a_read_in_company_holds_until_the_next_write_to_its_key() {
     let mut shard = Shard::new(1);
-    let later = shard.pile_up_writes();
-    shard.ask("get b", 0);
-    assert!(shard.answer().unwrap().valid_until > later);
-    shard.ask("get a", 0);
-    assert!(shard.answer().unwrap().valid_until < later - 10 * MILLISECOND);
+    let time = shard.write_ahead();
+    shard.ask("get b", 0, None);
+    assert!(shard.answer().unwrap().valid_until > time);
+    shard.ask("get a", 0, None);
+    assert_eq!(shard.answer().unwrap().valid_until, time - 1);
 }
 
-/// A gateway that has seen a shard with a fast clock aims far ahead, and waits as long as it takes.
 #[test]
-fn a_distant_aim_is_given_up_while_nearer_ones_keep_coming() {
+fn a_floor_that_is_never_reached_is_given_up() {
     let mut shard = Shard::new(1);
-    shard.write(0, 1, &["incr a"], None);
-    shard.run(10);
-    shard.ask("get a", shard.now.wall + 3_600_000 * MILLISECOND);
-    let mut answers = (0..1000).flat_map(|_| {
-        shard.ask("get b", shard.now.wall + 100 * MILLISECOND);
-        shard.run(1);
-        Vec::from_iter(std::iter::from_fn(|| shard.answer()))
-    });
-    assert!(answers.any(|answer| answer.reply == "$1\r\n1\r\n"));
+    shard.ask("get a", shard.now.wall + 3_600_000 * MILLISECOND, None);
+    shard.run(1100);
+    let mut responses = std::iter::from_fn(|| shard.replicas[0].poll_response());
+    assert!(responses.any(|(_, response)| response == Response::Unanswerable(0)));
+    assert!(shard.replicas[0].order().clock(shard.now) < shard.now.wall + 100 * MILLISECOND);
+}
+
+#[test]
+fn a_replica_that_is_cut_off_or_has_no_clock_answers_only_stale_reads() {
+    for is_cut_off in [true, false] {
+        let mut shard = Shard::new(3);
+        shard.write(0, 1, &["incr a"], Some(shard.now.wall + 50 * MILLISECOND));
+        shard.run(100);
+        if is_cut_off {
+            shard.is_cut = true;
+        } else {
+            shard.replicas[0].set_clock(Proof::default());
+        }
+        shard.run(1000);
+        assert!(shard.try_read("get a", 0).is_none());
+        shard.ask("get a", 0, None);
+        shard.ask("get a", 0, Some(shard.now.wall + 1000 * MILLISECOND));
+        assert_eq!(shard.answer(), None);
+        shard.ask("get a", 0, Some(0));
+        assert_eq!(shard.answer().unwrap().reply, "$1\r\n1\r\n");
+    }
 }
 
 fn swelling_batch() -> Batch {
@@ -254,10 +288,10 @@ fn a_stamp_is_not_below_a_write_that_still_waited_for_its_envelope() {
     for session in [1, 2] {
         let mut ops = Vec::new();
         push_op(&mut ops, &command("INCR a").encode(Protocol::Resp2));
-        let (ops, slots) = (ops.into(), vec![cluster::slot_of(b"a").into()]);
+        let (ops, keys) = (ops.into(), vec![fingerprint(b"a")]);
         let (born, deadline) = (now.wall, Time::MAX);
         let batch =
-            Batch { session, seq: 1, base: 1, born, deadline, ops, slots, ..Batch::default() };
+            Batch { session, seq: 1, base: 1, born, deadline, ops, keys, ..Batch::default() };
         for request in [Request::Submit(Submit { batch, floor: 0, at: None }), Request::Stamp(2)] {
             replica.handle_request(now, LINK, request).unwrap();
         }
@@ -285,6 +319,7 @@ impl Lone {
         let (config, now) = (order::Config::new(0, 1, seed), self.shard.now);
         let order = Order::recover(config, None, self.log.clone(), now).unwrap();
         self.shard.replicas = vec![Replica::new(Config::new(0, 0..16384), order, None)];
+        self.shard.replicas[0].set_clock(Proof::trusting(now.mono, now.wall));
         self.shard.replicas[0].handle_link_opened(now, LINK);
     }
 

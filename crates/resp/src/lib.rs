@@ -12,17 +12,22 @@ mod reply;
 pub use parser::{Args, Limits, Parser};
 pub use reply::{Protocol, Reply, encode_command};
 
-/// Bytes that are not valid RESP. The stream cannot be resynchronised, so the connection must end.
+/// Input that is refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("Protocol error: {0}")]
-pub struct ProtocolError(std::borrow::Cow<'static, str>);
+pub enum ProtocolError {
+    /// It is not valid RESP. The stream cannot be resynchronised, so the connection must end.
+    #[error("Protocol error: {0}")]
+    Malformed(std::borrow::Cow<'static, str>),
+    /// The parser skips this request, and can go on with the next.
+    #[error("Protocol error: {0}")]
+    TooLarge(String),
+}
 
 impl ProtocolError {
     fn new(reason: impl Into<std::borrow::Cow<'static, str>>) -> Self {
-        Self(reason.into())
+        Self::Malformed(reason.into())
     }
 
-    /// The last reply that the client gets.
     pub fn reply(&self) -> Reply {
         Reply::error(format!("ERR {self}"))
     }

@@ -3,6 +3,9 @@
 //! A request is a flat array of bulk strings, or one inline line. The parser remembers how far it
 //! has read, so a request that arrives a byte at a time still costs linear time, and it allocates
 //! only for bytes that have arrived, never for a length that the client merely announces.
+//!
+//! A well-formed request that is too large gets an error at once. The rest of it is then skipped as
+//! it arrives, so the connection can go on.
 
 use crate::{ProtocolError, inline, parse_integer};
 use bytes::{Buf, Bytes, BytesMut};
@@ -29,6 +32,8 @@ impl Default for Limits {
 const INLINE_BYTES_MAX: usize = 64 << 10;
 /// A marker, a sign, 19 digits and a line ending.
 const HEADER_BYTES_MAX: usize = 23;
+/// Redis takes a longer bulk string for garbage, and so do we.
+const PLAUSIBLE_BULK_BYTES: usize = 512 << 20;
 
 /// One connection's place in its stream of requests.
 #[derive(Debug, Default)]
@@ -38,6 +43,8 @@ pub struct Parser {
     /// Arguments still to come. Zero between requests.
     missing: usize,
     spans: SmallVec<[Range<usize>; 4]>,
+    /// While a request is being skipped, the bytes that remain of its current argument.
+    skipping: Option<usize>,
 }
 
 impl Parser {
@@ -48,6 +55,9 @@ impl Parser {
         input: &mut BytesMut,
         limits: Limits,
     ) -> Result<Option<Args>, ProtocolError> {
+        if self.skipping.is_some() && !self.skip(input)? {
+            return Ok(None);
+        }
         loop {
             let request = match input.first() {
                 None => None,
@@ -81,7 +91,15 @@ impl Parser {
             self.position = used;
         }
         while self.missing > 0 {
-            let Some(span) = bulk(input, self.position, limits)? else { return Ok(None) };
+            let Some(span) = bulk_header(input, self.position)? else { return Ok(None) };
+            if span.len() > limits.max_bulk_bytes || span.end + 2 > limits.max_request_bytes {
+                return Err(self.refuse(input, span.len(), limits));
+            }
+            match input.get(span.end..span.end + 2) {
+                None => return Ok(None),
+                Some(b"\r\n") => {}
+                Some(_) => return Err(ProtocolError::new("bulk string is longer than its length")),
+            }
             self.position = span.end + 2;
             self.missing -= 1;
             self.spans.push(span);
@@ -101,6 +119,39 @@ impl Parser {
             self.spans = SmallVec::new();
         }
         Ok(Some(args))
+    }
+
+    /// Drops what has been examined of a request that is too large, and starts to skip the rest.
+    #[cold]
+    fn refuse(&mut self, input: &mut BytesMut, length: usize, limits: Limits) -> ProtocolError {
+        input.advance(std::mem::take(&mut self.position));
+        self.spans = SmallVec::new();
+        self.skipping = Some(0);
+        ProtocolError::TooLarge(if length > limits.max_bulk_bytes {
+            format!("an argument of {length} bytes is over the limit of {}", limits.max_bulk_bytes)
+        } else {
+            format!("the request is over the limit of {} bytes", limits.max_request_bytes)
+        })
+    }
+
+    /// Returns whether the whole request has now been skipped.
+    #[cold]
+    fn skip(&mut self, input: &mut BytesMut) -> Result<bool, ProtocolError> {
+        while let Some(remaining) = &mut self.skipping {
+            let present = input.len().min(*remaining);
+            input.advance(present);
+            *remaining -= present;
+            if *remaining > 0 {
+                return Ok(false);
+            } else if self.missing == 0 {
+                self.skipping = None;
+            } else {
+                let Some(span) = bulk_header(input, 0)? else { return Ok(false) };
+                *remaining = span.end + 2;
+                self.missing -= 1;
+            }
+        }
+        Ok(true)
     }
 
     fn parse_inline(
@@ -127,9 +178,9 @@ impl Parser {
     }
 }
 
-/// Finds the body of the bulk string that starts at `at`, once all of it has arrived.
+/// Where the body of the bulk string that starts at `at` will be, once its header has arrived.
 #[inline]
-fn bulk(input: &[u8], at: usize, limits: Limits) -> Result<Option<Range<usize>>, ProtocolError> {
+fn bulk_header(input: &[u8], at: usize) -> Result<Option<Range<usize>>, ProtocolError> {
     const INVALID: &str = "invalid bulk length";
     match input.get(at) {
         None => return Ok(None),
@@ -139,17 +190,9 @@ fn bulk(input: &[u8], at: usize, limits: Limits) -> Result<Option<Range<usize>>,
         }
     }
     let Some((length, used)) = header(&input[at..], INVALID)? else { return Ok(None) };
-    let length = usize::try_from(length).ok().filter(|length| *length <= limits.max_bulk_bytes);
+    let length = usize::try_from(length).ok().filter(|length| *length <= PLAUSIBLE_BULK_BYTES);
     let start = at + used;
-    let end = start + length.ok_or_else(|| ProtocolError::new(INVALID))?;
-    if end + 2 > limits.max_request_bytes {
-        return Err(ProtocolError::new("too big request"));
-    }
-    match input.get(end..end + 2) {
-        None => Ok(None),
-        Some(b"\r\n") => Ok(Some(start..end)),
-        Some(_) => Err(ProtocolError::new("bulk string is longer than its length")),
-    }
+    Ok(Some(start..start + length.ok_or_else(|| ProtocolError::new(INVALID))?))
 }
 
 /// Reads a line such as `$12`, and returns its number and its size.

@@ -38,16 +38,34 @@ fn bad_requests_are_named() {
         ("*x\r\n", "invalid multibulk length"),
         ("*111111111111111111111111111", "invalid multibulk length"),
         ("*1\r\n*1\r\n", "expected '$', got '*'"),
-        ("*1\r\n$33\r\n", "invalid bulk length"),
+        ("*1\r\n$536870913\r\n", "invalid bulk length"),
         ("*1\r\n$-1\r\n", "invalid bulk length"),
         ("*1\r\n$1\r\nabc", "bulk string is longer than its length"),
         ("get \"a\n", "unbalanced quotes in request"),
         ("get \"a\"b\n", "unbalanced quotes in request"),
         (&"a".repeat(101), "too big inline request"),
-        (&format!("*8\r\n{}", "$9\r\n123456789\r\n".repeat(8)), "too big request"),
     ] {
         let expected = Some(format!("Protocol error: {reason}"));
         assert_eq!(feed(stream.as_bytes(), 3, LIMITS).1, expected, "{stream:?}");
+    }
+}
+
+#[test]
+fn a_request_that_is_too_large_is_refused_once_and_skipped() {
+    let long_argument = format!("*3\r\n$1\r\na\r\n$33\r\n{}\r\n$1\r\nb\r\n", "\r\n*".repeat(11));
+    let long_request = format!("*8\r\n{}", "$9\r\n123456789\r\n".repeat(8));
+    for (request, limit) in [(long_argument, "limit of 32"), (long_request, "limit of 100 bytes")] {
+        for step in [1, 3, 1000] {
+            let (mut parser, mut input, mut seen) =
+                (Parser::default(), BytesMut::new(), Vec::new());
+            for piece in format!("{request}PING\r\n").as_bytes().chunks(step) {
+                input.extend_from_slice(piece);
+                seen.extend(std::iter::from_fn(|| parser.parse(&mut input, LIMITS).transpose()));
+            }
+            let [Err(error), Ok(next)] = &seen[..] else { panic!("{seen:?}") };
+            assert!(error.to_string().ends_with(limit), "{error}");
+            assert_eq!(next.as_slice(), ["PING"]);
+        }
     }
 }
 

@@ -67,7 +67,7 @@ fn malformed_and_endless_frames_end_only_their_own_connection() {
     for (request, complaint) in [
         ("*2147483648\r\n", "invalid multibulk length"),
         ("*1\r\n$9223372036854775807\r\n", "invalid bulk length"),
-        ("*3\r\n$3\r\nset\r\n$1\r\nk\r\n$16777217\r\n", "invalid bulk length"),
+        ("*3\r\n$3\r\nset\r\n$1\r\nk\r\n$536870913\r\n", "invalid bulk length"),
         ("*1\r\n$-5\r\n", "invalid bulk length"),
         ("*1\r\n$4\r\npingxx", "bulk string is longer than its length"),
         ("get \"k\r\n", "unbalanced quotes in request"),

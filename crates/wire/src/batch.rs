@@ -5,8 +5,14 @@ use prost::Message;
 
 use crate::Time;
 
-/// Stands in [`Batch::slots`] for an op that may change any key.
-pub const WHOLE_SHARD: u32 = u32::MAX;
+/// Stands in [`Batch::keys`] for an op that may change any key.
+pub const ANY_KEY: u32 = u32::MAX;
+
+/// A key's fingerprint in [`Batch::keys`]. Two keys that share one only make a read wait needlessly.
+#[inline]
+pub fn fingerprint(key: &[u8]) -> u32 {
+    xxhash_rust::xxh3::xxh3_64(key) as u32
+}
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Batch {
@@ -42,9 +48,9 @@ pub struct Batch {
     /// applied, so that passing a batch on costs nothing for each op.
     #[prost(bytes = "bytes", tag = "10")]
     pub ops: Bytes,
-    /// The slots that the ops may change, so that reads of other slots need not wait for them.
-    #[prost(uint32, repeated, tag = "11")]
-    pub slots: Vec<u32>,
+    /// Fingerprints of the keys that the ops write, so that reads of other keys need not wait.
+    #[prost(fixed32, repeated, tag = "11")]
+    pub keys: Vec<u32>,
     #[prost(message, optional, tag = "12")]
     pub settlement: Option<Settlement>,
     #[prost(message, repeated, tag = "13")]
@@ -154,22 +160,26 @@ pub enum Outcome {
     Parked,
     /// It did nothing, and never will.
     Void,
+    /// It was a parked `WB.ONCE`, and a repeat of it has taken its place.
+    Superseded,
 }
 
 impl Outcome {
-    const ALL: [Outcome; 4] = [Outcome::Replied, Outcome::Took, Outcome::Parked, Outcome::Void];
+    const ALL: [Outcome; 5] =
+        [Outcome::Replied, Outcome::Took, Outcome::Parked, Outcome::Void, Outcome::Superseded];
 
     /// Packs the outcome with the length of its reply.
     pub fn code(self, reply_bytes: usize) -> u64 {
-        (reply_bytes as u64) << 2 | self as u64
+        (reply_bytes as u64) << 3 | self as u64
     }
 }
 
 impl Outcomes {
     /// Whether the codes describe exactly the replies. [`Outcomes::iter`] needs that.
     pub fn is_sound(&self) -> bool {
-        let total = self.codes.iter().try_fold(0u64, |sum, code| sum.checked_add(code >> 2));
+        let total = self.codes.iter().try_fold(0u64, |sum, code| sum.checked_add(code >> 3));
         total == Some(self.replies.len() as u64)
+            && self.codes.iter().all(|code| code & 7 < Outcome::ALL.len() as u64)
             && u32::try_from(self.first.index as usize + self.codes.len()).is_ok()
     }
 
@@ -177,8 +187,8 @@ impl Outcomes {
         let mut end = 0;
         self.codes.iter().zip(self.first.index..).map(move |(code, index)| {
             let start = end;
-            end += (code >> 2) as usize;
-            let outcome = Outcome::ALL[(code & 3) as usize];
+            end += (code >> 3) as usize;
+            let outcome = Outcome::ALL[(code & 7) as usize];
             (OpId { seq: self.first.seq, index }, outcome, self.replies.slice(start..end))
         })
     }

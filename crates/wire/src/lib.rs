@@ -11,19 +11,20 @@
 
 mod batch;
 mod ledger;
+mod local;
 mod message;
-mod nearby;
 mod op;
 mod ops;
 
 pub use batch::{
-    Batch, Cancel, Doubt, OpId, Outcome, Outcomes, Place, ReceiptId, Settlement, WHOLE_SHARD,
+    ANY_KEY, Batch, Cancel, Doubt, OpId, Outcome, Outcomes, Place, ReceiptId, Settlement,
+    fingerprint,
 };
 pub use ledger::LedgerCommand;
+pub use local::{Found, Question};
 pub use message::{
     Answer, Attach, Read, Request, Reservation, Reserve, Response, Stamp, Status, Submit,
 };
-pub use nearby::{Found, Question, Validity};
 pub use op::{Once, Op, OpDecoder, Watch, put_varint};
 pub use ops::{OpsWriter, push_op, split_ops};
 
@@ -33,7 +34,7 @@ use std::time::Duration;
 pub type Time = u64;
 
 /// How long a session's parked pops can be served after their last renewal.
-pub const WAITER_LEASE: Duration = Duration::from_secs(2);
+pub const WAITER_LEASE: Duration = Duration::from_millis(1300);
 
 /// How long a shard remembers a silent session, and so how long a batch may be sent again.
 pub const SESSION_LIFE: Duration = Duration::from_secs(3600);

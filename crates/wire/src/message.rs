@@ -67,21 +67,19 @@ pub enum Response {
 pub struct Read {
     #[prost(uint64, tag = "1")]
     pub id: u64,
-    /// The answer must include every write up to this time.
+    /// The answer must include every write up to this time, and up to the replica's clock.
     #[prost(fixed64, tag = "2")]
     pub floor: Time,
-    /// It must also include every write that was committed this many nanoseconds ago.
-    #[prost(uint64, optional, tag = "3")]
-    pub age: Option<u64>,
+    /// If present, a replica that is out of touch with its shard may answer by this floor alone.
+    #[prost(fixed64, optional, tag = "3")]
+    pub stale_floor: Option<Time>,
     /// An encoded [`crate::Op`].
     #[prost(bytes = "bytes", tag = "4")]
     pub op: Bytes,
-    /// A wish, or zero: that the answer hold at exactly this time, even if that means waiting.
-    #[prost(fixed64, tag = "5")]
-    pub aim: Time,
-    /// The answer must agree with other shards', so it is worth finding out how long it holds.
-    #[prost(bool, tag = "6")]
-    pub has_company: bool,
+    /// The answer must agree with other shards' answers, so the gateway wants to know how far
+    /// beyond the floor it holds.
+    #[prost(bool, tag = "5")]
+    pub wants_validity: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -96,9 +94,6 @@ pub struct Answer {
     /// In the protocol version that the op asked for.
     #[prost(bytes = "bytes", tag = "4")]
     pub reply: Bytes,
-    /// The same op would get the same reply at any of those times.
-    #[prost(bool, tag = "5")]
-    pub is_repeatable: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -168,9 +163,10 @@ pub struct Status {
     /// The shard is at its memory limit.
     #[prost(bool, tag = "4")]
     pub full: bool,
+    /// The order time that it would give a batch now.
     #[prost(fixed64, tag = "5")]
     pub clock: Time,
-    /// Its wall clock, capped by those of its peers.
+    /// The time of day on the cluster's clock.
     #[prost(fixed64, tag = "6")]
     pub wall: Time,
 }

@@ -16,16 +16,16 @@ fn reads_for(input: &str, lines: usize) -> usize {
     rig.send(client, input);
     while rig.gateway.output(client).iter().filter(|&&byte| byte == b'\n').count() < lines {
         assert!(asked < 100_000, "the reads never agree");
-        rig.gateway.advance(rig.now);
+        rig.advance();
         let requests = Vec::from_iter(std::iter::from_fn(|| rig.gateway.poll_request()));
         rig.now += ROUND_TRIP;
         for (replica, request) in requests {
             let Request::Read(read) = request else { continue };
             let applied = span(rig.now) + replica.shard as Time * 10_000;
-            let stamp = applied.max(read.floor).max(read.aim);
+            let stamp = applied.max(read.floor);
             let reply = if input.starts_with("MGET") { "*1\r\n$-1\r\n" } else { "$-1\r\n" }.into();
             let (id, valid_until) = (read.id, stamp + 999);
-            let answer = Answer { id, stamp, valid_until, reply, is_repeatable: false };
+            let answer = Answer { id, stamp, valid_until, reply };
             rig.respond(replica, Response::Answer(answer));
             asked += 1;
         }

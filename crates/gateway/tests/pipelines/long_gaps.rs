@@ -12,6 +12,7 @@ const ONCE: &str = "WB.ONCE {bar}id INCR bar\r\n";
 fn a_once_that_lay_unread_through_a_freeze_is_refused() {
     let mut rig = Rig::new();
     let open = rig.client();
+    rig.gateway.handle_unread_since(open, rig.now);
     rig.now += ONCE_WINDOW;
     rig.send(open, ONCE);
     assert_eq!(rig.wait(open, 100), ["-TRYAGAIN"]);
@@ -20,6 +21,7 @@ fn a_once_that_lay_unread_through_a_freeze_is_refused() {
     rig.now += Duration::from_secs(10);
     rig.wait(open, 100);
     let queued = rig.client();
+    rig.gateway.handle_unread_since(queued, Duration::ZERO);
     rig.send(queued, ONCE);
     assert_eq!(rig.wait(queued, 5000), ["-TRYAGAIN"]);
     assert!(rig.submits.is_empty());
@@ -29,10 +31,23 @@ fn a_once_that_lay_unread_through_a_freeze_is_refused() {
 }
 
 #[test]
+fn so_is_one_that_waited_as_long_behind_a_blocking_pop() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    rig.send(client, &format!("BLPOP {FIRST} 0\r\n{ONCE}"));
+    rig.requests();
+    rig.tell(NEAR[0], 1, 1, Outcome::Parked);
+    rig.wait(client, ONCE_WINDOW.as_millis() as u64);
+    rig.tell(NEAR[0], 2, 1, Outcome::Replied);
+    assert_eq!(rig.wait(client, 100), ["-TRYAGAIN"]);
+}
+
+#[test]
 fn neither_a_shorter_freeze_nor_an_idle_node_refuses_a_once() {
     let mut rig = Rig::new();
     let client = rig.client();
     rig.wait(client, ONCE_WINDOW.as_millis() as u64);
+    rig.gateway.handle_unread_since(client, rig.now);
     rig.now += ONCE_WINDOW - Duration::from_secs(5);
     rig.send(client, ONCE);
     assert_eq!(rig.requests(), [(NEAR[0], "write")]);

@@ -5,5 +5,6 @@ mod hot_reads;
 mod long_gaps;
 mod rig;
 mod runs;
+mod scripts;
 mod timeouts;
 mod turns;

@@ -12,7 +12,7 @@ pub const SECOND: &str = "foo";
 pub const NEAR: [ReplicaId; 2] = [ReplicaId { shard: 0, lane: 0 }, ReplicaId { shard: 1, lane: 0 }];
 pub const FAR: ReplicaId = ReplicaId { shard: 0, lane: 1 };
 
-fn open() -> Status {
+pub fn open() -> Status {
     Status { serving: true, term: Some(1), ..Status::default() }
 }
 
@@ -57,9 +57,15 @@ impl Rig {
         self.gateway.handle_input(self.now, client, format!("INCR {key}\r\n").as_bytes());
     }
 
+    /// No replica is on the gateway's own node.
+    pub fn advance(&mut self) {
+        self.gateway.advance(self.now, &mut |_, _| None);
+        self.gateway.check_invariants();
+    }
+
     /// The writes and reservations that the gateway sends now.
     pub fn requests(&mut self) -> Vec<(ReplicaId, &'static str)> {
-        self.gateway.advance(self.now);
+        self.advance();
         let all = std::iter::from_fn(|| self.gateway.poll_request());
         let named = all.filter_map(|(replica, request)| match request {
             Request::Submit(submit) if submit.at.is_some() => Some((replica, "run")),
@@ -108,7 +114,7 @@ impl Rig {
     pub fn wait(&mut self, client: ClientId, millis: u64) -> Vec<String> {
         let mut replies = String::new();
         for _ in 0..millis {
-            self.gateway.advance(self.now);
+            self.advance();
             while let Some((replica, request)) = self.gateway.poll_request() {
                 match request {
                     Request::Ping(()) => self.respond(replica, Response::Pong(open())),

@@ -79,9 +79,10 @@ fn a_healthy_shard_takes_writes_while_a_far_one_is_being_reserved() {
     rig.increment(other, SECOND);
     assert_eq!(rig.requests(), [(NEAR[1], "write")]);
 
+    rig.now += Duration::from_millis(60);
     rig.respond(FAR, Response::Reserved(Reservation { round: 1, time: 10 }));
     assert_eq!(rig.requests(), [(NEAR[1], "reserve")]);
-    rig.respond(NEAR[1], Response::Reserved(Reservation { round: 2, time: 20 }));
+    rig.respond(NEAR[1], Response::Reserved(Reservation { round: 1, time: 20 }));
     assert_eq!(rig.requests(), [(FAR, "run"), (NEAR[1], "run")]);
 }
 
@@ -92,7 +93,7 @@ fn a_region_with_no_near_shard_reserves_a_whole_trip_ahead() {
     let leads = |mut rig: Rig| {
         let client = rig.client();
         send_long_pipeline(&mut rig, client);
-        rig.gateway.advance(rig.now);
+        rig.advance();
         let requests = std::iter::from_fn(|| rig.gateway.poll_request());
         Vec::from_iter(requests.filter_map(|(_, request)| match request {
             Request::Reserve(reserve) => Some(reserve.lead),
@@ -159,7 +160,7 @@ fn a_flush_that_one_shard_has_run_is_not_called_refused() {
     };
     rig.respond(NEAR[0], Response::Outcomes(outcomes));
     // Until it is too late to send the other shard's part again.
-    assert!(rig.wait(client, 1500).is_empty());
+    assert!(rig.wait(client, 800).is_empty());
     rig.tell(NEAR[1], 1, 1, Outcome::Void);
     assert_eq!(rig.wait(client, 100), ["-UNKNOWN"]);
 }

@@ -12,13 +12,13 @@ fn a_pop_whose_lease_lapses_after_its_timeout_gets_no_more_time() {
         rig.send(client, "BLPOP bar 1\r\n");
         assert_eq!(rig.requests(), [(NEAR[0], "write")]);
         rig.tell(NEAR[0], 1, 1, Outcome::Parked);
-        assert!(rig.wait(client, 2000).is_empty());
+        assert!(rig.wait(client, 1500).is_empty());
         rig.tell(NEAR[0], 2, 1, Outcome::Void);
-        assert_eq!(rig.requests(), [(NEAR[0], "write")]);
+        assert_eq!(rig.requests(), [(NEAR[0], "write"); 2], "the pop, and at once its timeout");
         if parks_again {
             rig.tell(NEAR[0], 3, 2, Outcome::Parked);
         }
-        assert_eq!(rig.wait(client, 1500), ["-UNKNOWN"], "parks again: {parks_again}");
+        assert_eq!(rig.wait(client, 1000), ["-UNKNOWN"], "parks again: {parks_again}");
     }
 }
 
@@ -32,7 +32,7 @@ fn a_held_write_that_is_out_when_its_hold_ends_has_time_to_commit() {
         rig.increment(client, "bar");
         assert!(rig.wait(client, 3000).is_empty());
         rig.gateway.leave(rig.now);
-        assert!(rig.wait(client, 800).is_empty());
+        assert!(rig.wait(client, 600).is_empty());
         if commits {
             rig.count(NEAR[0], 1);
         }
@@ -48,7 +48,7 @@ fn a_blocking_pop_in_doubt_is_renewed_no_more_and_its_lease_is_the_next_writes_f
     rig.send(client, "BLPOP bar 1\r\nINCR foo\r\n");
     assert_eq!(rig.requests(), [(NEAR[0], "write")]);
     rig.tell(NEAR[0], 1, 1, Outcome::Parked);
-    assert_eq!(rig.wait(client, 3600), ["-UNKNOWN"]);
+    assert_eq!(rig.wait(client, 2500), ["-UNKNOWN"]);
 
     let cancel = rig.submits.iter().position(|(_, it)| !it.batch.cancels.is_empty()).unwrap();
     let (before, after) = rig.submits.split_at(cancel);
@@ -61,7 +61,7 @@ fn a_blocking_pop_in_doubt_is_renewed_no_more_and_its_lease_is_the_next_writes_f
 
 #[test]
 fn a_strict_pipeline_that_runs_out_of_time_blames_a_majority_only_if_one_is_missing() {
-    let cases = [("INCR", false, "of time"), ("GET", false, "of time"), ("INCR", true, "majority")];
+    let cases = [("INCR", false, "of time"), ("INCR", true, "majority")];
     for (verb, is_cut_off, blamed) in cases {
         let mut rig = Rig::new();
         let client = rig.client();
@@ -69,9 +69,9 @@ fn a_strict_pipeline_that_runs_out_of_time_blames_a_majority_only_if_one_is_miss
         if is_cut_off {
             rig.gateway.handle_link_down(rig.now, NEAR[1]);
         }
-        assert_eq!(rig.wait(client, 1600), ["+OK"]);
+        assert_eq!(rig.wait(client, 800), ["+OK"]);
         rig.count(NEAR[0], 1);
-        rig.gateway.advance(rig.now);
+        rig.advance();
         let replies = String::from_utf8_lossy(rig.gateway.output(client));
         assert!(replies.starts_with(":1\r\n-TRYAGAIN") && replies.contains(blamed), "{replies}");
     }

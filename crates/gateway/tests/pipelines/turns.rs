@@ -9,7 +9,7 @@ use crate::rig::{FIRST, NEAR, Rig};
 /// The first letters of the values that the gateway sends now.
 fn sent(rig: &mut Rig) -> String {
     rig.now += Duration::from_millis(1);
-    rig.gateway.advance(rig.now);
+    rig.advance();
     let requests = std::iter::from_fn(|| rig.gateway.poll_request());
     let letters = requests.filter_map(|(_, request)| match request {
         Request::Submit(submit) => submit.batch.ops.last().copied().map(char::from),

@@ -9,8 +9,7 @@ use std::mem;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use gateway::{ClientId, Gateway, Nearby};
-use host::GatewaySide;
+use gateway::{ClientId, Gateway};
 use mio::Registry;
 use mio::net::TcpStream;
 use rustc_hash::FxHashMap;
@@ -195,13 +194,13 @@ impl Clients {
     }
 
     /// Reads once from each ready client, in order of arrival, until the slice is spent.
-    pub fn read(&mut self, side: &mut GatewaySide, read_local: Nearby, buffer: &mut ReadBuffer) {
+    pub fn read(&mut self, gateway: &mut Gateway, buffer: &mut ReadBuffer) {
         let mut started = None;
         for _ in 0..self.reads.len() {
             let Some(id) = self.reads.pop_front() else { break };
-            let read = self.read_one(side, read_local, buffer, id).unwrap_or_else(|_| {
+            let read = self.read_one(gateway, buffer, id).unwrap_or_else(|_| {
                 let now = self.clock.mono();
-                self.abort(now, side.gateway_mut(), id);
+                self.abort(now, gateway, id);
                 now
             });
             if read - *started.get_or_insert(read) > READ_SLICE {
@@ -213,8 +212,7 @@ impl Clients {
     /// Returns the time.
     fn read_one(
         &mut self,
-        side: &mut GatewaySide,
-        read_local: Nearby,
+        gateway: &mut Gateway,
         buffer: &mut ReadBuffer,
         id: ClientId,
     ) -> io::Result<Duration> {
@@ -223,7 +221,6 @@ impl Clients {
         // Input after a close is read and dropped. Left unread, it would turn our close into a
         // reset, which could cost the client its last replies.
         let is_open = client.closing.is_none();
-        let gateway = side.gateway_mut();
         if is_open && !gateway.wants_input(id) {
             let now = self.clock.mono();
             // A client that left behind unread input cannot wait for us to get to it: its held
@@ -240,11 +237,11 @@ impl Clients {
         }
         client.unread_since.take_if(|_| !client.socket.is_readable());
         if is_open && !input.is_empty() {
-            side.handle_client_input(id, input, read_local, || self.clock.mono());
+            gateway.handle_input(now, id, input);
         }
         if is_open && client.socket.has_ended() {
             client.delivery.hold_later_replies();
-            side.gateway_mut().handle_eof(self.clock.mono(), id);
+            gateway.handle_eof(now, id);
         }
         let (is_readable, has_unflushed) =
             (client.socket.is_readable(), client.socket.has_unflushed());
@@ -313,7 +310,7 @@ impl Clients {
                 gateway.handle_acknowledged(now, id, bytes);
             }
             if let Some(bytes) = confirmed {
-                gateway.handle_delivered(now, id, bytes);
+                gateway.handle_delivered(id, bytes);
                 client.closing = client.closing.and(Some(now));
             }
             if client.closing.is_some_and(|since| now - since > CLOSE_TIMEOUT) {

@@ -24,6 +24,7 @@ use crate::net::tls::ClientTls;
 use crate::net::{Listener, ReadBuffer};
 use crate::passwords::Passwords;
 use crate::poller::{ACCEPTS_MAX, Source};
+use crate::settings;
 
 /// What signals ask for.
 pub enum Command {
@@ -69,20 +70,20 @@ impl Handler for GatewayThread {
         self.read_links(polled);
         self.accept();
         self.clients.note_poll(polled, self.listener.is_drained());
-        self.clients.read(&mut self.side, &mut self.replicas.reader(), &mut self.buffer);
+        self.clients.read(self.side.gateway_mut(), &mut self.buffer);
         while let Ok(command) = self.commands.try_recv() {
             self.handle_command(self.clock.mono(), command);
         }
         while let Some((verdict, clients)) = self.passwords.poll(|id| self.clients.has_hung_up(id))
         {
             for client in clients {
-                self.side.gateway_mut().handle_verdict(self.clock.mono(), client, verdict);
+                self.side.gateway_mut().handle_verdict(client, verdict);
             }
         }
     }
 
     fn advance(&mut self, now: Now) -> Result<ControlFlow<()>> {
-        self.side.advance(now.mono);
+        self.side.advance(&mut self.replicas.reader(), || self.clock.mono());
         self.carry_out(now.mono);
         Ok(ControlFlow::Continue(()))
     }
@@ -153,7 +154,7 @@ impl GatewayThread {
                 GatewayOutput::Client(event) => self.handle_client_event(now, event),
                 GatewayOutput::CheckPassword(Attempt { client, from, user, password }) => {
                     if let Some(verdict) = self.passwords.check(client, from, &user, &password) {
-                        self.side.gateway_mut().handle_verdict(now, client, verdict);
+                        self.side.gateway_mut().handle_verdict(client, verdict);
                     }
                 }
                 GatewayOutput::Link(link, message) => self.send(now, link, message),
@@ -212,6 +213,9 @@ impl GatewayThread {
                 let mut unchanged = identity.config.users.clone();
                 unchanged.retain(|user| self.identity.config.users.contains(user));
                 self.side.gateway_mut().review_users(now, &unchanged);
+                self.side
+                    .gateway_mut()
+                    .set_stale_readers(settings::stale_readers(&identity.config));
                 self.identity = Arc::from(identity);
                 *self.shared_identity.write().expect("no holder panics") = self.identity.clone();
                 self.links.set_identity(self.identity.clone());

@@ -4,8 +4,7 @@
 //! their lists go on a backlog that the chores work off.
 
 use bytes::Bytes;
-use cluster::slot_of;
-use resp::{Protocol, Reply};
+use resp::Reply;
 use wire::{Cancel, Op, Outcome};
 
 use super::once::identify;
@@ -39,7 +38,9 @@ impl State {
             _ => unreachable!("only a lone command blocks"),
         };
         let command = keyspace::lookup(&args[0]).expect("it has just run");
-        let keys = command.keys(args);
+        // A move waits for one key and names another.
+        let destination = command.keys(args).get(self.effects.blocked_on.len()).copied();
+        let destination = destination.map(|key| Bytes::copy_from_slice(key));
         let id = out.next_op();
         let place = self.places.binary_search_by_key(&id.index, |place| place.index);
         // Copied, or each waiter would keep a whole envelope alive.
@@ -53,7 +54,7 @@ impl State {
             op: Bytes::copy_from_slice(encoded),
             keys: self.effects.blocked_on.drain(..).map(|k| Bytes::copy_from_slice(&k)).collect(),
             once: Bytes::copy_from_slice(once),
-            crosses_slots: keys.windows(2).any(|pair| slot_of(pair[0]) != slot_of(pair[1])),
+            destination,
         });
         out.push_silent(Outcome::Parked);
         out.has_loose_ends = true;
@@ -113,7 +114,14 @@ impl State {
         }
         let kind = if timed_out { StepKind::TimedOut } else { StepKind::Withdrawn };
         self.note(&waiter.op, || kind);
-        self.end_wait(&waiter, timed_out.then_some((Reply::NilArray, protocol)));
+        if !timed_out {
+            return self.end_wait_silently(&waiter, Outcome::Void);
+        }
+        let mut out = OutcomesBuilder::new(waiter.id);
+        let mark = out.mark();
+        Reply::NilArray.encode(protocol, &mut out.replies);
+        out.push_reply(mark);
+        self.post(waiter.session, &mut out);
     }
 
     /// Ends the waits of a gateway that has fallen silent, as far as there is time.
@@ -130,17 +138,10 @@ impl State {
         self.tables.waiters.remove(waiter.session, waiter.id);
     }
 
-    /// Answers a waiter that has been removed. With no reply, its pop never happened.
-    pub(super) fn end_wait(&mut self, waiter: &Waiter, reply: Option<(Reply, Protocol)>) {
+    /// Gives a waiter that has been removed an outcome that has no reply.
+    pub(super) fn end_wait_silently(&mut self, waiter: &Waiter, outcome: Outcome) {
         let mut out = OutcomesBuilder::new(waiter.id);
-        let mark = out.mark();
-        match reply {
-            Some((reply, protocol)) => {
-                reply.encode(protocol, &mut out.replies);
-                out.push_reply(mark);
-            }
-            None => out.push_silent(Outcome::Void),
-        }
+        out.push_silent(outcome);
         self.post(waiter.session, &mut out);
     }
 

@@ -6,14 +6,15 @@ use keyspace::{Access, Command, Excess, Meter, Reading};
 use order::Time;
 use resp::{Protocol, Reply};
 use smallvec::SmallVec;
-use wire::{LedgerCommand, Malformed, Op};
+use wire::{LedgerCommand, Malformed, Op, fingerprint};
 
 use super::outcomes::OutcomesBuilder;
 use super::{State, ledger};
 
 /// What a read depends on.
 pub enum Footprint {
-    Slots(SmallVec<[u16; 2]>),
+    /// The fingerprints of some keys.
+    Keys(SmallVec<[u32; 4]>),
     Everything,
 }
 
@@ -69,19 +70,21 @@ impl State {
     }
 
     pub fn footprint(&self, op: &Op) -> Footprint {
-        if self.tables.waiters.any_crosses_slots() || self.has_wake_backlog() {
+        let keys = match op {
+            Op::Stamp(key) => [key].into_iter().collect(),
+            Op::Command(args) => match keyspace::lookup(&args[0]) {
+                Some(command) if command.scope.is_keyed() => command.keys(args),
+                _ => return Footprint::Everything,
+            },
+            _ => return Footprint::Everything,
+        };
+        // A push to another key can wake a parked move, which then changes its destination. And while
+        // pops wait to be woken, any envelope can wake them.
+        let is_destination = |key: &&Bytes| self.tables.waiters.is_destination(key);
+        if keys.iter().any(is_destination) || self.has_wake_backlog() {
             return Footprint::Everything;
         }
-        match op {
-            Op::Stamp(key) => Footprint::Slots([slot_of(key)].into_iter().collect()),
-            Op::Command(args) => match self.resolve(args) {
-                Ok(Target::Keyspace(command)) if command.scope.is_keyed() => {
-                    Footprint::Slots(command.keys(args).iter().map(|key| slot_of(key)).collect())
-                }
-                _ => Footprint::Everything,
-            },
-            _ => Footprint::Everything,
-        }
+        Footprint::Keys(keys.iter().map(|key| fingerprint(key)).collect())
     }
 
     /// Adds exactly one outcome.

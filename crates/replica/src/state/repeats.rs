@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use keyspace::Excess;
 use keyspace::limits::cost;
-use resp::{Protocol, Reply};
-use wire::Once;
+use resp::Reply;
+use wire::{Once, Outcome};
 
 use super::State;
 use super::budget::Shortage;
@@ -13,7 +13,6 @@ use super::once::{Handover, OnceId, OnceRecord, SMALL_REPLY_BYTES, ShortDigest, 
 use super::outcomes::OutcomesBuilder;
 
 const MISMATCH: &str = "ERR this WB.ONCE id was already used with another command";
-const REPLACED: &str = "UNKNOWN this WB.ONCE id was sent again, and that copy now waits";
 const REVOKED: &str = "ERR the item that this WB.ONCE id popped was not claimed, and has been \
     requeued or dropped since; pop again with a new id";
 const NO_ROOM: &str = "OOM WB.ONCE has no room to remember the reply, so this attempt did nothing; \
@@ -40,7 +39,7 @@ impl State {
             _ => {
                 if let Some(earlier) = self.tables.waiters.with_once(&once.id) {
                     self.remove_waiter(&earlier);
-                    self.end_wait(&earlier, Some((Reply::error(REPLACED), Protocol::Resp2)));
+                    self.end_wait_silently(&earlier, Outcome::Superseded);
                 }
                 self.run_first(session, (id, digest), args, op_bytes)
             }

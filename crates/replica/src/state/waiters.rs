@@ -30,9 +30,9 @@ pub struct Waiter {
     /// Its `WB.ONCE` id, or empty.
     #[prost(bytes = "bytes", tag = "6")]
     pub once: Bytes,
-    /// Waking it may change a slot other than the one that was pushed to.
-    #[prost(bool, tag = "7")]
-    pub crosses_slots: bool,
+    /// The list to which it will push, if it is a move.
+    #[prost(bytes = "bytes", optional, tag = "7")]
+    pub destination: Option<Bytes>,
     /// When it first parked. It may have been dismissed since, while its gateway was out of touch.
     #[prost(fixed64, tag = "8")]
     pub since: Time,
@@ -50,7 +50,8 @@ pub struct Waiters {
     lines: OrdMap<(Bytes, Time, u64), Arc<Waiter>>,
     by_once: OrdMap<Bytes, Arc<Waiter>>,
     pub last_ticket: u64,
-    crossing: usize,
+    /// How many parked moves will push to each list.
+    destinations: OrdMap<Bytes, usize>,
     bytes: usize,
 }
 
@@ -80,7 +81,9 @@ impl Waiters {
             self.by_once.insert(waiter.once.clone(), waiter.clone());
         }
         self.bytes += bytes(waiter.keys.len(), waiter.op.len());
-        self.crossing += usize::from(waiter.crosses_slots);
+        if let Some(key) = &waiter.destination {
+            *self.destinations.entry(key.clone()).or_default() += 1;
+        }
         self.by_op.insert((waiter.session, waiter.id), waiter);
     }
 
@@ -90,7 +93,11 @@ impl Waiters {
             self.lines.remove(&(key.clone(), waiter.since, waiter.ticket));
         }
         self.by_once.remove(&waiter.once);
-        self.crossing -= usize::from(waiter.crosses_slots);
+        if let Some(key) = &waiter.destination
+            && let Some(count @ 2..) = self.destinations.remove(key)
+        {
+            self.destinations.insert(key.clone(), count - 1);
+        }
         self.bytes -= bytes(waiter.keys.len(), waiter.op.len());
     }
 
@@ -116,8 +123,8 @@ impl Waiters {
         self.first_of(session).is_some()
     }
 
-    pub fn any_crosses_slots(&self) -> bool {
-        self.crossing > 0
+    pub fn is_destination(&self, key: &Bytes) -> bool {
+        self.destinations.contains_key(key)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Waiter> {
@@ -142,7 +149,8 @@ impl Waiters {
             assert!(waiter.keys.iter().all(|key| self.lines.contains_key(&place(key))));
         }
         assert_eq!(self.by_once.len(), self.iter().filter(|it| !it.once.is_empty()).count());
-        assert_eq!(self.crossing, self.iter().filter(|it| it.crosses_slots).count());
+        let moves = self.iter().filter(|it| it.destination.is_some()).count();
+        assert_eq!(self.destinations.values().sum::<usize>(), moves);
         assert_eq!(self.bytes, self.iter().map(|it| bytes(it.keys.len(), it.op.len())).sum());
     }
 }

@@ -11,7 +11,7 @@ use host::{
 };
 use order::{Now, Time};
 use store::SimulatedDisk;
-use wire::{Request, Response};
+use wire::{Question, Request, Response};
 
 use super::clients::Down;
 use super::network::{End, Event, Frame, Network, ProcessId};
@@ -98,6 +98,8 @@ pub struct Process {
     pub stall: Option<(Side, Duration)>,
     /// By [`Side`], the latest time that its thread has read.
     last_ran: [Now; 2],
+    /// What the gateway's thread takes for the time after it read its input.
+    gateway_read_at: Duration,
     /// States to fetch: the shard, and the lane that has it.
     pub fetches: Vec<(usize, usize)>,
     launched: Duration,
@@ -139,8 +141,6 @@ impl Node {
             generation: self.address as u32,
             start: net.boots[node] as u8,
             max_queued_bytes: net.plan.max_queued_bytes,
-            // No promise may rest on its being short.
-            share_reads_for: net.dice.millis(&[0, 20, 2000, 2000]),
             ..gateway::Config::new(node, format!("n{node}"), routes)
         };
         let process = self.process.insert(Process {
@@ -153,6 +153,7 @@ impl Node {
             coming_pause: None,
             stall: None,
             last_ran: [now; 2],
+            gateway_read_at: now.mono,
             fetches: Vec::new(),
             launched: net.now,
             skew: self.skew,
@@ -241,7 +242,7 @@ impl Process {
         type Step = fn(&mut Process, Now, &mut Network);
         const STEPS: [(Option<Side>, Step); 6] = [
             (None, Process::take_input),
-            (Some(Side::Gateway), |process, now, _| process.gateway_side.advance(now.mono)),
+            (Some(Side::Gateway), Process::advance_gateway),
             (Some(Side::Gateway), Process::follow_gateway),
             (Some(Side::Replicas), |process, now, _| process.replica_side.advance(now.mono)),
             (Some(Side::Replicas), Process::follow_replicas),
@@ -280,7 +281,11 @@ impl Process {
                     self.feed_replicas(arrived, inputs, net);
                     self.follow_clock(now, net);
                 }
-                Side::Gateway => self.feed_gateway(arrived.mono, inputs, net),
+                Side::Gateway => {
+                    self.gateway_read_at = arrived.mono;
+                    self.feed_gateway(now.mono, inputs, net);
+                    self.sockets.read(now.mono, last_ran.mono, self.gateway_side.gateway_mut());
+                }
             }
         }
     }
@@ -357,9 +362,13 @@ impl Process {
                 _ => {}
             }
         }
-        self.sockets.read(now, &mut self.gateway_side, &mut |shard, question| {
-            self.replica_side.read_local(shard, question)
-        });
+    }
+
+    fn advance_gateway(&mut self, _: Now, _: &mut Network) {
+        let read_local =
+            &mut |shard, question: Question| self.replica_side.read_local(shard, question);
+        self.gateway_side.advance(read_local, || self.gateway_read_at);
+        self.gateway_side.gateway().check_invariants();
     }
 
     fn hear_replica(&mut self, now: Duration, index: usize, frame: Frame, net: &mut Network) {

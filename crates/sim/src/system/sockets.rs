@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use gateway::{ClientId, Gateway, Nearby};
-use host::GatewaySide;
+use gateway::{ClientId, Gateway};
 
 use super::clients::Down;
 use super::network::{Event, Network};
@@ -52,7 +51,7 @@ impl Sockets {
             Up::Connect(_) => {}
             Up::Bytes(bytes) => socket.unread.push_back(Some(bytes)),
             Up::Fin => socket.unread.push_back(None),
-            Up::Delivered(total) => gateway.handle_delivered(now, socket.client, total),
+            Up::Delivered(total) => gateway.handle_delivered(socket.client, total),
             Up::Reset => {
                 gateway.handle_closed(now, socket.client);
                 self.0.remove(&connection);
@@ -60,9 +59,9 @@ impl Sockets {
         }
     }
 
-    pub fn read(&mut self, now: Duration, side: &mut GatewaySide, read_local: Nearby) {
+    /// The sockets were last read at `last_read`.
+    pub fn read(&mut self, now: Duration, last_read: Duration, gateway: &mut Gateway) {
         for socket in self.0.values_mut() {
-            let gateway = side.gateway_mut();
             let has_hung_up = socket.unread.back() == Some(&None);
             if has_hung_up
                 && !gateway.wants_input(socket.client)
@@ -71,14 +70,15 @@ impl Sockets {
                 gateway.handle_eof(now, socket.client);
                 socket.unread.clear();
             }
-            while side.gateway().wants_input(socket.client)
+            while gateway.wants_input(socket.client)
                 && let Some(bytes) = socket.unread.pop_front()
             {
                 match bytes {
                     Some(bytes) => {
-                        side.handle_client_input(socket.client, &bytes, read_local, || now);
+                        gateway.handle_unread_since(socket.client, last_read);
+                        gateway.handle_input(now, socket.client, &bytes);
                     }
-                    None => side.gateway_mut().handle_eof(now, socket.client),
+                    None => gateway.handle_eof(now, socket.client),
                 }
             }
         }

@@ -20,10 +20,10 @@ const COMMANDS: &[&str] = &[
     "BLPOP {0}r {0}q 0", "BLPOP {2}q 0.05", "BLMOVE {0}q {0}r LEFT LEFT 0.02",
     "BLMOVE {0}r {0}q LEFT LEFT 1", "SET {0}r x PX 5", "DEL {0}r", "INCR {2}n", "GET {2}n",
     "MGET {0}r {2}n", "EXISTS {0}q {2}q", "KEYS *", "SCAN 0", "DBSIZE", "FLUSHALL", "MULTI", "EXEC",
-    "EXEC", "DISCARD", "WATCH {0}q", "UNWATCH", "PING", "HELLO 3", "RESET", "READONLY", "WB.TOKEN",
-    "WB.AFTER 9223372036854775807", "WB.AFTER 1800000000500000000", "WB.HOLD 5000",
+    "EXEC", "DISCARD", "WATCH {0}q", "UNWATCH", "PING", "HELLO 3", "RESET", "READONLY",
+    "CLIENT UNBLOCK 1 ERROR", "READWRITE", "WB.HOLD 5000",
     "WB.WRITES STRICT", "WB.WRITES OVERLAPPED",
-    "WB.READS LINEARIZABLE", "WB.ONCE {0}1 LPOP {0}q", "WB.ONCE {0}1 INCR {2}n",
+    "WB.ONCE {0}1 LPOP {0}q", "WB.ONCE {0}1 INCR {2}n",
     "WB.ONCE {2}2 BLPOP {0}q 0.03", "WB.ONCE {0}3 BLPOP {0}q 0", "WB.ONCE {0}4 WB.DROP {0}q 1",
     "WB.UNCLAIMED {0}q", "WB.REQUEUE {0}q 2", "CLIENT SETNAME x", "CLIENT UNBLOCK 2",
     "CLIENT KILL ID 3", "CLIENT LIST",
@@ -49,7 +49,9 @@ impl Rig {
             let config = order::Config::new(0, 1, seed);
             let order = Order::recover(config, None, [order::founding_record(0, 1)], now).unwrap();
             let config = replica::Config::new(0, cluster::slots_of(shard, shards));
-            (Replica::new(config, order, None), 0)
+            let mut replica = Replica::new(config, order, None);
+            replica.set_clock(clock::Proof::trusting(now.mono, now.wall));
+            (replica, 0)
         };
         let config = gateway::Config::new(0, "n".into(), vec![vec![0]; shards]);
         let (gateway, replicas) = (Gateway::new(config, seed), (0..shards).map(replica).collect());
@@ -61,7 +63,8 @@ impl Rig {
         let time = self.dice.millis(&[0, 1, 1, 1, 5, 20, 200]);
         self.now = Now { mono: self.now.mono + time, wall: self.now.wall + wire::span(time) };
         self.move_a_client();
-        self.gateway.advance(self.now.mono);
+        self.gateway.advance(self.now.mono, &mut |_, _| None);
+        self.gateway.check_invariants();
         while let Some(event) = self.gateway.poll_event() {
             match event {
                 Event::Dial(id) => {
@@ -98,7 +101,7 @@ impl Rig {
                 self.gateway.handle_closed(now, *client);
                 *client = self.gateway.handle_connect(now, "10.0.0.1:1".parse().unwrap());
             }
-            3..8 => self.gateway.handle_delivered(now, *client, self.dice.below(300) as u64),
+            3..8 => self.gateway.handle_delivered(*client, self.dice.below(300) as u64),
             _ => {
                 let mut bytes = Vec::new();
                 for _ in 0..self.dice.pick(&[1, 2, 6]) {
@@ -165,7 +168,9 @@ fn scramble(mut bytes: Vec<u8>, dice: &mut Dice) -> Bytes {
 impl Message for Request {
     fn numbers(&mut self, dice: &mut Dice) -> Vec<&mut u64> {
         match self {
-            Request::Read(read) => vec![&mut read.id, &mut read.floor, read.age.get_or_insert(0)],
+            Request::Read(read) => {
+                vec![&mut read.id, &mut read.floor, read.stale_floor.get_or_insert(0)]
+            }
             Request::Attach(attach) => vec![&mut attach.session, &mut attach.received],
             Request::Stamp(below) => vec![below],
             Request::Reserve(reserve) => vec![&mut reserve.round, &mut reserve.lead],

@@ -1,0 +1,551 @@
+//! One client: joins its connection's bytes to its pipeline of commands.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cluster::ShardId;
+use resp::{Args, ProtocolError, Reply};
+use wire::{Found, Question, Watch};
+
+use crate::commands::clients::Summary;
+use crate::commands::{self, Action, Attempt, Call, STRANGER_LIMITS};
+use crate::connection::{Fate, Input, Login, Output, PasswordCheck, Popped, Profile, late_after};
+use crate::event::Event;
+use crate::latency::Kind;
+use crate::pipeline::{
+    Arrival, Command, Failure, Interruption, PAUSE, Pacer, Parts, Pipeline, Policy, Stage, Traffic,
+    Wait,
+};
+use crate::plan::{Plan, Planned};
+use crate::server::{Server, Usage};
+use crate::shards::Shards;
+
+/// The commands parsed in one turn, so that one client's backlog cannot hold up the node. A reply
+/// that the gateway makes itself counts as one more command for every so many bytes.
+const TURN_COMMANDS: usize = 4096;
+const REPLY_BYTES_PER_COMMAND: usize = 64;
+
+/// How long a client may take to log in, and how much it may leave unread until then.
+const LOGIN_WITHIN: Duration = Duration::from_secs(10);
+const STRANGER_OUTPUT_BYTES: usize = 64 << 10;
+
+/// Once all clients together have this many times one client's limit unread, that limit drops.
+const SHARED_OUTPUT_FACTOR: usize = 4;
+const CROWDED_OUTPUT_BYTES: usize = 1 << 20;
+
+/// Asks this node's replica of a shard. Returns `None` if there is none, or it cannot answer at once.
+pub type ReadLocal<'a> = &'a mut dyn FnMut(ShardId, Question) -> Option<Found>;
+
+/// What all the clients of a gateway share.
+pub struct Shared {
+    pub server: Server,
+    pub shards: Shards,
+    pub pacer: Pacer,
+    pub events: VecDeque<Event>,
+    pub attempts: VecDeque<Attempt>,
+}
+
+/// When a client that has been served must be served again.
+pub struct Served {
+    pub wait: Wait,
+    pub timeout: Duration,
+    /// A `CLIENT` command that the gateway must run, and answer with [`Client::answer_later`].
+    pub survey: Option<Args>,
+}
+
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Life {
+    Open,
+    /// The client has sent all that it will. What is in the input is still run.
+    InputEnded,
+    /// Nothing more is parsed. The connection closes when its pipeline is empty.
+    Draining,
+    /// The gateway's caller has been asked to close it.
+    Closing,
+}
+
+pub struct Client {
+    pub profile: Profile,
+    pub input: Input,
+    pub output: Output,
+    pub pipeline: Pipeline,
+    life: Life,
+    wait: Wait,
+    /// Its share of the node's totals, as last counted.
+    usage: Usage,
+}
+
+impl Client {
+    pub fn new(now: Duration, profile: Profile, max_output_bytes: usize) -> Client {
+        Client {
+            pipeline: Pipeline::new(profile.id, max_output_bytes),
+            profile,
+            input: Input::new(now),
+            output: Output::default(),
+            life: Life::Open,
+            wait: Wait::default(),
+            usage: Usage::default(),
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.life == Life::Open
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.output.is_closed() && self.pipeline.is_empty()
+    }
+
+    pub fn counted_usage(&self) -> Usage {
+        self.usage
+    }
+
+    fn usage(&self) -> Usage {
+        let (bytes, is_held) = (self.pipeline.bytes(), self.pipeline.holds_writes());
+        Usage {
+            queued_bytes: if is_held { 0 } else { bytes },
+            held_bytes: if is_held { bytes } else { 0 },
+            output_bytes: self.output.unwritten().len(),
+            blocked_clients: self.pipeline.is_blocked().into(),
+        }
+    }
+
+    pub fn summary(&self) -> Summary<'_> {
+        Summary {
+            profile: &self.profile,
+            last_input: self.input.last_heard(),
+            input_bytes: self.input.len(),
+            output_bytes: self.output.unwritten().len(),
+            unanswered: self.pipeline.len(),
+            is_blocked: self.pipeline.is_blocked(),
+            wait: self.wait.name(),
+        }
+    }
+
+    /// Moves every command as far as it can go. `now` must have been read after the input arrived.
+    pub fn serve(&mut self, now: Duration, shared: &mut Shared, local: ReadLocal) -> Served {
+        let had_output = !self.output.unwritten().is_empty();
+        let deliveries = self.output.deliveries();
+        let mut budget = TURN_COMMANDS;
+        let mut survey = None;
+        self.pipeline.expire(now, &mut shared.shards);
+        self.write_replies(now, shared);
+        loop {
+            survey = survey.or_else(|| self.take_commands(now, &mut budget, shared, local));
+            self.wait = self.pipeline.dispatch(now, &mut shared.shards, &mut shared.pacer);
+            if !self.write_replies(now, shared) {
+                break;
+            }
+        }
+        let id = self.profile.id;
+        if !had_output && !self.output.unwritten().is_empty() {
+            shared.events.push_back(Event::Output(id));
+        }
+        if self.output.deliveries() > deliveries {
+            shared.events.push_back(Event::AwaitDelivery(id));
+        }
+        if self.input.end_turn(now) {
+            shared.events.push_back(Event::Resume(id));
+        }
+        self.review_abort(now);
+        let mut timeout = self.pipeline.next_timeout(now).min(self.login_deadline());
+        if self.must_be_dropped(now, &shared.server) {
+            shared.events.push_back(Event::Abort(id));
+            self.stop_parsing();
+            self.disconnect(now, &mut shared.shards);
+            timeout = now;
+        } else if budget == 0 {
+            timeout = now;
+        } else if survey.is_none() && self.pipeline.is_empty() && !self.input.is_stalled() {
+            self.rest(shared);
+        }
+        self.count_usage(&mut shared.server);
+        Served { wait: self.wait, timeout, survey }
+    }
+
+    /// Queues a reply that is written the next time that the client is served.
+    pub fn answer_later(&mut self, now: Duration, reply: Reply) {
+        let arrival = Arrival { now, earliest: now, found_connection_idle: false };
+        self.pipeline.push_reply(reply, arrival);
+    }
+
+    /// The socket has taken more output. `looked` is when it was last checked for input.
+    pub fn note_written(&mut self, looked: Duration, now: Duration, bytes: usize) {
+        self.output.consume(now, bytes);
+        // If the node froze in between, more of a failed pipeline may be waiting in the socket.
+        if self.pipeline.is_aborting() && now > looked + PAUSE {
+            self.input.note_unwatched(now);
+        }
+        self.review_abort(looked);
+    }
+
+    pub fn confirm_delivery(&mut self, position: u64, shards: &mut Shards) {
+        self.output.confirm(position).for_each(|settled| settle(settled, shards));
+    }
+
+    /// The client will send no more. Nobody is there to wait for a job, or through an outage.
+    pub fn end_input(&mut self, now: Duration, shards: &mut Shards) {
+        if self.is_open() {
+            self.life = Life::InputEnded;
+        }
+        self.profile.hold = Duration::ZERO;
+        self.pipeline.end_hold(now, false);
+        // As in Redis, nothing behind the blocking pop runs.
+        if self.pipeline.withdraw_blocking_pop(shards) {
+            self.stop_parsing();
+        }
+    }
+
+    /// The socket is gone.
+    pub fn disconnect(&mut self, now: Duration, shards: &mut Shards) {
+        self.output.close().for_each(|settled| settle(settled, shards));
+        self.pipeline.withdraw_reads(shards);
+        self.end_input(now, shards);
+    }
+
+    /// Closes the connection once the commands in flight are answered.
+    pub fn dismiss(&mut self, now: Duration, is_node_leaving: bool) {
+        self.stop_parsing();
+        self.pipeline.end_hold(now, is_node_leaving);
+        self.pipeline.interrupt(now, Interruption::Close);
+    }
+
+    /// The memory held for a command or a transaction that the client has not finished sending.
+    pub fn unfinished_bytes(&self) -> usize {
+        self.input.unfinished_bytes() + self.profile.transaction.bytes()
+    }
+
+    /// Frees that memory, and closes the connection.
+    pub fn evict(&mut self, now: Duration) {
+        const EVICTED: &str =
+            "OOM this node holds too many unfinished commands, and this was the oldest";
+        self.profile.transaction = Default::default();
+        if self.life < Life::Draining && self.pipeline.has_room(true) {
+            self.answer_later(now, Reply::error(EVICTED));
+        }
+        self.dismiss(now, false);
+    }
+
+    /// Passes on to the pipeline what the client and its user have chosen.
+    fn apply_profile(&mut self, server: &Server) {
+        let Profile { hold, is_strict, allows_stale_reads, ref user, .. } = self.profile;
+        let is_stale_reader = server.config.stale_readers.iter().any(|name| name == user);
+        let hold = if self.is_open() { hold } else { Duration::ZERO };
+        let allows_stale_reads = allows_stale_reads || is_stale_reader;
+        self.pipeline.set_policy(Policy { hold, is_strict, allows_stale_reads });
+    }
+
+    pub fn count_usage(&mut self, server: &mut Server) {
+        let new = self.usage();
+        server.stats.usage.replace(std::mem::replace(&mut self.usage, new), new);
+    }
+
+    /// Parses and runs commands while there is room for them. Returns one that needs a survey.
+    fn take_commands(
+        &mut self,
+        now: Duration,
+        budget: &mut usize,
+        shared: &mut Shared,
+        local: ReadLocal,
+    ) -> Option<Args> {
+        while self.life < Life::Draining {
+            if *budget == 0 || !self.has_room(&shared.server) {
+                self.input.stall();
+                return None;
+            }
+            let limits =
+                self.profile.role().map_or(STRANGER_LIMITS, |_| shared.server.config.limits);
+            let (parsed, earliest) = self.input.next(limits)?;
+            let found_connection_idle =
+                self.pipeline.is_empty() && self.output.unwritten().is_empty();
+            let arrival = Arrival { now, earliest, found_connection_idle };
+            let action = match parsed {
+                Ok(args) => self.interpret(now, args, shared),
+                Err(error @ ProtocolError::TooLarge(_)) if self.profile.role().is_some() => {
+                    self.profile.transaction.spoil(error.reply()).into()
+                }
+                Err(error) => Action::Close(error.reply()),
+            };
+            let reply_bytes = match action {
+                Action::Survey(args) => {
+                    self.input.stall();
+                    return Some(args);
+                }
+                action => self.act(action, arrival, shared, local),
+            };
+            *budget = budget.saturating_sub(1 + reply_bytes / REPLY_BYTES_PER_COMMAND);
+            self.count_usage(&mut shared.server);
+        }
+        None
+    }
+
+    fn has_room(&self, server: &Server) -> bool {
+        let may_hold_more = server.stats.usage.held_bytes < server.config.max_held_bytes;
+        let is_deferring = self.profile.password_check == PasswordCheck::Pending
+            || self.input.has_deferred() && !self.pipeline.is_empty();
+        !is_deferring && self.pipeline.has_room(may_hold_more)
+    }
+
+    #[inline]
+    fn interpret(&mut self, now: Duration, args: Args, shared: &mut Shared) -> Action {
+        let Shared { server, shards, .. } = shared;
+        let time_of_day = &|| shards.time_of_day(now);
+        let profile = &mut self.profile;
+        let mut call = Call { now, profile, server, map: shards.map(), time_of_day };
+        commands::interpret(&mut call, args, self.pipeline.is_empty())
+    }
+
+    /// Returns the size of the reply that was made on the spot, if any.
+    #[inline]
+    fn act(
+        &mut self,
+        action: Action,
+        arrival: Arrival,
+        shared: &mut Shared,
+        local: ReadLocal,
+    ) -> usize {
+        let (reply, kept_bytes) = match action {
+            Action::Send(planned) => {
+                shared.server.stats.commands += 1;
+                return self.send(planned, arrival, shared, local);
+            }
+            Action::Defer(args) => {
+                self.input.defer(args, arrival.earliest);
+                return 0;
+            }
+            Action::CheckPassword(attempt, args) => {
+                shared.attempts.push_back(attempt);
+                self.input.defer(args, arrival.earliest);
+                return 0;
+            }
+            Action::Survey(_) => unreachable!("the caller takes it"),
+            Action::Reply(reply) => (reply, 0),
+            Action::Queued { reply, kept_bytes } => (reply, kept_bytes),
+            Action::BeginPipeline(reply) => {
+                self.pipeline.forget_failures();
+                (reply, 0)
+            }
+            Action::Close(reply) => {
+                self.stop_parsing();
+                (reply, 0)
+            }
+        };
+        shared.server.stats.commands += 1;
+        let reply_bytes = reply.weight() + kept_bytes;
+        if self.pipeline.is_empty() {
+            // Only a command that finds the pipeline empty can change the profile.
+            self.apply_profile(&shared.server);
+            self.output.push_reply(&reply, self.profile.protocol);
+        } else {
+            self.pipeline.push_reply(reply, arrival);
+        }
+        reply_bytes
+    }
+
+    /// Returns the size of the reply, if this node's own replica gave it at once.
+    #[inline]
+    fn send(
+        &mut self,
+        planned: Planned,
+        arrival: Arrival,
+        shared: &mut Shared,
+        local: ReadLocal,
+    ) -> usize {
+        let Shared { server, shards, .. } = shared;
+        let plan = match planned {
+            Planned::Other(plan) => plan,
+            Planned::Read { slot, op } => {
+                let question = Question { op: &op, floor: shards.floor(), arrived: arrival.now };
+                if self.pipeline.is_empty()
+                    && let Some(found) = local(shards.map().owner(slot), question)
+                    && found.valid_until >= found.stamp
+                {
+                    self.pipeline.raise_floor(found.stamp, shards);
+                    self.output.push_reply(&found.reply, self.profile.protocol);
+                    server.latencies.record(Kind::Read, Duration::ZERO);
+                    return found.reply.weight();
+                }
+                Plan::read(slot, op.encode(self.profile.protocol))
+            }
+        };
+        let is_overloaded = server.stats.usage.queued_bytes >= server.config.max_queued_bytes;
+        if is_overloaded && !self.pipeline.holds_writes() {
+            self.pipeline.push_refused(plan, arrival, Failure::Overloaded, shards);
+        } else {
+            self.pipeline.push(plan, arrival);
+        }
+        if self.life == Life::InputEnded && self.pipeline.withdraw_blocking_pop(shards) {
+            self.stop_parsing();
+        }
+        0
+    }
+
+    /// Writes the replies that are ready, in order. Returns whether the pipeline has moved.
+    fn write_replies(&mut self, now: Duration, shared: &mut Shared) -> bool {
+        let before = self.pipeline.progress();
+        let traffic = self.traffic(now);
+        while self.pipeline.settle_head(now, &traffic, &mut shared.shards) {
+            let command = self.pipeline.pop(&mut shared.shards);
+            self.record_watches(&command);
+            let protocol = self.profile.protocol;
+            match command.stage() {
+                Stage::Read(parts) | Stage::Applied(parts) => {
+                    self.write_answer(&command, parts, shared);
+                    self.record_latency(now, &command, shared);
+                }
+                Stage::Replied(reply) => self.output.push_reply(reply, protocol),
+                &Stage::Failed { failure, .. } => {
+                    self.write_failure(&command, failure, &traffic, &mut shared.server);
+                    self.record_if_slow(now, &command, shared);
+                }
+                _ => {}
+            }
+        }
+        self.pipeline.progress() != before
+    }
+
+    #[inline]
+    fn write_answer(&mut self, command: &Command, parts: &Parts, shared: &mut Shared) {
+        let (plan, protocol) = (command.plan(), self.profile.protocol);
+        if let Some(merge) = plan.work.merge() {
+            let replies = parts.answers().map(|(_, answer)| match Reply::decode(&answer.reply) {
+                Ok(Some((reply, _))) => reply,
+                _ => Reply::error("ERR a replica sent a malformed reply"),
+            });
+            let salt = shared.server.stats.commands;
+            return self.output.push_reply(&merge.merge(replies.collect(), salt), protocol);
+        }
+        let (shard, answer) = parts.answers().next().expect("it has one part");
+        let popped = answer.receipt.map(|receipt| {
+            // A blocking pop is the last command parsed, so any input came after it.
+            let followed = (!self.input.is_empty()).then(|| self.input.last_heard());
+            let blocks_for = plan.blocks_for().unwrap_or_default();
+            let late_after = late_after(command.arrived(), self.profile.hold, blocks_for, followed);
+            Popped { shard, receipt, late_after }
+        });
+        let spliced = plan.special.as_ref().and_then(|it| it.splice.apply(&answer.reply, protocol));
+        if let Some(popped) = self.output.push(spliced.as_deref().unwrap_or(&answer.reply), popped)
+        {
+            settle((popped, Fate::NeverSent), &mut shared.shards);
+        }
+    }
+
+    fn write_failure(
+        &mut self,
+        command: &Command,
+        failure: Failure,
+        traffic: &Traffic,
+        server: &mut Server,
+    ) {
+        match failure {
+            Failure::Unknown => server.stats.unknown += 1,
+            _ => server.stats.refused += 1,
+        }
+        let is_unsafe = self.pipeline.retry_is_unsafe(command, traffic);
+        let reply = if is_unsafe { failure.reply_without_retry() } else { failure.reply() };
+        self.output.push_reply(&reply, self.profile.protocol);
+    }
+
+    #[inline]
+    fn record_watches(&mut self, command: &Command) {
+        let Some(special) = &command.plan().special else { return };
+        let transaction = &mut self.profile.transaction;
+        match command.stage() {
+            Stage::Read(parts) | Stage::Applied(parts) => {
+                for (key, (_, answer)) in special.watched.iter().zip(parts.answers()) {
+                    transaction.watch(Watch { key: key.clone(), stamp: answer.time });
+                }
+            }
+            _ if !special.watched.is_empty() => transaction.lose_watch(),
+            _ => {}
+        }
+    }
+
+    #[inline]
+    fn record_latency(&self, now: Duration, command: &Command, shared: &mut Shared) {
+        let kind = match &command.plan().change {
+            _ if command.parked_at().is_some() => Kind::ParkedPop,
+            Some(change) if change.pops => Kind::Pop,
+            Some(_) => Kind::Write,
+            None => Kind::Read,
+        };
+        shared.server.latencies.record(kind, now.saturating_sub(command.began()));
+        self.record_if_slow(now, command, shared);
+    }
+
+    #[inline]
+    fn record_if_slow(&self, now: Duration, command: &Command, shared: &mut Shared) {
+        let took = now.saturating_sub(command.began());
+        if took >= shared.server.config.slow_after
+            && self.profile.hold.is_zero()
+            && command.plan().blocks_for().is_none()
+            && let Some(op) = command.plan().work.op(0)
+        {
+            let time_of_day = shared.shards.time_of_day(now).unwrap_or(0);
+            shared.server.slow_log.record(now, time_of_day, took, op, &self.profile);
+        }
+    }
+
+    fn traffic(&self, now: Duration) -> Traffic {
+        Traffic {
+            has_paused: self.input.is_empty() && now >= self.input.last_heard() + PAUSE,
+            has_unparsed: !self.input.is_empty(),
+            has_backlog: self.input.is_stalled() || now < self.input.resumed() + PAUSE,
+            is_in_transaction: self.profile.transaction.is_open(),
+            written: self.output.written(),
+            unwritten: self.output.unwritten().len() as u64,
+        }
+    }
+
+    fn review_abort(&mut self, now: Duration) {
+        if self.pipeline.is_aborting() {
+            self.pipeline.review_abort(now, &self.traffic(now));
+        }
+    }
+
+    fn login_deadline(&self) -> Duration {
+        match self.profile.login {
+            Login::Stranger { since } if !self.output.is_closed() => since + LOGIN_WITHIN,
+            _ => Duration::MAX,
+        }
+    }
+
+    /// Whether the client has not logged in in time, or is not reading its replies.
+    fn must_be_dropped(&self, now: Duration, server: &Server) -> bool {
+        let limit = server.config.max_output_bytes;
+        let is_crowded =
+            server.stats.usage.output_bytes > limit.saturating_mul(SHARED_OUTPUT_FACTOR);
+        let limit = match self.profile.login {
+            Login::Stranger { .. } => STRANGER_OUTPUT_BYTES,
+            Login::Known(_) if is_crowded => CROWDED_OUTPUT_BYTES,
+            Login::Known(_) => limit,
+        };
+        now >= self.login_deadline() || self.output.unwritten().len() > limit
+    }
+
+    fn stop_parsing(&mut self) {
+        if self.life < Life::Draining {
+            self.life = Life::Draining;
+        }
+        self.input.discard();
+    }
+
+    /// Nothing is left to do. Frees spare memory, and closes a connection that is to take no more.
+    fn rest(&mut self, shared: &mut Shared) {
+        self.pipeline.shrink();
+        self.input.shrink();
+        if matches!(self.life, Life::InputEnded | Life::Draining) && !self.output.is_closed() {
+            self.life = Life::Closing;
+            shared.events.push_back(Event::Close(self.profile.id));
+        }
+    }
+}
+
+/// Tells a shard what became of popped items.
+fn settle((popped, fate): (Popped, Fate), shards: &mut Shards) {
+    let shard = shards.get_mut(popped.shard);
+    match fate {
+        Fate::Delivered => shard.confirm(popped.receipt),
+        Fate::InDoubt | Fate::NeverSent => shard.doubt(popped.receipt, fate == Fate::NeverSent),
+    }
+}

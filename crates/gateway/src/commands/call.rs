@@ -1,0 +1,73 @@
+//! What a command that the gateway runs itself can see, and what it can ask for.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cluster::SlotMap;
+use resp::{Args, Reply};
+use wire::Time;
+
+use crate::connection::Profile;
+use crate::event::ClientId;
+use crate::plan::{Plan, Planned, Planner};
+use crate::server::Server;
+
+pub struct Call<'a> {
+    pub now: Duration,
+    pub profile: &'a mut Profile,
+    pub server: &'a mut Server,
+    pub map: &'a SlotMap,
+    /// Tells the time of day on the cluster's clock, if it is known.
+    pub time_of_day: &'a dyn Fn() -> Option<Time>,
+}
+
+impl Call<'_> {
+    pub fn planner(&self) -> Planner<'_> {
+        Planner { map: self.map, protocol: self.profile.protocol }
+    }
+}
+
+/// A password for the gateway's caller to check. It has no `Debug`, so that it cannot end up in a log.
+pub struct Attempt {
+    pub client: ClientId,
+    pub from: IpAddr,
+    pub user: Bytes,
+    pub password: Bytes,
+}
+
+/// What the connection must do for a command.
+pub enum Action {
+    Reply(Reply),
+    /// Reply `QUEUED`. The transaction keeps a reply of this size, which took time to make.
+    Queued {
+        reply: Reply,
+        kept_bytes: usize,
+    },
+    /// Reply, and forget the failures of earlier writes.
+    BeginPipeline(Reply),
+    /// Reply, and then close.
+    Close(Reply),
+    Send(Planned),
+    /// Try again once every earlier command has been answered.
+    Defer(Args),
+    /// Try again once the password has been checked.
+    CheckPassword(Attempt, Args),
+    /// Have the gateway run a `CLIENT` command that needs to see connections from outside.
+    Survey(Args),
+}
+
+impl From<Reply> for Action {
+    fn from(reply: Reply) -> Action {
+        Action::Reply(reply)
+    }
+}
+
+impl From<Plan> for Action {
+    fn from(plan: Plan) -> Action {
+        Action::Send(Planned::Other(plan))
+    }
+}
+
+/// An `Err` is a reply like any other, so that `?` can return one.
+pub type Handled = Result<Action, Reply>;

@@ -1,0 +1,44 @@
+//! The commands by which a client chooses its guarantees.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use resp::Reply;
+use wire::SESSION_LIFE;
+
+use super::call::{Action, Call, Handled};
+use crate::words::is;
+
+/// A held write must be answered while its shard still remembers the session.
+const MAX_HOLD: Duration = SESSION_LIFE.checked_div(2).unwrap();
+
+pub fn readonly(call: &mut Call, _: &[Bytes]) -> Handled {
+    call.profile.allows_stale_reads = true;
+    Ok(Reply::OK.into())
+}
+
+pub fn readwrite(call: &mut Call, _: &[Bytes]) -> Handled {
+    call.profile.allows_stale_reads = false;
+    Ok(Reply::OK.into())
+}
+
+pub fn writes(call: &mut Call, args: &[Bytes]) -> Handled {
+    call.profile.is_strict = match &args[1] {
+        word if is(word, "overlapped") => false,
+        word if is(word, "strict") => true,
+        _ => return Err(Reply::error("ERR WB.WRITES takes OVERLAPPED or STRICT")),
+    };
+    Ok(Action::BeginPipeline(Reply::OK))
+}
+
+pub fn hold(call: &mut Call, args: &[Bytes]) -> Handled {
+    let millis = resp::parse_integer(&args[1]).and_then(|millis| millis.try_into().ok());
+    let hold = millis.map(Duration::from_millis).filter(|hold| *hold <= MAX_HOLD);
+    let range = || format!("ERR WB.HOLD takes 0 to {} milliseconds", MAX_HOLD.as_millis());
+    call.profile.hold = hold.ok_or_else(|| Reply::error(range()))?;
+    Ok(Reply::OK.into())
+}
+
+pub fn once(call: &mut Call, args: &[Bytes]) -> Handled {
+    Ok(call.planner().once(&call.profile.user, &args[1], args[2..].into())?.into())
+}

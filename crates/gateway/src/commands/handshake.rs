@@ -1,0 +1,98 @@
+//! Handshakes and other commands about the connection itself.
+
+use bytes::Bytes;
+use resp::{Protocol, Reply};
+
+use super::call::{Action, Call, Handled};
+use super::clients::check_name;
+use super::info::REDIS_VERSION;
+use super::login::log_in;
+use crate::connection::Profile;
+use crate::words::{integer, is, quote, wrong_arity};
+
+const HELLO_NEEDS_LOGIN: &str = "NOAUTH HELLO must be called with the client already \
+    authenticated, otherwise the HELLO AUTH <user> <pass> option can be used to authenticate the \
+    client and select the RESP protocol version at the same time";
+
+pub fn ping(_: &mut Call, args: &[Bytes]) -> Handled {
+    match args {
+        [_] => Ok(Reply::simple("PONG").into()),
+        [_, message] => Ok(Reply::bulk(message).into()),
+        _ => Err(wrong_arity("ping")),
+    }
+}
+
+pub fn echo(_: &mut Call, args: &[Bytes]) -> Handled {
+    Ok(Reply::bulk(&args[1]).into())
+}
+
+pub fn select(_: &mut Call, args: &[Bytes]) -> Handled {
+    match integer(&args[1])? {
+        0 => Ok(Reply::OK.into()),
+        _ => Err(Reply::error("ERR DB index is out of range")),
+    }
+}
+
+pub fn reset(call: &mut Call, _: &[Bytes]) -> Handled {
+    let Profile { id, peer, opened, .. } = *call.profile;
+    let fresh = Profile::new(call.now, id, peer, call.server.config.requires_login);
+    *call.profile = Profile { opened, ..fresh };
+    Ok(Action::BeginPipeline(Reply::simple("RESET")))
+}
+
+pub fn quit(_: &mut Call, _: &[Bytes]) -> Handled {
+    Ok(Action::Close(Reply::OK))
+}
+
+pub fn hello(call: &mut Call, args: &[Bytes]) -> Handled {
+    let protocol = match args.get(1).map(|version| resp::parse_integer(version)) {
+        None => call.profile.protocol,
+        Some(Some(2)) => Protocol::Resp2,
+        Some(Some(3)) => Protocol::Resp3,
+        Some(Some(_)) => return Err(Reply::error("NOPROTO unsupported protocol version")),
+        Some(None) => {
+            return Err(Reply::error("ERR Protocol version is not an integer or out of range"));
+        }
+    };
+    let mut options = args.get(2..).unwrap_or_default();
+    let mut credentials = None;
+    let mut name = None;
+    loop {
+        match options {
+            [] => break,
+            [option, user, password, rest @ ..] if is(option, "auth") => {
+                credentials = Some((user, password));
+                options = rest;
+            }
+            [option, value, rest @ ..] if is(option, "setname") => {
+                check_name(value)?;
+                name = Some(value);
+                options = rest;
+            }
+            [option, ..] => {
+                let text = format!("ERR Syntax error in HELLO option '{}'", quote(option));
+                return Err(Reply::error(text));
+            }
+        }
+    }
+    if let Some((user, password)) = credentials
+        && let Some(action) = log_in(call, user, password, args)?
+    {
+        return Ok(action);
+    }
+    call.profile.role().ok_or(Reply::error(HELLO_NEEDS_LOGIN))?;
+    if let Some(name) = name {
+        call.profile.name = Bytes::copy_from_slice(name);
+    }
+    call.profile.protocol = protocol;
+    let fields = [
+        ("server", Reply::bulk("redis")),
+        ("version", Reply::bulk(REDIS_VERSION)),
+        ("proto", Reply::Integer(if protocol == Protocol::Resp3 { 3 } else { 2 })),
+        ("id", Reply::Integer(call.profile.id as i64)),
+        ("mode", Reply::bulk("standalone")),
+        ("role", Reply::bulk("master")),
+        ("modules", Reply::Array(Vec::new())),
+    ];
+    Ok(Reply::Map(fields.map(|(name, value)| (Reply::bulk(name), value)).into()).into())
+}

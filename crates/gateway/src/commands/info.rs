@@ -1,0 +1,134 @@
+//! `INFO`, `CONFIG GET` and `TIME`: what clients and monitoring tools ask about a server.
+
+use std::fmt::Write;
+
+use bytes::Bytes;
+use keyspace::glob_matches;
+use resp::Reply;
+
+use super::call::{Call, Handled};
+use crate::config::Config;
+use crate::slowlog;
+use crate::words::{help, is, misused};
+
+/// The Redis whose replies we give. Clients choose their commands by it.
+pub const REDIS_VERSION: &str = "7.0.15";
+
+const SECTIONS: [&str; 9] = [
+    "Server",
+    "Clients",
+    "Memory",
+    "Persistence",
+    "Stats",
+    "Replication",
+    "CPU",
+    "Cluster",
+    "Keyspace",
+];
+
+pub fn info(call: &mut Call, args: &[Bytes]) -> Handled {
+    let is_asked = |name| args[1..].iter().any(|word| is(word, name));
+    let wants_all = args.len() == 1 || ["all", "default", "everything"].into_iter().any(is_asked);
+    let extra =
+        call.server.node_info.iter().map(|(name, _)| *name).filter(|it| !SECTIONS.contains(it));
+    let mut text = String::new();
+    for section in SECTIONS.into_iter().chain(extra).filter(|name| wants_all || is_asked(name)) {
+        let gap = if text.is_empty() { "" } else { "\r\n" };
+        _ = write!(text, "{gap}# {section}\r\n");
+        let given = call.server.node_info.iter().filter(|(name, _)| *name == section);
+        let given: Vec<_> = given.flat_map(|(_, fields)| fields).collect();
+        for (name, value) in own_fields(section, call) {
+            if given.iter().all(|(other, _)| other != name) {
+                _ = write!(text, "{name}:{value}\r\n");
+            }
+        }
+        given.iter().for_each(|(name, value)| _ = write!(text, "{name}:{value}\r\n"));
+    }
+    Ok(Reply::Verbatim(text.into()).into())
+}
+
+/// Every node calls itself a standalone master that is not loading. To a client that is the truth:
+/// it may send any command here, and must not wait, follow redirections or look for a primary.
+fn own_fields(section: &str, call: &Call) -> Vec<(&'static str, String)> {
+    let stats = &call.server.stats;
+    let fields: &[(_, &dyn ToString)] = match section {
+        "Server" => &[
+            ("redis_version", &REDIS_VERSION),
+            ("redis_mode", &"standalone"),
+            ("waybill_version", &env!("CARGO_PKG_VERSION")),
+            ("waybill_node", &call.server.config.name),
+        ],
+        "Clients" => &[
+            ("connected_clients", &stats.clients),
+            ("blocked_clients", &stats.usage.blocked_clients),
+            ("queued_command_bytes", &stats.usage.queued_bytes),
+            ("held_write_bytes", &stats.usage.held_bytes),
+            ("unread_reply_bytes", &stats.usage.output_bytes),
+        ],
+        "Memory" => &[("maxmemory_policy", &"noeviction")],
+        "Persistence" => &[("loading", &0), ("aof_enabled", &1)],
+        "Stats" => &[
+            ("total_connections_received", &stats.connections),
+            ("total_commands_processed", &stats.commands),
+            ("evicted_keys", &0),
+            ("refused_commands", &stats.refused),
+            ("unknown_outcomes", &stats.unknown),
+            ("batch_resends", &stats.resends),
+        ],
+        "Replication" => &[("role", &"master"), ("connected_slaves", &0)],
+        "Cluster" => &[("cluster_enabled", &0), ("waybill_shards", &call.map.shard_count())],
+        _ => &[],
+    };
+    fields.iter().map(|(name, value)| (*name, value.to_string())).collect()
+}
+
+pub fn config(call: &mut Call, args: &[Bytes]) -> Handled {
+    const VERBS: &[&str] = &["GET pattern [pattern ...]"];
+    match &args[1..] {
+        [verb, patterns @ ..] if is(verb, "get") && !patterns.is_empty() => {
+            let patterns =
+                patterns.iter().take(1024).map(|it| it[..it.len().min(256)].to_ascii_lowercase());
+            let patterns: Vec<_> = patterns.collect();
+            let found = settings(&call.server.config).into_iter().filter(|(name, _)| {
+                patterns.iter().any(|pattern| glob_matches(pattern, name.as_bytes()))
+            });
+            let found = found.map(|(name, value)| (Reply::bulk(name), Reply::bulk(value)));
+            Ok(Reply::Map(found.collect()).into())
+        }
+        [verb, ..] if is(verb, "set") || is(verb, "rewrite") => {
+            Err(Reply::error("ERR settings cannot be changed by command; edit the cluster file"))
+        }
+        [verb] if is(verb, "help") => Ok(help("CONFIG", VERBS).into()),
+        _ => Err(misused(args, VERBS)),
+    }
+}
+
+/// Redis's settings that have a true answer here.
+fn settings(config: &Config) -> Vec<(&'static str, String)> {
+    let fields: [(_, &dyn ToString); _] = [
+        ("appendfsync", &"always"),
+        ("appendonly", &"yes"),
+        ("client-query-buffer-limit", &config.limits.max_request_bytes),
+        ("cluster-enabled", &"no"),
+        ("databases", &1),
+        ("maxclients", &config.max_clients),
+        ("maxmemory", &config.max_memory),
+        ("maxmemory-policy", &"noeviction"),
+        ("notify-keyspace-events", &""),
+        ("proto-max-bulk-len", &config.limits.max_bulk_bytes),
+        ("save", &""),
+        ("slowlog-log-slower-than", &config.slow_after.as_micros()),
+        ("slowlog-max-len", &slowlog::MAX_RECORDS),
+        ("timeout", &0),
+    ];
+    fields.iter().map(|(name, value)| (*name, value.to_string())).collect()
+}
+
+/// The cluster's clock, by which keys expire, rather than this machine's.
+pub fn time(call: &mut Call, _: &[Bytes]) -> Handled {
+    // Not `TRYAGAIN`, on which some clients would repeat the writes of a pipeline or transaction.
+    let unknown = Reply::error("ERR this node has not yet learnt the time from a replica");
+    let micros = (call.time_of_day)().ok_or(unknown)? / 1000;
+    let parts = [micros / 1_000_000, micros % 1_000_000];
+    Ok(Reply::Array(parts.map(|part| Reply::bulk(part.to_string())).into()).into())
+}

@@ -1,0 +1,96 @@
+//! Decides what a command means, and runs those that concern only its connection or this node.
+//!
+//! `table` lists those commands, and the other files hold their handlers. A data command is only
+//! authorized here, and handed to the planner.
+
+mod call;
+mod catalog;
+pub mod clients;
+mod guarantees;
+mod handshake;
+mod info;
+mod login;
+mod table;
+mod transaction;
+
+use bytes::Bytes;
+use resp::{Args, Reply};
+
+use crate::connection::Transaction;
+use crate::plan::{DataCommand, Recognised};
+use crate::words::{is, unknown, wrong_arity};
+pub use call::{Action, Attempt, Call};
+pub use catalog::Description;
+pub use login::STRANGER_LIMITS;
+pub use table::catalog;
+use table::{COMMANDS, InMulti, LocalCommand};
+
+/// `is_idle` says that every earlier command of the connection has been answered.
+#[inline]
+pub fn interpret(call: &mut Call, args: Args, is_idle: bool) -> Action {
+    let handled = match DataCommand::recognise(args) {
+        Recognised::Data(command) => return interpret_data(call, command),
+        Recognised::Malformed(error) => Err(login::refuse_stranger(call.profile).unwrap_or(error)),
+        Recognised::Other(args) => interpret_local(call, args, is_idle),
+    };
+    handled.unwrap_or_else(|error| call.profile.transaction.spoil(error).into())
+}
+
+#[inline]
+fn interpret_data(call: &mut Call, command: DataCommand) -> Action {
+    if let Err(refusal) = login::authorize(call.profile, &command.args()[0], Some(command.role())) {
+        return call.profile.transaction.spoil(refusal).into();
+    }
+    if call.profile.transaction.is_open() {
+        let max_bytes = call.server.config.limits.max_request_bytes;
+        return call.profile.transaction.queue(command, max_bytes).into();
+    }
+    call.planner().command(command).map_or_else(Action::Reply, Action::Send)
+}
+
+/// An `Err` also spoils the open transaction.
+fn interpret_local(call: &mut Call, args: Args, is_idle: bool) -> Result<Action, Reply> {
+    let Some(command) = COMMANDS.iter().find(|it| is(&args[0], it.description.name)) else {
+        let error = login::refuse_stranger(call.profile).unwrap_or_else(|| unknown(&args));
+        // A web page can make a browser send HTTP here, with commands in the body.
+        let is_http = is(&args[0], "post") || is(&args[0], "host:");
+        return if is_http { Ok(Action::Close(error)) } else { Err(error) };
+    };
+    login::authorize(call.profile, &args[0], command.role)?;
+    if !keyspace::fits_arity(command.description.arity, &args) {
+        return Err(refuse_arity(call, command));
+    }
+    if call.profile.transaction.is_open() && command.in_multi != InMulti::Runs {
+        return queue_in_transaction(call, command, &args);
+    }
+    if command.waits_for_replies && !is_idle {
+        return Ok(Action::Defer(args));
+    }
+    Ok((command.run)(call, &args).unwrap_or_else(Action::Reply))
+}
+
+fn refuse_arity(call: &mut Call, command: &LocalCommand) -> Reply {
+    if command.description.name != "exec" {
+        return wrong_arity(command.description.name);
+    }
+    call.profile.transaction = Transaction::default();
+    Reply::error(
+        "EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command",
+    )
+}
+
+fn queue_in_transaction(
+    call: &mut Call,
+    command: &LocalCommand,
+    args: &[Bytes],
+) -> Result<Action, Reply> {
+    if command.in_multi == InMulti::Refused {
+        let name = command.description.name;
+        return Err(Reply::error(format!("ERR '{name}' is not supported inside MULTI")));
+    }
+    let (Ok(Action::Reply(kept)) | Err(kept)) = (command.run)(call, args) else {
+        unreachable!("a command that can be queued answers at once")
+    };
+    let (kept_bytes, max_bytes) = (kept.weight(), call.server.config.limits.max_request_bytes);
+    Ok(Action::Queued { reply: call.profile.transaction.queue_reply(kept, max_bytes), kept_bytes })
+}

@@ -1,0 +1,140 @@
+//! The commands that a gateway runs itself. Data commands have their table in `keyspace`.
+
+use bytes::Bytes;
+use cluster::Role;
+use keyspace::KeySpec;
+
+use super::call::{Action, Call, Handled};
+use super::catalog::{self, Description};
+use super::{clients, guarantees, handshake, info, login, transaction};
+
+type Run = fn(&mut Call, &[Bytes]) -> Handled;
+
+pub struct LocalCommand {
+    pub description: Description,
+    pub run: Run,
+    /// The least role that may run it. Absent if a client may run it before it has logged in.
+    pub role: Option<Role>,
+    /// It reads or changes something that commands in flight depend on, and so waits for them.
+    pub waits_for_replies: bool,
+    pub in_multi: InMulti,
+}
+
+/// What becomes of a command between `MULTI` and `EXEC`.
+#[derive(Clone, Copy, PartialEq)]
+pub enum InMulti {
+    /// It changes the connection, which could not be undone if the transaction failed.
+    Refused,
+    /// It changes nothing, so it is answered at once, and the answer is kept for `EXEC`.
+    Queued,
+    /// It is not part of the transaction.
+    Runs,
+}
+use InMulti::{Queued, Refused, Runs};
+
+const CONNECTION: &str = "connection";
+const SERVER: &str = "server";
+const MULTI: &str = "transactions";
+const OURS: &str = "waybill";
+
+#[rustfmt::skip]
+pub const COMMANDS: &[LocalCommand] = &[
+    row(MULTI, "discard", 1, Runs, transaction::discard)
+        .doc("", "Drops the open transaction."),
+    row(MULTI, "exec", 1, Runs, transaction::exec)
+        .doc("", "Runs the open transaction as one step of the order."),
+    row(MULTI, "multi", 1, Runs, transaction::multi)
+        .doc("", "Opens a transaction."),
+    row(MULTI, "unwatch", 1, Queued, transaction::unwatch)
+        .doc("", "Forgets the watched keys."),
+    row(MULTI, "watch", -2, Runs, transaction::watch).all_keys()
+        .doc("key [key ...]", "Makes EXEC fail if anyone, in any region, changes these keys first."),
+
+    row(CONNECTION, "auth", -2, Refused, login::auth).alone().needs(None)
+        .doc("[user] password", "Logs in."),
+    row(CONNECTION, "client", -2, Refused, clients::client).alone()
+        .doc("<ID | GETNAME | SETNAME | SETINFO | INFO | LIST | KILL | UNBLOCK> ...",
+             "Names, shows or ends connections to this node."),
+    row(CONNECTION, "echo", 2, Queued, handshake::echo)
+        .doc("message", "Returns the message."),
+    row(CONNECTION, "hello", -1, Refused, handshake::hello).alone().needs(None)
+        .doc("[version [AUTH user password] [SETNAME name]]", "Chooses RESP2 or RESP3."),
+    row(CONNECTION, "ping", -1, Queued, handshake::ping)
+        .doc("[message]", "Checks that this node is alive, though not that it can write."),
+    row(CONNECTION, "quit", -1, Runs, handshake::quit).needs(None)
+        .doc("", "Closes the connection once all before it is answered."),
+    row(CONNECTION, "reset", 1, Runs, handshake::reset).alone().needs(None)
+        .doc("", "Logs out, and drops the connection's name, settings and transaction."),
+    row(CONNECTION, "select", 2, Queued, handshake::select)
+        .doc("0", "Selects the only database."),
+
+    row(SERVER, "command", -1, Queued, command)
+        .doc("[COUNT | INFO | DOCS | LIST | GETKEYS] ...", "Describes commands."),
+    row(SERVER, "config", -2, Queued, info::config).needs(Some(Role::Admin))
+        .doc("GET pattern [pattern ...]", "Shows settings, under Redis's names."),
+    row(SERVER, "info", -1, Queued, info::info)
+        .doc("[section ...]", "Shows this node's state and counters."),
+    row(SERVER, "slowlog", -2, Refused, slowlog).alone().needs(Some(Role::Admin))
+        .doc("<GET [count] | LEN | RESET>", "Shows commands that this node took long to answer."),
+    row(SERVER, "time", 1, Queued, info::time)
+        .doc("", "Returns the time on the cluster's clock."),
+
+    row(OURS, "readonly", 1, Refused, guarantees::readonly).alone()
+        .doc("", "Allows stale reads while this node is cut off from a shard's majority."),
+    row(OURS, "readwrite", 1, Refused, guarantees::readwrite).alone()
+        .doc("", "Ends READONLY."),
+    row(OURS, "wb.hold", 2, Refused, guarantees::hold).alone().needs(Some(Role::ReadWrite))
+        .doc("ms", "Lets writes wait this long through an outage. 0 turns it off."),
+    row(OURS, "wb.once", -3, Refused, guarantees::once).needs(Some(Role::ReadWrite))
+        .doc("id command [argument ...]", "Runs a write once, however often it is sent."),
+    row(OURS, "wb.writes", 2, Refused, guarantees::writes).alone()
+        .doc("<OVERLAPPED | STRICT>", "Begins a pipeline. A STRICT one ends at its first failed write."),
+];
+
+/// Every command that a node takes, from all tables.
+pub fn catalog() -> impl Iterator<Item = Description> {
+    catalog::data_commands().chain(COMMANDS.iter().map(|command| command.description))
+}
+
+fn command(_: &mut Call, args: &[Bytes]) -> Handled {
+    catalog::command(&Vec::from_iter(catalog()), args).map(Action::Reply)
+}
+
+fn slowlog(call: &mut Call, args: &[Bytes]) -> Handled {
+    call.server.slow_log.run(args).map(Action::Reply)
+}
+
+const fn row(
+    group: &'static str,
+    name: &'static str,
+    arity: i32,
+    in_multi: InMulti,
+    run: Run,
+) -> LocalCommand {
+    LocalCommand {
+        description: Description::new(group, name, arity),
+        run,
+        role: Some(Role::ReadOnly),
+        waits_for_replies: false,
+        in_multi,
+    }
+}
+
+impl LocalCommand {
+    const fn alone(self) -> Self {
+        LocalCommand { waits_for_replies: true, ..self }
+    }
+
+    const fn needs(self, role: Option<Role>) -> Self {
+        LocalCommand { role, ..self }
+    }
+
+    const fn all_keys(mut self) -> Self {
+        self.description.key_spec = KeySpec::Range { first: 1, last: -1, step: 1 };
+        self
+    }
+
+    const fn doc(self, syntax: &'static str, summary: &'static str) -> Self {
+        LocalCommand { description: self.description.doc(syntax, summary), ..self }
+    }
+}

@@ -1,0 +1,54 @@
+//! `MULTI`, `EXEC`, `WATCH` and their opposites.
+
+use bytes::Bytes;
+use resp::Reply;
+
+use super::call::{Call, Handled};
+use crate::connection::{Exec, Transaction};
+
+pub fn multi(call: &mut Call, _: &[Bytes]) -> Handled {
+    if call.profile.transaction.is_open() {
+        return Err(Reply::error("ERR MULTI calls can not be nested"));
+    }
+    call.profile.transaction.open();
+    Ok(Reply::OK.into())
+}
+
+pub fn exec(call: &mut Call, _: &[Bytes]) -> Handled {
+    match call.profile.transaction.exec() {
+        Exec::Reply(reply) => Ok(reply.into()),
+        Exec::Send { watches, commands, splice } => {
+            Ok(call.planner().transaction(watches, commands, splice)?.into())
+        }
+    }
+}
+
+pub fn discard(call: &mut Call, _: &[Bytes]) -> Handled {
+    if !call.profile.transaction.is_open() {
+        return Err(Reply::error("ERR DISCARD without MULTI"));
+    }
+    call.profile.transaction = Transaction::default();
+    Ok(Reply::OK.into())
+}
+
+pub fn watch(call: &mut Call, args: &[Bytes]) -> Handled {
+    let transaction = &mut call.profile.transaction;
+    if transaction.is_open() {
+        return Err(Reply::error("ERR WATCH inside MULTI is not allowed"));
+    }
+    if !transaction.has_room_to_watch(&args[1..], call.server.config.limits.max_request_bytes) {
+        transaction.lose_watch();
+        return Err(Reply::error("ERR too many keys are watched"));
+    }
+    // Copied, or each key would keep its whole request alive.
+    let keys = args[1..].iter().map(|key| Bytes::copy_from_slice(key));
+    Ok(call.planner().watch(keys.collect()).into())
+}
+
+pub fn unwatch(call: &mut Call, _: &[Bytes]) -> Handled {
+    // Inside a transaction it comes too late to matter: `EXEC` checks the watches first.
+    if !call.profile.transaction.is_open() {
+        call.profile.transaction = Transaction::default();
+    }
+    Ok(Reply::OK.into())
+}

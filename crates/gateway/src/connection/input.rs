@@ -1,0 +1,145 @@
+//! A connection's unparsed bytes.
+
+use std::time::Duration;
+
+use bytes::BytesMut;
+use resp::{Args, Limits, Parser, ProtocolError};
+
+use super::lateness::Arrivals;
+
+/// Backpressure: while parsing is stalled, the socket is left unread once this much is waiting.
+const BACKLOG_BYTES: usize = 64 << 10;
+
+/// A buffer that grew beyond this is given back once it is empty.
+const IDLE_BUFFER_BYTES: usize = 16 << 10;
+
+pub struct Input {
+    buffer: BytesMut,
+    has_grown: bool,
+    parser: Parser,
+    arrivals: Arrivals,
+    /// A command that was parsed but cannot run yet, with the earliest time of its arrival.
+    deferred: Option<(Args, Duration)>,
+    /// Parsing has stopped for another reason than a lack of input.
+    is_stalled: bool,
+    /// [`Input::wants_more`] has been false, so the socket may have been left unread.
+    is_socket_paused: bool,
+    /// The end of the last silence that was the client's own.
+    last_heard: Duration,
+    resumed: Duration,
+}
+
+impl Input {
+    pub fn new(now: Duration) -> Input {
+        Input {
+            buffer: BytesMut::new(),
+            has_grown: false,
+            parser: Parser::default(),
+            arrivals: Arrivals::default(),
+            deferred: None,
+            is_stalled: false,
+            is_socket_paused: false,
+            last_heard: now,
+            resumed: Duration::ZERO,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.buffer.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.buffer.is_empty() && self.deferred.is_none()
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.is_stalled
+    }
+
+    pub fn has_deferred(&self) -> bool {
+        self.deferred.is_some()
+    }
+
+    pub fn wants_more(&self) -> bool {
+        !self.is_stalled || self.buffer.len() < BACKLOG_BYTES
+    }
+
+    pub fn last_heard(&self) -> Duration {
+        self.last_heard
+    }
+
+    /// When the socket was last read again after being left unread.
+    pub fn resumed(&self) -> Duration {
+        self.resumed
+    }
+
+    /// The memory held for a command that the client has not finished sending. Input that only waits
+    /// for its turn is not counted, since no more is read behind it.
+    pub fn unfinished_bytes(&self) -> usize {
+        let is_arriving = !self.is_stalled || self.buffer.len() > BACKLOG_BYTES * 2;
+        if is_arriving { self.buffer.len() + self.parser.index_bytes() } else { 0 }
+    }
+
+    /// The next bytes may have waited in the socket since then.
+    pub fn backdate(&mut self, since: Duration) {
+        self.arrivals.backdate(since);
+    }
+
+    pub fn receive(&mut self, now: Duration, bytes: &[u8]) {
+        self.buffer.extend_from_slice(bytes);
+        self.arrivals.receive(now, bytes.len());
+        self.has_grown |= self.buffer.len() > IDLE_BUFFER_BYTES;
+        self.is_socket_paused |= !self.wants_more();
+        self.last_heard = now;
+    }
+
+    /// The node has not looked at the socket until now, so the client may not have been silent.
+    pub fn note_unwatched(&mut self, now: Duration) {
+        self.last_heard = now;
+    }
+
+    /// The next whole command, and the earliest time at which it may have reached this machine.
+    #[inline]
+    pub fn next(&mut self, limits: Limits) -> Option<(Result<Args, ProtocolError>, Duration)> {
+        self.is_stalled = false;
+        if let Some((args, arrived)) = self.deferred.take() {
+            return Some((Ok(args), arrived));
+        }
+        let arrived = self.arrivals.oldest(self.buffer.len())?;
+        Some((self.parser.parse(&mut self.buffer, limits).transpose()?, arrived))
+    }
+
+    /// Puts a command back, to be returned by the next call to [`Input::next`].
+    pub fn defer(&mut self, args: Args, arrived: Duration) {
+        self.deferred = Some((args, arrived));
+    }
+
+    /// Notes that parsing has stopped, whether or not there is more to parse.
+    pub fn stall(&mut self) {
+        self.is_stalled = !self.is_empty();
+    }
+
+    /// Drops all that is unparsed.
+    pub fn discard(&mut self) {
+        let Input { is_socket_paused, last_heard, .. } = *self;
+        *self = Input { is_socket_paused, ..Input::new(last_heard) };
+    }
+
+    /// Call this after parsing. Returns whether a socket that was left unread must be read again.
+    pub fn end_turn(&mut self, now: Duration) -> bool {
+        let resumes = self.is_socket_paused && self.wants_more();
+        if resumes {
+            self.note_unwatched(now);
+            self.resumed = now;
+        }
+        self.is_socket_paused = !self.wants_more();
+        resumes
+    }
+
+    /// Gives back the memory of a buffer that has emptied.
+    pub fn shrink(&mut self) {
+        if self.buffer.is_empty() && std::mem::take(&mut self.has_grown) {
+            self.buffer = BytesMut::new();
+        }
+    }
+}

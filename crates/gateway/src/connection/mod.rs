@@ -1,0 +1,21 @@
+//! The top layer: turns a connection's bytes into commands, and replies into bytes.
+//!
+//! ```text
+//! input        unparsed bytes, and backpressure on the socket
+//! output       unwritten replies, and the popped items in them that are not yet confirmed
+//! lateness     when a reply is so late that its popped items are in doubt
+//! profile      who the client is, and what it has chosen
+//! transaction  what MULTI and WATCH have gathered
+//! ```
+
+mod input;
+mod lateness;
+mod output;
+mod profile;
+mod transaction;
+
+pub use input::Input;
+pub use lateness::late_after;
+pub use output::{Fate, Output, Popped};
+pub use profile::{Login, PasswordCheck, Profile, Verdict};
+pub use transaction::{Exec, Transaction};

@@ -1,0 +1,131 @@
+//! A connection's unwritten replies, and the popped items in them that are not yet confirmed.
+//!
+//! Positions count the bytes of all output since the connection opened.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cluster::ShardId;
+use resp::{Protocol, Reply};
+use wire::ReceiptId;
+
+/// A buffer that grew beyond this is given back once it is empty.
+const IDLE_BUFFER_BYTES: usize = 16 << 10;
+
+/// The popped items in one reply.
+pub struct Popped {
+    pub shard: ShardId,
+    pub receipt: ReceiptId,
+    /// If the reply has not reached the client by then, the client may discard it.
+    pub late_after: Duration,
+}
+
+/// What became of popped items.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Fate {
+    Delivered,
+    InDoubt,
+    NeverSent,
+}
+
+struct Delivery {
+    start: u64,
+    end: u64,
+    popped: Popped,
+    is_late: bool,
+}
+
+#[derive(Default)]
+pub struct Output {
+    buffer: Vec<u8>,
+    /// How much of the buffer has been written, and how much of all output.
+    consumed: usize,
+    written: u64,
+    deliveries: VecDeque<Delivery>,
+    /// The socket is gone, so replies are dropped.
+    is_closed: bool,
+}
+
+impl Output {
+    pub fn unwritten(&self) -> &[u8] {
+        &self.buffer[self.consumed..]
+    }
+
+    pub fn written(&self) -> u64 {
+        self.written
+    }
+
+    /// How many replies have popped items whose fate is open.
+    pub fn deliveries(&self) -> usize {
+        self.deliveries.len()
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed
+    }
+
+    /// Adds a reply. One that the client did not ask for can be added between any two others.
+    pub fn push_reply(&mut self, reply: &Reply, protocol: Protocol) {
+        if !self.is_closed {
+            reply.encode(protocol, &mut self.buffer);
+        }
+    }
+
+    /// Adds a reply that is already encoded. Gives `popped` back if the socket is gone.
+    pub fn push(&mut self, reply: &[u8], popped: Option<Popped>) -> Option<Popped> {
+        if self.is_closed {
+            return popped;
+        }
+        if let Some(popped) = popped {
+            let start = self.written + self.unwritten().len() as u64;
+            let end = start + reply.len() as u64;
+            self.deliveries.push_back(Delivery { start, end, popped, is_late: false });
+        }
+        self.buffer.extend_from_slice(reply);
+        None
+    }
+
+    /// The socket has taken this many more bytes.
+    pub fn consume(&mut self, now: Duration, bytes: usize) {
+        if self.is_closed {
+            return;
+        }
+        assert!(bytes <= self.unwritten().len(), "only what was offered can be written");
+        self.consumed += bytes;
+        self.written += bytes as u64;
+        self.note_progress(now, self.written - bytes as u64);
+        if self.consumed * 2 >= self.buffer.len() {
+            self.buffer.drain(..std::mem::take(&mut self.consumed));
+        }
+        if self.buffer.is_empty() && self.buffer.capacity() > IDLE_BUFFER_BYTES {
+            self.buffer = Vec::new();
+        }
+    }
+
+    /// Notes that only the output up to `reached` can have reached the client by `now`. Replies that
+    /// are still unwritten are judged when they are written.
+    pub fn note_progress(&mut self, now: Duration, reached: u64) {
+        let first = self.deliveries.partition_point(|it| it.end <= reached);
+        let written = self.written;
+        for delivery in self.deliveries.range_mut(first..).take_while(|it| it.start < written) {
+            delivery.is_late |= now > delivery.popped.late_after;
+        }
+    }
+
+    /// The client has received the output up to `position`. Returns the items whose fate that settles.
+    pub fn confirm(&mut self, position: u64) -> impl Iterator<Item = (Popped, Fate)> {
+        let count = self.deliveries.partition_point(|it| it.end <= position);
+        self.deliveries.drain(..count).map(|Delivery { popped, is_late, .. }| {
+            (popped, if is_late { Fate::InDoubt } else { Fate::Delivered })
+        })
+    }
+
+    /// The socket is gone. Returns the items that will never be confirmed.
+    pub fn close(&mut self) -> impl Iterator<Item = (Popped, Fate)> + use<> {
+        let closed = Output { written: self.written, is_closed: true, ..Output::default() };
+        let Output { deliveries, written, .. } = std::mem::replace(self, closed);
+        deliveries.into_iter().map(move |Delivery { start, popped, .. }| {
+            (popped, if start < written { Fate::InDoubt } else { Fate::NeverSent })
+        })
+    }
+}

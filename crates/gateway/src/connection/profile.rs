@@ -1,0 +1,83 @@
+//! Who a client is, and what it has chosen for its connection.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cluster::Role;
+use resp::Protocol;
+
+use super::transaction::Transaction;
+use crate::event::ClientId;
+
+/// The result of checking a password.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Verdict {
+    Granted(Role),
+    Denied,
+    /// It was not checked.
+    Busy,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Login {
+    Stranger { since: Duration },
+    Known(Role),
+}
+
+/// Checking a password is slow, so the gateway's caller does it. The command that brought the password
+/// is deferred, with all behind it, and runs a second time once the verdict is in.
+#[derive(Clone, Copy, PartialEq)]
+pub enum PasswordCheck {
+    None,
+    Pending,
+    Done(Verdict),
+}
+
+/// Plain data, which the commands that concern a connection read and change.
+pub struct Profile {
+    pub id: ClientId,
+    pub peer: SocketAddr,
+    pub opened: Duration,
+    pub login: Login,
+    pub password_check: PasswordCheck,
+    pub user: Bytes,
+    pub protocol: Protocol,
+    pub name: Bytes,
+    pub library: String,
+    pub library_version: String,
+    /// Set by `READONLY`.
+    pub allows_stale_reads: bool,
+    /// Set by `WB.HOLD`.
+    pub hold: Duration,
+    /// Set by `WB.WRITES STRICT`.
+    pub is_strict: bool,
+    pub transaction: Transaction,
+}
+
+impl Profile {
+    pub fn new(now: Duration, id: ClientId, peer: SocketAddr, requires_login: bool) -> Profile {
+        let stranger = Login::Stranger { since: now };
+        Profile {
+            id,
+            peer,
+            opened: now,
+            login: if requires_login { stranger } else { Login::Known(Role::Admin) },
+            password_check: PasswordCheck::None,
+            user: Bytes::new(),
+            protocol: Protocol::default(),
+            name: Bytes::new(),
+            library: String::new(),
+            library_version: String::new(),
+            allows_stale_reads: false,
+            hold: Duration::ZERO,
+            is_strict: false,
+            transaction: Transaction::default(),
+        }
+    }
+
+    /// Absent until the client has logged in.
+    pub fn role(&self) -> Option<Role> {
+        if let Login::Known(role) = self.login { Some(role) } else { None }
+    }
+}

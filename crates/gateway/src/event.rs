@@ -1,0 +1,30 @@
+//! The names by which a gateway and its caller refer to things, and what the gateway asks for.
+
+use cluster::ShardId;
+
+pub type ClientId = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ReplicaId {
+    pub shard: ShardId,
+    pub lane: usize,
+}
+
+/// What the gateway needs its caller to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// The client's output is no longer empty.
+    Output(ClientId),
+    /// The gateway wants the client's input again.
+    Resume(ClientId),
+    /// The output holds popped items. Watch the socket, and call `handle_delivered`.
+    AwaitDelivery(ClientId),
+    /// Write the output, judge its delivery, close the socket, and call `handle_closed`.
+    Close(ClientId),
+    /// Reset the socket now, and call `handle_closed`.
+    Abort(ClientId),
+    /// Connect to the replica, and call `handle_link_up` or `handle_link_down`.
+    Dial(ReplicaId),
+    /// Close the link. The gateway already counts it as down.
+    HangUp(ReplicaId),
+}

@@ -1,0 +1,158 @@
+//! Keeps a failed write from leaving a hole in its pipeline, by refusing the writes behind it.
+//!
+//! The protocol does not mark where a pipeline ends. So by default its end is taken to be a pause in
+//! the input, and until then only writes to the failed slots are refused. The error itself waits for
+//! the pause, so that a client which sends again on reading it is not caught. A strict pipeline says
+//! where it ends, and until then all its writes are refused.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+
+use super::failure::Failure;
+use crate::plan::Change;
+
+/// Silence that counts as the end of a pipeline.
+pub const PAUSE: Duration = Duration::from_millis(20);
+
+/// If the input never pauses, an error waits this long, and the abort outlasts it by this much.
+pub const HOLD_ERROR_FOR: Duration = Duration::from_millis(40);
+const OUTLAST_ERROR_BY: Duration = Duration::from_secs(1);
+
+/// What the connection's byte streams show about where a pipeline ends.
+#[derive(Clone, Copy)]
+pub struct Traffic {
+    /// Nothing has come for a [`PAUSE`], and everything before that has been parsed.
+    pub has_paused: bool,
+    /// Some input has been received but not parsed.
+    pub has_unparsed: bool,
+    /// Input may have been waiting, in the node or in the socket, because the node was not taking it.
+    pub has_backlog: bool,
+    pub is_in_transaction: bool,
+    /// Bytes of output so far, and bytes that wait to be written.
+    pub written: u64,
+    pub unwritten: u64,
+}
+
+/// A set of hash slots, in which `None` stands for all of them.
+#[derive(Default)]
+struct Slots(FxHashSet<Option<u16>>);
+
+impl Slots {
+    fn overlaps(&self, slot: Option<u16>) -> bool {
+        self.0.contains(&slot) || self.0.contains(&None) || slot.is_none() && !self.0.is_empty()
+    }
+}
+
+/// How far the error that caused the abort has got.
+#[derive(Clone, Copy)]
+enum Report {
+    Queued,
+    /// It is in the output, before this position.
+    InOutput(u64),
+    Written {
+        at: Duration,
+    },
+}
+
+pub struct Abort {
+    is_strict: bool,
+    failed: Slots,
+    /// Slots in which a write was refused for lack of memory. Pops and deletes must still pass.
+    full: Slots,
+    /// The numbers of the first and the last command that failed.
+    first: u64,
+    last: u64,
+    /// The last command that failed for a reason of its own, and not because of this abort.
+    cause: u64,
+    report: Report,
+    /// Once the pipeline has ended, the number of the first command that is not affected.
+    end: Option<u64>,
+}
+
+impl Abort {
+    /// Begins with the failure of this write.
+    pub fn new(number: u64, change: &Change, failure: Failure, is_strict: bool) -> Abort {
+        let mut abort = Abort {
+            is_strict,
+            failed: Slots::default(),
+            full: Slots::default(),
+            first: number,
+            last: number,
+            cause: number,
+            report: Report::Queued,
+            end: None,
+        };
+        abort.add_slot(change, failure);
+        abort
+    }
+
+    pub fn is_cause(&self, number: u64) -> bool {
+        self.cause == number
+    }
+
+    /// Whether only the passing of time can end it, so that it needs a timer.
+    pub fn awaits_pause(&self) -> bool {
+        self.end.is_none() && !self.is_strict
+    }
+
+    /// Why this write must be refused, if it must.
+    pub fn stops(&self, number: u64, change: &Change) -> Option<Failure> {
+        if number < self.first || self.end.is_some_and(|end| number >= end) {
+            None
+        } else if self.is_strict {
+            Some(Failure::BehindStrictFailure)
+        } else if self.failed.overlaps(change.slot) {
+            Some(Failure::BehindFailure)
+        } else {
+            (change.grows && self.full.overlaps(change.slot)).then_some(Failure::Full)
+        }
+    }
+
+    /// Another write has failed.
+    pub fn note_failure(&mut self, now: Duration, number: u64, change: &Change, failure: Failure) {
+        if self.stops(number, change) != Some(failure) {
+            self.cause = self.cause.max(number);
+            self.report = Report::Queued;
+        }
+        // Whatever arrives before this error has left must be refused in its turn.
+        if !self.has_outlasted_error(now) {
+            self.end = None;
+        }
+        self.first = self.first.min(number);
+        self.last = self.last.max(number);
+        self.add_slot(change, failure);
+    }
+
+    /// Looks for the end of the pipeline. Returns whether no queued command is affected any more.
+    pub fn review(&mut self, now: Duration, traffic: &Traffic, head: u64, tail: u64) -> bool {
+        if matches!(self.report, Report::Queued) && self.cause < head {
+            self.report = Report::InOutput(traffic.written + traffic.unwritten);
+        }
+        // An error that is still in the output has not left, since the node may be about to freeze.
+        if matches!(self.report, Report::InOutput(end) if traffic.written >= end) {
+            self.report = Report::Written { at: now };
+        }
+        if self.is_strict || !matches!(self.report, Report::Written { .. }) {
+            return false;
+        }
+        // A client that is in the middle of a command, or is not taking its replies, may be sending
+        // one long pipeline and know nothing of the error.
+        let may_know = traffic.unwritten == 0 && !traffic.has_unparsed;
+        let has_ended = traffic.has_paused && self.last < head
+            || self.has_outlasted_error(now) && !traffic.has_backlog;
+        if may_know && has_ended {
+            self.end.get_or_insert(tail);
+        }
+        self.end.is_some_and(|end| end <= head)
+    }
+
+    fn add_slot(&mut self, change: &Change, failure: Failure) {
+        let slots = if failure == Failure::Full { &mut self.full } else { &mut self.failed };
+        slots.0.insert(change.slot);
+    }
+
+    fn has_outlasted_error(&self, now: Duration) -> bool {
+        matches!(self.report, Report::Written { at } if now >= at + OUTLAST_ERROR_BY)
+    }
+}

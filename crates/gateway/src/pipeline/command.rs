@@ -1,0 +1,486 @@
+//! The life of one command, from being parsed to having its reply. Every change of stage is here.
+//!
+//! ```text
+//!   Unclaimed <--> Claiming                       a WB.ONCE whose id lives in another shard
+//!                     |
+//!                     v
+//!        +-------- Queued <-------------------+
+//!        |            |                       |   if nothing behind it has taken effect
+//!        v            v                       |
+//!     Reading      Logged -----------------> Void
+//!       |  ^          |  \                    ^
+//!       |  | stale    |   Parked ---> Cancelling  a blocking pop
+//!       v  |          v     /            |
+//!       Read       Applied <-------------+
+//! ```
+//!
+//! `Read` and `Applied` have the shards' replies. A command can also end as `Failed` from any stage,
+//! as `Replied` if the gateway itself has its reply, or as `Withdrawn` if it is to have none.
+
+use std::time::Duration;
+
+use cluster::ShardId;
+use resp::Reply;
+use smallvec::SmallVec;
+use wire::{ONCE_WINDOW, OpId, Time, WAITER_LEASE};
+
+use super::failure::Failure;
+use crate::plan::{Plan, Work};
+use crate::shards::{Answer, COPY_LIFE, Handle, ShardResult};
+
+/// How long a command may go unanswered. Stock clients send a command again after two seconds of
+/// silence, so 1.5 s is promised. The rest is for an error to wait for the end of its pipeline.
+pub const ANSWER_WITHIN: Duration = Duration::from_millis(1400);
+
+// A parked pop's time runs from its cancel, and its lease must be over when it is answered.
+const _: () = assert!(ANSWER_WITHIN.as_nanos() > WAITER_LEASE.as_nanos());
+
+/// Stands for a command's claim where the number of a part is expected.
+pub const CLAIM: u32 = u32::MAX;
+
+#[derive(Debug)]
+pub enum Stage {
+    Unclaimed,
+    Claiming(ShardId, OpId),
+    Queued,
+    /// It is being read outside the log.
+    Reading(Parts),
+    /// It is in a batch. A read goes this way too when it stands between writes.
+    Logged(Parts),
+    /// It waits in its shard for a push.
+    Parked(Parts),
+    /// Its shard has been asked to end its wait.
+    Cancelling(Parts),
+    /// It came back unapplied.
+    Void,
+    Read(Parts),
+    Applied(Parts),
+    Replied(Reply),
+    Failed {
+        failure: Failure,
+        at: Duration,
+    },
+    Withdrawn,
+}
+
+#[derive(Debug)]
+enum PartState {
+    Awaited(Handle),
+    Answered(Answer),
+    Void,
+}
+
+/// The state of a command in each shard that it was sent to.
+#[derive(Debug, Default)]
+pub struct Parts {
+    parts: SmallVec<[(ShardId, PartState); 1]>,
+    awaited: usize,
+    reply_bytes: usize,
+}
+
+impl Parts {
+    pub fn push(&mut self, shard: ShardId, handle: Handle) {
+        self.parts.push((shard, PartState::Awaited(handle)));
+        self.awaited += 1;
+    }
+
+    /// The answers so far, each with its shard.
+    pub fn answers(&self) -> impl Iterator<Item = (ShardId, &Answer)> {
+        self.parts.iter().filter_map(|(shard, state)| match state {
+            PartState::Answered(answer) => Some((*shard, answer)),
+            _ => None,
+        })
+    }
+
+    /// The latest order time that the answers show.
+    pub fn time(&self) -> Time {
+        self.answers().map(|(_, answer)| answer.time).max().unwrap_or(0)
+    }
+
+    fn handles(&self) -> impl Iterator<Item = (ShardId, Handle)> {
+        self.parts.iter().filter_map(|(shard, state)| match state {
+            PartState::Awaited(handle) => Some((*shard, *handle)),
+            _ => None,
+        })
+    }
+
+    fn set(&mut self, part: usize, state: PartState) {
+        let weigh = |state: &PartState| match state {
+            PartState::Awaited(_) => (1, 0),
+            PartState::Answered(answer) => (0, answer.reply.len()),
+            PartState::Void => (0, 0),
+        };
+        let (new_awaited, new_bytes) = weigh(&state);
+        let (old_awaited, old_bytes) = weigh(&std::mem::replace(&mut self.parts[part].1, state));
+        self.awaited = self.awaited + new_awaited - old_awaited;
+        self.reply_bytes = self.reply_bytes + new_bytes - old_bytes;
+    }
+}
+
+/// Why a blocking pop stops waiting.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Interruption {
+    /// It answers nil, which takes a place in the order like any pop's reply.
+    Timeout,
+    /// `CLIENT UNBLOCK id ERROR`.
+    Error,
+    /// Its connection is being closed. Nil would say that its time is up, so it says nothing.
+    Close,
+}
+
+/// What a blocking pop remembers even if it has to be sent again.
+struct Blocking {
+    /// When it must stop waiting, and why.
+    until: Duration,
+    interruption: Interruption,
+    is_interrupted: bool,
+    /// When it first parked, which is its place in line.
+    parked_at: Option<Time>,
+}
+
+pub struct Command {
+    plan: Plan,
+    stage: Stage,
+    /// When it was taken up, and the earliest time at which it may have reached this machine.
+    began: Duration,
+    arrived: Duration,
+    /// When it must have its reply.
+    deadline: Duration,
+    /// A `WB.ONCE` may have been repeated through another node, unknown to this copy, since then.
+    repeatable_since: Duration,
+    /// Its connection was idle when it came, so a client may take it for a pipeline's first.
+    begins_pipeline: bool,
+    blocking: Option<Box<Blocking>>,
+}
+
+/// How and when a command came.
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    pub now: Duration,
+    /// The earliest time at which it may have reached this machine.
+    pub earliest: Duration,
+    pub found_connection_idle: bool,
+}
+
+impl Command {
+    /// `patience` is how long it may go unanswered.
+    #[inline]
+    pub fn planned(plan: Plan, arrival: Arrival, patience: Duration) -> Command {
+        let blocking = plan.blocks_for().map(|timeout| Blocking {
+            until: arrival.now.saturating_add(timeout),
+            interruption: Interruption::Timeout,
+            is_interrupted: false,
+            parked_at: None,
+        });
+        Command {
+            stage: if plan.claim().is_some() { Stage::Unclaimed } else { Stage::Queued },
+            plan,
+            began: arrival.now,
+            arrived: arrival.earliest,
+            deadline: arrival.now + patience,
+            repeatable_since: arrival.earliest,
+            begins_pipeline: arrival.found_connection_idle,
+            blocking: blocking.map(Box::new),
+        }
+    }
+
+    /// A command that needed no shard, and only waits for its turn to be answered.
+    pub fn replied(reply: Reply, arrival: Arrival, patience: Duration) -> Command {
+        Command {
+            stage: Stage::Replied(reply),
+            ..Command::planned(Plan::default(), arrival, patience)
+        }
+    }
+
+    // What it is.
+
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    pub fn stage(&self) -> &Stage {
+        &self.stage
+    }
+
+    pub fn began(&self) -> Duration {
+        self.began
+    }
+
+    pub fn arrived(&self) -> Duration {
+        self.arrived
+    }
+
+    pub fn deadline(&self) -> Duration {
+        self.deadline
+    }
+
+    pub fn begins_pipeline(&self) -> bool {
+        self.begins_pipeline
+    }
+
+    pub fn parked_at(&self) -> Option<Time> {
+        self.blocking.as_ref()?.parked_at
+    }
+
+    /// The memory that it holds for the request, which does not change while it is queued.
+    pub fn request_bytes(&self) -> usize {
+        size_of::<Command>() + self.plan.bytes()
+    }
+
+    pub fn reply_bytes(&self) -> usize {
+        match &self.stage {
+            Stage::Replied(reply) => reply.weight(),
+            _ => self.parts().map_or(0, |parts| parts.reply_bytes),
+        }
+    }
+
+    pub fn is_unsent(&self) -> bool {
+        matches!(self.stage, Stage::Unclaimed | Stage::Claiming(..) | Stage::Queued)
+    }
+
+    /// Whether it is in the log or on its way there, and its last outcome has not come.
+    pub fn awaits_outcome(&self) -> bool {
+        matches!(self.stage, Stage::Logged(_) | Stage::Parked(_) | Stage::Cancelling(_))
+    }
+
+    /// Whether it has a reply, though a read's may yet prove stale.
+    pub fn is_answered(&self) -> bool {
+        use Stage::{Applied, Failed, Read, Replied, Withdrawn};
+        matches!(self.stage, Read(_) | Applied(_) | Replied(_) | Failed { .. } | Withdrawn)
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        self.blocking.is_some() && !self.is_answered()
+    }
+
+    /// Whether it is a write that has taken effect in some shard, or may have.
+    pub fn may_have_effect(&self) -> bool {
+        let has_answers = self.parts().is_some_and(|parts| parts.answers().next().is_some());
+        let has_run_somewhere =
+            matches!(&self.plan.work, Work::Everywhere { done, .. } if !done.is_empty());
+        let is_unknown = matches!(self.stage, Stage::Failed { failure: Failure::Unknown, .. });
+        self.plan.is_write() && (has_answers || has_run_somewhere || is_unknown)
+    }
+
+    /// The last moment at which a copy of it may be sent. A later copy could still be valid when its
+    /// client is told `UNKNOWN`, and so take effect after that client's next write.
+    pub fn send_by(&self) -> Duration {
+        self.deadline.saturating_sub(COPY_LIFE)
+    }
+
+    /// Whether a copy sent now could be applied when a repeat through another node has been forgotten.
+    pub fn may_outlive_its_id(&self, now: Duration) -> bool {
+        self.plan.is_once() && now + COPY_LIFE > self.repeatable_since + ONCE_WINDOW
+    }
+
+    /// When a blocking pop that has been sent must be cancelled.
+    pub fn interruption_due(&self) -> Option<Duration> {
+        let is_waiting = matches!(self.stage, Stage::Logged(_) | Stage::Parked(_));
+        Some(self.blocking.as_ref().filter(|_| is_waiting)?.until)
+    }
+
+    /// What the shards still owe it.
+    pub fn handles(&self) -> SmallVec<[(ShardId, Handle); 1]> {
+        match self.stage {
+            Stage::Claiming(shard, op) => SmallVec::from_buf([(shard, Handle::Op(op))]),
+            _ => self.parts().into_iter().flat_map(Parts::handles).collect(),
+        }
+    }
+
+    pub fn awaits(&self, part: u32) -> bool {
+        if part == CLAIM {
+            return matches!(self.stage, Stage::Claiming(..));
+        }
+        let state = self.parts().and_then(|parts| parts.parts.get(part as usize));
+        matches!(state, Some((_, PartState::Awaited(_))))
+    }
+
+    // How it changes.
+
+    pub fn start_claiming(&mut self, shard: ShardId, op: OpId) {
+        assert!(matches!(self.stage, Stage::Unclaimed));
+        self.stage = Stage::Claiming(shard, op);
+    }
+
+    pub fn start_reading(&mut self, parts: Parts) {
+        assert!(matches!(self.stage, Stage::Queued));
+        self.stage = Stage::Reading(parts);
+    }
+
+    pub fn start_logging(&mut self, parts: Parts) {
+        assert!(matches!(self.stage, Stage::Queued));
+        self.stage = Stage::Logged(parts);
+    }
+
+    /// Has `read` send each part again whose answer does not hold up to `time`.
+    pub fn read_again(&mut self, time: Time, mut read: impl FnMut(ShardId, u32, &Work) -> Handle) {
+        let Stage::Read(parts) = &mut self.stage else { return };
+        for part in 0..parts.parts.len() {
+            if let (shard, PartState::Answered(answer)) = &parts.parts[part]
+                && answer.valid_until < time
+            {
+                let handle = read(*shard, part as u32, &self.plan.work);
+                parts.set(part, PartState::Awaited(handle));
+            }
+        }
+        if parts.awaited > 0 {
+            self.stage = Stage::Reading(std::mem::take(parts));
+        }
+    }
+
+    /// Takes a result for a part that it awaits. Returns a failure for the caller to pass to `fail`.
+    pub fn take_result(
+        &mut self,
+        now: Duration,
+        patience: Duration,
+        part: u32,
+        result: ShardResult,
+    ) -> Result<(), Failure> {
+        let state = match result {
+            _ if part == CLAIM => {
+                self.take_claim_result(result);
+                return Ok(());
+            }
+            ShardResult::Unanswerable => return Err(Failure::Unreadable),
+            ShardResult::Unknown { .. } => return Err(Failure::Unknown),
+            ShardResult::Parked { time, .. } => {
+                self.park(time);
+                return Ok(());
+            }
+            ShardResult::Answered(answer) => PartState::Answered(answer),
+            ShardResult::Void { age } => {
+                if matches!(self.stage, Stage::Parked(_)) {
+                    // Its lease lapsed. It goes back to its place in line with all its patience,
+                    // and any repeat that came before the lapse would have superseded it.
+                    self.deadline = now + patience;
+                    self.repeatable_since = self.repeatable_since.max(now.saturating_sub(age));
+                }
+                PartState::Void
+            }
+        };
+        let parts = self.parts_mut().expect("it awaits this part");
+        parts.set(part as usize, state);
+        if parts.awaited == 0 {
+            let parts = std::mem::take(parts);
+            self.conclude(parts);
+        }
+        Ok(())
+    }
+
+    /// Makes a blocking pop stop waiting now. Returns whether it was one.
+    pub fn interrupt(&mut self, now: Duration, interruption: Interruption) -> bool {
+        let is_blocked = self.is_blocked();
+        if let Some(blocking) = self.blocking.as_mut().filter(|_| is_blocked) {
+            blocking.until = blocking.until.min(now);
+            blocking.interruption = interruption;
+        }
+        is_blocked
+    }
+
+    /// Notes that the cancel of a blocking pop is being sent. Returns whether it is to answer nil.
+    pub fn start_cancelling(&mut self, now: Duration, patience: Duration) -> bool {
+        let blocking = self.blocking.as_mut().expect("only a blocking pop is cancelled");
+        let is_first = !std::mem::replace(&mut blocking.is_interrupted, true);
+        let wants_nil = blocking.interruption == Interruption::Timeout;
+        // The cancel is a write with a deadline of its own. A pop that parks again gets no more time.
+        if is_first && matches!(self.stage, Stage::Parked(_)) {
+            self.deadline = now + patience;
+        }
+        self.stage = Stage::Cancelling(std::mem::take(self.parts_mut().expect("it was sent")));
+        wants_nil
+    }
+
+    /// Makes it unsent again, unless it has failed or needed no shard.
+    pub fn rewind(&mut self) {
+        if matches!(self.stage, Stage::Void | Stage::Applied(_)) {
+            self.stage = Stage::Queued;
+        }
+    }
+
+    /// Returns the failure as the client will be told it.
+    pub fn fail(&mut self, now: Duration, failure: Failure) -> Failure {
+        let failure = if self.may_have_effect() { Failure::Unknown } else { failure };
+        self.stage = Stage::Failed { failure, at: now };
+        failure
+    }
+
+    pub fn withdraw(&mut self) {
+        self.stage = Stage::Withdrawn;
+    }
+
+    /// Its connection no longer holds writes. One that has been sent may have left only just now, so
+    /// it gets a copy's life more. `is_node_leaving` gives an unsent one an ordinary write's time.
+    pub fn end_hold(&mut self, now: Duration, is_node_leaving: bool) {
+        let least = match self.stage {
+            Stage::Parked(_) => return,
+            Stage::Logged(_) | Stage::Cancelling(_) => now + COPY_LIFE,
+            _ if is_node_leaving => now + ANSWER_WITHIN,
+            _ => Duration::ZERO,
+        };
+        self.deadline = self.deadline.min(least.max(self.began + ANSWER_WITHIN));
+    }
+
+    fn take_claim_result(&mut self, result: ShardResult) {
+        self.stage = match result {
+            ShardResult::Answered(answer) => match Reply::decode(&answer.reply) {
+                Ok(Some((error @ Reply::Error(_), _))) => Stage::Replied(error),
+                _ => Stage::Queued,
+            },
+            // A claim changes no key, so it can be sent any number of times.
+            _ => Stage::Unclaimed,
+        };
+    }
+
+    fn park(&mut self, time: Time) {
+        let Some(blocking) = &mut self.blocking else { return };
+        blocking.parked_at.get_or_insert(time);
+        if let Stage::Logged(parts) = &mut self.stage {
+            self.stage = Stage::Parked(std::mem::take(parts));
+            if !blocking.is_interrupted {
+                self.deadline = Duration::MAX;
+            }
+        }
+    }
+
+    /// Every part has its result.
+    fn conclude(&mut self, parts: Parts) {
+        const UNBLOCKED: &str = "UNBLOCKED client unblocked via CLIENT UNBLOCK";
+        let is_whole = parts.answers().count() == parts.parts.len();
+        let interruption = self.blocking.as_ref().map(|blocking| blocking.interruption);
+        self.stage = match (&self.stage, interruption) {
+            (Stage::Reading(_), _) => Stage::Read(parts),
+            _ if is_whole => Stage::Applied(parts),
+            (_, Some(Interruption::Close)) => Stage::Withdrawn,
+            (_, Some(Interruption::Error)) => Stage::Replied(Reply::error(UNBLOCKED)),
+            _ => {
+                // A `FLUSHALL` must not run again in the shards that have run it.
+                let is_write = self.plan.is_write();
+                if let Work::Everywhere { done, .. } = &mut self.plan.work
+                    && is_write
+                {
+                    let ran = parts.answers().map(|(shard, _)| shard);
+                    *done = done.iter().copied().chain(ran).collect();
+                }
+                Stage::Void
+            }
+        };
+    }
+
+    fn parts(&self) -> Option<&Parts> {
+        use Stage::{Applied, Cancelling, Logged, Parked, Read, Reading};
+        match &self.stage {
+            Reading(parts) | Logged(parts) | Parked(parts) | Cancelling(parts) => Some(parts),
+            Read(parts) | Applied(parts) => Some(parts),
+            _ => None,
+        }
+    }
+
+    /// The parts, while some of them are awaited.
+    fn parts_mut(&mut self) -> Option<&mut Parts> {
+        use Stage::{Cancelling, Logged, Parked, Reading};
+        match &mut self.stage {
+            Reading(parts) | Logged(parts) | Parked(parts) | Cancelling(parts) => Some(parts),
+            _ => None,
+        }
+    }
+}

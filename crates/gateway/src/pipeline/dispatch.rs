@@ -1,0 +1,376 @@
+//! Sends a connection's commands as early as their order allows.
+//!
+//! - Reads go out together, outside the log, if no logged command is in flight.
+//! - Writes to one shard go out together, and its session keeps them in order.
+//! - A write to another shard waits for the stamp of the one before it, and takes that as its floor.
+//! - Many such writes go out together instead, as a run with one time.
+//! - A read between writes goes through the log with them. One after the last write waits for it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cluster::ShardId;
+use wire::{Read, Time};
+
+use super::Pipeline;
+use super::command::{ANSWER_WITHIN, CLAIM, Command, Parts, Stage};
+use super::failure::Failure;
+use super::pacing::Pacer;
+use super::write_order::Need;
+use crate::plan::Work;
+use crate::shards::{Handle, Shards, Ticket, Write};
+
+/// How far ahead a connection looks for the shards of a run.
+const RUN_COMMANDS: u64 = 4096;
+
+/// A connection asks for a round if it has more than this many changes of shard among so many
+/// commands. Stamps cost it an RTT for each change. A round costs one in all, but holds up others.
+const STAMPED_CHANGES_MAX: usize = 4;
+const LOOK_AHEAD: u64 = 64;
+
+/// How often held writes look whether the nearest replica has caught up.
+const HEALING_CHECK: Duration = Duration::from_millis(100);
+
+/// Why the next command cannot be sent.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Wait {
+    /// There is no unsent command.
+    #[default]
+    Input,
+    /// Earlier commands must be answered first.
+    Results,
+    /// The shard has no replica that takes writes, has too much in flight, or is reserved.
+    Shard(ShardId),
+    /// The time of the previous write, in this shard, is not known yet. A connection that wants a
+    /// round waits for the stamp too, so that it moves even if rounds keep failing.
+    Stamp {
+        shard: ShardId,
+        wants_round: bool,
+    },
+    Round,
+    /// Held writes are being paced.
+    Until(Duration),
+}
+
+impl Wait {
+    /// As `CLIENT LIST` shows it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Wait::Input => "input",
+            Wait::Results => "results",
+            Wait::Shard(_) => "shard",
+            Wait::Stamp { .. } => "stamp",
+            Wait::Round => "round",
+            Wait::Until(_) => "pacing",
+        }
+    }
+}
+
+impl Pipeline {
+    pub fn dispatch(&mut self, now: Duration, shards: &mut Shards, pacer: &mut Pacer) -> Wait {
+        self.waits_for_window = false;
+        self.send_claims(now, shards);
+        while let Some(command) = self.queue.get(self.queue.cursor()) {
+            let sent = if !command.is_unsent() {
+                Ok(())
+            } else if !command.plan().is_write() && self.writes.is_idle() {
+                self.send_read(now, shards)
+            } else if let Some(failure) = self.reason_to_refuse(now, shards) {
+                self.fail(now, self.queue.cursor(), failure, shards);
+                Ok(())
+            } else {
+                self.send_logged(now, shards, pacer)
+            };
+            if let Err(wait) = sent {
+                self.waits_for_window = matches!(wait, Wait::Shard(it) if shards.get(it).is_open());
+                return wait;
+            }
+            self.queue.advance_cursor();
+        }
+        self.cancel_if_due(now, shards);
+        Wait::Input
+    }
+
+    /// Adds the shards that this connection needs to a round that is starting. Returns the floor of
+    /// its run, or `None` if it can no longer use a round.
+    pub fn join_round(
+        &mut self,
+        now: Duration,
+        members: &mut BTreeSet<ShardId>,
+        shards: &Shards,
+    ) -> Option<Time> {
+        let cursor = self.queue.cursor();
+        let end =
+            self.queue.writes_end().min(cursor + self.quota.remaining().unwrap_or(RUN_COMMANDS));
+        self.run_end = cursor;
+        for command in self.queue.range(cursor..end) {
+            if command.is_unsent() {
+                let needed = || self.shards_for_run(command, shards);
+                let is_queued = matches!(command.stage(), Stage::Queued);
+                let is_ready = needed().all(|shard| shards.get(shard).is_ready());
+                if !is_queued || !is_ready || awaits_healing(now, command, shards) {
+                    break;
+                }
+                members.extend(needed());
+            }
+            self.run_end += 1;
+        }
+        (self.run_end > cursor).then(|| self.write_floor(shards))
+    }
+
+    /// Reads the oldest command again if its answer is stale, and with it those behind it that would
+    /// be. Returns whether it did.
+    pub(super) fn repeat_if_stale(&mut self, now: Duration, shards: &mut Shards) -> bool {
+        let positions = self.positions();
+        let Stage::Read(parts) = self.queue.at(positions.head).stage() else { return false };
+        let needed = self.floor.max(parts.time());
+        if parts.answers().all(|(_, answer)| answer.valid_until >= needed) {
+            return false;
+        }
+        let rtt = parts.answers().map(|(shard, _)| shards.get(shard).rtt()).max();
+        self.raise_floor(needed, shards);
+        let floor = self.reads.repeat(positions, needed, shards.floor(), rtt.unwrap_or_default());
+        let template = self.read_template(floor, true);
+        // A read that is still out has missed this floor, and could make all behind it stale again.
+        let sent = self.queue.range(positions.head..positions.cursor);
+        let answered = sent.take_while(|command| command.is_answered()).count() as u64;
+        for number in positions.head..positions.head + answered {
+            let client = self.client;
+            self.queue.update(number, |command| {
+                command.read_again(floor, |shard, part, work| {
+                    let op = op_of(work, part).clone();
+                    let ticket = Ticket { client, command: number, part };
+                    shards.read(now, shard, ticket, Read { op, ..template.clone() })
+                });
+            });
+        }
+        true
+    }
+
+    fn read_template(&self, floor: Time, wants_validity: bool) -> Read {
+        let stale_floor = self.policy.allows_stale_reads.then_some(self.floor);
+        Read { id: 0, floor, stale_floor, op: Bytes::new(), wants_validity }
+    }
+
+    fn send_read(&mut self, now: Duration, shards: &mut Shards) -> Result<(), Wait> {
+        if !self.reads.has_room(self.positions()) {
+            return Err(Wait::Results);
+        }
+        let number = self.queue.cursor();
+        let floor = self.reads.send(number, shards.floor());
+        let work = &self.queue.at(number).plan().work;
+        let has_company = self.queue.len() > 1 || work.merge().is_some();
+        let template = self.read_template(floor, has_company);
+        let mut parts = Parts::default();
+        for (part, shard) in (0..).zip(work.route(shards.map())) {
+            let ticket = Ticket { client: self.client, command: number, part };
+            let read = Read { op: op_of(work, part).clone(), ..template.clone() };
+            parts.push(shard, shards.read(now, shard, ticket, read));
+        }
+        self.queue.update(number, |command| command.start_reading(parts));
+        Ok(())
+    }
+
+    /// Why the next command must fail without being sent, if it must.
+    fn reason_to_refuse(&self, now: Duration, shards: &mut Shards) -> Option<Failure> {
+        let number = self.queue.cursor();
+        let command = self.queue.at(number);
+        let change = command.plan().change.as_ref()?;
+        if let Some(failure) = self.abort.as_ref().and_then(|abort| abort.stops(number, change)) {
+            return Some(failure);
+        }
+        let targets = || command.plan().work.shards(shards.map());
+        let out = targets().find(|&shard| !self.holds_writes() && shards.get(shard).is_out(now));
+        if let Some(shard) = out {
+            shards.get_mut(shard).note_demand(now);
+            Some(Failure::Unavailable)
+        } else if change.grows && targets().any(|shard| shards.get(shard).is_full()) {
+            Some(Failure::Full)
+        } else if command.may_outlive_its_id(now) {
+            Some(Failure::OutlivedId)
+        } else {
+            (now > command.send_by()).then(|| self.reason_for_lateness(command, shards))
+        }
+    }
+
+    fn send_logged(
+        &mut self,
+        now: Duration,
+        shards: &mut Shards,
+        pacer: &mut Pacer,
+    ) -> Result<(), Wait> {
+        let number = self.queue.cursor();
+        if !self.reads.is_idle(self.queue.head()) || number >= self.queue.writes_end() {
+            return Err(Wait::Results);
+        }
+        self.await_quota(now, shards, pacer)?;
+        let command = self.queue.at(number);
+        let target = command.plan().work.only_shard(shards.map());
+        match (command.stage(), command.plan().claim()) {
+            (Stage::Unclaimed, Some(claim)) => {
+                return Err(Wait::Shard(shards.map().owner(claim.slot)));
+            }
+            (Stage::Claiming(..), _) => return Err(Wait::Results),
+            _ => {}
+        }
+        // Shards share no commit, so a fault could void one shard's writes and not a later one's.
+        let changes_shard = target.is_none() || target != self.writes.last_shard();
+        if self.policy.is_strict && changes_shard && !self.writes.is_idle() {
+            return Err(Wait::Results);
+        }
+        let run = self.run_time(shards);
+        if run.is_none() {
+            self.await_order(target, shards)?;
+        }
+        let is_after_another_shard = changes_shard && !self.writes.is_idle();
+        let seq = self.write_parts(now, shards);
+        match (run, target) {
+            (Some(time), _) => self.writes.note_run(number, target, time),
+            (None, None) => unreachable!("a command for several shards needs a run"),
+            (None, Some(shard)) => {
+                self.writes.note_logged(number, shard, seq);
+                // It will probably change shard again, and a question sent now needs no packet.
+                if is_after_another_shard {
+                    shards.get_mut(shard).want_stamp(seq);
+                }
+            }
+        }
+        self.quota.spend();
+        self.last_logged = now;
+        Ok(())
+    }
+
+    /// Puts the next command in its shards' batches. Returns the seq of the last of those.
+    fn write_parts(&mut self, now: Duration, shards: &mut Shards) -> u64 {
+        let number = self.queue.cursor();
+        let command = self.queue.at(number);
+        let keys = command.plan().change.as_ref().map_or(&[][..], |change| &change.keys);
+        let (floor, parked_at) = (self.write_floor(shards), command.parked_at());
+        let (mut parts, mut seq) = (Parts::default(), 0);
+        let work = &command.plan().work;
+        for (part, shard) in (0..).zip(work.route(shards.map())) {
+            let op = op_of(work, part);
+            let ticket = Ticket { client: self.client, command: number, part };
+            let id = shards.write(now, shard, Write { ticket, op, keys, floor, parked_at });
+            parts.push(shard, Handle::Op(id));
+            seq = id.seq;
+        }
+        self.queue.update(number, |command| command.start_logging(parts));
+        seq
+    }
+
+    fn write_floor(&self, shards: &Shards) -> Time {
+        shards.floor().max(self.doubt_floor).max(self.writes.floor())
+    }
+
+    /// The shards that a round must include for the command to join its run.
+    fn shards_for_run<'a>(
+        &self,
+        command: &'a Command,
+        shards: &'a Shards,
+    ) -> impl Iterator<Item = ShardId> + use<'a> {
+        let targets = command.plan().work.shards(shards.map());
+        self.writes.untimed_shard().into_iter().chain(targets)
+    }
+
+    /// The time of the run that is being gathered, if the next command can join it.
+    fn run_time(&self, shards: &Shards) -> Option<Time> {
+        let number = self.queue.cursor();
+        if number >= self.run_end || !self.writes.allows_run() {
+            return None;
+        }
+        let needed = self.shards_for_run(self.queue.at(number), shards);
+        let time = needed.map(|shard| shards.get(shard).run_time()).min()??;
+        (time >= self.write_floor(shards)).then_some(time)
+    }
+
+    /// Succeeds if the next command can go in its shard's next batch, outside a run.
+    fn await_order(&mut self, target: Option<ShardId>, shards: &mut Shards) -> Result<(), Wait> {
+        if let Need::Stamp { shard, seq } = self.writes.need(target) {
+            match shards.get_mut(shard).follow(seq) {
+                Some(stamp) => self.writes.note_stamp(stamp),
+                None => shards.get_mut(shard).want_stamp(seq),
+            }
+        }
+        let wait = match self.writes.need(target) {
+            Need::Outcomes => return Err(Wait::Results),
+            Need::Nothing => None,
+            Need::Round => Some(Wait::Round),
+            Need::Stamp { shard, .. } => {
+                Some(Wait::Stamp { shard, wants_round: self.is_worth_a_round(shards) })
+            }
+        };
+        let mut needed = self.shards_for_run(self.queue.at(self.queue.cursor()), shards);
+        let busy = needed.find(|&shard| !shards.get(shard).is_ready());
+        busy.map(Wait::Shard).or(wait).map_or(Ok(()), Err)
+    }
+
+    fn is_worth_a_round(&self, shards: &Shards) -> bool {
+        let cursor = self.queue.cursor();
+        let commands = self.queue.range(cursor..self.queue.writes_end().min(cursor + LOOK_AHEAD));
+        let targets = commands.flat_map(|command| command.plan().work.shards(shards.map()));
+        let mut last = self.writes.last_shard();
+        let mut changes = targets.filter(|&shard| last.replace(shard) != Some(shard));
+        changes.nth(STAMPED_CHANGES_MAX).is_some()
+    }
+
+    /// Succeeds unless the next command was held through an outage, and must wait its turn.
+    fn await_quota(
+        &mut self,
+        now: Duration,
+        shards: &Shards,
+        pacer: &mut Pacer,
+    ) -> Result<(), Wait> {
+        let command = self.queue.at(self.queue.cursor());
+        if !was_held(now, command) {
+            return Ok(());
+        }
+        if awaits_healing(now, command, shards) {
+            return Err(Wait::Until(now + HEALING_CHECK));
+        }
+        if self.quota.remaining().is_none() {
+            // Quotas that were booked during the outage would all begin at the heal.
+            let mut targets = command.plan().work.shards(shards.map());
+            if let Some(closed) = targets.find(|&shard| !shards.get(shard).is_open()) {
+                return Err(Wait::Shard(closed));
+            }
+            self.quota = pacer.book(now, self.queue.writes_end() - self.queue.cursor());
+        }
+        if now < self.quota.begins() { Err(Wait::Until(self.quota.begins())) } else { Ok(()) }
+    }
+
+    /// Claims change no key, so they need no place in the connection's order and all go at once.
+    fn send_claims(&mut self, now: Duration, shards: &mut Shards) {
+        for _ in 0..self.claims.len() {
+            let Some(number) = self.claims.pop_front() else { break };
+            let command =
+                self.queue.get(number).filter(|it| matches!(it.stage(), Stage::Unclaimed));
+            let Some(claim) = command.and_then(|command| command.plan().claim()) else { continue };
+            let shard = shards.map().owner(claim.slot);
+            if !shards.get(shard).is_ready() {
+                return self.claims.push_front(number);
+            }
+            let ticket = Ticket { client: self.client, command: number, part: CLAIM };
+            let write = Write { ticket, op: &claim.op, keys: &[], floor: 0, parked_at: None };
+            let op = shards.write(now, shard, write);
+            self.queue.update(number, |command| command.start_claiming(shard, op));
+        }
+    }
+}
+
+fn op_of(work: &Work, part: u32) -> &Bytes {
+    work.op(part as usize).expect("work that has parts has ops")
+}
+
+/// Whether the command has waited for longer than any would without `WB.HOLD`.
+fn was_held(now: Duration, command: &Command) -> bool {
+    now >= command.began() + ANSWER_WITHIN && command.parked_at().is_none()
+}
+
+/// Held writes take no detour. A run that crosses regions just after a heal often misses its
+/// reservation, and its writes would then have waited only to be refused.
+fn awaits_healing(now: Duration, command: &Command, shards: &Shards) -> bool {
+    let mut targets = command.plan().work.shards(shards.map());
+    was_held(now, command) && targets.any(|shard| shards.get(shard).is_healing(now))
+}

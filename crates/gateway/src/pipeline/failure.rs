@@ -1,0 +1,87 @@
+//! The reasons for which a gateway gives a command up, and what it tells the client.
+
+use resp::Reply;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Failure {
+    Unavailable,
+    Overloaded,
+    Full,
+    /// A later command of the connection has already taken effect.
+    Overtaken,
+    /// An earlier write of the pipeline to the same slot failed.
+    BehindFailure,
+    /// An earlier write of a strict pipeline failed.
+    BehindStrictFailure,
+    /// A strict pipeline did not get as far as this command in time.
+    OutOfTime,
+    /// A `WB.ONCE` has waited for as long as ids are remembered.
+    OutlivedId,
+    Unreadable,
+    /// The reply to a read, or its connection's replies together, would take too much memory.
+    TooLarge,
+    /// The only failure after which a write may have taken effect.
+    Unknown,
+}
+
+impl Failure {
+    pub fn reply(self) -> Reply {
+        match self {
+            Failure::Full => {
+                Reply::error("OOM command not allowed when used memory > 'maxmemory'.")
+            }
+            Failure::TooLarge => keyspace::errors::REPLY_TOO_LARGE,
+            Failure::Unknown => Reply::error(
+                "UNKNOWN the write was not confirmed in time and may or may not be applied; send \
+                 it again only under WB.ONCE",
+            ),
+            _ => {
+                Reply::error(format!("TRYAGAIN {}", self.reason_to_try_again().unwrap_or_default()))
+            }
+        }
+    }
+
+    /// Whether its reply starts with `TRYAGAIN`, on which some clients repeat a whole pipeline.
+    pub fn invites_retry(self) -> bool {
+        self.reason_to_try_again().is_some()
+    }
+
+    /// The same error under a code that no client retries by itself.
+    pub fn reply_without_retry(self) -> Reply {
+        let Some(reason) = self.reason_to_try_again() else { return self.reply() };
+        Reply::error(format!(
+            "UNKNOWN this command failed, but writes pipelined behind it may be applied, so do not \
+             send the whole pipeline again ({reason})"
+        ))
+    }
+
+    fn reason_to_try_again(self) -> Option<&'static str> {
+        Some(match self {
+            Failure::Unavailable => {
+                "not applied: this node cannot get a write through to a majority of the key's shard"
+            }
+            Failure::Overloaded => "not applied: this node is overloaded",
+            Failure::Overtaken => {
+                "not applied: a replica failed, and later commands of this pipeline have already \
+                 taken effect"
+            }
+            Failure::BehindFailure => {
+                "not applied: an earlier write of this pipeline to the same slot failed"
+            }
+            Failure::BehindStrictFailure => {
+                "not applied: an earlier write failed; send WB.WRITES STRICT to go on"
+            }
+            Failure::OutOfTime => {
+                "not applied: this strict pipeline ran out of time; each change of shard takes a \
+                 commit, so send fewer at once or allow longer with WB.HOLD"
+            }
+            Failure::OutlivedId => {
+                "not applied: it has waited for longer than WB.ONCE remembers an id"
+            }
+            Failure::Unreadable => {
+                "no replica in reach can show that it is up to date; READONLY allows stale reads"
+            }
+            Failure::Full | Failure::TooLarge | Failure::Unknown => return None,
+        })
+    }
+}

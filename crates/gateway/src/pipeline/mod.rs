@@ -1,0 +1,501 @@
+//! One connection's commands, which must take effect and be answered in the order sent.
+//!
+//! This layer knows no socket and no byte stream. Its owner pushes plans, calls
+//! [`Pipeline::dispatch`], passes the shards' results in, and pops answered commands.
+//!
+//! ```text
+//! command      the stages of a command's life, and every transition between them
+//! queue        the commands, and which have been sent
+//! dispatch     sends each command as early as the order allows
+//! read_order   reads that run side by side
+//! write_order  writes that span shards
+//! abort        what follows a failed write
+//! pacing       writes that were held through an outage
+//! failure      the errors
+//! ```
+
+mod abort;
+mod command;
+mod dispatch;
+mod failure;
+mod pacing;
+mod queue;
+mod read_order;
+mod write_order;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keyspace::limits::REPLY_BYTES_MAX;
+use resp::Reply;
+use wire::Time;
+
+use crate::event::ClientId;
+use crate::plan::{Plan, Work};
+use crate::shards::{Handle, ShardResult, Shards, Ticket};
+use abort::{Abort, HOLD_ERROR_FOR};
+pub use abort::{PAUSE, Traffic};
+use command::{ANSWER_WITHIN, CLAIM};
+pub use command::{Arrival, Command, Interruption, Parts, Stage};
+pub use dispatch::Wait;
+pub use failure::Failure;
+pub use pacing::Pacer;
+use pacing::Quota;
+use queue::Queue;
+use read_order::{Positions, ReadOrder};
+use write_order::WriteOrder;
+
+/// No more is parsed while this much is unanswered.
+const QUEUE_BYTES: usize = 32 << 20;
+
+/// Nor while this much waits for a shard that is working, but has too much in flight. A command's
+/// deadline runs from when it is parsed, so a bulk load would otherwise be refused for its own size.
+const BACKPRESSURE_BYTES: usize = 2 << 20;
+const UNSENT_BYTES: usize = 2 << 20;
+
+/// What a client has chosen for its connection.
+#[derive(Clone, Copy, Default)]
+pub struct Policy {
+    /// How long its writes may wait out an outage.
+    pub hold: Duration,
+    /// The writes that take effect are the first so many that were sent, in all shards.
+    pub is_strict: bool,
+    /// It reads on while its node is cut off.
+    pub allows_stale_reads: bool,
+}
+
+pub struct Pipeline {
+    client: ClientId,
+    policy: Policy,
+    /// The most memory that replies may hold while they wait for an earlier one.
+    max_reply_bytes: usize,
+    queue: Queue,
+    /// Reads outside the log and logged commands are never in flight together.
+    reads: ReadOrder,
+    writes: WriteOrder,
+    abort: Option<Box<Abort>>,
+    quota: Quota,
+    /// The commands whose `WB.ONCE` claim is still to be sent.
+    claims: VecDeque<u64>,
+    /// Only commands below this number may join the coming run, since they came before its round.
+    run_end: u64,
+    last_logged: Duration,
+    /// The next command's shard takes writes, but has no room for it yet.
+    waits_for_window: bool,
+    /// The highest order time that this connection has been shown.
+    floor: Time,
+    /// The last order time at which a write that got `UNKNOWN` can take effect. Later writes follow it.
+    doubt_floor: Time,
+}
+
+impl Pipeline {
+    pub fn new(client: ClientId, max_reply_bytes: usize) -> Pipeline {
+        Pipeline {
+            client,
+            policy: Policy::default(),
+            max_reply_bytes,
+            queue: Queue::default(),
+            reads: ReadOrder::default(),
+            writes: WriteOrder::default(),
+            abort: None,
+            quota: Quota::default(),
+            claims: VecDeque::new(),
+            run_end: 0,
+            last_logged: Duration::ZERO,
+            waits_for_window: false,
+            floor: 0,
+            doubt_floor: 0,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.queue.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.queue.bytes()
+    }
+
+    pub fn holds_writes(&self) -> bool {
+        !self.policy.hold.is_zero()
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        self.queue.last().is_some_and(Command::is_blocked)
+    }
+
+    /// Whether another command may be pushed. Under `WB.HOLD` the limit on memory is the node's.
+    pub fn has_room(&self, node_has_room_to_hold: bool) -> bool {
+        let Some(last) = self.queue.last() else { return true };
+        let has_space = if self.holds_writes() {
+            node_has_room_to_hold
+        } else {
+            // Once a write has failed, the rest of its pipeline is owed a prompt answer too.
+            let pushes_back = self.waits_for_window && !self.is_aborting();
+            self.queue.bytes() < QUEUE_BYTES
+                && !(pushes_back && self.queue.unsent_bytes() >= BACKPRESSURE_BYTES)
+        };
+        has_space && !last.plan().is_barrier()
+    }
+
+    /// Changes whenever a command is popped, sent, or taken back to be sent again.
+    pub fn progress(&self) -> (u64, u64) {
+        (self.queue.head(), self.queue.cursor())
+    }
+
+    /// When it last sent a command to a log. Those that have gone longest without are served first.
+    pub fn last_logged(&self) -> Duration {
+        self.last_logged
+    }
+
+    pub fn set_policy(&mut self, policy: Policy) {
+        self.policy = policy;
+    }
+
+    /// The client says that a new pipeline begins, so earlier failures no longer count.
+    pub fn forget_failures(&mut self) {
+        assert!(self.is_empty());
+        self.abort = None;
+    }
+
+    /// Notes what a reply shows, so that nothing older is shown after it.
+    pub fn raise_floor(&mut self, time: Time, shards: &mut Shards) {
+        self.floor = self.floor.max(time);
+        shards.raise_floor(time);
+    }
+
+    #[inline]
+    pub fn push(&mut self, plan: Plan, arrival: Arrival) {
+        let has_claim = plan.claim().is_some();
+        let number = self.queue.push(Command::planned(plan, arrival, self.patience()));
+        if has_claim {
+            self.claims.push_back(number);
+        }
+    }
+
+    pub fn push_reply(&mut self, reply: Reply, arrival: Arrival) {
+        self.queue.push(Command::replied(reply, arrival, self.patience()));
+    }
+
+    /// Queues a command only to refuse it in its turn, without the memory that its ops would hold.
+    pub fn push_refused(
+        &mut self,
+        plan: Plan,
+        arrival: Arrival,
+        failure: Failure,
+        shards: &mut Shards,
+    ) {
+        let plan = Plan { work: Work::Nothing, ..plan };
+        let number = self.queue.push(Command::planned(plan, arrival, self.patience()));
+        self.fail(arrival.now, number, failure, shards);
+    }
+
+    /// Takes a shard's result. Gives it back if the command has had some other answer meanwhile.
+    pub fn take_result(
+        &mut self,
+        now: Duration,
+        Ticket { command: number, part, .. }: Ticket,
+        result: ShardResult,
+        shards: &mut Shards,
+    ) -> Result<(), ShardResult> {
+        let Some(command) = self.queue.get(number).filter(|it| it.awaits(part)) else {
+            return Err(result);
+        };
+        let is_read = !command.plan().is_write();
+        match &result {
+            _ if part == CLAIM => {}
+            // At once, since nothing may pass one part of a `FLUSHALL` while others are awaited.
+            ShardResult::Void { .. } => self.writes.note_broken(),
+            ShardResult::Unknown { lapses_at } => {
+                self.doubt_floor = self.doubt_floor.max(*lapses_at)
+            }
+            ShardResult::Answered(answer) if is_read => self.reads.note_answer(answer.reply.len()),
+            _ => {}
+        }
+        let patience = self.patience();
+        let taken = self.queue.update(number, |it| it.take_result(now, patience, part, result));
+        if let Err(failure) = taken {
+            self.fail(now, number, failure, shards);
+        } else if is_read && self.is_too_large(number) {
+            self.fail(now, number, Failure::TooLarge, shards);
+        } else if matches!(self.queue.at(number).stage(), Stage::Unclaimed) {
+            self.claims.push_back(number);
+        }
+        Ok(())
+    }
+
+    /// The op to put in a new copy of its batch, or `None` for a blank.
+    pub fn op_to_resend(&mut self, now: Duration, ticket: Ticket) -> Option<Bytes> {
+        let command = self.queue.get(ticket.command).filter(|it| it.awaits(ticket.part))?;
+        if ticket.part == CLAIM {
+            return command.plan().claim().map(|claim| claim.op.clone());
+        }
+        let is_in_time = now <= command.send_by() && !command.may_outlive_its_id(now);
+        let op = command.plan().work.op(ticket.part as usize).cloned();
+        op.filter(|_| self.writes.allow_resend(ticket.command, is_in_time))
+    }
+
+    /// Fails the commands whose deadline has passed, and cancels a blocking pop whose time is up.
+    pub fn expire(&mut self, now: Duration, shards: &mut Shards) {
+        self.cancel_if_due(now, shards);
+        for number in self.queue.head()..self.queue.tail() {
+            let command = self.queue.at(number);
+            if now < command.deadline() {
+                break;
+            }
+            if command.is_answered() {
+                continue;
+            }
+            let failure = if command.awaits_outcome() && command.plan().is_write() {
+                for (shard, _) in command.handles() {
+                    self.doubt_floor = self.doubt_floor.max(shards.get_mut(shard).lapsed_by(now));
+                }
+                Failure::Unknown
+            } else {
+                self.reason_for_lateness(command, shards)
+            };
+            self.fail(now, number, failure, shards);
+        }
+    }
+
+    /// Whether the oldest command can be popped. If it came back void, or its answer is stale, this
+    /// sees to that instead.
+    #[inline]
+    pub fn settle_head(&mut self, now: Duration, traffic: &Traffic, shards: &mut Shards) -> bool {
+        let head = self.queue.head();
+        let Some(command) = self.queue.get(head) else { return false };
+        match command.stage() {
+            Stage::Read(_) => !self.repeat_if_stale(now, shards),
+            Stage::Failed { .. } => !self.holds_error_back(now, traffic),
+            Stage::Void => {
+                self.resolve_void(now, shards);
+                matches!(self.queue.at(head).stage(), Stage::Failed { .. })
+                    && !self.holds_error_back(now, traffic)
+            }
+            _ => command.is_answered(),
+        }
+    }
+
+    /// Takes the oldest command, which [`Pipeline::settle_head`] has found ready.
+    #[inline]
+    pub fn pop(&mut self, shards: &mut Shards) -> Command {
+        let command = self.queue.pop();
+        self.reads.note_head(self.queue.head());
+        self.writes.note_head(self.queue.head());
+        if let Stage::Read(parts) | Stage::Applied(parts) = command.stage() {
+            self.raise_floor(parts.time(), shards);
+        }
+        command
+    }
+
+    /// Whether `TRYAGAIN` for `failed`, which has just been popped, could make a client repeat a
+    /// write that takes effect. go-redis sends a whole pipeline again if that is its first reply.
+    pub fn retry_is_unsafe(&self, failed: &Command, traffic: &Traffic) -> bool {
+        if !self.may_provoke_retry(failed) {
+            return false;
+        }
+        let may_run = |command: &Command| {
+            let has_failed = matches!(command.stage(), Stage::Failed { .. });
+            command.plan().is_write() && (!has_failed || command.may_have_effect())
+        };
+        let is_still_arriving = !self.is_empty() && !traffic.has_paused;
+        traffic.has_unparsed
+            || traffic.is_in_transaction
+            || is_still_arriving
+            || self.queue.range(0..u64::MAX).any(may_run)
+    }
+
+    /// Ends the refusals that follow a failed write, once its pipeline is over.
+    pub fn review_abort(&mut self, now: Duration, traffic: &Traffic) {
+        let Positions { head, tail, .. } = self.positions();
+        self.abort.take_if(|abort| abort.review(now, traffic, head, tail));
+    }
+
+    pub fn is_aborting(&self) -> bool {
+        self.abort.is_some()
+    }
+
+    /// When it must be looked at again, even if nothing happens.
+    pub fn next_timeout(&self, now: Duration) -> Duration {
+        let head = self.queue.get(self.queue.head());
+        let awaits_pause = self.abort.as_ref().is_some_and(|abort| abort.awaits_pause())
+            || head.is_some_and(|head| matches!(head.stage(), Stage::Failed { .. }));
+        let next = self.queue.get(self.queue.cursor()).filter(|it| it.plan().is_write());
+        let timeouts = [
+            awaits_pause.then(|| now + PAUSE / 2),
+            head.filter(|head| !head.is_answered()).map(Command::deadline),
+            next.map(|next| next.send_by() + Duration::from_nanos(1)),
+            self.queue.last().and_then(Command::interruption_due),
+        ];
+        timeouts.into_iter().flatten().min().unwrap_or(Duration::MAX)
+    }
+
+    /// Makes its blocking pop stop waiting. Returns whether it has one.
+    pub fn interrupt(&mut self, now: Duration, interruption: Interruption) -> bool {
+        !self.is_empty()
+            && self.queue.update(self.queue.tail() - 1, |it| it.interrupt(now, interruption))
+    }
+
+    /// Ends a blocking pop whose client has left. As in Redis, it gets no reply. Returns whether
+    /// there was one.
+    pub fn withdraw_blocking_pop(&mut self, shards: &mut Shards) -> bool {
+        let is_blocked = self.is_blocked();
+        if is_blocked {
+            self.abandon(self.queue.tail() - 1, shards);
+            self.queue.update(self.queue.tail() - 1, Command::withdraw);
+        }
+        is_blocked
+    }
+
+    /// Ends the reads outside the log of a client that has gone, since nobody would see their replies.
+    pub fn withdraw_reads(&mut self, shards: &mut Shards) {
+        for number in self.queue.head()..self.queue.tail() {
+            let command = self.queue.at(number);
+            let is_outside_log =
+                matches!(command.stage(), Stage::Queued | Stage::Reading(_) | Stage::Read(_));
+            if is_outside_log && !command.plan().is_write() {
+                self.abandon(number, shards);
+                self.queue.update(number, Command::withdraw);
+            }
+        }
+    }
+
+    /// Stops holding writes, because the client or the node is leaving.
+    pub fn end_hold(&mut self, now: Duration, is_node_leaving: bool) {
+        if !std::mem::take(&mut self.policy.hold).is_zero() {
+            for number in self.queue.head()..self.queue.tail() {
+                self.queue.update(number, |command| command.end_hold(now, is_node_leaving));
+            }
+        }
+    }
+
+    /// Gives back the memory of a queue that has emptied.
+    pub fn shrink(&mut self) {
+        self.queue.shrink();
+    }
+
+    pub fn check_invariants(&self) {
+        self.queue.check_invariants();
+        let sent = || self.queue.range(0..self.queue.cursor());
+        let is_reading = sent().any(|command| matches!(command.stage(), Stage::Reading(_)));
+        let is_logging = sent().any(Command::awaits_outcome);
+        assert!(!is_reading || !self.reads.is_idle(self.queue.head()));
+        assert!(!is_logging || !self.writes.is_idle());
+        assert!(self.reads.is_idle(self.queue.head()) || self.writes.is_idle());
+    }
+
+    /// How long a command may go unanswered.
+    fn patience(&self) -> Duration {
+        ANSWER_WITHIN.max(self.policy.hold)
+    }
+
+    fn positions(&self) -> Positions {
+        Positions { head: self.queue.head(), cursor: self.queue.cursor(), tail: self.queue.tail() }
+    }
+
+    fn is_too_large(&self, number: u64) -> bool {
+        self.queue.at(number).reply_bytes() > REPLY_BYTES_MAX
+            || number > self.queue.head() && self.queue.reply_bytes() > self.max_reply_bytes
+    }
+
+    /// Whether a client may answer this command's error by repeating the commands behind it. Behind a
+    /// failed write of a strict pipeline, none has taken effect.
+    fn may_provoke_retry(&self, command: &Command) -> bool {
+        matches!(command.stage(), Stage::Failed { failure, .. } if failure.invites_retry())
+            && command.begins_pipeline()
+            && !(self.policy.is_strict && command.plan().is_write())
+    }
+
+    /// Whether the oldest command's error must wait for the rest of its pipeline to arrive.
+    fn holds_error_back(&self, now: Duration, traffic: &Traffic) -> bool {
+        let head = self.queue.at(self.queue.head());
+        let Stage::Failed { at, .. } = *head.stage() else { return false };
+        let matters = self.may_provoke_retry(head)
+            || self.abort.as_ref().is_some_and(|abort| abort.is_cause(self.queue.head()));
+        matters && now < at + HOLD_ERROR_FOR && !traffic.has_paused
+    }
+
+    /// The failure of a command that could not be sent or answered in time.
+    fn reason_for_lateness(&self, command: &Command, shards: &Shards) -> Failure {
+        let mut targets = command.plan().work.shards(shards.map());
+        if self.policy.is_strict
+            && command.is_unsent()
+            && targets.all(|shard| shards.get(shard).is_open())
+        {
+            Failure::OutOfTime
+        } else if command.plan().is_write() {
+            Failure::Unavailable
+        } else {
+            Failure::Unreadable
+        }
+    }
+
+    /// Answers a command with an error, and aborts its pipeline if it was a write.
+    fn fail(&mut self, now: Duration, number: u64, failure: Failure, shards: &mut Shards) {
+        self.abandon(number, shards);
+        let failure = self.queue.update(number, |command| command.fail(now, failure));
+        if let Some(change) = &self.queue.at(number).plan().change {
+            let is_strict = self.policy.is_strict;
+            match &mut self.abort {
+                Some(abort) => abort.note_failure(now, number, change, failure),
+                None => self.abort = Some(Box::new(Abort::new(number, change, failure, is_strict))),
+            }
+        }
+    }
+
+    /// Tells the shards that nobody waits for this command any more.
+    fn abandon(&mut self, number: u64, shards: &mut Shards) {
+        let command = self.queue.at(number);
+        if command.awaits_outcome() {
+            self.writes.note_broken();
+        }
+        for (shard, handle) in command.handles() {
+            let shard = shards.get_mut(shard);
+            shard.abandon(handle);
+            if let (Handle::Op(op), true) =
+                (handle, command.is_blocked() && command.awaits_outcome())
+            {
+                shard.cancel(op, false);
+            }
+        }
+    }
+
+    fn cancel_if_due(&mut self, now: Duration, shards: &mut Shards) {
+        let Some(last) = self.queue.last() else { return };
+        if last.interruption_due().is_none_or(|due| now < due) {
+            return;
+        }
+        let [(shard, Handle::Op(op))] = last.handles()[..] else {
+            unreachable!("a blocking pop is one op");
+        };
+        let patience = self.patience();
+        let wants_nil =
+            self.queue.update(self.queue.tail() - 1, |it| it.start_cancelling(now, patience));
+        shards.get_mut(shard).cancel(op, wants_nil);
+    }
+
+    /// Decides about the void command at the head, once all behind it have their outcomes. If none of
+    /// them has taken effect, they are all simply sent again.
+    fn resolve_void(&mut self, now: Duration, shards: &mut Shards) {
+        let Positions { head, cursor, .. } = self.positions();
+        if self.queue.range(head..cursor).rev().any(Command::awaits_outcome) {
+            return;
+        }
+        let last_effect = (head + 1..cursor).rev().find(|&it| self.queue.at(it).may_have_effect());
+        let Some(last_effect) = last_effect else {
+            self.queue.rewind();
+            self.writes = WriteOrder::default();
+            return;
+        };
+        for number in head..last_effect {
+            if matches!(self.queue.at(number).stage(), Stage::Void) {
+                self.fail(now, number, Failure::Overtaken, shards);
+            }
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! A connection's unanswered commands in the order sent, and the memory that they hold.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use super::command::Command;
+
+/// A queue that grew beyond this gives its memory back once it is empty.
+const IDLE_CAPACITY: usize = 16;
+
+/// Commands are numbered from 0 in the order of their arrival.
+#[derive(Default)]
+pub struct Queue {
+    commands: VecDeque<Command>,
+    /// The number of the oldest command.
+    head: u64,
+    /// The number of the next command to send. Commands are sent in order.
+    cursor: u64,
+    /// One past the number of the last write.
+    writes_end: u64,
+    request_bytes: usize,
+    /// The part of `request_bytes` that is at or behind the cursor.
+    unsent_bytes: usize,
+    reply_bytes: usize,
+}
+
+impl Queue {
+    pub fn is_empty(&self) -> bool {
+        self.commands.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.commands.len()
+    }
+
+    pub fn head(&self) -> u64 {
+        self.head
+    }
+
+    pub fn cursor(&self) -> u64 {
+        self.cursor
+    }
+
+    /// The number that the next command will get.
+    pub fn tail(&self) -> u64 {
+        self.head + self.commands.len() as u64
+    }
+
+    pub fn writes_end(&self) -> u64 {
+        self.writes_end
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.request_bytes + self.reply_bytes
+    }
+
+    pub fn unsent_bytes(&self) -> usize {
+        self.unsent_bytes
+    }
+
+    pub fn reply_bytes(&self) -> usize {
+        self.reply_bytes
+    }
+
+    pub fn get(&self, number: u64) -> Option<&Command> {
+        self.commands.get(number.checked_sub(self.head)? as usize)
+    }
+
+    /// For a number that is known to be in the queue.
+    pub fn at(&self, number: u64) -> &Command {
+        &self.commands[(number - self.head) as usize]
+    }
+
+    pub fn last(&self) -> Option<&Command> {
+        self.commands.back()
+    }
+
+    /// The commands with these numbers, as far as they are in the queue.
+    pub fn range(&self, numbers: Range<u64>) -> impl DoubleEndedIterator<Item = &Command> {
+        let position = |number: u64| (number.clamp(self.head, self.tail()) - self.head) as usize;
+        self.commands.range(position(numbers.start)..position(numbers.end.max(numbers.start)))
+    }
+
+    /// Returns the command's number.
+    #[inline]
+    pub fn push(&mut self, command: Command) -> u64 {
+        let number = self.tail();
+        if command.plan().is_write() {
+            self.writes_end = number + 1;
+        }
+        self.request_bytes += command.request_bytes();
+        self.unsent_bytes += command.request_bytes();
+        self.reply_bytes += command.reply_bytes();
+        self.commands.push_back(command);
+        number
+    }
+
+    /// The only way to change a command, so that the totals stay true.
+    #[inline]
+    pub fn update<R>(&mut self, number: u64, change: impl FnOnce(&mut Command) -> R) -> R {
+        let command = &mut self.commands[(number - self.head) as usize];
+        self.reply_bytes -= command.reply_bytes();
+        let result = change(command);
+        self.reply_bytes += command.reply_bytes();
+        result
+    }
+
+    pub fn advance_cursor(&mut self) {
+        self.unsent_bytes -= self.at(self.cursor).request_bytes();
+        self.cursor += 1;
+    }
+
+    /// Starts sending again from the head.
+    pub fn rewind(&mut self) {
+        for number in self.head..self.cursor {
+            self.update(number, Command::rewind);
+        }
+        self.cursor = self.head;
+        self.unsent_bytes = self.request_bytes;
+    }
+
+    #[inline]
+    pub fn pop(&mut self) -> Command {
+        if self.cursor == self.head {
+            self.advance_cursor();
+        }
+        let command = self.commands.pop_front().expect("the cursor is past the head");
+        self.head += 1;
+        self.request_bytes -= command.request_bytes();
+        self.reply_bytes -= command.reply_bytes();
+        command
+    }
+
+    pub fn shrink(&mut self) {
+        self.commands.shrink_to(IDLE_CAPACITY);
+    }
+
+    pub fn check_invariants(&self) {
+        assert!((self.head..=self.tail()).contains(&self.cursor));
+        let unsent = || self.range(self.cursor..self.tail());
+        assert!(self.range(self.head..self.cursor).all(|command| !command.is_unsent()));
+        assert!(unsent().all(|command| command.is_unsent() || command.is_answered()));
+        assert_eq!(self.unsent_bytes, unsent().map(Command::request_bytes).sum());
+        assert_eq!(self.request_bytes, self.commands.iter().map(Command::request_bytes).sum());
+        assert_eq!(self.reply_bytes, self.commands.iter().map(Command::reply_bytes).sum());
+        assert!(self.commands.iter().rev().skip(1).all(|command| !command.plan().is_barrier()));
+    }
+}

@@ -1,0 +1,144 @@
+//! Decides which clients to serve: the one wait list and the one timer table of a gateway.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use cluster::ShardId;
+use rustc_hash::FxHashMap;
+
+use crate::event::ClientId;
+use crate::pipeline::Wait;
+
+/// Where one client is on the scheduler's lists.
+#[derive(Default)]
+struct Entry {
+    is_ready: bool,
+    timer: Option<Duration>,
+    /// The shard that it waits for, and its rank among those that do.
+    waiting: Option<(ShardId, Duration)>,
+}
+
+#[derive(Default)]
+pub struct Scheduler {
+    entries: FxHashMap<ClientId, Entry>,
+    ready: Vec<ClientId>,
+    timers: BTreeSet<(Duration, ClientId)>,
+    waiting: BTreeSet<(ShardId, Duration, ClientId)>,
+    want_round: BTreeSet<ClientId>,
+    in_round: Vec<ClientId>,
+}
+
+impl Scheduler {
+    pub fn add(&mut self, id: ClientId) {
+        self.entries.insert(id, Entry::default());
+        self.wake(id);
+    }
+
+    pub fn remove(&mut self, id: ClientId) {
+        let Some(Entry { timer, waiting, .. }) = self.entries.remove(&id) else { return };
+        if let Some(due) = timer {
+            self.timers.remove(&(due, id));
+        }
+        if let Some((shard, rank)) = waiting {
+            self.waiting.remove(&(shard, rank, id));
+        }
+    }
+
+    /// Has the client served in the next turn.
+    pub fn wake(&mut self, id: ClientId) {
+        if self.entries.get_mut(&id).is_some_and(|it| !std::mem::replace(&mut it.is_ready, true)) {
+            self.ready.push(id);
+        }
+    }
+
+    /// Notes what a client that has just been served waits for. Among those that wait for one shard,
+    /// the lowest `rank` is served first.
+    pub fn sleep(&mut self, id: ClientId, wait: Wait, rank: Duration, timeout: Duration) {
+        let entry = self.entries.get_mut(&id).expect("it has just been served");
+        entry.is_ready = false;
+        let waiting = match wait {
+            Wait::Shard(shard) | Wait::Stamp { shard, .. } => Some((shard, rank)),
+            _ => None,
+        };
+        if waiting != entry.waiting {
+            if let Some((shard, rank)) = std::mem::replace(&mut entry.waiting, waiting) {
+                self.waiting.remove(&(shard, rank, id));
+            }
+            self.waiting.extend(waiting.map(|(shard, rank)| (shard, rank, id)));
+        }
+        if matches!(wait, Wait::Round | Wait::Stamp { wants_round: true, .. }) {
+            self.want_round.insert(id);
+        }
+        // An earlier timer is left to fire. That is cheaper than moving it for every command.
+        let due = if let Wait::Until(time) = wait { time.min(timeout) } else { timeout };
+        if due < entry.timer.unwrap_or(Duration::MAX) {
+            if let Some(later) = entry.timer.replace(due) {
+                self.timers.remove(&(later, id));
+            }
+            self.timers.insert((due, id));
+        }
+    }
+
+    pub fn fire_timers(&mut self, now: Duration) {
+        while let Some(&(_, id)) = self.timers.first().filter(|(due, _)| *due <= now) {
+            self.timers.pop_first();
+            self.entries.get_mut(&id).expect("a timer has its client").timer = None;
+            self.wake(id);
+        }
+    }
+
+    pub fn is_waiting_for(&self, shard: ShardId) -> bool {
+        self.waiters_of(shard).next().is_some()
+    }
+
+    /// Wakes the clients that wait for a shard. It may have room for only a few, so they go ahead of
+    /// the clients that have only just asked.
+    pub fn wake_waiters(&mut self, shard: ShardId) {
+        let waiters: Vec<ClientId> = self.waiters_of(shard).collect();
+        for id in &waiters {
+            self.entries.get_mut(id).expect("a waiter has its client").is_ready = true;
+        }
+        self.ready.splice(..0, waiters);
+    }
+
+    /// The clients to serve now. One may be listed twice, so ask [`Scheduler::is_ready`] for each.
+    pub fn take_ready(&mut self) -> Vec<ClientId> {
+        std::mem::take(&mut self.ready)
+    }
+
+    pub fn is_ready(&self, id: ClientId) -> bool {
+        self.entries.get(&id).is_some_and(|entry| entry.is_ready)
+    }
+
+    /// Makes the clients that want a round, and that `joins` accepts, the members of a new one.
+    pub fn start_round(&mut self, mut joins: impl FnMut(ClientId) -> bool) {
+        for id in std::mem::take(&mut self.want_round) {
+            // Otherwise something has changed since it asked, and it must find out what.
+            if joins(id) { self.in_round.push(id) } else { self.wake(id) }
+        }
+    }
+
+    pub fn end_round(&mut self) -> Vec<ClientId> {
+        std::mem::take(&mut self.in_round)
+    }
+
+    pub fn next_wake(&self) -> Duration {
+        if !self.ready.is_empty() {
+            return Duration::ZERO;
+        }
+        self.timers.first().map_or(Duration::MAX, |&(due, _)| due)
+    }
+
+    pub fn check_invariants(&self) {
+        let entries = || self.entries.iter();
+        assert_eq!(self.timers, entries().filter_map(|(&id, it)| Some((it.timer?, id))).collect());
+        let waiting = entries().filter_map(|(&id, it)| it.waiting.map(|it| (it.0, it.1, id)));
+        assert_eq!(self.waiting, waiting.collect());
+        assert!(entries().all(|(id, entry)| !entry.is_ready || self.ready.contains(id)));
+    }
+
+    fn waiters_of(&self, shard: ShardId) -> impl Iterator<Item = ClientId> {
+        let from = self.waiting.range((shard, Duration::ZERO, 0)..);
+        from.take_while(move |waiter| waiter.0 == shard).map(|waiter| waiter.2)
+    }
+}

@@ -1,0 +1,70 @@
+//! What a gateway knows of its own node, for commands such as `INFO` to show.
+
+use crate::config::Config;
+use crate::latency::Latencies;
+use crate::slowlog::SlowLog;
+
+/// Fields for `INFO` that only the node knows, by section.
+pub type NodeInfo = Vec<(&'static str, Vec<(String, String)>)>;
+
+pub struct Server {
+    pub config: Config,
+    pub stats: Stats,
+    pub latencies: Latencies,
+    pub slow_log: SlowLog,
+    pub node_info: NodeInfo,
+}
+
+impl Server {
+    pub fn new(config: Config) -> Server {
+        Server {
+            config,
+            stats: Stats::default(),
+            latencies: Latencies::default(),
+            slow_log: SlowLog::default(),
+            node_info: NodeInfo::new(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stats {
+    pub clients: usize,
+    pub connections: u64,
+    pub commands: u64,
+    /// Commands that were answered with `TRYAGAIN` or `OOM`.
+    pub refused: u64,
+    /// Writes that were answered with `UNKNOWN`.
+    pub unknown: u64,
+    /// The times that a shard's open batches were sent again.
+    pub resends: u64,
+    pub usage: Usage,
+}
+
+/// What one connection holds, or all of them together.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Usage {
+    /// Unanswered commands, without and with `WB.HOLD`.
+    pub queued_bytes: usize,
+    pub held_bytes: usize,
+    /// Replies that wait to be written.
+    pub output_bytes: usize,
+    pub blocked_clients: usize,
+}
+
+impl Usage {
+    /// Changes a total in which one connection's share has gone from `old` to `new`.
+    pub fn replace(&mut self, old: Usage, new: Usage) {
+        self.queued_bytes = self.queued_bytes + new.queued_bytes - old.queued_bytes;
+        self.held_bytes = self.held_bytes + new.held_bytes - old.held_bytes;
+        self.output_bytes = self.output_bytes + new.output_bytes - old.output_bytes;
+        self.blocked_clients = self.blocked_clients + new.blocked_clients - old.blocked_clients;
+    }
+}
+
+/// The number of shards in which the nearest replica can be used.
+#[derive(Clone, Copy, Debug)]
+pub struct Reach {
+    pub readable: usize,
+    pub writable: usize,
+}

@@ -1,0 +1,226 @@
+//! One connection to one replica, with its failure detector.
+//!
+//! A gateway has a link to every shard, which is far too many for heartbeats. It pings only when an
+//! answer is overdue, so an idle link costs nothing.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use wire::{Request, Reserve, Response, Status, Time, span};
+
+use crate::event::{Event, ReplicaId};
+
+/// How long past the RTT a ping may go unanswered before other replicas are dialled, before they
+/// are used, and before this link is closed and dialled again.
+const LATE_AFTER: Duration = Duration::from_millis(50);
+const SILENT_AFTER: Duration = Duration::from_millis(100);
+const DEAD_AFTER: Duration = Duration::from_secs(3);
+
+/// The wait before dialling again grows by this much with each failure, up to one of two limits.
+const REDIAL_STEP: Duration = Duration::from_millis(50);
+const URGENT_REDIAL_MAX: Duration = Duration::from_millis(250);
+const REDIAL_MAX: Duration = Duration::from_secs(1);
+
+const MAX_SLOWNESS: Duration = Duration::from_millis(70);
+const MAX_RTT: Duration = Duration::from_millis(500);
+
+/// What the links have for the gateway's caller.
+#[derive(Default)]
+pub struct Outbox {
+    pub requests: VecDeque<(ReplicaId, Request)>,
+    pub events: VecDeque<Event>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    New,
+    Dialling,
+    Up,
+    Down { since: Duration },
+}
+
+pub struct Link {
+    replica: ReplicaId,
+    phase: Phase,
+    failures: u32,
+    /// What the replica last said of itself, and when. All false until it has spoken.
+    status: Status,
+    status_heard: Duration,
+    /// When something was last heard, or nothing was expected.
+    quiet_since: Duration,
+    ping_sent: Option<Duration>,
+    /// Since when a ping has been out and nothing at all has been heard.
+    doubted_since: Option<Duration>,
+    is_silent: bool,
+    /// The round and the departure of a reservation that is being timed.
+    reserve_sent: Option<(u64, Duration)>,
+    smoothed_rtt: Option<Duration>,
+    last_rtt: Option<Duration>,
+}
+
+impl Link {
+    pub fn new(replica: ReplicaId) -> Link {
+        Link {
+            replica,
+            phase: Phase::New,
+            failures: 0,
+            status: Status::default(),
+            status_heard: Duration::ZERO,
+            quiet_since: Duration::ZERO,
+            ping_sent: None,
+            doubted_since: None,
+            is_silent: false,
+            reserve_sent: None,
+            smoothed_rtt: None,
+            last_rtt: None,
+        }
+    }
+
+    pub fn replica(&self) -> ReplicaId {
+        self.replica
+    }
+
+    pub fn status(&self) -> &Status {
+        &self.status
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.phase == Phase::Up
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.is_silent
+    }
+
+    pub fn is_late(&self, now: Duration) -> bool {
+        self.has_been_doubted(now, LATE_AFTER)
+    }
+
+    pub fn is_dead(&self, now: Duration) -> bool {
+        self.has_been_doubted(now, DEAD_AFTER)
+    }
+
+    pub fn takes_reads(&self) -> bool {
+        self.status.serving && !self.is_silent
+    }
+
+    pub fn takes_writes(&self) -> bool {
+        self.status.term.is_some() && !self.is_silent
+    }
+
+    /// An estimate of the order time that the replica would give a batch now.
+    pub fn order_time(&self, now: Duration) -> Time {
+        self.status.clock.saturating_add(span(now.saturating_sub(self.status_heard)))
+    }
+
+    /// The time of day on the cluster's clock, if the replica has told it.
+    pub fn time_of_day(&self, now: Duration) -> Option<Time> {
+        let elapsed = span(now.saturating_sub(self.status_heard));
+        self.status.serving.then(|| self.status.wall.saturating_add(elapsed))
+    }
+
+    /// An estimate of the RTT that one slow answer does not raise for long.
+    pub fn rtt(&self) -> Duration {
+        self.smoothed_rtt.min(self.last_rtt).unwrap_or_default()
+    }
+
+    pub fn dial(&mut self, now: Duration, is_urgent: bool, outbox: &mut Outbox) {
+        let longest = if is_urgent { URGENT_REDIAL_MAX } else { REDIAL_MAX };
+        let is_due = match self.phase {
+            Phase::New => true,
+            Phase::Down { since } => now >= since + longest.min(REDIAL_STEP * self.failures),
+            Phase::Dialling | Phase::Up => false,
+        };
+        if is_due {
+            self.phase = Phase::Dialling;
+            outbox.events.push_back(Event::Dial(self.replica));
+        }
+    }
+
+    pub fn connected(&mut self, now: Duration, outbox: &mut Outbox) {
+        self.phase = Phase::Up;
+        self.quiet_since = now;
+        self.ping(now, outbox);
+    }
+
+    pub fn disconnected(&mut self, now: Duration) {
+        let failures = (self.failures + 1).min(1000);
+        *self = Link { phase: Phase::Down { since: now }, failures, ..Link::new(self.replica) };
+    }
+
+    pub fn send(&mut self, request: Request, outbox: &mut Outbox) {
+        if self.is_up() {
+            outbox.requests.push_back((self.replica, request));
+        }
+    }
+
+    pub fn reserve(&mut self, now: Duration, reserve: Reserve, outbox: &mut Outbox) {
+        // If an earlier one is still unanswered, that one shows how slow the link is.
+        self.reserve_sent.get_or_insert((reserve.round, now));
+        self.send(Request::Reserve(reserve), outbox);
+    }
+
+    /// Takes any response as a sign of life, and notes the status and the RTT if it shows them.
+    pub fn hear(&mut self, now: Duration, response: &Response) {
+        let asked = match response {
+            Response::Pong(_) => self.ping_sent.take(),
+            Response::Reserved(reservation) => {
+                let timed = self.reserve_sent.take_if(|(round, _)| *round <= reservation.round);
+                timed.filter(|(round, _)| *round == reservation.round).map(|(_, sent)| sent)
+            }
+            _ => None,
+        };
+        if let Some(asked) = asked {
+            let sample = now.saturating_sub(asked).min(MAX_RTT);
+            self.last_rtt = Some(sample);
+            self.smoothed_rtt =
+                Some(self.smoothed_rtt.map_or(sample, |old| (old * 3 + sample) / 4));
+        }
+        if let Response::Status(status) | Response::Pong(status) = response {
+            self.status = *status;
+            self.status_heard = now;
+        }
+        self.quiet_since = now;
+        self.doubted_since = None;
+        self.is_silent = false;
+        self.failures = 0;
+    }
+
+    /// Runs the failure detector. `normal_silence` is absent if no answer is expected. `lost` is
+    /// time in which this node did not run, which says nothing about the replica.
+    pub fn watch(
+        &mut self,
+        now: Duration,
+        lost: Duration,
+        normal_silence: Option<Duration>,
+        outbox: &mut Outbox,
+    ) {
+        if !self.is_up() {
+            return;
+        }
+        if let Some(since) = &mut self.doubted_since {
+            *since = now.min(*since + lost);
+        }
+        // On a busy machine every answer is late, and a ping for each would only add to the load.
+        let slowness = (self.smoothed_rtt.unwrap_or_default() * 3).min(MAX_SLOWNESS);
+        match normal_silence {
+            None => self.quiet_since = now,
+            Some(silence) if now >= self.quiet_since + silence + slowness => self.ping(now, outbox),
+            Some(_) => {}
+        }
+        self.is_silent = self.has_been_doubted(now, SILENT_AFTER);
+    }
+
+    fn ping(&mut self, now: Duration, outbox: &mut Outbox) {
+        self.doubted_since.get_or_insert(now);
+        if self.ping_sent.is_none() {
+            self.ping_sent = Some(now);
+            self.send(Request::Ping(()), outbox);
+        }
+    }
+
+    fn has_been_doubted(&self, now: Duration, patience: Duration) -> bool {
+        let rtt = self.smoothed_rtt.unwrap_or(MAX_RTT);
+        self.doubted_since.is_some_and(|since| now >= since + rtt + patience)
+    }
+}

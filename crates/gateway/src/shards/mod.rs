@@ -1,0 +1,206 @@
+//! The bottom layer: gets reads and ops to the shards, and their results back, through any failure.
+//!
+//! It knows nothing of commands or connections. Whoever sends something gives a [`Ticket`], and gets
+//! it back in a [`Completion`].
+//!
+//! ```text
+//! shard       chooses one shard's replica, and moves to another when that fails
+//! link        one connection to a replica, with its failure detector
+//! reads       the reads that are on their way
+//! session     numbered batches of ops, each of which the shard applies exactly once
+//!   window      backpressure: how much may be in flight
+//!   waiters     parked pops and their lease
+//!   deliveries  which popped items have reached their clients
+//!   grants      until when the shard may still act on what was sent
+//! stamps      the time of a batch, ahead of its commit
+//! round       one time for a run of writes in several shards
+//! ```
+
+mod deliveries;
+mod grants;
+mod link;
+mod reads;
+mod round;
+mod session;
+mod shard;
+mod stamps;
+mod ticket;
+mod waiters;
+mod window;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cluster::{ShardId, SlotMap};
+use wire::{Read, Request, Response, Time};
+
+use crate::config::Config;
+use crate::event::{Event, ReplicaId};
+pub use grants::COPY_LIFE;
+use link::Outbox;
+use round::Rounds;
+use session::Session;
+pub use session::Write;
+pub use shard::Shard;
+pub use ticket::{Answer, Completion, Handle, ShardResult, Ticket};
+
+pub struct Shards {
+    map: SlotMap,
+    shards: Vec<Shard>,
+    rounds: Rounds,
+    outbox: Outbox,
+    /// The shards that have changed since they were last flushed, as a list and as a set.
+    changed: Vec<ShardId>,
+    is_changed: Vec<bool>,
+    floor: Time,
+}
+
+impl Shards {
+    pub fn new(config: &Config, session: u64) -> Shards {
+        let new_shard =
+            |(id, lanes): (_, &Vec<_>)| Shard::new(id, lanes, Session::new(session, &config.name));
+        Shards {
+            map: SlotMap::even(config.routes.len()),
+            shards: config.routes.iter().enumerate().map(new_shard).collect(),
+            rounds: Rounds::new(config),
+            outbox: Outbox::default(),
+            changed: Vec::new(),
+            is_changed: vec![false; config.routes.len()],
+            floor: 0,
+        }
+    }
+
+    pub fn map(&self) -> &SlotMap {
+        &self.map
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Shard> {
+        self.shards.iter()
+    }
+
+    pub fn get(&self, id: ShardId) -> &Shard {
+        &self.shards[id]
+    }
+
+    /// The shard is then steered and flushed in the next turn.
+    pub fn get_mut(&mut self, id: ShardId) -> &mut Shard {
+        self.change(id).0
+    }
+
+    /// The node's floor: the highest order time that it has shown any client. With it, clients that
+    /// stay with this node never see state go backward, whatever the clocks do.
+    pub fn floor(&self) -> Time {
+        self.floor
+    }
+
+    pub fn raise_floor(&mut self, time: Time) {
+        self.floor = self.floor.max(time);
+    }
+
+    /// The time of day on the cluster's clock, once some replica has told it.
+    pub fn time_of_day(&self, now: Duration) -> Option<Time> {
+        self.iter().find_map(|shard| shard.nearest().time_of_day(now))
+    }
+
+    pub fn read(&mut self, now: Duration, id: ShardId, ticket: Ticket, read: Read) -> Handle {
+        let (shard, outbox) = self.change(id);
+        Handle::Read(shard.read(now, ticket, read, outbox))
+    }
+
+    pub fn write(&mut self, now: Duration, id: ShardId, write: Write) -> wire::OpId {
+        let (shard, outbox) = self.change(id);
+        shard.write(now, write, outbox)
+    }
+
+    pub fn handle_link_up(&mut self, now: Duration, replica: ReplicaId) {
+        let (shard, outbox) = self.change(replica.shard);
+        shard.handle_link_up(now, replica.lane, outbox);
+    }
+
+    pub fn handle_response(
+        &mut self,
+        now: Duration,
+        replica: ReplicaId,
+        response: Response,
+        completions: &mut Vec<Completion>,
+    ) {
+        if let Response::Reserved(reservation) = &response {
+            self.rounds.note(replica.shard, reservation);
+        }
+        let (shard, outbox) = self.change(replica.shard);
+        shard.handle_response(now, replica.lane, response, outbox, completions);
+    }
+
+    pub fn tick(&mut self, now: Duration, id: ShardId, lost: Duration, done: &mut Vec<Completion>) {
+        let (shard, outbox) = self.change(id);
+        shard.tick(now, lost, outbox, done);
+    }
+
+    /// The shard at this position among those that have changed since the last flush.
+    pub fn changed(&self, position: usize) -> Option<ShardId> {
+        self.changed.get(position).copied()
+    }
+
+    /// See [`Shard::steer`].
+    pub fn steer(&mut self, now: Duration, id: ShardId) -> Option<Vec<Ticket>> {
+        self.shards[id].steer(now, &mut self.outbox)
+    }
+
+    pub fn resend(&mut self, now: Duration, id: ShardId, ops: Vec<Option<Bytes>>) {
+        self.shards[id].resend(now, ops, &mut self.outbox);
+    }
+
+    /// Sends what the changed shards have gathered. Returns whether any of them awaits an answer.
+    pub fn flush(&mut self, now: Duration, is_leaving: bool) -> bool {
+        let mut is_busy = false;
+        for id in self.changed.drain(..) {
+            self.is_changed[id] = false;
+            self.shards[id].flush(now, is_leaving, &mut self.outbox);
+            is_busy |= self.shards[id].is_busy();
+        }
+        is_busy
+    }
+
+    pub fn is_in_round(&self) -> bool {
+        !self.rounds.is_idle()
+    }
+
+    pub fn begin_round(&mut self, members: BTreeSet<ShardId>, floor: Time) {
+        self.rounds.begin(members, floor);
+    }
+
+    /// Call this after [`Shards::flush`].
+    pub fn continue_round(&mut self, now: Duration) {
+        self.rounds.ask(now, &mut self.shards, &mut self.outbox);
+    }
+
+    /// See [`Rounds::conclude`].
+    pub fn conclude_round(&mut self, now: Duration) -> Option<Vec<ShardId>> {
+        self.rounds.conclude(now, &mut self.shards)
+    }
+
+    pub fn release(&mut self, now: Duration, id: ShardId) {
+        let (shard, outbox) = self.change(id);
+        shard.release(now, outbox);
+    }
+
+    pub fn next_wake(&self) -> Duration {
+        self.rounds.next_wake()
+    }
+
+    pub fn poll_request(&mut self) -> Option<(ReplicaId, Request)> {
+        self.outbox.requests.pop_front()
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.outbox.events.pop_front()
+    }
+
+    fn change(&mut self, id: ShardId) -> (&mut Shard, &mut Outbox) {
+        if !std::mem::replace(&mut self.is_changed[id], true) {
+            self.changed.push(id);
+        }
+        (&mut self.shards[id], &mut self.outbox)
+    }
+}

@@ -1,0 +1,134 @@
+//! Reads that are on their way to one shard. They change nothing, so any replica may be asked.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use wire::{Read, Request};
+
+use super::link::{Link, Outbox};
+use super::ticket::{Completion, ShardResult, Ticket};
+
+/// How long a read waits for a replica to ask, and for another once one has refused it.
+const WAIT_FOR_ANY: Duration = Duration::from_millis(1200);
+const WAIT_FOR_ANOTHER: Duration = Duration::from_millis(500);
+
+struct OpenRead {
+    ticket: Ticket,
+    /// Every replica that is asked gets the same id, so that the first answer counts. A link can
+    /// seem silent only because the answer is large, and the next link would fare no better.
+    read: Read,
+    /// A bit for each link whose replica could not answer.
+    refused_by: u8,
+}
+
+/// Links are named by their positions among the shard's links, nearest first.
+#[derive(Default)]
+pub struct Reads {
+    /// By id, each with the link that it is on.
+    sent: FxHashMap<u64, (usize, OpenRead)>,
+    count_by_link: [usize; cluster::REPLICAS_MAX],
+    /// Reads with no replica to ask, by id, each with when it was left so.
+    stranded: BTreeMap<u64, (Duration, OpenRead)>,
+    last_id: u64,
+}
+
+impl Reads {
+    pub fn is_empty(&self) -> bool {
+        self.sent.is_empty() && self.stranded.is_empty()
+    }
+
+    pub fn has_stranded(&self) -> bool {
+        !self.stranded.is_empty()
+    }
+
+    pub fn has_any_on(&self, link: usize) -> bool {
+        self.count_by_link[link] > 0
+    }
+
+    /// Gives the read an id, which it returns, and sends it to the best replica.
+    pub fn begin(
+        &mut self,
+        now: Duration,
+        ticket: Ticket,
+        read: Read,
+        links: &mut [Link],
+        outbox: &mut Outbox,
+    ) -> u64 {
+        self.last_id += 1;
+        let open = OpenRead { ticket, read: Read { id: self.last_id, ..read }, refused_by: 0 };
+        self.send(now, open, links, outbox);
+        self.last_id
+    }
+
+    /// Forgets a read that has been answered or given up. Returns its ticket, if it was still open.
+    pub fn finish(&mut self, id: u64) -> Option<Ticket> {
+        let open = self.take_sent(id).or_else(|| Some(self.stranded.remove(&id)?.1))?;
+        Some(open.ticket)
+    }
+
+    pub fn note_refusal(&mut self, now: Duration, id: u64, link: usize) {
+        if self.sent.get(&id).is_some_and(|(on, _)| *on == link) {
+            let mut open = self.take_sent(id).expect("it was just found");
+            open.refused_by |= 1 << link;
+            self.stranded.insert(id, (now, open));
+        }
+    }
+
+    /// Takes back the reads that are on a link which has failed.
+    pub fn strand(&mut self, now: Duration, link: usize) {
+        let taken = self.sent.extract_if(|_, (on, _)| *on == link);
+        self.stranded.extend(taken.map(|(id, (_, open))| (id, (now, open))));
+        self.count_by_link[link] = 0;
+    }
+
+    /// Sends the stranded reads that now have a replica. The oldest go first, because a connection
+    /// can use no answer before it has the earlier ones.
+    pub fn retry(&mut self, links: &mut [Link], outbox: &mut Outbox) {
+        if self.stranded.values().any(|(_, open)| open.choose(links).is_some()) {
+            for (since, open) in std::mem::take(&mut self.stranded).into_values() {
+                self.send(since, open, links, outbox);
+            }
+        }
+    }
+
+    /// Gives up stranded reads. During an outage no other replica is worth waiting for.
+    pub fn expire(&mut self, now: Duration, is_out: bool, completions: &mut Vec<Completion>) {
+        let expired = self.stranded.extract_if(.., |_, (since, open)| {
+            let wait = if open.refused_by == 0 { WAIT_FOR_ANY } else { WAIT_FOR_ANOTHER };
+            is_out || now >= *since + wait
+        });
+        for (_, (_, open)) in expired {
+            completions.push(Completion { ticket: open.ticket, result: ShardResult::Unanswerable });
+        }
+    }
+
+    pub fn check_invariants(&self) {
+        for (link, &count) in self.count_by_link.iter().enumerate() {
+            assert_eq!(self.sent.values().filter(|(on, _)| *on == link).count(), count);
+        }
+        assert!(self.stranded.keys().all(|id| !self.sent.contains_key(id)));
+    }
+
+    fn take_sent(&mut self, id: u64) -> Option<OpenRead> {
+        let (link, open) = self.sent.remove(&id)?;
+        self.count_by_link[link] -= 1;
+        Some(open)
+    }
+
+    fn send(&mut self, since: Duration, open: OpenRead, links: &mut [Link], outbox: &mut Outbox) {
+        let Some(link) = open.choose(links) else {
+            self.stranded.insert(open.read.id, (since, open));
+            return;
+        };
+        links[link].send(Request::Read(open.read.clone()), outbox);
+        self.count_by_link[link] += 1;
+        self.sent.insert(open.read.id, (link, open));
+    }
+}
+
+impl OpenRead {
+    fn choose(&self, links: &[Link]) -> Option<usize> {
+        (0..links.len()).find(|&link| self.refused_by & 1 << link == 0 && links[link].takes_reads())
+    }
+}

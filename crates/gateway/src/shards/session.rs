@@ -1,0 +1,429 @@
+//! The gateway's end of its session with one shard.
+//!
+//! Ops are gathered into numbered batches. The shard applies each number once and in order, so after
+//! a failure the gateway can send a new *copy* of every open batch through another replica. News of
+//! parked pops and of delivered replies rides along, or goes in a batch without ops.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use wire::{
+    Batch, OpId, OpsWriter, Outcome, Outcomes, Place, ReceiptId, SESSION_LIFE, Submit, Time, span,
+};
+
+use super::deliveries::Deliveries;
+use super::grants::{COPY_LIFE, Grants};
+use super::ticket::{Answer, Completion, ShardResult, Ticket};
+use super::waiters::Waiters;
+use super::window::Window;
+
+const BATCH_BYTES: usize = 256 << 10;
+
+/// An op counts for this much more than its length, since it is also work.
+const OP_BYTES: usize = 128;
+
+const SETTLE_EVERY: Duration = Duration::from_millis(250);
+/// A settlement that may have been lost is repeated this often.
+const REPEAT_EVERY: Duration = Duration::from_millis(500);
+/// Outcomes are acknowledged with the next batch, or alone after this long or this many bytes.
+const ACKNOWLEDGE_AFTER: Duration = Duration::from_secs(10);
+const ACKNOWLEDGE_BYTES: usize = 1 << 20;
+
+/// One op for the shard's log.
+pub struct Write<'a> {
+    pub ticket: Ticket,
+    pub op: &'a [u8],
+    /// Fingerprints of the keys that it may change.
+    pub keys: &'a [u32],
+    /// It must be ordered above this time.
+    pub floor: Time,
+    /// For a blocking pop that was parked before, the time at which it first parked.
+    pub parked_at: Option<Time>,
+}
+
+#[derive(Default)]
+struct OpenBatch {
+    seq: u64,
+    /// Each op's ticket, and whether its sender still waits for its first outcome.
+    ops: Vec<(Ticket, bool)>,
+    has_outcomes: bool,
+    keys: Vec<u32>,
+    places: Vec<Place>,
+    floor: Time,
+    bytes: usize,
+    born: Time,
+    /// When the first copy was sent, and in which attempt.
+    sent: Duration,
+    attempt: u64,
+}
+
+impl OpenBatch {
+    fn awaited(&self) -> impl Iterator<Item = Ticket> {
+        self.ops.iter().filter(|(_, is_awaited)| *is_awaited).map(|&(ticket, _)| ticket)
+    }
+}
+
+/// Wherever a method takes `clock`, that is the order time of the replica that the session uses.
+pub struct Session {
+    id: u64,
+    node: Bytes,
+    /// The batch that is being gathered, and its ops.
+    next: OpenBatch,
+    next_ops: OpsWriter,
+    /// Batches that are sent and not fully answered. Their seqs are consecutive.
+    open: VecDeque<OpenBatch>,
+    window: Window,
+    deadlines: Grants,
+    waiters: Waiters,
+    deliveries: Deliveries,
+    /// Counts the times that the open batches were sent again.
+    attempt: u64,
+    /// Counts all copies of all batches.
+    serial: u64,
+    attempt_began_at_serial: u64,
+    /// The number of the last outcomes received.
+    received: u64,
+    /// The size of the outcomes that the shard has not been told that it may forget.
+    unacknowledged_bytes: usize,
+    last_sent: Duration,
+    last_settlement: Duration,
+}
+
+impl Session {
+    pub fn new(id: u64, node: &str) -> Session {
+        Session {
+            id,
+            node: Bytes::copy_from_slice(node.as_bytes()),
+            next: OpenBatch { seq: 1, ..OpenBatch::default() },
+            next_ops: OpsWriter::default(),
+            open: VecDeque::new(),
+            window: Window::default(),
+            deadlines: Grants::new(COPY_LIFE),
+            waiters: Waiters::new(),
+            deliveries: Deliveries::default(),
+            attempt: 0,
+            serial: 0,
+            attempt_began_at_serial: 0,
+            received: 0,
+            unacknowledged_bytes: 0,
+            last_sent: Duration::ZERO,
+            last_settlement: Duration::ZERO,
+        }
+    }
+
+    pub fn attachment(&self) -> wire::Attach {
+        wire::Attach { session: self.id, received: self.received }
+    }
+
+    pub fn next_seq(&self) -> u64 {
+        self.next.seq
+    }
+
+    /// The seq of the oldest batch that is still wanted.
+    pub fn base(&self) -> u64 {
+        self.open.front().unwrap_or(&self.next).seq
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.window.has_room(self.next.bytes)
+    }
+
+    pub fn is_batch_full(&self) -> bool {
+        self.next.bytes >= BATCH_BYTES
+    }
+
+    pub fn awaits_outcomes(&self) -> bool {
+        !self.open.is_empty() || !self.waiters.is_empty() || self.deliveries.is_unconfirmed()
+    }
+
+    pub fn is_settled(&self) -> bool {
+        !self.awaits_outcomes() && self.deliveries.is_settled()
+    }
+
+    /// Whether the copy with this serial belongs to the latest attempt.
+    pub fn is_current(&self, serial: u64) -> bool {
+        serial > self.attempt_began_at_serial
+    }
+
+    /// An op whose copies and lease have run out takes effect by this order time, or never.
+    pub fn lapsed_by(&mut self, now: Duration) -> Time {
+        self.deadlines.lapsed_by(now).max(self.waiters.leases.lapsed_by(now))
+    }
+
+    pub fn deliveries(&mut self) -> &mut Deliveries {
+        &mut self.deliveries
+    }
+
+    /// Batches take another route from now on, so their past latency is no guide.
+    pub fn forget_route(&mut self) {
+        self.window.forget_path();
+    }
+
+    pub fn push(&mut self, write: Write) -> OpId {
+        let next = &mut self.next;
+        let index = next.ops.len() as u32;
+        next.ops.push((write.ticket, true));
+        next.places.extend(write.parked_at.map(|since| Place { index, since }));
+        if !next.keys.ends_with(write.keys) {
+            next.keys.extend_from_slice(write.keys);
+        }
+        next.floor = next.floor.max(write.floor);
+        next.bytes += write.op.len() + OP_BYTES;
+        self.next_ops.push(write.op);
+        OpId { seq: next.seq, index }
+    }
+
+    /// The op's sender no longer waits for it, so later copies leave it out.
+    pub fn abandon(&mut self, op: OpId) {
+        let Some(position) = op.seq.checked_sub(self.base()) else { return };
+        let batch = self.open.get_mut(position as usize).unwrap_or(&mut self.next);
+        batch.ops[op.index as usize].1 = false;
+    }
+
+    /// Ends the wait of a blocking pop, which need not be known to be parked yet.
+    pub fn cancel(&mut self, op: OpId, timed_out: bool) {
+        self.waiters.cancel(op, timed_out);
+    }
+
+    /// Deals with a result that nobody waits for.
+    pub fn disown(&mut self, result: ShardResult) {
+        match result {
+            ShardResult::Answered(Answer { receipt: Some(receipt), .. }) => {
+                self.deliveries.doubt(receipt, true);
+            }
+            ShardResult::Parked { op, .. } => self.waiters.cancel(op, false),
+            _ => {}
+        }
+    }
+
+    /// Closes the batch that is being gathered, if it has any ops, and returns its first copy.
+    /// `run` is the time at which it must be ordered, if it is part of a run.
+    pub fn flush(&mut self, now: Duration, clock: Time, run: Option<Time>) -> Option<Submit> {
+        if self.next_ops.is_empty() {
+            return None;
+        }
+        let following = OpenBatch { seq: self.next.seq + 1, ..OpenBatch::default() };
+        let mut batch = std::mem::replace(&mut self.next, following);
+        batch.keys.sort_unstable();
+        batch.keys.dedup();
+        // A later copy takes whatever time it gets, but must not fall below what came before it.
+        batch.floor = batch.floor.max(run.unwrap_or(0));
+        // No copy applies below the floor, and a link that died unnoticed has missed any leap.
+        batch.born = clock.max(batch.floor);
+        batch.sent = now;
+        batch.attempt = self.attempt;
+        self.window.open(batch.bytes);
+        self.open.push_back(batch);
+        let ops = self.next_ops.finish();
+        Some(Submit { at: run, ..self.copy(now, clock, self.open.len() - 1, ops) })
+    }
+
+    /// The tickets of the ops that a new attempt would send again, in order.
+    pub fn awaited(&self) -> Vec<Ticket> {
+        self.open.iter().flat_map(OpenBatch::awaited).collect()
+    }
+
+    /// Returns a new copy of every open batch. `ops` has one entry for each of [`Session::awaited`].
+    /// Where that is `None`, and for ops that nobody waits for, the copy holds a blank.
+    pub fn resend(&mut self, now: Duration, clock: Time, ops: Vec<Option<Bytes>>) -> Vec<Submit> {
+        self.attempt += 1;
+        self.attempt_began_at_serial = self.serial;
+        self.waiters.renew_soon();
+        let mut ops = ops.into_iter();
+        let copy = |position| {
+            let mut writer = OpsWriter::default();
+            let batch: &OpenBatch = &self.open[position];
+            for &(_, is_awaited) in &batch.ops {
+                let op = if is_awaited { ops.next().expect("one for each ticket") } else { None };
+                writer.push(&op.unwrap_or_default());
+            }
+            writer.finish()
+        };
+        let copies: Vec<_> = (0..self.open.len()).map(copy).collect();
+        let copies = copies.into_iter().enumerate();
+        copies.map(|(position, ops)| self.copy(now, clock, position, ops)).collect()
+    }
+
+    /// Returns a batch without ops, if some news cannot wait for the next write.
+    pub fn news(&mut self, now: Duration, clock: Time, is_leaving: bool) -> Option<Submit> {
+        let must_repeat = now >= self.last_settlement + REPEAT_EVERY;
+        let must_settle = self.deliveries.is_unconfirmed() && must_repeat || self.may_settle(now);
+        let must_acknowledge = self.unacknowledged_bytes >= ACKNOWLEDGE_BYTES
+            || self.unacknowledged_bytes > 0
+                && (now >= self.last_sent + ACKNOWLEDGE_AFTER || is_leaving);
+        if !(must_settle || self.waiters.have_news(now) || must_acknowledge) {
+            return None;
+        }
+        let mut batch = self.header(now, clock, must_settle);
+        self.waiters.fill(now, clock, &mut batch);
+        Some(Submit { batch, floor: 0, at: None })
+    }
+
+    pub fn receive(
+        &mut self,
+        now: Duration,
+        clock: Time,
+        outcomes: &Outcomes,
+        done: &mut Vec<Completion>,
+    ) {
+        if outcomes.is_restart && outcomes.number > self.received {
+            return self.restart(now, outcomes, done);
+        }
+        // Repeats come from a replica that was given up on. After a gap, the next one resends.
+        if outcomes.number.checked_sub(1) != Some(self.received) {
+            return;
+        }
+        self.received = outcomes.number;
+        self.waiters.note_applied(outcomes.first.seq);
+        self.unacknowledged_bytes += outcomes.replies.len() + OP_BYTES;
+        let time = outcomes.time;
+        for (position, (op, outcome, reply)) in (0..).zip(outcomes.iter()) {
+            let waiter = if outcome == Outcome::Parked { None } else { self.waiters.finish(op) };
+            let ticket = waiter.or_else(|| self.take_ticket(now, op));
+            let result = match outcome {
+                Outcome::Replied | Outcome::Took => {
+                    let receipt = ReceiptId { number: outcomes.number, position };
+                    let receipt = (outcome == Outcome::Took).then_some(receipt);
+                    if let Some(receipt) = receipt {
+                        self.deliveries.expect(now, receipt);
+                    }
+                    ShardResult::Answered(Answer { reply, time, valid_until: time, receipt })
+                }
+                Outcome::Parked => ShardResult::Parked { op, time },
+                Outcome::Void => {
+                    ShardResult::Void { age: Duration::from_nanos(clock.saturating_sub(time)) }
+                }
+                Outcome::Superseded => ShardResult::Unknown { lapses_at: time },
+            };
+            let Some(ticket) = ticket else {
+                self.disown(result);
+                continue;
+            };
+            if outcome == Outcome::Parked {
+                self.waiters.park(now, op, ticket);
+            }
+            done.push(Completion { ticket, result });
+        }
+    }
+
+    /// Gives up the batches that nobody waits for, and whatever the shard may have forgotten.
+    pub fn expire(&mut self, now: Duration, clock: Option<Time>, done: &mut Vec<Completion>) {
+        while let Some(oldest) = self.open.front() {
+            let is_abandoned = now >= oldest.sent + COPY_LIFE && oldest.awaited().next().is_none();
+            // After a leap of the clocks, a shard that does not know the session refuses old batches,
+            // since it may have applied and forgotten them.
+            let is_ancient =
+                clock.is_some_and(|it| it.saturating_sub(oldest.born) >= span(SESSION_LIFE));
+            if !is_abandoned && !is_ancient {
+                break;
+            }
+            self.give_up_oldest(now, self.latest_grant(), done);
+        }
+        if now > self.last_sent + SESSION_LIFE * 3 / 4 {
+            report_unknown(self.waiters.give_up_all(self.next.seq), self.latest_grant(), done);
+        }
+    }
+
+    pub fn check_invariants(&self) {
+        let seqs = self.open.iter().chain([&self.next]).map(|batch| batch.seq);
+        assert!(seqs.eq(self.base()..=self.next.seq), "open batches are consecutive");
+        assert_eq!(self.window.in_flight(), self.open.iter().map(|batch| batch.bytes).sum());
+    }
+
+    /// The shard has gone back to an earlier state. Gives up on the ops that it will never answer.
+    fn restart(&mut self, now: Duration, notice: &Outcomes, done: &mut Vec<Completion>) {
+        self.received = notice.number;
+        // These took effect before the notice or never, so their clients need wait for no lease.
+        report_unknown(self.waiters.give_up_all(self.next.seq), notice.time, done);
+        while self.open.front().is_some_and(|oldest| oldest.seq < notice.first.seq) {
+            self.give_up_oldest(now, notice.time, done);
+        }
+        // A batch that was partly answered must not be answered again from its beginning.
+        if self.open.front().is_some_and(|oldest| oldest.has_outcomes) {
+            self.give_up_oldest(now, self.latest_grant(), done);
+        }
+    }
+
+    /// Nothing that has been sent so far can take effect after this order time.
+    fn latest_grant(&self) -> Time {
+        self.deadlines.latest().max(self.waiters.leases.latest())
+    }
+
+    fn give_up_oldest(&mut self, now: Duration, lapses_at: Time, done: &mut Vec<Completion>) {
+        report_unknown(self.open[0].awaited(), lapses_at, done);
+        self.waiters.give_up_batch(self.base());
+        self.close_oldest(now);
+    }
+
+    /// Outcomes come in order, so an op that has its first one can only be in the oldest batch.
+    fn take_ticket(&mut self, now: Duration, op: OpId) -> Option<Ticket> {
+        let oldest = self.open.front_mut().filter(|oldest| oldest.seq == op.seq)?;
+        let entry = oldest.ops.get_mut(op.index as usize)?;
+        let ticket = entry.0;
+        entry.1 = false;
+        oldest.has_outcomes = true;
+        if op.index as usize + 1 == oldest.ops.len() {
+            self.close_oldest(now);
+        }
+        Some(ticket)
+    }
+
+    fn close_oldest(&mut self, now: Duration) {
+        let oldest = self.open.pop_front().expect("a batch is open");
+        self.window.close(oldest.bytes, oldest.sent, now, oldest.attempt == self.attempt);
+    }
+
+    fn may_settle(&self, now: Duration) -> bool {
+        self.deliveries.has_news() && now >= self.last_settlement + SETTLE_EVERY
+    }
+
+    fn copy(
+        &mut self,
+        now: Duration,
+        clock: Time,
+        position: usize,
+        (ops, repeats): (Bytes, Bytes),
+    ) -> Submit {
+        let header = self.header(now, clock, self.may_settle(now));
+        let OpenBatch { seq, born, floor, ref keys, ref places, .. } = self.open[position];
+        let (keys, places) = (keys.clone(), places.clone());
+        let deadline = header.deadline.max(floor.saturating_add(span(COPY_LIFE)));
+        let batch = Batch { seq, born, deadline, ops, repeats, keys, places, ..header };
+        self.deadlines.add(now, deadline);
+        Submit { batch, floor, at: None }
+    }
+
+    fn header(&mut self, now: Duration, clock: Time, settle: bool) -> Batch {
+        self.serial += 1;
+        self.last_sent = now;
+        self.unacknowledged_bytes = 0;
+        let settlement = settle.then(|| {
+            self.last_settlement = now;
+            self.deliveries.settlement(now, self.received, self.serial)
+        });
+        Batch {
+            session: self.id,
+            node: self.node.clone(),
+            base: self.base(),
+            attempt: self.attempt,
+            serial: self.serial,
+            born: clock,
+            deadline: clock.saturating_add(span(COPY_LIFE)),
+            received: self.received,
+            settlement,
+            cancels: self.waiters.forgotten(),
+            ..Batch::default()
+        }
+    }
+}
+
+fn report_unknown(
+    tickets: impl Iterator<Item = Ticket>,
+    lapses_at: Time,
+    done: &mut Vec<Completion>,
+) {
+    done.extend(
+        tickets.map(|ticket| Completion { ticket, result: ShardResult::Unknown { lapses_at } }),
+    );
+}

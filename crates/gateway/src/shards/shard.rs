@@ -1,0 +1,437 @@
+//! A gateway's view of one shard: which replica to use, and what is outstanding there.
+//!
+//! Reads go to the nearest replica that serves, and writes to the nearest whose lane is open. Only
+//! the nearest is kept connected. The others are dialled when it falters while there is work.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cluster::ShardId;
+use wire::{OpId, Read, ReceiptId, Request, Reserve, Response, Time};
+
+use super::link::{Link, Outbox};
+use super::reads::Reads;
+use super::session::{Session, Write};
+use super::stamps::Stamps;
+use super::ticket::{Answer, Completion, Handle, ShardResult, Ticket};
+use crate::event::{Event, ReplicaId};
+
+/// The silence that prompts a ping, by what is awaited. A write is answered only after a commit.
+const QUIET_FOR_READS: Duration = Duration::from_millis(30);
+const QUIET_FOR_WRITES: Duration = Duration::from_millis(170);
+const QUIET_FOR_STATUS: Duration = Duration::from_millis(500);
+
+/// After this long without a replica to write through, commands are refused without waiting.
+const OUTAGE: Duration = Duration::from_secs(1);
+
+/// How long held writes wait for the nearest replica to catch up, once a farther one takes writes.
+const CATCH_UP: Duration = Duration::from_secs(30);
+
+/// How long after the last demand the farther replicas are still dialled, and still kept.
+const DIAL_FOR: Duration = Duration::from_secs(3);
+const KEEP_FOR: Duration = Duration::from_secs(30);
+
+/// The shard's part in a round. Each state but the first names the link that holds the reservation.
+#[derive(Clone, Copy, PartialEq)]
+enum Reservation {
+    None,
+    Held(usize),
+    /// Batches were sent again after it was asked for, so its answer does not bound their times.
+    Spoilt(usize),
+    /// The run is being gathered, and will be ordered at this time.
+    Running(usize, Time),
+}
+
+pub struct Shard {
+    /// Nearest first. A link is named by its position here.
+    links: Vec<Link>,
+    session: Session,
+    reads: Reads,
+    stamps: Stamps,
+    /// The link to which the session is attached.
+    route: Option<usize>,
+    /// Batches that were sent on the route may have been dropped.
+    must_resend: bool,
+    is_open: bool,
+    reservation: Reservation,
+    /// Batches below this seq may hold ops that could not be sent again.
+    pinned_below: u64,
+    last_demand: Option<Duration>,
+    /// Since when writes have been wanted and impossible.
+    closed_since: Option<Duration>,
+    /// Since when writes have gone to a replica other than the nearest.
+    detoured_since: Option<Duration>,
+}
+
+impl Shard {
+    pub fn new(shard: ShardId, lanes: &[usize], session: Session) -> Shard {
+        Shard {
+            links: lanes.iter().map(|&lane| Link::new(ReplicaId { shard, lane })).collect(),
+            session,
+            reads: Reads::default(),
+            stamps: Stamps::default(),
+            route: None,
+            must_resend: false,
+            is_open: false,
+            reservation: Reservation::None,
+            pinned_below: 0,
+            last_demand: None,
+            closed_since: None,
+            detoured_since: None,
+        }
+    }
+
+    // What a pipeline may ask.
+
+    /// Whether some replica takes this gateway's writes.
+    pub fn is_open(&self) -> bool {
+        self.is_open
+    }
+
+    /// Whether a write that is not part of a run may be sent now.
+    pub fn is_ready(&self) -> bool {
+        self.is_open && self.reservation == Reservation::None && self.session.has_room()
+    }
+
+    /// The time of the run that is being gathered here, if it has room for another write.
+    pub fn run_time(&self) -> Option<Time> {
+        self.running().filter(|_| self.session.has_room())
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.is_open && self.route.is_some_and(|route| self.links[route].status().full)
+    }
+
+    /// Whether writes have been impossible for so long that waiting is pointless.
+    pub fn is_out(&self, now: Duration) -> bool {
+        self.closed_since.is_some_and(|since| now >= since + OUTAGE)
+    }
+
+    /// Whether writes take a detour only until the nearest replica, which is alive, has caught up.
+    pub fn is_healing(&self, now: Duration) -> bool {
+        self.links[0].is_up() && self.detoured_since.is_some_and(|since| now < since + CATCH_UP)
+    }
+
+    /// The RTT to the replica that takes writes.
+    pub fn rtt(&self) -> Duration {
+        self.route.map_or(Duration::ZERO, |route| self.links[route].rtt())
+    }
+
+    pub fn nearest(&self) -> &Link {
+        &self.links[0]
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.session.is_settled()
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.reads.is_empty() || !self.is_settled()
+    }
+
+    // What a pipeline may do.
+
+    /// Notes that a write was wanted, so that other replicas are dialled if the nearest cannot take it.
+    pub fn note_demand(&mut self, now: Duration) {
+        self.last_demand = Some(now);
+    }
+
+    pub fn read(&mut self, now: Duration, ticket: Ticket, read: Read, outbox: &mut Outbox) -> u64 {
+        self.reads.begin(now, ticket, read, &mut self.links, outbox)
+    }
+
+    /// The shard must be ready, or in a run.
+    pub fn write(&mut self, now: Duration, write: Write, outbox: &mut Outbox) -> OpId {
+        let id = self.session.push(write);
+        if self.session.is_batch_full() {
+            self.send_batch(now, self.route.expect("a ready shard has a route"), outbox);
+        }
+        id
+    }
+
+    pub fn abandon(&mut self, handle: Handle) {
+        match handle {
+            Handle::Read(id) => _ = self.reads.finish(id),
+            Handle::Op(op) => self.session.abandon(op),
+        }
+    }
+
+    pub fn cancel(&mut self, op: OpId, timed_out: bool) {
+        self.session.cancel(op, timed_out);
+    }
+
+    /// A write that has timed out takes effect by this order time, or never.
+    pub fn lapsed_by(&mut self, now: Duration) -> Time {
+        self.session.lapsed_by(now)
+    }
+
+    pub fn confirm(&mut self, receipt: ReceiptId) {
+        self.session.deliveries().confirm(receipt);
+    }
+
+    pub fn doubt(&mut self, receipt: ReceiptId, undelivered: bool) {
+        self.session.deliveries().doubt(receipt, undelivered);
+    }
+
+    pub fn disown(&mut self, result: ShardResult) {
+        self.session.disown(result);
+    }
+
+    pub fn want_stamp(&mut self, seq: u64) {
+        self.stamps.want(seq);
+    }
+
+    /// The floor for a write that must follow this batch, once the replica has said. The batch can
+    /// then no longer be sent again, since a new copy would get a later time.
+    pub fn follow(&mut self, seq: u64) -> Option<Time> {
+        let stamp = self.stamps.of(seq)?;
+        self.pinned_below = self.pinned_below.max(seq + 1);
+        Some(stamp)
+    }
+
+    // What a round does.
+
+    pub fn reserve(&mut self, now: Duration, reserve: Reserve, outbox: &mut Outbox) {
+        let route = self.route.expect("only ready shards join a round");
+        self.links[route].reserve(now, reserve, outbox);
+        self.reservation = Reservation::Held(route);
+    }
+
+    pub fn holds_reservation(&self) -> bool {
+        self.is_open && matches!(self.reservation, Reservation::Held(_))
+    }
+
+    pub fn begin_run(&mut self, time: Time) {
+        let Reservation::Held(link) = self.reservation else { panic!("no reservation is held") };
+        self.reservation = Reservation::Running(link, time);
+    }
+
+    /// Sends the run, if there is one, and ends the reservation.
+    pub fn release(&mut self, now: Duration, outbox: &mut Outbox) {
+        use Reservation::{Held, Running, Spoilt};
+        let (Held(link) | Spoilt(link) | Running(link, _)) = self.reservation else { return };
+        if self.running().is_some() {
+            self.send_batch(now, link, outbox);
+            self.pinned_below = self.session.next_seq();
+        }
+        self.reservation = Reservation::None;
+        self.links[link].send(Request::Release(()), outbox);
+    }
+
+    // What the network reports.
+
+    pub fn handle_link_up(&mut self, now: Duration, lane: usize, outbox: &mut Outbox) {
+        let link = self.link_of(lane);
+        self.links[link].connected(now, outbox);
+    }
+
+    pub fn handle_link_down(&mut self, now: Duration, lane: usize) {
+        self.lose_link(now, self.link_of(lane));
+    }
+
+    pub fn handle_response(
+        &mut self,
+        now: Duration,
+        lane: usize,
+        response: Response,
+        outbox: &mut Outbox,
+        completions: &mut Vec<Completion>,
+    ) {
+        let link = self.link_of(lane);
+        if !self.links[link].is_up() {
+            return;
+        }
+        let term = self.links[link].status().term;
+        self.links[link].hear(now, &response);
+        self.must_resend |= self.route == Some(link) && self.links[link].status().term != term;
+        match response {
+            Response::Answer(wire::Answer { id, stamp, valid_until, reply }) => {
+                let answer = Answer { reply, time: stamp, valid_until, receipt: None };
+                let result = ShardResult::Answered(answer);
+                completions
+                    .extend(self.reads.finish(id).map(|ticket| Completion { ticket, result }));
+            }
+            Response::Unanswerable(id) => self.reads.note_refusal(now, id, link),
+            Response::Outcomes(outcomes) if outcomes.is_sound() => {
+                let clock = self.links[link].order_time(now);
+                self.session.receive(now, clock, &outcomes, completions);
+            }
+            Response::Outcomes(_) => self.hang_up(now, link, outbox),
+            Response::Rejected(serial) => self.must_resend |= self.session.is_current(serial),
+            Response::Settled(serial) => self.session.deliveries().settled(serial),
+            Response::Stamped(stamp) => self.stamps.note(stamp),
+            // The link has taken what these say.
+            Response::Status(_) | Response::Pong(_) | Response::Progress(()) => {}
+            Response::Reserved(_) => {}
+        }
+        // Nothing more may be written until the earlier batches have been sent again.
+        self.is_open &= !self.must_resend;
+    }
+
+    // What the gateway drives.
+
+    /// Watches the links, and gives up on what has waited too long. `lost` is time in which this
+    /// node did not run.
+    pub fn tick(
+        &mut self,
+        now: Duration,
+        lost: Duration,
+        outbox: &mut Outbox,
+        completions: &mut Vec<Completion>,
+    ) {
+        let clock = self.route.map(|route| self.links[route].order_time(now));
+        self.session.expire(now, clock, completions);
+        self.reads.expire(now, self.is_out(now), completions);
+        for link in 0..self.links.len() {
+            let silence = self.normal_silence(link);
+            self.links[link].watch(now, lost, silence, outbox);
+            if self.links[link].is_dead(now) || self.is_spare(now, link) {
+                self.hang_up(now, link, outbox);
+            } else if self.links[link].is_silent() && self.reads.has_any_on(link) {
+                self.reads.strand(now, link);
+            }
+        }
+    }
+
+    /// Dials what is needed and chooses the route. If the session had to be attached anew, returns
+    /// the tickets of its unanswered ops, and the caller must then call [`Shard::resend`].
+    pub fn steer(&mut self, now: Duration, outbox: &mut Outbox) -> Option<Vec<Ticket>> {
+        self.dial(now, outbox);
+        self.reads.retry(&mut self.links, outbox);
+        let open = (0..self.links.len()).filter(|&link| self.links[link].takes_writes());
+        let best = open.min_by_key(|&link| self.links[link].status().leaving);
+        let is_detour = best.is_some_and(|best| best > 0);
+        self.detoured_since = is_detour.then(|| self.detoured_since.unwrap_or(now));
+        let Some(best) = best else {
+            self.is_open = false;
+            self.closed_since = self.is_wanted(now).then(|| self.closed_since.unwrap_or(now));
+            return None;
+        };
+        self.closed_since = None;
+        let route_works = self.route.is_some_and(|route| self.links[route].takes_writes());
+        // Moving by choice is not worth refusing a write, so pinned batches are left to finish.
+        let stays = self.route == Some(best) || self.session.base() < self.pinned_below;
+        if route_works && !self.must_resend && stays {
+            self.is_open = self.route == Some(best);
+            return None;
+        }
+        self.attach(best, outbox);
+        Some(self.session.awaited())
+    }
+
+    /// Sends the open batches again, with the op or a blank for each ticket that `steer` returned.
+    pub fn resend(&mut self, now: Duration, ops: Vec<Option<Bytes>>, outbox: &mut Outbox) {
+        let link = &mut self.links[self.route.expect("the session has just been attached")];
+        for submit in self.session.resend(now, link.order_time(now), ops) {
+            link.send(Request::Submit(submit), outbox);
+        }
+    }
+
+    /// Sends the writes gathered since the last call, and whatever else the session has to say.
+    pub fn flush(&mut self, now: Duration, is_leaving: bool, outbox: &mut Outbox) {
+        let Some(route) = self.route.filter(|&route| self.links[route].takes_writes()) else {
+            return;
+        };
+        self.send_batch(now, route, outbox);
+        let link = &mut self.links[route];
+        if let Some(submit) = self.session.news(now, link.order_time(now), is_leaving) {
+            link.send(Request::Submit(submit), outbox);
+        }
+        if let Some(question) = self.stamps.question(self.session.next_seq()) {
+            link.send(question, outbox);
+        }
+    }
+
+    pub fn check_invariants(&self) {
+        assert!(self.route.is_none_or(|route| self.links[route].is_up()));
+        assert!(!self.is_open || self.route.is_some() && !self.must_resend);
+        assert!(self.running().is_none(), "a run is sent within one turn");
+        self.session.check_invariants();
+        self.reads.check_invariants();
+    }
+
+    fn running(&self) -> Option<Time> {
+        if let Reservation::Running(_, time) = self.reservation { Some(time) } else { None }
+    }
+
+    fn send_batch(&mut self, now: Duration, link: usize, outbox: &mut Outbox) {
+        let run = self.running();
+        let link = &mut self.links[link];
+        if let Some(submit) = self.session.flush(now, link.order_time(now), run) {
+            link.send(Request::Submit(submit), outbox);
+        }
+    }
+
+    /// How long the link may say nothing before it is pinged, if anything is expected of it.
+    fn normal_silence(&self, link: usize) -> Option<Duration> {
+        let is_route = self.route == Some(link);
+        let status = self.links[link].status();
+        if self.reads.has_any_on(link) || is_route && self.reservation != Reservation::None {
+            Some(QUIET_FOR_READS)
+        } else if is_route && self.session.awaits_outcomes() {
+            Some(QUIET_FOR_WRITES)
+        } else {
+            // Its next status is awaited, and will never come if its machine has lost power.
+            (status.term.is_none() || status.leaving).then_some(QUIET_FOR_STATUS)
+        }
+    }
+
+    /// Whether the link is a detour that nobody has needed for a while.
+    fn is_spare(&self, now: Duration, link: usize) -> bool {
+        let is_used = link == 0 || self.route == Some(link) || self.reads.has_any_on(link);
+        let is_wanted = self.last_demand.is_some_and(|demand| now < demand + KEEP_FOR);
+        self.links[link].is_up() && !is_used && !is_wanted
+    }
+
+    fn attach(&mut self, link: usize, outbox: &mut Outbox) {
+        if let Some(old) = self.route.replace(link).filter(|&old| old != link) {
+            self.links[old].send(Request::Detach(()), outbox);
+            self.session.forget_route();
+        }
+        if let Reservation::Held(held) = self.reservation {
+            self.reservation = Reservation::Spoilt(held);
+        }
+        self.stamps.ask_again();
+        self.must_resend = false;
+        self.is_open = true;
+        self.links[link].send(Request::Attach(self.session.attachment()), outbox);
+    }
+
+    fn is_wanted(&self, now: Duration) -> bool {
+        self.last_demand.is_some_and(|demand| now < demand + DIAL_FOR)
+    }
+
+    fn dial(&mut self, now: Duration, outbox: &mut Outbox) {
+        let nearest = &self.links[0];
+        let is_leaving = nearest.status().leaving;
+        let is_fine = nearest.takes_writes() && !is_leaving && !nearest.is_late(now);
+        if !is_fine && self.is_busy() || is_leaving || self.reads.has_stranded() {
+            self.last_demand = Some(now);
+        }
+        let needs_others = self.is_wanted(now) && (!is_fine || self.reads.has_stranded());
+        let count = if needs_others { self.links.len() } else { 1 };
+        for link in &mut self.links[..count] {
+            link.dial(now, needs_others, outbox);
+        }
+    }
+
+    fn hang_up(&mut self, now: Duration, link: usize, outbox: &mut Outbox) {
+        outbox.events.push_back(Event::HangUp(self.links[link].replica()));
+        self.lose_link(now, link);
+    }
+
+    fn lose_link(&mut self, now: Duration, link: usize) {
+        self.reads.strand(now, link);
+        self.links[link].disconnected(now);
+        if self.route == Some(link) {
+            self.route = None;
+            self.is_open = false;
+            self.session.forget_route();
+        }
+    }
+
+    fn link_of(&self, lane: usize) -> usize {
+        let link = self.links.iter().position(|link| link.replica().lane == lane);
+        link.expect("only the shard's own lanes are dialled")
+    }
+}

@@ -1,0 +1,118 @@
+//! A session's parked pops: whose they are, which are to be cancelled, and their lease.
+//!
+//! A renewal covers only pops that are known to be parked, and repeats every cancel. So once a pop is
+//! cancelled, no later renewal lets it be served, whichever batches are lost.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use wire::{Batch, Cancel, OpId, Time, WAITER_LEASE, span};
+
+use super::grants::{COPY_LIFE, Grants};
+use super::ticket::Ticket;
+
+const RENEW_EVERY: Duration = WAITER_LEASE.checked_div(4).unwrap();
+
+/// A pop that has just parked has only its copy's life, so its first renewal comes sooner.
+const FIRST_RENEWAL: Duration = COPY_LIFE.checked_div(7).unwrap();
+
+pub struct Waiters {
+    parked: BTreeMap<OpId, Ticket>,
+    /// Kept until the op's last outcome comes, each with whether it timed out.
+    cancels: BTreeMap<OpId, bool>,
+    unsent_cancels: Vec<Cancel>,
+    /// Pops whose last outcome may never come. The shard may still have them, so every batch
+    /// cancels them, until one from `forgotten_from` on is known to have been applied.
+    forgotten: BTreeSet<OpId>,
+    forgotten_from: u64,
+    next_renewal: Duration,
+    pub leases: Grants,
+}
+
+impl Waiters {
+    pub fn new() -> Waiters {
+        Waiters {
+            parked: BTreeMap::new(),
+            cancels: BTreeMap::new(),
+            unsent_cancels: Vec::new(),
+            forgotten: BTreeSet::new(),
+            forgotten_from: 0,
+            next_renewal: Duration::ZERO,
+            leases: Grants::new(WAITER_LEASE),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.parked.is_empty() && self.cancels.is_empty()
+    }
+
+    pub fn park(&mut self, now: Duration, op: OpId, ticket: Ticket) {
+        let due = now + FIRST_RENEWAL;
+        self.next_renewal = if self.is_empty() { due } else { due.min(self.next_renewal) };
+        self.parked.insert(op, ticket);
+    }
+
+    /// The op has had its last outcome. Returns its ticket, if it was parked.
+    pub fn finish(&mut self, op: OpId) -> Option<Ticket> {
+        self.cancels.remove(&op);
+        self.parked.remove(&op)
+    }
+
+    /// The op need not be known to be parked yet.
+    pub fn cancel(&mut self, op: OpId, timed_out: bool) {
+        self.cancels.insert(op, timed_out);
+        self.unsent_cancels.push(Cancel { op, timed_out });
+    }
+
+    /// The batch may never have outcomes. If they do come, what it parked is cancelled then.
+    pub fn give_up_batch(&mut self, seq: u64) {
+        self.cancels.retain(|op, _| op.seq != seq || self.parked.contains_key(op));
+    }
+
+    /// `next_seq` is that of the first batch that has not been sent yet.
+    pub fn give_up_all(&mut self, next_seq: u64) -> impl Iterator<Item = Ticket> + use<> {
+        self.forgotten.extend(self.parked.keys().chain(self.cancels.keys()));
+        self.forgotten_from = next_seq;
+        self.cancels.clear();
+        std::mem::take(&mut self.parked).into_values()
+    }
+
+    /// What every batch must cancel.
+    pub fn forgotten(&self) -> Vec<Cancel> {
+        self.forgotten.iter().map(|&op| Cancel { op, timed_out: false }).collect()
+    }
+
+    /// An op of this batch has had an outcome.
+    pub fn note_applied(&mut self, seq: u64) {
+        if seq >= self.forgotten_from {
+            self.forgotten.clear();
+        }
+    }
+
+    /// The last renewal may have been lost.
+    pub fn renew_soon(&mut self) {
+        self.next_renewal = Duration::ZERO;
+    }
+
+    /// Whether a batch must go out for their sake.
+    pub fn have_news(&self, now: Duration) -> bool {
+        !self.unsent_cancels.is_empty() || self.must_renew(now)
+    }
+
+    /// Adds the cancels, and a renewal if one is due. `clock` is the shard's order time.
+    pub fn fill(&mut self, now: Duration, clock: Time, batch: &mut Batch) {
+        let mut cancels = std::mem::take(&mut self.unsent_cancels);
+        if self.must_renew(now) {
+            let all = self.cancels.iter().map(|(&op, &timed_out)| Cancel { op, timed_out });
+            let until = clock.saturating_add(span(WAITER_LEASE));
+            (cancels, batch.renewal) = (all.collect(), Some(until));
+            self.leases.add(now, until);
+            self.next_renewal = now + RENEW_EVERY;
+        }
+        batch.cancels.append(&mut cancels);
+    }
+
+    fn must_renew(&self, now: Duration) -> bool {
+        !self.is_empty() && now >= self.next_renewal
+    }
+}

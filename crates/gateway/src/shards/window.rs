@@ -1,0 +1,125 @@
+//! Limits how much a gateway has in flight to one shard, by how long commits take.
+//!
+//! Every replica must apply whatever any gateway sends. Past the shard's capacity, more writes only
+//! make all of them late: they expire, are sent again, and end as `UNKNOWN`. So once commits take
+//! much longer than the quickest one seen, the window shrinks to what the shard is getting through,
+//! and the excess waits in its own gateway, where it can still be refused for certain.
+
+use std::time::Duration;
+
+/// Delay beyond the quickest commit that is put down to queueing. Losing a region adds less.
+const QUEUEING: Duration = Duration::from_millis(150);
+
+/// The quickest commit is taken afresh over spans of this length, in case the network has changed.
+const MEMORY: Duration = Duration::from_secs(10);
+
+const LEAST_BYTES: usize = 256 << 10;
+const FIRST_BYTES: usize = 4 << 20;
+const MOST_BYTES: usize = 48 << 20;
+
+pub struct Window {
+    in_flight: usize,
+    limit: usize,
+    /// The quickest commit in the current span of time, and in the span before.
+    quickest: [Duration; 2],
+    span_began: Duration,
+    /// Batches sent before the last shrinking say nothing about its effect.
+    shrunk: Duration,
+}
+
+impl Default for Window {
+    fn default() -> Window {
+        Window {
+            in_flight: 0,
+            limit: FIRST_BYTES,
+            quickest: [Duration::MAX; 2],
+            span_began: Duration::ZERO,
+            shrunk: Duration::ZERO,
+        }
+    }
+}
+
+impl Window {
+    pub fn has_room(&self, unsent: usize) -> bool {
+        self.in_flight + unsent < self.limit
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.in_flight
+    }
+
+    pub fn open(&mut self, bytes: usize) {
+        self.in_flight += bytes;
+    }
+
+    /// A batch that was sent more than once was held up by a fault, which is no sign of load.
+    pub fn close(&mut self, bytes: usize, sent: Duration, now: Duration, was_sent_once: bool) {
+        let in_flight = self.in_flight;
+        self.in_flight -= bytes;
+        if !was_sent_once {
+            return;
+        }
+        if now >= self.span_began + MEMORY {
+            self.quickest = [Duration::MAX, self.quickest[0]];
+            self.span_began = now;
+        }
+        let took = now.saturating_sub(sent);
+        self.quickest[0] = self.quickest[0].min(took);
+        let allowed = self.quickest[0].min(self.quickest[1]) + QUEUEING;
+        if took > allowed && sent >= self.shrunk {
+            // By Little's law, this much in flight would have taken `allowed`.
+            let fitting = in_flight as f64 * allowed.div_duration_f64(took);
+            self.limit = self.limit.min(fitting as usize).max(LEAST_BYTES);
+            self.shrunk = now;
+        } else if took + QUEUEING / 2 <= allowed && self.limit < FIRST_BYTES.max(in_flight * 2) {
+            self.limit = (self.limit + bytes).min(MOST_BYTES);
+        }
+    }
+
+    /// Batches take another route from now on.
+    pub fn forget_path(&mut self) {
+        self.quickest = [Duration::MAX; 2];
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::VecDeque;
+
+    const BATCH: usize = 16 << 10;
+    const COMMIT: Duration = Duration::from_millis(110);
+
+    /// Keeps the window full against a shard that takes `service` for each batch. Returns the
+    /// share of its capacity that was used, and the slowest commit, over the last 4 of 8 seconds.
+    fn saturate(service: Duration) -> (f64, Duration) {
+        let (start, end) = (Duration::from_secs(4), Duration::from_secs(8));
+        let mut window = Window::default();
+        let mut flying = VecDeque::new();
+        let (mut now, mut free, mut busy, mut slowest) = Default::default();
+        while now < end {
+            while window.has_room(0) {
+                window.open(BATCH);
+                free = Duration::max(free, now) + service;
+                flying.push_back((now, free + COMMIT));
+            }
+            let sent;
+            (sent, now) = flying.pop_front().unwrap();
+            window.close(BATCH, sent, now, true);
+            if now > start {
+                busy = Duration::saturating_add(busy, service);
+                slowest = Duration::max(slowest, now - sent);
+            }
+        }
+        (busy.div_duration_f64(end - start), slowest)
+    }
+
+    #[test]
+    fn a_saturated_shard_stays_busy_and_its_commits_stay_quick() {
+        for service in [100, 1000, 5000].map(Duration::from_micros) {
+            let (used, slowest) = saturate(service);
+            assert!(used > 0.95, "{service:?}: {used}");
+            assert!(slowest < COMMIT + QUEUEING * 2, "{service:?}: {slowest:?}");
+        }
+    }
+}
