@@ -139,7 +139,7 @@ func run(dir string, faults []string, report io.Writer) (_ *record.History, err 
 	inspect(c, recorder, report)
 	counters := <-counted
 	fmt.Fprint(report, "In their metrics, at least:")
-	for _, name := range []string{"shared_reads", "repeated_reads", "checkpoints"} {
+	for _, name := range []string{"checkpoints"} {
 		fmt.Fprintf(report, " %.0f %s", counters[name], name)
 	}
 	fmt.Fprintln(report)

@@ -64,6 +64,15 @@ func (s *session) read() {
 	s.rest(30 * time.Millisecond)
 }
 
+// readBack appends to a key and at once reads it, one command at a time.
+func (s *session) readBack() {
+	write := s.anyAppend()
+	s.send(write)
+	for range 3 {
+		s.send(command("STRLEN", write.Key()))
+	}
+}
+
 func (s *session) hotKey(slot int) string {
 	return fmt.Sprintf("%c{%d}%da", record.Chain, slot, s.hotAppends.Load()/(2*hotSlots*tokensPerKey))
 }

@@ -58,11 +58,10 @@ func connect(recorder *record.Recorder, node cluster.Node, name string, mode rec
 	})
 	c.conn = c.client.Conn()
 	greeting := map[record.Mode][]string{
-		record.Causal:         {"PING"},
+		record.Plain:          {"PING"},
 		record.Trickled:       {"PING"},
 		record.StrictTrickled: {"PING"},
 		record.Dripped:        {"PING"},
-		record.Linearizable:   {"WB.READS", "LINEARIZABLE"},
 		record.ReadOnly:       {"READONLY"},
 		record.Held:           {"WB.HOLD", fmt.Sprint(record.HoldLimit.Milliseconds())},
 		record.Strict:         {"WB.HOLD", fmt.Sprint(record.HoldLimit.Milliseconds())},

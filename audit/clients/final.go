@@ -55,7 +55,7 @@ func writtenKeys(ops []*record.Op) map[string]bool {
 func readAll(recorder *record.Recorder, node cluster.Node, reads []*record.Op) error {
 	failure := "no connection"
 	for range 10 {
-		if c := connect(recorder, node, "audit-final", record.Linearizable, 2); c != nil {
+		if c := connect(recorder, node, "audit-final", record.Plain, 2); c != nil {
 			c.exchange(30*time.Second, reads...)
 			c.close()
 			failure = ""

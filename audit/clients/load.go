@@ -33,7 +33,7 @@ type role struct {
 	styles []style
 }
 
-var writingStyles = []style{steady, roaming, pooled, tokens, spread}
+var writingStyles = []style{steady, roaming, pooled, hopping, hopping}
 
 var roles = []role{
 	{(*session).mix, 8, writingStyles},
@@ -45,8 +45,9 @@ var roles = []role{
 	{(*session).hopAcrossShards, 4, []style{roaming, pooled, holding}},
 	{(*session).pipelineAcrossShards, 6, []style{dripping}},
 	{(*session).giveUpWaiting, 120, []style{steady}},
-	{(*session).read, 4, []style{steady, roaming, pooled, tokens, spread, readOnly}},
-	{(*session).readHotKeys, 3, []style{steady, roaming, pooled, tokens, spread, readOnly}},
+	{(*session).read, 4, []style{steady, roaming, pooled, hopping, hopping, readOnly}},
+	{(*session).readBack, 8, []style{hopping}},
+	{(*session).readHotKeys, 3, []style{steady, roaming, pooled, hopping, hopping, readOnly}},
 	{(*session).writeOneSlot, 4, []style{steady, holding, streaming}},
 	{(*session).produce, 3, []style{steady, roaming, pooled, holding}},
 	{(*session).work, 8, writingStyles},
@@ -54,11 +55,11 @@ var roles = []role{
 	{(*session).pushFlood, 4, []style{steady}},
 	{(*session).popFlood, 8, []style{steady}},
 	{(*session).visit, 1, []style{steady}},
-	{(*session).small, 10, []style{spread}},
+	{(*session).small, 5, []style{steady, hopping}},
 	{(*session).sweepLedgers, 1, []style{steady, roaming}},
 	{(*session).scan, 1, []style{roaming}},
 	{(*session).takeTurns, 1, []style{steady}},
-	{(*session).watchExpiry, 2, []style{steady, roaming, spread}},
+	{(*session).watchExpiry, 2, []style{steady, roaming, hopping}},
 	{(*session).fillShard, 1, []style{steady}},
 	{(*session).outrunDisk, 1, []style{steady}},
 	{(*session).addBallast, 2, []style{steady}},
@@ -66,7 +67,7 @@ var roles = []role{
 
 // flushingRoles run instead of the others, whose judges need keys that last.
 var flushingRoles = []role{
-	{(*session).small, 16, []style{spread}},
+	{(*session).small, 16, []style{hopping}},
 	{(*session).flush, 1, []style{roaming}},
 	{(*session).addBallast, 2, []style{steady}},
 }

@@ -3,6 +3,7 @@ package clients
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"waybill/audit/cluster"
@@ -12,15 +13,14 @@ import (
 // patience is the timeout that the documents recommend, with room for a blocking pop.
 const patience = 7 * time.Second
 
-// style is one of the ways of connecting for which the documents promise causal order.
+// style is a way of connecting.
 type style int
 
 const (
 	steady          style = iota // one connection, until it breaks
 	roaming                      // a new connection to any node, every few commands
-	pooled                       // connections with one name to one node
-	tokens                       // connections to several nodes, with WB.TOKEN and WB.AFTER between them
-	spread                       // connections to several nodes, all with linearizable reads
+	pooled                       // three connections to one node
+	hopping                      // a node in any region for each command, over connections that it keeps
 	readOnly                     // a READONLY connection, which starts with no past
 	holding                      // one connection under WB.HOLD
 	strict                       // the same, with strict pipelines
@@ -56,12 +56,10 @@ func (s *session) hangUp() {
 
 // dial opens all the connections of the session's style, or none.
 func (s *session) dial() {
-	count, mode := 1, record.Causal
+	count, mode := 1, record.Plain
 	switch s.style {
-	case pooled, tokens:
+	case pooled:
 		count = 3
-	case spread:
-		count, mode = 3, record.Linearizable
 	case readOnly:
 		mode, s.id = record.ReadOnly, s.next()
 	case holding:
@@ -75,19 +73,33 @@ func (s *session) dial() {
 	case dripping:
 		mode = record.Dripped
 	}
-	// Connections with one name share their past, which would hide a session that lost its own.
-	node, name := s.anyNode(), fmt.Sprint("audit-", s.next())
+	node := s.anyNode()
 	for range count {
-		c := connect(s.recorder, node, name, mode, 2+s.random.IntN(2))
-		if c == nil {
-			s.hangUp()
+		if !s.add(node, mode) {
 			return
 		}
-		s.open, s.current = append(s.open, c), c
-		if s.style != pooled {
-			node, name = s.anyNode(), fmt.Sprint("audit-", s.next())
-		}
 	}
+}
+
+// add opens one more connection and makes it the current one, or else closes them all.
+func (s *session) add(node cluster.Node, mode record.Mode) bool {
+	c := connect(s.recorder, node, fmt.Sprint("audit-", s.next()), mode, 2+s.random.IntN(2))
+	if c == nil {
+		s.hangUp()
+		return false
+	}
+	s.open, s.current = append(s.open, c), c
+	return true
+}
+
+func (s *session) hop() bool {
+	node := s.anyNode()
+	index := slices.IndexFunc(s.open, func(c *connection) bool { return c.node.Name == node.Name })
+	if index < 0 {
+		return s.add(node, record.Plain)
+	}
+	s.current = s.open[index]
+	return true
 }
 
 // choose picks the connection for the next pipeline, and says whether there is one.
@@ -95,24 +107,14 @@ func (s *session) choose() bool {
 	if s.style == roaming && s.chance(30) || s.random.IntN(1000) == 0 {
 		s.hangUp()
 	}
+	if s.style == hopping {
+		return s.hop()
+	}
 	if s.current == nil {
 		s.dial()
 		return s.current != nil
 	}
-	next := s.open[s.random.IntN(len(s.open))]
-	if s.style == tokens && next != s.current {
-		token := s.sendHere(command("WB.TOKEN"))
-		if token.Error != "" || s.current == nil {
-			s.hangUp()
-			return false
-		}
-		s.current = next
-		if s.sendHere(command("WB.AFTER", token.Reply.(string))).Error != "" {
-			s.hangUp()
-		}
-		return s.current != nil
-	}
-	s.current = next
+	s.current = s.open[s.random.IntN(len(s.open))]
 	return true
 }
 

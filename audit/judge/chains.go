@@ -7,7 +7,6 @@ import (
 	"sort"
 	"strconv"
 	"strings"
-	"time"
 
 	"waybill/audit/record"
 )
@@ -184,22 +183,18 @@ func (c *court) judgeFreshness(chain *chain) {
 			newest[index] = newest[index-1]
 		}
 	}
-	demand := func(check Check, a access, since time.Duration) {
-		c.Evidence[check]++
-		count := sort.Search(len(shown), func(index int) bool { return shown[index].latest() >= since })
+	for _, a := range chain.accesses {
+		if a.mayBeStale() {
+			continue
+		}
+		c.Evidence[RealTime]++
+		count := sort.Search(len(shown), func(index int) bool { return shown[index].latest() >= a.Call })
 		if count == 0 {
-			return
+			continue
 		}
 		if before := newest[count-1]; before.version > a.version || a.wrote && before.version == a.version {
 			what := fmt.Sprintf("version %d had been shown, and then came version %d", before.version, a.version)
-			c.breach(check, what, before.answer, a.shown())
-		}
-	}
-	for _, a := range chain.accesses {
-		if a.IsWrite() || a.Mode == record.Linearizable {
-			demand(RealTime, a, a.Call)
-		} else if a.Mode != record.ReadOnly {
-			demand(NewConnection, a, a.Opened)
+			c.breach(RealTime, what, before.answer, a.shown())
 		}
 	}
 }

@@ -22,6 +22,8 @@ type effect struct {
 
 func (e *effect) refused() bool { return e.live == 0 }
 
+func (e *effect) mayBeStale() bool { return e.Mode == record.ReadOnly && !e.IsWrite() }
+
 // latest is when it had certainly happened.
 func (e *effect) latest() time.Duration {
 	if e.answer == nil {

@@ -10,7 +10,7 @@ import (
 const expirySlack = 2 * time.Millisecond
 
 // judgeExpiry expects each key to be set once, and then read by the same session. All nodes and the
-// recorder share one clock, so a key has no excuse to go early. It may linger, since reads may lag.
+// recorder share one clock, so a key has no excuse to go early or late.
 func (c *court) judgeExpiry() {
 	sets, gone := map[string]*record.Op{}, map[string]*record.Op{}
 	var earliest, latest time.Duration
@@ -29,8 +29,11 @@ func (c *court) judgeExpiry() {
 		switch {
 		case op.Reply != nil && gone[key] != nil:
 			c.breach(Expiry, "an expired key came back", set, gone[key], op)
-		case op.Reply != nil && op.Mode == record.Linearizable:
-			latest = max(latest, op.Call-set.Return-life)
+		case op.Reply != nil:
+			late := op.Call - set.Return - life
+			if latest = max(latest, late); late > expirySlack {
+				c.breach(Expiry, "a key was read "+late.String()+" after its time", set, op)
+			}
 		case op.Reply == nil && gone[key] == nil:
 			gone[key] = op
 			early := set.Call + life - op.Return
@@ -39,5 +42,5 @@ func (c *court) judgeExpiry() {
 			}
 		}
 	}
-	c.note("keys expired up to %v early, and for linearizable reads up to %v late", earliest, latest)
+	c.note("keys expired up to %v early, and up to %v late", earliest, latest)
 }

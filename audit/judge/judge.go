@@ -15,30 +15,29 @@ import (
 type Check string
 
 const (
-	Saved         Check = "saved"
-	PoppedOnce    Check = "popped-once"
-	Accounted     Check = "accounted"
-	Ledger        Check = "ledger"
-	QueueOrder    Check = "queue-order"
-	RealTime      Check = "real-time"
-	Porcupine     Check = "porcupine"
-	Values        Check = "values"
-	SerialOrder   Check = "serial-order"
-	NewConnection Check = "new-connection"
-	NoHoles       Check = "no-holes"
-	LatePops      Check = "late-pops"
-	Flush         Check = "flush"
-	Atomic        Check = "atomic"
-	Watch         Check = "watch"
-	Once          Check = "once"
-	Refusals      Check = "refusals"
-	Errors        Check = "errors"
-	Hold          Check = "hold"
-	Minority      Check = "minority"
-	CutOffReads   Check = "cut-off-reads"
-	Expiry        Check = "expiry"
-	Scan          Check = "scan"
-	Recovery      Check = "recovery"
+	Saved       Check = "saved"
+	PoppedOnce  Check = "popped-once"
+	Accounted   Check = "accounted"
+	Ledger      Check = "ledger"
+	QueueOrder  Check = "queue-order"
+	RealTime    Check = "real-time"
+	Porcupine   Check = "porcupine"
+	Values      Check = "values"
+	SerialOrder Check = "serial-order"
+	NoHoles     Check = "no-holes"
+	LatePops    Check = "late-pops"
+	Flush       Check = "flush"
+	Atomic      Check = "atomic"
+	Watch       Check = "watch"
+	Once        Check = "once"
+	Refusals    Check = "refusals"
+	Errors      Check = "errors"
+	Hold        Check = "hold"
+	Minority    Check = "minority"
+	CutOffReads Check = "cut-off-reads"
+	Expiry      Check = "expiry"
+	Scan        Check = "scan"
+	Recovery    Check = "recovery"
 )
 
 // checks are in the order of the report, each with what its evidence counts.
@@ -51,11 +50,10 @@ var checks = []struct {
 	{Accounted, "acknowledged items traced"},
 	{Ledger, "ledger entries seen"},
 	{QueueOrder, "items and nils placed"},
-	{RealTime, "writes and linearizable reads"},
+	{RealTime, "writes, and reads without READONLY"},
 	{Porcupine, "small histories"},
 	{Values, "values and lengths read"},
 	{SerialOrder, "dependencies"},
-	{NewConnection, "reads"},
 	{NoHoles, "writes behind a failed one"},
 	{LatePops, "blocking pops in doubt, with a write behind them"},
 	{Flush, "keys set beside a FLUSHALL"},
@@ -64,9 +62,9 @@ var checks = []struct {
 	{Once, "repeats answered"},
 	{Refusals, "refused writes looked for"},
 	{Errors, "errors"},
-	{Hold, "held writes that waited over 2.5 s"},
+	{Hold, "held writes that waited over 1.5 s"},
 	{Minority, "writes sent to a minority"},
-	{CutOffReads, "reads on new connections in a cut-off region"},
+	{CutOffReads, "reads without READONLY in a cut-off region"},
 	{Expiry, "reads of expiring keys"},
 	{Scan, "whole scans"},
 	{Recovery, "regions compared"},

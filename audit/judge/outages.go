@@ -10,7 +10,9 @@ import (
 
 const (
 	majority   = 3
-	writeLimit = 2500 * time.Millisecond
+	writeLimit = 1500 * time.Millisecond
+	// What a region heard before a cut keeps its reads linearizable for a moment more.
+	lastWord = time.Second
 )
 
 // reach counts the regions that the node can have been in touch with, even through others, given
@@ -37,14 +39,14 @@ func (c *court) reach(node string, from, until time.Duration) int {
 }
 
 func (c *court) judgeMinorities() {
-	sent, served := map[record.Mode]int{}, map[record.Mode]int{}
+	sent, served := 0, 0
 	for _, batch := range c.batches {
 		first := batch[0]
 		reach := c.reach(first.Node, first.Call, first.Return)
 		if reach >= majority {
 			continue
 		}
-		openedCutOff := c.reach(first.Node, first.Opened, first.Return) == 1
+		longCutOff := c.reach(first.Node, first.Call-lastWord, first.Return) == 1
 		for _, op := range batch {
 			answered := op.Outcome() == record.Answered
 			switch {
@@ -53,19 +55,18 @@ func (c *court) judgeMinorities() {
 					c.breach(Minority, "a write was acknowledged without a majority", op)
 				}
 			case !op.IsRead() || reach > 1:
-			case op.Mode == record.Linearizable || openedCutOff && op.Mode != record.ReadOnly:
+			case op.Mode == record.ReadOnly:
+				if sent++; answered {
+					served++
+				}
+			case longCutOff:
 				if c.Evidence[CutOffReads]++; answered {
 					c.breach(CutOffReads, "a region that was cut off cannot know that this is fresh", op)
-				}
-			default:
-				if sent[op.Mode]++; answered {
-					served[op.Mode]++
 				}
 			}
 		}
 	}
-	c.note("reads served in a cut-off region: %d of %d on connections that were open, %d of %d under READONLY",
-		served[record.Causal], sent[record.Causal], served[record.ReadOnly], sent[record.ReadOnly])
+	c.note("READONLY reads served in a cut-off region: %d of %d", served, sent)
 }
 
 // disturbed says whether the op's own node was struck by some kind of fault, or any, meanwhile.

@@ -76,9 +76,9 @@ var planted = []struct {
 		1 0-1: APPEND c1 a -> 12
 		2 [0|2]-3: APPEND c1 b -> 6
 		c1 = b a`},
-	{"a stale linearizable read", RealTime, `
+	{"a stale read", RealTime, `
 		1 0-1: APPEND c1 a -> 6
-		2 2-3 [|linearizable]: STRLEN c1 -> 0
+		2 2-3 [readonly|]: STRLEN c1 -> 0
 		c1 = a`},
 	{"a lock with two holders", Porcupine, `
 		1 0-2: SETNX s1 x -> 1
@@ -100,12 +100,12 @@ var planted = []struct {
 		c1 = a b`},
 	{"missing one's own write", SerialOrder, `
 		1 0-1: APPEND c1 a -> 6
-		[2|1] 2-3: STRLEN c1 -> 0
+		[2|1] 2-3 readonly: STRLEN c1 -> 0
 		c1 = a`},
 	{"going backward", SerialOrder, `
 		1 0-9: APPEND c1 a -> 6
 		2 1-2: STRLEN c1 -> 6
-		[3|2] 3-4: STRLEN c1 -> 0
+		[3|2] 3-4 readonly: STRLEN c1 -> 0
 		c1 = a`},
 	{"a job without its details", SerialOrder, `
 		1 0-9: APPEND c1 a -> 6; RPUSH q1 x -> 1
@@ -168,10 +168,12 @@ var planted = []struct {
 	{"pipelined pushes out of order", SerialOrder, `
 		1 0-9: RPUSH q1 x -> 1; RPUSH q1 y -> 2
 		2 0-9: LPOP q1 -> [x|y]; LPOP q1 -> [y|x]`},
-	{"a stale read on a new connection", NewConnection, `
-		1 0-1: APPEND c1 a -> 6
-		2 3-4 opened=2 [readonly|]: STRLEN c1 -> 0
-		c1 = a`},
+	{"two keys, each linearizable, against real time", SerialOrder, `
+		1 0-2: APPEND c1 a -> 6
+		2 [1|3]-4: APPEND c2 b -> 6
+		3 0-9: MGET c1 c2 -> nil,bbbbbb
+		c1 = a
+		c2 = b`},
 	{"a hole after a refusal", NoHoles, `
 		1 0-1: APPEND c{1}x a -> TRYAGAIN; APPEND c{[2|1]}y b -> 6
 		c{[2|1]}y = b`},
@@ -223,15 +225,18 @@ var planted = []struct {
 		cut 1-[3|9]
 		1 2-4: APPEND c1 a -> 6
 		c1 = a`},
-	{"a new connection that reads in a minority", CutOffReads, `
+	{"a read in a minority", CutOffReads, `
 		cut 1-9
-		1 3-4 opened=[0|2]: STRLEN c1 -> 0`},
+		1 3-4 [readonly|]: STRLEN c1 -> 0`},
 	{"a key that expires early", Expiry, `
 		1 0-1: SET e1 held PX 5000 -> OK
 		1 3-[5|4]: GET e1 -> nil`},
+	{"a key that outlives its time", Expiry, `
+		1 0-1: SET e1 held PX 2000 -> OK
+		1 [3|4]-5: GET e1 -> held`},
 	{"an expired key that comes back", Expiry, `
 		1 0-1: SET e1 held PX 1000 -> OK
-		1 3-4: GET e1 -> nil; GET e1 -> [nil|held]`},
+		1 2-4: GET e1 -> nil; GET e1 -> [nil|held]`},
 	{"a full shard that refuses a pop", Errors, `
 		1 0-1: [RPUSH q1 x|LPOP q1] -> OOM`},
 	{"a blocking pop that does not wait", QueueOrder, `

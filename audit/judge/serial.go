@@ -1,14 +1,16 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 	"strings"
 
 	"waybill/audit/record"
 )
 
-// graph says which ops must come before which. One serial order that keeps each session's own
-// order exists exactly if it has no cycle. That covers reading one's own writes, never going
+// graph says which ops must come before which. One serial order that keeps real time and each
+// session's own order exists exactly if it has no cycle. That covers stale reads, never going
 // backward, causal reads, the order of pipelines, and MGET and EXEC being one point of the order.
 type graph struct {
 	out map[*record.Op][]edge
@@ -54,8 +56,31 @@ func (c *court) orderSessions() {
 	}
 }
 
+// orderInRealTime puts each op after all that had been answered when it was sent, in any key and at
+// any node. A chain of instants, one for each time of an answer, keeps the edges few.
+func (c *court) orderInRealTime() {
+	const why = "was answered before the sending of"
+	answered := slices.DeleteFunc(slices.Clone(c.Ops), func(op *record.Op) bool { return op.Outcome() != record.Answered })
+	slices.SortFunc(answered, func(a, b *record.Op) int { return cmp.Compare(a.Return, b.Return) })
+	instants := []*record.Op{nil}
+	for _, op := range answered {
+		if last := instants[len(instants)-1]; last == nil || last.Return < op.Return {
+			instants = append(instants, &record.Op{Args: []string{"(an instant)"}, Call: op.Return, Return: op.Return})
+			c.order.add(last, instants[len(instants)-1], why)
+		}
+		c.order.add(op, instants[len(instants)-1], why)
+	}
+	for _, e := range c.effects {
+		if !e.mayBeStale() && (e.answer != nil || c.applied[e]) {
+			passed := sort.Search(len(instants)-1, func(index int) bool { return instants[index+1].Return >= e.Call })
+			c.order.add(instants[passed], e.Op, why)
+		}
+	}
+}
+
 func (c *court) judgeSerialOrder() {
 	c.orderSessions()
+	c.orderInRealTime()
 	for _, edges := range c.order.out {
 		c.Evidence[SerialOrder] += len(edges)
 	}

@@ -66,7 +66,7 @@ func (e *effect) operation() porcupine.Operation {
 }
 
 // judgeSmallHistories lets porcupine search all orders of each small key's commands, which are
-// writes and linearizable reads. One in doubt never returns, so it may also come after the end.
+// writes and reads. One in doubt never returns, so it may also come after the end.
 func (c *court) judgeSmallHistories() {
 	histories := map[string][]porcupine.Operation{}
 	for _, e := range c.effects {

@@ -45,7 +45,7 @@ func (op *Op) Key() string {
 	switch {
 	case op.Queued != nil:
 		return op.Queued[0][1]
-	case len(op.Args) < 2 || op.Args[0] == "SCAN" || op.Args[0] == "WB.AFTER":
+	case len(op.Args) < 2 || op.Args[0] == "SCAN":
 		return ""
 	}
 	return op.Args[1]

@@ -28,7 +28,7 @@ const Broken = "broken: "
 
 // Op is one command, or one whole transaction. Times are on the recorder's monotonic clock.
 type Op struct {
-	Session int    // ops of one session are promised causal order, across its connections
+	Session int    // one application thread, across its connections
 	Batch   int    // ops that were sent as one pipeline share it
 	Node    string // such as "eu-1"
 	Opened  time.Duration
@@ -55,10 +55,9 @@ type Watch struct {
 type Mode string
 
 const (
-	Causal       Mode = ""
-	Linearizable Mode = "linearizable"
-	ReadOnly     Mode = "readonly"
-	Held         Mode = "held"
+	Plain    Mode = ""
+	ReadOnly Mode = "readonly"
+	Held     Mode = "held"
 	// Strict is Held, with WB.WRITES STRICT at the head of each pipeline.
 	Strict Mode = "strict"
 	// Trickled asks for nothing, but its pipelines leave in pieces, with pauses between them.

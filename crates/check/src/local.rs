@@ -92,7 +92,7 @@ impl Local {
             resends: self.redis != Some(Redis::Primary),
             knows_faults: true,
         };
-        let injector = Injector::new(&cluster, &load, shim.as_ref(), &self.interrupt);
+        let injector = Injector::new(&cluster, &load, shim.as_ref(), self.rtt, &self.interrupt);
         let deadline = (!self.tour).then(|| Instant::now() + self.duration);
         load.run(|| {
             thread::sleep(WARM_UP);

@@ -65,10 +65,10 @@ pub struct Call(pub String, pub Got, pub Micros);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Tie {
-    /// The same connection, the same pool, or a token.
+    /// The same connection, or one of several that are open to one node.
     #[default]
     Same,
-    /// A connection that was opened after them, with no token.
+    /// Another connection, to any node.
     Reconnect,
     /// Nothing: a new `READONLY` connection gives up its past.
     Fresh,
@@ -79,8 +79,7 @@ pub enum Tie {
 #[serde(rename_all = "snake_case")]
 pub enum Mode {
     #[default]
-    Causal,
-    Linearizable,
+    Plain,
     ReadOnly,
     Held,
 }
@@ -146,9 +145,20 @@ pub struct Window {
     pub shard: Option<usize>,
     /// The regions that it kept from reaching a majority.
     pub isolated: Vec<String>,
-    pub skews_clocks: bool,
+    /// Those regions still heard the others.
+    pub is_outbound: bool,
+    pub wrong_clocks: Option<WrongClocks>,
     /// What the injector saw meanwhile.
     pub remark: String,
+}
+
+/// How many nodes' wall clocks a fault made wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WrongClocks {
+    /// With the longest one-way trip between two regions.
+    Minority(Micros),
+    Majority,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -36,7 +36,7 @@ impl Report {
             verdicts,
             pushes: judgement.tally,
             timings: timing::measure(history),
-            notes: [&history.notes[..], &judgement.notes].concat(),
+            notes: history.notes.clone(),
         }
     }
 }

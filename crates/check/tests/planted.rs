@@ -1,15 +1,18 @@
 //! Each verdict can fail: small histories with one planted fault, beside their sound twins.
 //!
 //! A line is one pipeline: `CLIENT[FLAG]@NODE SENT-ANSWERED COMMAND = REPLY; ...`, with times in ms.
-//! `^` marks a reconnect, `!` linearizable reads, and `~` a new `READONLY` connection. Other lines
-//! give a key's `final` state, a `cut`, a `skew` or an `incident`.
+//! `^` marks a reconnect, `~` a new `READONLY` connection, and `!` an old one. Other lines give a
+//! key's `final` state, an `incident`, a `cut`, or wrong clocks: a `skew` of a minority, with 5 ms
+//! between the regions, or `chaos`.
 
 use waybill_check::Report;
 use waybill_check::history::History;
 use waybill_check::judge::Promise::{self, *};
 use waybill_check::judge::Status;
 use waybill_check::keys::Keys;
-use waybill_check::record::{Batch, Call, Entry, Final, Got, Header, Mode, Tie, Window};
+use waybill_check::record::{
+    Batch, Call, Entry, Final, Got, Header, Mode, Tie, Window, WrongClocks,
+};
 
 /// With two shards, `{a}` is in the second and `{b}` in the first.
 const REGIONS: [&str; 2] = ["east", "west"];
@@ -42,7 +45,10 @@ fn entry(line: &str) -> Entry {
     match first {
         "incident" => Entry::Incident(line.into()),
         "cut" => Entry::Fault(Window { isolated: vec![rest.into()], ..window() }),
-        "skew" => Entry::Fault(Window { skews_clocks: true, ..window() }),
+        "skew" => {
+            Entry::Fault(Window { wrong_clocks: Some(WrongClocks::Minority(5000)), ..window() })
+        }
+        "chaos" => Entry::Fault(Window { wrong_clocks: Some(WrongClocks::Majority), ..window() }),
         "final" => {
             let (value, ledger) = rest.split_once(" unclaimed ").unwrap_or((rest, ""));
             let mark = |item: &str| (item.replace('!', ""), item.ends_with('!'));
@@ -61,10 +67,10 @@ fn entry(line: &str) -> Entry {
 fn batch(who: &str, (sent, answered): (u64, u64), calls: &str) -> Batch {
     let (client, region) = who.split_once('@').unwrap_or((who, "east"));
     let (tie, mode) = match &client[1..] {
-        "^" => (Tie::Reconnect, Mode::Causal),
+        "^" => (Tie::Reconnect, Mode::Plain),
         "~" => (Tie::Fresh, Mode::ReadOnly),
-        "!" => (Tie::Same, Mode::Linearizable),
-        _ => (Tie::Same, Mode::Causal),
+        "!" => (Tie::Same, Mode::ReadOnly),
+        _ => (Tie::Same, Mode::Plain),
     };
     let call = |call: &str| {
         let (command, got) = call.split_once(" = ").unwrap_or((call, "OK"));
@@ -172,12 +178,30 @@ fn an_item_that_overtakes() {
 }
 
 #[test]
-fn writes_or_strict_reads_against_real_time() {
+fn writes_or_reads_against_real_time() {
     plant(
         &[Linearizable, SerialOrder],
         "1 0-2 INCR {a}counter = 2 \n 2 <1|3>-4 INCR {a}counter = 1",
     );
-    plant(&[Linearizable], "1 0-1 INCR {a}counter = 1 \n 2<|!> 2-3 GET {a}counter = nil");
+    let stale = [Linearizable, SerialOrder];
+    plant(&stale, "1 0-1 INCR {a}counter = 1 \n 2<!|>@west 2-3 GET {a}counter = nil");
+    plant(
+        &stale,
+        "1 0-9 INCR {a}counter = 1
+         2! 1-2 GET {a}counter = 1
+         3@west <2|3>-4 GET {a}counter = nil",
+    );
+}
+
+/// Each key by itself is linearizable.
+#[test]
+fn keys_of_two_shards_against_real_time() {
+    plant(
+        &[SerialOrder],
+        "1 0-2 INCR {a}counter = 1
+         2@west <1|3>-4 INCR {b}counter = 1
+         3 0-9 MGET {a}counter {b}counter = [nil 1]",
+    );
 }
 
 #[test]
@@ -193,7 +217,8 @@ fn two_readers_that_disagree_on_the_order() {
 
 #[test]
 fn a_client_that_goes_backward() {
-    let broken = [SerialOrder, Session, Causal];
+    let broken = [Linearizable, SerialOrder, Session, Causal];
+    plant(&broken[1..], "1! 0-1 INCR {a}counter = 1 \n 1! 2-3 GET {a}counter = <1|nil>");
     plant(&broken, "1 0-1 INCR {a}counter = 1 \n 1 2-3 GET {a}counter = <1|nil>");
     plant(
         &broken,
@@ -210,7 +235,7 @@ fn a_key_that_comes_back_or_goes_by_itself() {
         &[SerialOrder],
         "1 0-1 SET {a}fuse 1 PX 2 = OK
          1 4-5 GET {a}fuse = nil; INCR {b}counter = 1
-         2 6-7 GET {b}counter = 1; GET {a}fuse = <nil|1>",
+         2 5-7 GET {b}counter = 1; GET {a}fuse = <nil|1>",
     );
 }
 
@@ -225,21 +250,21 @@ fn a_job_without_its_hash() {
 }
 
 #[test]
-fn a_wrong_clock_excuses_a_write_after_a_reconnect_but_no_read() {
-    plant(
-        &[SerialOrder, Causal],
-        "<skew 0-9 east|>
-         1 0-1 INCR {a}counter = 1
-         1^@west 2-3 INCR {b}counter = 1
-         2 4-5 GET {b}counter = 1; GET {a}counter = nil",
-    );
-    plant(
-        &[Causal],
-        "skew 0-9 east
-         1 0-9 INCR {a}counter = 1; INCR {b}counter = 1
-         2 1-2 GET {b}counter = 1
-         2^@west 3-4 GET {a}counter = <1|nil>",
-    );
+fn a_minority_of_wrong_clocks_excuses_only_a_client_that_outruns_the_links() {
+    let write = "skew 0-9 east \n 1 0-1 INCR {a}counter = 1 \n";
+    let read = "GET {a}counter = nil";
+    plant(&[Linearizable, SerialOrder], &format!("{write} 2@west <5|7>-8 {read}"));
+    plant(&[SerialOrder], &format!("{write} 2@<west|east> 2-3 {read}"));
+    plant(&[SerialOrder, Session, Causal], &format!("{write} 1^@<west|east> 2-3 {read}"));
+}
+
+#[test]
+fn mostly_wrong_clocks_excuse_nothing_on_one_connection_among_writes_or_afterwards() {
+    let write = "chaos 0-9 all \n 1 0-2 INCR {a}counter = 2 \n";
+    let read = "GET {a}counter = nil";
+    plant(&[SerialOrder, Session, Causal], &format!("{write} 1<^|> 3-4 {read}"));
+    plant(&[Linearizable, SerialOrder], &format!("{write} 2 <1|3>-4 INCR {{a}}counter = 1"));
+    plant(&[Linearizable, SerialOrder], &format!("{write} 2 <3000|3100>-3200 {read}"));
 }
 
 #[test]
@@ -307,11 +332,11 @@ fn a_refusal_that_was_not_one() {
 #[test]
 fn a_minority_that_acts_alone() {
     plant(&[Minority], "cut 10-20 west \n 1@west 11-<21|19> INCR {a}counter = 1");
-    plant(&[CutOffReads], "cut 10-20 west \n 1<~|^>@west 11-12 GET {a}counter = nil");
-    let refusals = "1@west 11-12 GET {a}counter = -TRYAGAIN \n".repeat(5);
+    plant(&[CutOffReads], "cut 10-2000 west \n 1<!|>@west 1100-1101 GET {a}counter = nil");
+    let refusals = "1~@west 11-12 GET {a}counter = -TRYAGAIN \n".repeat(5);
     plant(
         &[CutOffReads],
-        &format!("cut 10-20 west \n {refusals} <1@west 13-14 GET {{b}}counter = nil|>"),
+        &format!("cut 10-20 west \n {refusals} <1~@west 13-14 GET {{b}}counter = nil|>"),
     );
 }
 

@@ -89,6 +89,16 @@ fn no_write_is_acknowledged_before_it_is_synced() {
 }
 
 #[test]
+fn so_it_does_with_wrong_clocks() {
+    use Kind::*;
+    let report = run(|check| {
+        (check.shards, check.duration) = (3, Duration::from_secs(25));
+        check.faults = Some(vec![ClockSeconds, ClockShard, ClockRegion, ClockDrift, ClockAtStart]);
+    });
+    assert!(report.passed);
+}
+
+#[test]
 fn redis_with_asynchronous_replicas_fails() {
     let report = run(|check| {
         (check.redis, check.duration) = (Some(Redis::Replicas), Duration::from_secs(12));

@@ -49,25 +49,17 @@ fn park(cluster: &TestCluster, node: &str, line: &str, key: &str) -> Client {
 }
 
 #[test]
-fn a_write_is_seen_by_its_pool_a_reconnect_a_token_and_a_linearizable_reader() {
+fn a_write_is_seen_at_once_through_every_node_on_old_connections_and_new() {
     let cluster = uneven(2);
-    let (mut writer, mut pooled) = (cluster.client("us-east-0"), cluster.client("us-east-0"));
-    let (mut by_token, mut linearizable) = (cluster.client("ap-0"), cluster.client("ap-1"));
-    call(&mut linearizable, "wb.reads linearizable");
-    for round in 1..=40 {
-        let key = key_in_shard("k", round as usize / 4 % 2, 2);
-        assert_eq!(call(&mut writer, &format!("set {key} {round}")), Reply::OK);
-        let reader = match round % 4 {
-            0 => &mut pooled,
-            1 => &mut cluster.client("ap-1"),
-            2 => &mut linearizable,
-            _ => {
-                let token = text(&call(&mut writer, "wb.token"));
-                assert_eq!(call(&mut by_token, &format!("wb.after {token}")), Reply::OK);
-                &mut by_token
-            }
-        };
-        assert_eq!(number(&call(reader, &format!("get {key}"))), round);
+    let nodes: Vec<String> = cluster.nodes().unwrap().into_iter().map(|node| node.name).collect();
+    let mut clients: Vec<Client> = nodes.iter().map(|node| cluster.client(node)).collect();
+    for round in 1..=128 {
+        let (writer, reader) = (round % 8, round / 8 % 8);
+        let key = key_in_shard("k", round / 3 % 2, 2);
+        assert_eq!(call(&mut clients[writer], &format!("set {key} {round}")), Reply::OK);
+        let reader =
+            if round <= 64 { &mut clients[reader] } else { &mut cluster.client(&nodes[reader]) };
+        assert_eq!(number(&call(reader, &format!("get {key}"))), round as u64);
     }
 }
 
@@ -121,14 +113,17 @@ fn nobody_sees_a_pipeline_out_of_order_even_beside_a_paused_replica() {
 }
 
 #[test]
-fn a_cut_off_region_keeps_reading_and_its_refused_writes_never_apply() {
+fn a_cut_off_region_reads_only_under_readonly_and_its_refused_writes_never_apply() {
     let cluster = TestCluster::start(1);
     let (mut open, mut outside) = (cluster.client("eu"), cluster.client("ap"));
     call(&mut open, "set k before");
     assert_eq!(text(&call(&mut open, "get k")), "before");
+    let mut read_only = cluster.client("eu");
+    call(&mut read_only, "readonly");
     cluster.cut("eu", None).unwrap();
     call(&mut outside, "wb.once 1 set k after");
-    assert_eq!(text(&call(&mut open, "get k")), "before");
+    assert!(is_error(&open.call(&["get", "k"]).unwrap(), "TRYAGAIN"));
+    assert_eq!(text(&call(&mut read_only, "get k")), "before");
 
     let mut fresh = cluster.client("eu");
     assert!(is_error(&fresh.call(&["get", "k"]).unwrap(), "TRYAGAIN"));
@@ -267,16 +262,4 @@ fn a_full_shard_can_be_drained_and_expired_keys_make_room_unread() {
     assert_eq!(call(&mut client, "pexpire big 50"), Reply::Integer(1));
     eventually("there is room", || (call(&mut client, "set k v") == Reply::OK).then_some(()));
     assert_eq!(items(call(&mut client, "lrange q 0 -1")), [Reply::bulk("c")]);
-}
-
-#[test]
-fn a_token_from_clocks_that_are_ahead_costs_time_and_only_an_absurd_one_is_an_error() {
-    let cluster = TestCluster::start(1);
-    let mut client = cluster.client("eu");
-    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
-    for (days_ahead, expected) in [(1, "TRYAGAIN"), (1000, "ERR")] {
-        let token = (now + days_ahead * 86_400) * 1_000_000_000;
-        let reply = client.call(&["WB.AFTER", &token.to_string()]).unwrap();
-        assert!(matches!(&reply, Reply::Error(error) if error.starts_with(expected)), "{reply:?}");
-    }
 }

@@ -17,6 +17,8 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const HOLD: Duration = Duration::from_secs(40);
 /// How long a client that had to leave its home node stays away.
 const EXILE: Micros = 3 * SECOND;
+/// The most connections that a hopping client keeps open.
+const HOPS_KEPT: usize = 16;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Style {
@@ -24,13 +26,12 @@ pub(super) enum Style {
     Steady,
     /// One connection, never to another node.
     Homebound,
-    /// Reconnects to any node every few pipelines, with no token.
+    /// Reconnects to any node every few pipelines.
     Roaming,
-    /// Three connections with one name to one node, used at random.
+    /// Three connections to one node, used at random.
     Pool,
-    /// Three connections to any nodes, and a token that it carries from one to the next.
-    Token,
-    Linearizable,
+    /// Picks a node in any region for each pipeline, and goes there at once.
+    Hopping,
     /// Often opens a new connection, which says `READONLY`.
     ReadOnly,
     Held,
@@ -111,10 +112,16 @@ impl<'a> Session<'a> {
         if self.wants_new_connections() {
             self.disconnect();
         }
-        if self.connections.len() > 1 {
-            self.switch();
-        }
-        if self.connections.is_empty() && self.connect().is_none() {
+        let is_connected = match self.style {
+            Style::Hopping => self.hop(),
+            _ if self.connections.is_empty() => self.connect(),
+            _ => {
+                let next = self.random.random_range(0..self.connections.len());
+                self.connections.swap(0, next);
+                Some(())
+            }
+        };
+        if is_connected.is_none() {
             self.disconnect();
             self.rest(100);
         }
@@ -129,60 +136,50 @@ impl<'a> Session<'a> {
         let is_restless = match self.style {
             Style::Roaming => self.one_in(4),
             Style::ReadOnly => self.one_in(30),
-            Style::Token => age > 4 * EXILE,
+            Style::Hopping => false,
             _ => node != self.home && age > EXILE,
         };
         is_restless || route != load.routes.read().unwrap()[node]
     }
 
-    fn switch(&mut self) {
-        let next = self.random.random_range(0..self.connections.len());
-        if self.style == Style::Pool || next == 0 {
-            return self.connections.swap(0, next);
-        }
-        let [Got::Text(token)] = &self.exchange(vec!["WB.TOKEN".into()], true)[..] else {
-            return;
+    fn hop(&mut self) -> Option<()> {
+        self.tie = self.tie.max(Tie::Reconnect);
+        let node = self.random.random_range(0..self.stage.load.nodes.len());
+        let Some(open) = self.connections.iter().position(|it| it.node == node) else {
+            self.connections.truncate(HOPS_KEPT - 1);
+            return self.greet(self.dial(node)?);
         };
-        self.connections.swap(0, next);
-        if !self.exchange(vec![format!("WB.AFTER {token}")], true)[0].is_answer() {
-            self.disconnect();
-        }
+        self.connections.swap(0, open);
+        Some(())
     }
 
     fn connect(&mut self) -> Option<()> {
-        let load = self.stage.load;
         let forgets = self.style == Style::ReadOnly;
         self.tie = self.tie.max(if forgets { Tie::Fresh } else { Tie::Reconnect });
-        let count = match self.style {
-            Style::Pool => 3,
-            Style::Token if load.is_waybill => 3,
-            _ => 1,
-        };
-        // A name of its own keeps other clients from raising its floor and hiding a stale read.
-        let mut name = self.unique();
-        for _ in 0..count {
-            let anywhere = self.random.random_range(0..load.nodes.len());
+        for _ in 0..if self.style == Style::Pool { 3 } else { 1 } {
+            let anywhere = self.random.random_range(0..self.stage.load.nodes.len());
             let connection = match (self.style, self.connections.first()) {
                 (Style::Pool, Some(first)) => self.dial(first.node),
-                (Style::Roaming | Style::Token, _) => self.dial(anywhere),
+                (Style::Roaming, _) => self.dial(anywhere),
                 (Style::Homebound, _) => self.dial(self.home),
                 _ => self.dial(self.home).or_else(|| self.dial(anywhere)),
             };
-            self.connections.insert(0, connection?);
-            if self.style == Style::Token {
-                name = self.unique();
-            }
-            let mut greeting = vec![format!("CLIENT SETNAME {name}")];
-            greeting.extend(match self.mode() {
-                _ if !load.is_waybill => None,
-                Mode::Causal => None,
-                Mode::Linearizable => Some("WB.READS LINEARIZABLE".into()),
-                Mode::ReadOnly => Some("READONLY".into()),
-                Mode::Held => Some(format!("WB.HOLD {}", HOLD.as_millis())),
-            });
-            self.exchange(greeting, true).iter().all(Got::is_answer).then_some(())?;
+            self.greet(connection?)?;
         }
         Some(())
+    }
+
+    /// Puts a new connection to use.
+    fn greet(&mut self, connection: Connection) -> Option<()> {
+        self.connections.insert(0, connection);
+        let mut greeting = vec![format!("CLIENT SETNAME {}", self.unique())];
+        greeting.extend(match self.mode() {
+            _ if !self.stage.load.is_waybill => None,
+            Mode::Plain => None,
+            Mode::ReadOnly => Some("READONLY".into()),
+            Mode::Held => Some(format!("WB.HOLD {}", HOLD.as_millis())),
+        });
+        self.exchange(greeting, true).iter().all(Got::is_answer).then_some(())
     }
 
     fn dial(&self, node: usize) -> Option<Connection> {
@@ -200,10 +197,9 @@ impl<'a> Session<'a> {
 
     fn mode(&self) -> Mode {
         match self.style {
-            Style::Linearizable => Mode::Linearizable,
             Style::ReadOnly => Mode::ReadOnly,
             Style::Held => Mode::Held,
-            _ => Mode::Causal,
+            _ => Mode::Plain,
         }
     }
 

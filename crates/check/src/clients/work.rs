@@ -23,6 +23,8 @@ pub(super) enum Work {
     Mix,
     /// Only reads, and fast, to catch states that last a few milliseconds.
     Read,
+    /// Raises a counter and reads it back, one command at a time.
+    Echo,
     Transact,
     /// Sends one write to several nodes under `WB.ONCE`.
     Once,
@@ -38,6 +40,7 @@ impl Work {
             Work::Consume => session.consume(),
             Work::Mix => session.mix(),
             Work::Read => session.read_some(),
+            Work::Echo => session.echo(),
             Work::Transact => session.transact(),
             Work::Once if session.stage.load.resends => session.once(),
             Work::Once => session.mix(),
@@ -99,6 +102,14 @@ impl<'a> Session<'a> {
             }
         }
         self.rest(2000);
+    }
+
+    fn echo(&mut self) {
+        let group = self.group();
+        self.send(vec![format!("INCR {group}{COUNTER}")]);
+        for _ in 0..3 {
+            self.send(vec![format!("GET {group}{COUNTER}")]);
+        }
     }
 
     fn probe(&mut self) {

@@ -3,6 +3,7 @@
 //! Each fault is one function that breaks something, calls [`Act::hold`], and mends it. The faults
 //! of an episode run on threads of their own.
 
+mod clocks;
 mod disks;
 mod network;
 mod pressure;
@@ -16,7 +17,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use lab::local::{Cluster, Fault, REGIONS};
+use lab::local::{Cluster, Fault, REGIONS, RoundTrips};
 use lab::system::Interrupt;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -28,12 +29,13 @@ pub use self::shim::Shim;
 use crate::clients::Load;
 use crate::record::{Entry, Window};
 
-const DAY: i64 = 24 * 3600;
+const DAY_MILLIS: i64 = 24 * 3600 * 1000;
 
 pub struct Injector<'a> {
     cluster: &'a Cluster,
     load: &'a Load<'a>,
     shim: Option<&'a Shim>,
+    rtt: RoundTrips,
     interrupt: &'a Interrupt,
     /// Held while processes are killed and started, so that none starts on a half-swapped disk.
     hands: Mutex<()>,
@@ -61,10 +63,11 @@ impl<'a> Injector<'a> {
         cluster: &'a Cluster,
         load: &'a Load<'a>,
         shim: Option<&'a Shim>,
+        rtt: RoundTrips,
         interrupt: &'a Interrupt,
     ) -> Injector<'a> {
         let (hands, network, damaged, starvation) = Default::default();
-        Injector { cluster, load, shim, interrupt, hands, network, damaged, starvation }
+        Injector { cluster, load, shim, rtt, interrupt, hands, network, damaged, starvation }
     }
 
     /// Plays episodes until `deadline`, or until the cluster fails to recover from one.
@@ -133,13 +136,13 @@ impl Act<'_> {
             Kind::Restart => self.restart(),
             Kind::SlowNode => self.slow_node(),
             Kind::Replace => self.replace(),
-            Kind::ClockDayAhead => self.skew_clock(DAY),
-            Kind::ClockDayBehind => self.skew_clock(-DAY),
-            Kind::ClockSeconds => {
-                let seconds = self.random.random_range(2..=10);
-                let sign = if self.random.random() { 1 } else { -1 };
-                self.skew_clock(sign * seconds)
-            }
+            Kind::ClockDayAhead => self.skew_node(DAY_MILLIS),
+            Kind::ClockDayBehind => self.skew_node(-DAY_MILLIS),
+            Kind::ClockSeconds => self.skew_node_by_seconds(),
+            Kind::ClockRegion => self.skew_region(),
+            Kind::ClockAll => self.skew_all(),
+            Kind::ClockDrift => self.drift(),
+            Kind::ClockAtStart => self.start_with_wrong_clock(),
             Kind::ClockShard => self.skew_shard(),
             Kind::CutRegion => self.cut_region(),
             Kind::CutLink => self.cut_link(),

@@ -43,6 +43,7 @@ impl Act<'_> {
     }
 
     pub(super) fn cut_outbound(&mut self) -> Result<()> {
+        self.window.is_outbound = true;
         self.isolate(&[cut(self.region, None, true)])
     }
 

@@ -1,16 +1,14 @@
-//! Faults of a process: its death, its pauses, its clock, and its double.
+//! Faults of a process: its death, its pauses, and its double.
 
 use std::fs::{self, File};
 use std::process::Command;
 use std::thread;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
-use lab::local::{Cluster, REGIONS, free_ports};
-use rand::RngExt;
+use lab::local::{Cluster, free_ports};
 
 use super::Act;
-use super::shim::{Knob, Shim};
+use super::shim::Shim;
 use super::watch::STARTED;
 
 impl Act<'_> {
@@ -74,34 +72,6 @@ impl Act<'_> {
             act.sleep(10..40);
             Ok(())
         })
-    }
-
-    pub(super) fn skew_clock(&mut self, seconds: i64) -> Result<()> {
-        let struck = self.shim()?.get(self.node, Knob::CallsStruck)?;
-        self.window.skews_clocks = true;
-        self.window.remark = format!("{seconds:+} s");
-        self.shim()?.set(self.node, Knob::ClockOffsetSeconds, seconds)?;
-        self.hold();
-        self.shim()?.set(self.node, Knob::ClockOffsetSeconds, 0)?;
-        self.remark_if_unfelt(struck)
-    }
-
-    pub(super) fn skew_shard(&mut self) -> Result<()> {
-        let seconds = self.random.random_range(2..=4);
-        let offset = if self.random.random() { seconds } else { -seconds };
-        self.aim_at(&format!("shard {}", self.strike.shard));
-        self.window.nodes = REGIONS.map(|region| format!("{region}-{}", self.strike.shard)).into();
-        (self.window.skews_clocks, self.window.remark) = (true, format!("{offset:+} s"));
-        let set = |act: &Self, offset| {
-            let mut nodes = act.window.nodes.iter();
-            nodes.try_for_each(|node| act.shim()?.set(node, Knob::ClockOffsetSeconds, offset))
-        };
-        set(self, offset)?;
-        self.hold();
-        set(self, 0)?;
-        // Order time never goes back, so it stays ahead until the clocks have caught up with it.
-        thread::sleep(Duration::from_secs(offset.max(0) as u64));
-        Ok(())
     }
 
     /// Clients go on using the old process. Afterwards the double is replaced in its turn, by an

@@ -47,8 +47,16 @@ pub enum Kind {
     ClockSeconds,
     ClockDayAhead,
     ClockDayBehind,
-    /// All four clocks of one shard jump by 2 to 4 seconds, so that none can outvote the others
+    /// All four clocks of one shard jump by 2 to 4 seconds
     ClockShard,
+    /// All clocks of a region jump together, by 20 ms to 4 s
+    ClockRegion,
+    /// Every clock jumps its own way
+    ClockAll,
+    /// A node's clock, or all of a region's, runs fast or slow by up to a tenth
+    ClockDrift,
+    /// A node or a region is killed, and starts with wrong clocks
+    ClockAtStart,
     KillAll,
     /// All nodes lose power in the middle of their writes
     PowerLoss,
@@ -82,6 +90,7 @@ impl Kind {
     fn skews_clock(self) -> bool {
         use Kind::*;
         matches!(self, ClockSeconds | ClockDayAhead | ClockDayBehind | ClockShard)
+            || matches!(self, ClockRegion | ClockAll | ClockDrift | ClockAtStart)
     }
 
     /// The promises allow a shard one such disk at a time.

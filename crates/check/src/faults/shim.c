@@ -15,11 +15,11 @@
 #include <unistd.h>
 
 enum { SOUND, SLOW, FULL, EXHAUSTED, FAILING };
-enum { SECTOR = 512, FILES = 1 << 20 };
+enum { SECTOR = 512, FILES = 1 << 20, BILLION = 1000000000 };
 
 /* As in shim.rs. */
 static volatile struct control {
-    int64_t disk, sync_delay_us, power_is_off, clock_offset_s, calls_struck;
+    int64_t disk, sync_delay_us, power_is_off, clock_offset_us, calls_struck;
 } idle, *control = &idle;
 
 static int (*real_clock_gettime)(clockid_t, struct timespec *);
@@ -49,10 +49,12 @@ static int fail(int error) {
 int clock_gettime(clockid_t clock, struct timespec *now) {
     int result = real_clock_gettime ? real_clock_gettime(clock, now)
                                     : syscall(SYS_clock_gettime, clock, now);
-    int64_t offset = control->clock_offset_s;
+    int64_t offset = control->clock_offset_us;
     if (result == 0 && offset && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) {
         strike();
-        now->tv_sec += offset;
+        int64_t nanos = now->tv_sec * BILLION + now->tv_nsec + offset * 1000;
+        now->tv_sec = nanos / BILLION;
+        now->tv_nsec = nanos % BILLION;
     }
     return result;
 }

@@ -19,7 +19,7 @@ pub enum Knob {
     Disk,
     SyncDelayMicros,
     PowerIsOff,
-    ClockOffsetSeconds,
+    ClockOffsetMicros,
     /// Counted by the shim, to show that a fault was felt.
     CallsStruck,
 }

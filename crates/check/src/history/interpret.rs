@@ -25,8 +25,7 @@ const VERBS: [(&str, Kind); 15] = [
     ("LREM", Kind::Finish),
 ];
 /// Commands that change nothing which the judge follows.
-const SET_UP: [&str; 8] =
-    ["CLIENT", "READONLY", "WB.READS", "WB.HOLD", "WB.TOKEN", "WB.AFTER", "EXPIRE", "WATCH"];
+const SET_UP: [&str; 5] = ["CLIENT", "READONLY", "WB.HOLD", "EXPIRE", "WATCH"];
 
 /// What carries over from one batch to a later one.
 #[derive(Default)]

@@ -1,87 +1,72 @@
 //! What a region does while it cannot reach a majority.
 
 use super::{Judge, Promise};
-use crate::history::Op;
-use crate::record::{Mode, SECOND, Window};
+use crate::history::{Op, OpId};
+use crate::record::{Micros, Mode, SECOND, Window};
+
+/// What a region has heard before a cut can keep its reads linearizable for a head start more.
+const LAST_WORD: Micros = SECOND;
 
 impl Judge<'_> {
     pub(super) fn cuts(&mut self) {
         let history = self.history;
         let cuts: Vec<_> = history.faults.iter().filter(|cut| !cut.isolated.is_empty()).collect();
-        let (mut writes, mut kept, mut read_only, mut newcomers, mut held) = (0, 0, 0, 0, 0);
+        let (mut writes, mut held, mut read_only, mut refused) = (0, 0, 0, 0);
         for cut in &cuts {
-            let is_inside = |(_, op): &(usize, &Op)| {
+            let is_inside = |(_, op): &(OpId, &Op)| {
                 // Later attempts under WB.ONCE may have gone to other nodes.
                 (cut.from + self.slack..cut.until).contains(&op.sent)
                     && cut.isolated.contains(history.region(op))
                     && !op.is_once
             };
             let inside: Vec<_> = history.ops.iter().enumerate().filter(is_inside).collect();
-            let mut answered = [false; 2];
             for &(id, op) in &inside {
                 let is_done = op.is_done() && op.answered + self.slack < cut.until;
-                let is_new = op.opened > cut.from + self.slack;
                 let describe =
                     || format!("{} during {} {}", history.describe(id), cut.kind, cut.target);
-                match (op.writes(), op.mode, is_new) {
-                    (true, ..) => {
-                        writes += 1;
-                        held += usize::from(op.mode == Mode::Held && op.is_done());
-                        if is_done {
-                            self.verdicts.breach(Promise::Minority, describe);
-                        }
+                if op.writes() {
+                    writes += 1;
+                    held += usize::from(op.mode == Mode::Held && op.is_done());
+                    if is_done {
+                        self.verdicts.breach(Promise::Minority, describe);
                     }
-                    (_, Mode::ReadOnly, true) if is_done => {
-                        read_only += 1;
-                        answered[1] = true;
+                } else if op.mode == Mode::ReadOnly {
+                    read_only += usize::from(is_done);
+                } else if !cut.is_outbound && op.sent > cut.from + self.slack + LAST_WORD {
+                    refused += 1;
+                    if is_done {
+                        self.verdicts.breach(Promise::CutOffReads, describe);
                     }
-                    (_, Mode::ReadOnly, true) => {}
-                    (_, Mode::Linearizable, _) | (_, _, true) => {
-                        newcomers += 1;
-                        if is_done {
-                            self.verdicts.breach(Promise::CutOffReads, describe);
-                        }
-                    }
-                    _ if is_done => {
-                        kept += 1;
-                        answered[0] = true;
-                    }
-                    _ => {}
                 }
             }
-            self.refused_all(cut, &inside, answered);
+            self.read_only_reads_on(cut, &inside);
         }
         if !cuts.is_empty() {
+            let is_telling =
+                |cut: &&Window| !cut.is_outbound && cut.until > cut.from + 2 * LAST_WORD;
+            let needed = usize::from(cuts.iter().any(is_telling));
             self.verdicts.saw(Promise::Minority, writes, "writes tried without a majority", 5);
             self.verdicts.saw(Promise::Minority, held, "held and applied after the heal", 0);
-            self.verdicts.saw(Promise::CutOffReads, kept, "reads on open connections", 1);
-            self.verdicts.saw(Promise::CutOffReads, read_only, "on new READONLY ones", 1);
-            self.verdicts.saw(Promise::CutOffReads, newcomers, "that had to wait or fail", 1);
+            self.verdicts.saw(Promise::CutOffReads, read_only, "reads under READONLY", 1);
+            self.verdicts.saw(Promise::CutOffReads, refused, "that had to wait or fail", needed);
         }
     }
 
     /// Any one read may have to be refused. But if a cut that is the only fault stops all reads of
-    /// open connections, or of new `READONLY` ones, the promise is empty.
-    fn refused_all(&mut self, cut: &Window, inside: &[(usize, &Op)], answered: [bool; 2]) {
+    /// new `READONLY` connections, the promise is empty.
+    fn read_only_reads_on(&mut self, cut: &Window, inside: &[(OpId, &Op)]) {
         let overlaps =
             |other: &&Window| other.began < cut.ended && cut.began < other.ended + SECOND;
         if self.history.faults.iter().filter(overlaps).count() > 1 {
             return;
         }
-        let is_open = |op: &Op| op.opened < cut.began && op.mode != Mode::Linearizable;
-        let is_read_only = |op: &Op| op.opened > cut.from && op.mode == Mode::ReadOnly;
-        for (name, answered) in ["open", "READONLY"].into_iter().zip(answered) {
-            let is_of_kind = |op| if name == "open" { is_open(op) } else { is_read_only(op) };
-            let failed = inside.iter().filter(|(_, op)| !op.writes() && !op.is_done());
-            let refused = failed.filter(|(_, op)| is_of_kind(op)).count();
-            if !answered && refused >= 5 {
-                self.verdicts.breach(Promise::CutOffReads, || {
-                    format!(
-                        "{} {} failed all {refused} reads of {name} connections",
-                        cut.kind, cut.target
-                    )
-                });
-            }
+        let is_new = |op: &&Op| !op.writes() && op.mode == Mode::ReadOnly && op.opened > cut.from;
+        let reads = || inside.iter().map(|&(_, op)| op).filter(is_new);
+        let refused = reads().filter(|op| !op.is_done()).count();
+        if refused >= 5 && !reads().any(|op| op.is_done() && op.answered < cut.until) {
+            self.verdicts.breach(Promise::CutOffReads, || {
+                format!("{} {} failed all {refused} READONLY reads", cut.kind, cut.target)
+            });
         }
     }
 }

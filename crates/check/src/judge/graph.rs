@@ -5,17 +5,15 @@ use std::collections::VecDeque;
 /// Why one operation must precede another.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Reason {
-    /// The same client sent the second later, on the same connection or pool or with a token.
+    /// The same client sent the second later, on the same connection or pool.
     Session,
-    /// The same client sent the second later, on a new connection.
+    /// The same client sent the second later, on another connection.
     Reconnect,
-    /// As [`Reason::Reconnect`], while a clock was wrong.
-    ReconnectUnderSkew,
     /// The second read, popped or built on what the first wrote.
     Observed,
     /// The first is a read that did not see the second.
     Missed,
-    /// Both write to one shard, and the first was answered before the second was sent.
+    /// The first was answered before the second was sent.
     RealTime,
 }
 

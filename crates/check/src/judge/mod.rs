@@ -6,6 +6,7 @@
 //! - [`versions`]: each counter and log by itself, whose replies give the order of its writes.
 //! - [`queues`]: each item by name, and the four ways in which a queue can fail to be linearizable.
 //! - [`order`]: all keys together, as one graph of what must precede what.
+//! - [`real_time`]: which operations must follow the answers that came before they were sent.
 //! - [`pipelines`] and [`cuts`]: what is promised about failures.
 //!
 //! A breach is reported only if no reading of the unanswered commands could excuse it.
@@ -15,6 +16,7 @@ mod graph;
 mod order;
 mod pipelines;
 mod queues;
+mod real_time;
 pub mod timing;
 mod verdict;
 mod versions;
@@ -22,6 +24,7 @@ mod versions;
 pub use queues::Tally;
 pub use verdict::{Promise, Status, Verdict, Verdicts};
 
+use self::real_time::RealTime;
 use crate::history::{History, Kind, Oddity, Op, OpId, Outcome};
 use crate::keys;
 use crate::record::Micros;
@@ -29,23 +32,23 @@ use crate::record::Micros;
 pub struct Judgement {
     pub verdicts: Verdicts,
     pub tally: Tally,
-    pub notes: Vec<String>,
 }
 
 struct Judge<'a> {
     history: &'a History,
     /// How far apart the recorders' clocks may be.
     slack: Micros,
+    real_time: RealTime<'a>,
     /// For each item, the pop or move that returned it.
     takers: Vec<Option<OpId>>,
     verdicts: Verdicts,
-    notes: Vec<String>,
 }
 
 /// `slack` is how far apart the recorders' clocks may be.
 pub fn judge(history: &History, slack: Micros) -> Judgement {
     let takers = vec![None; history.items.len()];
-    let mut judge = Judge { history, slack, takers, verdicts: Verdicts::new(), notes: Vec::new() };
+    let real_time = RealTime::new(history, slack);
+    let mut judge = Judge { history, slack, real_time, takers, verdicts: Verdicts::new() };
     judge.oddities();
     let tally = judge.queues();
     let versions = judge.versions();
@@ -53,7 +56,7 @@ pub fn judge(history: &History, slack: Micros) -> Judgement {
     judge.pipelines();
     judge.cuts();
     judge.coverage();
-    Judgement { verdicts: judge.verdicts, tally, notes: judge.notes }
+    Judgement { verdicts: judge.verdicts, tally }
 }
 
 impl Judge<'_> {

@@ -1,17 +1,15 @@
 //! All keys together: one serial order, and causality.
 //!
 //! The replies order each key's writes, and place each read between two of them. With each client's
-//! own order, and real time among one shard's writes, that gives a graph, and a serial order exists
+//! own order, and real time, that gives a graph, and a strict serial order exists
 //! only if the graph has no cycle. A read is causal if no later version of its key lies in its past.
 
 use super::graph::{Edge, Graph, Reason};
 use super::{Judge, Promise};
 use crate::history::{Access, History, OpId};
 use crate::keys;
-use crate::record::{Micros, SECOND, Tie};
+use crate::record::{Micros, Tie};
 
-/// For how long after a wrong clock was set right a reconnect is still excused.
-const SKEW_AFTERMATH: Micros = 3 * SECOND;
 /// How many keys one pass over the graph follows. Memory grows with this, and time with the passes.
 const KEYS_A_PASS: usize = 16;
 
@@ -21,8 +19,6 @@ struct Draft {
     edges: Vec<Edge>,
     /// For each key, the node that made each version.
     writers: Vec<Vec<(u32, u32)>>,
-    /// For each operation, its client's last one before a reconnect under skew.
-    before_skew: Vec<Option<u32>>,
 }
 
 impl Draft {
@@ -53,6 +49,15 @@ impl Draft {
     }
 }
 
+/// Operations of which each follows all those that were answered before it was sent.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Audience {
+    Everyone,
+    Region(usize),
+    /// Of one shard.
+    Writes(usize),
+}
+
 /// Where one client's chain of operations has got to.
 #[derive(Clone, Default)]
 struct Chain {
@@ -60,14 +65,13 @@ struct Chain {
     /// A later write that went unanswered, but took effect.
     last_in_doubt: Option<OpId>,
     tie: Tie,
-    before_skew: Option<u32>,
 }
 
 impl Judge<'_> {
     pub(super) fn order(&mut self, versions: &[Vec<Access>]) {
         let history = self.history;
         let nodes = history.ops.len();
-        let mut draft = Draft { nodes, edges: vec![], writers: vec![], before_skew: vec![] };
+        let mut draft = Draft { nodes, edges: vec![], writers: vec![] };
         versions.iter().for_each(|accesses| draft.link_versions(accesses));
         for &(pop, item) in &history.takes {
             if let Some(push) = history.items[item].added_by {
@@ -77,20 +81,9 @@ impl Judge<'_> {
         self.link_sessions(&mut draft);
         self.causality(&draft, versions);
         self.link_real_time(&mut draft);
-        let sort =
-            |counts: fn(Reason) -> bool| Graph::new(draft.nodes, &draft.edges, counts).sort();
-        if let Err(cycle) = sort(|_| true) {
-            match sort(|reason| reason != Reason::ReconnectUnderSkew) {
-                Err(cycle) => {
-                    let text = format!("a cycle: {}", describe_path(self.history, &cycle));
-                    self.verdicts.breach(Promise::SerialOrder, || text);
-                }
-                Ok(_) => self.notes.push(format!(
-                    "As documented, a wrong clock reordered a write across a reconnect with no \
-                     token: {}",
-                    describe_path(self.history, &cycle)
-                )),
-            }
+        if let Err(cycle) = Graph::new(draft.nodes, &draft.edges, |_| true).sort() {
+            let text = format!("a cycle: {}", describe_path(history, &cycle));
+            self.verdicts.breach(Promise::SerialOrder, || text);
         }
         let done = self.count(|op| op.is_done());
         let reads = self.count(|op| op.is_done() && !op.writes());
@@ -101,7 +94,6 @@ impl Judge<'_> {
 
     fn link_sessions(&self, draft: &mut Draft) {
         let history = self.history;
-        let skews: Vec<_> = history.faults.iter().filter(|fault| fault.skews_clocks).collect();
         let mut chains = vec![Chain::default(); history.clients as usize];
         for (id, op) in history.ops.iter().enumerate() {
             let chain = &mut chains[op.client as usize];
@@ -110,23 +102,12 @@ impl Judge<'_> {
             }
             chain.tie = chain.tie.max(op.tie);
             if let (Some(true), Some(last)) = (self.took_effect(op), chain.last_done) {
-                let is_skewed = || {
-                    let (from, until) = (history.ops[last].sent, op.answered);
-                    skews
-                        .iter()
-                        .any(|skew| skew.began < until && from < skew.ended + SKEW_AFTERMATH)
-                };
-                let reason = match chain.tie {
-                    Tie::Same => Reason::Session,
-                    _ if is_skewed() => Reason::ReconnectUnderSkew,
-                    _ => Reason::Reconnect,
-                };
-                if reason == Reason::ReconnectUnderSkew {
-                    chain.before_skew = Some(last as u32);
+                if chain.tie == Tie::Same {
+                    draft.link(last, id, Reason::Session);
+                } else if self.real_time.survives_reconnect(&history.ops[last], op) {
+                    draft.link(last, id, Reason::Reconnect);
                 }
-                draft.link(last, id, reason);
             }
-            draft.before_skew.push(chain.before_skew);
             if self.took_effect(op) == Some(true) && op.writes() {
                 // A write in doubt may come after its client's later ones, but not its pipeline's.
                 let in_doubt =
@@ -142,23 +123,32 @@ impl Judge<'_> {
         }
     }
 
-    /// Each shard gets a chain of instants, which takes three edges for a write instead of one for
-    /// every earlier write.
+    /// Each audience gets a chain of instants, which takes three edges for an operation instead of
+    /// one for every earlier one.
     fn link_real_time(&self, draft: &mut Draft) {
-        let history = self.history;
+        let (history, real_time) = (self.history, &self.real_time);
+        let regions = history.regions();
         let applied = history.ops.iter().enumerate();
-        let applied = applied.filter(|(_, op)| op.writes() && self.took_effect(op) == Some(true));
-        let mut events = Vec::new();
-        for (id, op) in applied {
-            events.push((history.shard(op), op.sent, false, id));
-            if op.is_done() {
-                events.push((history.shard(op), op.answered + self.slack, true, id));
+        let mut events: Vec<(Audience, Micros, bool, OpId)> = Vec::new();
+        for (id, op) in applied.filter(|(_, op)| self.took_effect(op) == Some(true)) {
+            let mut join = |audience, is_bound: bool, known: Micros| {
+                events.extend(is_bound.then_some((audience, op.sent, false, id)));
+                events.extend(op.is_done().then_some((audience, known, true, id)));
+            };
+            join(Audience::Everyone, real_time.is_bound(op), real_time.known_everywhere(op));
+            if real_time.is_regional(op) {
+                let region = regions.iter().position(|&it| it == history.region(op));
+                let region = Audience::Region(region.expect("it lists them all"));
+                join(region, real_time.is_bound(op), op.answered + self.slack);
+            }
+            if op.writes() {
+                join(Audience::Writes(history.shard(op)), true, op.answered + self.slack);
             }
         }
         events.sort_unstable();
-        for shard in events.chunk_by(|a, b| a.0 == b.0) {
+        for audience in events.chunk_by(|a, b| a.0 == b.0) {
             let mut instant = draft.add_node();
-            for run in shard.chunk_by(|a, b| a.2 == b.2) {
+            for run in audience.chunk_by(|a, b| a.2 == b.2) {
                 if run[0].2 {
                     let (last, next) = (instant, draft.add_node());
                     draft.link(last, next, Reason::RealTime);
@@ -201,25 +191,16 @@ impl Judge<'_> {
             for (lane, &key) in keys.iter().enumerate() {
                 let knows = |node: u32| past[node as usize][lane];
                 for read in versions[key].iter().filter(|access| !access.writes) {
-                    // Even under skew, only writes may forget what came before a reconnect.
-                    let mut pasts = [read.op as u32].into_iter().chain(draft.before_skew[read.op]);
-                    if let Some(node) = pasts.find(|&node| knows(node) > read.version) {
-                        self.stale_read(&graph, key, read, node, knows);
+                    if knows(read.op as u32) > read.version {
+                        self.stale_read(&graph, key, read, knows);
                     }
                 }
             }
         }
     }
 
-    fn stale_read(
-        &mut self,
-        graph: &Graph,
-        key: usize,
-        read: &Access,
-        node: u32,
-        knows: impl Fn(u32) -> u32,
-    ) {
-        let history = self.history;
+    fn stale_read(&mut self, graph: &Graph, key: usize, read: &Access, knows: impl Fn(u32) -> u32) {
+        let (history, node) = (self.history, read.op as u32);
         let source = |to: u32| {
             let edges = graph.edges_into(to).iter();
             edges
@@ -231,10 +212,6 @@ impl Judge<'_> {
             let mut path: Vec<Edge> =
                 std::iter::successors(source(node), |e| source(e.from)).collect();
             path.reverse();
-            if node != read.op as u32 {
-                let reason = Reason::ReconnectUnderSkew;
-                path.push(Edge { from: node, to: read.op as u32, reason });
-            }
             let (name, path) = (&history.keys[key].name, describe_path(history, &path));
             format!("{name} was read at {} with {} in its past: {path}", read.version, knows(node))
         });

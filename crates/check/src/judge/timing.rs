@@ -6,7 +6,7 @@ use crate::history::{History, Op, Outcome};
 use crate::record::{MILLISECOND, Micros, Mode, SECOND, Window};
 
 /// A write that cannot commit is to be answered within this.
-pub const ANSWER_LIMIT: Micros = 2500 * MILLISECOND;
+pub const ANSWER_LIMIT: Micros = 1500 * MILLISECOND;
 /// No pop elsewhere is to take longer when one node or region fails.
 pub const POP_TARGET: Micros = 600 * MILLISECOND;
 /// A rejoin's effects may show for this long after its node is back.

@@ -51,8 +51,8 @@ impl Promise {
             Promise::Saved => ("saved", "what was acknowledged or read is never lost or evicted"),
             Promise::PoppedOnce => ("popped-once", "no item is handed out twice, or made up"),
             Promise::Accounted => ("accounted", "each push is popped, listed or unclaimed"),
-            Promise::Linearizable => ("linearizable", "writes, pops and nils respect real time"),
-            Promise::SerialOrder => ("serial-order", "one order explains every reply"),
+            Promise::Linearizable => ("linearizable", "reads, writes and pops respect real time"),
+            Promise::SerialOrder => ("serial-order", "one real-time order explains every reply"),
             Promise::Session => ("session", "a client sees its writes and never goes backward"),
             Promise::Causal => ("causal", "seeing a value means seeing what it depended on"),
             Promise::Pipelines => ("pipelines", "in the order sent, with no hole in a slot"),
@@ -61,7 +61,7 @@ impl Promise {
             Promise::Errors => ("errors", "what was refused never applies; a full node pops"),
             Promise::Minority => ("minority", "a minority acknowledges no write"),
             Promise::CutOffReads => {
-                ("cut-off-reads", "open and READONLY connections read; no other")
+                ("cut-off-reads", "READONLY connections read on; no other does")
             }
             Promise::Recovery => ("recovery", "all nodes come back, agree, and never crash"),
         }

@@ -5,7 +5,7 @@ use rustc_hash::FxHashMap;
 use super::{Highest, Judge, Promise};
 use crate::history::{Access, Key, Kind, Op, Outcome};
 use crate::keys::{self, LOG, TWINS};
-use crate::record::{Got, Mode, Tie};
+use crate::record::{Got, Tie};
 
 impl Judge<'_> {
     /// Returns each key's accesses by version, the writer first. They include the unanswered writes
@@ -18,12 +18,12 @@ impl Judge<'_> {
         for (key, accesses) in history.keys.iter().zip(&mut all) {
             accesses.sort_unstable_by_key(|access| (access.version, !access.writes, access.op));
             self.durability(key, accesses);
-            self.real_time(accesses);
+            self.freshness(accesses);
         }
         self.sessions();
         self.final_twins();
         let writes = self.count(|op| op.kind == Kind::Raise && op.is_done());
-        let reads = self.count(|op| !op.writes() && op.is_done() && op.mode == Mode::Linearizable);
+        let reads = self.count(|op| !op.writes() && op.is_done() && self.real_time.is_bound(op));
         let fuses = history.keys.iter().filter(|key| keys::is_fuse(&key.name));
         let gone = fuses.flat_map(|key| &key.accesses).filter(|at| at.version == 2 && !at.writes);
         self.verdicts.saw(
@@ -33,7 +33,7 @@ impl Judge<'_> {
             1,
         );
         self.verdicts.saw(Promise::Saved, writes, "counter and log writes", 200);
-        self.verdicts.saw(Promise::Linearizable, reads, "linearizable reads", 10);
+        self.verdicts.saw(Promise::Linearizable, reads, "linearizable reads", 500);
         all
     }
 
@@ -101,21 +101,17 @@ impl Judge<'_> {
         }
     }
 
-    fn real_time(&mut self, accesses: &[Access]) {
+    fn freshness(&mut self, accesses: &[Access]) {
         let history = self.history;
         let op = |access: &Access| &history.ops[access.op];
-        let is_strict = |access: &Access| access.writes || op(access).mode == Mode::Linearizable;
-        let ended = |strict_only: bool| {
-            let counts =
-                |access: &&Access| op(access).is_done() && (is_strict(access) || !strict_only);
-            let entry =
-                |access: &Access| (op(access).answered + self.slack, access.version, access.op);
-            Highest::new(accesses.iter().filter(counts).map(entry))
-        };
-        // A write must also follow any read that has ended, or that read saw the future.
-        let (strict, any) = (ended(true), ended(false));
-        for access in accesses.iter().filter(|access| is_strict(access)) {
-            let earlier = if access.writes { &any } else { &strict }.before(op(access).sent);
+        let done = || accesses.iter().filter(|access| op(access).is_done());
+        // With any clocks, a write follows any read that has ended, or that read saw the future.
+        let ended =
+            Highest::new(done().map(|it| (op(it).answered + self.slack, it.version, it.op)));
+        let known_at = |access| self.real_time.known_everywhere(op(access));
+        let known = Highest::new(done().map(|it| (known_at(it), it.version, it.op)));
+        for access in accesses.iter().filter(|it| it.writes || self.real_time.is_bound(op(it))) {
+            let earlier = if access.writes { &ended } else { &known }.before(op(access).sent);
             if let Some((version, earlier)) = earlier
                 && access.version < version + u32::from(access.writes)
             {
@@ -130,15 +126,18 @@ impl Judge<'_> {
         }
     }
 
-    /// No client goes backward on a key, whatever the clocks say.
+    /// No client goes backward on a key. On one connection, that holds whatever the clocks say.
     fn sessions(&mut self) {
         let history = self.history;
-        let mut lives = vec![0u32; history.clients as usize];
-        let life = |op: &Op| {
-            lives[op.client as usize] += u32::from(op.tie == Tie::Fresh);
-            lives[op.client as usize]
+        // For each operation, how often its client had begun afresh, and how often reconnected.
+        let mut counts = vec![(0u32, 0u32); history.clients as usize];
+        let count = |op: &Op| {
+            let (lives, connections) = &mut counts[op.client as usize];
+            *lives += u32::from(op.tie == Tie::Fresh);
+            *connections += u32::from(op.tie != Tie::Same);
+            (*lives, *connections)
         };
-        let life_of: Vec<u32> = history.ops.iter().map(life).collect();
+        let (life_of, connection_of): (Vec<u32>, Vec<u32>) = history.ops.iter().map(count).unzip();
         let (mut compared, mut elsewhere) = (0, 0);
         for key in &history.keys {
             let mut latest: FxHashMap<(u32, u32), Access> = FxHashMap::default();
@@ -148,6 +147,10 @@ impl Judge<'_> {
                     continue;
                 };
                 let earlier = &history.ops[last.op];
+                let has_stayed = connection_of[access.op] == connection_of[last.op];
+                if !has_stayed && !self.real_time.survives_reconnect(earlier, op) {
+                    continue;
+                }
                 compared += 1;
                 elsewhere += usize::from(history.region(op) != history.region(earlier));
                 if access.version < last.version + u32::from(access.writes) {

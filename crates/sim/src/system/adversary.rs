@@ -49,6 +49,9 @@ enum Fault {
     Skew,
     /// Order time then moves by single ticks, and lanes often share a time.
     ClocksBack,
+    /// These two strike only the run's unreliable clocks.
+    Jump,
+    Drift,
 }
 
 /// What is to happen later.
@@ -64,11 +67,55 @@ struct Adversary {
     dice: Dice,
     /// The kinds that this run uses. With all at once, the subtle ones would never get a chance.
     faults: Vec<Fault>,
+    unreliable: UnreliableClocks,
     gap: Duration,
     /// Stretches the faults.
     slowness: u32,
     next_fault: Duration,
     sequels: Vec<(Duration, Sequel)>,
+}
+
+/// A minority of the nodes, often a whole region. Reads must stay linearizable whatever their wall
+/// clocks do.
+#[derive(Default)]
+struct UnreliableClocks {
+    nodes: Vec<usize>,
+    /// They all make the same error, and so support each other.
+    agree: bool,
+    most_millis: i64,
+}
+
+impl UnreliableClocks {
+    fn draw(plan: &Plan, dice: &mut Dice) -> UnreliableClocks {
+        let mut nodes: Vec<usize> = (0..plan.nodes()).collect();
+        if plan.regions > 2 && dice.chance(0.5) {
+            let region = dice.below(plan.regions);
+            nodes.retain(|&node| plan.region(node) == region);
+        } else {
+            let count = (1 + dice.below(plan.nodes())).min((plan.nodes() - 1) / 2);
+            while nodes.len() > count {
+                nodes.remove(dice.below(nodes.len()));
+            }
+        }
+        let most_millis = nodes.iter().map(|&node| most_skew(plan, node)).min().unwrap_or(0);
+        UnreliableClocks { nodes, agree: dice.chance(0.7), most_millis }
+    }
+
+    /// Gives each node one of the sizes, with either sign.
+    fn draw_errors(&self, sizes: &[i64], dice: &mut Dice) -> Vec<(usize, i64)> {
+        let mut draw = || dice.pick(sizes) * dice.pick(&[1, -1]);
+        let shared = draw();
+        self.nodes.iter().map(|&node| (node, if self.agree { shared } else { draw() })).collect()
+    }
+
+    fn draw_skews(&self, dice: &mut Dice) -> Vec<(usize, i64)> {
+        self.draw_errors(&[0, 3, 30, 100, 400, 5000, self.most_millis], dice)
+    }
+}
+
+/// In milliseconds. If most clocks leapt by a day, `WB.ONCE` ids would rightly expire.
+fn most_skew(plan: &Plan, node: usize) -> i64 {
+    if plan.region(node) == 1 && plan.regions > 2 { 86_400_000 } else { 20_000 }
 }
 
 /// Runs one seed up to its judgement.
@@ -104,6 +151,13 @@ pub fn play_altered(
     }
     // Long enough for idle links to be dropped, and for held writes to give up on the nearest replica.
     let slowness = if weather == Stormy && dice.chance(0.03) { 6 } else { 1 };
+    let mut unreliable = UnreliableClocks::default();
+    if weather == Stormy && dice.chance(0.3) {
+        unreliable = UnreliableClocks::draw(&plan, &mut dice);
+        if dice.chance(0.5) {
+            plan.skews = unreliable.draw_skews(&mut dice);
+        }
+    }
     alter(&mut plan);
     let mut world = World::new(plan, dice.bits());
     if is_traced {
@@ -119,7 +173,7 @@ pub fn play_altered(
     }
     let mut workload =
         Workload::new(&world, weather == Stormy, slowness * slowness, Dice::new(dice.bits()));
-    let mut adversary = Adversary::new(slowness, Dice::new(dice.bits()));
+    let mut adversary = Adversary::new(slowness, unreliable, Dice::new(dice.bits()));
     // Dice of their own, so that a seed which draws none of these runs as it did without them.
     let mut extras = Dice::new(!seed);
     workload.deletes = extras.pick(&[0.0, 0.0, 0.0, 0.02, 0.15]);
@@ -148,7 +202,7 @@ pub fn run(seed: u64, weather: Option<Weather>, is_traced: bool) -> Verdict<Tall
 }
 
 impl Adversary {
-    fn new(slowness: u32, mut dice: Dice) -> Adversary {
+    fn new(slowness: u32, unreliable: UnreliableClocks, mut dice: Dice) -> Adversary {
         use Fault::*;
         let all = [
             Crash,
@@ -179,9 +233,20 @@ impl Adversary {
             Skew,
             ClocksBack,
         ];
-        let faults = (0..dice.pick(&[1, 2, 4, 8])).map(|_| dice.pick(&all)).collect();
+        let mut faults: Vec<_> = (0..dice.pick(&[1, 2, 4, 8])).map(|_| dice.pick(&all)).collect();
+        if !unreliable.nodes.is_empty() {
+            faults.extend([Jump, Drift]);
+        }
         let gap = dice.millis(&[300, 1000, 3000]) * slowness;
-        Adversary { dice, faults, gap, slowness, next_fault: Duration::ZERO, sequels: Vec::new() }
+        Adversary {
+            dice,
+            faults,
+            unreliable,
+            gap,
+            slowness,
+            next_fault: Duration::ZERO,
+            sequels: Vec::new(),
+        }
     }
 
     fn roll(&mut self, world: &mut World) -> Verdict {
@@ -302,10 +367,19 @@ impl Adversary {
                 sequels.push(Sequel::EndLag(node));
             }
             Fault::ClocksBack => nodes.for_each(|node| world.skew(node, -20_000)),
+            Fault::Jump => {
+                for (node, millis) in self.unreliable.draw_skews(&mut self.dice) {
+                    world.skew(node, millis);
+                }
+            }
+            Fault::Drift => {
+                let rates = [0, 500, 5000, 100_000];
+                for (node, ppm) in self.unreliable.draw_errors(&rates, &mut self.dice) {
+                    world.drift(node, ppm);
+                }
+            }
             Fault::Skew => {
-                // If most clocks of a shard leapt by a day, its `WB.ONCE` ids would rightly expire.
-                let most =
-                    if plan.region(node) == 1 && plan.regions > 2 { 86_400_000 } else { 20_000 };
+                let most = most_skew(&plan, node);
                 let size = self.dice.pick(&[0, 30, 400, 5000, most, most]);
                 world.skew(node, size * self.dice.pick(&[1, -1]));
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use resp::Reply;
 
 use super::World;
-use super::history::{Ask, Call, CallId, Connection, ConnectionId, Pool, PoolId, Reads};
+use super::history::{Ask, Call, CallId, Connection, ConnectionId, Reads};
 use super::network::{Event, ProcessId};
 use super::node::Input;
 use super::sockets::Up;
@@ -35,42 +35,32 @@ pub struct ClientEnd {
 }
 
 impl World {
-    /// Begins a pool of connections, for a client that may have had an earlier one.
-    pub fn new_pool(&mut self, node: usize, follows: Option<PoolId>) -> PoolId {
-        let pools = &mut self.history.pools;
-        let address = follows.map_or(pools.len() as u32, |earlier| pools[earlier].address);
-        pools.push(Pool { node, address, follows, opened: self.net.now });
-        pools.len() - 1
-    }
-
-    pub fn connect(&mut self, pool: PoolId, reads: Reads, hold: Duration) -> ConnectionId {
-        let (Pool { node, address, .. }, now) = (self.history.pools[pool], self.net.now);
-        let id = self.clients.len();
-        self.net.trace(|| format!("c{id} connects to n{node} in pool {pool}"));
+    pub fn connect(&mut self, node: usize, reads: Reads, hold: Duration) -> ConnectionId {
+        let (id, boot) = (self.clients.len(), self.net.boots[node]);
+        self.net.trace(|| format!("c{id} connects to n{node}"));
         let connection = Connection {
-            pool,
+            node,
+            boot,
             reads,
             hold,
-            opened: now,
             stopped_sending: None,
             ended: None,
             is_torn: false,
         };
         self.history.connections.push(connection);
         self.clients.push(ClientEnd {
-            server: ProcessId { node, boot: self.net.boots[node] },
-            last_arrival: now,
+            server: ProcessId { node, boot },
+            last_arrival: self.net.now,
             input: Vec::new(),
             received: 0,
             expected: VecDeque::new(),
             is_reading: true,
         });
-        let address = SocketAddr::from((address.to_be_bytes(), id as u16));
+        let address = SocketAddr::from(((id as u32).to_be_bytes(), 1));
         self.send_up(id, Up::Connect(address), Duration::ZERO);
         let settings = [
             self.net.dice.chance(0.3).then(|| "HELLO 3".into()),
             (reads == Reads::ReadOnly).then(|| "READONLY".into()),
-            (reads == Reads::Linearizable).then(|| "WB.READS LINEARIZABLE".into()),
             (!hold.is_zero()).then(|| format!("WB.HOLD {}", hold.as_millis())),
         ];
         self.send(id, settings.into_iter().flatten().map(Ask::Setting).collect());

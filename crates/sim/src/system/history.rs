@@ -8,9 +8,10 @@ use order::Time;
 use replica::Step;
 use resp::Reply;
 
+use super::Plan;
+
 pub type CallId = usize;
 pub type ConnectionId = usize;
-pub type PoolId = usize;
 
 const STRICT: &str = "WB.WRITES STRICT";
 
@@ -33,9 +34,6 @@ pub enum Ask {
     /// An id and a command. The same pair may be sent any number of times.
     Once(String, String),
     Watch(String),
-    Token,
-    /// A token, and the call that brought it.
-    After(String, CallId),
     Unclaimed(String),
     /// Concerns only the connection.
     Setting(String),
@@ -67,8 +65,6 @@ impl Ask {
             Ask::Flush { command, is_first } => vec![command.clone(); usize::from(*is_first)],
             Ask::Once(id, command) => vec![format!("WB.ONCE {id} {command}")],
             Ask::Watch(key) => vec![format!("WATCH {key}")],
-            Ask::Token => vec!["WB.TOKEN".into()],
-            Ask::After(token, _) => vec![format!("WB.AFTER {token}")],
             Ask::Unclaimed(key) => vec![format!("WB.UNCLAIMED {key}")],
         }
     }
@@ -179,17 +175,18 @@ impl Call {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Reads {
-    Causal,
     Linearizable,
+    /// The connection allows stale reads.
     ReadOnly,
 }
 
 #[derive(Clone, Copy)]
 pub struct Connection {
-    pub pool: PoolId,
+    pub node: usize,
+    /// Which run of the node's program it reached.
+    pub boot: u64,
     pub reads: Reads,
     pub hold: Duration,
-    pub opened: Duration,
     /// When it sent a FIN but went on reading.
     pub stopped_sending: Option<Duration>,
     pub ended: Option<Duration>,
@@ -197,21 +194,23 @@ pub struct Connection {
     pub is_torn: bool,
 }
 
-/// One client's connections to one node.
-#[derive(Clone, Copy)]
-pub struct Pool {
-    pub node: usize,
-    pub address: u32,
-    /// The pool that the client had before it reconnected.
-    pub follows: Option<PoolId>,
-    pub opened: Duration,
+/// How wrong the nodes' wall clocks have been in a run, which decides what is promised of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Clocks {
+    /// Every call follows all that was answered before it was sent.
+    #[default]
+    Right,
+    /// They differ a little, or a minority is wrong. News of an answer must then be given the
+    /// time to travel from one region to another.
+    Faulty,
+    /// A call follows only what was answered by the same run of the same node.
+    MostlyWrong,
 }
 
 #[derive(Clone, Default)]
 pub struct History {
     pub calls: Vec<Call>,
     pub connections: Vec<Connection>,
-    pub pools: Vec<Pool>,
     /// For each shard, the order in which its replicas say that they ran the writes.
     pub trails: Vec<BTreeMap<Time, Vec<Step>>>,
     /// Each node that stood still, or whose clients did not read, from when to when.
@@ -222,8 +221,9 @@ pub struct History {
     pub closures: BTreeMap<(usize, usize), Vec<(Duration, Duration)>>,
     /// Something went wrong on purpose, so errors are allowed.
     pub has_faults: bool,
-    /// Some wall clock was wrong.
-    pub has_skew: bool,
+    pub clocks: Clocks,
+    /// The most by which a fault has delayed messages between regions.
+    pub longest_lag: Duration,
     /// The calls from here on were made once all had come to rest.
     pub audit: CallId,
 }
@@ -239,7 +239,15 @@ impl History {
     }
 
     pub fn node_of(&self, call: &Call) -> usize {
-        self.pools[self.connections[call.connection].pool].node
+        self.connections[call.connection].node
+    }
+
+    /// How long a client must take between two nodes for its calls to keep their order.
+    pub fn trip(&self, plan: &Plan, from: usize, to: usize) -> Duration {
+        if self.clocks == Clocks::Right || plan.region(from) == plan.region(to) {
+            return Duration::ZERO;
+        }
+        plan.delay(from, to) + plan.jitter + self.longest_lag
     }
 
     pub fn describe(&self, id: CallId) -> String {
@@ -252,8 +260,7 @@ impl History {
             Ask::Flush { command, is_first: false } => format!("{command}, in another shard"),
             ask => ask.commands().join("; "),
         };
-        let connection = call.connection;
-        let (node, pool) = (self.node_of(call), self.connections[connection].pool);
-        format!("#{id} c{connection} p{pool} n{node} `{commands}` at {:.4?} -> {answer}", call.sent)
+        let (connection, node) = (call.connection, self.node_of(call));
+        format!("#{id} c{connection} n{node} `{commands}` at {:.4?} -> {answer}", call.sent)
     }
 }

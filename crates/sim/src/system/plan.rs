@@ -34,6 +34,8 @@ pub struct Plan {
     /// By node, how far its clock is ahead of the true time, though not so far as to count as wrong.
     /// Empty if all are exact.
     pub drifts: Vec<Duration>,
+    /// The nodes whose clocks are wrong from the start, each with its error in milliseconds.
+    pub skews: Vec<(usize, i64)>,
     pub max_memory: usize,
     pub max_outbox_bytes: usize,
     pub max_queued_bytes: usize,
@@ -62,6 +64,7 @@ impl Plan {
             sync_time: Duration::from_millis(1),
             batch_interval: Duration::from_millis(1),
             drifts: Vec::new(),
+            skews: Vec::new(),
             max_memory: usize::MAX,
             max_outbox_bytes: usize::MAX,
             max_queued_bytes: usize::MAX,
@@ -87,7 +90,7 @@ impl Plan {
         }
     }
 
-    /// Sets the clocks as far apart as the promises allow: by shard, by region, or by node.
+    /// Sets the clocks up to one short trip apart: by shard, by region, or by node.
     pub fn draw_drifts(&mut self, dice: &mut Dice) {
         let (most, pattern, sides) = (self.tolerated_skew(), dice.below(3), dice.bits());
         let group = |node| [node / self.regions, self.region(node), node][pattern];

@@ -30,6 +30,7 @@ impl World {
 
     pub fn wind_down(&mut self) -> Verdict {
         self.heal();
+        self.drifts.clear();
         self.end_holdups();
         let links = self.net.links.iter().flat_map(|link| &link.stalled_until);
         let stalled_until =
@@ -90,8 +91,7 @@ impl World {
     fn write_everywhere(&mut self, name: &str) -> Vec<ConnectionId> {
         let plan = self.plan().clone();
         let write = |node| {
-            let pool = self.new_pool(node, None);
-            let connection = self.connect(pool, Reads::Causal, Duration::ZERO);
+            let connection = self.connect(node, Reads::Linearizable, Duration::ZERO);
             let tags = (0..plan.shards).flat_map(|shard| plan.tags(shard).next());
             let pops = tags.map(|tag| Ask::Write(format!("LMPOP 1 {tag}{name}{node} LEFT")));
             self.send(connection, pops.collect());

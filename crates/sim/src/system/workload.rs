@@ -4,10 +4,11 @@
 //! are set once and expire. A value therefore says exactly which writes its reader saw. In some runs
 //! keys are also deleted, flushed and given other expiries, so that their absence recurs.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::World;
-use super::history::{Answer, Ask, CallId, ConnectionId, PoolId, Reads};
+use super::history::{Ask, CallId, ConnectionId, Reads};
 use crate::dice::Dice;
 
 pub const SLOTS_PER_SHARD: usize = 2;
@@ -38,16 +39,26 @@ struct Line {
 }
 
 struct App {
-    pool: Option<PoolId>,
     lines: Vec<Line>,
     moves_at: Duration,
     /// Its `WB.ONCE` calls that have not been seen to succeed.
     onces: Vec<CallId>,
 }
 
+/// A client that sends one command at a time, each to a node that it picks anew in any region.
+#[derive(Default)]
+struct Hopper {
+    /// By node.
+    connections: BTreeMap<usize, ConnectionId>,
+    last_call: Option<CallId>,
+    /// The node that it is on its way to, and when it gets there.
+    next: Option<(usize, Duration)>,
+}
+
 pub struct Workload {
     dice: Dice,
     apps: Vec<App>,
+    hoppers: Vec<Hopper>,
     tags: Vec<String>,
     /// Clients hang up in the middle of their calls.
     is_rude: bool,
@@ -63,22 +74,22 @@ pub struct Workload {
     largest_value: usize,
     number: u64,
     expiring: Vec<String>,
-    tokens: Vec<CallId>,
 }
 
 impl Workload {
     pub fn new(world: &World, is_rude: bool, slowness: u32, mut dice: Dice) -> Workload {
         let (plan, slots) = (world.plan(), dice.pick(&[1, SLOTS_PER_SHARD]));
         let tags = (0..plan.shards).flat_map(|shard| plan.tags(shard).take(slots)).collect();
-        let app = |_| App { pool: None, lines: Vec::new(), moves_at: world.now(), onces: vec![] };
+        let app = |_| App { lines: Vec::new(), moves_at: world.now(), onces: vec![] };
         let apps = (0..dice.pick(&[2, 4, 8])).map(app).collect();
         // Large values split batches and fill windows.
         let largest_value = if is_rude && dice.chance(0.03) { 300 << 10 } else { 1 };
-        let (expiring, tokens) = (Vec::new(), Vec::new());
+        let hoppers = (0..dice.pick(&[1, 2, 4])).map(|_| Hopper::default()).collect();
         let has_one_shard = plan.shards == 1;
         Workload {
             dice,
             apps,
+            hoppers,
             tags,
             is_rude,
             deletes: 0.0,
@@ -88,8 +99,7 @@ impl Workload {
             has_one_shard,
             largest_value,
             number: 0,
-            expiring,
-            tokens,
+            expiring: Vec::new(),
         }
     }
 
@@ -110,6 +120,41 @@ impl Workload {
             }
         }
         self.apps = apps;
+        let mut hoppers = std::mem::take(&mut self.hoppers);
+        hoppers.iter_mut().for_each(|hopper| self.hop(hopper, world));
+        self.hoppers = hoppers;
+    }
+
+    fn hop(&mut self, hopper: &mut Hopper, world: &mut World) {
+        let last = hopper.last_call.map(|id| &world.history.calls[id]);
+        if last.is_some_and(|call| call.answer.is_none() && world.is_open(call.connection)) {
+            return;
+        }
+        let (node, arrival) = *hopper.next.get_or_insert_with(|| {
+            let node = self.dice.below(world.plan().nodes());
+            let from = last.map_or(node, |call| world.history.node_of(call));
+            let pause = self.dice.millis(&[0, 0, 0, 30]) * self.slowness;
+            (node, world.now() + world.history.trip(world.plan(), from, node) + pause)
+        });
+        if world.now() < arrival {
+            return;
+        }
+        let ask = match last.map(|call| &call.ask) {
+            Some(Ask::Write(append)) => {
+                Ask::Read(format!("GET {}", append.split(' ').nth(1).expect("it names a key")))
+            }
+            _ if self.dice.chance(0.6) => self.read(),
+            _ => {
+                let tag = self.tag();
+                Ask::Write(self.append(&tag))
+            }
+        };
+        let open = hopper.connections.get(&node).copied().filter(|&it| world.is_open(it));
+        let connection =
+            open.unwrap_or_else(|| world.connect(node, Reads::Linearizable, Duration::ZERO));
+        hopper.connections.insert(node, connection);
+        hopper.last_call = Some(world.send(connection, vec![ask]).start);
+        hopper.next = None;
     }
 
     fn reconnect(&mut self, app: &mut App, is_broken: bool, world: &mut World) {
@@ -129,15 +174,12 @@ impl Workload {
             app.moves_at = world.now() + self.dice.millis(&[20, 100]);
             return;
         }
-        let pool = world.new_pool(self.dice.below(world.plan().nodes()), app.pool);
-        app.pool = Some(pool);
+        let node = self.dice.below(world.plan().nodes());
         app.moves_at =
             world.now() + self.dice.millis(&[300, 1000, 3000, 9000]) * self.slowness.isqrt();
-        let is_read_only = self.dice.chance(0.1);
         for _ in 0..self.dice.pick(&[1, 2, 3]) {
             use Role::*;
-            let usual = self.dice.pick(&[Reads::Causal, Reads::Causal, Reads::Linearizable]);
-            let reads = if is_read_only { Reads::ReadOnly } else { usual };
+            let reads = if self.dice.chance(0.15) { Reads::ReadOnly } else { Reads::Linearizable };
             let hold = self.dice.millis(&[0, 0, 0, 0, 4000, 60_000]);
             let roles = [Mixer, Mixer, Mixer, Reader, Reader, Worker, Worker, Producer];
             let rare = self.dice.chance(0.15);
@@ -145,7 +187,7 @@ impl Workload {
                 if rare { self.dice.pick(&[Watcher, Janitor]) } else { self.dice.pick(&roles) };
             let is_strict = self.dice.chance(0.2);
             app.lines.push(Line {
-                connection: world.connect(pool, reads, hold),
+                connection: world.connect(node, reads, hold),
                 is_strict,
                 role,
                 next_at: world.now(),
@@ -156,7 +198,7 @@ impl Workload {
     }
 
     fn act(&mut self, line: &mut Line, onces: &mut Vec<CallId>, world: &mut World) {
-        let mut asks = self.take_token(world);
+        let mut asks = Vec::new();
         // A `WB.ONCE` is sent again when it has failed, and now and then for no reason.
         onces.retain(|&id| {
             let call = &world.history.calls[id];
@@ -193,26 +235,10 @@ impl Workload {
         }
         let calls = world.send(line.connection, asks);
         line.last_call = calls.clone().last();
-        for id in calls {
-            match world.history.calls[id].ask {
-                Ask::Once(..) => onces.push(id),
-                Ask::Token => self.tokens.push(id),
-                _ => {}
-            }
-        }
+        onces.extend(calls.filter(|&id| matches!(world.history.calls[id].ask, Ask::Once(..))));
         let longest =
             if line.streams { self.dice.millis(&[10, 200]) } else { self.dice.millis(&[2, 60]) };
         line.next_at = world.now() + self.dice.up_to(longest) * self.slowness;
-    }
-
-    /// Sometimes takes up the newest token of any application.
-    fn take_token(&mut self, world: &World) -> Vec<Ask> {
-        let token = |&id: &CallId| match world.history.calls[id].success() {
-            Some((_, Answer::Text(token))) => Some(Ask::After(token.clone(), id)),
-            _ => None,
-        };
-        let count = if self.dice.chance(0.1) { 8 } else { 0 };
-        self.tokens.iter().rev().take(count).find_map(token).into_iter().collect()
     }
 
     fn anything(&mut self) -> Ask {
@@ -222,7 +248,6 @@ impl Workload {
         }
         let write = match self.dice.below(20) {
             0..=5 => return self.read(),
-            6 if self.dice.chance(0.3) => return Ask::Token,
             6 | 7 => return self.transaction(&tag, None),
             8 => self.set_expiring(&tag),
             9 | 10 => self.push(&tag),

@@ -9,6 +9,7 @@ use replica::Replica;
 use store::SimulatedDisk;
 
 use super::clients::{ClientEnd, Down};
+use super::history::Clocks;
 use super::network::{End, Event, Frame, Network, ProcessId};
 use super::node::{Crash, Input, Node, Process, Side, wall};
 use super::storage::Done;
@@ -27,6 +28,10 @@ pub struct World {
     /// The plan's nodes, and after them the machines that have been replaced but still run.
     pub(super) nodes: Vec<Node>,
     pub(super) clients: Vec<ClientEnd>,
+    /// The nodes whose wall clocks have ever been wrong.
+    wrong_clocks: BTreeSet<usize>,
+    /// By node, the parts per million that its wall clock gains, and when it last gained them.
+    pub(super) drifts: BTreeMap<usize, (i64, Duration)>,
     /// The state that each shard had after some number of envelopes, as first seen.
     fingerprints: BTreeMap<(usize, u64), u64>,
     /// Nodes with a disk of another founding, which may therefore retire.
@@ -43,11 +48,19 @@ impl World {
             nodes: (0..plan.nodes()).map(|node| Node::new(plan.shards_on(node))).collect(),
             net: Network::new(plan, Dice::new(seed)),
             clients: Vec::new(),
+            wrong_clocks: BTreeSet::new(),
+            drifts: BTreeMap::new(),
             fingerprints: BTreeMap::new(),
             strays: BTreeSet::new(),
             transfers: 0,
             retirements: 0,
         };
+        if world.plan().drifts.iter().any(|drift| !drift.is_zero()) {
+            world.history.clocks = Clocks::Faulty;
+        }
+        for (node, millis) in world.plan().skews.clone() {
+            world.skew(node, millis);
+        }
         (0..world.nodes.len()).for_each(|node| world.start(node));
         world
     }
@@ -220,6 +233,7 @@ impl World {
     pub fn lag(&mut self, node: usize, lag: Duration) {
         self.fault(|| format!("n{node} lags by {lag:?}"));
         self.net.lags[node] = lag;
+        self.history.longest_lag = self.history.longest_lag.max(lag);
     }
 
     pub fn stall_disk(&mut self, node: usize, length: Duration) {
@@ -248,8 +262,21 @@ impl World {
 
     pub fn skew(&mut self, node: usize, millis: i64) {
         self.fault(|| format!("n{node}'s clock is off by {millis} ms"));
-        self.history.has_skew = true;
+        self.note_wrong_clock(node);
         self.nodes[node].set_skew(millis * 1_000_000);
+    }
+
+    /// Makes the node's wall clock run fast or slow, by this many parts per million.
+    pub fn drift(&mut self, node: usize, ppm: i64) {
+        self.fault(|| format!("n{node}'s clock gains {ppm} ppm"));
+        self.note_wrong_clock(node);
+        self.drifts.insert(node, (ppm, self.net.now));
+    }
+
+    fn note_wrong_clock(&mut self, node: usize) {
+        self.wrong_clocks.insert(node);
+        let is_minority = 2 * self.wrong_clocks.len() < self.plan().nodes();
+        self.history.clocks = if is_minority { Clocks::Faulty } else { Clocks::MostlyWrong };
     }
 
     pub fn copy_disks(&self, node: usize) -> BTreeMap<usize, SimulatedDisk> {
@@ -359,6 +386,10 @@ impl World {
     fn turn(&mut self, id: ProcessId) -> Verdict {
         let machine = self.machine_of(id);
         let (node, now) = (&mut self.nodes[machine], self.net.now);
+        if let Some((ppm, since)) = self.drifts.get_mut(&machine) {
+            let elapsed = now - std::mem::replace(since, now);
+            node.set_skew(node.skew + elapsed.as_nanos() as i64 * *ppm / 1_000_000);
+        }
         let is_due = |process: &&mut Process| process.id == id && process.next_turn == now;
         let Some(process) = node.process.as_mut().filter(is_due) else { return Ok(()) };
         process.turn(&mut self.net);
@@ -366,7 +397,8 @@ impl World {
             self.history.pauses.push((id.node, now, process.paused_until));
         }
         let clocks = process.replica_side.now(process.clocks(&self.net).mono);
-        let most_lead = if self.net.plan.drifts.is_empty() { MOST_LEAD } else { REACTION };
+        let most_lead = MOST_LEAD + self.net.plan.drifts.iter().max().copied().unwrap_or_default();
+        let has_true_time = self.wrong_clocks.is_empty() && node.skew == 0;
         let is_staying = process.replica_side.is_serving();
         for hosted in process.replica_side.hosted_mut() {
             if hosted.replica.order().is_started() {
@@ -379,7 +411,7 @@ impl World {
             promise!("founding", !is_stray || !order.is_started(), "n{machine}'s old disk votes");
             let is_open = is_staying && order.open_term().is_some();
             self.history.note_lane(hosted.shard, id.node, now, is_open);
-            if order.open_term().is_some() && !self.history.has_skew && node.skew == 0 {
+            if order.open_term().is_some() && has_true_time {
                 let behind = Duration::from_nanos(wall(now, 0).saturating_sub(order.clock(clocks)));
                 promise!(
                     "clocks",
@@ -391,10 +423,10 @@ impl World {
             for steps in hosted.replica.take_trail().chunk_by(|a, b| a.stamp == b.stamp) {
                 let known = self.history.trails[hosted.shard].entry(steps[0].stamp);
                 let known = known.or_insert_with(|| steps.to_vec());
-                // A client that reconnects has only the wall clock to keep its place in the order.
+                // This is the commit wait.
                 let lead =
                     Duration::from_nanos(steps[0].stamp.saturating_sub(wall(now, node.skew)));
-                let is_timely = self.history.has_skew || node.skew != 0 || lead < most_lead;
+                let is_timely = !has_true_time || lead < most_lead;
                 promise!(
                     "clocks",
                     is_timely,

@@ -1,37 +1,51 @@
-//! Order across a reconnect, which is the one thing that leans on clocks. The simulator itself objects
-//! if a replica applies a write before the slowest clock has reached its time.
+//! Reads and writes keep their order in real time, though wall clocks are wrong. The simulator itself
+//! objects if a replica applies a write before its time.
 
-use waybill_sim::system::history::{Ask, ConnectionId};
+use waybill_sim::system::history::Clocks;
 use waybill_sim::system::{Crash, Plan, World};
 
-use crate::script::{Script, millis, read, write};
+use crate::script::{Script, barrier, millis, read, write};
 
-/// Gives the connection a floor that is nearly as far ahead of its node's clock as a token may be.
-fn run_ahead(script: &mut Script, client: ConnectionId) {
-    let now: u64 = script.ask(client, Ask::Token).parse().unwrap();
-    assert_eq!(script.ask(client, Ask::Setting(format!("WB.AFTER {}", now + 90_000_000))), "OK");
+/// Writes through each node in turn, and at once reads that and writes on through the others.
+fn tour(script: &mut Script) {
+    let plan = script.plan().clone();
+    let clients: Vec<_> = (0..plan.nodes()).map(|node| script.client(node)).collect();
+    for (from, to) in (0..plan.nodes()).flat_map(|node| [1, 4].map(|step| (node, node + step))) {
+        let (to, tag) = (to % plan.nodes(), script.tag(from / plan.regions));
+        let token = script.history.calls.len();
+        let length = script.ask(clients[from], write(format!("APPEND {tag}a {token},")));
+        let trip = script.history.trip(&plan, from, to);
+        script.run_for(trip).unwrap();
+        let value = script.ask(clients[to], read(format!("GET {tag}a")));
+        assert!(value.ends_with(&format!("{token},")), "n{from} got {length}, n{to} read {value}");
+    }
 }
 
 #[test]
-fn the_tolerated_skew_reorders_nothing() {
-    let plan = Plan::new(2, 4);
-    assert_eq!(plan.tolerated_skew(), millis(40));
+fn shards_whose_clocks_are_40_ms_apart_reorder_nothing() {
     let drifts = (0..8).map(|node| millis(if node < 4 { 40 } else { 0 })).collect();
-    let mut script = Script::new(Plan { drifts, ..plan });
-    let [fast, slow] = [0, 1].map(|shard| script.tag(shard));
-    for (region, is_ahead) in (0..4).flat_map(|region| [(region, false), (region, true)]) {
-        let before = script.client(region);
-        if is_ahead {
-            run_ahead(&mut script, before);
-        }
-        script.ask(before, write(format!("APPEND {fast}a {before},")));
-        let after = script.client(4 + region);
-        script.ask(after, write(format!("APPEND {slow}a {after},")));
-        let [first, second] = [0, 1].map(|shard| script.history.trails[shard].keys().last());
-        assert!(first < second, "in region {region}");
-        script.wait(300);
-    }
+    let mut script = Script::new(Plan { drifts, ..Plan::new(2, 4) });
+    tour(&mut script);
     script.end();
+}
+
+#[test]
+fn wrong_clocks_on_a_minority_cost_only_time() {
+    let (one_node, one_shard, one_region) = ([5], [0, 1, 2, 3], [2, 6, 10]);
+    for nodes in [&one_node[..], &one_shard, &one_region] {
+        for error in [-5000, -100, 100, 5000] {
+            let skews = nodes.iter().map(|&node| (node, error)).collect();
+            let mut script = Script::new(Plan { skews, ..Plan::new(3, 4) });
+            tour(&mut script);
+            for &node in nodes {
+                script.skew(node, -error);
+                script.drift(node, 10 * error);
+            }
+            tour(&mut script);
+            assert_eq!(script.history.clocks, Clocks::Faulty);
+            script.end();
+        }
+    }
 }
 
 #[test]
@@ -85,13 +99,12 @@ fn a_write_from_the_future_is_waited_for_behind_a_filler_too() {
     script.pause(2, 0, millis(50));
     assert!(script.run_until(millis(30), |it| first(it, |it| it.open_term() == Some(4))).unwrap());
     let client = script.client(1);
-    run_ahead(&mut script, client);
     assert_eq!(script.ask(client, write("APPEND {0}a 1,")), "2");
     script.end();
 }
 
 #[test]
-fn a_token_covers_an_earlier_connection_though_its_node_last_heard_the_time_late() {
+fn a_write_follows_one_of_another_shard_though_its_node_last_heard_the_time_late() {
     let mut script = Script::new(Plan::new(2, 1));
     let [near, other] = [0, 1].map(|shard| script.tag(shard));
     // The gateway pings the replica, and the answer is held up on its way.
@@ -106,8 +119,9 @@ fn a_token_covers_an_earlier_connection_though_its_node_last_heard_the_time_late
     let before = script.client(1);
     script.ask(before, write(format!("APPEND {near}a 1,")));
     let after = script.client(0);
-    let token: u64 = script.ask(after, Ask::Token).parse().unwrap();
-    assert!(Some(&token) >= script.history.trails[0].keys().last());
+    script.ask(after, write(format!("APPEND {other}a 2,")));
+    let [first, second] = [0, 1].map(|shard| script.history.trails[shard].keys().last());
+    assert!(first < second);
     script.end();
 }
 
@@ -119,7 +133,7 @@ fn a_write_in_doubt_stays_before_the_next_one_though_its_shard_is_seconds_ahead(
     script.wait(1000);
     script.stall_disk(1, millis(4000));
     let [first, second] = [ahead, sound].map(|tag| write(format!("APPEND {tag}a 1,")));
-    let calls = script.send(client, vec![first, Ask::Token, second]);
+    let calls = script.send(client, vec![first, barrier(), second]);
     script.finish(calls.clone());
     assert_eq!(script.answer(calls.start).unwrap().code(), Some("UNKNOWN"));
     assert!(script.all_succeeded(calls.start + 1..calls.end));

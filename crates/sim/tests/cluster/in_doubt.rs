@@ -89,7 +89,7 @@ fn a_pop_that_timed_out_unheard_stays_before_the_next_write_though_its_shard_is_
 /// Returns the first copy's answer.
 fn repeat_during_a_cut(parks_first: bool, cut_seconds: u64) -> String {
     let mut script = Script::new(Plan::new(1, 3));
-    let first = script.client_with(0, Reads::Causal, millis(1_800_000));
+    let first = script.connect(0, Reads::Linearizable, millis(1_800_000));
     let (second, once) = (script.client(1), Ask::Once("{0}1".into(), "BLPOP {0}q {0}1 0".into()));
     if !parks_first {
         script.cut_off(0);

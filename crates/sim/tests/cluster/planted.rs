@@ -1,7 +1,7 @@
 //! Each verdict can fail: a real history is given one flaw, and the judge must name it.
 
 use replica::{Step, StepKind};
-use waybill_sim::system::history::{Answer, Ask, Reads};
+use waybill_sim::system::history::{Answer, Ask, Clocks, Reads};
 use waybill_sim::system::judge::judge_history;
 use waybill_sim::system::{History, Plan};
 
@@ -32,7 +32,7 @@ fn sound_history() -> (History, Plan) {
     script.ask(second, write("LMPOP 2 {2}q {2}5 LEFT COUNT 1"));
     script.ask(first, write("SET {0}e1 x PX 60000"));
     script.ask(first, read("GET {0}e1"));
-    let newcomer = script.client_with(4, Reads::Causal, millis(0));
+    let newcomer = script.client(4);
     script.ask(newcomer, read("MGET {0}b"));
     script.wind_down().unwrap();
     (script.history.clone(), plan)
@@ -71,6 +71,15 @@ fn list_as_unclaimed(history: &mut History, item: &str, mark: &str) {
     answer(history, "WB.UNCLAIMED {0}q", Answer::List(vec![entry]));
 }
 
+fn miss_an_old_write(history: &mut History) {
+    answer(history, "MGET {0}b", Answer::List(vec![Answer::Nil]));
+}
+
+fn allow_stale_reads(history: &mut History, command: &str) {
+    let call = find(history, command);
+    history.connections[history.calls[call].connection].reads = Reads::ReadOnly;
+}
+
 type Flaw = fn(&mut History);
 
 const FLAWS: &[(&str, Flaw)] = &[
@@ -89,7 +98,29 @@ const FLAWS: &[(&str, Flaw)] = &[
     }),
     // It sees state go backward.
     ("serial order", |it| answer(it, "MGET {0}a {0}a", Answer::List(vec![Answer::Nil; 2]))),
-    ("fresh reads", |it| answer(it, "MGET {0}b", Answer::List(vec![Answer::Nil]))),
+    // Another client's read misses a write that had been answered.
+    ("serial order", miss_an_old_write),
+    ("serial order", |it| {
+        it.clocks = Clocks::Faulty;
+        miss_an_old_write(it);
+    }),
+    // It allows stale reads, but its shard was in touch.
+    ("serial order", |it| {
+        allow_stale_reads(it, "MGET {0}b");
+        miss_an_old_write(it);
+    }),
+    // Whatever the clocks do, a node's clients do not go backward, nor does one stale connection.
+    ("serial order", |it| {
+        it.clocks = Clocks::MostlyWrong;
+        let call = find(it, "MGET {0}b");
+        it.connections[it.calls[call].connection].node = 0;
+        miss_an_old_write(it);
+    }),
+    ("serial order", |it| {
+        (it.clocks, it.has_faults) = (Clocks::MostlyWrong, true);
+        allow_stale_reads(it, "MGET {0}a {0}a");
+        answer(it, "MGET {0}a {0}a", Answer::List(vec![Answer::Nil; 2]));
+    }),
     ("linearizable writes", |it| swap(it, 0, ["{2}4", "{2}5"])),
     ("order times", |it| steps(it, 0).into_iter().for_each(|step| step.stamp += 1_000_000)),
     ("no errors", |it| answer(it, "APPEND {0}a", Answer::Error("UNKNOWN".into()))),
@@ -106,7 +137,7 @@ const FLAWS: &[(&str, Flaw)] = &[
     }),
     ("answer time", |it| {
         let call = find(it, "LMPOP 2 {2}q");
-        it.calls[call].answer.as_mut().unwrap().0 += millis(2500);
+        it.calls[call].answer.as_mut().unwrap().0 += millis(1500);
     }),
     ("waiters", |it| {
         let call = find(it, "BLPOP {0}q {0}3");
@@ -130,7 +161,7 @@ const FLAWS: &[(&str, Flaw)] = &[
         let (strict, late) = (find(it, "MGET {0}a {2}a"), find(it, "MGET {0}a {0}a"));
         it.calls[strict].ask = Ask::begin_strict_pipeline();
         it.calls[late].ask = Ask::Write("APPEND {0}a never,".into());
-        let at = it.calls[late].sent + millis(2000);
+        let at = it.calls[late].sent + millis(1200);
         it.calls[late].answer = Some((at, Answer::Error("TRYAGAIN".into())));
     }),
     ("holding", |it| {
@@ -140,15 +171,11 @@ const FLAWS: &[(&str, Flaw)] = &[
         it.calls[held].answer.as_mut().unwrap().1 = Answer::Error("TRYAGAIN".into());
         (it.has_faults, it.connections[it.calls[held].connection].hold) = (true, millis(60_000));
     }),
-    ("reconnects", |it| {
-        let token = find(it, "MGET {0}b");
-        it.calls[token].ask = Ask::Token;
-        it.calls[token].answer.as_mut().unwrap().1 = text("1");
-    }),
+    // A write is stamped below another client's earlier one, in another shard.
     ("order times", |it| {
-        let token = find(it, "MGET {0}a {0}a");
-        (it.calls[token].ask, it.has_skew) = (Ask::Token, true);
-        it.calls[token].answer.as_mut().unwrap().1 = text("1");
+        let earlier = steps(it, 1).into_iter().find(|step| holds(step, "{0}3")).unwrap().stamp;
+        let step = steps(it, 0).into_iter().find(|step| holds(step, "{2}4"));
+        step.unwrap().stamp = earlier;
     }),
     ("expiry", |it| answer(it, "GET {0}e1", Answer::Nil)),
     ("accounting", |it| {
@@ -229,6 +256,17 @@ fn assert_named(flaws: &[(&str, Flaw)], (sound, plan): (History, Plan)) {
 #[test]
 fn every_flaw_is_named() {
     assert_named(FLAWS, sound_history());
+}
+
+#[test]
+fn a_stale_read_is_excused_only_by_readonly_in_a_fault_or_by_mostly_wrong_clocks() {
+    let (mut stale, plan) = sound_history();
+    miss_an_old_write(&mut stale);
+    judge_history(&History { clocks: Clocks::MostlyWrong, ..stale.clone() }, &plan).unwrap();
+    stale.has_faults = true;
+    judge_history(&stale, &plan).unwrap_err();
+    allow_stale_reads(&mut stale, "MGET {0}b");
+    judge_history(&stale, &plan).unwrap();
 }
 
 #[test]

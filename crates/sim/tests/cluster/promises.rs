@@ -41,6 +41,20 @@ fn reads_stay_in_their_region() {
 }
 
 #[test]
+fn the_first_read_of_a_connection_is_local_too() {
+    let mut script = Script::new(Plan::new(2, 4));
+    let (writer, tag) = (script.client(0), script.tag(1));
+    for node in 0..8 {
+        script.ask(writer, write(format!("APPEND {tag}a {node},")));
+        script.wait(20);
+        let reader = script.client(node);
+        let calls = script.send(reader, vec![read(format!("GET {tag}a"))]);
+        assert!(script.finish(calls) < millis(10), "n{node}");
+    }
+    script.end();
+}
+
+#[test]
 fn parked_workers_of_all_regions_are_served_in_turn_and_in_one_commit() {
     let mut script = Script::new(Plan::new(2, 4));
     let tag = script.tag(1);
@@ -111,22 +125,26 @@ fn outcomes_and_receipts_are_dropped_soon_after_delivery() {
 }
 
 #[test]
-fn a_region_that_is_cut_off_reads_where_it_safely_can_and_writes_nothing() {
+fn a_region_that_is_cut_off_writes_nothing_and_reads_only_for_those_who_allow_stale_reads() {
     let mut script = Script::new(Plan::new(2, 4));
     let (old, tag) = (script.client(2), script.tag(1));
     script.ask(old, write(format!("APPEND {tag}a 1,")));
+    let old_read_only = script.connect(2, Reads::ReadOnly, Duration::ZERO);
     script.wait(1000);
     script.cut_off(2);
     script.wait(20_000);
     let get = || read(format!("GET {tag}a"));
-    let (new, read_only) =
-        (script.client(2), script.client_with(2, Reads::ReadOnly, Duration::ZERO));
+    let (new, read_only) = (script.client(2), script.connect(2, Reads::ReadOnly, Duration::ZERO));
     assert_eq!(script.ask(old, write(format!("APPEND {tag}a 2,"))), "TRYAGAIN");
-    assert_eq!(script.ask(old, get()), "1,");
+    assert_eq!(script.ask(old, get()), "TRYAGAIN");
+    assert_eq!(script.ask(old_read_only, get()), "1,");
     assert_eq!(script.ask(new, get()), "TRYAGAIN");
     assert_eq!(script.ask(read_only, get()), "1,");
     let elsewhere = script.client(0);
     assert_eq!(script.ask(elsewhere, write(format!("APPEND {tag}a 3,"))), "4");
+    assert_eq!(script.ask(read_only, get()), "1,");
+    script.ask(read_only, Ask::Setting("READWRITE".into()));
+    assert_eq!(script.ask(read_only, get()), "TRYAGAIN");
     script.end();
 }
 
@@ -139,7 +157,7 @@ fn held_writes_outlast_a_long_cut_wherever_it_finds_them() {
         let mut script = Script::new(Plan::new(shards, 4));
         let tags: Vec<String> = (0..shards).map(|shard| script.tag(shard)).collect();
         let [patient, leaver] =
-            [(); 2].map(|()| script.client_with(3, Reads::Causal, millis(600_000)));
+            [(); 2].map(|()| script.connect(3, Reads::Linearizable, millis(600_000)));
         script.wait(10);
         let jobs = |numbers: std::ops::Range<usize>| {
             let push = |n: usize| write(format!("RPUSH {}q i{n}", tags[n % shards]));
@@ -205,7 +223,7 @@ fn a_write_that_is_nearly_out_of_time_is_not_sent_again() {
     let (client, tag) = (script.client(0), script.tag(1));
     script.cut(0, 1);
     let calls = script.send(client, vec![write(format!("APPEND {tag}a 1,"))]);
-    script.wait(1800);
+    script.wait(1100);
     script.heal();
     script.finish(calls.clone());
     assert_eq!(script.answer(calls.start).unwrap().code(), Some("TRYAGAIN"));
@@ -240,7 +258,7 @@ fn a_fault_can_cut_a_held_pipeline_across_shards_short_unless_it_is_strict() {
     let times_cut_short = |is_strict: bool| {
         let is_cut_short = |&head_start: &u64| {
             let mut script = Script::new(Plan::new(2, 3));
-            let client = script.client_with(0, Reads::Causal, millis(60_000));
+            let client = script.connect(0, Reads::Linearizable, millis(60_000));
             if is_strict {
                 script.ask(client, Ask::begin_strict_pipeline());
             }

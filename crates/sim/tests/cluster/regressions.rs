@@ -5,7 +5,7 @@ use waybill_sim::system::history::Ask;
 use waybill_sim::system::judge::judge;
 use waybill_sim::system::{Crash, Plan};
 
-use crate::script::{Script, millis, read, write};
+use crate::script::{Script, barrier, millis, read, write};
 
 #[test]
 fn a_pop_that_parks_and_is_woken_in_one_batch_leaves_nothing_behind() {
@@ -59,20 +59,6 @@ fn an_item_that_a_repeated_once_can_still_deliver_is_never_called_undelivered() 
     script.wait(1000);
     assert!(script.ask(producer, Ask::Unclaimed("{0}q".into())).ends_with("in-doubt]]"));
     assert_eq!(script.ask(second, pop), "[{0}q [i1]]");
-    script.end();
-}
-
-/// The simulator itself objects if a replica applies a write early.
-#[test]
-fn a_time_in_the_future_is_waited_for_and_no_token_can_make_that_long() {
-    let mut script = Script::new(Plan::new(1, 1));
-    script.history.has_faults = true;
-    let client = script.client(0);
-    let now: u64 = script.ask(client, Ask::Token).parse().unwrap();
-    let after = |ahead: u64| Ask::Setting(format!("WB.AFTER {}", now + ahead * 1_000_000));
-    assert_eq!(script.ask(client, after(400)), "TRYAGAIN");
-    assert_eq!(script.ask(client, after(90)), "OK");
-    assert_eq!(script.ask(client, write("APPEND {0}a 1,")), "2");
     script.end();
 }
 
@@ -160,7 +146,7 @@ fn a_cut_lasts_for_the_part_of_a_pipeline_that_the_node_left_in_the_socket() {
     let mut script = Script::new(Plan::new(2, 1));
     let (client, [sound, failing]) = (script.client(0), [0, 1].map(|shard| script.tag(shard)));
     script.crash(1, Crash::Kill);
-    let first = script.send(client, vec![write(format!("APPEND {failing}a 1,")), Ask::Token]).start;
+    let first = script.send(client, vec![write(format!("APPEND {failing}a 1,")), barrier()]).start;
     let backlog = format!("SET {sound}e1 {}", "0".repeat(100_000));
     script.send(client, vec![write(format!("BLPOP {sound}q {sound}1 6")), write(backlog)]);
     script.wait(10);

@@ -21,6 +21,11 @@ pub fn read(command: impl Into<String>) -> Ask {
     Ask::Read(command.into())
 }
 
+/// A command that changes nothing, but waits for those ahead of it and holds up those behind.
+pub fn barrier() -> Ask {
+    Ask::Setting("WB.HOLD 0".into())
+}
+
 impl Script {
     pub fn new(plan: Plan) -> Script {
         let mut script = Script(World::new(plan, 1));
@@ -34,12 +39,7 @@ impl Script {
     }
 
     pub fn client(&mut self, node: usize) -> ConnectionId {
-        self.client_with(node, Reads::Causal, Duration::ZERO)
-    }
-
-    pub fn client_with(&mut self, node: usize, reads: Reads, hold: Duration) -> ConnectionId {
-        let pool = self.new_pool(node, None);
-        self.connect(pool, reads, hold)
+        self.connect(node, Reads::Linearizable, Duration::ZERO)
     }
 
     pub fn wait(&mut self, time: u64) {

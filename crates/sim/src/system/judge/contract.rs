@@ -10,7 +10,7 @@ use crate::system::history::{Answer, Ask, Call, CallId};
 use crate::system::workload::SLOTS_PER_SHARD;
 use crate::system::{History, Plan, Verdict, promise};
 
-const ANSWER_WITHIN: Duration = Duration::from_millis(2500);
+const ANSWER_WITHIN: Duration = Duration::from_millis(1500);
 
 /// Bytes sent this long before an error arrived had reached the node before the error left it.
 const CROSSING: Duration = Duration::from_millis(12);
@@ -61,9 +61,9 @@ fn check_errors(history: &History, model: &Model, plan: &Plan) -> Verdict {
             None => true,
             Some("ERR") if model.is_revoked(id) => matches!(call.ask, Ask::Once(..)),
             Some("OOM") => plan.max_memory < usize::MAX,
-            Some("TRYAGAIN") => history.has_faults || was_starting(history, call),
+            Some("TRYAGAIN") => history.has_faults,
             Some("UNKNOWN") => history.has_faults && !call.ask.writes().is_empty(),
-            Some(_) => history.has_skew && matches!(call.ask, Ask::After(..)),
+            Some(_) => false,
         };
         promise!("no errors", is_allowed, "{}", history.describe(id));
     }
@@ -152,13 +152,6 @@ fn commits_ahead(history: &History, plan: &Plan, id: CallId, end: Duration) -> D
         last_shard = shard;
     }
     commits
-}
-
-/// A node that has only just come back has no clock yet, to make or judge a token by.
-fn was_starting(history: &History, call: &Call) -> bool {
-    let node = history.node_of(call);
-    matches!(call.ask, Ask::Token | Ask::After(..))
-        && history.leaves.iter().any(|&(left, at)| left == node && at <= call.sent)
 }
 
 /// After a write that did not apply, no later one of its pipeline does in the same slot.
@@ -254,7 +247,6 @@ fn check_holds(history: &History, model: &Model) -> Verdict {
             || model.is_revoked(id) && call.error_code() == Some("ERR")
             || connection.stopped_sending.is_some_and(|stopped| stopped <= *at)
             || history.leaves.iter().any(|&(left, since)| left == node && since <= *at)
-            || history.has_skew && call.error_code() == Some("UNKNOWN")
             || matches!(call.ask, Ask::Once(..)) && call.error_code() == Some("UNKNOWN");
         promise!("holding", !is_covered[call.connection] || is_excused, "{}", history.describe(id));
     }

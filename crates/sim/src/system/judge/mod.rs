@@ -4,14 +4,14 @@
 //! one is easy. So the replicas are asked in which order they ran each shard's writes, and that
 //! claim is trusted for nothing: [`model`] runs the clients' own commands in that order on a few
 //! lines of Redis semantics, and every answer that a client got must come out. What remains is to
-//! fit the shards' orders and the reads into one ([`serial`]), to find every item ([`jobs`]), and
+//! fit the shards' orders and the reads into one that respects real time ([`serial`]), to find every item ([`jobs`]), and
 //! to check the errors and the waits ([`contract`]).
 
-mod clocks;
 mod contract;
 mod jobs;
 mod keys;
 mod model;
+mod real_time;
 mod serial;
 mod sightings;
 
@@ -65,7 +65,7 @@ pub fn judge(world: &World) -> Verdict<Tally> {
 pub fn judge_history(history: &History, plan: &Plan) -> Verdict<Tally> {
     let model = Model::replay(history)?;
     contract::check(history, &model, plan)?;
-    serial::check(history, &model)?;
+    serial::check(history, &model, plan)?;
     let count = |code| history.calls.iter().filter(|it| it.error_code() == Some(code)).count();
     Ok(Tally {
         runs: 1,

@@ -1,22 +1,24 @@
 //! One serial order for all shards: it exists if "must come before" has no cycle.
 //!
 //! A call must come before another if they touch one key in that order, if one connection sent
-//! them in that order, if one client had the answer to the first before it sent the second, or if
-//! a token leads from one to the other. A read comes after the write whose value it saw, and
-//! before the next.
+//! them in that order, or if the first was answered before the second was sent ([`RealTime`]).
+//! A read comes after the write whose value it saw, and before the next.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 
-use super::clocks;
 use super::keys::Cause;
 use super::model::{Model, WriteId};
-use super::sightings::{Sighting, check_freshness, sightings};
-use crate::system::history::{Ask, CallId, Reads};
-use crate::system::{History, Verdict, promise};
+use super::real_time::{Moment, RealTime};
+use super::sightings::{Sighting, sightings};
+use crate::system::history::{CallId, Clocks};
+use crate::system::{History, Plan, Verdict, promise};
 
 /// Lanes that share a time get stamps a few ticks apart.
 const DRIFT: u64 = 100;
+
+/// Expiries are in whole milliseconds.
+const ROUNDING: Duration = Duration::from_millis(1);
 
 /// The first points are the calls. The rest stand for expiries, moments, and repeated writes.
 type Point = usize;
@@ -31,29 +33,36 @@ struct Graph<'a> {
     makers: BTreeMap<&'a str, Vec<Point>>,
 }
 
-pub fn check(history: &History, model: &Model) -> Verdict {
+pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     let sightings = sightings(history, model)?;
-    check_freshness(history, model, &sightings)?;
-    check_real_time(history, model)?;
+    check_shard_orders(history, model)?;
+    let real_time = RealTime::new(history, plan);
     let edges = vec![Vec::new(); history.calls.len()];
     let mut graph =
         Graph { history, model, edges, writes: HashMap::new(), makers: BTreeMap::new() };
     graph.order_keys(&sightings);
     graph.order_connections();
-    graph.order_pools();
+    graph.order_in_real_time(&real_time);
     let cycle = graph.find_cycle();
     promise!("serial order", cycle.is_empty(), "each must come before the next:{cycle}");
     check_times(history, model)?;
-    check_pool_times(history, model, &sightings)?;
-    if history.has_skew {
+    if history.clocks != Clocks::MostlyWrong {
+        sightings.iter().try_for_each(|sighting| check_expiry(history, model, sighting))?;
+    }
+    check_floors(history, model, &sightings, &real_time)
+}
+
+/// Nobody finds a key gone before the life that it was given has passed in true time.
+fn check_expiry(history: &History, model: &Model, sighting: &Sighting) -> Verdict {
+    let Cause::Expiry(set, life) = sighting.first_with_its_value(model).cause else {
         return Ok(());
-    }
-    for sighting in &sightings {
-        if let Cause::Expiry(set, life) = sighting.first_with_its_value(model).cause {
-            clocks::check_expiry(history, set, life, sighting.call)?;
-        }
-    }
-    clocks::check_reconnects(history, model)
+    };
+    let due = history.calls[set].sent + life;
+    let is_early =
+        history.calls[sighting.call].success().is_some_and(|(at, _)| at + ROUNDING < due);
+    let (read, set) = (|| history.describe(sighting.call), || history.describe(set));
+    promise!("expiry", !is_early, "{} misses {}", read(), set());
+    Ok(())
 }
 
 /// Two writes in the wrong order make a cycle only if some reader happens to look between them.
@@ -71,51 +80,37 @@ fn check_times(history: &History, model: &Model) -> Verdict {
     Ok(())
 }
 
-/// Likewise for a pool, with any clocks: its writes and tokens are above all that it had been answered,
-/// the writes that its reads saw and the tokens that it took included. Its reads miss nothing below that.
-fn check_pool_times(history: &History, model: &Model, sightings: &[Sighting]) -> Verdict {
+/// Likewise in real time. A write is stamped above every write that had been answered or seen, and
+/// a read misses nothing below those, whichever keys they touched.
+fn check_floors(
+    history: &History,
+    model: &Model,
+    sightings: &[Sighting],
+    real_time: &RealTime,
+) -> Verdict {
     let stamp = |id| model.effect_of(id).filter(|_| model.is_sole(id)).map(|(_, it)| it.stamp);
-    let time = |id: CallId| match (&history.calls[id].ask, history.calls[id].success()) {
-        (Ask::Token, Some((_, token))) => token.to_string().parse().ok(),
-        _ => stamp(id),
-    };
-    let taken = |id: CallId| match &history.calls[id].ask {
-        Ask::After(token, _) => token.parse().ok(),
-        _ => stamp(id),
-    };
-    let seen = sightings.iter().map(|it| (it.call, it.first_with_its_value(model).since));
-    let pool_of = |id: CallId| history.connections[history.calls[id].connection].pool;
-    let mut pasts = vec![Vec::new(); history.pools.len()];
-    for (id, past) in (0..history.calls.len()).filter_map(|id| Some((id, taken(id)?))).chain(seen) {
-        pasts[pool_of(id)].extend(history.calls[id].success().map(|(at, _)| (at, past, id)));
+    let mut shown: Vec<_> = (0..history.calls.len()).map(|id| stamp(id).unwrap_or(0)).collect();
+    for sighting in sightings {
+        shown[sighting.call] = shown[sighting.call].max(sighting.first_with_its_value(model).since);
     }
-    for past in &mut pasts {
-        past.sort();
-        past.dedup_by(|later, earlier| later.1 <= earlier.1);
-    }
-    let floor = |id: CallId| {
-        let past = &pasts[pool_of(id)];
-        past[..past.partition_point(|it| it.0 < history.calls[id].sent)].last()
-    };
-    for id in 0..history.calls.len() {
-        if let Some((time, &(_, floor, earlier))) = time(id).zip(floor(id)) {
-            let (call, earlier) = (|| history.describe(id), || history.describe(earlier));
-            promise!("order times", time >= floor, "{} is below {}", call(), earlier());
-        }
+    let floors = real_time.floors(&shown);
+    for (id, &(floor, earlier)) in floors.iter().enumerate() {
+        let (call, earlier) = (|| history.describe(id), || history.describe(earlier));
+        let is_fine = stamp(id).is_none_or(|stamp| stamp >= floor);
+        promise!("order times", is_fine, "{} is below {}", call(), earlier());
     }
     for &Sighting { call, key, last, .. } in sightings {
+        let (floor, earlier) = floors[call];
         let missed = model.keys.versions[key].get(last + 1);
-        if let Some((missed, &(_, floor, earlier))) = missed.zip(floor(call)) {
-            let (call, earlier) = (|| history.describe(call), || history.describe(earlier));
-            let is_fine = missed.since + DRIFT > floor;
-            promise!("order times", is_fine, "{key} in {} is older than {}", call(), earlier());
-        }
+        let is_fine = missed.is_none_or(|missed| missed.since + DRIFT > floor);
+        let (call, earlier) = (|| history.describe(call), || history.describe(earlier));
+        promise!("order times", is_fine, "{key} in {} is older than {}", call(), earlier());
     }
     Ok(())
 }
 
-/// No write is ordered before one of its shard that was answered before it was sent.
-fn check_real_time(history: &History, model: &Model) -> Verdict {
+/// With any clocks, no write is ordered before one of its shard that was answered before it was sent.
+fn check_shard_orders(history: &History, model: &Model) -> Verdict {
     let mut writes: Vec<_> = model.effects.iter().collect();
     writes.sort_by_key(|(_, effect)| effect.position);
     let mut last_sent: HashMap<usize, WriteId> = HashMap::new();
@@ -185,43 +180,30 @@ impl Graph<'_> {
                 self.add(*last, id, "the connection's order");
                 *doubtful = Some(id);
             }
-            if let (Ask::After(_, token), Some(_)) = (&call.ask, call.success()) {
-                self.add(Some(*token), id, "its token");
-            }
         }
     }
 
-    /// Chains each pool's moments, so that its order takes a linear number of edges.
-    fn order_pools(&mut self) {
-        enum Moment {
-            Answered(CallId),
-            Opened(usize),
-            Sent(CallId),
-        }
-        let history = self.history;
-        let calls = || history.calls.iter().enumerate();
-        let answers = calls().filter_map(|(id, it)| Some((it.success()?.0, Moment::Answered(id))));
-        let pools =
-            history.pools.iter().enumerate().map(|(id, it)| (it.opened, Moment::Opened(id)));
-        let sends = calls().map(|(id, call)| (call.sent, Moment::Sent(id)));
-        let mut moments: Vec<_> = answers.chain(pools).chain(sends).collect();
-        moments.sort_by_key(|(at, _)| *at);
-        let pool_of = |id: CallId| history.connections[history.calls[id].connection].pool;
-        let mut heads = vec![None; history.pools.len()];
-        for (_, moment) in moments {
-            match moment {
-                Moment::Answered(id) => {
-                    let head = self.new_point();
-                    self.add(heads[pool_of(id)].replace(head), head, "");
-                    self.add(Some(id), head, "the client's order");
-                }
-                Moment::Opened(pool) => {
-                    let mut connections = history.connections.iter().filter(|it| it.pool == pool);
-                    if !history.has_skew && connections.all(|it| it.reads != Reads::ReadOnly) {
-                        heads[pool] = history.pools[pool].follows.and_then(|it| heads[it]);
+    /// Chains each audience's moments, so that real time takes a linear number of edges.
+    fn order_in_real_time(&mut self, real_time: &RealTime) {
+        for moments in real_time.audiences() {
+            let mut head = None;
+            for moment in moments {
+                match moment {
+                    Moment::Answered(id) => {
+                        let next = self.new_point();
+                        self.add(head.replace(next), next, "");
+                        self.add(Some(id), next, "it was answered before the next was sent");
+                    }
+                    Moment::Sent(id) => {
+                        self.add(head, id, "");
+                        // Any attempt may be the one that ran, and none came before the first.
+                        if self.history.clocks == Clocks::Right
+                            && let Some(&write) = self.writes.get(&id)
+                        {
+                            self.add(head, write, "");
+                        }
                     }
                 }
-                Moment::Sent(id) => self.add(heads[pool_of(id)], id, ""),
             }
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::keys::{Cause, Version, fingerprint};
 use super::model::{Model, WriteId};
-use crate::system::history::{Answer, Ask, CallId, Reads};
+use crate::system::history::{Answer, Ask, CallId};
 use crate::system::{History, Verdict, promise};
 
 /// A read of one key, which saw some version from `first` to `last`.
@@ -72,42 +72,4 @@ fn values_read<'a>(ask: &'a Ask, answer: &Answer) -> Vec<(&'a str, u64)> {
     let values =
         if command.starts_with("MGET") { answer.items() } else { std::slice::from_ref(answer) };
     command.split(' ').skip(1).zip(values.iter().map(fingerprint)).collect()
-}
-
-/// A connection sees all that anyone had seen before it opened, and a linearizable read all that
-/// anyone had seen before it was sent.
-pub fn check_freshness(history: &History, model: &Model, sightings: &[Sighting]) -> Verdict {
-    let mut known: HashMap<&str, Vec<(Duration, usize, CallId)>> = HashMap::new();
-    let mut note = |key, place, call: CallId| {
-        if let Some((at, _)) = history.calls[call].success() {
-            known.entry(key).or_default().push((at, place, call));
-        }
-    };
-    for (key, versions) in &model.keys.versions {
-        for (place, version) in versions.iter().enumerate() {
-            let calls = version.writer().into_iter().flat_map(|write| &model.attempts[&write]);
-            calls.for_each(|&call| note(key.as_str(), place, call));
-        }
-    }
-    sightings.iter().for_each(|it| note(it.key, it.first, it.call));
-    for moments in known.values_mut() {
-        moments.sort();
-        moments.dedup_by(|later, earlier| later.1 <= earlier.1);
-    }
-    for sighting in sightings {
-        let call = &history.calls[sighting.call];
-        let connection = history.connections[call.connection];
-        let since = match connection.reads {
-            Reads::Causal => connection.opened,
-            Reads::Linearizable => call.sent,
-            Reads::ReadOnly => continue,
-        };
-        let moments = &known[sighting.key];
-        if let Some(&(_, place, by)) = moments[..moments.partition_point(|it| it.0 <= since)].last()
-        {
-            let (read, by) = (|| history.describe(sighting.call), || history.describe(by));
-            promise!("fresh reads", sighting.last >= place, "{} misses {}", read(), by());
-        }
-    }
-    Ok(())
 }
