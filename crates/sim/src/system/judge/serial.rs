@@ -219,9 +219,18 @@ impl Graph<'_> {
                 free.extend((incoming[to] == 0).then_some(to));
             }
         }
-        let stuck = (0..incoming.len()).filter(|&point| incoming[point] > 0);
-        let cycles = stuck.filter_map(|point| self.cycle_through(point)).take(30);
-        cycles.min_by_key(String::len).unwrap_or_default()
+        // Each stuck point waits for another, so a walk backward ends up going round.
+        let mut waits_for = HashMap::new();
+        for from in (0..incoming.len()).filter(|&point| incoming[point] > 0) {
+            waits_for.extend(self.edges[from].iter().map(|&(to, _)| (to, from)));
+        }
+        let Some(mut point) = incoming.iter().position(|&count| count > 0) else {
+            return String::new();
+        };
+        while let Some(earlier) = waits_for.remove(&point) {
+            point = earlier;
+        }
+        self.cycle_through(point).expect("the walk came back to it")
     }
 
     fn cycle_through(&self, start: Point) -> Option<String> {
