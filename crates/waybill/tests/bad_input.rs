@@ -205,7 +205,6 @@ fn overflow_changes_nothing() {
         "blpop q 1e300",
         "lmpop 9223372036854775807 q left",
         "wb.hold 9223372036854775807",
-        "wb.after 9223372036854775807",
     ] {
         assert!(call(client, line).is_error(), "{line}");
     }

@@ -16,8 +16,7 @@ pub fn play(plan: Plan) -> Verdict {
     let plan = Plan { bandwidths: vec![None, None, slow, slow], retained_bytes: 16 << 20, ..plan };
     let mut world = World::new(plan, 1);
     world.wait_until_whole()?;
-    let pool = world.new_pool(0, None);
-    let client = world.connect(pool, Reads::Causal, 60 * SECOND);
+    let client = world.connect(0, Reads::Linearizable, 60 * SECOND);
     let write = Ask::Write(format!("APPEND {{0}}a {},", "1".repeat(8_000_000)));
     let call = world.send(client, vec![write]).start;
     world.run_for(2 * SECOND)?;
