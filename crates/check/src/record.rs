@@ -9,6 +9,7 @@ use std::sync::Mutex;
 use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result};
+pub use history::{Answer, Ask};
 use resp::Reply;
 use serde::{Deserialize, Serialize};
 
@@ -57,9 +58,9 @@ pub struct Batch {
     pub calls: Vec<Call>,
 }
 
-/// A command, its reply, and when the client had the reply or gave up.
+/// A request, its reply, and when the client had the reply or gave up.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Call(pub String, pub Got, pub Micros);
+pub struct Call(pub Ask, pub Answer, pub Micros);
 
 /// What ties a batch to its client's earlier ones, from the strongest to the weakest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -84,46 +85,9 @@ pub enum Mode {
     Held,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Got {
-    /// The connection broke, or the client stopped waiting.
-    Lost,
-    Nil,
-    Int(i64),
-    Text(String),
-    List(Vec<Got>),
-    Error(String),
-}
-
-impl From<Reply> for Got {
-    fn from(reply: Reply) -> Got {
-        match reply {
-            Reply::Nil | Reply::NilArray => Got::Nil,
-            Reply::Integer(number) => Got::Int(number),
-            Reply::Simple(text) => Got::Text(text.into_owned()),
-            Reply::Bulk(bytes) => Got::Text(keys::contract(&String::from_utf8_lossy(&bytes))),
-            Reply::Array(items) => Got::List(items.into_iter().map(Got::from).collect()),
-            Reply::Error(text) => Got::Error(text.into_owned()),
-            other => Got::Text(format!("{other:?}")),
-        }
-    }
-}
-
-impl Got {
-    pub fn is_answer(&self) -> bool {
-        !matches!(self, Got::Lost | Got::Error(_))
-    }
-
-    /// The value of a counter or the length of a list. One that does not exist is zero.
-    pub fn number(&self) -> Option<u32> {
-        match self {
-            Got::Nil => Some(0),
-            Got::Int(number) => u32::try_from(*number).ok(),
-            Got::Text(text) => text.parse().ok(),
-            _ => None,
-        }
-    }
+/// A reply as it is recorded.
+pub fn answer(reply: Reply) -> Answer {
+    Answer::new(reply, keys::contract)
 }
 
 /// A fault, and the time for which it was in force.
@@ -165,7 +129,7 @@ pub enum WrongClocks {
 pub struct Final {
     pub node: String,
     pub key: String,
-    pub got: Got,
+    pub got: Answer,
     /// The key's unclaimed ledger: each item, and whether it is marked as certainly undelivered.
     pub unclaimed: Vec<(String, bool)>,
 }

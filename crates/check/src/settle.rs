@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use lab::{Client, Login, Node};
 
 use crate::keys::{self, COUNTER, HASH, Keys, QUEUE, TWINS};
-use crate::record::{Entry, Final, Got, Recorder};
+use crate::record::{self, Answer, Entry, Final, Recorder};
 
 /// A dead node's unconfirmed pops take five seconds to reach the ledger.
 const LEDGER_DELAY: Duration = Duration::from_secs(7);
@@ -84,20 +84,20 @@ impl Survey<'_> {
     }
 }
 
-fn call(client: &mut Client, args: &[&str]) -> Result<Got> {
-    let got = Got::from(client.call(args)?);
-    ensure!(got.is_answer(), "{} got {got:?}", args.join(" "));
+fn call(client: &mut Client, args: &[&str]) -> Result<Answer> {
+    let got = record::answer(client.call(args)?);
+    ensure!(got.is_success(), "{} got {got:?}", args.join(" "));
     Ok(got)
 }
 
-fn call_for_list(client: &mut Client, args: &[&str]) -> Result<Vec<Got>> {
+fn call_for_list(client: &mut Client, args: &[&str]) -> Result<Vec<Answer>> {
     match call(client, args)? {
-        Got::List(items) => Ok(items),
+        Answer::List(items) => Ok(items),
         other => bail!("{} got {other:?}", args.join(" ")),
     }
 }
 
-fn read_list(client: &mut Client, key: &str) -> Result<Got> {
+fn read_list(client: &mut Client, key: &str) -> Result<Answer> {
     let mut items = Vec::new();
     loop {
         let [first, last] = [items.len(), items.len() + PAGE - 1].map(|index| index.to_string());
@@ -105,7 +105,7 @@ fn read_list(client: &mut Client, key: &str) -> Result<Got> {
         let is_last = page.len() < PAGE;
         items.extend(page);
         if is_last {
-            return Ok(Got::List(items));
+            return Ok(Answer::List(items));
         }
     }
 }
@@ -119,8 +119,8 @@ fn read_ledger(client: &mut Client, key: &str) -> Result<Vec<(String, bool)>> {
             return Ok(entries);
         }
         for entry in page {
-            let Got::List(fields) = &entry else { bail!("WB.UNCLAIMED gave {entry:?}") };
-            let [Got::Int(id), Got::Text(item), _, _, Got::Text(status)] = &fields[..] else {
+            let Answer::List(fields) = &entry else { bail!("WB.UNCLAIMED gave {entry:?}") };
+            let [Answer::Int(id), Answer::Text(item), _, _, Answer::Text(status)] = &fields[..] else {
                 bail!("WB.UNCLAIMED gave {entry:?}")
             };
             entries.push((item.clone(), status == "undelivered"));

@@ -11,21 +11,21 @@ use waybill_check::judge::Promise::{self, *};
 use waybill_check::judge::Status;
 use waybill_check::keys::Keys;
 use waybill_check::record::{
-    Batch, Call, Entry, Final, Got, Header, Mode, Tie, Window, WrongClocks,
+    Answer, Ask, Batch, Call, Entry, Final, Header, Mode, Tie, Window, WrongClocks,
 };
 
 /// With two shards, `{a}` is in the second and `{b}` in the first.
 const REGIONS: [&str; 2] = ["east", "west"];
 
-fn reply(text: &str) -> Got {
+fn reply(text: &str) -> Answer {
     match text.trim() {
-        "nil" => Got::Nil,
-        "?" => Got::Lost,
+        "nil" => Answer::Nil,
+        "?" => Answer::Lost,
         list if list.starts_with('[') => {
-            Got::List(list.trim_matches(['[', ']']).split_whitespace().map(reply).collect())
+            Answer::List(list.trim_matches(['[', ']']).split_whitespace().map(reply).collect())
         }
-        error if error.starts_with('-') => Got::Error(error[1..].into()),
-        word => word.parse().map_or_else(|_| Got::Text(word.into()), Got::Int),
+        error if error.starts_with('-') => Answer::Error(error[1..].into()),
+        word => word.parse().map_or_else(|_| Answer::Text(word.into()), Answer::Number),
     }
 }
 
@@ -74,7 +74,14 @@ fn batch(who: &str, (sent, answered): (u64, u64), calls: &str) -> Batch {
     };
     let call = |call: &str| {
         let (command, got) = call.split_once(" = ").unwrap_or((call, "OK"));
-        Call(command.into(), reply(got), answered)
+        let ask = match command.strip_prefix("MULTI ") {
+            Some(body) => Ask::Transaction {
+                guard: None,
+                commands: body.split(", ").map(String::from).collect(),
+            },
+            None => command.to_owned().into(),
+        };
+        Call(ask, reply(got), answered)
     };
     Batch {
         client: client[..1].parse().unwrap(),
@@ -279,7 +286,7 @@ fn a_pipeline_with_a_hole_or_out_of_order() {
 
 #[test]
 fn half_a_transaction() {
-    let raise = "MULTI; INCR {a}left; RPUSH {a}log x; INCR {a}right; EXEC";
+    let raise = "MULTI INCR {a}left, RPUSH {a}log x, INCR {a}right";
     plant(
         &[Atomic],
         &format!("1 0-9 {raise} = ? \n 2 1-2 MGET {{a}}left {{a}}right = [1 <1|nil>]"),
@@ -292,7 +299,7 @@ fn half_a_transaction() {
         &[Atomic],
         "1 0-1 WATCH {a}counter; GET {a}counter = nil
          2 2-3 INCR {a}counter = 1
-         1 4-5 MULTI; INCR {a}counter; EXEC = <nil|[2]>",
+         1 4-5 MULTI INCR {a}counter = <nil|[2]>",
     );
     plant(
         &[Atomic],

@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{Route, Stage};
 use crate::keys;
-use crate::record::{Batch, Call, Entry, Got, Micros, Mode, SECOND, Tie};
+use crate::record::{self, Answer, Ask, Batch, Call, Entry, Micros, Mode, SECOND, Tie};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Longer than a node takes to refuse a write, and shorter than some pauses.
@@ -84,22 +84,22 @@ impl<'a> Session<'a> {
     }
 
     /// Sends a pipeline on whichever connection the client's style picks next.
-    pub fn send(&mut self, commands: Vec<String>) -> Vec<Got> {
+    pub fn send(&mut self, commands: Vec<impl Into<Ask>>) -> Vec<Answer> {
         self.choose_connection();
         self.send_on_same(commands)
     }
 
     /// Sends a pipeline on the last one's connection. Nothing is sent if that has broken.
-    pub fn send_on_same(&mut self, commands: Vec<String>) -> Vec<Got> {
+    pub fn send_on_same(&mut self, commands: Vec<impl Into<Ask>>) -> Vec<Answer> {
         let replies = self.exchange(commands, true);
-        if replies.iter().any(|got| !got.is_answer()) {
+        if replies.iter().any(|got| !got.is_success()) {
             self.rest(60);
         }
         replies
     }
 
     /// Sends a pipeline and hangs up at once, if this load allows that.
-    pub fn send_and_hang_up(&mut self, commands: Vec<String>) -> Vec<Got> {
+    pub fn send_and_hang_up(&mut self, commands: Vec<impl Into<Ask>>) -> Vec<Answer> {
         self.choose_connection();
         self.exchange(commands, !self.stage.load.hang_ups)
     }
@@ -179,7 +179,7 @@ impl<'a> Session<'a> {
             Mode::ReadOnly => Some("READONLY".into()),
             Mode::Held => Some(format!("WB.HOLD {}", HOLD.as_millis())),
         });
-        self.exchange(greeting, true).iter().all(Got::is_answer).then_some(())
+        self.exchange(greeting, true).iter().all(Answer::is_success).then_some(())
     }
 
     fn dial(&self, node: usize) -> Option<Connection> {
@@ -203,31 +203,37 @@ impl<'a> Session<'a> {
         }
     }
 
-    fn exchange(&mut self, commands: Vec<String>, waits: bool) -> Vec<Got> {
+    fn exchange(&mut self, commands: Vec<impl Into<Ask>>, waits: bool) -> Vec<Answer> {
         let (load, mode) = (self.stage.load, self.mode());
         let Some(connection) = self.connections.first_mut() else {
-            return vec![Got::Lost; commands.len()];
+            return vec![Answer::Lost; commands.len()];
         };
-        let is_read = |command: &String| {
-            ["GET ", "HGET ", "MGET ", "LLEN "].iter().any(|verb| command.starts_with(verb))
-        };
+        let asks: Vec<Ask> = commands.into_iter().map(Into::into).collect();
         let socket = match &mut connection.reads {
-            Some(replica) if commands.iter().all(is_read) => replica,
+            Some(replica) if asks.iter().all(|ask| matches!(ask, Ask::Read(_))) => replica,
             _ => &mut connection.writes,
         };
-        for command in &commands {
+        for command in asks.iter().flat_map(Ask::commands) {
             // A stock client that talks to Redis simply sends the command again.
             let skipped = if !load.is_waybill && command.starts_with("WB.ONCE") { 2 } else { 0 };
             socket.queue(&Vec::from_iter(command.split(' ').skip(skipped).map(keys::expand)));
         }
         let sent = load.recorder.now();
         let mut is_open = socket.flush().is_ok() && waits;
-        let receive = |command| {
-            let reply = is_open.then(|| socket.receive().ok()).flatten();
-            is_open = reply.is_some();
-            Call(command, reply.map_or(Got::Lost, Got::from), load.recorder.now())
+        let receive = |ask: Ask| {
+            let next = |_| {
+                let reply = is_open.then(|| socket.receive().ok()).flatten();
+                is_open = reply.is_some();
+                reply.map_or(Answer::Lost, record::answer)
+            };
+            let mut replies: Vec<Answer> = ask.commands().into_iter().map(next).collect();
+            let last = replies.pop().expect("it has a command");
+            // A transaction's answer is that of its EXEC, or else the refusal that aborted it.
+            let is_abort = last.code() == Some("EXECABORT");
+            let got = replies.into_iter().find(|it| is_abort && it.is_refusal()).unwrap_or(last);
+            Call(ask, got, load.recorder.now())
         };
-        let calls: Vec<Call> = commands.into_iter().map(receive).collect();
+        let calls: Vec<Call> = asks.into_iter().map(receive).collect();
         let (node, opened) = (connection.node as u32, connection.opened);
         if !is_open {
             self.disconnect();

@@ -4,7 +4,7 @@ use rand::RngExt;
 
 use super::session::Session;
 use crate::keys::{COUNTER, FUSE, HASH, LOG, QUEUE, TWINS, WORK};
-use crate::record::{Got, SECOND};
+use crate::record::{Answer, Ask, SECOND};
 
 /// How many neighbouring shards one client uses.
 const REACH: usize = 3;
@@ -94,7 +94,7 @@ impl<'a> Session<'a> {
         let group = &self.stage.groups[2 * self.first_shard];
         let (fuse, expires) = (format!("{group}{FUSE}.{}", self.unique()), self.one_in(2));
         let expiry = if expires { " PX 400" } else { "" };
-        if self.send(vec![format!("SET {fuse} 1{expiry}")])[0].is_answer() {
+        if self.send(vec![format!("SET {fuse} 1{expiry}")])[0].is_success() {
             self.stage.fuses[self.first_shard].write().unwrap().clone_from(&fuse);
             self.rest(300);
             if !expires {
@@ -122,12 +122,12 @@ impl<'a> Session<'a> {
         let (group, other) = (self.group_with(has_long_queue), self.group());
         let mut commands = vec![format!("HINCRBY {other}{HASH} field 1")];
         if self.one_in(20) {
-            commands.push(format!("EXPIRE {other}{HASH} 43200"));
+            commands.push(format!("PEXPIRE {other}{HASH} 43200000"));
         }
         for _ in 0..self.random.random_range(1..if has_long_queue { 40 } else { 4 }) {
             commands.push(format!("RPUSH {group}{QUEUE} {}", self.job()));
         }
-        let length = self.send(commands).last().and_then(Got::number).unwrap_or(0);
+        let length = self.send(commands).last().and_then(Answer::number).unwrap_or(0);
         self.rest(u64::from(length / BACKLOG).min(4) * 500);
     }
 
@@ -148,9 +148,9 @@ impl<'a> Session<'a> {
         }
         let is_move = command.contains("MOVE");
         let taken = self.send(vec![command]).remove(0);
-        let hashes = (0..2).map(|_| format!("HGET {}{HASH} field", self.group())).collect();
+        let hashes: Vec<_> = (0..2).map(|_| format!("HGET {}{HASH} field", self.group())).collect();
         self.send(hashes);
-        if let (true, Got::Text(job)) = (is_move, taken) {
+        if let (true, Answer::Text(job)) = (is_move, taken) {
             self.send(vec![format!("LREM {work} 1 {job}")]);
         }
     }
@@ -164,7 +164,7 @@ impl<'a> Session<'a> {
             let group = one_slot.unwrap_or_else(|| self.group());
             if self.random.random_bool(write_share) { self.write(group) } else { self.read(group) }
         };
-        let commands = (0..count).map(command).collect();
+        let commands: Vec<_> = (0..count).map(command).collect();
         if self.one_in(60) {
             self.send_and_hang_up(commands);
         } else {
@@ -179,14 +179,13 @@ impl<'a> Session<'a> {
             let group = self.group();
             self.read(group)
         };
-        let commands = (0..count).map(read).collect();
+        let commands: Vec<_> = (0..count).map(read).collect();
         self.send(commands);
     }
 
     fn transact(&mut self) {
         let group = self.group();
-        let atomically =
-            |body: Vec<String>| [vec!["MULTI".into()], body, vec!["EXEC".into()]].concat();
+        let atomically = |commands| vec![Ask::Transaction { guard: None, commands }];
         let [left, right] = TWINS.map(|twin| format!("{group}{twin}"));
         let log = format!("RPUSH {group}{LOG} {}", self.unique());
         let raise = atomically(vec![format!("INCR {left}"), log, format!("INCR {right}")]);
@@ -195,7 +194,7 @@ impl<'a> Session<'a> {
             1 => drop(self.send(atomically(vec![format!("GET {left}"), format!("GET {right}")]))),
             _ => {
                 let looked = self.send(vec![format!("WATCH {left}"), format!("GET {left}")]);
-                if looked.iter().all(Got::is_answer) {
+                if looked.iter().all(Answer::is_success) {
                     self.send_on_same(raise);
                 } else {
                     self.disconnect();
@@ -217,7 +216,7 @@ impl<'a> Session<'a> {
         }
         while answers < 2 && recorder.now() < deadline {
             self.disconnect();
-            answers += usize::from(self.send(vec![command.clone()])[0].is_answer());
+            answers += usize::from(self.send(vec![command.clone()])[0].is_success());
         }
         if answers == 2 && self.stage.load.is_waybill && self.one_in(4) {
             let other = format!("WB.ONCE {id} RPUSH {group}{LOG} {}", self.unique());

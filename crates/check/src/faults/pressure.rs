@@ -12,7 +12,7 @@ use rand::seq::IndexedRandom;
 
 use super::Act;
 use super::watch::SEALED;
-use crate::record::Got;
+use crate::record::{self, Answer};
 
 const BALLAST_BYTES: usize = 128 << 10;
 /// Only turns a hang into a verdict.
@@ -23,13 +23,14 @@ const FLOOD_DEPTH: usize = 10_000;
 
 impl Act<'_> {
     /// Sends a pipeline to any node, and goes on to others until each command has a final answer.
-    fn insist(&mut self, commands: &[Vec<&[u8]>]) -> Result<Vec<Got>> {
+    fn insist(&mut self, commands: &[Vec<&[u8]>]) -> Result<Vec<Answer>> {
         let (load, deadline) = (self.injector.load, Instant::now() + BALLAST_LIMIT);
-        let is_final = |got: &Got| !matches!(got, Got::Error(error) if !error.starts_with("OOM"));
-        let attempt = |addr| -> Result<Vec<Got>> {
+        let is_final =
+            |got: &Answer| !matches!(got, Answer::Error(error) if !error.starts_with("OOM"));
+        let attempt = |addr| -> Result<Vec<Answer>> {
             let mut client = Client::connect_within(addr, &load.login, PATIENCE)?;
             commands.iter().for_each(|command| client.queue(command));
-            commands.iter().map(|_| client.receive().map(Got::from)).collect()
+            commands.iter().map(|_| client.receive().map(record::answer)).collect()
         };
         loop {
             match attempt(load.nodes.choose(&mut self.random).context("no nodes")?.addr) {
@@ -56,7 +57,7 @@ impl Act<'_> {
             keys.extend((0..32).map(|n| format!("{{{tag}}}{}.{}", self.strike.seed, saved + n)));
             let set = keys[saved..].iter().map(|key| vec![b"SET", key.as_bytes(), &value]);
             saved +=
-                self.insist(&Vec::from_iter(set))?.iter().filter(|got| got.is_answer()).count();
+                self.insist(&Vec::from_iter(set))?.iter().filter(|got| got.is_success()).count();
         }
         self.window.remark = format!("full at {} MiB of ballast", (saved * BALLAST_BYTES) >> 20);
         self.hold();
@@ -66,7 +67,7 @@ impl Act<'_> {
         let left = replies[0].number().unwrap_or(0) as usize;
         ensure!(left >= saved, "{saved} values were saved, and {left} are left");
         let replies = self.insist(&[on_all(b"DEL").collect()])?;
-        ensure!(replies[0].is_answer(), "DEL got {replies:?}");
+        ensure!(replies[0].is_success(), "DEL got {replies:?}");
         Ok(())
     }
 

@@ -1,31 +1,12 @@
 //! What each recorded command and reply means.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
+use history::{Command, Effect};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Access, History, KeyId, Kind, Oddity, Op, OpId, Outcome};
 use crate::keys::{self, LOG, TWINS};
-use crate::record::{Batch, Call, Got, Tie};
-
-const VERBS: [(&str, Kind); 15] = [
-    ("GET", Kind::Read),
-    ("HGET", Kind::Read),
-    ("MGET", Kind::Read),
-    ("LLEN", Kind::Read),
-    ("INCR", Kind::Raise),
-    ("HINCRBY", Kind::Raise),
-    ("SET", Kind::Raise),
-    ("DEL", Kind::Raise),
-    ("RPUSH", Kind::Push),
-    ("LPOP", Kind::Pop),
-    ("BLPOP", Kind::Pop),
-    ("LMPOP", Kind::Pop),
-    ("LMOVE", Kind::Move),
-    ("BLMOVE", Kind::Move),
-    ("LREM", Kind::Finish),
-];
-/// Commands that change nothing which the judge follows.
-const SET_UP: [&str; 5] = ["CLIENT", "READONLY", "WB.HOLD", "EXPIRE", "WATCH"];
+use crate::record::{Answer, Ask, Batch, Call, Tie};
 
 /// What carries over from one batch to a later one.
 #[derive(Default)]
@@ -37,65 +18,22 @@ pub(super) struct Memory {
     /// By client: the fuses that it knows to have been set. To it, nil can only mean "gone".
     fuses: FxHashMap<u32, FxHashSet<KeyId>>,
     /// By id: the operation, its command, and its first answer.
-    once: FxHashMap<String, (OpId, String, Option<Got>)>,
-}
-
-struct Command<'a> {
-    verb: &'static str,
-    kind: Kind,
-    keys: Vec<&'a str>,
-    item: Option<&'a str>,
-    most: u8,
+    once: FxHashMap<String, (OpId, String, Option<Answer>)>,
 }
 
 fn parse(text: &str) -> Result<Command<'_>> {
-    let words: Vec<&str> = text.split(' ').collect();
-    let known = VERBS.iter().find(|(verb, _)| *verb == words[0]);
-    let &(verb, kind) = known.with_context(|| format!("the judge does not know \"{text}\""))?;
-    let (keys, item) = match (verb, &words[1..]) {
-        ("MGET", keys @ [_, ..]) => (keys.to_vec(), None),
-        ("LMPOP", &[_, key, ..]) => (vec![key], None),
-        ("RPUSH", &[key, item]) | ("LREM", &[key, _, item]) => (vec![key], Some(item)),
-        (_, &[key, ..]) => (vec![key], None),
-        _ => bail!("\"{text}\" names no key"),
-    };
-    let kind = if kind == Kind::Push && keys::role(keys[0]) == LOG { Kind::Raise } else { kind };
-    let count = words.last().filter(|_| matches!(verb, "LPOP" | "LMPOP"));
-    let most = count.and_then(|count| count.parse().ok()).unwrap_or(1);
-    Ok(Command { verb, kind, keys, item, most })
+    Command::parse(text).with_context(|| format!("the judge does not know \"{text}\""))
 }
 
-/// `None` for an error that is outside the contract.
-fn outcome_of(got: &Got) -> Option<Outcome> {
-    match got {
-        Got::Lost => Some(Outcome::Unknown),
-        Got::Error(error) => match error.split(' ').next()? {
-            "TRYAGAIN" => Some(Outcome::Refused),
-            "OOM" => Some(Outcome::Full),
-            "UNKNOWN" => Some(Outcome::Unknown),
-            _ => None,
-        },
-        _ => Some(Outcome::Done),
+fn kind(command: &Command) -> Kind {
+    match command.effect {
+        Effect::Read => Kind::Read,
+        Effect::Push if keys::role(command.keys[0]) != LOG => Kind::Push,
+        Effect::Pop => Kind::Pop,
+        Effect::Move => Kind::Move,
+        Effect::Remove => Kind::Finish,
+        _ => Kind::Raise,
     }
-}
-
-/// The items in the reply to any pop or move.
-fn taken<'a>(verb: &str, got: &'a Got) -> Option<Vec<&'a str>> {
-    let items = match (verb, got) {
-        (_, Got::Nil) => &[],
-        ("LPOP" | "LMOVE" | "BLMOVE", Got::Text(_)) => std::slice::from_ref(got),
-        ("LPOP", Got::List(items)) => &items[..],
-        ("BLPOP", Got::List(pair)) if pair.len() == 2 => &pair[1..],
-        ("LMPOP", Got::List(pair)) => match &pair[..] {
-            [_, Got::List(items)] => &items[..],
-            _ => return None,
-        },
-        _ => return None,
-    };
-    items
-        .iter()
-        .map(|item| if let Got::Text(name) = item { Some(&name[..]) } else { None })
-        .collect()
 }
 
 impl History {
@@ -106,34 +44,30 @@ impl History {
         if batch.tie == Tie::Fresh {
             self.memory.fuses.remove(&batch.client);
         }
-        let mut calls = &batch.calls[..];
-        while let [call @ Call(text, got, _), rest @ ..] = calls {
-            calls = rest;
-            let (verb, arguments) = text.split_once(' ').unwrap_or((text, ""));
-            if SET_UP.contains(&verb) {
-                self.judge_error(call, line);
-            } else if verb == "MULTI" {
-                let exec = rest.iter().position(|call| call.0 == "EXEC").context("no EXEC")?;
-                self.add_transaction(batch, line, &rest[..=exec], watched)?;
-                calls = &rest[exec + 1..];
-            } else if verb == "WB.ONCE" {
-                let (id, command) = arguments.split_once(' ').context("no command")?;
-                self.add_attempt(batch, line, call, id, command)?;
-            } else {
-                let commands = [parse(text)?];
-                let op = self.open_op(batch, line, &commands);
-                self.close_op(op, line, call, &commands, std::slice::from_ref(got));
-                if batch.calls[0].0.starts_with("WATCH") && self.ops[op].is_done() {
-                    self.memory.watched.insert(batch.client, op);
+        for call in &batch.calls {
+            match &call.0 {
+                Ask::Transaction { commands, .. } => {
+                    self.add_transaction(batch, line, call, commands, watched)?;
                 }
+                Ask::Once(id, command) => self.add_attempt(batch, line, call, id, command)?,
+                Ask::Read(text) | Ask::Write(text) if !text.starts_with("PEXPIRE") => {
+                    let commands = [parse(text)?];
+                    let op = self.open_op(batch, line, &commands);
+                    self.close_op(op, line, call, &commands, std::slice::from_ref(&call.1));
+                    if matches!(batch.calls[0].0, Ask::Watch(_)) && self.ops[op].is_done() {
+                        self.memory.watched.insert(batch.client, op);
+                    }
+                }
+                // These change nothing that the judge follows.
+                _ => _ = self.judge_error(call, line),
             }
         }
         Ok(())
     }
 
-    fn judge_error(&mut self, Call(text, got, _): &Call, line: u32) -> Outcome {
-        outcome_of(got).unwrap_or_else(|| {
-            self.oddities.push((Oddity::Reply, format!("{text} got {got:?}, line {line}")));
+    fn judge_error(&mut self, Call(ask, got, _): &Call, line: u32) -> Outcome {
+        got.outcome().unwrap_or_else(|| {
+            self.oddities.push((Oddity::Reply, format!("{ask:?} got {got:?}, line {line}")));
             Outcome::Unknown
         })
     }
@@ -142,28 +76,19 @@ impl History {
         &mut self,
         batch: &Batch,
         line: u32,
-        calls: &[Call],
+        exec: &Call,
+        body: &[String],
         watched: Option<OpId>,
     ) -> Result<()> {
-        let (exec, body) = calls.split_last().expect("it ends with EXEC");
-        let commands = body.iter().map(|call| parse(&call.0)).collect::<Result<Vec<_>>>()?;
+        let commands = body.iter().map(|text| parse(text)).collect::<Result<Vec<_>>>()?;
         anyhow::ensure!(!commands.is_empty(), "an empty transaction");
         let op = self.open_op(batch, line, &commands);
         self.ops[op].verb = "MULTI";
-        let was_refused = body
-            .iter()
-            .any(|call| matches!(outcome_of(&call.1), Some(Outcome::Refused | Outcome::Full)));
-        let is_called_off = match &exec.1 {
-            Got::Nil => watched.is_some(),
-            Got::Error(error) => was_refused && error.starts_with("EXECABORT"),
-            _ => false,
-        };
-        if is_called_off {
+        if exec.1 == Answer::Nil && watched.is_some() {
             (self.ops[op].outcome, self.ops[op].answered) = (Outcome::Refused, exec.2);
             return Ok(());
         }
-        let replies = if let Got::List(replies) = &exec.1 { &replies[..] } else { &[] };
-        self.close_op(op, line, exec, &commands, replies);
+        self.close_op(op, line, exec, &commands, exec.1.items());
         if let Some(read) = watched.filter(|_| self.ops[op].is_done()) {
             self.watches_passed += 1;
             if self.ops[op].value != self.ops[read].value + 1 {
@@ -190,11 +115,11 @@ impl History {
             known.unwrap_or_else(|| (self.open_op(batch, line, &commands), text.to_owned(), None));
         self.ops[op].is_once = true;
         if let Some(answer) = answer {
-            self.once_repeats += usize::from(got.is_answer());
+            self.once_repeats += usize::from(got.is_success());
             if first_text == text {
                 self.judge_error(call, line);
             }
-            if got.is_answer() && (first_text != text || *got != answer) {
+            if got.is_success() && (first_text != text || *got != answer) {
                 let first = self.describe(op);
                 let text =
                     format!("{first} got {answer:?}, then {text} got {got:?} on line {line}");
@@ -212,7 +137,7 @@ impl History {
         }
         self.memory
             .once
-            .insert(id.to_owned(), (op, first_text, got.is_answer().then(|| got.clone())));
+            .insert(id.to_owned(), (op, first_text, got.is_success().then(|| got.clone())));
         Ok(())
     }
 
@@ -221,12 +146,14 @@ impl History {
         let (op, mut item) = (self.ops.len(), None);
         for command in commands {
             let key = self.key_id(command.keys[0]);
-            if command.kind == Kind::Raise {
+            if kind(command) == Kind::Raise {
                 self.keys[key].raises.push(op);
             }
-            let Some(id) = command.item.map(|name| self.item_id(name)) else { continue };
+            let name =
+                command.value.filter(|_| matches!(command.effect, Effect::Push | Effect::Remove));
+            let Some(id) = name.map(|name| self.item_id(name)) else { continue };
             item = Some(id as u32);
-            match command.kind {
+            match kind(command) {
                 Kind::Finish => self.items[id].finished_by = Some(op),
                 _ => (self.items[id].added_by, self.items[id].key) = (Some(op), key),
             }
@@ -234,7 +161,7 @@ impl History {
         let Batch { client, node, mode, opened, sent, .. } = *batch;
         let key = self.key_id(commands[0].keys[0]);
         self.ops.push(Op {
-            kind: commands[0].kind,
+            kind: kind(&commands[0]),
             outcome: Outcome::Unknown,
             client,
             node,
@@ -248,7 +175,7 @@ impl History {
             key,
             value: 0,
             item,
-            most: commands[0].most,
+            most: commands[0].count,
             is_alone: batch.calls.len() == 1,
             is_once: false,
             got_no_reply: false,
@@ -263,11 +190,11 @@ impl History {
         line: u32,
         call: &Call,
         commands: &[Command],
-        replies: &[Got],
+        replies: &[Answer],
     ) {
         self.ops[op].outcome = self.judge_error(call, line);
         self.ops[op].answered = call.2;
-        self.ops[op].got_no_reply |= call.1 == Got::Lost;
+        self.ops[op].got_no_reply |= call.1 == Answer::Lost;
         if !self.ops[op].is_done() {
             return;
         }
@@ -277,7 +204,7 @@ impl History {
                 .all(|(command, got)| self.read_reply(op, command, got, &mut versions).is_some());
         if !is_sound {
             self.ops[op].outcome = Outcome::Unknown;
-            let text = format!("{} got {:?}, line {line}", call.0, call.1);
+            let text = format!("{:?} got {:?}, line {line}", call.0, call.1);
             return self.oddities.push((Oddity::Reply, text));
         }
         let writes = self.ops[op].writes();
@@ -292,23 +219,21 @@ impl History {
         &mut self,
         op: OpId,
         command: &Command,
-        got: &Got,
+        got: &Answer,
         versions: &mut Vec<(KeyId, u32)>,
     ) -> Option<()> {
-        match command.kind {
+        match kind(command) {
             _ if keys::is_fuse(command.keys[0]) => self.read_fuse(op, command, got, versions)?,
             Kind::Read | Kind::Raise => {
-                let values = if let Got::List(all) = got { all } else { std::slice::from_ref(got) };
-                (values.len() == command.keys.len()).then_some(())?;
-                for (key, value) in command.keys.iter().zip(values) {
+                for (key, value) in command.values(got)? {
                     let version =
-                        value.number().filter(|&v| v > 0 || command.kind == Kind::Read)?;
+                        value.number().filter(|&v| v > 0 || kind(command) == Kind::Read)?;
                     versions.push((self.key_id(key), version));
                 }
             }
             Kind::Push | Kind::Finish => self.ops[op].value = got.number()?,
             Kind::Pop | Kind::Move => {
-                for name in taken(command.verb, got)? {
+                for name in command.taken(got)? {
                     let item = self.item_id(name);
                     self.takes.push((op, item));
                     self.ops[op].value += 1;
@@ -322,7 +247,7 @@ impl History {
         &mut self,
         op: OpId,
         command: &Command,
-        got: &Got,
+        got: &Answer,
         versions: &mut Vec<(KeyId, u32)>,
     ) -> Option<()> {
         let key = self.key_id(command.keys[0]);

@@ -5,10 +5,11 @@ mod interpret;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+pub use history::Outcome;
 use rustc_hash::FxHashMap;
 
 use crate::keys::Keys;
-use crate::record::{self, Entry, Final, Got, Micros, Mode, SECOND, Tie, Window};
+use crate::record::{self, Answer, Entry, Final, Micros, Mode, SECOND, Tie, Window};
 
 /// An index into [`History::ops`].
 pub type OpId = usize;
@@ -16,17 +17,6 @@ pub type OpId = usize;
 pub type KeyId = usize;
 /// An index into [`History::items`].
 pub type ItemId = usize;
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Outcome {
-    Done,
-    /// `TRYAGAIN`, or a transaction that `WATCH` called off.
-    Refused,
-    /// `OOM`.
-    Full,
-    /// `UNKNOWN`, or no reply.
-    Unknown,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
@@ -44,6 +34,7 @@ pub enum Kind {
 #[derive(Clone, Debug)]
 pub struct Op {
     pub kind: Kind,
+    /// A transaction that `WATCH` called off counts as refused.
     pub outcome: Outcome,
     pub client: u32,
     pub node: u32,
@@ -204,9 +195,9 @@ impl History {
             }
             return;
         }
-        if let Got::List(items) = &end.got {
+        if let Answer::List(items) = &end.got {
             for (item, place) in items.iter().zip(0..) {
-                let item = self.item_id(if let Got::Text(name) = item { name } else { "?" });
+                let item = self.item_id(if let Answer::Text(name) = item { name } else { "?" });
                 self.items[item].listed.push((key, place));
             }
         }

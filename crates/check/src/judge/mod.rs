@@ -12,7 +12,6 @@
 //! A breach is reported only if no reading of the unanswered commands could excuse it.
 
 mod cuts;
-mod graph;
 mod order;
 mod pipelines;
 mod queues;

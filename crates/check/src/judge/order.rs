@@ -4,49 +4,33 @@
 //! own order, and real time, that gives a graph, and a strict serial order exists
 //! only if the graph has no cycle. A read is causal if no later version of its key lies in its past.
 
-use super::graph::{Edge, Graph, Reason};
+use history::graph::{Constraints, Edge, Graph, Moment, Reason, Timeline};
+
 use super::{Judge, Promise};
-use crate::history::{Access, History, OpId};
+use crate::history::{Access, OpId};
 use crate::keys;
-use crate::record::{Micros, Tie};
+use crate::record::Tie;
 
 /// How many keys one pass over the graph follows. Memory grows with this, and time with the passes.
 const KEYS_A_PASS: usize = 16;
 
-/// Nodes beyond the operations stand for unanswered writes that a read saw, and for instants.
-struct Draft {
-    nodes: usize,
-    edges: Vec<Edge>,
-    /// For each key, the node that made each version.
-    writers: Vec<Vec<(u32, u32)>>,
-}
+/// The node that made each version of a key, and that version.
+type Writers = Vec<(u32, u32)>;
 
-impl Draft {
-    fn add_node(&mut self) -> usize {
-        self.nodes += 1;
-        self.nodes - 1
-    }
-
-    fn link(&mut self, from: usize, to: usize, reason: Reason) {
-        self.edges.push(Edge { from: from as u32, to: to as u32, reason });
-    }
-
-    fn link_versions(&mut self, accesses: &[Access]) {
-        let (mut writers, mut last_writer, mut last_reads) = (Vec::new(), None, &[][..]);
-        for version in accesses.chunk_by(|a, b| a.version == b.version) {
-            let reads = &version[version.partition_point(|access| access.writes)..];
-            let writer = if version[0].writes { version[0].op } else { self.add_node() };
-            writers.push((writer as u32, version[0].version));
-            if let Some(last) = last_writer.replace(writer) {
-                self.link(last, writer, Reason::Observed);
-            }
-            reads.iter().for_each(|read| self.link(writer, read.op, Reason::Observed));
-            for read in std::mem::replace(&mut last_reads, reads) {
-                self.link(read.op, writer, Reason::Missed);
-            }
+/// An unanswered write that a read saw gets a node of its own.
+fn link_versions(draft: &mut Constraints, accesses: &[Access]) -> Writers {
+    let (mut writers, mut last_writer, mut last_reads) = (Vec::new(), None, &[][..]);
+    for version in accesses.chunk_by(|a, b| a.version == b.version) {
+        let reads = &version[version.partition_point(|access| access.writes)..];
+        let writer = if version[0].writes { version[0].op } else { draft.add_node() };
+        writers.push((writer as u32, version[0].version));
+        draft.link(last_writer.replace(writer), writer, Reason::Observed);
+        reads.iter().for_each(|read| draft.link(writer, read.op, Reason::Observed));
+        for read in std::mem::replace(&mut last_reads, reads) {
+            draft.link(read.op, writer, Reason::Missed);
         }
-        self.writers.push(writers);
     }
+    writers
 }
 
 /// Operations of which each follows all those that were answered before it was sent.
@@ -70,19 +54,16 @@ struct Chain {
 impl Judge<'_> {
     pub(super) fn order(&mut self, versions: &[Vec<Access>]) {
         let history = self.history;
-        let nodes = history.ops.len();
-        let mut draft = Draft { nodes, edges: vec![], writers: vec![] };
-        versions.iter().for_each(|accesses| draft.link_versions(accesses));
+        let mut draft = Constraints::new(history.ops.len());
+        let writers: Vec<_> = versions.iter().map(|it| link_versions(&mut draft, it)).collect();
         for &(pop, item) in &history.takes {
-            if let Some(push) = history.items[item].added_by {
-                draft.link(push, pop, Reason::Observed);
-            }
+            draft.link(history.items[item].added_by, pop, Reason::Observed);
         }
         self.link_sessions(&mut draft);
-        self.causality(&draft, versions);
-        self.link_real_time(&mut draft);
-        if let Err(cycle) = Graph::new(draft.nodes, &draft.edges, |_| true).sort() {
-            let text = format!("a cycle: {}", describe_path(history, &cycle));
+        self.causality(&draft, versions, &writers);
+        draft.link_real_time(&self.timeline());
+        if let Err(cycle) = draft.graph(|_| true).sort() {
+            let text = format!("a cycle: {}", draft.describe(&cycle, |op| history.describe(op)));
             self.verdicts.breach(Promise::SerialOrder, || text);
         }
         let done = self.count(|op| op.is_done());
@@ -92,7 +73,7 @@ impl Judge<'_> {
         self.verdicts.saw(Promise::Causal, reads, "reads", 500);
     }
 
-    fn link_sessions(&self, draft: &mut Draft) {
+    fn link_sessions(&self, draft: &mut Constraints) {
         let history = self.history;
         let mut chains = vec![Chain::default(); history.clients as usize];
         for (id, op) in history.ops.iter().enumerate() {
@@ -123,17 +104,15 @@ impl Judge<'_> {
         }
     }
 
-    /// Each audience gets a chain of instants, which takes three edges for an operation instead of
-    /// one for every earlier one.
-    fn link_real_time(&self, draft: &mut Draft) {
+    fn timeline(&self) -> Timeline<Audience> {
         let (history, real_time) = (self.history, &self.real_time);
         let regions = history.regions();
         let applied = history.ops.iter().enumerate();
-        let mut events: Vec<(Audience, Micros, bool, OpId)> = Vec::new();
+        let mut events = Vec::new();
         for (id, op) in applied.filter(|(_, op)| self.took_effect(op) == Some(true)) {
-            let mut join = |audience, is_bound: bool, known: Micros| {
-                events.extend(is_bound.then_some((audience, op.sent, false, id)));
-                events.extend(op.is_done().then_some((audience, known, true, id)));
+            let mut join = |audience, is_bound: bool, known| {
+                events.extend(is_bound.then_some((audience, op.sent, Moment::Sent(id))));
+                events.extend(op.is_done().then_some((audience, known, Moment::Answered(id))));
             };
             join(Audience::Everyone, real_time.is_bound(op), real_time.known_everywhere(op));
             if real_time.is_regional(op) {
@@ -145,30 +124,20 @@ impl Judge<'_> {
                 join(Audience::Writes(history.shard(op)), true, op.answered + self.slack);
             }
         }
-        events.sort_unstable();
-        for audience in events.chunk_by(|a, b| a.0 == b.0) {
-            let mut instant = draft.add_node();
-            for run in audience.chunk_by(|a, b| a.2 == b.2) {
-                if run[0].2 {
-                    let (last, next) = (instant, draft.add_node());
-                    draft.link(last, next, Reason::RealTime);
-                    run.iter().for_each(|event| draft.link(event.3, next, Reason::RealTime));
-                    instant = next;
-                } else {
-                    run.iter().for_each(|event| draft.link(instant, event.3, Reason::RealTime));
-                }
-            }
-        }
+        Timeline::new(events)
     }
 
     /// Carries the highest version of each key forward along what each operation has seen.
-    fn causality(&mut self, draft: &Draft, versions: &[Vec<Access>]) {
+    fn causality(&mut self, draft: &Constraints, versions: &[Vec<Access>], writers: &[Writers]) {
         let is_causal = |why| matches!(why, Reason::Session | Reason::Reconnect | Reason::Observed);
-        let graph = Graph::new(draft.nodes, &draft.edges, is_causal);
+        let graph = draft.graph(is_causal);
         let sorted = match graph.sort() {
             Ok(sorted) => sorted,
             Err(cycle) => {
-                let text = format!("its own cause: {}", describe_path(self.history, &cycle));
+                let text = format!(
+                    "its own cause: {}",
+                    draft.describe(&cycle, |op| self.history.describe(op))
+                );
                 return self.verdicts.breach(Promise::Causal, || text);
             }
         };
@@ -180,7 +149,7 @@ impl Judge<'_> {
         for keys in keys.chunks(KEYS_A_PASS) {
             let mut past = vec![[0u32; KEYS_A_PASS]; draft.nodes];
             for (lane, &key) in keys.iter().enumerate() {
-                for &(writer, version) in &draft.writers[key] {
+                for &(writer, version) in &writers[key] {
                     past[writer as usize][lane] = version;
                 }
             }
@@ -192,14 +161,21 @@ impl Judge<'_> {
                 let knows = |node: u32| past[node as usize][lane];
                 for read in versions[key].iter().filter(|access| !access.writes) {
                     if knows(read.op as u32) > read.version {
-                        self.stale_read(&graph, key, read, knows);
+                        self.stale_read(draft, &graph, key, read, knows);
                     }
                 }
             }
         }
     }
 
-    fn stale_read(&mut self, graph: &Graph, key: usize, read: &Access, knows: impl Fn(u32) -> u32) {
+    fn stale_read(
+        &mut self,
+        draft: &Constraints,
+        graph: &Graph,
+        key: usize,
+        read: &Access,
+        knows: impl Fn(u32) -> u32,
+    ) {
         let (history, node) = (self.history, read.op as u32);
         let source = |to: u32| {
             let edges = graph.edges_into(to).iter();
@@ -212,21 +188,9 @@ impl Judge<'_> {
             let mut path: Vec<Edge> =
                 std::iter::successors(source(node), |e| source(e.from)).collect();
             path.reverse();
-            let (name, path) = (&history.keys[key].name, describe_path(history, &path));
+            let (name, path) =
+                (&history.keys[key].name, draft.describe(&path, |op| history.describe(op)));
             format!("{name} was read at {} with {} in its past: {path}", read.version, knows(node))
         });
     }
-}
-
-/// Names the operations at which the reason changes.
-fn describe_path(history: &History, path: &[Edge]) -> String {
-    let name = |node: u32| match (node as usize) < history.ops.len() {
-        true => history.describe(node as usize),
-        false => "[an unanswered write, or an instant]".to_owned(),
-    };
-    let mut text = path.first().map(|edge| name(edge.from)).unwrap_or_default();
-    for run in path.chunk_by(|a, b| a.reason == b.reason).take(24) {
-        text += &format!("\n  {:?} {}", run[0].reason, name(run[run.len() - 1].to));
-    }
-    text
 }

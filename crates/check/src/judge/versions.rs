@@ -5,7 +5,7 @@ use rustc_hash::FxHashMap;
 use super::{Highest, Judge, Promise};
 use crate::history::{Access, Key, Kind, Op, Outcome};
 use crate::keys::{self, LOG, TWINS};
-use crate::record::{Got, Tie};
+use crate::record::{Answer, Tie};
 
 impl Judge<'_> {
     /// Returns each key's accesses by version, the writer first. They include the unanswered writes
@@ -81,7 +81,7 @@ impl Judge<'_> {
             return;
         };
         let version = match &end.got {
-            Got::List(items) => items.len(),
+            Answer::List(items) => items.len(),
             got => got.number().unwrap_or(0) as usize,
         };
         if let Some(last) = accesses.last().filter(|last| last.version as usize > version) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use resp::Reply;
 
 use super::World;
-use super::history::{Ask, Call, CallId, Connection, ConnectionId, Reads};
+use super::history::{Answer, Ask, Call, CallId, Connection, ConnectionId, Reads};
 use super::network::{Event, ProcessId};
 use super::node::Input;
 use super::sockets::Up;
@@ -147,7 +147,7 @@ impl World {
             start += length;
             client.expected.front_mut().expect("no reply comes unasked").1 -= 1;
             while let Some((id, _)) = client.expected.pop_front_if(|(_, left)| *left == 0) {
-                let answer = reply.clone().into();
+                let answer = Answer::new(reply.clone(), str::to_owned);
                 self.net.trace(|| format!("c{connection} gets #{id} {answer}"));
                 self.history.calls[id].answer = Some((now, answer));
             }

@@ -38,7 +38,7 @@ pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
 }
 
 fn is_refusal(call: &Call) -> bool {
-    matches!(call.error_code(), Some("TRYAGAIN" | "OOM"))
+    call.answer.as_ref().is_some_and(|(_, answer)| answer.is_refusal())
 }
 
 fn check_errors(history: &History, model: &Model, plan: &Plan) -> Verdict {

@@ -9,7 +9,6 @@
 
 mod contract;
 mod jobs;
-mod keys;
 mod model;
 mod real_time;
 mod serial;

@@ -5,12 +5,13 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bytes::Bytes;
 use cluster::{shard_of, slot_of};
+use history::Command;
+use history::model::Keys;
 use order::Time;
 use replica::{Step, StepKind};
 use resp::Reply;
 use wire::Op;
 
-use super::keys::Keys;
 use crate::system::history::{Answer, Ask, Call, CallId};
 use crate::system::{History, Verdict, promise};
 
@@ -158,7 +159,8 @@ impl Model {
                 return Ok(());
             }
         }
-        let claimed = Reply::decode(reply).ok().flatten().map(|(reply, _)| Answer::from(reply));
+        let claimed =
+            Reply::decode(reply).ok().flatten().map(|(reply, _)| Answer::new(reply, str::to_owned));
         match self.run(write, history, claimed.as_ref()) {
             Some(answer) => self.conclude(write, answer),
             None => self.park(write, since, history)?,
@@ -186,9 +188,8 @@ impl Model {
     }
 
     fn can_wake(&self, waiter: WriteId, history: &History) -> bool {
-        let words: Vec<&str> = history.calls[waiter].ask.writes()[0].split(' ').collect();
-        let keys = if words[0] == "BLMOVE" { &words[1..2] } else { &words[1..words.len() - 1] };
-        self.keys.first_list(keys).is_some()
+        let command = Command::parse(&history.calls[waiter].ask.writes()[0]);
+        command.and_then(|command| self.keys.source(&command)).is_some()
     }
 
     fn conclude(&mut self, write: WriteId, answer: Answer) {
@@ -219,13 +220,11 @@ impl Model {
             if guard.is_some_and(|get| self.has_changed(write, &history.calls[get], history)) {
                 return Some(Answer::Text("an abort: the watched key has changed".into()));
             }
-            let each = commands
-                .iter()
-                .map(|it| self.keys.execute(write, &it.split(' ').collect::<Vec<_>>()));
+            let each = commands.iter().map(|it| self.keys.execute(write, it));
             return each.collect::<Option<_>>().map(Answer::List);
         }
         let [verb @ ("WB.REQUEUE" | "WB.DROP"), key, id] = words[..] else {
-            return self.keys.execute(write, &words);
+            return self.keys.execute(write, &ask.writes()[0]);
         };
         if claimed == Some(&Answer::Number(1)) {
             let item = listed_item(history, key, id);
@@ -233,7 +232,7 @@ impl Model {
             self.revoked.extend(pops.max_by_key(|(_, effect)| effect.position).map(|it| *it.0));
             self.settled.push(item.clone());
             if verb == "WB.REQUEUE" {
-                self.keys.execute(write, &["LPUSH", key, &item]);
+                self.keys.execute(write, &format!("LPUSH {key} {item}"));
             }
         }
         claimed.cloned()
@@ -245,10 +244,9 @@ impl Model {
         let (Ask::Read(command), Some((at, seen))) = (&get.ask, get.success()) else {
             return false;
         };
-        let words: Vec<&str> = command.split(' ').collect();
-        let last_change = self.keys.last_change.get(words[1]);
+        let last_change = self.keys.last_change.get(&command["GET ".len()..]);
         last_change.is_some_and(|&it| history.calls[it].sent > at)
-            || self.keys.execute(write, &words).as_ref() != Some(seen)
+            || self.keys.execute(write, command).as_ref() != Some(seen)
     }
 
     fn compare_answers(&self, history: &History) -> Verdict {

@@ -3,7 +3,9 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use super::keys::{Cause, Version, fingerprint};
+use history::Command;
+use history::model::{Cause, Version, fingerprint};
+
 use super::model::{Model, WriteId};
 use crate::system::history::{Answer, Ask, CallId};
 use crate::system::{History, Verdict, promise};
@@ -45,7 +47,9 @@ pub fn sightings<'a>(history: &'a History, model: &'a Model) -> Verdict<Vec<Sigh
         let Some((answered, answer)) = call.success() else { continue };
         let written = model.effect_of(id).and_then(|(write, _)| made.get(&write));
         let mut seen = written.cloned().unwrap_or_default();
-        for (key, value) in values_read(&call.ask, answer) {
+        let values = values_read(&call.ask, answer);
+        promise!("answers", values.is_some(), "misshapen: {}", history.describe(id));
+        for (key, value) in values.into_iter().flatten().map(|(key, it)| (key, fingerprint(it))) {
             if !model.keys.versions.contains_key(key) && value == fingerprint(&Answer::Nil) {
                 continue;
             }
@@ -66,10 +70,8 @@ pub fn sightings<'a>(history: &'a History, model: &'a Model) -> Verdict<Vec<Sigh
     Ok(all)
 }
 
-/// Each key of a read, with the fingerprint of what it held.
-fn values_read<'a>(ask: &'a Ask, answer: &Answer) -> Vec<(&'a str, u64)> {
-    let Ask::Read(command) = ask else { return Vec::new() };
-    let values =
-        if command.starts_with("MGET") { answer.items() } else { std::slice::from_ref(answer) };
-    command.split(' ').skip(1).zip(values.iter().map(fingerprint)).collect()
+/// Each key of a read, with what it held.
+fn values_read<'a>(ask: &'a Ask, answer: &'a Answer) -> Option<Vec<(&'a str, &'a Answer)>> {
+    let Ask::Read(command) = ask else { return Some(Vec::new()) };
+    Command::parse(command)?.values(answer)
 }

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use crate::CallId;
+
 /// Why one operation must precede another.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Reason {
@@ -9,7 +11,7 @@ pub enum Reason {
     Session,
     /// The same client sent the second later, on another connection.
     Reconnect,
-    /// The second read, popped or built on what the first wrote.
+    /// The second read, popped, repeated or built on what the first wrote.
     Observed,
     /// The first is a read that did not see the second.
     Missed,
@@ -22,6 +24,95 @@ pub struct Edge {
     pub from: u32,
     pub to: u32,
     pub reason: Reason,
+}
+
+/// What must precede what. The first nodes are the calls, and others may be added.
+pub struct Constraints {
+    calls: usize,
+    pub nodes: usize,
+    pub edges: Vec<Edge>,
+}
+
+/// In one instant, a call is sent before an answer arrives.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Moment {
+    Sent(CallId),
+    Answered(CallId),
+}
+
+/// What happened when, for each *audience*: a set of calls, each of which must follow every answer
+/// that had reached the audience when it was sent.
+pub struct Timeline<A>(Vec<(A, u64, Moment)>);
+
+impl<A: Ord> Timeline<A> {
+    pub fn new(mut moments: Vec<(A, u64, Moment)>) -> Self {
+        moments.sort_unstable();
+        Timeline(moments)
+    }
+
+    pub fn audiences(&self) -> impl Iterator<Item = impl Iterator<Item = Moment>> {
+        self.0.chunk_by(|a, b| a.0 == b.0).map(|moments| moments.iter().map(|it| it.2))
+    }
+}
+
+impl Constraints {
+    pub fn new(calls: usize) -> Constraints {
+        Constraints { calls, nodes: calls, edges: Vec::new() }
+    }
+
+    pub fn add_node(&mut self) -> usize {
+        self.nodes += 1;
+        self.nodes - 1
+    }
+
+    pub fn link(&mut self, from: impl Into<Option<usize>>, to: usize, reason: Reason) {
+        if let Some(from) = from.into().filter(|&from| from != to) {
+            self.edges.push(Edge { from: from as u32, to: to as u32, reason });
+        }
+    }
+
+    /// Gives each audience a chain of instants, so that real time takes a linear number of edges.
+    pub fn link_real_time<A: Ord>(&mut self, timeline: &Timeline<A>) {
+        for moments in timeline.audiences() {
+            let (mut instant, mut is_past) = (self.add_node(), false);
+            for moment in moments {
+                match moment {
+                    Moment::Sent(call) => {
+                        self.link(instant, call, Reason::RealTime);
+                        is_past = true;
+                    }
+                    Moment::Answered(call) => {
+                        if std::mem::take(&mut is_past) {
+                            let last = std::mem::replace(&mut instant, self.add_node());
+                            self.link(last, instant, Reason::RealTime);
+                        }
+                        self.link(call, instant, Reason::RealTime);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Keeps the edges whose reason `counts`.
+    pub fn graph(&self, counts: impl Fn(Reason) -> bool) -> Graph {
+        let edges: Vec<Edge> =
+            self.edges.iter().filter(|edge| counts(edge.reason)).copied().collect();
+        let outward = Index::new(self.nodes, edges.clone(), |edge| edge.from);
+        Graph { nodes: self.nodes, outward, inward: Index::new(self.nodes, edges, |edge| edge.to) }
+    }
+
+    /// Names the calls of a path at which the reason changes.
+    pub fn describe(&self, path: &[Edge], describe: impl Fn(CallId) -> String) -> String {
+        let name = |node: u32| match (node as usize) < self.calls {
+            true => describe(node as usize),
+            false => "[an instant, an expiry, or a write that no one call stands for]".to_owned(),
+        };
+        let mut text = path.first().map(|edge| name(edge.from)).unwrap_or_default();
+        for run in path.chunk_by(|a, b| a.reason == b.reason).take(24) {
+            text += &format!("\n  {:?} {}", run[0].reason, name(run[run.len() - 1].to));
+        }
+        text
+    }
 }
 
 /// Edges, grouped by one of their ends.
@@ -51,13 +142,6 @@ pub struct Graph {
 }
 
 impl Graph {
-    /// Keeps the edges whose reason `counts`.
-    pub fn new(nodes: usize, edges: &[Edge], counts: impl Fn(Reason) -> bool) -> Graph {
-        let edges: Vec<Edge> = edges.iter().filter(|edge| counts(edge.reason)).copied().collect();
-        let outward = Index::new(nodes, edges.clone(), |edge| edge.from);
-        Graph { nodes, outward, inward: Index::new(nodes, edges, |edge| edge.to) }
-    }
-
     pub fn edges_into(&self, node: u32) -> &[Edge] {
         self.inward.of(node)
     }

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
-use order::Time;
+use crate::{Answer, CallId, Command, Effect};
 
-use super::model::WriteId;
-use crate::system::history::Answer;
+/// Nanoseconds since the Unix epoch.
+type Time = u64;
 
 const MILLISECOND: Time = 1_000_000;
 
@@ -27,13 +27,13 @@ pub struct Version {
 pub enum Cause {
     /// The first version of a key is its absence.
     Nothing,
-    Write(WriteId),
+    Write(CallId),
     /// With the write that set it, and the life that that gave the key.
-    Expiry(WriteId, Duration),
+    Expiry(CallId, Duration),
 }
 
 impl Version {
-    pub fn writer(&self) -> Option<WriteId> {
+    pub fn writer(&self) -> Option<CallId> {
         if let Cause::Write(write) = self.cause { Some(write) } else { None }
     }
 }
@@ -42,7 +42,7 @@ impl Version {
 pub struct Keys {
     pub versions: BTreeMap<String, Vec<Version>>,
     /// Of the writes that have changed each key, the one that was sent last.
-    pub last_change: HashMap<String, WriteId>,
+    pub last_change: HashMap<String, CallId>,
     /// The items popped since this was last emptied.
     pub took: Vec<String>,
     pub deleted: u64,
@@ -74,66 +74,52 @@ impl Keys {
     }
 
     /// `None` if it blocks.
-    pub fn execute(&mut self, write: WriteId, words: &[&str]) -> Option<Answer> {
-        let text = |text: &str| Answer::Text(text.into());
-        let (answer, keys) = match *words {
-            ["GET", key] => (self.value(key), &words[1..]),
-            ["APPEND", key, more] => {
+    pub fn execute(&mut self, write: CallId, text: &str) -> Option<Answer> {
+        let command = Command::parse(text).expect("the model knows every command that is sent");
+        let (key, value) = (command.keys[0], command.value.unwrap_or_default());
+        let answer = match (command.effect, command.life) {
+            (Effect::Read, _) if command.verb == "GET" => self.value(key),
+            (Effect::Append, _) => {
                 let string = self.strings.entry(key.into()).or_default();
-                *string += more;
-                (Answer::Number(string.len() as i64), &words[1..2])
+                *string += value;
+                Answer::Number(string.len() as i64)
             }
-            ["SET", key, value, "PX", life] => {
+            (Effect::Set, Some(life)) => {
                 self.strings.insert(key.into(), value.into());
                 self.set_expiry(write, key, life);
-                (text("OK"), &words[1..2])
+                Answer::Text("OK".into())
             }
-            ["DEL", key, ..] => {
-                let was_there = self.remove(key);
-                self.deleted += u64::from(was_there);
-                (Answer::Number(was_there.into()), &words[1..2])
+            (Effect::Delete, _) => {
+                let count = command.keys.iter().filter(|key| self.remove(key)).count();
+                self.deleted += count as u64;
+                Answer::Number(count as i64)
             }
-            ["PEXPIRE", key, life] => {
+            (Effect::Expire, Some(life)) => {
                 let is_there = self.value(key) != Answer::Nil;
                 self.set_expiry(write, key, life);
-                (self.reschedule(write, key, is_there), &words[1..2])
+                self.reschedule(write, key, is_there)
             }
-            ["PERSIST", key] => {
+            (Effect::Expire, None) => {
                 let had_expiry = self.expiries.remove(key).is_some();
-                (self.reschedule(write, key, had_expiry), &words[1..])
+                self.reschedule(write, key, had_expiry)
             }
-            ["RPUSH", key, item] => {
+            (Effect::Push, _) => {
                 let list = self.lists.entry(key.into()).or_default();
-                list.push_back(item.into());
-                (Answer::Number(list.len() as i64), &words[1..2])
+                list.insert(if command.verb == "LPUSH" { 0 } else { list.len() }, value.into());
+                Answer::Number(list.len() as i64)
             }
-            ["LPUSH", key, item] => {
-                let list = self.lists.entry(key.into()).or_default();
-                list.push_front(item.into());
-                (Answer::Number(list.len() as i64), &words[1..2])
-            }
-            ["LMPOP", _, key, ref rest @ ..] => {
-                let count = rest.last()?.parse().unwrap_or(1);
-                let items: Vec<Answer> = (0..count).map_while(|_| self.take(key)).collect();
-                let found = Answer::List(vec![text(key), Answer::List(items.clone())]);
-                (if items.is_empty() { Answer::Nil } else { found }, &words[2..3])
-            }
-            ["BLPOP", ref keys @ .., _] => {
-                let key = self.first_list(keys)?;
-                (Answer::List(vec![text(key), self.take(key)?]), &keys[..keys.len() - 1])
-            }
-            ["BLMOVE", from, to, "LEFT", "RIGHT", _] => {
-                let item = self.lists.get_mut(from)?.pop_front()?;
-                self.lists.entry(to.into()).or_default().push_back(item.clone());
-                (Answer::Text(item), &words[1..3])
-            }
-            _ => panic!("the model does not know {words:?}"),
+            (Effect::Pop | Effect::Move, _) => match self.source(&command) {
+                Some(key) => self.take(&command, key),
+                None if command.timeout.is_some() => return None,
+                None => Answer::Nil,
+            },
+            _ => panic!("the model cannot run {text}"),
         };
-        keys.iter().for_each(|key| self.touch(write, key));
+        command.keys.iter().for_each(|key| self.touch(write, key));
         Some(answer)
     }
 
-    pub fn flush(&mut self, write: WriteId, is_in_shard: impl Fn(&str) -> bool) {
+    pub fn flush(&mut self, write: CallId, is_in_shard: impl Fn(&str) -> bool) {
         let keys = self.strings.keys().chain(self.lists.keys());
         for key in keys.filter(|key| is_in_shard(key)).cloned().collect::<Vec<_>>() {
             self.flushed += u64::from(self.remove(&key));
@@ -141,7 +127,9 @@ impl Keys {
         }
     }
 
-    pub fn first_list<'a>(&self, keys: &[&'a str]) -> Option<&'a str> {
+    /// The list from which a pop or a move would take an item now.
+    pub fn source<'a>(&self, command: &Command<'a>) -> Option<&'a str> {
+        let keys = if command.effect == Effect::Move { &command.keys[..1] } else { &command.keys };
         keys.iter().copied().find(|&key| self.lists.get(key).is_some_and(|it| !it.is_empty()))
     }
 
@@ -157,25 +145,28 @@ impl Keys {
         self.strings.remove(key).is_some() | self.lists.remove(key).is_some_and(|it| !it.is_empty())
     }
 
-    fn take(&mut self, key: &str) -> Option<Answer> {
-        let item = self.lists.get_mut(key)?.pop_front()?;
-        self.took.push(item.clone());
-        Some(Answer::Text(item))
+    fn take(&mut self, command: &Command, key: &str) -> Answer {
+        let list = self.lists.get_mut(key).expect("it is the source");
+        let items: Vec<String> = list.drain(..list.len().min(command.count.into())).collect();
+        let answer = command.reply(key, &items);
+        match command.effect {
+            Effect::Move => self.lists.entry(command.keys[1].into()).or_default().extend(items),
+            _ => self.took.extend(items),
+        }
+        answer
     }
 
     /// A key lives through the whole of its last millisecond.
-    fn set_expiry(&mut self, write: WriteId, key: &str, millis: &str) {
-        let millis: u64 = millis.parse().expect("a life is a number");
-        let life = Duration::from_millis(millis);
+    fn set_expiry(&mut self, write: CallId, key: &str, life: Duration) {
         let gone = Version {
             cause: Cause::Expiry(write, life),
-            since: (self.now / MILLISECOND + millis + 1) * MILLISECOND,
+            since: (self.now / MILLISECOND + life.as_millis() as Time + 1) * MILLISECOND,
             fingerprint: fingerprint(&Answer::Nil),
         };
         self.expiries.insert(key.into(), (life < LONG_LIFE).then_some(gone));
     }
 
-    fn reschedule(&mut self, write: WriteId, key: &str, has_changed: bool) -> Answer {
+    fn reschedule(&mut self, write: CallId, key: &str, has_changed: bool) -> Answer {
         if has_changed {
             self.rescheduled += 1;
             self.note_change(write, key);
@@ -183,12 +174,12 @@ impl Keys {
         Answer::Number(has_changed.into())
     }
 
-    fn note_change(&mut self, write: WriteId, key: &str) {
+    fn note_change(&mut self, write: CallId, key: &str) {
         let last = self.last_change.entry(key.into()).or_default();
         *last = write.max(*last);
     }
 
-    fn touch(&mut self, write: WriteId, key: &str) {
+    fn touch(&mut self, write: CallId, key: &str) {
         let (now, absent) = (fingerprint(&self.value(key)), fingerprint(&Answer::Nil));
         if now == absent {
             self.expiries.remove(key);

@@ -1,0 +1,116 @@
+//! The Redis commands that the judges know: what each names, and how its reply is shaped.
+
+use std::time::Duration;
+
+use crate::Answer;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Effect {
+    Read,
+    Increment,
+    Append,
+    Set,
+    Delete,
+    /// Sets or clears an expiry.
+    Expire,
+    Push,
+    /// From the left of the first list that has items.
+    Pop,
+    /// From the left of one list to the right of another.
+    Move,
+    /// Takes an item out of a list by its value.
+    Remove,
+}
+
+const VERBS: [(Effect, &[&str]); 10] = [
+    (Effect::Read, &["GET", "HGET", "MGET", "LLEN", "LRANGE"]),
+    (Effect::Increment, &["INCR", "HINCRBY"]),
+    (Effect::Append, &["APPEND"]),
+    (Effect::Set, &["SET"]),
+    (Effect::Delete, &["DEL"]),
+    (Effect::Expire, &["PEXPIRE", "PERSIST"]),
+    (Effect::Push, &["RPUSH", "LPUSH"]),
+    (Effect::Pop, &["LPOP", "BLPOP", "LMPOP"]),
+    (Effect::Move, &["LMOVE", "BLMOVE"]),
+    (Effect::Remove, &["LREM"]),
+];
+
+pub struct Command<'a> {
+    pub verb: &'static str,
+    pub effect: Effect,
+    /// At least one.
+    pub keys: Vec<&'a str>,
+    /// The string or the item that it stores or removes.
+    pub value: Option<&'a str>,
+    /// The most items that it may take.
+    pub count: u8,
+    /// The life that it gives its key.
+    pub life: Option<Duration>,
+    /// How long it may block. Zero is for ever.
+    pub timeout: Option<Duration>,
+}
+
+impl<'a> Command<'a> {
+    pub fn parse(text: &'a str) -> Option<Command<'a>> {
+        let words: Vec<&str> = text.split(' ').collect();
+        let (effect, verb) = VERBS.iter().find_map(|&(effect, verbs)| {
+            Some((effect, *verbs.iter().find(|&&verb| verb == words[0])?))
+        })?;
+        let (arguments, last) = (&words[1..], *words.last()?);
+        let keys = match verb {
+            "MGET" | "DEL" => arguments,
+            "BLPOP" => arguments.split_last()?.1,
+            "LMPOP" => arguments.get(1..=arguments.first()?.parse().ok()?)?,
+            _ => arguments.get(..if effect == Effect::Move { 2 } else { 1 })?,
+        };
+        let value = match effect {
+            Effect::Append | Effect::Set | Effect::Push => arguments.get(1).copied(),
+            _ => (effect == Effect::Remove).then_some(last),
+        };
+        let has_life = verb == "PEXPIRE" || arguments.get(2) == Some(&"PX");
+        let millis =
+            |scale: f64| Some(Duration::from_millis((last.parse::<f64>().ok()? * scale) as u64));
+        (!keys.is_empty()).then(|| Command {
+            verb,
+            effect,
+            keys: keys.to_vec(),
+            value,
+            count: last.parse().ok().filter(|_| matches!(verb, "LPOP" | "LMPOP")).unwrap_or(1),
+            life: has_life.then(|| millis(1.0)).flatten(),
+            timeout: verb.starts_with("BL").then(|| millis(1e3)).flatten(),
+        })
+    }
+
+    /// The reply of a pop or a move that took these items from this key.
+    pub(crate) fn reply(&self, key: &str, items: &[String]) -> Answer {
+        let key = Answer::Text(key.into());
+        let mut items: Vec<Answer> = items.iter().cloned().map(Answer::Text).collect();
+        match self.verb {
+            "BLPOP" => Answer::List(vec![key, items.remove(0)]),
+            "LMPOP" => Answer::List(vec![key, Answer::List(items)]),
+            _ if self.count > 1 => Answer::List(items),
+            _ => items.remove(0),
+        }
+    }
+
+    /// The items in such a reply, or `None` if it has the wrong shape.
+    pub fn taken<'b>(&self, answer: &'b Answer) -> Option<Vec<&'b str>> {
+        let items = match (self.verb, answer, answer.items()) {
+            (_, Answer::Nil, _) => &[],
+            ("LPOP" | "LMOVE" | "BLMOVE", Answer::Text(_), _) => std::slice::from_ref(answer),
+            ("LPOP", Answer::List(items), _) | ("LMPOP", _, [_, Answer::List(items)]) => items,
+            ("BLPOP", _, [_, item]) => std::slice::from_ref(item),
+            _ => return None,
+        };
+        let name =
+            |item: &'b Answer| if let Answer::Text(name) = item { Some(&name[..]) } else { None };
+        items.iter().map(name).collect()
+    }
+
+    /// The part of its answer that concerns each key, or `None` if it has the wrong shape.
+    pub fn values<'b>(&self, answer: &'b Answer) -> Option<Vec<(&'a str, &'b Answer)>> {
+        let values =
+            if self.verb == "MGET" { answer.items() } else { std::slice::from_ref(answer) };
+        (values.len() == self.keys.len()).then(|| self.keys.iter().copied().zip(values).collect())
+    }
+}
