@@ -342,7 +342,11 @@ impl Command {
                 return Ok(());
             }
             ShardResult::Unanswerable => return Err(Failure::Unreadable),
-            ShardResult::Unknown { .. } => return Err(Failure::Unknown),
+            ShardResult::Unknown { .. } => {
+                // No outcome follows, so there is nothing left to cancel.
+                self.parts_mut().expect("it awaits this part").set(part as usize, PartState::Void);
+                return Err(Failure::Unknown);
+            }
             ShardResult::Parked { time, .. } => {
                 self.park(time);
                 return Ok(());

@@ -192,7 +192,10 @@ impl Session {
             ShardResult::Answered(Answer { receipt: Some(receipt), .. }) => {
                 self.deliveries.doubt(receipt, true);
             }
-            ShardResult::Parked { op, .. } => self.waiters.cancel(op, false),
+            // Its last outcome may have come in the same message.
+            ShardResult::Parked { op, .. } if self.waiters.is_parked(op) => {
+                self.waiters.cancel(op, false)
+            }
             _ => {}
         }
     }

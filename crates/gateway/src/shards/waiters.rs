@@ -46,6 +46,10 @@ impl Waiters {
         self.parked.is_empty() && self.cancels.is_empty()
     }
 
+    pub fn is_parked(&self, op: OpId) -> bool {
+        self.parked.contains_key(&op)
+    }
+
     pub fn park(&mut self, now: Duration, op: OpId, ticket: Ticket) {
         let due = now + FIRST_RENEWAL;
         self.next_renewal = if self.is_empty() { due } else { due.min(self.next_renewal) };
