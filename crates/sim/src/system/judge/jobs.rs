@@ -11,7 +11,7 @@ use crate::system::history::{Ask, Call};
 use crate::system::{History, Verdict, promise};
 
 /// A reply that comes this long after its command was sent, plus the hold, may have been discarded.
-const LATE_AFTER: Duration = Duration::from_millis(2500);
+const LATE_AFTER: Duration = Duration::from_millis(2000);
 /// A node knows only this well when a command arrived.
 const ARRIVAL_ERROR: Duration = Duration::from_millis(100);
 

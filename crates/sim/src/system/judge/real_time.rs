@@ -7,6 +7,7 @@ use std::time::Duration;
 use history::graph::{Moment, Timeline};
 use order::Time;
 
+use super::model::Model;
 use crate::system::history::{CallId, Clocks, ConnectionId, Reads};
 use crate::system::{History, Plan};
 
@@ -19,7 +20,7 @@ pub enum Audience {
     Connection(ConnectionId),
 }
 
-pub fn timeline(history: &History, plan: &Plan) -> Timeline<Audience> {
+pub fn timeline(history: &History, model: &Model, plan: &Plan) -> Timeline<Audience> {
     let mut moments = Vec::new();
     let mut add = |audience, at: Duration, moment| {
         // A client that acts in the instant of an answer has that answer.
@@ -35,7 +36,7 @@ pub fn timeline(history: &History, plan: &Plan) -> Timeline<Audience> {
         };
         // With no fault every shard is in touch, and then all reads are linearizable.
         let allows_stale = connection.reads == Reads::ReadOnly && history.has_faults;
-        let may_be_stale = allows_stale && call.ask.writes().is_empty();
+        let may_be_stale = allows_stale && model.effect_of(id).is_none();
         add(if may_be_stale { own } else { home }, call.sent, Moment::Sent(id));
 
         let Some((at, _)) = call.success() else { continue };

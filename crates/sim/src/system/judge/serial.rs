@@ -25,7 +25,7 @@ const ROUNDING: Duration = Duration::from_millis(1);
 pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     let sightings = sightings(history, model)?;
     check_shard_orders(history, model)?;
-    let timeline = real_time::timeline(history, plan);
+    let timeline = real_time::timeline(history, model, plan);
     let mut constraints = Constraints::new(history.calls.len());
     order_keys(model, &sightings, &mut constraints);
     order_connections(history, model, &mut constraints);
