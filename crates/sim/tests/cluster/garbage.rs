@@ -118,6 +118,7 @@ impl Rig {
 
     fn run_replica(&mut self, shard: usize) {
         let (replica, _) = &mut self.replicas[shard];
+        replica.set_clock(clock::Proof::trusting(self.now.mono, self.now.wall));
         replica.advance(self.now);
         while let Some(write) = replica.order_mut().poll_write() {
             replica.order_mut().handle_synced(self.now, write.persist_in(&mut Vec::new()));

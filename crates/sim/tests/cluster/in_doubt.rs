@@ -56,7 +56,7 @@ fn a_pop_that_parked_unheard_is_not_served_after_the_next_write() {
     // It arrives near the end of its copy's life, and nothing follows it.
     scene.script.cut(1, 0);
     scene.script.cut(0, 1);
-    scene.script.wait(700);
+    scene.script.wait(400);
     scene.script.mend(0, 1);
     scene.script.wait(150);
     scene.script.cut(0, 1);

@@ -223,7 +223,7 @@ fn a_write_that_is_nearly_out_of_time_is_not_sent_again() {
     let (client, tag) = (script.client(0), script.tag(1));
     script.cut(0, 1);
     let calls = script.send(client, vec![write(format!("APPEND {tag}a 1,"))]);
-    script.wait(1100);
+    script.wait(800);
     script.heal();
     script.finish(calls.clone());
     assert_eq!(script.answer(calls.start).unwrap().code(), Some("TRYAGAIN"));

@@ -205,13 +205,13 @@ fn a_run_waits_out_a_long_disk_stall_that_a_short_one_has_followed() {
 
 /// The judge's own mistake: it allowed no commit more than 200 ms.
 #[test]
-fn seven_changes_of_shard_may_be_too_many_for_a_strict_pipeline_only_on_a_detour() {
+fn four_changes_of_shard_may_be_too_many_for_a_strict_pipeline_only_on_a_detour() {
     let mut script =
         Script::new(Plan { sync_time: millis(8), jitter: millis(10), ..Plan::new(3, 4) });
     [7, 11].into_iter().for_each(|node| script.leave(node));
     script.wait(2000);
     let (client, tags) = (script.client(3), [1, 2].map(|shard| script.tag(shard)));
-    let appends = (0..7).map(|turn| write(format!("APPEND {}a {turn},", tags[turn % 2])));
+    let appends = (0..4).map(|turn| write(format!("APPEND {}a {turn},", tags[turn % 2])));
     script.ask(client, Ask::begin_strict_pipeline());
     let calls = script.send(client, appends.collect());
     script.finish(calls.clone());

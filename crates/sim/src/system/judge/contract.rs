@@ -18,7 +18,7 @@ const CROSSING: Duration = Duration::from_millis(12);
 const CUT_LASTS: Duration = Duration::from_secs(1);
 
 /// No write is sent so near the end of its time: a copy's life, and the margin for its error.
-const TOO_LATE_TO_SEND: Duration = Duration::from_millis(1050);
+const TOO_LATE_TO_SEND: Duration = Duration::from_millis(800);
 
 /// With no fault: the longest round trip, its jitter and the syncs.
 const LONGEST_COMMIT: Duration = Duration::from_millis(200);
@@ -123,7 +123,7 @@ fn ran_out_of_time(history: &History, plan: &Plan, id: CallId) -> bool {
     needed + TOO_LATE_TO_SEND >= ANSWER_WITHIN.max(hold)
 }
 
-/// The time for the commits that a strict connection's unanswered calls need, up to and with this one.
+/// The time for the commits that a strict connection's unanswered calls need before this one is sent.
 /// A shard whose nearest lane was closed before the `end` takes a round trip to the next region more.
 /// Only the first closure after a stop counts: a lane that closes by itself must earn no excuse.
 fn commits_ahead(history: &History, plan: &Plan, id: CallId, end: Duration) -> Duration {
@@ -140,14 +140,15 @@ fn commits_ahead(history: &History, plan: &Plan, id: CallId, end: Duration) -> D
     let is_ahead = |call: &&Call| {
         call.connection == connection && call.answer.as_ref().is_none_or(|(at, _)| *at > sent)
     };
-    let (mut commits, mut last_shard) = (Duration::ZERO, None);
+    let (mut commits, mut own, mut last_shard) = (Duration::ZERO, Duration::ZERO, None);
     for call in history.calls[..=id].iter().filter(is_ahead) {
         let words = call.ask.commands().join(" ");
         let mut shards =
             words.split(' ').filter(|word| word.starts_with('{')).map(|key| plan.shard_of(key));
         let shard = shards.next().filter(|&first| shards.all(|other| other == first));
         let commit = LONGEST_COMMIT + shard.and_then(detour).unwrap_or_default();
-        commits += commit * u32::from(shard.is_none() || shard != last_shard);
+        commits += own;
+        own = commit * u32::from(shard.is_none() || shard != last_shard);
         commits += commit * u32::from(matches!(call.ask, Ask::Once(..)));
         last_shard = shard;
     }
