@@ -120,7 +120,8 @@ fn read_ledger(client: &mut Client, key: &str) -> Result<Vec<(String, bool)>> {
         }
         for entry in page {
             let Answer::List(fields) = &entry else { bail!("WB.UNCLAIMED gave {entry:?}") };
-            let [Answer::Int(id), Answer::Text(item), _, _, Answer::Text(status)] = &fields[..] else {
+            let [Answer::Number(id), Answer::Text(item), _, _, Answer::Text(status)] = &fields[..]
+            else {
                 bail!("WB.UNCLAIMED gave {entry:?}")
             };
             entries.push((item.clone(), status == "undelivered"));
