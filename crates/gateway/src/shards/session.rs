@@ -299,14 +299,17 @@ impl Session {
                 }
                 Outcome::Superseded => ShardResult::Unknown { lapses_at: time },
             };
-            let Some(ticket) = ticket else {
-                self.disown(result);
-                continue;
-            };
-            if outcome == Outcome::Parked {
-                self.waiters.park(now, op, ticket);
+            match (ticket, outcome) {
+                (Some(ticket), _) => {
+                    if outcome == Outcome::Parked {
+                        self.waiters.park(now, op, ticket);
+                    }
+                    done.push(Completion { ticket, result });
+                }
+                // Its batch was given up. Without a cancel, the next renewal would cover it.
+                (None, Outcome::Parked) => self.waiters.cancel(op, false),
+                (None, _) => self.disown(result),
             }
-            done.push(Completion { ticket, result });
         }
     }
 

@@ -110,3 +110,15 @@ fn a_write_from_before_a_leap_of_the_clocks_stays_before_the_next_one() {
     let [.., (_, copy), (_, next_write)] = &rig.submits[..] else { panic!("nothing was sent") };
     assert!(copy.batch.deadline > leapt.clock && next_write.floor >= copy.batch.deadline);
 }
+
+#[test]
+fn a_pop_that_is_heard_to_be_parked_after_its_batch_was_given_up_is_cancelled() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    rig.send(client, "BLPOP bar 0\r\n");
+    assert_eq!(rig.wait(client, 2000), ["-UNKNOWN"]);
+    rig.submits.clear();
+    rig.tell(NEAR[0], 1, 1, Outcome::Parked);
+    rig.wait(client, 10);
+    assert!(rig.submits.iter().any(|(_, submit)| !submit.batch.cancels.is_empty()));
+}
