@@ -124,6 +124,12 @@ impl World {
         Ok(())
     }
 
+    /// The cluster's clock gives notice before it moves, and meanwhile its bounds span the whole move.
+    fn knows_the_time(&self) -> bool {
+        let mut processes = self.nodes.iter().filter_map(|node| node.process.as_ref());
+        processes.all(|it| it.replica_side.clock_status().error.is_some_and(|error| error < SECOND))
+    }
+
     /// Sessions and ids go when the order's clock says so, so all clocks leap ahead until they do.
     fn expect_drained(&mut self) -> Verdict {
         let leftover = |world: &World| {
@@ -134,8 +140,10 @@ impl World {
             let skew = self.nodes.iter().map(|node| node.skew).max().unwrap_or(0).max(0) + LEAP;
             self.nodes.iter_mut().for_each(|node| node.set_skew(skew));
             let leapt = super::node::wall(self.now(), skew);
-            let has_leapt =
-                |it: &World| it.replicas().all(|(_, it)| it.order().applied_time() > leapt);
+            let has_leapt = |it: &World| {
+                it.replicas().all(|(_, it)| it.order().applied_time() > leapt)
+                    && it.knows_the_time()
+            };
             promise!("progress", self.run_until(RECOVERY, has_leapt)?, "order time stands still");
             if self.run_until(SECOND, |world| leftover(world).is_none())? {
                 return self.compare_states();
