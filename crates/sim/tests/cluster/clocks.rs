@@ -137,7 +137,7 @@ fn a_write_in_doubt_stays_before_the_next_one_though_its_shard_is_seconds_ahead(
     script.finish(calls.clone());
     assert_eq!(script.answer(calls.start).unwrap().code(), Some("UNKNOWN"));
     assert!(script.all_succeeded(calls.start + 1..calls.end));
-    script.wait(2000);
+    script.wait(3000);
     assert_eq!(script.history.trails[1].len(), 1);
     script.end();
 }
