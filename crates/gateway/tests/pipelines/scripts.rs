@@ -37,8 +37,14 @@ impl Story {
     ) -> Fallible {
         let reply = |text: &str| format!("{text}\r\n").into_bytes();
         let response = match *words {
-            ["down"] => return Ok(self.rig.gateway.handle_link_down(self.rig.now, replica)),
-            ["up"] => return Ok(self.rig.open(replica, Duration::ZERO)),
+            ["down"] => {
+                self.rig.gateway.handle_link_down(self.rig.now, replica);
+                return Ok(());
+            }
+            ["up"] => {
+                self.rig.open(replica, Duration::ZERO);
+                return Ok(());
+            }
             ["stamp"] => Response::Stamped(Stamp { below: number("below"), time: number("time") }),
             ["reserved"] => {
                 Response::Reserved(Reservation { round: number("round"), time: number("time") })

@@ -250,8 +250,7 @@ impl Operator {
             if self.clients.len() < 12 {
                 let node = self.dice.below(self.world.plan().nodes());
                 let hold = self.dice.millis(&[0, 0, 30_000]);
-                let pool = self.world.new_pool(node, None);
-                self.clients.push(self.world.connect(pool, Reads::Causal, hold));
+                self.clients.push(self.world.connect(node, Reads::Linearizable, hold));
             }
             let client = self.dice.pick(&self.clients);
             if self.world.unanswered(client) == 0 {
@@ -288,8 +287,8 @@ impl Operator {
     }
 
     fn call_once(&mut self, ask: Ask) -> Verdict<Answer> {
-        let pool = self.world.new_pool(self.dice.below(self.lanes().len()), None);
-        let client = self.world.connect(pool, Reads::Linearizable, Duration::ZERO);
+        let node = self.dice.below(self.lanes().len());
+        let client = self.world.connect(node, Reads::Linearizable, Duration::ZERO);
         let call = self.world.send(client, vec![ask]).start;
         let is_answered = self.world.run_until(PATIENCE, |world| world.unanswered(client) == 0)?;
         promise!("progress", is_answered, "{}", self.world.history.describe(call));
