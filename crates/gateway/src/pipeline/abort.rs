@@ -101,9 +101,9 @@ impl Abort {
         if number < self.first || self.end.is_some_and(|end| number >= end) {
             None
         } else if self.is_strict {
-            Some(Failure::BehindStrictFailure)
+            Some(Failure::BehindStrictWrite)
         } else if self.failed.overlaps(change.slot) {
-            Some(Failure::BehindFailure)
+            Some(Failure::BehindFailedWrite)
         } else {
             (change.grows && self.full.overlaps(change.slot)).then_some(Failure::Full)
         }

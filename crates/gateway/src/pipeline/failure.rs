@@ -10,9 +10,9 @@ pub enum Failure {
     /// A later command of the connection has already taken effect.
     Overtaken,
     /// An earlier write of the pipeline to the same slot failed.
-    BehindFailure,
+    BehindFailedWrite,
     /// An earlier write of a strict pipeline failed.
-    BehindStrictFailure,
+    BehindStrictWrite,
     /// A strict pipeline did not get as far as this command in time.
     OutOfTime,
     /// A `WB.ONCE` has waited for as long as ids are remembered.
@@ -65,10 +65,10 @@ impl Failure {
                 "not applied: a replica failed, and later commands of this pipeline have already \
                  taken effect"
             }
-            Failure::BehindFailure => {
+            Failure::BehindFailedWrite => {
                 "not applied: an earlier write of this pipeline to the same slot failed"
             }
-            Failure::BehindStrictFailure => {
+            Failure::BehindStrictWrite => {
                 "not applied: an earlier write failed; send WB.WRITES STRICT to go on"
             }
             Failure::OutOfTime => {

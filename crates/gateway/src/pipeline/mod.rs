@@ -52,7 +52,6 @@ const QUEUE_BYTES: usize = 32 << 20;
 /// Nor while this much waits for a shard that is working, but has too much in flight. A command's
 /// deadline runs from when it is parsed, so a bulk load would otherwise be refused for its own size.
 const BACKPRESSURE_BYTES: usize = 2 << 20;
-const UNSENT_BYTES: usize = 2 << 20;
 
 /// What a client has chosen for its connection.
 #[derive(Clone, Copy, Default)]
