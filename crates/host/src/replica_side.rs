@@ -84,6 +84,9 @@ struct Accepted {
 pub struct ReplicaSide<H> {
     hosted: Vec<H>,
     clock: Clock,
+    /// What the replicas get in place of a proof, when the simulator breaks that rule.
+    #[cfg(feature = "mutations")]
+    pub unproved: Option<clock::Proof>,
     /// The gateways' open links. These two maps mirror each other.
     accepted: FxHashMap<Link, Accepted>,
     links: FxHashMap<replica::LinkId, Link>,
@@ -103,6 +106,8 @@ impl<H: HostedReplica> ReplicaSide<H> {
         ReplicaSide {
             hosted,
             clock,
+            #[cfg(feature = "mutations")]
+            unproved: None,
             accepted: FxHashMap::default(),
             links: FxHashMap::default(),
             last_number: 0,
@@ -210,6 +215,8 @@ impl<H: HostedReplica> ReplicaSide<H> {
         self.now = now;
         for hosted in &mut self.hosted {
             let proof = self.clock.proof(hosted.shard());
+            #[cfg(feature = "mutations")]
+            let proof = self.unproved.unwrap_or(proof);
             let replica = hosted.replica_mut();
             replica.set_clock(proof);
             replica.advance(now);

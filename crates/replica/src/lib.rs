@@ -31,7 +31,7 @@ use std::time::Duration;
 
 use clock::Proof;
 use keyspace::Keyspace;
-use order::{Cut, Now, Order};
+use order::{Cut, Now, Order, Time};
 use wire::{Found, Malformed, Question, Request, Reservation, Response, Stamp, Status, span};
 
 use intake::Intake;
@@ -74,6 +74,16 @@ pub struct Config {
     pub without_session_restarts: bool,
     /// Makes every read wait for a round of heartbeats too, so that it rests on no clock.
     pub reads_need_quorum: bool,
+    /// The safety rule to break.
+    #[cfg(feature = "mutations")]
+    pub without: Option<Rule>,
+}
+
+/// The rules that the simulator takes out, one at a time, to show that it would notice.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Rule {
+    CommitWait,
+    ReadFloor,
 }
 
 impl Config {
@@ -87,7 +97,19 @@ impl Config {
             #[cfg(feature = "mutations")]
             without_session_restarts: false,
             reads_need_quorum: false,
+            #[cfg(feature = "mutations")]
+            without: None,
         }
+    }
+
+    #[cfg(feature = "mutations")]
+    fn keeps(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    #[cfg(not(feature = "mutations"))]
+    fn keeps(&self, _: Rule) -> bool {
+        true
     }
 }
 
@@ -160,7 +182,7 @@ impl Replica {
             state,
             intake: Intake::new(&config),
             clock: Proof::default(),
-            reads: Reads::new(config.reads_need_quorum),
+            reads: Reads::new(&config),
             links: Links::default(),
             moments: Moments::default(),
             status: Status::default(),
@@ -336,7 +358,8 @@ impl Replica {
     fn apply_commits(&mut self, now: Now) {
         let stop_at = self.state.ops_applied + APPLY_OPS;
         let (mut bytes, mut work) = (0, 0);
-        let earliest = self.clock.at(now.mono).earliest;
+        let waits = self.config.keeps(Rule::CommitWait);
+        let earliest = if waits { self.clock.at(now.mono).earliest } else { Time::MAX };
         self.has_backlog = false;
         // Looking for the next envelope passes over fillers, which moves the applied time.
         while !self.has_backlog && self.order.next_commit_time().is_some_and(|it| it <= earliest) {

@@ -16,9 +16,9 @@ use order::{Now, Order, Time};
 use resp::Protocol;
 use wire::{ANY_KEY, Found, Malformed, Op, Question, Read, Response, span};
 
-use crate::LinkId;
 use crate::state::{Footprint, State};
 use crate::unapplied::UnappliedWrites;
+use crate::{Config, LinkId, Rule};
 
 /// A read that has waited this long is refused, so that its gateway can try another replica.
 const PATIENCE: Duration = Duration::from_millis(1000);
@@ -109,6 +109,8 @@ pub struct ReadWaits {
 #[derive(Default)]
 pub struct Reads {
     needs_quorum: bool,
+    /// False only when the simulator breaks that rule.
+    has_floor: bool,
     unapplied: UnappliedWrites,
     /// By arrival, by floor, and by the time of the write. One list for each [`Obstacle`].
     for_quorum: WaitList,
@@ -123,9 +125,14 @@ pub struct Reads {
 }
 
 impl Reads {
-    /// With `needs_quorum`, every read also waits for a round of heartbeats.
-    pub fn new(needs_quorum: bool) -> Reads {
-        Reads { needs_quorum, ..Reads::default() }
+    pub fn new(config: &Config) -> Reads {
+        let has_floor = config.keeps(Rule::ReadFloor);
+        Reads { needs_quorum: config.reads_need_quorum, has_floor, ..Reads::default() }
+    }
+
+    /// The floor of a read whose gateway asks for `least`, if the clock had a proof when it arrived.
+    fn floor(&self, least: Time, on_arrival: Bounds) -> Option<Time> {
+        on_arrival.latest.map(|latest| if self.has_floor { latest.max(least) } else { least })
     }
 
     /// Answers a read of this node's own gateway, if that needs no waiting.
@@ -134,7 +141,7 @@ impl Reads {
             return None;
         }
         let bounds = view.clock.at(question.arrived);
-        let floor = question.floor.max(bounds.latest?);
+        let floor = self.floor(question.floor, bounds)?;
         self.evaluate(question.op, floor, false, bounds, view).ok()
     }
 
@@ -146,7 +153,7 @@ impl Reads {
             id: read.id,
             op,
             protocol,
-            floor: view.bounds().latest.map(|latest| latest.max(read.floor)),
+            floor: self.floor(read.floor, view.bounds()),
             stale_floor: read.stale_floor,
             needs_quorum: self.needs_quorum,
             wants_validity: read.wants_validity,

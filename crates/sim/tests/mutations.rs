@@ -8,6 +8,8 @@ use waybill_sim::ordering::adversary::{self, Options};
 use waybill_sim::ordering::command::RULES;
 use waybill_sim::ordering::operator::{self, Deed};
 use waybill_sim::seeds::sweep;
+use waybill_sim::system::adversary::{Weather, play_altered};
+use waybill_sim::system::judge::judge;
 use waybill_sim::system::{self, Plan};
 
 #[test]
@@ -63,4 +65,39 @@ fn a_session_that_outlives_its_founding_is_caught() {
         println!("in {deed:?}, seed {seed} breaks {violation}");
         assert_eq!(run(seed, intact).err(), None, "seed {seed} fails anyway");
     }
+}
+
+/// Demands a stormy seed in which clients see an order that cannot be, and only because of `alter`.
+/// The simulator's looks inside the nodes do not count.
+fn assert_clients_notice(alter: fn(&mut Plan)) {
+    let play = |seed, alter: fn(&mut Plan)| {
+        judge(&play_altered(seed, Some(Weather::Stormy), false, alter)?).map(drop)
+    };
+    let run = |seed| match std::panic::catch_unwind(|| play(seed, alter)) {
+        Ok(Err(violation)) if violation.promise == "serial order" => Err(violation),
+        _ => Ok(()),
+    };
+    let (seed, violation) = sweep(0..2000, 2, run, drop).expect_err("no seed notices");
+    println!("seed {seed} breaks {violation}");
+    assert_eq!(play(seed, |_| {}), Ok(()), "seed {seed} fails regardless");
+}
+
+#[test]
+fn clients_notice_if_writes_are_applied_without_the_commit_wait() {
+    assert_clients_notice(|plan| plan.replica_without = Some(replica::Rule::CommitWait));
+}
+
+#[test]
+fn clients_notice_if_reads_have_no_floor() {
+    assert_clients_notice(|plan| plan.replica_without = Some(replica::Rule::ReadFloor));
+}
+
+#[test]
+fn clients_notice_if_the_clock_is_read_before_the_request_arrives() {
+    assert_clients_notice(|plan| plan.stamps_early = true);
+}
+
+#[test]
+fn clients_notice_if_wall_clocks_are_trusted() {
+    assert_clients_notice(|plan| plan.trusts_wall_clocks = true);
 }

@@ -319,6 +319,10 @@ impl Process {
     }
 
     fn follow_clock(&mut self, now: Now, net: &mut Network) {
+        #[cfg(feature = "mutations")]
+        if net.plan.trusts_wall_clocks {
+            self.replica_side.unproved = Some(clock::Proof::trusting(now.mono, now.wall));
+        }
         self.replica_side.advance_clock(now);
         while let Some((to, bytes)) = self.replica_side.poll_clock_message() {
             net.send_to_clock(self.id.node, to, bytes.into());

@@ -45,9 +45,15 @@ pub struct Plan {
     /// A rule of the order to break.
     #[cfg(feature = "mutations")]
     pub without: Option<order::Rule>,
+    /// A rule of the replicas to break.
+    #[cfg(feature = "mutations")]
+    pub replica_without: Option<replica::Rule>,
     /// Breaks a safety rule: a node dates its input by a clock reading from before it arrived.
     #[cfg(feature = "mutations")]
     pub stamps_early: bool,
+    /// Breaks a safety rule: replicas take their wall clocks for the cluster's clock.
+    #[cfg(feature = "mutations")]
+    pub trusts_wall_clocks: bool,
     /// Breaks the replicas on purpose. Needs the `mutations` feature.
     pub without_session_restarts: bool,
 }
@@ -73,7 +79,11 @@ impl Plan {
             #[cfg(feature = "mutations")]
             without: None,
             #[cfg(feature = "mutations")]
+            replica_without: None,
+            #[cfg(feature = "mutations")]
             stamps_early: false,
+            #[cfg(feature = "mutations")]
+            trusts_wall_clocks: false,
             without_session_restarts: false,
         }
     }

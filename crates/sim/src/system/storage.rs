@@ -121,6 +121,8 @@ impl Hosted {
             batch_interval,
             #[cfg(feature = "mutations")]
             without_session_restarts: net.plan.without_session_restarts,
+            #[cfg(feature = "mutations")]
+            without: net.plan.replica_without,
             ..replica::Config::new(lane, slots)
         };
         let mut replica = Replica::new(config, order, saved);
