@@ -158,6 +158,7 @@ pub fn play_altered(
             plan.skews = unreliable.draw_skews(&mut dice);
         }
     }
+    plan.reads_need_quorum = Dice::new(seed.rotate_left(32)).chance(0.1);
     alter(&mut plan);
     let mut world = World::new(plan, dice.bits());
     if is_traced {

@@ -36,6 +36,8 @@ pub struct Plan {
     pub drifts: Vec<Duration>,
     /// The nodes whose clocks are wrong from the start, each with its error in milliseconds.
     pub skews: Vec<(usize, i64)>,
+    /// Every read also waits for a round of heartbeats.
+    pub reads_need_quorum: bool,
     pub max_memory: usize,
     pub max_outbox_bytes: usize,
     pub max_queued_bytes: usize,
@@ -71,6 +73,7 @@ impl Plan {
             batch_interval: Duration::from_millis(1),
             drifts: Vec::new(),
             skews: Vec::new(),
+            reads_need_quorum: false,
             max_memory: usize::MAX,
             max_outbox_bytes: usize::MAX,
             max_queued_bytes: usize::MAX,

@@ -118,6 +118,7 @@ impl Hosted {
         let config = replica::Config {
             max_memory,
             max_outbox_bytes,
+            reads_need_quorum: net.plan.reads_need_quorum,
             batch_interval,
             #[cfg(feature = "mutations")]
             without_session_restarts: net.plan.without_session_restarts,

@@ -238,8 +238,9 @@ fn check_holds(history: &History, model: &Model) -> Verdict {
         let connection = history.connections[call.connection];
         is_covered[call.connection] |= call.ask.begins_strict_pipeline();
         let Some((at, Answer::Error(text))) = &call.answer else { continue };
-        if call.ask.writes().is_empty() || std::mem::replace(&mut has_failed[call.connection], true)
-        {
+        // One of Redis's own errors is an answer, not a failure.
+        let is_failure = !call.ask.writes().is_empty() && call.error_code() != Some("ERR");
+        if !is_failure || std::mem::replace(&mut has_failed[call.connection], true) {
             continue;
         }
         let node = history.node_of(call);
