@@ -155,7 +155,7 @@ impl Reads {
             protocol,
             floor: self.floor(read.floor, view.bounds()),
             stale_floor: read.stale_floor,
-            needs_quorum: self.needs_quorum,
+            needs_quorum: self.needs_quorum && !read.is_repeat,
             wants_validity: read.wants_validity,
             arrived: view.now.mono,
         };

@@ -80,6 +80,9 @@ pub struct Read {
     /// beyond the floor it holds.
     #[prost(bool, tag = "5")]
     pub wants_validity: bool,
+    /// It has been answered before, as of a time below `floor`. So it needs no second quorum.
+    #[prost(bool, tag = "6")]
+    pub is_repeat: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

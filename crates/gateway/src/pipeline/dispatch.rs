@@ -131,7 +131,7 @@ impl Pipeline {
         let rtt = parts.answers().map(|(shard, _)| shards.get(shard).rtt()).max();
         self.raise_floor(needed, shards);
         let floor = self.reads.repeat(positions, needed, shards.floor(), rtt.unwrap_or_default());
-        let template = self.read_template(floor, true);
+        let template = Read { is_repeat: true, ..self.read_template(floor, true) };
         // A read that is still out has missed this floor, and could make all behind it stale again.
         let sent = self.queue.range(positions.head..positions.cursor);
         let answered = sent.take_while(|command| command.is_answered()).count() as u64;
@@ -150,7 +150,7 @@ impl Pipeline {
 
     fn read_template(&self, floor: Time, wants_validity: bool) -> Read {
         let stale_floor = self.policy.allows_stale_reads.then_some(self.floor);
-        Read { id: 0, floor, stale_floor, op: Bytes::new(), wants_validity }
+        Read { floor, stale_floor, wants_validity, ..Read::default() }
     }
 
     fn send_read(&mut self, now: Duration, shards: &mut Shards) -> Result<(), Wait> {

@@ -224,3 +224,25 @@ fn four_changes_of_shard_may_be_too_many_for_a_strict_pipeline_only_on_a_detour(
     script.history.closures.clear();
     assert_eq!(judge(&script).unwrap_err().promise, "no errors");
 }
+
+/// Each repeat waited for a quorum again, and so overshot the time that its gateway had chosen.
+#[test]
+fn quorum_reads_of_busy_keys_in_two_shards_do_not_make_each_other_stale_for_ever() {
+    let mut script = Script::new(Plan { reads_need_quorum: true, ..Plan::new(2, 4) });
+    let [first, second] = [0, 1].map(|shard| script.tag(shard));
+    let writers = [script.client(0), script.client(4)];
+    // The reader's nearest replica of the first shard is in another region.
+    script.leave(2);
+    script.wait(1500);
+    let reader = script.client(6);
+    for turn in 0..200 {
+        for (writer, tag) in writers.into_iter().zip([&first, &second]) {
+            script.send(writer, vec![write(format!("APPEND {tag}a {turn},"))]);
+        }
+        if script.unanswered(reader) == 0 {
+            script.send(reader, vec![read(format!("MGET {first}a {second}a"))]);
+        }
+        script.wait(20);
+    }
+    script.end();
+}
