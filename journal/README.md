@@ -74,5 +74,6 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 - [deleting-and-replacing.md](deleting-and-replacing.md): simulating `DEL`, `FLUSHALL`, expiries and replaced machines
 - [check.md](check.md): judging millions of operations from outside
 - [audit.md](audit.md): an audit from the documents alone, and what it found
+- [judging-real-time.md](judging-real-time.md): strict serializability in all three checkers, and what wrong clocks excuse
 - [delay-proxy.md](delay-proxy.md): the wide-area network of a local cluster
 - [load-generator.md](load-generator.md): a load generator that cannot flatter
