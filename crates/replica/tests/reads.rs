@@ -181,6 +181,7 @@ fn an_expiry_ends_an_answer_and_has_a_commit_wait_of_its_own() {
     shard.write(0, 2, &["incr b"], Some(shard.now.wall + 100 * MILLISECOND));
     shard.run(5);
     shard.ask("get a", 0, None);
+    shard.run(1);
     let expiry = shard.answer().unwrap().valid_until + 1;
     assert_eq!(shard.read("get a", expiry - 1).reply, Reply::bulk("alive"));
     shard.ask("get a", expiry, None);

@@ -80,7 +80,8 @@ fn malformed_and_endless_frames_end_only_their_own_connection() {
     }
     let endless =
         format!("*1000\r\n{}", format!("$1000000\r\n{}\r\n", "x".repeat(1_000_000)).repeat(80));
-    assert!(!target.exchange(endless.as_bytes(), false).starts_with('+'));
+    let answer = target.exchange(endless.as_bytes(), true);
+    assert!(answer.starts_with("-ERR") && answer.contains("over the limit"), "{answer}");
     target.exchange(b"POST / HTTP/1.1\r\nHost: here\r\n\r\nflushall\r\n", false);
     assert_eq!(target.exchange(b"*3\r\n$3\r\nset\r\n$9\r\nbystander\r\n$9\r\ncut", true), "");
     target.assert_unharmed();

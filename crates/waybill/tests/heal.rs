@@ -45,13 +45,13 @@ fn held_writes_apply_once_and_in_order_after_a_short_cut() {
     // was only answered after its end.
     let timeline = report["timeline"].as_array().unwrap();
     let [cut, heal] = [0, 1].map(|it| report["faults"][it]["second"].as_u64().unwrap() as usize);
-    for seconds in [&timeline[cut + 1..heal - 1], &timeline[heal..]] {
-        let went_on = |class: &str, region: &str| {
-            seconds.iter().any(|second| second[class][region]["per_second"].as_f64() > Some(0.0))
-        };
-        assert!(went_on("pop", "eu"), "pops went on elsewhere");
-        assert!(went_on("read", CUT_OFF), "reads went on in the region");
-    }
+    let (during, after) = (&timeline[cut + 1..heal - 1], &timeline[heal..]);
+    let went_on = |seconds: &[Value], class: &str, region: &str| {
+        seconds.iter().any(|second| second[class][region]["per_second"].as_f64() > Some(0.0))
+    };
+    assert!(went_on(during, "pop", "eu") && went_on(after, "pop", "eu"), "pops went on elsewhere");
+    assert!(!went_on(during, "read", CUT_OFF), "a region that was cut off answered a default read");
+    assert!(went_on(after, "read", CUT_OFF), "reads came back in the region");
 }
 
 #[test]
@@ -95,6 +95,8 @@ fn heal(scale: Scale) -> Value {
     eventually("a write to be refused", || {
         probe.call(&["DEL", "probe"]).unwrap().is_error().then_some(())
     });
+    assert_eq!(call(&mut probe, "READONLY"), Reply::OK);
+    assert_eq!(call(&mut probe, "EXISTS probe"), Reply::Integer(0), "READONLY reads go on");
     pile_up(
         &mut holders,
         scale.writes_each,
