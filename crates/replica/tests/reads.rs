@@ -185,7 +185,7 @@ fn an_expiry_ends_an_answer_and_has_a_commit_wait_of_its_own() {
     let expiry = shard.answer().unwrap().valid_until + 1;
     assert_eq!(shard.read("get a", expiry - 1).reply, Reply::bulk("alive"));
     shard.ask("get a", expiry, None);
-    shard.run_until(expiry);
+    shard.run_until(expiry + MILLISECOND);
     assert_eq!(shard.answer(), None);
     shard.run(1);
     assert_eq!(shard.answer().unwrap().reply, "$-1\r\n");
