@@ -54,6 +54,9 @@ nothing about the judge.
   blamed a read that waited past its deadline, because the late write stood behind one.
 - **Quorum reads that starved**, in 2 of 700 seeds, of which a tenth use that setting. Each repeat of a stale part waited for a
   new quorum, and so overshot the time that its gateway had chosen. A repeat now skips the quorum.
+- **Quorum reads do not make the clock needless across shards.** We made the clock's bounds wrong on purpose, by trusting wall clocks that
+  were 100 ms apart. With quorum reads, 9 of 60 calm seeds still broke: a pipeline of reads, or an `MGET`, saw a later write in
+  one shard and missed an earlier one in another. Its parts agree on one order time, and order times were then out of real-time order.
 
 The judges had three faults of their own. An `EXEC` that was aborted unsent counted as a write, which bound a `READONLY`
 connection to real time. A held write's `ERR` counted as a failure. And a failing seed took some 15 s to explain, because the
@@ -61,8 +64,8 @@ search for a cycle began again from every point behind it.
 
 ## One crate for `check` and the simulator
 
-`history` holds the calls and answers, the table of commands, the model of Redis, and the graph with its search. Each of these
-was written twice before. It did not make the code shorter: the two checkers and the new crate came to 9,040 lines, against
+`history` holds the calls and answers, the table of commands, the model of Redis, and the graph with its search. All but the
+model were written twice before. It did not make the code shorter: the two checkers and the new crate came to 9,040 lines, against
 9,029. One parser for both is longer than either's shortcuts were.
 
 Each judge keeps its own index of the calls. The simulator checks an order that the replicas claim, so it can run any command
