@@ -42,7 +42,7 @@ pub mod cost {
     /// Replacing or removing what was found.
     pub const CHANGE: usize = 300;
     /// Stepping to the next key, or the next field of a large hash.
-    pub const NEXT_ENTRY: usize = 120;
+    pub const NEXT_ENTRY: usize = 200;
     /// Stepping to the next item of a list.
     pub const NEXT_ITEM: usize = 6;
     /// Saving a key in the undo log, and restoring it if need be.

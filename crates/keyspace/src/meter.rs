@@ -67,9 +67,9 @@ impl Meter {
         }
     }
 
-    /// A meter for many commands, which carry `request_bytes` in all. Storing those is not counted.
+    /// A meter for many commands, which carry `request_bytes` in all. It always has enough to store those.
     pub fn for_transaction(room: usize, request_bytes: usize) -> Meter {
-        let work_limit = Cell::new(WORK_MAX + request_bytes / 2);
+        let work_limit = Cell::new(WORK_MAX.max(WORK_MAX / 8 + request_bytes / 2));
         Meter { is_transaction: true, work_limit, ..Meter::new(room) }
     }
 
@@ -137,6 +137,13 @@ impl Meter {
     /// Whether a command that can return part of its answer, such as `SCAN`, should do so now.
     pub(crate) fn is_time_to_pause(&self) -> bool {
         self.work.get() > WORK_MAX / 4
+    }
+
+    /// Stops a request at once if it is sure to need more work than it has left.
+    pub(crate) fn expect(&self, reason: Excess, least_work: usize) {
+        if self.work.get().saturating_add(least_work) > self.work_limit.get() {
+            self.stop(reason);
+        }
     }
 
     /// Counts the work of copying a string of `bytes` into a reply.

@@ -41,6 +41,7 @@ const VALUES: &[(&str, usize)] = &[
     ("rpush blocks x:5000*1000", 20),
     ("rpush heavy x:16777216", 4),
     ("hset wide field#*40000", 60),
+    ("hset medium field#*40000", 3),
     ("hset fat field# x:1000000", 50),
     ("hset packed field#*256", 1),
     ("set string x:16777216", 1),
@@ -62,6 +63,8 @@ const KNOWN: &[(&str, Form)] = &[
     ("lpos jobs absent", Form::Pipeline),
     ("incrbyfloat string 1", Form::Multi(26_000)),
     ("incr key#", Form::Multi(26_000)),
+    ("hset wide x:16777216 x:1000", Form::Multi(3)),
+    ("hgetall medium", Form::Alone),
     ("lrem jobs 0 x:200", Form::Alone),
     ("lrange long 0 -1", Form::Alone),
     ("lrange long 0 249999", Form::Alone),
@@ -200,7 +203,7 @@ fn report<'a>(keyspace: &Keyspace, requests: impl Iterator<Item = (&'a str, Form
 
 /// A request in the shape of the command's syntax, filled with extreme arguments.
 fn random_line(command: &Command, rng: &mut ChaCha8Rng) -> String {
-    const KEYS: &str = "long empties jobs blocks heavy wide fat packed string text number \
+    const KEYS: &str = "long empties jobs blocks heavy wide medium fat packed string text number \
         x:1000000 key# absent# new";
     const NUMBERS: &str = "0 1 -1 2 100 4000 25000 -100000 500000 4000000 16777215 -16777215 \
         9223372036854775807 1e-4000 1e4000";

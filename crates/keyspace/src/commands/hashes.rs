@@ -176,15 +176,15 @@ pub fn hstrlen(db: &mut Reader, args: &[Bytes]) -> Outcome {
 }
 
 pub fn hgetall(db: &mut Reader, args: &[Bytes]) -> Outcome {
-    Ok(Reply::Map(pairs(read(db, &args[1])?.fields_from(0, db.meter))))
+    Ok(Reply::Map(pairs(read(db, &args[1])?.fields(db.meter))))
 }
 
 pub fn hkeys(db: &mut Reader, args: &[Bytes]) -> Outcome {
-    Ok(names(read(db, &args[1])?.fields_from(0, db.meter)))
+    Ok(names(read(db, &args[1])?.fields(db.meter)))
 }
 
 pub fn hvals(db: &mut Reader, args: &[Bytes]) -> Outcome {
-    let fields = read(db, &args[1])?.fields_from(0, db.meter);
+    let fields = read(db, &args[1])?.fields(db.meter);
     Ok(Reply::Array(fields.map(|(_, value)| value.to_reply()).collect()))
 }
 

@@ -7,6 +7,7 @@ use crate::collections::{End, List, scan_cost};
 use crate::command::Outcome;
 use crate::errors::{NO_SUCH_KEY, SYNTAX, error};
 use crate::limits::cost;
+use crate::meter::Excess;
 use crate::value::Entry;
 use bytes::Bytes;
 use resp::Reply;
@@ -83,6 +84,7 @@ pub fn lrange(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let (start, stop) = (integer(&args[2])?, integer(&args[3])?);
     let list = read(db, &args[1])?.ok_or(Reply::Array(Vec::new()))?;
     let range = resolve_range(start, stop, list.len());
+    db.meter.expect(Excess::Reply, range.len() * (cost::copy(0) + cost::reply(&Reply::Nil)));
     let items = list.items_from(range.start, db.meter).take(range.len());
     Ok(Reply::Array(items.map(Reply::bulk).collect()))
 }

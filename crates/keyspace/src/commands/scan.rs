@@ -10,7 +10,8 @@ use crate::access::Reader;
 use crate::collections::Named;
 use crate::command::Outcome;
 use crate::errors::{self, OTHER_SHARD, SYNTAX, error};
-use crate::meter::Meter;
+use crate::limits::cost;
+use crate::meter::{Excess, Meter};
 use crate::value::{Blob, Entry, Hash};
 use bytes::Bytes;
 use cluster::SLOTS;
@@ -124,12 +125,13 @@ pub fn hscan(db: &mut Reader, args: &[Bytes]) -> Outcome {
             let fields = table.scan(position, meter).map(|(at, field)| (at >> 32, field));
             page(fields, count, 0, meter, visit)
         }
-        packed => page(packed.fields_from(0, meter).map(|it| (0, it)), count, 0, meter, visit),
+        packed => page(packed.fields(meter).map(|it| (0, it)), count, 0, meter, visit),
     })
 }
 
 pub fn keys(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let (keyspace, _) = db.everything();
+    db.meter.expect(Excess::Work, keyspace.key_count() * cost::NEXT_ENTRY);
     let entries = db.entries_from(keyspace.slots().start, 0);
     let found = entries.filter_map(|(_, _, entry)| matching_key(db, entry, &args[1]));
     Ok(Reply::Array(found.collect()))

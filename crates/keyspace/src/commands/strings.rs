@@ -204,7 +204,10 @@ fn overwrite(db: &mut Writer, place: Place, offset: usize, part: &[u8]) -> Outco
     }
     let old_length = current(db, place)?.map_or(0, |value| value.as_slice().len());
     let length = old_length.max(end);
-    if db.get(place).is_none() {
+    if db.get(place).is_none() && offset == 0 {
+        store(db, place, part, None);
+        return Ok(count(length));
+    } else if db.get(place).is_none() {
         store(db, place, b"", None);
     }
     db.charge_unsharing(place, old_length);

@@ -78,6 +78,15 @@ impl<'a> Hash<'a> {
         fields.into_iter().flatten().take_while(|&field| charge_field(field, meter))
     }
 
+    /// Every field, for a reply.
+    pub fn fields(self, meter: &Meter) -> impl Iterator<Item = (&'a [u8], Blob<'a>)> {
+        if let Hash::Table(table) = self {
+            meter
+                .expect(Excess::Reply, table.fields.len() * (cost::NEXT_ENTRY + 2 * cost::copy(0)));
+        }
+        self.fields_from(0, meter)
+    }
+
     /// Every field. A command may use this only on a packed hash.
     pub fn unmetered(self) -> impl Iterator<Item = (&'a [u8], Blob<'a>)> {
         self.unmetered_from(0)
@@ -162,7 +171,7 @@ enum Field {
 
 impl Field {
     fn new(name: &[u8], value: &[u8]) -> Field {
-        if value.len() >= SHARED_BYTES_MIN {
+        if value.len().max(name.len()) >= SHARED_BYTES_MIN {
             return Field::Shared(Arc::new((name.into(), Bytes::copy_from_slice(value))));
         }
         let mut bytes = SmallVec::<[u8; 512]>::new();
