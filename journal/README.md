@@ -10,6 +10,9 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 - [failover.md](failover.md): sealing a dead lane in two one-way trips
 - [slow-lanes.md](slow-lanes.md): keeping one bad link or slow node from setting everyone's tail
 - [large-messages.md](large-messages.md): large envelopes in pieces, and deadlines that follow progress
+- [head-starts.md](head-starts.md): stamping ahead of the clock, so that reads need not wait
+- [stragglers.md](stragglers.md): how a replica learns that it is the slow one
+- [safety-and-liveness.md](safety-and-liveness.md): keeping the heuristics from the safety rules' state
 - [beat-intervals.md](beat-intervals.md): how often to beat, for latency and for idle cost
 - [proved-clock.md](proved-clock.md): bounds on the cluster's clock, from majorities of votes
 

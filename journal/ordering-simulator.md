@@ -93,7 +93,7 @@ lengths only made collisions rare, and made this one possible. Options:
 | Stay at boot 0 until a quorum has answered | Peers answer only the highest boot, so this needs a new kind of message. |
 | **Claim first, with a boot that can never start** | Chosen: no new message or field, and no chance involved. |
 
-Boot numbers now come in eras of 2^20 (`order/src/succession.rs`). A newcomer takes the next odd era, and only when a start's
+Boot numbers now come in eras of 2^20 (`order/src/safety/succession.rs`). A newcomer takes the next odd era, and only when a start's
 quorum has answered that claim does it enter the even era above. That quorum meets the one with which its predecessor
 started, so whatever the predecessor ever announced is in a lower era. A replacement's start takes two more round trips.
 

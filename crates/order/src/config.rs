@@ -44,17 +44,18 @@ pub struct Config {
     pub seed: u64,
     /// A fingerprint of this replica's address, by which a replaced machine knows to retire.
     pub address: u64,
-    /// How long news may wait after the last beat. Less where a round trip is short.
+    /// How long news may wait after the last heartbeat. It shrinks where RTTs are under 100 ms.
     pub beat_gap: Duration,
-    /// How long envelopes may wait for the disk after the last write began. Likewise.
+    /// How long envelopes may wait for the disk after the last write began. It shrinks where
+    /// RTTs are under 100 ms.
     pub sync_gap: Duration,
-    /// The most time between two beats while some lane has written recently.
+    /// The most time between two heartbeats while some lane has written recently.
     pub active_beat: Duration,
-    /// The most time between two beats otherwise.
+    /// The most time between two heartbeats in an idle shard.
     pub idle_beat: Duration,
     /// The least silence after which a lane is suspected. Stretches on a slow or jittery network.
     pub patience: Duration,
-    /// How far a lane's promises may trail the majority's clocks, beyond a round trip.
+    /// How far a lane's promises may trail the majority's clocks, beyond an RTT.
     pub trail_limit: Duration,
     /// What the head start allows, beyond the network's delays, for fsyncs, batching and jitter.
     /// It shrinks in proportion where an envelope is saved in under 50 ms.
@@ -65,13 +66,14 @@ pub struct Config {
     pub repair_after: Duration,
     /// How far ahead of the clock the ceiling is written. A restart waits this long at most.
     pub ceiling_lead: Duration,
-    /// Applied envelopes kept in memory for peers that lack them.
+    /// How many bytes of applied envelopes are kept in memory for peers that lack them.
     pub retained_bytes: usize,
-    /// Or this share of the state's size, if that is more: a large replica takes longer to restart.
+    /// This share of the state's size is kept instead, if that is more, since a large replica takes
+    /// longer to restart.
     pub retained_share: f64,
     /// Envelopes are refused while this much waits for the disk.
     pub unsynced_bytes: usize,
-    /// The most bytes of envelopes that go with one beat. The rest follow in chunks.
+    /// The most bytes of envelopes that go with one heartbeat. The rest follow in chunks.
     pub beat_bytes: usize,
     /// The size of a chunk. A slow link must still deliver one well within a fetch's deadline.
     pub chunk_bytes: usize,
@@ -133,6 +135,16 @@ impl Config {
     #[cfg(feature = "mutations")]
     pub(crate) fn keeps(&self, rule: Rule) -> bool {
         self.without != Some(rule)
+    }
+
+    #[cfg(feature = "mutations")]
+    pub(crate) fn keeps_every_rule(&self) -> bool {
+        self.without.is_none()
+    }
+
+    #[cfg(not(feature = "mutations"))]
+    pub(crate) fn keeps_every_rule(&self) -> bool {
+        true
     }
 
     #[cfg(not(feature = "mutations"))]

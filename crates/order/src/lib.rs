@@ -5,10 +5,10 @@
 //! knowing when that order is final:
 //!
 //! - An envelope is **saved** once a majority has it on disk. Replicas say how far they hold each
-//!   lane in their *beats*, which all peers hear, so everyone counts for itself (`commit`).
+//!   lane in their *heartbeats*, which all peers hear, so everyone counts for itself (`commit`).
 //! - The **horizon** is the time up to which no unknown envelope can still appear. Each lane's
-//!   owner *promises* in its beats to write nothing more up to some time (`beat`).
-//! - Everyone thus waits for every open lane. A lane that goes quiet is suspected (`watch`) and its
+//!   owner *promises* in its heartbeats to write nothing more up to some time (`heartbeat`).
+//! - Everyone thus waits for every open lane. A lane that goes quiet is suspected, and its
 //!   *term* is **sealed** by a vote on where it ends (`seal`). Its owner later *knocks* to open the
 //!   next term (`tenure`).
 //! - A replica cannot tell that its disk is old, so each start is a new **boot** that relearns
@@ -17,9 +17,10 @@
 //! - All of this holds within one **founding** of the shard. A disk from before a `restore` or a
 //!   second `form` belongs to another, and is ignored (`founding`).
 //!
-//! Lost envelopes are fetched (`fetch`), large ones travel in parts (`pieces`), broken links are
-//! bridged (`link`), and history is dropped once applied (`prune`).
-//! `docs/protocol.md` tells the whole story.
+//! Those modules are in `safety`. The heuristics that decide *when* to suspect, send, reopen or fetch
+//! are in `liveness`, where they can read that state but not write it, and `advice` joins the two.
+//! Lost envelopes are fetched (`fetch`), large ones travel in parts (`pieces`), and broken links are
+//! bridged (`transport`). `docs/protocol.md` tells the whole story.
 //!
 //! # Driving an [`Order`]
 //!
@@ -40,43 +41,31 @@ compile_error!(
     "the `mutations` feature breaks the protocol on purpose; it is for test builds only"
 );
 
-mod barrier;
-mod beat;
-mod clock;
-mod commit;
+mod advice;
+mod alarm;
 mod config;
-mod disk;
 mod envelope;
 mod fetch;
-mod founding;
-mod head_start;
-mod lane;
-mod link;
+mod liveness;
 mod message;
 mod order;
-mod peer;
 mod pieces;
-mod prune;
 mod record;
-mod seal;
-mod start;
+mod safety;
 mod status;
-mod straggler;
-mod succession;
-mod tenure;
-mod watch;
+mod transport;
 
 use std::time::Duration;
 
 pub use config::{Config, MAX_REPLICAS, Rule};
-pub use disk::{LogRoom, Synced, Write, hurried};
 pub use envelope::{Envelope, Position};
-pub use founding::{founding_record, is_founding_record};
-pub use link::Outgoing;
 pub use message::{MessageKind, message_kind};
 pub use order::{CheckOps, Order};
-pub use prune::{Cut, founding_at};
+pub use safety::cut::{Cut, founding_at};
+pub use safety::disk::{LogRoom, Synced, Write, hurried};
+pub use safety::founding::{founding_record, is_founding_record};
 pub use status::{Counters, Event, LaneState, LaneStatus, PeerStatus, Phase, Status, Suspicion};
+pub use transport::Outgoing;
 
 /// Order time: nanoseconds since the Unix epoch, on a hybrid logical clock.
 pub type Time = u64;

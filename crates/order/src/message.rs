@@ -6,9 +6,9 @@
 use bytes::Bytes;
 
 use crate::envelope::Position;
-use crate::founding::{Founding, Mark};
 use crate::pieces::{Offset, Piece};
 use crate::record::{self, Ballot, Boot, Proposal, TermRecord};
+use crate::safety::founding::{Founding, Mark};
 use crate::{Error, MAX_NUMBER, Time, ensure};
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -35,7 +35,7 @@ pub(crate) struct Message {
     pub envelopes: Vec<Bytes>,
     #[prost(oneof = "Body", tags = "9, 10, 11, 12, 13, 14, 17")]
     pub body: Option<Body>,
-    /// Absent while the author's disk has none.
+    /// The founding of the author's disk, if it has one yet.
     #[prost(message, optional, tag = "15")]
     pub founding: Option<Founding>,
     /// Asks the replicas outside the author's founding to confirm their own.
@@ -72,20 +72,20 @@ pub(crate) struct Beat {
     /// Asks for an echo at once.
     #[prost(bool, tag = "3")]
     pub hurry: bool,
-    /// The author's envelopes past this position did not fit in the beat, and follow in chunks.
+    /// The author's envelopes past this position did not fit in the heartbeat, and follow in chunks.
     #[prost(message, optional, tag = "4")]
     pub chunks_after: Option<Position>,
 }
 
-/// What a beat says about one lane and its owner.
+/// What a heartbeat says about one lane and its owner.
 #[derive(Clone, Copy, PartialEq, prost::Message)]
 pub(crate) struct LaneReport {
     /// The highest term on the author's disk.
     #[prost(uint64, tag = "1")]
     pub term: u64,
     #[prost(message, required, tag = "2")]
-    pub stock: Stock,
-    /// The author has fenced the term in which its stock ends, so it acknowledges none of it.
+    pub range: HeldRange,
+    /// The author has fenced the term in which its range ends, so it acknowledges none of it.
     #[prost(bool, tag = "3")]
     pub fenced: bool,
     /// The latest seal that the author knows.
@@ -96,7 +96,7 @@ pub(crate) struct LaneReport {
     pub promise: Option<Promise>,
     #[prost(message, optional, tag = "6")]
     pub echo: Option<Echo>,
-    /// The author's round trip to the owner in microseconds, or 0 if it does not hear it.
+    /// The author's RTT to the owner in microseconds, or 0 if it does not hear it.
     #[prost(uint32, tag = "7")]
     pub rtt: u32,
     /// How late the author finds the owner's heartbeats, or its own disk, in milliseconds.
@@ -107,7 +107,7 @@ pub(crate) struct LaneReport {
 impl LaneReport {
     /// The prefix that the author acknowledges.
     pub fn seen(&self) -> Position {
-        self.stock.held.unless_fenced(self.fenced)
+        self.range.held.unless_fenced(self.fenced)
     }
 }
 
@@ -119,7 +119,7 @@ impl Position {
 
 /// The part of a lane that a replica can serve: everything after `kept`, up to `held`.
 #[derive(Clone, Copy, PartialEq, prost::Message)]
-pub(crate) struct Stock {
+pub(crate) struct HeldRange {
     #[prost(message, required, tag = "1")]
     pub kept: Position,
     #[prost(message, required, tag = "2")]
@@ -135,7 +135,7 @@ pub(crate) struct Promise {
     pub time: Time,
 }
 
-/// The latest beat heard from a replica, handed back to it.
+/// The latest heartbeat heard from a replica, handed back to it.
 #[derive(Clone, Copy, PartialEq, prost::Message)]
 pub(crate) struct Echo {
     #[prost(uint64, tag = "1")]
@@ -206,7 +206,7 @@ pub(crate) struct Answer {
     #[prost(fixed64, tag = "3")]
     pub clock: Time,
     #[prost(message, repeated, tag = "4")]
-    pub stocks: Vec<Stock>,
+    pub ranges: Vec<HeldRange>,
     #[prost(message, repeated, tag = "5")]
     pub terms: Vec<TermRecord>,
 }
@@ -268,8 +268,8 @@ impl Body {
             Body::Vote(vote) => ensure(is_lane(vote.lane) && vote.is_sane(), "vote"),
             Body::Hello(_) | Body::Confirm(_) => Ok(()),
             Body::Answer(answer) => {
-                ensure(answer.clock < MAX_NUMBER && answer.stocks.len() == replicas, "answer")?;
-                ensure(answer.stocks.iter().all(Stock::is_sane), "answer")?;
+                ensure(answer.clock < MAX_NUMBER && answer.ranges.len() == replicas, "answer")?;
+                ensure(answer.ranges.iter().all(HeldRange::is_sane), "answer")?;
                 answer.terms.iter().try_for_each(|term| term.check(replicas))
             }
             Body::Fetch(fetch) => ensure(is_lane(fetch.lane), "fetch"),
@@ -281,7 +281,7 @@ impl Body {
     }
 }
 
-impl Stock {
+impl HeldRange {
     fn is_sane(&self) -> bool {
         self.kept.is_sane() && self.held.is_sane()
     }
@@ -290,7 +290,7 @@ impl Stock {
 impl LaneReport {
     fn is_sane(&self) -> bool {
         self.term < MAX_NUMBER
-            && self.stock.is_sane()
+            && self.range.is_sane()
             && self.seal.is_none_or(Position::is_sane)
             && self.promise.is_none_or(|p| p.last.is_sane() && p.time < MAX_NUMBER)
             && self.echo.is_none_or(|echo| echo.time < MAX_NUMBER)

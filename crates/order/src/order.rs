@@ -7,27 +7,35 @@ use bytes::Bytes;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::barrier::Rounds;
-use crate::beat::Beats;
-use crate::clock::Clock;
-use crate::commit::Progress;
-use crate::disk::Disk;
+use crate::alarm::Alarm;
 use crate::envelope::{Envelope, Position};
-use crate::fetch::Fetches;
-use crate::founding::Lineage;
-use crate::head_start::HeadStart;
-use crate::lane::Lane;
-use crate::link::Outgoing;
+use crate::liveness::ballots::BallotTimers;
+use crate::liveness::failure_detector::FailureDetector;
+use crate::liveness::fetch_server::FetchServer;
+use crate::liveness::head_start::HeadStart;
+use crate::liveness::heartbeat_timer::HeartbeatTimer;
+use crate::liveness::link_stats::LinkStats;
+use crate::liveness::pace::Pace;
+use crate::liveness::reopening::Reopening;
+use crate::liveness::repair::Repair;
+use crate::liveness::retention::Retention;
+use crate::liveness::start_delay::StartDelay;
+use crate::liveness::straggler::Straggler;
 use crate::message::{Body, Message};
-use crate::peer::Peer;
-use crate::prune::{Cut, Retention};
 use crate::record::{self, Boot, Member, Record, TermRecord};
-use crate::seal::Sealings;
-use crate::start::Life;
+use crate::safety::barrier::Barriers;
+use crate::safety::clock::Clock;
+use crate::safety::commit::Progress;
+use crate::safety::cut::Cut;
+use crate::safety::disk::Disk;
+use crate::safety::founding::Lineage;
+use crate::safety::lane::Lane;
+use crate::safety::peer::Peer;
+use crate::safety::seal::Sealings;
+use crate::safety::start::Life;
+use crate::safety::tenure::Tenure;
 use crate::status::{Counters, Event};
-use crate::straggler::Straggler;
-use crate::tenure::Tenure;
-use crate::watch::Watch;
+use crate::transport::Outgoing;
 use crate::{Config, Error, MAX_NUMBER, MAX_REPLICAS, Now, Rule, ensure};
 
 /// Events that nobody polls are dropped, oldest first.
@@ -44,35 +52,43 @@ pub struct Order {
     pub(crate) rng: ChaCha8Rng,
     check_ops: CheckOps,
 
-    // Kept on disk.
+    // The state of the safety rules that is kept on disk.
     pub(crate) lineage: Lineage,
     pub(crate) lanes: Vec<Lane>,
     pub(crate) boots: Vec<Boot>,
     pub(crate) member: Option<Member>,
     pub(crate) clock: Clock,
 
-    // Lost in a crash. Each is looked after by the module that defines it.
+    // The state of the safety rules that is lost in a crash.
     pub(crate) life: Life,
     /// One for each lane. My own holds my own acknowledgements, time and promise.
     pub(crate) peers: Vec<Peer>,
     pub(crate) progress: Progress,
     pub(crate) tenure: Tenure,
-    pub(crate) beats: Beats,
-    pub(crate) rounds: Rounds,
-    pub(crate) watch: Watch,
+    pub(crate) barriers: Barriers,
+    pub(crate) sealings: Sealings,
+
+    // The heuristics.
+    /// One for each lane.
+    pub(crate) links: Vec<LinkStats>,
+    pub(crate) failure_detector: FailureDetector,
     pub(crate) straggler: Straggler,
     pub(crate) head_start: HeadStart,
-    pub(crate) sealings: Sealings,
-    pub(crate) fetches: Fetches,
+    pub(crate) heartbeat_timer: HeartbeatTimer,
+    pub(crate) pace: Pace,
+    pub(crate) reopening: Reopening,
+    pub(crate) ballot_timers: BallotTimers,
+    pub(crate) start_delay: StartDelay,
+    pub(crate) repair: Repair,
+    pub(crate) fetch_server: FetchServer,
     pub(crate) retention: Retention,
-    pub(crate) state_bytes: usize,
 
     // Output.
     pub(crate) disk: Disk,
     pub(crate) outbox: VecDeque<Outgoing>,
     pub(crate) counters: Counters,
     events: VecDeque<Event>,
-    wake: Duration,
+    pub(crate) alarm: Alarm,
 }
 
 impl Order {
@@ -127,20 +143,25 @@ impl Order {
             peers: (0..replicas).map(|_| Peer::default()).collect(),
             progress: Progress::default(),
             tenure: Tenure::default(),
-            beats: Beats::default(),
-            rounds: Rounds::default(),
-            watch: Watch::default(),
+            barriers: Barriers::default(),
+            sealings: Sealings::default(),
+            links: (0..replicas).map(|_| LinkStats::default()).collect(),
+            failure_detector: FailureDetector::default(),
             straggler: Straggler::default(),
             head_start: HeadStart::default(),
-            sealings: Sealings::default(),
-            fetches: Fetches::default(),
+            heartbeat_timer: HeartbeatTimer::default(),
+            pace: Pace::default(),
+            reopening: Reopening::default(),
+            ballot_timers: BallotTimers::default(),
+            start_delay: StartDelay::default(),
+            repair: Repair::default(),
+            fetch_server: FetchServer::default(),
             retention: Retention::default(),
-            state_bytes: 0,
             disk: Disk::default(),
             outbox: VecDeque::new(),
             counters: Counters::default(),
             events: VecDeque::new(),
-            wake: Duration::ZERO,
+            alarm: Alarm::default(),
         }
     }
 
@@ -210,7 +231,7 @@ impl Order {
         self.learn_envelopes(&message.envelopes)?;
         match &message.body {
             _ if !is_current => {}
-            Some(Body::Beat(beat)) => self.handle_beat(&message, beat)?,
+            Some(Body::Beat(beat)) => self.handle_heartbeat(&message, beat)?,
             Some(Body::Vote(vote)) => self.handle_vote(author, *vote)?,
             Some(Body::Hello(hello)) => self.handle_hello(&message, *hello),
             Some(Body::Answer(answer)) => self.handle_answer(&message, answer)?,
@@ -220,23 +241,10 @@ impl Order {
         Ok(())
     }
 
-    fn note_heard(&mut self, from: usize, message: &Message) {
-        let (now, author) = (self.now.mono, message.author as usize);
-        let peer = &mut self.peers[author];
-        if from == author {
-            peer.heard_directly = Some(now);
-        }
-        if message.sent > peer.word.newest || peer.word.newest == 0 {
-            (peer.word.newest, peer.word.deaf_to) = (message.sent, message.deaf_to);
-            peer.record_wall(now, message.wall, message.sent);
-            peer.heard = Some(now);
-        }
-    }
-
     /// Does whatever is due. Call it after each round of input, and at [`Order::next_wake`].
     pub fn advance(&mut self, now: Now) {
         self.set_now(now);
-        self.wake = self.now.mono + self.config.idle_beat;
+        self.alarm = Alarm::new(self.now.mono, self.now.mono + self.config.idle_beat);
         if self.is_retired() {
             return self.advance_disk();
         }
@@ -244,12 +252,13 @@ impl Order {
         self.advance_start();
         if self.is_started() {
             self.renew_ceiling();
-            self.advance_watch();
+            self.seal_suspects();
             self.advance_seals();
             self.advance_tenure();
-            self.advance_beats();
+            self.advance_heartbeats();
             self.advance_commit();
-            self.advance_rounds();
+            self.pace = self.pace.reviewed(self);
+            self.advance_barriers();
         }
         self.advance_fetches();
         self.advance_disk();
@@ -258,10 +267,10 @@ impl Order {
 
     /// When [`Order::advance`] must next be called, on the monotonic clock.
     pub fn next_wake(&self) -> Duration {
-        self.wake
+        self.alarm.rings_at()
     }
 
-    /// The next line of the story, for the log.
+    /// The next event, for the operator's log.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }
@@ -270,16 +279,8 @@ impl Order {
         self.now = Now { mono: now.mono.max(self.now.mono), wall: now.wall };
     }
 
-    /// Whether `deadline` has come. If not, makes sure to be woken for it.
-    pub(crate) fn is_due(&mut self, deadline: Duration) -> bool {
-        if deadline > self.now.mono {
-            self.wake = self.wake.min(deadline);
-        }
-        deadline <= self.now.mono
-    }
-
     pub(crate) fn wake_now(&mut self) {
-        self.wake = self.wake.min(self.now.mono);
+        self.alarm.ring(self.now.mono);
     }
 
     pub(crate) fn emit(&mut self, event: Event) {
@@ -306,7 +307,7 @@ impl Order {
         let lane = envelope.lane;
         self.learn_term(lane, envelope.term);
         self.clock.raise(envelope.time);
-        self.beats.note_envelope(self.now.mono, envelope.time);
+        self.heartbeat_timer.note_envelope(self.now.mono, envelope.time);
         if self.lanes[lane].fits(&envelope) && !self.is_disk_behind() {
             self.hold(envelope);
             self.hold_early(lane);
@@ -347,7 +348,7 @@ impl Order {
         self.log(Record::Term(news));
         if let Some(seq) = news.seal {
             self.counters.seals += 1;
-            self.beats.wanted = true;
+            self.heartbeat_timer.note_news();
             self.emit(Event::Sealed { lane, end: Position::new(news.term, seq) });
         }
         self.hold_early(lane);

@@ -8,7 +8,7 @@ use std::fmt;
 use bytes::{Buf, Bytes};
 
 use crate::envelope::Position;
-use crate::founding::{Founding, Mark};
+use crate::safety::founding::{Founding, Mark};
 use crate::{Error, MAX_NUMBER, Time, ensure};
 
 const VERSION: u8 = 2;

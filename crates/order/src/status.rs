@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::envelope::Position;
 use crate::order::Order;
-use crate::start::Life;
+use crate::safety::start::Life;
 use crate::{Now, Time};
 
 /// Where a replica is in its life.
@@ -56,7 +56,7 @@ pub struct LaneStatus {
 pub struct PeerStatus {
     /// Its lane.
     pub lane: usize,
-    /// The shortest recent round trip.
+    /// The shortest recent RTT.
     pub rtt: Option<Duration>,
     /// Time since it was last heard by any path, if ever.
     pub silence: Option<Duration>,
@@ -231,11 +231,11 @@ impl Order {
     }
 
     fn peer_status(&self, lane: usize, now: Now) -> PeerStatus {
-        let peer = &self.peers[lane];
+        let peer = &self.links[lane];
         PeerStatus {
             lane,
             rtt: peer.measured_rtt(),
-            silence: peer.heard.map(|heard| now.mono.saturating_sub(heard)),
+            silence: peer.silence(now.mono),
             direct: self.hears_directly(lane),
             clock_offset: peer.wall(now.mono).map(|wall| wall.wrapping_sub(now.wall) as i64),
         }

@@ -184,6 +184,7 @@ impl World {
         }
         self.start_io(index);
         let process = self.process(index);
+        process.order.check_invariants();
         process.wake = process.launched + process.order.next_wake();
         if process.order.has_left() {
             self.note(index, || "has left".into());

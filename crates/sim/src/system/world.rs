@@ -405,6 +405,7 @@ impl World {
                 node.rebuilding.remove(&hosted.shard);
             }
             let order = hosted.replica.order();
+            order.check_invariants();
             let is_stray = self.strays.contains(&machine);
             let may_retire = machine != id.node || is_stray;
             promise!("replacing", !order.is_retired() || may_retire, "n{machine} retires");

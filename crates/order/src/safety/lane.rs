@@ -26,9 +26,11 @@ pub(crate) struct Lane {
     pub top: u64,
     /// What is known of each term from `kept.term` on. A term with nothing to say is absent.
     terms: BTreeMap<u64, TermRecord>,
+    /// Envelopes up to here have been dropped from memory.
     pub kept: Position,
     /// The last envelope applied.
     pub cursor: Position,
+    /// The last envelope held, or the start of a term of which none is.
     pub head: Position,
     applied: VecDeque<Envelope>,
     unapplied: VecDeque<Envelope>,
@@ -59,6 +61,35 @@ impl Lane {
             applied_bytes: 0,
             unapplied_bytes: 0,
             early_bytes: 0,
+        }
+    }
+
+    /// Checks the ends of each run only. Every envelope is at an end at some step.
+    pub fn check_invariants(&self) {
+        assert!(self.kept <= self.cursor);
+        assert!(self.cursor <= self.head);
+        assert!(self.head.term <= self.top);
+        assert!(self.seal(self.head.term).is_none_or(|seal| self.head.seq <= seal));
+        assert!(!self.is_closed() || self.head.term == self.top);
+
+        assert_eq!(self.applied.is_empty(), self.applied_bytes == 0);
+        assert_eq!(self.unapplied.is_empty(), self.unapplied_bytes == 0);
+        assert_eq!(self.early.is_empty(), self.early_bytes == 0);
+        assert!(self.early_bytes <= EARLY_BYTES_MAX);
+        assert!(self.applied.front().is_none_or(|first| first.position() > self.kept));
+        assert!(self.applied.back().is_none_or(|last| last.position() <= self.cursor));
+        assert!(self.unapplied.front().is_none_or(|first| first.position() > self.cursor));
+        assert!(self.unapplied.back().is_none_or(|last| last.position() <= self.head));
+        let mut newest = self.unapplied.iter().rev();
+        if let (Some(last), Some(before)) = (newest.next(), newest.next()) {
+            assert!(before.time < last.time);
+            assert!(before.term < last.term || before.position().next() == last.position());
+        }
+
+        for term in self.live_terms() {
+            let Some(accepted) = term.accepted else { continue };
+            assert!(term.fence >= Some(accepted.ballot));
+            assert!(self.holds_term(term.term, accepted.seq), "an accepted end is not held");
         }
     }
 
@@ -151,7 +182,8 @@ impl Lane {
             if self.head < end || self.head.term == self.top {
                 break;
             }
-            (self.head, self.head_time) = (Position::new(end.term + 1, 0), 0);
+            self.head = Position::new(end.term + 1, 0);
+            self.head_time = 0;
         }
         let is_needless = self.partial().is_some_and(|it| self.has_arrived(it.position));
         if is_needless {
@@ -165,7 +197,8 @@ impl Lane {
 
     pub fn push(&mut self, envelope: Envelope) {
         assert!(self.fits(&envelope));
-        (self.head, self.head_time) = (envelope.position(), envelope.time);
+        self.head = envelope.position();
+        self.head_time = envelope.time;
         self.unapplied_bytes += envelope.weight();
         self.unapplied.push_back(envelope);
         self.settle();
@@ -288,7 +321,8 @@ impl Lane {
             self.unapplied_bytes -= old.weight();
         }
         if position > self.head {
-            (self.head, self.head_time) = (position, 0);
+            self.head = position;
+            self.head_time = 0;
         }
         self.top = self.top.max(position.term);
         self.cursor = position;

@@ -27,7 +27,7 @@ use rand::RngExt;
 use crate::message::{Body, Hello, Message};
 use crate::order::Order;
 use crate::record::Record;
-use crate::start::{HELLO_INTERVAL, Life};
+use crate::safety::start::{HELLO_INTERVAL, Life};
 use crate::status::Event;
 use crate::{Config, Error, MAX_REPLICAS, Rule, Time, ensure};
 
@@ -334,7 +334,8 @@ impl Order {
     /// Tells the peers what kind of disk this is, for as long as it has no founding.
     pub(crate) fn advance_founding(&mut self) {
         let Life::Unfounded { next_hello } = self.life else { return };
-        if self.is_due(next_hello) {
+        self.alarm.set(next_hello);
+        if self.now.mono >= next_hello {
             self.life = Life::Unfounded { next_hello: self.now.mono + HELLO_INTERVAL };
             self.broadcast(Body::Hello(Hello { round: 0, mark: self.lineage.mark }));
         }

@@ -11,19 +11,13 @@
 //! If one of them is missing too, ordinary ballots take over.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use rand::RngExt;
-
-use crate::disk::Deferred;
 use crate::envelope::Position;
 use crate::message::{Body, FenceReport, Step, Vote};
 use crate::order::Order;
 use crate::record::{Ballot, Proposal, TermRecord};
+use crate::safety::disk::Deferred;
 use crate::{Error, MAX_REPLICAS, Rule};
-
-/// Retries slow down by up to this factor, until one ballot has time to finish.
-const RETRY_FACTOR_MAX: u32 = 8;
 
 fn is_first(ballot: Ballot) -> bool {
     ballot.round == 0
@@ -39,9 +33,6 @@ struct Sealing {
     offered: Option<Proposal>,
     accepted: [Option<Proposal>; MAX_REPLICAS],
     highest_round: u64,
-    /// When to give up on the current ballot.
-    retry_at: Option<Duration>,
-    attempts: u32,
 }
 
 #[derive(Default)]
@@ -51,7 +42,8 @@ impl Sealings {
     /// Stops counting the votes of a replica that has started again.
     pub fn forget(&mut self, replica: usize) {
         for sealing in self.0.values_mut() {
-            (sealing.first_reports[replica], sealing.accepted[replica]) = (None, None);
+            sealing.first_reports[replica] = None;
+            sealing.accepted[replica] = None;
             if let Some((_, reports)) = &mut sealing.preparing {
                 reports[replica] = None;
             }
@@ -83,9 +75,10 @@ impl Order {
 
     /// Fences for the first ballot, unless already fenced.
     ///
-    /// That ballot's value is unique only because no replica reports twice. One that lost its disk
-    /// either inherits a fence at start, or was not fenced by a peer that now knows its new boot
-    /// and whose report will therefore cancel its old one.
+    /// That ballot's value is unique only because no two reports of one replica ever count. This
+    /// holds even for a replica that reports, loses its disk and starts again. If a witness of that
+    /// start had fenced, the replica inherits the fence and does not report again. If not, that
+    /// witness's report is still to come. It will name the new boot, and so cancel the old report.
     pub(crate) fn join_first_ballot(&mut self, lane: usize, term: u64) {
         if self.lanes[lane].term(term).fence.is_none() {
             self.fence(lane, term, Ballot::default());
@@ -127,8 +120,8 @@ impl Order {
             return Ok(());
         }
         if self.lanes[lane].is_decided(term) {
-            // Never a fresh fence. If the seal is gone too, the asker will find that it needs a
-            // checkpoint.
+            // A decided term is never fenced again: a proposer is told its seal instead. If that has
+            // been dropped, the proposer will find that it needs a checkpoint.
             if let (Step::Prepare(_) | Step::Accept(_), Some(seq)) =
                 (step, self.lanes[lane].seal(term))
             {
@@ -173,19 +166,10 @@ impl Order {
 
     /// Gives a ballot that is under way time to finish before I try one of my own.
     fn make_way(&mut self, lane: usize, term: u64, ballot: Ballot) {
-        let attempts = self.sealing(lane, term).attempts;
-        let retry_at = self.now.mono + self.ballot_time(attempts);
+        let least = self.ballot_time();
+        self.ballot_timers.restart(lane, term, self.now.mono, least, &mut self.rng);
         let sealing = self.sealing(lane, term);
         sealing.highest_round = sealing.highest_round.max(ballot.round);
-        sealing.retry_at = Some(retry_at);
-    }
-
-    /// How long a ballot may take, with a random part so that proposers do not duel for ever.
-    fn ballot_time(&mut self, attempts: u32) -> Duration {
-        let step = self.widest_rtt() + self.disk.sync_time(self.now.mono);
-        let least = step * 3 / 2 + self.shared_patience() / 2;
-        let factor = (attempts + 1).min(RETRY_FACTOR_MAX);
-        least + least * factor * self.rng.random_range(0..64) / 128
     }
 
     fn count_fence(&mut self, voter: usize, lane: usize, term: u64, report: FenceReport) {
@@ -272,6 +256,7 @@ impl Order {
     pub(crate) fn advance_seals(&mut self) {
         if !self.sealings.0.is_empty() {
             self.sealings.0.retain(|&(lane, term), _| !self.lanes[lane].is_decided(term));
+            self.ballot_timers.forget_decided(|lane, term| self.lanes[lane].is_decided(term));
             for (lane, term) in self.sealings.0.keys().copied().collect::<Vec<_>>() {
                 self.accept_if_held(lane, term);
             }
@@ -287,26 +272,16 @@ impl Order {
     }
 
     fn press_on(&mut self, lane: usize, term: u64, fence: Ballot) {
-        let Some(retry_at) = self.sealing(lane, term).retry_at else {
+        let Some(retry_at) = self.ballot_timers.retry_at(lane, term) else {
             if self.should_propose_at_once(lane) {
                 return self.propose(lane, term, fence);
             }
             return self.make_way(lane, term, fence);
         };
-        if self.is_due(retry_at) {
+        self.alarm.set(retry_at);
+        if self.now.mono >= retry_at {
             self.propose(lane, term, fence);
         }
-    }
-
-    /// Whether the first ballot is hopeless, and I am the lowest replica that could know it.
-    fn should_propose_at_once(&self, lane: usize) -> bool {
-        let (me, replicas) = (self.config.me, self.config.replicas);
-        let patience = self.shared_patience();
-        let is_live = |replica: usize| {
-            replica == me || self.peers[replica].ticked_within(self.now.mono, patience)
-        };
-        let hopeless = replicas < 3 || (0..replicas).any(|it| it != lane && !is_live(it));
-        hopeless && !(0..me).any(|lower| lower != lane && is_live(lower))
     }
 
     fn propose(&mut self, lane: usize, term: u64, fence: Ballot) {
@@ -318,7 +293,7 @@ impl Order {
         let sealing = self.sealing(lane, term);
         let ballot = Ballot { round: sealing.highest_round.max(fence.round) + 1, replica, boot };
         sealing.preparing = Some((ballot, Default::default()));
-        sealing.attempts += 1;
+        self.ballot_timers.note_proposal(lane, term);
         self.cast(vote(lane, term, Step::Prepare(ballot)), false);
     }
 }

@@ -10,6 +10,7 @@
 
 use std::time::Duration;
 
+use crate::order::Order;
 use crate::{Config, MAX_REPLICAS};
 
 /// Where saving an envelope takes less than this, the margin shrinks in proportion.
@@ -18,17 +19,13 @@ const FULL_MARGIN_FROM: Duration = Duration::from_millis(50);
 /// The one-way delay between each pair of the replicas that count, where it is known.
 pub(crate) type Delays = [[Option<Duration>; MAX_REPLICAS]; MAX_REPLICAS];
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct HeadStart {
     length: Duration,
     outlasts_heartbeat: bool,
 }
 
 impl HeadStart {
-    pub fn get(&self) -> Duration {
-        self.length
-    }
-
     /// Whether each promise stays ahead of the clock until the next heartbeat replaces it.
     ///
     /// That is not so where RTTs are shorter than the heartbeat interval. Covering the interval
@@ -38,8 +35,10 @@ impl HeadStart {
     }
 
     /// Works the head start out afresh. It stays as it was while no majority is in reach.
-    pub fn review(&mut self, config: &Config, delays: &Delays, heartbeat_interval: Duration) {
+    pub fn review(&mut self, order: &Order) {
+        let (config, delays) = (&order.config, &order.delays());
         let Some(saved) = time_to_save(config, delays) else { return };
+        let heartbeat_interval = order.next_heartbeat_interval();
         self.outlasts_heartbeat = heartbeat_interval <= saved;
         let farthest = delays[config.me].into_iter().flatten().max().unwrap_or_default();
         let promise_life = match self.outlasts_heartbeat {
@@ -49,6 +48,13 @@ impl HeadStart {
         let share = saved.min(FULL_MARGIN_FROM).div_duration_f64(FULL_MARGIN_FROM);
         let margin = config.commit_margin.mul_f64(share);
         self.length = (saved.max(promise_life) + margin).min(config.max_head_start);
+    }
+}
+
+impl Order {
+    /// How far ahead of the wall clock this replica stamps, promises and vouches.
+    pub fn head_start(&self) -> Duration {
+        self.head_start.length
     }
 }
 

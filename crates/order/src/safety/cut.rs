@@ -1,26 +1,16 @@
 //! Forgetting the past.
 //!
 //! Below the applied time the graph is just a sequence, and a checkpoint stands for all of it. What
-//! the order must remember of that prefix is a [`Cut`]: one position for each lane. Applied
-//! envelopes stay in memory only until every peer holds them, or up to a limit if one is away.
-
-use std::time::Duration;
+//! the order must remember of that prefix is a [`Cut`]: one position for each lane.
 
 use bytes::Bytes;
 
 use crate::envelope::Position;
-use crate::founding::{Founding, Mark};
 use crate::order::Order;
 use crate::record::{self, Boots, Record, TermRecord};
+use crate::safety::founding::{Founding, Mark};
 use crate::status::Event;
-use crate::{Config, Error, MAX_NUMBER, MAX_REPLICAS, Now, Rule, Time, ensure};
-
-/// Seals of applied terms that are kept for an absent peer, however empty those terms were.
-const OLD_TERMS_MAX: u64 = 64;
-/// How many times the least limit is retained for a peer that is loading a checkpoint.
-const PINNED_FACTOR: usize = 4;
-/// How long a peer that has loaded its checkpoint may take to begin fetching what came after.
-const PIN_LINGERS: Duration = Duration::from_secs(20);
+use crate::{Error, MAX_NUMBER, MAX_REPLICAS, Now, Rule, Time, ensure};
 
 /// An applied position in the order.
 #[derive(Clone, PartialEq, prost::Message)]
@@ -110,14 +100,6 @@ pub fn founding_at(
     Ok((Cut::decode(cut.encode())?, records.map(|record| record.to_bytes()).collect()))
 }
 
-#[derive(Default)]
-pub(crate) struct Retention {
-    /// A checkpoint that a peer is loading.
-    pin: Option<Cut>,
-    extra_bytes: usize,
-    released_at: Option<Duration>,
-}
-
 impl Order {
     /// The position that [`Order::poll_commit`] has reached.
     pub fn cut(&self) -> Cut {
@@ -163,8 +145,8 @@ impl Order {
         let is_ahead = self.is_behind(&cut);
         if is_ahead {
             self.skip_to(&cut);
-            self.fetches.reset();
-            // Any write will do, to bring the new positions into what beats may say.
+            self.repair.reset();
+            // Heartbeats report the positions as of the last write, so there has to be one.
             self.log(Record::Ceiling(self.clock.ceiling));
             self.emit(Event::Installed { time: cut.applied_time });
             self.wake_now();
@@ -176,7 +158,7 @@ impl Order {
     pub fn can_follow(&self, cut: &Cut) -> bool {
         let present = || self.config.others().filter(|&peer| self.is_present(peer));
         cut.positions.iter().enumerate().all(|(lane, &position)| {
-            present().any(|peer| self.peers[peer].word.stocks[lane].kept <= position)
+            present().any(|peer| self.peers[peer].ranges[lane].kept <= position)
         })
     }
 
@@ -184,15 +166,13 @@ impl Order {
     /// `extra_bytes` above that, though never much more than the state's own size.
     pub fn retain_from(&mut self, cut: &Cut, extra_bytes: usize) {
         if cut.lanes() == self.lanes.len() {
-            // Another peer may still be fetching what followed an earlier checkpoint.
-            let extra_bytes = extra_bytes.max(self.retention.extra_bytes);
-            self.retention = Retention { pin: Some(cut.clone()), extra_bytes, released_at: None };
+            self.retention.pin(cut.positions.clone(), extra_bytes);
         }
     }
 
     /// The checkpoint is loaded or given up. What follows it stays while the peer is fetching that.
     pub fn end_retention(&mut self) {
-        self.retention.released_at.get_or_insert(self.now.mono);
+        self.retention.release(self.now.mono);
     }
 
     pub(crate) fn skip_to(&mut self, cut: &Cut) {
@@ -209,43 +189,21 @@ impl Order {
 
     /// Says how large the state is that the envelopes are applied to.
     pub fn note_state(&mut self, bytes: usize) {
-        self.state_bytes = bytes;
+        self.retention.note_state(bytes);
     }
 
+    /// Drops applied envelopes. A lane never drops one that is not applied, whatever it is told.
     pub(crate) fn prune(&mut self) {
-        for (index, lane) in self.lanes.iter_mut().enumerate() {
-            let held = self.config.others().map(|peer| self.peers[peer].word.stocks[index].held);
-            let ancient = Position::new(lane.cursor.term.saturating_sub(OLD_TERMS_MAX), 0);
-            lane.drop_through(held.min().unwrap_or(lane.cursor).max(ancient));
-        }
-        let Config { retained_bytes, retained_share, .. } = self.config;
-        let limit = retained_bytes.max((self.state_bytes as f64 * retained_share) as usize);
-        let least_pinned = retained_bytes.saturating_mul(PINNED_FACTOR);
-        let pinned_limit = (limit.max(least_pinned).saturating_add(self.retention.extra_bytes))
-            .min(least_pinned.saturating_add(self.state_bytes));
-        let lapsed = self.retention.released_at.is_some_and(|at| self.now.mono >= at + PIN_LINGERS);
-        while self.retained_bytes() > limit {
-            let fronts = self.lanes.iter().filter_map(|lane| lane.oldest_applied());
-            let Some(oldest) = fronts.min_by_key(|it| (it.time, it.lane)) else { return };
-            let (lane, position) = (oldest.lane, oldest.position());
-            let is_wanted = self.retention.pin.as_ref().is_some_and(|pin| {
-                (position > pin.positions[lane] && !lapsed) || self.is_being_fetched(lane, position)
-            });
-            if is_wanted && self.retained_bytes() <= pinned_limit {
-                return;
-            }
+        for lane in 0..self.config.replicas {
+            let position = self.retention.unneeded_through(self, lane);
             self.lanes[lane].drop_through(position);
         }
-        if lapsed {
-            self.retention = Retention::default();
+        while let Some((lane, position)) = self.retention.next_to_evict(self) {
+            self.lanes[lane].drop_through(position);
         }
-    }
-
-    /// Whether a peer that is present lacks `position`, and nothing before it that I have dropped.
-    fn is_being_fetched(&self, lane: usize, position: Position) -> bool {
-        let present = self.config.others().filter(|&peer| self.is_present(peer));
-        let mut held = present.map(|peer| self.peers[peer].word.stocks[lane].held);
-        held.any(|held| (self.lanes[lane].kept..position).contains(&held))
+        if !self.retention.is_over_limit(self) {
+            self.retention.forget_lapsed_pin(self.now.mono);
+        }
     }
 
     pub(crate) fn retained_bytes(&self) -> usize {

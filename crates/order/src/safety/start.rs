@@ -13,17 +13,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::barrier::Rounds;
-use crate::disk::{Deferred, SYNC_TIME_MAX};
 use crate::envelope::Position;
-use crate::message::{Answer, Body, Hello, Message, Stock};
+use crate::message::{Answer, Body, HeldRange, Hello, Message};
 use crate::order::Order;
-use crate::peer::Word;
 use crate::record::{Boot, Boots, Member, Record, TermRecord};
-use crate::seal::Sealings;
+use crate::safety::barrier::Barriers;
+use crate::safety::disk::Deferred;
+use crate::safety::peer::Peer;
+use crate::safety::seal::Sealings;
 use crate::status::Event;
-use crate::watch::Watch;
-use crate::{Error, MAX_REPLICAS, Rule, Time, nanos};
+use crate::{Error, MAX_REPLICAS, Rule};
 
 pub(crate) const HELLO_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -40,21 +39,8 @@ pub(crate) enum Life {
     Retired,
 }
 
-impl Life {
-    /// Notes the time in a beat from a peer that is running.
-    pub fn note_beat(&mut self, time: Time) {
-        if let Life::Asking(asking) = self {
-            asking.shard_time = asking.shard_time.max(time);
-        }
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Asking {
-    /// The latest time that a running peer has vouched for.
-    shard_time: Time,
-    /// When enough peers had first answered.
-    witnessed: Option<Duration>,
     round: u64,
     next_hello: Duration,
     witnesses: [Option<Witness>; MAX_REPLICAS],
@@ -66,10 +52,11 @@ pub(crate) struct Asking {
 /// One boot of a peer that has answered.
 #[derive(Clone, Copy)]
 struct Witness {
-    /// My latest round when its first answer came, and the latest round that it has answered.
+    /// My latest round of hellos when its first answer came.
     first_heard: u64,
+    /// The latest round that it has answered.
     answered: u64,
-    /// What it held. Its word counts once I hold as much.
+    /// How far it held each lane. Its answer counts only once I hold as much.
     held: [Position; MAX_REPLICAS],
 }
 
@@ -122,12 +109,11 @@ impl Order {
         self.boots[self.config.me] = boot;
         self.log_boots();
         self.life = Life::Asking(Box::default());
-        for peer in &mut self.peers {
-            peer.word = Word::default();
-        }
+        self.peers.fill_with(Peer::default);
         self.tenure.abandon();
-        (self.sealings, self.rounds) = (Sealings::default(), Rounds::default());
-        (self.watch, self.progress.caught_up) = (Watch::default(), false);
+        self.sealings = Sealings::default();
+        self.barriers = Barriers::default();
+        self.reset_heuristics();
         self.emit(Event::Starting { boot: boot.number });
     }
 
@@ -174,12 +160,13 @@ impl Order {
 
     fn forget_votes_of(&mut self, peer: usize) {
         if !self.config.keeps(Rule::CrashVectors) {
-            let word = &mut self.peers[peer].word;
-            (word.newest, word.beat) = (0, None);
-            word.fetch_ids.fill(0);
+            let said = &mut self.peers[peer];
+            said.newest = 0;
+            said.beat = None;
+            said.fetch_ids.fill(0);
             return;
         }
-        self.peers[peer].word = Word::default();
+        self.peers[peer] = Peer::default();
         self.sealings.forget(peer);
         if let Life::Asking(asking) = &mut self.life {
             asking.witnesses[peer] = None;
@@ -194,7 +181,11 @@ impl Order {
             round: hello.round,
             asked: message.sent,
             clock: self.clock.latest,
-            stocks: self.lanes.iter().map(|it| Stock { kept: it.kept, held: it.head }).collect(),
+            ranges: self
+                .lanes
+                .iter()
+                .map(|it| HeldRange { kept: it.kept, held: it.head })
+                .collect(),
             terms: self.lanes.iter().flat_map(|lane| lane.live_terms()).collect(),
         };
         let to = Some(message.author as usize);
@@ -214,15 +205,15 @@ impl Order {
         if self.config.keeps(Rule::StartMerge) {
             self.clock.raise(answer.clock);
             answer.terms.iter().try_for_each(|&term| self.merge(term))?;
-            for (held, stock) in held.iter_mut().zip(&answer.stocks) {
-                *held = stock.held;
+            for (held, range) in held.iter_mut().zip(&answer.ranges) {
+                *held = range.held;
             }
         }
+        self.links[author].record_rtt(now, now.saturating_sub(Duration::from_nanos(answer.asked)));
         let peer = &mut self.peers[author];
-        peer.record_rtt(now, now.saturating_sub(Duration::from_nanos(answer.asked)));
-        for (known, stock) in peer.word.stocks.iter_mut().zip(&answer.stocks) {
-            if stock.held >= known.held || message.sent == peer.word.newest {
-                *known = *stock;
+        for (known, range) in peer.ranges.iter_mut().zip(&answer.ranges) {
+            if range.held >= known.held || message.sent == peer.newest {
+                *known = *range;
             }
         }
         let Life::Asking(asking) = &mut self.life else { return Ok(()) };
@@ -250,8 +241,13 @@ impl Order {
         let needed = self.witnesses_needed();
         let Life::Asking(asking) = &self.life else { return };
         if !self.boot().is_tentative() {
-            if self.is_witnessed(asking) && self.has_waited_out_clock() {
-                return self.flush_start();
+            if self.is_witnessed(asking) {
+                self.start_delay.begin(self.now.mono);
+                let ends_at = self.start_delay.ends_at(self);
+                if self.now.mono >= ends_at {
+                    return self.flush_start();
+                }
+                self.alarm.set(ends_at);
             }
         } else if asking.witnesses.iter().flatten().count() >= needed {
             let boot = self.boot().promoted(&mut self.rng);
@@ -261,7 +257,10 @@ impl Order {
         let witnesses = || asking.witnesses.iter().flatten();
         let confirmable = witnesses().filter(|it| it.first_heard < asking.round).count();
         let can_confirm = confirmable < needed && witnesses().count() >= needed;
-        if (can_confirm || self.is_due(asking.next_hello))
+        if !can_confirm {
+            self.alarm.set(asking.next_hello);
+        }
+        if (can_confirm || self.now.mono >= asking.next_hello)
             && let Life::Asking(asking) = &mut self.life
         {
             asking.round += 1;
@@ -285,25 +284,6 @@ impl Order {
         })
     }
 
-    /// Starting above the old ceiling at once would drag the shard's clock ahead, and every write
-    /// would wait for that. So wait until the wall clock or a running peer gets there, unless it is
-    /// far off. Also wait, for a while, if the node does not know the time yet.
-    fn has_waited_out_clock(&mut self) -> bool {
-        let Life::Asking(asking) = &mut self.life else { return false };
-        let since = *asking.witnessed.get_or_insert(self.now.mono);
-        let shard_time = asking.shard_time;
-        let reached = shard_time.max(self.wall(self.now));
-        let ahead = self.clock.latest.saturating_sub(reached);
-        // A ceiling is furthest ahead after a slow fsync, or a pause that passed for one.
-        let longest = self.config.ceiling_lead * 2 + SYNC_TIME_MAX * 3;
-        let ready_at = self.now.mono + Duration::from_nanos(ahead);
-        let waited_enough = self.now.mono >= since + longest;
-        if self.now.wall == 0 {
-            return waited_enough;
-        }
-        ahead > nanos(longest) || waited_enough || self.is_due(ready_at)
-    }
-
     fn flush_start(&mut self) {
         if let Life::Asking(asking) = std::mem::replace(&mut self.life, Life::Flushing) {
             for term in asking.accepts {
@@ -321,7 +301,7 @@ impl Order {
     pub(crate) fn finish_start(&mut self) {
         if matches!(self.life, Life::Flushing) {
             self.life = Life::Running;
-            (self.beats.wanted, self.beats.hurry) = (true, true);
+            self.heartbeat_timer.hurry();
             self.emit(Event::Started { boot: self.boot().number });
         }
     }

@@ -10,8 +10,10 @@
 
 use std::time::Duration;
 
-use crate::watch::Peak;
-use crate::{Config, MAX_REPLICAS, nth_highest};
+use super::peak::Peak;
+use crate::message::Message;
+use crate::order::Order;
+use crate::{Config, MAX_REPLICAS, Time, nth_highest};
 
 /// Lateness fades by a factor of e in this time. So 100 ms of it means late a tenth of the time.
 const MEMORY: Duration = Duration::from_secs(1);
@@ -61,10 +63,6 @@ pub(crate) struct Straggler {
 }
 
 impl Straggler {
-    pub fn is_me(&self) -> bool {
-        self.is_me
-    }
-
     /// Notes a heartbeat that came `gap` after the last one, whose time was by then `overdue`.
     pub fn note_heartbeat(&mut self, now: Duration, peer: usize, gap: Duration, overdue: Duration) {
         self.heartbeats[peer].add(now, overdue.saturating_sub(HEARTBEAT_TOLERANCE).min(gap));
@@ -113,6 +111,34 @@ impl Straggler {
         // One peer's bad moment does not bring a straggler back.
         let needed = config.majority() - usize::from(self.is_me);
         self.is_me = is_late && config.others().filter(is_healthy).count() >= needed;
+    }
+}
+
+impl Order {
+    /// Whether this replica is late while a majority of the others are not: it stutters, is starved
+    /// or has a slow disk. Its lane is then kept closed, and reads are better sent to a peer.
+    pub fn is_slow(&self) -> bool {
+        self.straggler.is_me
+    }
+
+    /// The latest report of each replica that is present, this one included.
+    pub(crate) fn lateness_reports(&self) -> [Option<Report>; MAX_REPLICAS] {
+        let Config { me, replicas, .. } = self.config;
+        let is_present = |it| it == me || (it < replicas && self.is_present(it));
+        std::array::from_fn(|it| is_present(it).then(|| self.peers[it].lateness))
+    }
+
+    /// How long a peer's last time had been behind the clock when `message` brought its next.
+    ///
+    /// A wrong clock is no reason to close a lane. So this is at most what the gap and the RTT
+    /// explain, given how far ahead of its own clock the peer sends its times.
+    pub(crate) fn overdue(&self, message: &Message, time: Time) -> Duration {
+        let author = message.author as usize;
+        let link = &self.links[author];
+        let behind = self.wall(self.now).saturating_sub(self.peers[author].time);
+        let lead = Duration::from_nanos(time.saturating_sub(message.wall));
+        let in_transit = link.since_tick(self.now.mono) + link.rtt();
+        Duration::from_nanos(behind).min(in_transit.saturating_sub(lead + self.config.idle_beat))
     }
 }
 

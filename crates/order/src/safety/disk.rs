@@ -1,7 +1,7 @@
 //! Group commit, and the line between what a replica knows and what it may say.
 //!
 //! State changes in memory first and queues a record. One write is in flight at a time, and carries
-//! a summary of the state that it makes durable. Beats are built from the last summary that came
+//! a summary of the state that it makes durable. Heartbeats are built from the last summary that came
 //! back, and a message that depends on newer state waits here for its write.
 
 use std::time::Duration;
@@ -9,11 +9,11 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::envelope::Position;
-use crate::link::Packet;
+use crate::liveness::peak::Peak;
 use crate::message::Vote;
 use crate::order::Order;
 use crate::record::{Boot, Record};
-use crate::watch::Peak;
+use crate::transport::Packet;
 use crate::{MAX_REPLICAS, Now, Time};
 
 /// Records to append to the log and fsync, by way of [`Write::persist`].
@@ -49,9 +49,10 @@ impl Write {
 /// Envelopes wait while there is no room. Votes and other small records never do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LogRoom {
-    /// For other lanes' envelopes. Putting those off slows the shard only if most replicas do.
+    /// The room for other lanes' envelopes. Making those wait slows the shard only if most replicas do.
     pub paced: usize,
-    /// For this replica's own. Putting those off holds its promises back, and everyone waits.
+    /// The room for this replica's own envelopes. Making those wait holds its promises back, and with
+    /// them the whole shard.
     pub most: usize,
 }
 
@@ -111,6 +112,12 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
+    pub fn check_invariants(&self) {
+        assert_eq!(self.records.is_empty(), self.record_bytes == 0);
+        assert!(self.deferred.is_empty() || self.has_records(), "something waits for no write");
+        assert!(self.in_flight.as_ref().is_none_or(|write| write.id == self.last_id));
+    }
+
     pub fn log(&mut self, record: Bytes) {
         self.record_bytes += record.len();
         self.records.push(record);
@@ -146,13 +153,14 @@ impl Disk {
     }
 }
 
-/// One hang should not be planned for as if it were the disk's usual speed.
+/// An fsync counts as no longer than this, so that one hang is not taken for the disk's usual speed.
 pub(crate) const SYNC_TIME_MAX: Duration = Duration::from_secs(1);
 
+/// A batch of this size waits only the [`hurried`] gap.
 const WORTH_A_SYNC_BYTES: usize = 16 << 10;
 
-/// The gap for a batch that is already large enough to pay for its round. So a hot shard stays
-/// quick on a machine where the others save their effort.
+/// The shorter gap that a large batch waits, since waiting for more would save little. A hot shard
+/// thus stays quick on a machine whose other shards batch for a long time.
 pub fn hurried(gap: Duration) -> Duration {
     (gap / 8).max(gap.min(Duration::from_millis(1)))
 }
@@ -163,12 +171,12 @@ impl Order {
         self.disk.room = room;
     }
 
-    /// Whether other lanes' envelopes must wait.
+    /// Whether other lanes' envelopes must wait for the disk.
     pub(crate) fn is_disk_behind(&self) -> bool {
         self.disk.unsynced_bytes() >= self.disk.room.paced.min(self.config.unsynced_bytes)
     }
 
-    /// Whether this replica's own must wait too.
+    /// Whether this replica's own envelopes must wait for the disk too.
     pub(crate) fn is_log_full(&self) -> bool {
         self.disk.unsynced_bytes() >= self.disk.room.most.min(self.config.unsynced_bytes)
     }
@@ -176,7 +184,8 @@ impl Order {
     /// The next batch of records, unless one is still in flight or began a moment ago.
     pub fn poll_write(&mut self) -> Option<Write> {
         self.disk.next_write().filter(|&due| due <= self.now.mono)?;
-        (self.disk.last_began, self.disk.gap) = (self.now.mono, self.gap(self.config.sync_gap));
+        self.disk.last_began = self.now.mono;
+        self.disk.gap = self.gap(self.config.sync_gap);
         let durable = self.summarize();
         let disk = &mut self.disk;
         disk.last_id += 1;
@@ -193,7 +202,7 @@ impl Order {
 
     pub(crate) fn advance_disk(&mut self) {
         if let Some(due) = self.disk.next_write() {
-            self.is_due(due);
+            self.alarm.set(due);
         }
     }
 
@@ -206,7 +215,7 @@ impl Order {
         self.disk.sync_times.record(self.now.mono, took.min(SYNC_TIME_MAX));
         self.straggler.note_fsync(self.now.mono, took);
         if done.durable.lanes != self.disk.durable.lanes {
-            self.beats.wanted = true;
+            self.heartbeat_timer.note_news();
         }
         self.disk.durable = done.durable;
         for deferred in done.deferred {

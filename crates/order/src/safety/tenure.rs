@@ -3,11 +3,7 @@
 //! A term belongs to one boot. To open it, the owner *knocks* by promising in it, and waits until a
 //! majority has the term on disk. Their answers raise its clock above every horizon that was worked
 //! out in ignorance of the term, and everything it then writes is stamped above that.
-//!
-//! Everyone waits for an open lane, and its region's writes wait for its owner to apply them. So a
-//! replica that has been behind knocks only once it has *kept pace* for a few round trips.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,14 +15,6 @@ use crate::record::EnvelopeRecord;
 use crate::status::Event;
 use crate::{Now, Rule, Time, plausible};
 
-/// A term that is sealed sooner than this counts as a flap.
-const STEADY_AFTER: Duration = Duration::from_secs(10);
-const BACKOFF_MIN: Duration = Duration::from_millis(500);
-const BACKOFF_MAX: Duration = Duration::from_secs(8);
-const KEEP_PACE_TRIPS: u32 = 4;
-const LAPSE_TRIPS: u32 = 2;
-/// On a rough network or a starved machine no one keeps pace, and nearly doing so has to do.
-const AWAIT_PACE_MAX: Duration = Duration::from_secs(5);
 /// Seals are dropped only behind an applied envelope, so a lane that has had this many terms with
 /// nothing to say writes an empty one.
 const EMPTY_TERMS_MAX: u64 = 3;
@@ -45,13 +33,10 @@ pub(crate) struct Tenure {
     running: Option<Running>,
     /// Whatever I write next must be stamped above this.
     promised: Time,
-    /// The caller's limit on promises.
+    /// The limit set by [`Order::hold_promises`].
     limit: Option<Time>,
-    backoff: Duration,
-    next_knock: Duration,
-    /// While the lane is closed: since when this replica has been current, and when it has kept pace.
-    current_since: Option<Duration>,
-    paced: Option<Range<Duration>>,
+    /// My envelopes since the last heartbeat.
+    unsent: Vec<Envelope>,
     leaving_since: Option<Duration>,
 }
 
@@ -59,6 +44,14 @@ impl Tenure {
     /// A new boot never resumes a term.
     pub fn abandon(&mut self) {
         self.running = None;
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    pub fn take_unsent(&mut self) -> Vec<Envelope> {
+        std::mem::take(&mut self.unsent)
     }
 
     pub fn is_knocking(&self) -> bool {
@@ -87,7 +80,7 @@ impl Order {
     /// Every replica waits meanwhile: hold for a few milliseconds at most.
     pub fn hold_promises(&mut self, limit: Option<Time>) {
         self.tenure.limit = limit;
-        if self.owes_time() {
+        if self.heartbeat_timer.owes_time(self) {
             self.wake_now();
         }
     }
@@ -125,8 +118,8 @@ impl Order {
             filler,
         });
         self.tenure.promised = time;
-        self.beats.note_envelope(self.now.mono, time);
-        self.beats.unsent.push(envelope.clone());
+        self.heartbeat_timer.note_envelope(self.now.mono, time);
+        self.tenure.unsent.push(envelope.clone());
         self.counters.appended += 1;
         self.hold(envelope);
         true
@@ -143,7 +136,7 @@ impl Order {
     pub fn has_left(&self) -> bool {
         let Some(since) = self.tenure.leaving_since else { return false };
         let mut present = self.config.others().filter(|&peer| self.is_present(peer));
-        let all_know = present.all(|peer| self.peers[peer].word.knows_my_seal);
+        let all_know = present.all(|peer| self.peers[peer].knows_my_seal);
         let done = self.lanes[self.config.me].is_closed() && all_know;
         done || !self.hears_majority() || self.now.mono >= since + LEAVE_WITHIN
     }
@@ -159,11 +152,11 @@ impl Order {
     }
 
     pub(crate) fn can_promise(&self, time: Time) -> bool {
-        let told = self.peers[self.config.me].word.promise.map_or(0, |promise| promise.time);
+        let told = self.peers[self.config.me].promise.map_or(0, |promise| promise.time);
         self.running().is_some() && told < time.min(self.promise_limit())
     }
 
-    /// The promise for a beat at `time`.
+    /// The promise for a heartbeat at `time`.
     pub(crate) fn promise(&mut self, time: Time) -> Option<Promise> {
         self.running()?;
         self.tenure.promised = self.tenure.promised.max(time.min(self.promise_limit()));
@@ -175,7 +168,7 @@ impl Order {
         let me = self.config.me;
         let running = self.running();
         if let Some(ended) = self.tenure.running.take_if(|_| running.is_none()) {
-            self.back_off(ended);
+            self.reopening.note_term_ended(self.now.mono, ended.since);
         }
         match running {
             Some(_) if self.tenure.is_leaving() => {
@@ -184,66 +177,32 @@ impl Order {
                 }
             }
             Some(running) if !running.open => self.count_answers(running),
-            // Through another lane, this replica's gateways get the majority's pace.
+            // Once this lane is sealed, no one waits for it, and its gateways write through another.
             Some(_) if self.is_outrun() || self.is_slow() => self.ask_for_seal(),
             Some(_) => {}
             None if self.lanes[me].is_closed() => self.knock_if_fit(),
-            // A term left over from an earlier boot: no need for the others to wait for silence.
+            // An earlier boot left this term unsealed. Asking spares the others the wait for silence.
             None => self.ask_for_seal(),
         }
     }
 
-    fn back_off(&mut self, ended: Running) {
-        let tenure = &mut self.tenure;
-        if self.now.mono >= ended.since + STEADY_AFTER {
-            tenure.backoff = Duration::ZERO;
-        }
-        (tenure.current_since, tenure.paced) = (None, None);
-        tenure.next_knock = self.now.mono + tenure.backoff;
-        tenure.backoff = (tenure.backoff * 2).clamp(BACKOFF_MIN, BACKOFF_MAX);
-    }
-
     fn knock_if_fit(&mut self) {
-        let (me, now) = (self.config.me, self.now.mono);
-        // Holding back spares the open lanes. If there are none, someone has to write.
-        let is_rested = self.has_kept_pace() && !self.is_slow() && now >= self.tenure.next_knock;
-        let may_try = is_rested || self.lanes.iter().all(|it| it.is_closed());
-        let disk_works = self.sendable() > self.clock(self.now)
-            && !self.is_log_full()
-            && self.disk.waiting(now) <= self.config.patience + self.disk.sync_time(now);
-        if !may_try || !disk_works || self.tenure.is_leaving() {
+        self.review_reopening();
+        if self.tenure.is_leaving() || !self.reopening.should_knock(self) {
             return;
         }
-        if self.is_current() && self.hears_majority() {
-            let term = self.lanes[me].top + 1;
-            self.learn_term(me, term);
-            self.tenure.running = Some(Running { term, since: now, open: false });
-            self.beats.wanted = true;
-            self.emit(Event::Knocked { term });
-        }
-    }
-
-    fn has_kept_pace(&mut self) -> bool {
-        let (now, rtt) = (self.now.mono, self.widest_rtt());
-        let (is_current, keeps_pace) = (self.is_current(), self.keeps_pace());
-        let tenure = &mut self.tenure;
-        tenure.current_since = is_current.then(|| tenure.current_since.unwrap_or(now));
-        let is_overdue = tenure.current_since.is_some_and(|since| now >= since + AWAIT_PACE_MAX);
-        if !keeps_pace {
-            // Jitter makes short lapses. A backlog makes long ones.
-            tenure.paced.take_if(|paced| now > paced.end + rtt * LAPSE_TRIPS);
-            return is_overdue;
-        }
-        let paced = tenure.paced.get_or_insert(now..now);
-        paced.end = now;
-        let due = paced.start + rtt * KEEP_PACE_TRIPS;
-        self.is_due(due) || is_overdue
+        let me = self.config.me;
+        let term = self.lanes[me].top + 1;
+        self.learn_term(me, term);
+        self.tenure.running = Some(Running { term, since: self.now.mono, open: false });
+        self.heartbeat_timer.note_news();
+        self.emit(Event::Knocked { term });
     }
 
     fn count_answers(&mut self, running: Running) {
         let me = self.config.me;
-        self.peers[me].word.my_term = self.disk.durable.lanes[me].top;
-        let answers = self.peers.iter().filter(|peer| peer.word.my_term >= running.term).count();
+        self.peers[me].my_term = self.disk.durable.lanes[me].top;
+        let answers = self.peers.iter().filter(|peer| peer.my_term >= running.term).count();
         let excused = usize::from(!self.config.keeps(Rule::KnockQuorum));
         if answers + excused >= self.config.majority() {
             self.tenure.running = Some(Running { open: true, ..running });

@@ -1,0 +1,72 @@
+//! When to give up on a ballot for a seal, and propose a higher one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::{Rng, RngExt};
+
+use crate::order::Order;
+
+/// Retries slow down by up to this factor, until one ballot has time to finish.
+const RETRY_FACTOR_MAX: u32 = 8;
+
+#[derive(Default)]
+struct Timer {
+    retry_at: Option<Duration>,
+    /// How many ballots I have proposed.
+    attempts: u32,
+}
+
+/// One timer for each undecided term, by lane and term.
+#[derive(Default)]
+pub(crate) struct BallotTimers(BTreeMap<(usize, u64), Timer>);
+
+impl BallotTimers {
+    /// When the ballot under way has had its time. `None` if none has been given any.
+    pub fn retry_at(&self, lane: usize, term: u64) -> Option<Duration> {
+        self.0.get(&(lane, term))?.retry_at
+    }
+
+    /// Gives a ballot at least `least` to finish, and a random time more, so that proposers do not
+    /// duel for ever.
+    pub fn restart(
+        &mut self,
+        lane: usize,
+        term: u64,
+        now: Duration,
+        least: Duration,
+        rng: &mut impl Rng,
+    ) {
+        let timer = self.0.entry((lane, term)).or_default();
+        let factor = (timer.attempts + 1).min(RETRY_FACTOR_MAX);
+        timer.retry_at = Some(now + least + least * factor * rng.random_range(0..64) / 128);
+    }
+
+    pub fn note_proposal(&mut self, lane: usize, term: u64) {
+        self.0.entry((lane, term)).or_default().attempts += 1;
+    }
+
+    pub fn forget_decided(&mut self, is_decided: impl Fn(usize, u64) -> bool) {
+        self.0.retain(|&(lane, term), _| !is_decided(lane, term));
+    }
+}
+
+impl Order {
+    /// The least time in which a ballot can be expected to finish.
+    pub(crate) fn ballot_time(&self) -> Duration {
+        let step = self.widest_rtt() + self.disk.sync_time(self.now.mono);
+        step * 3 / 2 + self.shared_patience() / 2
+    }
+
+    /// Whether the first ballot cannot finish, since one of its voters is missing, and I am the
+    /// lowest replica that can propose another.
+    pub(crate) fn should_propose_at_once(&self, lane: usize) -> bool {
+        let (me, replicas) = (self.config.me, self.config.replicas);
+        let patience = self.shared_patience();
+        let is_live = |replica: usize| {
+            replica == me || self.links[replica].ticked_within(self.now.mono, patience)
+        };
+        let hopeless = replicas < 3 || (0..replicas).any(|it| it != lane && !is_live(it));
+        hopeless && !(0..me).any(|lower| lower != lane && is_live(lower))
+    }
+}

@@ -1,0 +1,101 @@
+//! The shard's network as this replica sees it: who is in touch, and how far apart they are.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use super::head_start::Delays;
+use super::link_stats::RTT_MAX;
+use crate::order::Order;
+use crate::{Config, MAX_REPLICAS, nth_highest};
+
+/// A peer that has been silent this long is not worth sending anything extra to.
+const PRESENCE: Duration = Duration::from_millis(500);
+/// Clients are turned away when the majority is lost, so it gets longer than a lane does.
+const SILENCE_SLACK: Duration = Duration::from_millis(100);
+/// How much later than an RTT the majority's echoes may come before it counts as lost.
+const ECHO_SLACK: Duration = Duration::from_millis(400);
+
+impl Order {
+    /// Whether a majority both reaches this replica and hears it. If not, stop appending.
+    pub fn hears_majority(&self) -> bool {
+        let now = self.now.mono;
+        let silence = self.shared_patience() * 2 + SILENCE_SLACK;
+        let in_touch = self.config.others().filter(|&peer| {
+            let link = &self.links[peer];
+            let echo_due = link.rtt() + silence + ECHO_SLACK;
+            link.heard_within(now, silence)
+                && self.peers[peer].echoed.is_some_and(|(sent, _)| now <= sent + echo_due)
+        });
+        self.is_started() && 1 + in_touch.count() >= self.config.majority()
+    }
+
+    /// Whether a peer's messages are coming over its own link.
+    pub(crate) fn hears_directly(&self, peer: usize) -> bool {
+        // On a starved machine every link seems to stall, and relaying would only add to the load.
+        let stalled_after =
+            (self.heartbeat_interval() * 3).max(self.failure_detector.patience() * 2 / 5);
+        self.links[peer].heard_directly_within(self.now.mono, stalled_after)
+    }
+
+    /// Whether a peer has been heard lately, by any path.
+    pub(crate) fn is_present(&self, peer: usize) -> bool {
+        self.links[peer].heard_within(self.now.mono, PRESENCE + self.config.idle_beat * 2)
+    }
+
+    /// The RTT that replica `from` measures to `to`, if both are present.
+    pub(crate) fn rtt_between(&self, from: usize, to: usize) -> Option<Duration> {
+        if from == self.config.me {
+            return self.links[to].measured_rtt().filter(|_| self.is_present(to));
+        }
+        let rtt = Duration::from_micros(self.peers[from].rtts[to].into());
+        (self.is_present(from) && !rtt.is_zero()).then_some(rtt.min(RTT_MAX))
+    }
+
+    /// The delays among the replicas that are in service, this one included.
+    ///
+    /// A replica whose lane is closed is dead, slow or behind, so its acknowledgements cannot be
+    /// relied on, and its gateways go elsewhere. It counts only if there is no majority without it.
+    pub(crate) fn delays(&self) -> Delays {
+        let Config { me, replicas, .. } = self.config;
+        let is_open = |it: usize| !self.lanes[it].is_decided(self.lanes[it].top);
+        let in_service = |it: usize| it == me || (self.is_present(it) && is_open(it));
+        let suffice = (0..replicas).filter(|&it| in_service(it)).count() >= self.config.majority();
+        let counts = |it: usize| in_service(it) || (!suffice && self.is_present(it));
+
+        let mut delays = Delays::default();
+        for from in (0..replicas).filter(|&it| counts(it)) {
+            delays[from][from] = Some(Duration::ZERO);
+            for to in (0..from).filter(|&it| counts(it)) {
+                let reports = [self.rtt_between(from, to), self.rtt_between(to, from)];
+                let delay = reports.into_iter().flatten().min().map(|rtt| rtt / 2);
+                delays[from][to] = delay;
+                delays[to][from] = delay;
+            }
+        }
+        delays
+    }
+
+    /// How much later than directly a lane's promises come by the quickest third replica.
+    pub(crate) fn detour(&self, lane: usize) -> Duration {
+        let me = self.config.me;
+        let via = |third| Some(self.rtt_between(me, third)? + self.rtt_between(third, lane)?);
+        let quickest = self.config.others().filter_map(via).min().unwrap_or_default();
+        quickest.saturating_sub(self.links[lane].rtt()) / 2
+    }
+
+    /// The RTT from a replica to its nearest majority.
+    pub(crate) fn majority_rtt(&self, from: usize) -> Option<Duration> {
+        let mut rtts = [None; MAX_REPLICAS];
+        for (to, rtt) in rtts.iter_mut().enumerate().take(self.config.replicas) {
+            *rtt = if to == from { Some(Duration::ZERO) } else { self.rtt_between(from, to) };
+        }
+        let nearness = rtts.into_iter().map(|rtt| rtt.map(Reverse));
+        Some(nth_highest(nearness, self.config.majority())?.0)
+    }
+
+    /// The RTT to the farthest peer that is present.
+    pub(crate) fn widest_rtt(&self) -> Duration {
+        let present = self.config.others().filter(|&peer| self.is_present(peer));
+        present.map(|peer| self.links[peer].rtt()).max().unwrap_or_default()
+    }
+}

@@ -1,0 +1,78 @@
+//! How far this replica is behind the majority.
+//!
+//! There are three grades. A replica that has *caught up* serves reads. One that is *current* may
+//! have an open lane. One that *keeps pace* is as prompt as the network allows.
+
+use std::time::Duration;
+
+use crate::order::Order;
+use crate::safety::commit::Progress;
+use crate::{nanos, nth_highest};
+
+/// How far the horizon may trail the majority's clocks, beyond an RTT, in a replica that is current.
+const HORIZON_LAG_MAX: Duration = Duration::from_millis(100);
+/// How far the applied time may trail them, beyond two RTTs. It also waits for the peers' disks.
+const APPLY_LAG_MAX: Duration = Duration::from_secs(1);
+/// How late anything may be, beyond an RTT and two heartbeats, in a replica that keeps pace.
+const PACE_SLACK: Duration = Duration::from_millis(30);
+/// How far the horizon may trail because the log has no room, before a replica gives up its lane.
+const OUTRUN_BY: Duration = Duration::from_millis(500);
+/// A replica that has caught up counts as such until it is this far behind.
+const FALLEN_BEHIND: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Pace {
+    has_caught_up: bool,
+}
+
+impl Pace {
+    pub fn reviewed(self, order: &Order) -> Pace {
+        let is_still_close = || order.apply_lag() < FALLEN_BEHIND && !order.repair.is_stranded();
+        Pace { has_caught_up: order.is_current() || (self.has_caught_up && is_still_close()) }
+    }
+}
+
+impl Order {
+    /// Whether this replica has started and is not far behind the majority, as last heard.
+    pub fn is_caught_up(&self) -> bool {
+        self.is_started() && self.pace.has_caught_up
+    }
+
+    /// Whether this replica is close enough behind the majority for others to wait on its lane.
+    pub(crate) fn is_current(&self) -> bool {
+        let Progress { vouched, horizon, .. } = self.progress;
+        let rtt = self.widest_rtt();
+        vouched > 0
+            && horizon + nanos(rtt + HORIZON_LAG_MAX) >= vouched
+            && self.apply_lag() <= rtt * 2 + APPLY_LAG_MAX
+            && !self.repair.is_stranded()
+    }
+
+    /// Whether this replica applies as promptly as the network allows, and no backlog lies on its
+    /// links. With such a backlog it would seem current, but its echoes would come late.
+    pub(crate) fn keeps_pace(&self) -> bool {
+        let allowed = self.widest_rtt() + self.heartbeat_interval() * 2 + PACE_SLACK;
+        let echoes = self.peers.iter().filter_map(|peer| peer.echoed);
+        let prompt = echoes.filter(|&(sent, _)| sent + allowed >= self.now.mono);
+        self.apply_lag() <= allowed && prompt.count() >= self.config.majority()
+    }
+
+    /// Whether the others have long been saving envelopes for which my log has no room.
+    pub(crate) fn is_outrun(&self) -> bool {
+        let Progress { vouched, horizon, .. } = self.progress;
+        let is_saved_without_me = |lane: usize| {
+            let seen = self.peers.iter().map(|peer| peer.seen[lane]);
+            !self.lanes[lane].holds(nth_highest(seen, self.config.majority()))
+        };
+        self.is_disk_behind()
+            && horizon + nanos(self.widest_rtt() + OUTRUN_BY) < vouched
+            && self.config.others().any(is_saved_without_me)
+    }
+
+    /// How far the applied time trails the majority's clocks. Those run a head start ahead of what
+    /// may be applied yet, which is no lag.
+    fn apply_lag(&self) -> Duration {
+        let Progress { vouched, applied_time, .. } = self.progress;
+        Duration::from_nanos(vouched.saturating_sub(applied_time)).saturating_sub(self.head_start())
+    }
+}

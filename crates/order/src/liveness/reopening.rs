@@ -1,0 +1,80 @@
+//! When a replica whose lane is closed should knock for a new term.
+//!
+//! Everyone waits for an open lane, and its region's writes wait for its owner to apply them. So a
+//! replica that has been behind knocks only once it has kept pace for a few RTTs, and a lane that
+//! flaps waits longer each time.
+
+use std::time::Duration;
+
+use crate::alarm::Alarm;
+use crate::order::Order;
+
+/// A term that is sealed sooner than this counts as a flap.
+const STEADY_AFTER: Duration = Duration::from_secs(10);
+const BACKOFF_MIN: Duration = Duration::from_millis(500);
+const BACKOFF_MAX: Duration = Duration::from_secs(8);
+const KEEP_PACE_RTTS: u32 = 4;
+/// Jitter makes a replica lose pace for less than this many RTTs, and a backlog for longer.
+const LAPSE_RTTS: u32 = 2;
+/// On a rough network or a starved machine no one keeps pace. Being current for this long will do.
+const AWAIT_PACE_MAX: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Reopening {
+    backoff: Duration,
+    not_before: Duration,
+    current_since: Option<Duration>,
+    paced: Option<Paced>,
+}
+
+/// A stretch of time in which the replica kept pace, but for short lapses.
+#[derive(Clone, Copy)]
+struct Paced {
+    from: Duration,
+    until: Duration,
+}
+
+impl Reopening {
+    /// Notes that my term, for which I knocked at `began`, has ended.
+    pub fn note_term_ended(&mut self, now: Duration, began: Duration) {
+        if now >= began + STEADY_AFTER {
+            self.backoff = Duration::ZERO;
+        }
+        *self = Reopening {
+            backoff: (self.backoff * 2).clamp(BACKOFF_MIN, BACKOFF_MAX),
+            not_before: now + self.backoff,
+            ..Reopening::default()
+        };
+    }
+
+    /// Notes whether the replica is current and keeps pace. Call it while the lane is closed.
+    pub fn review(&mut self, order: &Order, alarm: &mut Alarm) {
+        let now = order.now.mono;
+        self.current_since = order.is_current().then(|| self.current_since.unwrap_or(now));
+        if order.keeps_pace() {
+            let from = self.paced.map_or(now, |paced| paced.from);
+            self.paced = Some(Paced { from, until: now });
+            alarm.set(from + order.widest_rtt() * KEEP_PACE_RTTS);
+        } else {
+            self.paced.take_if(|paced| now > paced.until + order.widest_rtt() * LAPSE_RTTS);
+        }
+    }
+
+    pub fn should_knock(&self, order: &Order) -> bool {
+        let now = order.now.mono;
+        let is_rested = self.has_kept_pace(order) && !order.is_slow() && now >= self.not_before;
+        // Holding back spares the open lanes. If there are none, someone has to write.
+        let may_try = is_rested || order.lanes.iter().all(|lane| lane.is_closed());
+        let disk_works = order.sendable() > order.clock(order.now)
+            && !order.is_log_full()
+            && order.disk.waiting(now) <= order.config.patience + order.disk.sync_time(now);
+        may_try && disk_works && order.is_current() && order.hears_majority()
+    }
+
+    fn has_kept_pace(&self, order: &Order) -> bool {
+        let now = order.now.mono;
+        let needed = order.widest_rtt() * KEEP_PACE_RTTS;
+        let is_paced = self.paced.is_some_and(|it| now >= it.from + needed) && order.keeps_pace();
+        is_paced || self.current_since.is_some_and(|since| now >= since + AWAIT_PACE_MAX)
+    }
+}

@@ -1,0 +1,258 @@
+//! Deciding what to fetch, and from whom: one lost message, or everything missed in an outage.
+//!
+//! Heartbeats say what each peer can serve, so the replica that is behind picks the nearest source
+//! and asks for one window at a time. If no peer still has the envelopes, the replica is *stranded*
+//! and needs a checkpoint.
+//!
+//! A chunk is small whatever the envelopes' size, and every deadline here is for the next chunk,
+//! never for a whole fetch. So a slow link makes a fetch slow, but does not make it start again.
+
+use std::time::Duration;
+
+use crate::alarm::Alarm;
+use crate::envelope::Position;
+use crate::message::{Chunk, Fetch};
+use crate::order::Order;
+use crate::{Config, MAX_REPLICAS, Rule};
+
+/// A fetch is given up after two RTTs and this much more without a chunk.
+const FETCH_SLACK: Duration = Duration::from_millis(150);
+/// The link may just be slow, so the slack doubles after every second failure, this many times.
+const SLACK_DOUBLINGS_MAX: usize = 4;
+/// How long one peer is named as the source of a checkpoint before the next gets its turn.
+const CHECKPOINT_TURN: Duration = Duration::from_secs(3);
+/// A replica that comes back hears its nearest peer first, and waits this long for the rest.
+const HEAR_ALL_WITHIN: Duration = Duration::from_secs(1);
+
+/// How far a lane is held: its head, and the bytes that have arrived of the envelope after that.
+type Frontier = (Position, u64);
+
+#[derive(Clone, Copy, Default)]
+struct Gap {
+    /// A position known to exist, and since when it has been missing here.
+    missing: Option<(Position, Duration)>,
+    asked: Option<Asked>,
+    /// Fetches in a row that brought nothing. Each moves on to the next source.
+    failures: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Asked {
+    source: usize,
+    id: u64,
+    /// The lane's frontier when the fetch was sent.
+    frontier: Frontier,
+    expires: Duration,
+}
+
+/// The state of the fetching of one lane.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LaneRepair {
+    gap: Gap,
+    /// By when the next chunk of a stream that is under way should have come. Asking before then
+    /// would only queue the same bytes again behind that stream.
+    chunk_due: Duration,
+    /// Whether the lane's owner was heard directly at the last review.
+    was_heard: bool,
+    is_stranded: bool,
+    last_id: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Repair {
+    lanes: [LaneRepair; MAX_REPLICAS],
+    stranded_since: Option<Duration>,
+}
+
+impl Repair {
+    pub fn lane(&self, lane: usize) -> LaneRepair {
+        self.lanes[lane]
+    }
+
+    pub fn set_lane(&mut self, lane: usize, repair: LaneRepair) {
+        self.lanes[lane] = repair;
+    }
+
+    /// Whether every peer has dropped envelopes that this replica lacks.
+    pub fn is_stranded(&self) -> bool {
+        self.stranded_since.is_some()
+    }
+
+    /// Sums up the lanes, once each has been reviewed.
+    pub fn review_stranding(&mut self, now: Duration) {
+        let is_stranded = self.lanes.iter().any(|lane| lane.is_stranded);
+        self.stranded_since = is_stranded.then(|| self.stranded_since.unwrap_or(now));
+    }
+
+    /// Forgets the gaps, which a checkpoint has covered.
+    pub fn reset(&mut self) {
+        self.lanes.iter_mut().for_each(|lane| lane.gap = Gap::default());
+        self.stranded_since = None;
+    }
+}
+
+impl LaneRepair {
+    /// Returns the fetches to send now, each with its source.
+    pub fn review(
+        &mut self,
+        order: &Order,
+        lane: usize,
+        alarm: &mut Alarm,
+    ) -> [Option<(usize, Fetch)>; 2] {
+        let bridge = self.bridge_stall(order, lane);
+        let ahead = order.config.others().filter(|&peer| order.is_ahead(peer, lane));
+        let Some(furthest) = ahead.map(|peer| order.held_by(peer, lane)).max() else {
+            self.gap = Gap::default();
+            self.is_stranded = false;
+            return [bridge, None];
+        };
+        self.is_stranded = !order.config.others().any(|peer| order.can_serve(peer, lane));
+        if self.is_stranded {
+            return [bridge, None];
+        }
+        [bridge, self.close_gap(order, lane, furthest, alarm)]
+    }
+
+    /// When an owner's link goes quiet, the others start to relay what it sends from then on. This
+    /// asks at once for what it sent in between, an RTT before their heartbeats would show it.
+    fn bridge_stall(&mut self, order: &Order, lane: usize) -> Option<(usize, Fetch)> {
+        let is_heard = order.hears_directly(lane);
+        let was_heard = std::mem::replace(&mut self.was_heard, is_heard);
+        if !was_heard || is_heard || !order.is_started() || order.lanes[lane].is_closed() {
+            return None;
+        }
+        let source = *order.nearest(|peer| peer != lane && order.hears_directly(peer)).first()?;
+        let goal = Position::new(order.lanes[lane].top, u64::MAX);
+        Some((source, self.new_fetch(order, lane, goal, order.config.fetch_window_bytes)))
+    }
+
+    fn close_gap(
+        &mut self,
+        order: &Order,
+        lane: usize,
+        furthest: Position,
+        alarm: &mut Alarm,
+    ) -> Option<(usize, Fetch)> {
+        let now = order.now.mono;
+        if self.gap.missing.is_some_and(|(goal, _)| order.lanes[lane].holds(goal)) {
+            self.gap = Gap::default();
+        }
+        let (goal, missing_since) = *self.gap.missing.get_or_insert((furthest, now));
+        if now < self.chunk_due {
+            alarm.set(self.chunk_due);
+            return None;
+        }
+        let has_timed_out = self.gap.asked.take_if(|asked| now >= asked.expires).is_some();
+        self.gap.failures += usize::from(has_timed_out);
+        // Usually the envelopes are simply still on their way from their author.
+        let is_urgent = !order.is_started() || order.sealings.awaits(lane);
+        let due = if is_urgent { now } else { missing_since + order.config.repair_after };
+        alarm.set(due);
+        if let Some(asked) = self.gap.asked {
+            alarm.set(asked.expires);
+            return None;
+        }
+        if now < due || order.is_disk_behind() {
+            return None;
+        }
+        let sources = order.nearest(|peer| order.can_serve(peer, lane));
+        let source = sources[self.gap.failures % sources.len()];
+        // The window that timed out may yet arrive, so a retry asks for one chunk only.
+        let Config { chunk_bytes, fetch_window_bytes: window, .. } = order.config;
+        let bytes = if has_timed_out { chunk_bytes.min(window) } else { window };
+        let fetch = self.new_fetch(order, lane, goal, bytes);
+        let frontier = order.lanes[lane].frontier();
+        let expires = self.chunk_deadline(order, source);
+        self.gap.asked = Some(Asked { source, id: fetch.id, frontier, expires });
+        Some((source, fetch))
+    }
+
+    fn new_fetch(&mut self, order: &Order, lane: usize, goal: Position, bytes: usize) -> Fetch {
+        self.last_id += 1;
+        let held = &order.lanes[lane];
+        Fetch {
+            lane: lane as u32,
+            id: self.last_id,
+            after: held.head,
+            until: held.fetch_end().unwrap_or(goal),
+            bytes: bytes as u64,
+            resume: held.partial(),
+        }
+    }
+
+    fn chunk_deadline(&self, order: &Order, source: usize) -> Duration {
+        let doublings = (self.gap.failures / 2).min(SLACK_DOUBLINGS_MAX);
+        let doublings = if order.config.keeps(Rule::Pieces) { doublings } else { 0 };
+        order.now.mono + order.links[source].rtt() * 2 + FETCH_SLACK * (1 << doublings)
+    }
+
+    /// Notes that `source` is sending what comes next in the lane.
+    pub fn expect_chunks(&mut self, order: &Order, source: usize) {
+        self.chunk_due = self.chunk_deadline(order, source);
+    }
+
+    /// Notes a chunk that has been taken in. The lane's frontier was at `before` until then.
+    pub fn note_chunk(&mut self, order: &Order, source: usize, chunk: &Chunk, before: Frontier) {
+        let frontier = order.lanes[chunk.lane as usize].frontier();
+        let expires = self.chunk_deadline(order, source);
+        if frontier != before {
+            self.chunk_due = if chunk.last { Duration::ZERO } else { expires };
+        }
+        let Some(asked) = self.gap.asked.as_mut().filter(|asked| asked.source == source) else {
+            return;
+        };
+        // A late chunk of an earlier fetch shows that the source is working towards this one.
+        // Answers to later ones do not, and must not keep a lost request alive.
+        if chunk.id <= asked.id {
+            asked.expires = expires;
+        }
+        if chunk.last && chunk.id >= asked.id && frontier != asked.frontier {
+            self.gap.asked = None;
+        }
+    }
+}
+
+impl Order {
+    /// A peer to load a checkpoint from, if every peer has dropped envelopes that I lack.
+    /// Each gets a turn until [`Order::install`] succeeds. Among those in direct touch, the nearest
+    /// comes last, since it already serves my region's clients while I cannot.
+    pub fn wants_checkpoint(&self) -> Option<usize> {
+        let waited = self.now.mono - self.repair.stranded_since?;
+        let is_known = |peer| self.is_in_touch(peer) && self.links[peer].measured_rtt().is_some();
+        if waited < HEAR_ALL_WITHIN && !self.config.others().all(is_known) {
+            return None;
+        }
+        let lanes = 0..self.config.replicas;
+        let mut sources = self.nearest(|peer| lanes.clone().any(|lane| self.is_ahead(peer, lane)));
+        let in_touch = sources.partition_point(|&peer| self.is_in_touch(peer));
+        sources[..in_touch].rotate_left(in_touch.min(1));
+        let turn = waited.as_millis() / CHECKPOINT_TURN.as_millis();
+        sources.get(turn as usize % sources.len().max(1)).copied()
+    }
+
+    /// How far a peer holds a lane. An owner holds what it has promised after, even unsynced.
+    fn held_by(&self, peer: usize, lane: usize) -> Position {
+        let said = &self.peers[peer];
+        let written = said.promise.filter(|_| peer == lane).map(|promise| promise.last);
+        said.ranges[lane].held.max(written.unwrap_or_default())
+    }
+
+    fn is_ahead(&self, peer: usize, lane: usize) -> bool {
+        !self.lanes[lane].holds(self.held_by(peer, lane)) && self.is_present(peer)
+    }
+
+    fn can_serve(&self, peer: usize, lane: usize) -> bool {
+        self.is_ahead(peer, lane) && self.lanes[lane].holds(self.peers[peer].ranges[lane].kept)
+    }
+
+    /// The peers that qualify, those with a working direct link first, and then by distance.
+    fn nearest(&self, qualifies: impl Fn(usize) -> bool) -> Vec<usize> {
+        let mut peers: Vec<usize> = self.config.others().filter(|&peer| qualifies(peer)).collect();
+        peers.sort_by_key(|&peer| (!self.is_in_touch(peer), self.links[peer].rtt()));
+        peers
+    }
+
+    fn is_in_touch(&self, peer: usize) -> bool {
+        self.hears_directly(peer) && !self.peers[peer].is_deaf_to(self.config.me)
+    }
+}

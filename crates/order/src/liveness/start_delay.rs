@@ -1,0 +1,48 @@
+//! How long a start waits for the clock.
+//!
+//! A restart begins above its old ceiling, which is about a second ahead. Starting at once would
+//! drag the shard's clock there, and every write would then wait for it. So a start waits until the
+//! cluster's clock or a running peer gets that far.
+
+use std::time::Duration;
+
+use crate::order::Order;
+use crate::safety::disk::SYNC_TIME_MAX;
+use crate::{Time, nanos};
+
+#[derive(Default)]
+pub(crate) struct StartDelay {
+    /// When the start first had nothing else to wait for.
+    since: Option<Duration>,
+    /// The latest time that a running peer has vouched for.
+    shard_time: Time,
+}
+
+impl StartDelay {
+    pub fn note_heartbeat(&mut self, time: Time) {
+        self.shard_time = self.shard_time.max(time);
+    }
+
+    /// Notes that the start has nothing else to wait for.
+    pub fn begin(&mut self, now: Duration) {
+        self.since.get_or_insert(now);
+    }
+
+    /// When the start may go ahead, as far as can be told now.
+    pub fn ends_at(&self, order: &Order) -> Duration {
+        let now = order.now;
+        // A ceiling is furthest ahead after a slow fsync, or a pause that passed for one.
+        let longest = order.config.ceiling_lead * 2 + SYNC_TIME_MAX * 3;
+        let at_latest = self.since.unwrap_or(now.mono) + longest;
+        let ahead = order.clock.latest.saturating_sub(self.shard_time.max(order.wall(now)));
+        if now.wall == 0 {
+            // The node does not know the time yet.
+            at_latest
+        } else if ahead > nanos(longest) {
+            // Some clock is or was wrong, and waiting will not help.
+            now.mono
+        } else {
+            at_latest.min(now.mono + Duration::from_nanos(ahead))
+        }
+    }
+}

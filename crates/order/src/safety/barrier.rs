@@ -1,0 +1,105 @@
+//! Barriers: a time that covers everything committed anywhere before a given instant.
+//!
+//! No horizon passes what a majority has vouched for. So if a majority echoes a heartbeat that I sent
+//! after some instant, one of them vouched for each horizon of that instant, and its clock is still
+//! at or above it. The heartbeats are flowing anyway, and no clock needs to be right.
+//!
+//! A barrier is also at or above the wall clock of that instant. With right clocks it thus covers what
+//! other shards had applied, even if this shard's disks have stalled and its times stand at the ceiling.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::order::Order;
+use crate::{Now, Time, nanos, nth_highest};
+
+/// A round is a heartbeat of mine that a majority has echoed. Rounds older than this are merged into
+/// one, once their times have been applied.
+const ROUNDS_KEPT_FOR: Duration = Duration::from_secs(5);
+const ROUNDS_MAX: usize = 8192;
+
+#[derive(Default)]
+pub(crate) struct Barriers {
+    /// When each echoed round was sent, and its barrier, oldest first.
+    echoed: VecDeque<(Duration, Time)>,
+    /// The latest instant for which a round has been hurried.
+    hurried: Option<Duration>,
+}
+
+impl Barriers {
+    pub fn check_invariants(&self) {
+        assert!(self.echoed.len() <= ROUNDS_MAX);
+        let mut newest = self.echoed.iter().rev().map(|&(sent, _)| sent);
+        if let (Some(last), Some(before)) = (newest.next(), newest.next()) {
+            assert!(before < last);
+        }
+    }
+}
+
+impl Order {
+    /// A time at or above every horizon that any replica had at my monotonic instant `since`.
+    ///
+    /// `None` until a majority has echoed a heartbeat sent since then; asking hurries one. For an
+    /// instant more than a few seconds old, the answer is a time that has already been applied.
+    pub fn barrier(&mut self, now: Now, since: Duration) -> Option<Time> {
+        self.set_now(now);
+        let echoed = &self.barriers.echoed;
+        // An instant before all the rounds needs no search.
+        let oldest = echoed.front().filter(|round| round.0 >= since);
+        let search = || echoed.get(echoed.partition_point(|round| round.0 < since));
+        if let Some(&(_, time)) = oldest.or_else(search) {
+            return Some(time);
+        }
+        if self.config.replicas == 1 {
+            let covered = echoed.front()?.1.max(self.progress.horizon);
+            let wall = self.wall_at(since);
+            if wall > covered {
+                self.observe(wall);
+            }
+            return Some(covered.max(wall));
+        }
+        if self.barriers.hurried < Some(since) {
+            self.barriers.hurried = Some(self.now.mono);
+            self.hurry_heartbeat();
+        }
+        None
+    }
+
+    /// The wall clock at a monotonic instant. For a caller on another thread, that can be after `now`.
+    fn wall_at(&self, instant: Duration) -> Time {
+        (self.wall(self.now) + nanos(instant)).saturating_sub(nanos(self.now.mono))
+    }
+
+    pub(crate) fn advance_barriers(&mut self) {
+        if self.config.replicas == 1 {
+            // A lone replica's horizon covers everything but the horizons of its earlier boots, and
+            // the time in its first heartbeat covers those.
+            if self.barriers.echoed.is_empty() {
+                self.barriers.echoed.extend(self.peers[0].echoed);
+            }
+            return;
+        }
+        let peers = self.config.others().map(|peer| &self.peers[peer]);
+        let echoes = peers.map(|peer| peer.echoed);
+        let Some((sent, my_time)) = nth_highest(echoes, self.config.majority() - 1) else { return };
+        if self.barriers.echoed.back().is_some_and(|latest| latest.0 >= sent) {
+            return;
+        }
+        let peers = self.config.others().map(|peer| &self.peers[peer]);
+        let echoers = peers.filter(|peer| peer.echoed.is_some_and(|echo| echo.0 >= sent));
+        let time = echoers.map(|peer| peer.time).fold(my_time.max(self.horizon()), Time::max);
+        let time = time.max(self.wall_at(sent).min(self.clock.latest));
+
+        let rounds = &mut self.barriers.echoed;
+        rounds.push_back((sent, time));
+        // Dropping a round is always safe, since the next one then answers for it.
+        while rounds.get(1).is_some_and(|&(next_sent, next_time)| {
+            next_sent + ROUNDS_KEPT_FOR < sent && next_time <= self.progress.applied_time
+        }) {
+            rounds.pop_front();
+        }
+        if rounds.len() > ROUNDS_MAX {
+            rounds.remove(1);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! The hybrid clock, and the ceiling that carries it over a restart.
+//!
+//! Safety needs only that a replica's times never go back, even across a crash. So it sends no time
+//! above a *ceiling* that it has on disk, and restarts above that. Following the wall clock is for
+//! speed: when clocks agree, a peer's promise is already on its way before an envelope reaches it.
+
+use crate::order::Order;
+use crate::record::Record;
+use crate::{Now, Rule, Time, nanos, plausible};
+
+#[derive(Default)]
+pub(crate) struct Clock {
+    /// At or above every time sent, received or observed.
+    pub latest: Time,
+    /// The highest ceiling logged, which may not be on disk yet.
+    pub ceiling: Time,
+}
+
+impl Clock {
+    pub fn raise(&mut self, time: Time) {
+        self.latest = self.latest.max(time);
+    }
+}
+
+impl Order {
+    /// The time for a new envelope: the wall clock plus the head start, and at least every time
+    /// sent, received or observed.
+    pub fn clock(&self, now: Now) -> Time {
+        self.clock.latest.max(self.wall(now) + nanos(self.head_start()))
+    }
+
+    /// Raises the clock to `time`, and tells the peers soon so that the horizon gets there.
+    pub fn observe(&mut self, time: Time) {
+        let time = plausible(time);
+        self.clock.raise(time);
+        self.heartbeat_timer.note_awaited(time);
+        if self.heartbeat_timer.owes_time(self) {
+            self.wake_now();
+        }
+    }
+
+    /// Gets the horizon to `time` as soon as can be, for a read that waits for it.
+    ///
+    /// A lone replica does it at once. Where RTTs are shorter than the heartbeat interval, the
+    /// peers are asked for a heartbeat, which takes one RTT. On a wider network nothing is sent:
+    /// the heartbeats that will get the horizon there are on their way already.
+    pub fn await_horizon(&mut self, time: Time) {
+        let time = plausible(time);
+        if time <= self.horizon() || !self.is_started() {
+            return;
+        }
+        self.observe(time);
+        if self.config.replicas == 1 {
+            self.send_heartbeat();
+            self.advance_commit();
+        } else if !self.head_start.outlasts_heartbeat()
+            && !self.heartbeat_timer.has_hurried_to(time)
+        {
+            self.hurry_heartbeat();
+        }
+    }
+
+    /// Moves the clock on, and returns as much of it as may be sent.
+    pub(crate) fn tick(&mut self) -> Time {
+        self.clock.latest = (self.clock.latest + 1).max(self.clock(self.now));
+        self.clock.latest.min(self.sendable())
+    }
+
+    /// The highest time that may leave this replica.
+    pub(crate) fn sendable(&self) -> Time {
+        if self.config.keeps(Rule::ClockCeiling) { self.disk.durable.ceiling } else { Time::MAX }
+    }
+
+    /// Keeps the ceiling ahead of the clock, riding on other writes when there are any.
+    pub(crate) fn renew_ceiling(&mut self) {
+        let lead = nanos(self.config.ceiling_lead);
+        let target = self.clock(self.now) + lead + 3 * nanos(self.disk.sync_time(self.now.mono));
+        let step = if self.disk.has_records() { lead / 8 } else { lead * 2 / 5 };
+        if target > self.clock.ceiling + step {
+            self.clock.ceiling = target;
+            self.log(Record::Ceiling(target));
+        }
+    }
+}
