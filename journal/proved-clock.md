@@ -25,7 +25,7 @@ These were weighed on paper. Only the last was built.
 ## What the simulator found
 
 The crate's simulator checks the invariant after every event. Its tests take out eleven rules in turn, and
-require each to be caught. These were wrong in the first draft.
+require each to be caught. The final code passes 4,000 seeds. These were wrong in the first draft.
 
 - **The first RTT was believed.** An answer that had waited 900 ms for a paused process was taken for a
   symmetric link, and a node started 195 ms ahead. An estimate is now doubted until independent RTTs agree.
@@ -45,7 +45,29 @@ that runs on while most of a shard is down can pass every disk, and a restart wi
 below it. No replica can apply such a time, so it now counts only up to the time on most disks. And the order
 across shards is checked only for proofs that claim it, which needs a region's majority behind every vote.
 
+The cluster simulator then found three more.
+
+- Lanes opened before the node knew the time, so a replica now waits for that as it starts.
+- A starting replica's unknown time pulled a running peer's order time back.
+- A node that restarted on a lagging link began 60 ms behind, and the cluster's clock could sit 20 ms behind
+  sound wall clocks. A node now starts from its own wall clock if that fits what it can prove, and the
+  cluster's clock is moved forward once it is 5 ms behind.
+
 ## Numbers
 
-With 16 nodes on one machine behind the delay proxy, at a load average of 64 on 32 cores, 320 readings of the
-clock error had a median of 1.03 ms and a maximum of 1.5 ms.
+The clock error on one machine, with four regions behind the delay proxy. Each row is every sampled node's
+`/report`, twenty times in five seconds. Other work kept the load average between 50 and 80 on 32 cores, so
+no row is from a quiet machine.
+
+| Shards | Load | Median | Maximum |
+|---|---|---|---|
+| 1 | none | 0.51 ms | 0.75 ms |
+| 4 | none, two runs | 0.83, 1.03 ms | 1.1, 1.5 ms |
+| 4 | the hot queue, with a starved generator | 1.05 ms | 3.4 ms |
+| 12 | none | 1.45 ms | 2.0 ms |
+
+The error grows with a region's size, because a node's pings are shared among more peers and each answer
+is older. In the simulator it stays under 4 ms with 60 nodes in a region.
+
+The pull towards the wall clocks was meant to be 150 ppm, and a test showed about 90: peers' readings are
+old, and seem not to have been trimmed yet. That is less than a crystal may drift, so the pull was raised by half.

@@ -39,9 +39,9 @@ const REST_BEFORE_MOVING_BACK: Nanos = SECOND;
 /// Trimming aims to close a gap in this long.
 const TRIM_TIME: Nanos = 500 * MILLISECOND;
 /// The wall clocks count as a gap of at most this, so that staying in step comes first.
-const WALL_PULL: Nanos = 75 * MICROSECOND;
+const WALL_PULL: Nanos = 110 * MICROSECOND;
 /// The cluster's clock is moved forward if it is further than this behind the wall clocks.
-const WALL_LAG_MAX: Nanos = 20 * MILLISECOND;
+const WALL_LAG_MAX: Nanos = 5 * MILLISECOND;
 /// Moving back is slow. So if one clock is this far ahead of the median, the others go to it.
 const FOLLOW_BEYOND: Nanos = 250 * MILLISECOND;
 

@@ -236,3 +236,30 @@ fn the_port_changes_nothing_and_outlasts_rudeness() {
     await_code(&cluster, "eu", "/health", 200);
     drop(idlers);
 }
+
+#[test]
+fn a_shard_keeps_its_clock_when_the_other_is_dead_and_loses_it_with_its_majority() {
+    let cluster = TestCluster::start(2);
+    let await_clock = |proved: f64, across_shards: f64| {
+        eventually("the clock's metrics", || {
+            let metrics = get(&cluster, "eu-0", "/metrics").1;
+            let value = |name| metric(&metrics, name, "");
+            (value("clock_proved") == proved
+                && value("clock_proved_across_shards") == across_shards)
+                .then_some(())
+        })
+    };
+    await_clock(1.0, 1.0);
+    await_status(&cluster, 0, &["clocks", "wall clocks within"]);
+
+    for node in ["us-east-1", "us-west-1", "eu-1", "ap-1"] {
+        cluster.kill(node).unwrap();
+    }
+    await_clock(1.0, 0.0);
+    assert!(status(&cluster, &[]).1.contains("proved by shard only on"));
+
+    for node in ["us-east-0", "us-west-0"] {
+        cluster.kill(node).unwrap();
+    }
+    await_clock(0.0, 0.0);
+}
