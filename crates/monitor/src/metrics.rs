@@ -8,7 +8,7 @@ use prometheus_client::metrics::MetricType::{self, Counter, Gauge, Histogram};
 use prometheus_client::registry::Registry;
 
 use crate::report::{Activity, Clock, Need, Peer, Phase, Replica, Report};
-use crate::traffic::Latencies;
+use crate::traffic::{Latencies, ReadWaits};
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -48,6 +48,13 @@ const OF_GATEWAY: &[Metric<Report>] = &[
 ];
 
 #[rustfmt::skip]
+const OF_READ_WAITS: &[Metric<ReadWaits>] = &[
+    ("replica_reads", Counter, "Reads that this node's replicas answered", |it| it.answered as f64),
+    ("replica_reads_waited", Counter, "Those that waited for a write, the horizon or a quorum", |it| it.waited as f64),
+    ("replica_read_wait_seconds", Counter, "The time that they waited", |it| it.sum_us as f64 / 1e6),
+];
+
+#[rustfmt::skip]
 const OF_CLOCK: &[Metric<Clock>] = &[
     ("clock_proved", Gauge, "Whether it has bounds on the cluster's clock", |it| flag(it.error_ms.is_some())),
     ("clock_proved_across_shards", Gauge, "Whether the order across shards is proved too", |it| flag(it.is_proved_across_shards)),
@@ -63,6 +70,7 @@ const OF_REPLICA: &[Metric<Replica>] = &[
     ("replica_healed_ratio", Gauge, "How much of what it missed it has made up", Replica::healed),
     ("lane_open", Gauge, "Whether its own lane takes writes", |it| flag(it.is_open() && it.hears_majority)),
     ("lane_term", Gauge, "Its own lane's term, which rises at each reopening", |it| it.lanes[it.lane].term as f64),
+    ("lane_head_start_seconds", Gauge, "How far ahead of the cluster's clock it stamps its writes", |it| it.head_start_ms / 1000.0),
     ("shard_lanes_open", Gauge, "Open lanes, as it sees them", |it| it.lanes.iter().filter(|lane| lane.is_open).count() as f64),
     ("shard_majority", Gauge, "Replicas that the shard needs", |it| (it.lanes.len() / 2 + 1) as f64),
     ("suspicions", Counter, "Lanes that it suspected", |it| it.ordering.suspicions as f64),
@@ -129,6 +137,7 @@ impl Collector for Report {
             return Ok(());
         }
         encode_table(&mut encoder, OF_GATEWAY, &node)?;
+        encode_table(&mut encoder, OF_READ_WAITS, &[(Labels::new(), &self.total.read_waits)])?;
         if let Some(clock) = &self.clock {
             encode_table(&mut encoder, OF_CLOCK, &[(Labels::new(), clock)])?;
         }

@@ -9,7 +9,7 @@ use crate::clocks::Clocks;
 use crate::findings::{self, Finding, Severity};
 use crate::report::{Replica, Report};
 use crate::shard::{Member, Shard, State};
-use crate::traffic::{Latencies, Traffic};
+use crate::traffic::{Latencies, ReadWaits, Traffic};
 use crate::words;
 
 /// What came of asking one node: its report, or why there is none.
@@ -52,6 +52,12 @@ pub struct Region {
     pub pop_p99_ms: Option<f64>,
     pub write_p99_ms: Option<f64>,
     pub read_p99_ms: Option<f64>,
+    /// Of the reads that this region's replicas answered, the share that waited, from 0 to 1.
+    pub reads_waited: Option<f64>,
+    /// The mean wait of those that waited.
+    pub read_wait_ms: Option<f64>,
+    /// The longest among its lanes.
+    pub head_start_ms: Option<f64>,
 }
 
 /// All pairs of running replicas that join two regions.
@@ -126,6 +132,9 @@ fn region(config: &Config, name: &str, answers: &[Answer], shards: &[Shard]) -> 
         all
     };
     let pops = merged(|traffic| &traffic.pops);
+    let mut read_waits = ReadWaits::default();
+    reports().for_each(|report| read_waits.add(&report.recent.read_waits));
+    let replicas = reports().flat_map(|report| &report.replicas);
     Region {
         name: name.into(),
         nodes: answers().count(),
@@ -141,6 +150,9 @@ fn region(config: &Config, name: &str, answers: &[Answer], shards: &[Shard]) -> 
         pop_p99_ms: pops.quantile_ms(0.99),
         write_p99_ms: merged(|traffic| &traffic.writes).quantile_ms(0.99),
         read_p99_ms: merged(|traffic| &traffic.reads).quantile_ms(0.99),
+        reads_waited: read_waits.share(),
+        read_wait_ms: read_waits.mean_ms(),
+        head_start_ms: replicas.map(|replica| replica.head_start_ms).reduce(f64::max),
     }
 }
 

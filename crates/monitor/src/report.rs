@@ -92,6 +92,8 @@ pub struct Replica {
     pub lag_ms: Option<f64>,
     /// The highest lag since it was last up to date: what healing progress is measured from.
     pub peak_lag_ms: f64,
+    /// How far ahead of the cluster's clock it stamps its writes. No write of its lane is faster.
+    pub head_start_ms: f64,
     pub lanes: Vec<Lane>,
     pub peers: Vec<Peer>,
     pub data: Data,

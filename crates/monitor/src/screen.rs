@@ -39,6 +39,7 @@ impl Screen<'_> {
         self.findings()?;
         self.regions()?;
         self.links()?;
+        self.waits()?;
         self.lanes()
     }
 
@@ -165,6 +166,31 @@ impl Screen<'_> {
             )?;
         }
         Ok(())
+    }
+
+    /// What linearizable reads cost in each region: writes wait out a head start, and some reads wait.
+    fn waits(&mut self) -> fmt::Result {
+        let regions = &self.overview.regions;
+        let head_starts = regions
+            .iter()
+            .filter_map(|it| Some(format!("{} {}", it.name, span(it.head_start_ms?))));
+        self.line_of_regions("writes", "head start", head_starts.collect())?;
+        let read_waits = regions.iter().filter_map(|it| {
+            let percent = 100.0 * it.reads_waited?;
+            Some(match it.read_wait_ms {
+                Some(mean) => format!("{} {percent:.1}% for {}", it.name, span(mean)),
+                None => format!("{} none", it.name),
+            })
+        });
+        self.line_of_regions("reads", "waited", read_waits.collect())
+    }
+
+    fn line_of_regions(&mut self, head: &str, what: &str, cells: Vec<String>) -> fmt::Result {
+        if cells.is_empty() {
+            return Ok(());
+        }
+        let head = self.paint(DIM, format!("{head:margin$}", margin = self.margin));
+        writeln!(self.text, "{head}{what}: {}", cells.join(",  "))
     }
 
     /// One character for each replica, in groups of ten shards.

@@ -18,6 +18,17 @@ pub struct Traffic {
     pub pops: Latencies,
     pub writes: Latencies,
     pub reads: Latencies,
+    pub read_waits: ReadWaits,
+}
+
+/// How long reads waited at this node's replicas, whichever gateway sent them.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ReadWaits {
+    pub answered: u64,
+    /// The answered reads that had to wait for a write, for the horizon or for a quorum.
+    pub waited: u64,
+    pub sum_us: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -41,6 +52,7 @@ impl Traffic {
             pops: self.pops.since(&earlier.pops),
             writes: self.writes.since(&earlier.writes),
             reads: self.reads.since(&earlier.reads),
+            read_waits: self.read_waits.since(&earlier.read_waits),
         }
     }
 
@@ -52,6 +64,32 @@ impl Traffic {
         for latencies in [&mut self.pops, &mut self.writes, &mut self.reads] {
             latencies.buckets.clear();
         }
+    }
+}
+
+impl ReadWaits {
+    fn since(&self, earlier: &ReadWaits) -> ReadWaits {
+        ReadWaits {
+            answered: self.answered.saturating_sub(earlier.answered),
+            waited: self.waited.saturating_sub(earlier.waited),
+            sum_us: self.sum_us.saturating_sub(earlier.sum_us),
+        }
+    }
+
+    pub fn add(&mut self, other: &ReadWaits) {
+        self.answered += other.answered;
+        self.waited += other.waited;
+        self.sum_us += other.sum_us;
+    }
+
+    /// The share of the reads that waited, from 0 to 1. `None` without reads.
+    pub fn share(&self) -> Option<f64> {
+        (self.answered > 0).then(|| self.waited as f64 / self.answered as f64)
+    }
+
+    /// The mean wait of the reads that waited. `None` if none did.
+    pub fn mean_ms(&self) -> Option<f64> {
+        (self.waited > 0).then(|| self.sum_us as f64 / 1000.0 / self.waited as f64)
     }
 }
 

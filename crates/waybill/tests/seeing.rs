@@ -195,6 +195,29 @@ fn metrics_and_info_count_what_clients_did_and_show_none_of_it() {
 }
 
 #[test]
+fn read_waits_head_starts_and_the_clock_error_are_shown() {
+    // Under this setting every read waits, so the test needs no luck.
+    let cluster = TestCluster::start_with(1, |options| {
+        options.settings = "tuning.reads = 'quorum'".into();
+    });
+    let mut client = cluster.client("eu");
+    let screen = eventually("status to show reads that waited", || {
+        call(&mut client, "GET k");
+        Some(status(&cluster, &[]).1).filter(|screen| screen.contains("eu 100.0% for "))
+    });
+    assert!(screen.contains("head start: us-east ") && screen.contains("error "), "{screen}");
+
+    let metrics = get(&cluster, "eu", "/metrics").1;
+    let value = |name| metric(&metrics, name, "");
+    let waited = value("replica_reads_waited_total");
+    assert!(waited >= 1.0 && waited <= value("replica_reads_total"));
+    // Neither a quorum nor a head start can beat the network, whose RTT is 10 ms here.
+    assert!(value("replica_read_wait_seconds_total") / waited > 0.005);
+    assert!(value("lane_head_start_seconds") > 0.005);
+    assert!(value("clock_error_seconds") > 0.0);
+}
+
+#[test]
 fn a_browser_draws_the_page() {
     let cluster = TestCluster::start(2);
     cluster.cut("ap", None).unwrap();
@@ -214,6 +237,7 @@ fn a_browser_draws_the_page() {
     let counts = [r#""cell cut-off" title"#, r#""link critical""#, r#"class="series""#];
     assert_eq!(counts.map(|text| page.matches(text).count()), [2, 3, 8], "{page}");
     assert!(page.contains("all of ap: hears no peer"), "{page}");
+    assert!(page.contains("<th>head start</th>") && page.contains("clock error"), "{page}");
     assert!(!["[object", "undefined", "NaN"].iter().any(|slip| page.contains(slip)), "{page}");
 }
 

@@ -10,7 +10,7 @@ use gateway::{Gateway, Histogram};
 use host::{GatewaySide, ReplicaSide};
 use monitor::info::Sections;
 use monitor::report::{self, Activity, Report};
-use monitor::traffic::{Latencies, Traffic};
+use monitor::traffic::{Latencies, ReadWaits, Traffic};
 use order::{LaneState, Now};
 use tokio::sync::watch;
 
@@ -66,6 +66,14 @@ impl Sample {
             is_proved_across_shards: clock.is_proved_across_shards,
             wall_ahead_ms: clock.ahead_of_wall.map(|nanos| -nanos as f64 / 1e6),
         });
+        for hosted in hosted {
+            let waits = hosted.replica.stats().read_waits;
+            self.report.total.read_waits.add(&ReadWaits {
+                answered: waits.answered,
+                waited: waits.waited,
+                sum_us: waits.total_wait.as_micros() as u64,
+            });
+        }
         let parts = Parts { config, links };
         self.report.replicas = hosted.iter().map(|hosted| parts.replica(now, hosted)).collect();
         self.samples.send_replace(Some(Arc::new(self.report)));
@@ -97,6 +105,7 @@ fn gateway_report(now: Duration, config: &Config, gateway: &Gateway, is_leaving:
             pops: copy(&latencies.pops),
             writes: copy(&latencies.writes),
             reads: copy(&latencies.reads),
+            read_waits: ReadWaits::default(),
         },
         ..Report::default()
     }
@@ -123,6 +132,7 @@ impl Parts<'_> {
             hears_majority: status.hears_majority,
             lag_ms: (status.applied_time > 0).then(|| millis(status.lag)),
             peak_lag_ms: 0.0,
+            head_start_ms: millis(status.head_start),
             lanes: status.lanes.iter().map(lane).collect(),
             peers: status.peers.iter().map(|peer| self.peer(hosted.shard, peer)).collect(),
             data: self.data(hosted),
@@ -144,7 +154,7 @@ impl Parts<'_> {
         report::Peer {
             lane: peer.lane,
             node: self.config.nodes[node].name.clone(),
-            // The order gives up on a link after three beats, which is too nervous for a person.
+            // The order gives up on a link after three heartbeats, which is too nervous for a person.
             is_linked: self.links.is_linked(shard, node),
             silence_ms: peer.silence.map(millis),
             round_trip_ms: peer.rtt.map(millis),

@@ -224,12 +224,22 @@ function drawClients({ regions }) {
       html('td', {}, region.held_bytes ? bytes(region.held_bytes) : '–'))));
 }
 
+function drawWaits({ regions }) {
+  fill('waits',
+    html('tr', {}, ['region', 'head start', 'reads that waited', 'their mean wait'].map(head => html('th', {}, head))),
+    regions.map(region => html('tr', {},
+      html('td', {}, region.name),
+      html('td', {}, span(region.head_start_ms)),
+      html('td', {}, region.reads_waited === null ? '–' : `${(region.reads_waited * 100).toFixed(1)}%`),
+      html('td', {}, span(region.read_wait_ms)))));
+}
+
 function draw(cluster) {
   const time = performance.now();
   samples.push({ time, regions: cluster.regions, health: cluster.health });
   const isOld = sample => time - sample.time > HISTORY_MS || sample.regions.length !== cluster.regions.length;
   while (isOld(samples[0])) samples.shift();
-  [drawHeader, drawMap, drawLanes, drawHealing, drawFindings, drawClients].forEach(part => part(cluster));
+  [drawHeader, drawMap, drawLanes, drawHealing, drawFindings, drawClients, drawWaits].forEach(part => part(cluster));
   drawChart('throughput', 'ops_per_s', count, true);
   drawChart('latency', 'pop_p99_ms', span, false);
 }
