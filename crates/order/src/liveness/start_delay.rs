@@ -41,8 +41,13 @@ impl StartDelay {
         } else if ahead > nanos(longest) {
             // Some clock is or was wrong, and waiting will not help.
             now.mono
+        } else if ahead == 0 {
+            now.mono
         } else {
-            at_latest.min(now.mono + Duration::from_nanos(ahead))
+            // Only the wall clock moves by itself. A peer's time may stay a nanosecond short until
+            // its next message, and waking for that nanosecond would spin.
+            let wall_is_short_by = order.clock.latest - order.wall(now);
+            at_latest.min(now.mono + Duration::from_nanos(wall_is_short_by))
         }
     }
 }
