@@ -113,7 +113,7 @@ impl Kind {
             Kind::Errors => ("Clients are getting errors from",
                 "TRYAGAIN and OOM are safe to send again; UNKNOWN only under WB.ONCE."),
             Kind::Unclaimed => ("Unclaimed jobs in",
-                "Their pops may not have reached a worker. See WB.UNCLAIMED, then WB.REQUEUE or WB.DROP."),
+                "Their pops may not have reached a worker. Run `waybill unclaimed`, then WB.REQUEUE or WB.DROP."),
             Kind::NoSpareCopy => ("No copy to spare in",
                 "The layout itself survives no node's failure. Keep backups, or move to a cluster of four regions."),
         }

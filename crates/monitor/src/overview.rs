@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use crate::clocks::Clocks;
 use crate::findings::{self, Finding, Severity};
-use crate::report::{Replica, Report};
+use crate::report::{Replica, Report, UnclaimedList};
 use crate::shard::{Member, Shard, State};
 use crate::traffic::{Latencies, ReadWaits, Traffic};
 use crate::words;
@@ -29,6 +29,8 @@ pub struct Overview {
     /// Of one copy of the data.
     pub used_bytes: u64,
     pub unclaimed: u64,
+    /// A few lists of each shard that has unclaimed jobs, oldest first.
+    pub unclaimed_lists: Vec<UnclaimedList>,
     pub clocks: Clocks,
     pub regions: Vec<Region>,
     pub links: Vec<Link>,
@@ -109,6 +111,7 @@ impl Overview {
             keys: data().map(|data| data.keys).sum(),
             used_bytes: data().map(|data| data.used_bytes).sum(),
             unclaimed: data().map(|data| data.unclaimed).sum(),
+            unclaimed_lists: unclaimed_lists(&shards),
             regions: regions.map(|name| region(config, name, answers, &shards)).collect(),
             links: links(config, &shards),
             shards: shards.iter().map(|shard| summarise(config, shard)).collect(),
@@ -116,6 +119,13 @@ impl Overview {
             clocks: Clocks::new(answers),
         }
     }
+}
+
+fn unclaimed_lists(shards: &[Shard]) -> Vec<UnclaimedList> {
+    let replicas = shards.iter().filter_map(Shard::freshest);
+    let mut lists = Vec::from_iter(replicas.flat_map(|it| it.unclaimed_lists.iter().cloned()));
+    lists.sort_by(|a, b| b.age_ms.total_cmp(&a.age_ms));
+    lists
 }
 
 fn region(config: &Config, name: &str, answers: &[Answer], shards: &[Shard]) -> Region {

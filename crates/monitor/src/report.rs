@@ -97,6 +97,8 @@ pub struct Replica {
     pub lanes: Vec<Lane>,
     pub peers: Vec<Peer>,
     pub data: Data,
+    /// The first few of the lists that have unclaimed jobs.
+    pub unclaimed_lists: Vec<UnclaimedList>,
     pub ordering: Ordering,
     pub disk: Disk,
 }
@@ -148,6 +150,17 @@ pub struct Data {
     pub once_ids: u64,
     pub once_bytes: u64,
     pub ops_applied: u64,
+}
+
+/// A list that has unclaimed jobs. Its key is left out, since anyone may read a report.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct UnclaimedList {
+    pub shard: usize,
+    pub jobs: u64,
+    /// How long ago the first of them was popped, and through which node.
+    pub age_ms: f64,
+    pub node: String,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -16,6 +16,7 @@
 //! storage      a replica's log and checkpoints
 //! transfer     checkpoints between replicas
 //! backup       backups, restores, and recovery from one disk
+//! redis_client for subcommands that speak to a node as its clients do
 //! passwords    hashing them, off the loop
 //! story        a replica's seals and rejoins, as log lines
 //! http         reports, metrics, health and the live page
@@ -34,6 +35,7 @@ mod links;
 pub mod net;
 mod passwords;
 mod poller;
+pub mod redis_client;
 mod replay;
 mod serve;
 mod settings;

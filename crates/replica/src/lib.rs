@@ -41,7 +41,7 @@ pub use payload::Payload;
 pub use reads::ReadWaits;
 use reads::{Reads, View};
 pub use salvage::{Backup, Salvaged};
-pub use state::{State, Step, StepKind, Tables};
+pub use state::{State, Step, StepKind, Tables, UnclaimedList};
 
 /// Chosen by the caller: each link gets a higher one than the links opened before it.
 pub type LinkId = u64;
@@ -343,6 +343,11 @@ impl Replica {
     pub fn stats(&self) -> Stats {
         let read_waits = self.reads.waits();
         Stats { waiting_reads: self.reads.waiting(), read_waits, ..self.state.stats() }
+    }
+
+    /// The lists that have unclaimed items, in the order of their keys.
+    pub fn unclaimed_lists(&self) -> impl ExactSizeIterator<Item = UnclaimedList> {
+        self.state.unclaimed_lists()
     }
 
     /// Panics if the replicated state contradicts itself. A simulator can call it at every step.

@@ -18,6 +18,7 @@ mod init;
 mod local;
 mod node;
 mod status;
+mod unclaimed;
 
 use std::process::ExitCode;
 
@@ -51,6 +52,8 @@ enum Command {
     Node(node::Args),
     /// Say what is wrong with a cluster, or whether a node can be stopped
     Status(status::Args),
+    /// List the jobs whose pops may not have reached a worker, across the cluster
+    Unclaimed(unclaimed::Args),
     /// Write a cluster file, certificates and first passwords for a list of regions and hosts
     Init(init::Init),
     #[command(flatten)]
@@ -88,6 +91,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Check(command) => return command.run(),
         Command::Node(node) => return Ok(node.run()),
         Command::Status(status) => return Ok(status.run()),
+        Command::Unclaimed(unclaimed) => unclaimed.run()?,
         Command::Init(init) => init.run()?,
         Command::Data(command) => command.run()?,
         Command::Certify(certify) => certify.run()?,

@@ -15,18 +15,37 @@ use node::http::{SURVEY_TIMEOUT, survey};
 /// The codes are those of monitoring plug-ins.
 const CANNOT_TELL: u8 = 3;
 
+/// The two ways to name a cluster.
+#[derive(clap::Args)]
+pub struct ClusterFile {
+    /// The cluster file
+    #[arg(long, value_name = "FILE", required_unless_present = "dir", conflicts_with = "dir")]
+    config: Option<PathBuf>,
+    /// The folder of a local cluster
+    #[arg(long)]
+    dir: Option<PathBuf>,
+}
+
+impl ClusterFile {
+    pub fn path(&self) -> Result<PathBuf> {
+        Ok(match &self.dir {
+            #[cfg(feature = "lab")]
+            Some(dir) => lab::local::Cluster::open(dir)?.config_path(),
+            #[cfg(not(feature = "lab"))]
+            Some(dir) => dir.join("cluster.toml"),
+            None => self.config.clone().expect("one of the two is required"),
+        })
+    }
+}
+
 #[derive(clap::Args)]
 #[command(
     after_help = "Exits with 0 if healthy, 1 on warnings, 2 if something is critical, and 3 \
     if it cannot tell. With --can-stop, exits with 0 only if that is safe."
 )]
 pub struct Args {
-    /// The cluster file. Every node's HTTP port is asked
-    #[arg(long, value_name = "FILE", required_unless_present = "dir", conflicts_with = "dir")]
-    config: Option<PathBuf>,
-    /// The folder of a local cluster
-    #[arg(long)]
-    dir: Option<PathBuf>,
+    #[command(flatten)]
+    cluster: ClusterFile,
     /// Only say whether these nodes or regions can all be stopped now, with every shard going on
     #[arg(long, value_name = "NODE-OR-REGION", num_args = 1..)]
     can_stop: Vec<String>,
@@ -53,13 +72,7 @@ impl Args {
     }
 
     fn ask(&self) -> Result<(String, u8)> {
-        let path = match &self.dir {
-            #[cfg(feature = "lab")]
-            Some(dir) => lab::local::Cluster::open(dir)?.config_path(),
-            #[cfg(not(feature = "lab"))]
-            Some(dir) => dir.join("cluster.toml"),
-            None => self.config.clone().expect("one of the two is required"),
-        };
+        let path = self.cluster.path()?;
         let (config, timeout) = (Config::load(&path)?, Duration::from_millis(self.timeout));
         ensure!(
             config.nodes.iter().any(|node| node.http.is_some()),

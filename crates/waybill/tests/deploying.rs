@@ -241,6 +241,19 @@ fn clients_need_tls_and_a_password_and_stay_within_their_role() {
 }
 
 #[test]
+fn listing_unclaimed_jobs_needs_a_login() {
+    let site = Site::found(4);
+    let words = "unclaimed --config cluster.toml --user viewer";
+    let login = format!("{words} --password {}", site.passwords["viewer"]);
+    for words in [login.clone(), format!("{login} --cacert certs/ca.pem")] {
+        let listing = eventually("a listing", || site.run(&words).ok());
+        assert_eq!(listing, "No job is unclaimed.\n");
+    }
+    assert!(site.run(words).unwrap_err().contains("a-0: NOAUTH"));
+    assert!(site.run(&format!("{words} --password guess")).unwrap_err().contains("WRONGPASS"));
+}
+
+#[test]
 fn a_reload_changes_users_and_keeps_the_old_settings_if_it_is_wrong() {
     let mut site = Site::found(1);
     let (mut app, mut viewer) = (site.connect(2, Some("app")), site.connect(2, Some("viewer")));

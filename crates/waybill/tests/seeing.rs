@@ -59,6 +59,22 @@ fn metric(metrics: &str, name: &str, labels: &str) -> f64 {
     value.unwrap_or_else(|| panic!("no {name} with {labels} in\n{metrics}")).parse().unwrap()
 }
 
+/// The live page of a node in eu, as a browser has drawn it.
+fn draw_page(cluster: &TestCluster) -> String {
+    let profile = tempfile::tempdir().unwrap();
+    let is_installed = |name: &&str| Command::new(name).arg("--version").output().is_ok();
+    let browser = ["chromium", "google-chrome"].into_iter().find(is_installed);
+    let output = Command::new(browser.expect("this test needs chromium; scripts/test installs it"))
+        .args(["--headless", "--no-sandbox", "--disable-background-networking", "--dump-dom"])
+        .args([
+            "--virtual-time-budget=2500",
+            &format!("--user-data-dir={}", profile.path().display()),
+        ])
+        .arg(format!("http://{}", cluster.http_addr("eu").unwrap()))
+        .output();
+    String::from_utf8(output.unwrap().stdout).unwrap()
+}
+
 /// Waits until the node's log has lines with these words, in this order.
 fn await_story(cluster: &TestCluster, node: &str, story: &[&str]) {
     eventually(&format!("{story:?} in the log of {node}"), || {
@@ -154,6 +170,42 @@ fn full_memory_and_unclaimed_jobs_are_named() {
 }
 
 #[test]
+fn unclaimed_jobs_are_listed_across_the_cluster() {
+    let cluster = TestCluster::start(2);
+    let unclaimed = |words: &[&str]| {
+        let mut command = Command::new(WAYBILL);
+        let output = command.args(["unclaimed", "--dir"]).arg(cluster.dir()).args(words).output();
+        String::from_utf8(output.unwrap().stdout).unwrap()
+    };
+    let await_listing = |words: &[&str], expected: &str| {
+        eventually(expected, || Some(unclaimed(words)).filter(|it| it.contains(expected)))
+    };
+    await_listing(&[], "No job is unclaimed.");
+
+    // Workers that close their sockets with the reply unread. One list needs several pages.
+    let [few, many] = [0, 1].map(|shard| key_in_shard(&format!("hush-{shard}"), shard, 2));
+    for (list, jobs) in [(&few, 1), (&many, 2500)] {
+        call(&mut cluster.client("eu"), &format!("RPUSH {list}{}", " hush\njob".repeat(jobs)));
+        let mut worker = cluster.socket("ap");
+        worker.write_all(format!("LPOP {list} {jobs}\r\n").as_bytes()).unwrap();
+        worker.peek(&mut [0]).unwrap();
+    }
+    await_listing(&[], &format!(" 1  {few}\n    2500  {many}\n"));
+
+    // The first node that it tries is down.
+    cluster.kill("us-east-0").unwrap();
+    let listing = await_listing(&[&many], "popped at");
+    let is_job = |line: &&str| line.contains(" ap-0 ") && line.ends_with(r"hush\njob");
+    assert_eq!(listing.lines().filter(is_job).count(), 2500);
+
+    let page = draw_page(&cluster);
+    let rows = ["a list in shard 0</td><td>1<", "a list in shard 1</td><td>2.5k<", "<td>ap-0<"];
+    assert!(rows.iter().all(|row| page.contains(row)), "{page}");
+    assert!(page.contains(r#"id="unclaimed-section">"#) && !page.contains("hush"), "{page}");
+    assert!(!get(&cluster, "eu", "/report").1.contains("hush"));
+}
+
+#[test]
 fn metrics_and_info_count_what_clients_did_and_show_none_of_it() {
     let cluster = TestCluster::start(2);
     let mut client = cluster.client("eu-0");
@@ -222,18 +274,7 @@ fn a_browser_draws_the_page() {
     let cluster = TestCluster::start(2);
     cluster.cut("ap", None).unwrap();
     await_status(&cluster, 1, &["all of ap: hears no peer", "eu:ap down"]);
-    let profile = tempfile::tempdir().unwrap();
-    let is_installed = |name: &&str| Command::new(name).arg("--version").output().is_ok();
-    let browser = ["chromium", "google-chrome"].into_iter().find(is_installed);
-    let output = Command::new(browser.expect("this test needs chromium; scripts/test installs it"))
-        .args(["--headless", "--no-sandbox", "--disable-background-networking", "--dump-dom"])
-        .args([
-            "--virtual-time-budget=2500",
-            &format!("--user-data-dir={}", profile.path().display()),
-        ])
-        .arg(format!("http://{}", cluster.http_addr("eu").unwrap()))
-        .output();
-    let page = String::from_utf8(output.unwrap().stdout).unwrap();
+    let page = draw_page(&cluster);
     let counts = [r#""cell cut-off" title"#, r#""link critical""#, r#"class="series""#];
     assert_eq!(counts.map(|text| page.matches(text).count()), [2, 3, 8], "{page}");
     assert!(page.contains("all of ap: hears no peer"), "{page}");

@@ -17,6 +17,8 @@ use tokio::sync::watch;
 use crate::hosted::Hosted;
 use crate::links::Links;
 
+const UNCLAIMED_LISTS_MAX: usize = 8;
+
 pub struct Probe {
     pub(super) is_wanted: Arc<AtomicBool>,
     pub(super) samples: watch::Sender<Option<Arc<Report>>>,
@@ -136,6 +138,7 @@ impl Parts<'_> {
             lanes: status.lanes.iter().map(lane).collect(),
             peers: status.peers.iter().map(|peer| self.peer(hosted.shard, peer)).collect(),
             data: self.data(hosted),
+            unclaimed_lists: unclaimed_lists(now, hosted),
             ordering: report::Ordering {
                 envelopes: status.counters.appended,
                 bytes_sent: status.counters.bytes_sent,
@@ -181,6 +184,16 @@ impl Parts<'_> {
             ops_applied: stats.ops_applied,
         }
     }
+}
+
+fn unclaimed_lists(now: Now, hosted: &Hosted) -> Vec<report::UnclaimedList> {
+    let describe = |list: replica::UnclaimedList| report::UnclaimedList {
+        shard: hosted.shard,
+        jobs: list.entries as u64,
+        age_ms: millis(Duration::from_nanos(now.wall.saturating_sub(list.first_popped_at))),
+        node: String::from_utf8_lossy(&list.first_node).into(),
+    };
+    hosted.replica.unclaimed_lists().take(UNCLAIMED_LISTS_MAX).map(describe).collect()
 }
 
 fn copy(histogram: &Histogram) -> Latencies {

@@ -4,6 +4,7 @@ use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
+use cluster::Address;
 use prost::Message;
 use rustls::Connection;
 
@@ -20,10 +21,8 @@ pub struct Stream {
 
 /// Opens a transfer link to `node`'s replica of `shard`, in the name of `identity`.
 pub fn dial_transfer(identity: &Identity, node: usize, shard: usize) -> io::Result<Stream> {
-    let address = identity.config.dial_address(identity.me, node).resolve()?;
-    let socket = TcpStream::connect_timeout(&address, CONNECT_TIMEOUT)?;
     let tls = identity.tls.as_ref().map(|tls| tls.dial(&identity.config, node)).transpose()?;
-    let mut stream = Stream::new(socket, tls)?;
+    let mut stream = Stream::connect(identity.config.dial_address(identity.me, node), tls)?;
 
     let hello = identity.hello(Route { kind: Kind::Transfer, shard, node });
     stream.write_frame(&hello.encode_to_vec())?;
@@ -41,6 +40,10 @@ pub fn dial_transfer(identity: &Identity, node: usize, shard: usize) -> io::Resu
 }
 
 impl Stream {
+    pub(crate) fn connect(address: &Address, tls: Option<Connection>) -> io::Result<Stream> {
+        Stream::new(TcpStream::connect_timeout(&address.resolve()?, CONNECT_TIMEOUT)?, tls)
+    }
+
     pub(super) fn new(socket: TcpStream, tls: Option<Connection>) -> io::Result<Stream> {
         socket.set_nonblocking(false)?;
         socket.set_nodelay(true)?;

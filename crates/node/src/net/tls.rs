@@ -34,11 +34,7 @@ impl PeerTls {
     pub fn load(config: &Config, me: usize) -> Result<Option<PeerTls>> {
         let Some(folder) = &config.security.certificates else { return Ok(None) };
         let name = &config.nodes[me].name;
-        let mut roots = RootCertStore::empty();
-        for certificate in read_chain(&folder.join("ca.pem"))? {
-            roots.add(certificate).context("ca.pem holds no usable authority")?;
-        }
-        let roots = Arc::new(roots);
+        let roots = Arc::new(read_roots(&folder.join("ca.pem"))?);
         let (chain, key) = read_pair(folder, name)?;
         ensure!(
             names(&chain[0], config, me),
@@ -97,6 +93,28 @@ impl ClientTls {
     }
 }
 
+/// A session with the client address of `node`, if that speaks TLS. Given an `authority`, it expects
+/// a certificate for the address's host, and otherwise the node's own.
+pub(crate) fn dial_as_client(
+    config: &Config,
+    node: usize,
+    authority: Option<&Path>,
+) -> Result<Option<Connection>> {
+    let security = &config.security;
+    let Some(folder) = security.certificates.as_ref().filter(|_| security.client_tls) else {
+        return Ok(None);
+    };
+    let (roots, name) = match authority {
+        Some(path) => (read_roots(path)?, config.nodes[node].client.host().to_owned()),
+        None => (read_roots(&folder.join("ca.pem"))?, config.certified_name(node)),
+    };
+    let client = ClientConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    Ok(Some(ClientConnection::new(Arc::new(client), name.try_into()?)?.into()))
+}
+
 /// Whether the other end of `session` proved to be `node`.
 pub fn is_certified(session: Option<&Connection>, config: &Config, node: usize) -> bool {
     let certificate = session.and_then(|session| session.peer_certificates()?.first());
@@ -124,6 +142,15 @@ fn read_pair(folder: &Path, stem: &str) -> Result<(Chain, PrivateKeyDer<'static>
     let key = PrivateKeyDer::from_pem_file(&path)
         .with_context(|| format!("cannot read the private key {}", path.display()))?;
     Ok((chain, key))
+}
+
+fn read_roots(path: &Path) -> Result<RootCertStore> {
+    let mut roots = RootCertStore::empty();
+    for certificate in read_chain(path)? {
+        let unusable = || format!("{} holds no usable authority", path.display());
+        roots.add(certificate).with_context(unusable)?;
+    }
+    Ok(roots)
 }
 
 fn read_chain(path: &Path) -> Result<Chain> {

@@ -75,6 +75,15 @@ impl Unclaimed {
     }
 }
 
+/// One list's part of the ledger, without its key or its items.
+#[derive(Clone, Debug)]
+pub struct UnclaimedList {
+    pub entries: usize,
+    /// When the first entry was popped, and through which node.
+    pub first_popped_at: Time,
+    pub first_node: Bytes,
+}
+
 #[derive(Clone, Default)]
 pub struct Ledger {
     entries: OrdMap<(Bytes, u64), Unclaimed>,
@@ -162,6 +171,17 @@ impl Ledger {
             Reply::Array(vec![Reply::Bulk(key.clone()), Reply::Integer(count as i64)])
         };
         Reply::Array(fitting.map(pair).collect())
+    }
+
+    pub fn lists(&self) -> impl ExactSizeIterator<Item = UnclaimedList> {
+        self.counts.iter().map(|(key, &entries)| {
+            let (_, first) = self.entries.get_next(&(key.clone(), 0)).expect("the key has entries");
+            UnclaimedList {
+                entries,
+                first_popped_at: first.popped_at,
+                first_node: first.node.clone(),
+            }
+        })
     }
 
     pub fn check_invariants(&self) {

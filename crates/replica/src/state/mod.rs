@@ -35,6 +35,7 @@ use wire::{
 use budget::Budget;
 pub use execute::Footprint;
 use ledger::Ledger;
+pub use ledger::UnclaimedList;
 use once::OnceTable;
 use outcomes::OutcomesBuilder;
 use session::{Admission, Session};
@@ -161,6 +162,10 @@ impl State {
     #[inline]
     pub fn used_bytes(&self) -> usize {
         self.keyspace.used_bytes() + self.tables.bytes()
+    }
+
+    pub fn unclaimed_lists(&self) -> impl ExactSizeIterator<Item = UnclaimedList> {
+        self.tables.ledger.lists()
     }
 
     pub fn stats(&self) -> Stats {

@@ -4,6 +4,7 @@ const INTERVAL_MS = 1000;
 const HISTORY_MS = 180_000;
 const SHARDS_IN_A_ROW = 64;
 const HEALING_ROWS = 4;
+const UNCLAIMED_ROWS = 8;
 const STATES = {
   'open': ['', 'open'],
   'closed': ['–', 'closed'],
@@ -39,6 +40,8 @@ const toneOf = regionIndex => `r${regionIndex % 6}`;
 function span(ms) {
   if (ms === null) return '–';
   if (ms < 0.1) return '<0.1 ms';
+  if (ms >= 7_200_000) return `${Math.round(ms / 3_600_000)} h`;
+  if (ms >= 120_000) return `${Math.round(ms / 60_000)} min`;
   return ms < 1000 ? `${ms.toFixed(ms < 10 ? 1 : 0)} ms` : `${(ms / 1000).toFixed(1)} s`;
 }
 
@@ -212,6 +215,17 @@ function drawFindings({ findings }) {
   fill('findings', items.length ? items : html('li', { class: 'healthy' }, 'Nothing. Every lane is open and up to date.'));
 }
 
+function drawUnclaimed({ unclaimed, unclaimed_lists }) {
+  const shown = unclaimed_lists.slice(0, UNCLAIMED_ROWS);
+  const more = unclaimed - sum(shown, list => list.jobs);
+  const row = (tag, cells) => html('tr', {}, cells.map(cell => html(tag, {}, cell)));
+  byId('unclaimed-section').hidden = shown.length === 0;
+  fill('unclaimed',
+    row('th', ['list', 'jobs', 'first popped', 'through']),
+    shown.map(list => row('td', [`a list in shard ${list.shard}`, count(list.jobs), `${span(list.age_ms)} ago`, list.node])),
+    more > 0 ? row('td', ['other lists', count(more), '', '']) : []);
+}
+
 function drawClients({ regions }) {
   const heads = ['region', 'clients', 'pops/s', 'pop p50', 'pop p99', 'write p99', 'read p99', 'errors/s', 'held'];
   fill('regions',
@@ -239,7 +253,7 @@ function draw(cluster) {
   samples.push({ time, regions: cluster.regions, health: cluster.health });
   const isOld = sample => time - sample.time > HISTORY_MS || sample.regions.length !== cluster.regions.length;
   while (isOld(samples[0])) samples.shift();
-  [drawHeader, drawMap, drawLanes, drawHealing, drawFindings, drawClients, drawWaits].forEach(part => part(cluster));
+  [drawHeader, drawMap, drawLanes, drawHealing, drawFindings, drawUnclaimed, drawClients, drawWaits].forEach(part => part(cluster));
   drawChart('throughput', 'ops_per_s', count, true);
   drawChart('latency', 'pop_p99_ms', span, false);
 }

@@ -1,0 +1,130 @@
+//! `waybill unclaimed`: the jobs whose pops may not have reached a worker, in all shards.
+
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anstream::println;
+use anyhow::{Result, bail};
+use cluster::Config;
+use node::redis_client::{Credentials, RedisClient};
+use resp::Reply;
+
+use crate::status::ClusterFile;
+
+/// How many jobs to ask for at once. The node may send fewer.
+const PAGE: &str = "1000";
+
+#[derive(clap::Args)]
+#[command(after_help = "It changes nothing. Settle a job with WB.REQUEUE or WB.DROP.")]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// List the jobs of this list. Without it, the lists that have any are named, up to 1,000 a shard
+    list: Option<OsString>,
+    /// The node to ask [default: the first that can answer]
+    #[arg(long, value_name = "NAME")]
+    node: Option<String>,
+    /// The user to log in as. Any role will do
+    #[arg(long, default_value = "default")]
+    user: String,
+    /// That user's password
+    #[arg(long, env = "WAYBILL_PASSWORD", hide_env_values = true)]
+    password: Option<String>,
+    /// The authority of the nodes' NODE.client.pem certificates, if they have such
+    #[arg(long, value_name = "FILE")]
+    cacert: Option<PathBuf>,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let config = Config::load(&self.cluster.path()?)?;
+        let nodes = match &self.node {
+            Some(name) => vec![config.node_index(name)?],
+            None => nodes_to_try(&config),
+        };
+        let login = self.password.clone().map(|password| (self.user.clone(), password));
+        let credentials = Credentials { login, authority: self.cacert.clone() };
+
+        let mut problems = Vec::new();
+        for node in nodes {
+            match RedisClient::connect(&config, node, &credentials).and_then(|it| self.ask(it)) {
+                Ok(lines) => {
+                    lines.iter().for_each(|line| println!("{line}"));
+                    return Ok(());
+                }
+                Err(problem) => problems.push(format!("{}: {problem:#}", config.nodes[node].name)),
+            }
+        }
+        bail!("no node could list the unclaimed jobs\n  {}", problems.join("\n  "))
+    }
+
+    fn ask(&self, mut client: RedisClient) -> Result<Vec<String>> {
+        let (heading, mut lines) = match &self.list {
+            None => (format!("{:>8}  list", "jobs"), lists(&mut client)?),
+            Some(list) => {
+                let heading = row(["id", "state", "popped at", "through"], "job");
+                (heading, jobs(&mut client, list.as_bytes())?)
+            }
+        };
+        lines.insert(0, if lines.is_empty() { "No job is unclaimed.".into() } else { heading });
+        Ok(lines)
+    }
+}
+
+/// Two nodes of each region, taking the regions in turn. Any node can answer for all shards.
+fn nodes_to_try(config: &Config) -> Vec<usize> {
+    let nth_of = |region: &str, nth| {
+        (0..config.nodes.len()).filter(|&node| config.nodes[node].region == region).nth(nth)
+    };
+    let regions = config.regions();
+    (0..2).flat_map(|nth| regions.iter().filter_map(move |region| nth_of(region, nth))).collect()
+}
+
+fn lists(client: &mut RedisClient) -> Result<Vec<String>> {
+    let mut lists = Vec::new();
+    for entry in elements(&client.call(&["WB.UNCLAIMED"])?)? {
+        let [Reply::Bulk(key), Reply::Integer(jobs)] = elements(entry)? else {
+            bail!("unexpected entry {entry:?}");
+        };
+        lists.push((key.clone(), *jobs));
+    }
+    lists.sort();
+    Ok(lists.iter().map(|(key, jobs)| format!("{jobs:>8}  {}", key.escape_ascii())).collect())
+}
+
+fn jobs(client: &mut RedisClient, list: &[u8]) -> Result<Vec<String>> {
+    use Reply::{Bulk, Integer};
+    let mut lines = Vec::new();
+    let mut last_id = "0".to_owned();
+    loop {
+        let page = client.call(&[b"WB.UNCLAIMED", list, PAGE.as_bytes(), last_id.as_bytes()])?;
+        if elements(&page)?.is_empty() {
+            return Ok(lines);
+        }
+        for entry in elements(&page)? {
+            let [Integer(id), Bulk(job), Integer(popped_ms), Bulk(node), Bulk(state)] =
+                elements(entry)?
+            else {
+                bail!("unexpected entry {entry:?}");
+            };
+            last_id = id.to_string();
+            let popped = SystemTime::UNIX_EPOCH + Duration::from_millis(popped_ms.unsigned_abs());
+            let popped = humantime::format_rfc3339_seconds(popped).to_string();
+            let [state, node, job] = [state, node, job].map(|it| it.escape_ascii().to_string());
+            lines.push(row([&last_id, &state, &popped, &node], &job));
+        }
+    }
+}
+
+fn row([id, state, popped, node]: [&str; 4], job: &str) -> String {
+    format!("{id:>8}  {state:11}  {popped:20}  {node:12}  {job}")
+}
+
+fn elements(reply: &Reply) -> Result<&[Reply]> {
+    match reply {
+        Reply::Array(elements) => Ok(elements),
+        _ => bail!("unexpected reply {reply:?}"),
+    }
+}
