@@ -14,6 +14,9 @@ pub struct Node {
     /// Where this node's clients connect.
     #[serde(deserialize_with = "resolve")]
     pub addr: SocketAddr,
+    /// Where its Redis Cluster clients connect, if it has such an address.
+    #[serde(default, deserialize_with = "resolve_some", skip_serializing_if = "Option::is_none")]
+    pub cluster_addr: Option<SocketAddr>,
     /// `None` for a node that is not running, or not on this machine.
     #[serde(default)]
     pub pid: Option<u32>,
@@ -24,6 +27,10 @@ pub fn read_nodes(path: &Path) -> Result<Vec<Node>> {
     let nodes = read().with_context(|| format!("cannot read nodes from {}", path.display()))?;
     ensure!(!nodes.is_empty(), "{} lists no nodes", path.display());
     Ok(nodes)
+}
+
+fn resolve_some<'de, D: Deserializer<'de>>(input: D) -> Result<Option<SocketAddr>, D::Error> {
+    resolve(input).map(Some)
 }
 
 fn resolve<'de, D: Deserializer<'de>>(input: D) -> Result<SocketAddr, D::Error> {

@@ -33,6 +33,31 @@ fn every_load_passes_on_a_correct_server() {
     }
 }
 
+#[test]
+fn the_partitioned_route_gives_each_server_its_slots_and_each_region_all_keys() {
+    let clusters = [redis(), redis(), redis(), redis()];
+    let server = |(index, cluster): (usize, &TestCluster)| {
+        let (region, addr) = (["near", "far"][index / 2], cluster.addr("us-east").unwrap());
+        serde_json::json!({"name": index.to_string(), "region": region, "addr": addr})
+    };
+    let servers = Vec::from_iter(clusters.iter().enumerate().map(server));
+    std::fs::write(clusters[0].dir().join("all.json"), serde_json::to_vec(&servers).unwrap())
+        .unwrap();
+    let words = "bench mixed --nodes all.json --route partitioned --keys 500 --connections 8 \
+        --rate 1000 --hot-queue 100 --workers 8 --warmup 0 --duration 2";
+    let mut command = Command::new(WAYBILL);
+    let output = command.current_dir(clusters[0].dir()).args(words.split(' ')).output().unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && report.contains("0 lost"), "{output:?}");
+    for (index, server) in clusters.iter().enumerate() {
+        let Reply::Array(keys) = call(&mut server.client("us-east"), "KEYS wb:hash:*") else {
+            panic!("KEYS gave no list")
+        };
+        let half = |key| cluster::shard_of(cluster::slot_of(common::text(key).as_bytes()), 2);
+        assert!(keys.len() > 200 && keys.iter().all(|key| half(key) == index % 2));
+    }
+}
+
 fn hot_list(client: &mut Client) -> String {
     eventually("the run's list", || match call(client, "KEYS bench:*:jobs") {
         Reply::Array(keys) => keys.first().map(common::text),

@@ -3,10 +3,12 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use mio::net::TcpStream;
 use resp::Reply;
 
+use super::route::SlotMap;
 use super::tally::Micros;
 use crate::Login;
 use crate::tls::Transport;
@@ -17,9 +19,13 @@ const AWAITED_MAX: usize = 200_000;
 /// The errors that say "certainly not applied", in Waybill or in Redis.
 const REFUSALS: [&str; 6] = ["TRYAGAIN", "OOM", "LOADING", "READONLY", "NOREPLICAS", "MASTERDOWN"];
 
-/// Where a connection goes, and what it says first.
+/// Where a load's connection goes, and what it says first.
 pub(super) struct Endpoint {
     pub addr: SocketAddr,
+    /// With a map, it stands for one connection to each of the map's servers, and `addr` is unused.
+    pub map: Option<Arc<SlotMap>>,
+    /// If it uses only this key, the other servers are not dialled until they are needed.
+    pub only_key: Option<String>,
     pub login: Login,
     pub region: usize,
     pub greeting: Vec<Vec<String>>,
@@ -34,6 +40,7 @@ pub(super) enum Kind {
 }
 
 pub(super) struct Request<Op> {
+    /// The index of its endpoint.
     pub connection: usize,
     pub due: Micros,
     pub kind: Kind,
@@ -50,15 +57,33 @@ pub(super) enum Failure {
 
 pub(super) type Answer<Op> = (Request<Op>, Result<Reply, Failure>);
 
+/// A request, and on a route with redirects what it takes to send it again.
+pub(super) struct Sent<Op> {
+    pub request: Request<Op>,
+    pub encoded: Vec<u8>,
+    pub redirects: u8,
+}
+
+/// What has come back on a thread's connections.
+pub(super) struct Inbox<Op> {
+    pub answers: VecDeque<Answer<Op>>,
+    /// Requests that `MOVED` says were never applied, each with the rest of that error.
+    pub moved: Vec<(Sent<Op>, String)>,
+}
+
 enum Awaited<Op> {
     Greeting,
-    Request(Request<Op>),
+    Request(Sent<Op>),
     Replicas,
 }
 
 pub(super) struct Connection<Op> {
-    pub endpoint: Endpoint,
+    pub endpoint: Arc<Endpoint>,
+    pub addr: SocketAddr,
+    pub was_dialled: bool,
     socket: Option<Transport<TcpStream>>,
+    /// Whether this socket has taken any byte.
+    has_written: bool,
     greetings_left: usize,
     output: Vec<u8>,
     written: usize,
@@ -78,10 +103,13 @@ struct Replication<Op> {
 }
 
 impl<Op> Connection<Op> {
-    pub fn new(endpoint: Endpoint, wait: Option<u32>) -> Self {
+    pub fn new(endpoint: Arc<Endpoint>, addr: SocketAddr, wait: Option<u32>) -> Self {
         Connection {
             endpoint,
+            addr,
+            was_dialled: false,
             socket: None,
+            has_written: false,
             greetings_left: 0,
             output: Vec::new(),
             written: 0,
@@ -114,6 +142,7 @@ impl<Op> Connection<Op> {
 
     pub fn open(&mut self, socket: Transport<TcpStream>) {
         self.socket = Some(socket);
+        self.has_written = false;
         self.greetings_left = self.endpoint.greeting.len();
         for command in &self.endpoint.greeting {
             resp::encode_command(command, &mut self.output);
@@ -121,7 +150,7 @@ impl<Op> Connection<Op> {
         }
     }
 
-    /// Whatever is unanswered now has an unknown outcome.
+    /// Whatever is unanswered now has an unknown outcome, unless nothing was ever sent.
     pub fn close(&mut self, answers: &mut VecDeque<Answer<Op>>) {
         (self.socket, self.output, self.written, self.input) = (None, Vec::new(), 0, Vec::new());
         if let Some(replication) = &mut self.replication {
@@ -130,18 +159,31 @@ impl<Op> Connection<Op> {
             (replication.in_flight, replication.has_uncovered_writes) = (false, false);
         }
         for awaited in self.awaited.drain(..) {
-            if let Awaited::Request(request) = awaited {
-                answers.push_back((request, Err(Failure::Unknown)));
+            if let Awaited::Request(sent) = awaited {
+                let failure = if self.has_written { Failure::Unknown } else { Failure::Unsent };
+                answers.push_back((sent.request, Err(failure)));
             }
         }
     }
 
     pub fn send(&mut self, request: Request<Op>, args: &[&[u8]]) {
+        let start = self.output.len();
         resp::encode_command(args, &mut self.output);
+        let is_routed = self.endpoint.map.is_some();
+        let encoded = if is_routed { self.output[start..].to_vec() } else { Vec::new() };
+        self.expect(Sent { request, encoded, redirects: 0 });
+    }
+
+    pub fn send_again(&mut self, sent: Sent<Op>) {
+        self.output.extend_from_slice(&sent.encoded);
+        self.expect(Sent { redirects: sent.redirects + 1, ..sent });
+    }
+
+    fn expect(&mut self, sent: Sent<Op>) {
         if let Some(replication) = &mut self.replication {
-            replication.has_uncovered_writes |= request.kind != Kind::Read;
+            replication.has_uncovered_writes |= sent.request.kind != Kind::Read;
         }
-        self.awaited.push_back(Awaited::Request(request));
+        self.awaited.push_back(Awaited::Request(sent));
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
@@ -156,7 +198,10 @@ impl<Op> Connection<Op> {
         }
         while self.written < self.output.len() {
             match socket.write(&self.output[self.written..]) {
-                Ok(count) => self.written += count,
+                Ok(count) => {
+                    self.written += count;
+                    self.has_written = true;
+                }
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 Err(error)
                     if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::NotConnected) =>
@@ -178,7 +223,7 @@ impl<Op> Connection<Op> {
         &mut self,
         buffer: &mut [u8],
         hung_up: bool,
-        answers: &mut VecDeque<Answer<Op>>,
+        inbox: &mut Inbox<Op>,
     ) -> io::Result<()> {
         while let Some(socket) = &mut self.socket {
             let count = match socket.read(buffer) {
@@ -191,11 +236,11 @@ impl<Op> Connection<Op> {
             let is_drained = count < buffer.len() && !hung_up && socket.is_plain();
             let mut held = std::mem::take(&mut self.input);
             if held.is_empty() {
-                let parsed = self.parse(&buffer[..count], answers)?;
+                let parsed = self.parse(&buffer[..count], inbox)?;
                 self.input = buffer[parsed..count].to_vec();
             } else {
                 held.extend_from_slice(&buffer[..count]);
-                let parsed = self.parse(&held, answers)?;
+                let parsed = self.parse(&held, inbox)?;
                 self.input = if parsed == 0 { held } else { held[parsed..].to_vec() };
             }
             if is_drained {
@@ -205,7 +250,8 @@ impl<Op> Connection<Op> {
         Ok(())
     }
 
-    fn parse(&mut self, input: &[u8], answers: &mut VecDeque<Answer<Op>>) -> io::Result<usize> {
+    fn parse(&mut self, input: &[u8], inbox: &mut Inbox<Op>) -> io::Result<usize> {
+        let Inbox { answers, moved } = inbox;
         let malformed = |error: String| io::Error::new(ErrorKind::InvalidData, error);
         let mut parsed = 0;
         while let Some((reply, length)) =
@@ -213,12 +259,19 @@ impl<Op> Connection<Op> {
         {
             parsed += length;
             match (self.awaited.pop_front(), &mut self.replication) {
-                (Some(Awaited::Request(request)), Some(replication))
+                (Some(Awaited::Request(sent)), _)
+                    if self.endpoint.map.is_some()
+                        && let Reply::Error(error) = &reply
+                        && let Some(redirect) = error.strip_prefix("MOVED ") =>
+                {
+                    moved.push((sent, redirect.to_owned()));
+                }
+                (Some(Awaited::Request(Sent { request, .. })), Some(replication))
                     if request.kind != Kind::Read =>
                 {
                     replication.unconfirmed.push((request, classify(reply)));
                 }
-                (Some(Awaited::Request(request)), _) => {
+                (Some(Awaited::Request(Sent { request, .. })), _) => {
                     answers.push_back((request, classify(reply)))
                 }
                 _ if reply.is_error() => return Err(io::Error::other(format!("{reply:?}"))),

@@ -69,7 +69,11 @@ pub(super) fn spawn<'s>(
     context: Context<'s>,
     (load, endpoints): (impl Load + Send + 's, Vec<Endpoint>),
 ) -> usize {
-    let connections = endpoints.len();
+    let sockets = |endpoint: &Endpoint| match endpoint {
+        Endpoint { map: Some(map), only_key: None, .. } => map.servers().len(),
+        _ => 1,
+    };
+    let connections = endpoints.iter().map(sockets).sum();
     scope.spawn(move || {
         let outcome = Generator::new(&context, load, endpoints).and_then(|mut generator| {
             generator.connect()?;
@@ -98,14 +102,15 @@ impl<'a, L: Load> Generator<'a, L> {
     }
 
     fn connect(&mut self) -> Result<()> {
-        let wanted = self.pool.connections().len();
+        let indexes = self.pool.wanted();
+        let wanted = indexes.len();
         let (mut dialled, mut greeting) = (0, Vec::new());
         let mut last_progress = Instant::now();
         while dialled < wanted || !greeting.is_empty() {
             self.context.interrupt.check()?;
             while dialled < wanted && greeting.len() < GREETINGS_MAX {
-                self.pool.dial(dialled);
-                greeting.push(dialled);
+                self.pool.dial(indexes[dialled]);
+                greeting.push(indexes[dialled]);
                 dialled += 1;
                 last_progress = Instant::now();
             }

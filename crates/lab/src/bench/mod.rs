@@ -1,8 +1,8 @@
 //! A load generator for any Redis-protocol server that checks every answer: `waybill bench`.
 //!
 //! A run fills the queues (`preload`), starts a few threads (`generator`) that each drive a share
-//! of a load (`loads`) over their own connections (`pool`), and afterwards reads what is left
-//! (`remains`). The result is a [`Record`], which other generators' records can be merged into, and
+//! of a load (`loads`) over their own connections (`pool`, `route`), and afterwards reads what is
+//! left (`remains`). The result is a [`Record`], which other generators' records can be merged into, and
 //! from which a [`Report`] is drawn.
 //!
 //! Three rules keep the numbers honest. A request is timed from when it was due, so a stalled
@@ -20,11 +20,12 @@ mod preload;
 mod record;
 mod remains;
 mod report;
+mod route;
 mod run;
 mod tally;
 
 pub use jobs::Verdict;
-pub use plan::{LoadKind, Part, Plan, Preload, TimedFault};
+pub use plan::{LoadKind, Part, Plan, Preload, Route, TimedFault};
 pub use record::{FaultMark, Record};
 pub use report::{ALL, GeneratorHealth, Phase, Report, Row, Table};
 pub use run::run;

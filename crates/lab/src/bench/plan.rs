@@ -29,6 +29,17 @@ pub enum Preload {
     Only,
 }
 
+#[derive(ValueEnum, Clone, Copy, Debug, PartialEq)]
+pub enum Route {
+    /// Each client sends everything to one node
+    Gateway,
+    /// As a Redis Cluster client does: to its region's node for the key, at `cluster_addr`
+    Direct,
+    /// The same for plain Redis servers, which divide the slots evenly within each region. Each
+    /// region then has data of its own
+    Partitioned,
+}
+
 /// Counts and rates are totals for all regions and all parts.
 #[derive(Parser, Clone, Debug)]
 #[command(no_binary_name = true, about = None, long_about = None)]
@@ -38,7 +49,10 @@ pub struct Plan {
     /// The servers: [{"name": ..., "region": ..., "addr": "host:port"}, ...]
     #[arg(long, value_name = "FILE", default_value = "nodes.json")]
     pub nodes: PathBuf,
-    /// Connect only to these nodes or regions
+    /// How commands reach their keys
+    #[arg(long, value_enum, default_value = "gateway")]
+    pub route: Route,
+    /// Have clients only at these nodes or regions
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     pub only: Vec<String>,
     /// Seconds to measure
@@ -172,8 +186,17 @@ impl Plan {
                 if self.uniform { "uniform" } else { "Zipf" },
             )),
         };
+        let route = match self.route {
+            Route::Gateway => None,
+            Route::Direct => Some("direct"),
+            Route::Partitioned => Some("partitioned"),
+        };
         let wait = self.wait.map(|replicas| format!("WAIT {replicas}"));
-        [other, hot, wait].into_iter().flatten().collect::<Vec<_>>().join("; ")
+        [other, hot, wait, route.map(String::from)]
+            .into_iter()
+            .flatten()
+            .collect::<Vec<_>>()
+            .join("; ")
     }
 }
 

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::fmt::Debug;
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mio::event::Event;
@@ -12,13 +13,15 @@ use mio::{Interest, Registry, Token};
 use resp::Reply;
 use rustc_hash::FxHashMap;
 
-use super::connection::{Answer, Connection, Endpoint, Failure, Kind, Request};
+use super::connection::{Answer, Connection, Endpoint, Failure, Inbox, Kind, Request, Sent};
 use super::jobs::{Account, Job};
 use super::tally::{Class, Latencies, Micros, SECOND, Tally};
 use crate::tls::Transport;
 
 const REDIAL_MS: std::ops::Range<u64> = 250..750;
 const NOTES_MAX: usize = 5;
+/// A request that is redirected more often than this counts as refused.
+const REDIRECTS_MAX: u8 = 5;
 
 /// What a thread has measured since it last reported.
 #[derive(Default)]
@@ -35,10 +38,12 @@ pub(super) struct Measurements {
 
 pub(super) struct Pool<Op> {
     connections: Vec<Connection<Op>>,
+    /// For each endpoint, the index of the first of its connections.
+    firsts: Vec<usize>,
     registry: Registry,
     to_flush: Vec<usize>,
     to_redial: BinaryHeap<Reverse<(Instant, usize)>>,
-    answers: VecDeque<Answer<Op>>,
+    inbox: Inbox<Op>,
     buffer: Vec<u8>,
     /// Requests that must be answered before the run is over.
     pub outstanding: usize,
@@ -56,12 +61,21 @@ impl<Op> Pool<Op> {
         registry: Registry,
         end: Micros,
     ) -> Self {
+        let (mut connections, mut firsts) = (Vec::new(), Vec::new());
+        for endpoint in endpoints.into_iter().map(Arc::new) {
+            firsts.push(connections.len());
+            let own = [endpoint.addr];
+            let servers = endpoint.map.as_ref().map_or(&own[..], |map| map.servers());
+            connections
+                .extend(servers.iter().map(|&to| Connection::new(endpoint.clone(), to, wait)));
+        }
         Pool {
-            connections: endpoints.into_iter().map(|to| Connection::new(to, wait)).collect(),
+            connections,
+            firsts,
             registry,
             to_flush: Vec::new(),
             to_redial: BinaryHeap::new(),
-            answers: VecDeque::new(),
+            inbox: Inbox { answers: VecDeque::new(), moved: Vec::new() },
             buffer: vec![0; 256 << 10],
             outstanding: 0,
             now: 0,
@@ -75,18 +89,39 @@ impl<Op> Pool<Op> {
         &self.connections
     }
 
+    pub fn endpoint(&self, index: usize) -> &Endpoint {
+        &self.connections[self.firsts[index]].endpoint
+    }
+
+    /// The connections to open before the run.
+    pub fn wanted(&self) -> Vec<usize> {
+        let mut wanted = Vec::new();
+        for (index, &first) in self.firsts.iter().enumerate() {
+            match self.endpoint(index) {
+                Endpoint { map: None, .. } => wanted.push(first),
+                Endpoint { map: Some(map), only_key: Some(key), .. } => {
+                    wanted.push(first + map.owner_of(key.as_bytes()));
+                }
+                Endpoint { map: Some(map), .. } => {
+                    wanted.extend(first..first + map.servers().len())
+                }
+            }
+        }
+        wanted
+    }
+
     pub fn dial(&mut self, index: usize) {
-        let dialled =
-            TcpStream::connect(self.connections[index].endpoint.addr).and_then(|mut socket| {
-                socket.set_nodelay(true)?;
-                self.registry.register(
-                    &mut socket,
-                    Token(index),
-                    Interest::READABLE | Interest::WRITABLE,
-                )?;
-                let Endpoint { addr, login, .. } = &self.connections[index].endpoint;
-                Transport::new(socket, *addr, login)
-            });
+        self.connections[index].was_dialled = true;
+        let dialled = TcpStream::connect(self.connections[index].addr).and_then(|mut socket| {
+            socket.set_nodelay(true)?;
+            self.registry.register(
+                &mut socket,
+                Token(index),
+                Interest::READABLE | Interest::WRITABLE,
+            )?;
+            let connection = &self.connections[index];
+            Transport::new(socket, connection.addr, &connection.endpoint.login)
+        });
         match dialled {
             Ok(socket) => self.connections[index].open(socket),
             Err(error) => self.fail(index, &error),
@@ -107,17 +142,20 @@ impl<Op> Pool<Op> {
         let is_garbage = error.kind() == ErrorKind::InvalidData;
         let notes = if is_garbage { &mut measured.wrong } else { &mut measured.broken };
         if notes.len() < NOTES_MAX {
-            notes.insert(format!("{}: {error}", connection.endpoint.addr));
+            notes.insert(format!("{}: {error}", connection.addr));
         }
-        connection.close(&mut self.answers);
+        connection.endpoint.map.iter().for_each(|map| map.doubt());
+        connection.close(&mut self.inbox.answers);
         let pause = Duration::from_millis(rand::random_range(REDIAL_MS));
         self.to_redial.push(Reverse((Instant::now() + pause, index)));
     }
 
     /// Ends every connection. A pop that is still parked has not failed, so it gets no answer.
     pub fn close(&mut self) {
-        self.connections.iter_mut().for_each(|connection| connection.close(&mut self.answers));
-        self.answers.retain(|(request, _)| request.kind != Kind::Parked);
+        self.connections
+            .iter_mut()
+            .for_each(|connection| connection.close(&mut self.inbox.answers));
+        self.inbox.answers.retain(|(request, _)| request.kind != Kind::Parked);
     }
 
     pub fn handle_event(&mut self, event: &Event) {
@@ -126,7 +164,10 @@ impl<Op> Pool<Op> {
         let hung_up = event.is_read_closed() || event.is_error();
         let mut outcome = Ok(());
         if event.is_readable() || hung_up {
-            outcome = connection.receive(&mut self.buffer, hung_up, &mut self.answers);
+            outcome = connection.receive(&mut self.buffer, hung_up, &mut self.inbox);
+        }
+        for (sent, redirect) in std::mem::take(&mut self.inbox.moved) {
+            self.redirect(sent, &redirect);
         }
         match outcome {
             Ok(()) => self.to_flush.push(index),
@@ -145,26 +186,58 @@ impl<Op> Pool<Op> {
     }
 
     /// Every request gets exactly one answer from [`Self::next_answer`], even if it cannot be sent.
+    /// Its key is `args[1]`. Only `MOVED` makes it go out a second time.
     pub fn send(&mut self, request: Request<Op>, args: &[&[u8]]) {
         self.outstanding += usize::from(request.kind != Kind::Parked);
-        let connection = &mut self.connections[request.connection];
-        if !(connection.is_ready() && connection.has_room()) {
-            return self.answers.push_back((request, Err(Failure::Unsent)));
+        let map = &self.endpoint(request.connection).map;
+        let server = map.as_ref().map_or(0, |map| map.owner_of(args[1]));
+        match self.usable(request.connection, server) {
+            Some(connection) => connection.send(request, args),
+            None => self.inbox.answers.push_back((request, Err(Failure::Unsent))),
+        }
+    }
+
+    fn redirect(&mut self, sent: Sent<Op>, redirect: &str) {
+        let endpoint = sent.request.connection;
+        let map = self.endpoint(endpoint).map.as_ref().expect("only routed requests are moved");
+        let failure = match map.follow(redirect) {
+            Err(error) => Failure::Unexpected(format!("MOVED {redirect}: {error:#}")),
+            Ok(_) if sent.redirects >= REDIRECTS_MAX => Failure::Refused,
+            Ok(server) => match self.usable(endpoint, server) {
+                Some(connection) => return connection.send_again(sent),
+                None => Failure::Unsent,
+            },
+        };
+        self.inbox.answers.push_back((sent.request, Err(failure)));
+    }
+
+    /// An endpoint's connection to one of its servers, if it can take a request. It will be flushed.
+    fn usable(&mut self, endpoint: usize, server: usize) -> Option<&mut Connection<Op>> {
+        let index = self.firsts[endpoint] + server;
+        if !self.connections[index].was_dialled {
+            self.dial(index);
+        }
+        let connection = &mut self.connections[index];
+        // A cluster client dials on demand, and its request waits for that.
+        let is_dialling = connection.is_greeting() && connection.endpoint.map.is_some();
+        if !((connection.is_ready() || is_dialling) && connection.has_room()) {
+            connection.endpoint.map.iter().for_each(|map| map.doubt());
+            return None;
         }
         if !connection.has_output() {
-            self.to_flush.push(request.connection);
+            self.to_flush.push(index);
         }
-        connection.send(request, args);
+        Some(connection)
     }
 
     pub fn next_answer(&mut self) -> Option<Answer<Op>> {
-        let answer = self.answers.pop_front()?;
+        let answer = self.inbox.answers.pop_front()?;
         self.outstanding -= usize::from(answer.0.kind != Kind::Parked);
         Some(answer)
     }
 
     fn tally(&mut self, class: Class, request: &Request<Op>, time: Micros) -> &mut Tally {
-        let region = self.connections[request.connection].endpoint.region;
+        let region = self.endpoint(request.connection).region;
         self.measured.tallies.entry((class, region, (time / SECOND) as usize)).or_default()
     }
 
@@ -177,6 +250,7 @@ impl<Op> Pool<Op> {
     }
 
     pub fn count_failure(&mut self, class: Class, request: &Request<Op>, failure: &Failure) {
+        self.endpoint(request.connection).map.iter().for_each(|map| map.doubt());
         let misses = &mut self.tally(class, request, request.due).misses;
         match failure {
             Failure::Refused => misses.refused += 1,

@@ -11,7 +11,8 @@ use super::connection::{Failure, classify};
 use super::jobs::{Account, Job, JobIds};
 use super::loads::{Keys, Setting};
 use super::plan::LoadKind;
-use crate::Client;
+use super::route::Pipeline;
+use crate::Node;
 use crate::system::Interrupt;
 
 /// Each batch takes a commit, so a large cluster needs more at once to be kept busy.
@@ -23,13 +24,19 @@ const JOBS_IN_EACH_LIST: u64 = 500;
 /// How long a loader keeps trying without getting anything written.
 const PATIENCE: Duration = Duration::from_secs(60);
 
-/// Writes this part's share of the keys.
-pub(super) fn load_keys(setting: &Setting, interrupt: &Interrupt) -> Result<()> {
+/// Writes this part's share of the keys through `nodes`.
+pub(super) fn load_keys(setting: &Setting, nodes: &[&Node], interrupt: &Interrupt) -> Result<()> {
     let (plan, began) = (setting.plan, Instant::now());
-    let loader =
-        Loader { setting, interrupt, keys: Keys::new(plan), next: 0.into(), bytes: 0.into() };
+    let loader = Loader {
+        setting,
+        nodes,
+        interrupt,
+        keys: Keys::new(plan),
+        next: 0.into(),
+        bytes: 0.into(),
+    };
     let share = LEAST_CONNECTIONS / plan.part.count as usize;
-    let connections = share.max(LEAST_CONNECTIONS_OF_A_PART).max(setting.nodes.len() / 2);
+    let connections = share.max(LEAST_CONNECTIONS_OF_A_PART).max(nodes.len() / 2);
     thread::scope(|scope| {
         let loader = &loader;
         let threads =
@@ -54,6 +61,7 @@ pub(super) fn load_keys(setting: &Setting, interrupt: &Interrupt) -> Result<()> 
 
 struct Loader<'a> {
     setting: &'a Setting<'a>,
+    nodes: &'a [&'a Node],
     interrupt: &'a Interrupt,
     keys: Keys,
     /// Counts this part's keys.
@@ -105,11 +113,15 @@ impl Loader<'_> {
     }
 
     /// Leaves in `batch` the keys that may not have been written.
-    fn write(&self, client: &mut Option<Client>, node: usize, batch: &mut Vec<u32>) -> Result<()> {
-        let Setting { nodes, plan, .. } = self.setting;
+    fn write(
+        &self,
+        client: &mut Option<Pipeline>,
+        node: usize,
+        batch: &mut Vec<u32>,
+    ) -> Result<()> {
         let client = match client {
             Some(client) => client,
-            None => client.insert(Client::connect_as(nodes[node % nodes.len()].addr, &plan.login)?),
+            None => client.insert(self.setting.pipeline(self.nodes[node % self.nodes.len()])?),
         };
         let mut name = Vec::new();
         for &key in batch.iter() {
@@ -132,7 +144,17 @@ pub(super) fn fill_queues(
     ids: JobIds,
     interrupt: &Interrupt,
 ) -> Result<Account> {
-    let plan = setting.plan;
+    let mut filler =
+        Filler { setting, nodes: Vec::new(), ids, account: Account::default(), node: 0 };
+    for nodes in setting.datasets(&setting.nodes) {
+        filler.nodes = nodes;
+        fill(&mut filler, interrupt)?;
+    }
+    Ok(filler.account)
+}
+
+fn fill(filler: &mut Filler, interrupt: &Interrupt) -> Result<()> {
+    let (setting, plan) = (filler.setting, filler.setting.plan);
     let mut backlogs = Vec::new();
     if let Some(rate) = plan.hot_rate() {
         let in_flight = u64::from(plan.workers) * u64::from(plan.pipeline);
@@ -148,7 +170,6 @@ pub(super) fn fill_queues(
         let count = |first: u64| per_push.min((share.end - first) as usize);
         pushes.extend(share.clone().step_by(per_push).map(|first| (list.as_str(), count(first))));
     }
-    let mut filler = Filler { setting, ids, account: Account::default(), node: 0 };
     let mut deadline = Instant::now() + PATIENCE;
     while !pushes.is_empty() {
         interrupt.check()?;
@@ -164,11 +185,12 @@ pub(super) fn fill_queues(
             }
         }
     }
-    Ok(filler.account)
+    Ok(())
 }
 
 struct Filler<'a> {
     setting: &'a Setting<'a>,
+    nodes: Vec<&'a Node>,
     ids: JobIds,
     account: Account,
     node: usize,
@@ -181,8 +203,7 @@ impl Filler<'_> {
         window: &[(&'l str, usize)],
         again: &mut Vec<(&'l str, usize)>,
     ) -> Result<()> {
-        let Setting { nodes, plan, .. } = self.setting;
-        let client = Client::connect_as(nodes[self.node % nodes.len()].addr, &plan.login);
+        let client = self.setting.pipeline(self.nodes[self.node % self.nodes.len()]);
         let mut client = client.inspect_err(|_| again.extend(window))?;
         client.set_timeout(Duration::from_secs(5))?;
         let mut sent = Vec::new();

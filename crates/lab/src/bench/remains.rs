@@ -8,8 +8,9 @@ use resp::Reply;
 
 use super::jobs::{Account, Job, JobSet, Remains};
 use super::loads::Setting;
+use super::route::Pipeline;
+use crate::Node;
 use crate::system::Interrupt;
-use crate::{Client, Node};
 
 const PAGE_BYTES: usize = 4 << 20;
 /// A pop whose reply was lost reaches the ledger some seconds later.
@@ -29,9 +30,12 @@ pub(super) fn read(
     loop {
         interrupt.check()?;
         let is_late = began.elapsed() > PATIENCE;
-        let client = Client::connect_as(nodes[node % nodes.len()].addr, &setting.plan.login);
-        match client.and_then(|mut client| read_from(&mut client, setting)) {
-            Ok(remains) => {
+        let mut remains = Remains::default();
+        let outcome = setting.datasets(nodes).iter().try_for_each(|nodes| {
+            read_from(&mut setting.pipeline(nodes[node % nodes.len()])?, setting, &mut remains)
+        });
+        match outcome {
+            Ok(()) => {
                 let is_whole = account.is_none_or(|account| account.judge(&remains).lost == 0);
                 if is_whole || is_late || remains.unclaimed.is_none() {
                     return Ok(remains);
@@ -53,10 +57,9 @@ fn all_lists(setting: &Setting) -> Vec<String> {
     hot.into_iter().chain(setting.lists()).collect()
 }
 
-fn read_from(client: &mut Client, setting: &Setting) -> Result<Remains> {
+fn read_from(client: &mut Pipeline, setting: &Setting, remains: &mut Remains) -> Result<()> {
     client.set_timeout(Duration::from_secs(5))?;
     let bytes = setting.item_bytes();
-    let mut remains = Remains::default();
     for list in all_lists(setting) {
         for item in read_list(client, &list, bytes)? {
             match item {
@@ -72,11 +75,11 @@ fn read_from(client: &mut Client, setting: &Setting) -> Result<Remains> {
             unclaimed.extend(items.iter().filter_map(|item| id_of(item, bytes)));
         }
     }
-    Ok(remains)
+    Ok(())
 }
 
 /// The items in a list's ledger, or `None` from a server that has no ledgers.
-fn read_ledger(client: &mut Client, list: &str) -> Result<Option<Vec<Reply>>> {
+fn read_ledger(client: &mut Pipeline, list: &str) -> Result<Option<Vec<Reply>>> {
     let (mut items, mut reply) = (Vec::new(), client.call(&["WB.UNCLAIMED", list])?);
     loop {
         let entries = match reply {
@@ -96,7 +99,7 @@ fn read_ledger(client: &mut Client, list: &str) -> Result<Option<Vec<Reply>>> {
     }
 }
 
-fn read_list(client: &mut Client, list: &str, item_bytes: usize) -> Result<Vec<Option<u64>>> {
+fn read_list(client: &mut Pipeline, list: &str, item_bytes: usize) -> Result<Vec<Option<u64>>> {
     let (mut ids, page) = (Vec::new(), PAGE_BYTES.div_ceil(item_bytes.max(100)));
     loop {
         let (first, last) = (ids.len().to_string(), (ids.len() + page - 1).to_string());
@@ -118,10 +121,12 @@ fn id_of(item: &Reply, item_bytes: usize) -> Option<u64> {
 pub(super) fn delete_lists(setting: &Setting, nodes: &[Node]) {
     let lists = all_lists(setting);
     let delete = |node: &Node| -> Result<bool> {
-        let mut client = Client::connect_as(node.addr, &setting.plan.login)?;
+        let mut client = setting.pipeline(node)?;
         client.set_timeout(Duration::from_secs(3))?;
         lists.iter().for_each(|list| client.queue(&["DEL", list]));
         lists.iter().try_fold(true, |all, _| Ok(all & !client.receive()?.is_error()))
     };
-    nodes.iter().take(4).any(|node| delete(node).unwrap_or(false));
+    for nodes in setting.datasets(nodes) {
+        nodes.iter().take(4).any(|node| delete(node).unwrap_or(false));
+    }
 }

@@ -1,5 +1,6 @@
 //! One run from beginning to end.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::OnceLock;
 use std::sync::mpsc::{self, Receiver};
@@ -12,9 +13,10 @@ use anyhow::{Context as _, Result, bail, ensure};
 use super::generator::{self, Context, Message};
 use super::jobs::JobIds;
 use super::loads::{Dispatch, HotQueue, Mixed, Setting, Share};
-use super::plan::{LoadKind, Plan, Preload};
+use super::plan::{LoadKind, Plan, Preload, Route};
 use super::record::{FaultMark, Record};
 use super::report::{Row, show_ms};
+use super::route::SlotMap;
 use super::{preload, remains};
 use crate::local::Cluster;
 use crate::system::{Interrupt, cores, raise_file_limit};
@@ -30,7 +32,9 @@ pub fn run(plan: &Plan, interrupt: &Interrupt) -> Result<Option<Record>> {
     let all_nodes = take_turns_by_region(read_nodes(&plan.nodes)?);
     let setting = setting(plan, &all_nodes)?;
     if plan.load == LoadKind::Mixed && plan.preload != Preload::No {
-        preload::load_keys(&setting, interrupt)?;
+        for nodes in setting.datasets(&setting.nodes) {
+            preload::load_keys(&setting, &nodes, interrupt)?;
+        }
         if plan.preload == Preload::Only {
             return Ok(None);
         }
@@ -72,7 +76,15 @@ fn setting<'a>(plan: &'a Plan, all_nodes: &[Node]) -> Result<Setting<'a>> {
     let mut nodes = all_nodes.to_vec();
     nodes.retain(|node| plan.only.is_empty() || plan.only.iter().any(|name| is_named(node, name)));
     let run = plan.start_at.unwrap_or_else(|| rand::random::<u32>().into());
-    Ok(Setting { plan, run, regions: regions_of(&nodes), nodes })
+    let mut maps = BTreeMap::new();
+    // The direct route asks the servers, so it makes no map that no client would use.
+    for region in regions_of(if plan.route == Route::Direct { &nodes } else { all_nodes }) {
+        let servers = Vec::from_iter(all_nodes.iter().filter(|node| node.region == region));
+        if let Some(map) = SlotMap::of_region(plan.route, &servers, &plan.login)? {
+            maps.insert(region, map);
+        }
+    }
+    Ok(Setting { plan, run, regions: regions_of(&nodes), nodes, maps })
 }
 
 fn regions_of(nodes: &[Node]) -> Vec<String> {

@@ -61,6 +61,7 @@ impl State {
             name: self.layout.name(node),
             region: REGIONS[self.layout.region(node)].to_owned(),
             addr: self.layout.client_addr(node),
+            cluster_addr: None,
             pid: self.running(node).map(|process| process.pid),
         };
         (0..self.layout.node_count()).map(describe).collect()

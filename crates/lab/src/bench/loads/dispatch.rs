@@ -1,7 +1,7 @@
 //! `dispatch`: the whole life of a job.
 //!
 //! A producer saves the job's hash, then pushes its id. A parked worker takes the id, reads the
-//! hash, which causal consistency says must be there, and marks it done. Half of the lists' workers
+//! hash, which must be there, and marks it done. Half of the lists' workers
 //! use `BLPOP`, and the others `BLMOVE` and later `LREM`.
 
 use std::time::Duration;

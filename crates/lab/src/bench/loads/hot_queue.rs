@@ -42,7 +42,8 @@ impl HotQueue {
         let (workers, producers) =
             (share.part.of(plan.workers.into()), setting.producers(share.part));
         let (worker_count, producer_count) = (length(&workers), length(&producers));
-        let endpoints = setting.queue_endpoints(workers, producers);
+        let mut endpoints = setting.queue_endpoints(workers, producers);
+        endpoints.iter_mut().for_each(|endpoint| endpoint.only_key = Some(setting.hot_list()));
         let producers = worker_count..worker_count + producer_count;
         let pace = if plan.closed {
             let of_region = |region| {
@@ -113,7 +114,7 @@ impl Load for HotQueue {
         let job = pool.judge_pop(Class::Pop, &answer, self.job_bytes);
         let (worker, now) = (answer.0.connection, pool.now);
         let Pace::Closed { resting, producers_by_region } = &mut self.pace else { return };
-        let near = &producers_by_region[pool.connections()[worker].endpoint.region];
+        let near = &producers_by_region[pool.endpoint(worker).region];
         let producer = near[worker / producers_by_region.len() % near.len()];
         if now >= pool.end {
             return;

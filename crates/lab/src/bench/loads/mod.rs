@@ -5,9 +5,11 @@ mod hot_queue;
 mod keys;
 mod mixed;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 
+use anyhow::Result;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand_distr::Exp1;
@@ -20,7 +22,8 @@ pub(super) use mixed::Mixed;
 use super::Plan;
 use super::connection::Endpoint;
 use super::jobs::{HEADER_BYTES, JobIds};
-use super::plan::{LoadKind, Part};
+use super::plan::{LoadKind, Part, Route};
+use super::route::{Pipeline, SlotMap};
 use super::tally::{Micros, SECOND};
 use crate::Node;
 
@@ -35,9 +38,28 @@ pub(super) struct Setting<'a> {
     pub regions: Vec<String>,
     /// Taking turns by region, so that any stretch of them is spread evenly.
     pub nodes: Vec<Node>,
+    /// By region. There are none on the gateway route.
+    pub maps: BTreeMap<String, Arc<SlotMap>>,
 }
 
 impl Setting<'_> {
+    /// A pipeline that reaches all the keys that `node`'s clients use.
+    pub fn pipeline(&self, node: &Node) -> Result<Pipeline> {
+        let map = self.maps.get(&node.region).filter(|_| self.plan.route == Route::Partitioned);
+        Pipeline::connect(node, map.cloned(), &self.plan.login)
+    }
+
+    /// Groups nodes by the data that they serve. Only on the partitioned route is there more than
+    /// one group.
+    pub fn datasets<'n>(&self, nodes: &'n [Node]) -> Vec<Vec<&'n Node>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for node in nodes {
+            let region = (self.plan.route == Route::Partitioned).then_some(&node.region);
+            groups.entry(region).or_default().push(node);
+        }
+        groups.into_values().collect()
+    }
+
     pub fn hot_list(&self) -> String {
         format!("bench:{:x}:jobs", self.run)
     }
@@ -72,7 +94,7 @@ impl Setting<'_> {
         share.of(total.max(share.count).into())
     }
 
-    /// Connections with one `client` name at one node share their causal floor.
+    /// The greeting always has a command, whose reply shows that the server took the connection.
     fn endpoint(&self, role: &str, client: u64) -> Endpoint {
         let (plan, node) = (self.plan, &self.nodes[client as usize % self.nodes.len()]);
         let words = |words: &[&str]| words.iter().map(|&word| word.to_owned()).collect();
@@ -87,6 +109,8 @@ impl Setting<'_> {
         Endpoint {
             login: plan.login.clone(),
             addr: node.addr,
+            map: self.maps.get(&node.region).cloned(),
+            only_key: None,
             region: region.expect("a region of the nodes"),
             greeting,
         }
