@@ -1,7 +1,7 @@
 # The baseline
 
 Commit `3a91789` was the first to run the main job end to end. Later versions are measured against it:
-`scripts/compare` builds it from that hash, and `scripts/measure --up '--program PATH'` runs its nodes
+`scripts/measure compare` builds it from that hash, and `scripts/measure local --up '--program PATH'` runs its nodes
 under the current generator and proxies.
 
 On a 32-core virtual machine that ran nothing else, in turn with `7ef2619`, three runs of 15 s each.

@@ -28,7 +28,7 @@ by stalling every pop for the length of a checkpoint. We chose to overshoot. (La
 a way between: [disk-bound.md](disk-bound.md).)
 
 ## Flat over 30 minutes, with a peer away for good
-`scripts/measure-churn`: three of four replicas, 8,000 operations a second (30% writes) on 150 MB of
+`scripts/measure churn`: three of four replicas, 8,000 operations a second (30% writes) on 150 MB of
 keys, a hot queue at 2,000 pops a second, and a stream of new connections, `WB.ONCE` ids and
 expiring keys. One node, sampled every second, in MiB:
 
@@ -49,7 +49,7 @@ and how much is dead space in packs, which may reach 64 MiB. This run was made w
 keep the disk near the log's high-water mark between checkpoints.
 
 ## The slowest pop
-`scripts/measure-checkpoints`: four nodes of 2 GB on one disk, half of it one busy list of 10 million
+`scripts/measure checkpoints`: four nodes of 2 GB on one disk, half of it one busy list of 10 million
 items, so every checkpoint writes everything. 10,000 pops a second from three regions, while the
 fourth is restarted and then rebuilt. The aim is 250 ms. One run of each:
 
@@ -67,7 +67,7 @@ not show a rejoin *during* a checkpoint. We suspect the shared disk, since with 
 every remaining sync is waited for, but did not confirm it. Keep `log_size` generous.
 
 ## Restart
-`scripts/measure-restart` kills a node right after that 5 GB load and drops its files from the page
+`scripts/measure restart` kills a node right after that 5 GB load and drops its files from the page
 cache. From the start to the first read took 9.4 and 9.7 s with all cores, and 10.8 and 12.0 s with
 two. That is a bad case: 2.1 GB came from the checkpoint, which loads on several threads, and 3.0 GB
 from the log, which replays on one.

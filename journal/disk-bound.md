@@ -55,7 +55,7 @@ The other nodes stayed under 5.2 GiB through the load, their checkpoints, and le
 
 ## The troughs that rose
 In [30 minutes of churn](checkpoints.md) the disk's low points had risen from 183 to 228 MiB.
-`scripts/measure-churn` now shows what the disk holds. It also showed that its own stream of `WB.ONCE` ids
+`scripts/measure churn` now shows what the disk holds. It also showed that its own stream of `WB.ONCE` ids
 had been dying in the first minutes, when `redis-benchmark` drew an id twice and got an error.
 
 With that mended, at `a28ced4` and in MiB:
@@ -74,7 +74,7 @@ from 154 to 178 MiB with the data steady at 155 and the ledger empty. That leave
 are capped at 64 MiB. The old rise of 45 MiB fits that, but we cannot go back and look at its files.
 
 ## The slowest pop, with a small log
-`scripts/measure-checkpoints` with its 256 MiB log, cut to 100 s, at `5c37846` on a quiet machine. One run. A
+`scripts/measure checkpoints` with its 256 MiB log, cut to 100 s, at `5c37846` on a quiet machine. One run. A
 2 GB checkpoint took 9 to 10 s and came every 25, so one overlapped each rejoin. The slowest pop took 236 ms
 before any fault, 257 during the restart and 260 during the rebuild, with a p99 of 157 to 161. That narrowly
 misses 250. The earlier 814 ms came from a busy machine, so the difference says little about the code.

@@ -37,7 +37,7 @@ The price is that a region's writes take their detour 600 ms longer after every 
 started at 8; us-east is cut off at 20 s and healed at 24. The later commit also has the quicker suspicion
 of [failover.md](failover.md).
 
-    scripts/measure open --bench "--rate 400000 --workers 400 --pipeline 50 --duration 32 \
+    scripts/measure local open --bench "--rate 400000 --workers 400 --pipeline 50 --duration 32 \
         --fault '2:kill eu' --fault '8:start eu' --fault '20:cut us-east' --fault '24:heal'"
 
 | | `6990aa4` | With the changes up to `a28ced4` |

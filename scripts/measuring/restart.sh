@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
 # Times the restart of a lone node that holds 5 GB, from the kill to its first read.
 #
-#     scripts/measure-restart [PORT]      # needs redis-cli, 8 GB of memory, 12 of disk; Linux only
+#     scripts/measure restart [PORT]      # needs redis-cli, 8 GB of memory, 12 of disk; Linux only
 set -euo pipefail
 port=${1:-7000}
-cd "$(dirname "$0")/.."
-source scripts/scratch.sh
+cd "$(dirname "$0")/../.."
+source scripts/measuring/scratch.sh
 cd "$dir"
 cat >cluster.toml <<END
 cluster = "restart"

@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Shows that memory and disk stay flat under churn while one region is away for good.
 #
-#     scripts/measure-churn [MINUTES] [FIRST_PORT]      # needs redis-benchmark; Linux only
+#     scripts/measure churn [MINUTES] [FIRST_PORT]      # needs redis-benchmark; Linux only
 #
 # The data stays the same size, but keys, jobs, WB.ONCE ids and connections keep coming and going.
 set -euo pipefail
 minutes=${1:-30} port=${2:-7000}
-cd "$(dirname "$0")/.."
-source scripts/scratch.sh
+cd "$(dirname "$0")/../.."
+source scripts/measuring/scratch.sh
 
 "$waybill" local up --dir "$dir" --port "$port" --detach >/dev/null
 "$waybill" local fault --dir "$dir" kill ap >/dev/null

@@ -2,7 +2,7 @@
 # Runs one load against this checkout, an older commit, and Redis with WAIT 2, all behind the same
 # delays, in turn and several times over. Prints a table of every run, and draws a plot.
 #
-#   scripts/compare [BENCH ARGUMENTS]        default: hot-queue --closed
+#   scripts/measure compare [BENCH ARGUMENTS]        default: hot-queue --closed
 #
 #   BASELINE  the older commit, a program built from it, or "none"    default: 3a91789
 #   ROUNDS    runs of each system            default: 3
@@ -11,7 +11,7 @@
 #   PORT      the first of 30 free ports     default: 7000
 #   OUT       where the results go           default: target/compare
 set -euo pipefail
-cd "$(dirname "$0")/.."
+cd "$(dirname "$0")/../.."
 source scripts/install.sh
 need redis-server redis-server
 install_needed

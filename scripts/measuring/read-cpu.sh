@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
 # Compares the CPU for a GET of a local key with Redis's: all of the server's threads, beats included.
 #
-#     scripts/measure-read-cpu [ROUNDS] [PORT] [MORE FOR `local up`]     # needs Redis; Linux only
+#     scripts/measure read-cpu [ROUNDS] [PORT] [MORE FOR `local up`]     # needs Redis; Linux only
 set -euo pipefail
 rounds=${1:-5} port=${2:-7000}
-cd "$(dirname "$0")/.."
-source scripts/scratch.sh
+cd "$(dirname "$0")/../.."
+source scripts/measuring/scratch.sh
 
 "$waybill" local up --dir "$dir" --port "$port" --detach "${@:3}" >/dev/null
 node=$(sed -n 's/.*"us-east-0",.*"pid":\([0-9]*\).*/\1/p' "$dir/nodes.json")

@@ -1,15 +1,15 @@
 #!/usr/bin/env bash
 # The slowest pop while nodes of 2 GB write checkpoints, restart, and are rebuilt from an empty disk.
 #
-#     scripts/measure-checkpoints [FIRST_PORT]      # needs redis-benchmark, 12 GB of memory, 18 of disk
+#     scripts/measure checkpoints [FIRST_PORT]      # needs redis-benchmark, 12 GB of memory, 18 of disk
 #
 # Half of the data is one list of 10 million items, which keeps changing; half is keys, all of whose
 # slots keep changing. So every checkpoint writes everything, and a small log makes them frequent.
 # LOG_SIZE="1 GiB" runs it with the default log instead.
 set -euo pipefail
 port=${1:-7000}
-cd "$(dirname "$0")/.."
-source scripts/scratch.sh
+cd "$(dirname "$0")/../.."
+source scripts/measuring/scratch.sh
 
 "$waybill" local up --dir "$dir" --port "$port" --detach --set "storage.log_size = '${LOG_SIZE:-256 MiB}'" >/dev/null
 load=(bench mixed --nodes "$dir/nodes.json" --only "us-east,us-west,ap" --quiet --keys 130000 --uniform

@@ -1,4 +1,4 @@
-# Sourced by the measure-* scripts. Builds Waybill and puts it at $waybill, in a new folder $dir, where
+# Sourced by the measurements. Builds Waybill and puts it at $waybill, in a new folder $dir, where
 # no later build can replace it. On exit, ends the background jobs and any cluster there, and deletes it.
 
 cargo build --release --quiet -p waybill

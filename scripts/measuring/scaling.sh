@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Shows what an operation costs a node at 16, 64 and 240 nodes, as far as one machine can.
 #
-#     scripts/measure-scaling [RATE] [PORT] [SETTING...]      # needs about 32 cores; Linux only
+#     scripts/measure scaling [RATE] [PORT] [SETTING...]      # needs about 32 cores; Linux only
 #
 # Only us-east has clients, with RATE operations a second at each node, so that the load fits. Its
 # nodes forward to as many shards as real ones would. Every size gets the same intervals.
@@ -12,8 +12,8 @@
 set -euo pipefail
 rate=${1:-2000} port=${2:-7000} seconds=8
 settings=('tuning.batch_interval="24ms"' 'tuning.turn_interval="4ms"' "${@:3}")
-cd "$(dirname "$0")/.."
-source scripts/scratch.sh
+cd "$(dirname "$0")/../.."
+source scripts/measuring/scratch.sh
 
 ticks() {
     for pid in $pids; do cat "/proc/$pid/stat"; done | awk '{ sum += $14 + $15 } END { print sum }'
