@@ -39,6 +39,11 @@ would otherwise have waited for that disk in order to give it up.
 With every node stopped for 150 ms in every 200, or every disk slow, nothing was sealed. With every node freezing at random
 for up to 200 ms, six runs of a minute had 12 seals in all, as they had before.
 
+On real processes under `waybill bench mixed`, a node was stopped with SIGSTOP for 150 ms in every 200, for 17 s. Its lane was
+sealed after 1.1 s (ap) and 0.7 s (us-east), stayed closed, and reopened 2.8 s and 2.5 s after the last stop. With all four nodes
+stopped alike, no lane was sealed. That is one run each, on a 32-core machine at a load of 50, where reads had a p99 of 73 to 115 ms
+with no fault at all. So these runs say nothing of the latency.
+
 ## What went wrong
 
 - **A wrong clock closed a lane for good.** The seeded faults found it at once: a replica whose clock is behind is late all
