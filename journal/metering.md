@@ -45,3 +45,51 @@ the replicated state. While there is a backlog, any envelope may change keys tha
 - **The fuzzer found what reading had not.** `INCRBYFLOAT` checked that a 16 MiB string was UTF-8 before it checked its
   length, and a `MULTI` of those took 26 s. The meter cannot see computation inside a command, so the fuzzer builds its
   requests from the command table, and covers new commands by itself.
+- **A search through a list was four times its price**, for the same reason as `KEYS`, and got the same cure.
+- **Refusing late is costly too.** On a cluster, `KEYS *` over two million keys ran to its limit, held a node for 110 ms
+  and got lanes suspected. A command that is sure to exceed its limit is now refused before it starts.
+
+## Results
+
+All runs shared 32 cores with other work, at a load of 25 to 65. `costliest` times `State::apply`, or a read and its
+encoding, just after a snapshot, on a shard with two million keys and some huge values. Each figure is the median of five.
+
+| Request | ms |
+|---|---|
+| `MULTI` of 30,000 `HSET`s, refused and rolled back | 59 |
+| `MSET` of 25,000 keys | 55 |
+| A pipeline of `LMOVE`s of 16 MiB, for each envelope | 42 |
+| `RPUSH` of 60 MB | 41 |
+| `DEL` of 25,000 keys | 39 |
+| `LREM` that misses in 8 million items, refused | 35 |
+| The slowest of 23,307 fuzzed requests, by seed: all were transactions | 93, 61, 97 |
+
+Earlier runs of the fuzzer found 111 and 103 ms, both in transactions that carried tens of megabytes. Their allowance
+was cut. An earlier run of the known requests, at load 65, had a median of 85 ms at worst and one run of 114.
+
+On a local cluster of four regions, where a bystander's writes are 0.18 s apart with no attack:
+
+| | Longest gap for a bystander's writes | Lanes suspected |
+|---|---|---|
+| The 52 KB `MULTI` of `LMOVE`s | 0.18 s | 0 |
+| The largest `KEYS`, `HGETALL`, `LRANGE`, `MULTI` and `DEL` that pass | 0.17 to 0.20 s | 0 |
+| One push of 16 MiB to 200 blocked `BLMOVE`s; the replica peaked at 176 MiB | 0.36 s; 0.46 in a later run | 0 in the later run |
+| `RPUSH` of 60 MiB, four times | 0.72 to 1.31 s | 5, 0, 0, 2 |
+| The same after the serving path was rebuilt; the first got `TRYAGAIN` | 0.27 to 0.90 s | 4, 0, 0, 0 |
+
+The meter is not free. In 150 alternating runs of `costliest ordinary`, the median difference for each command was:
+
+| | `RPUSH` | `LPOP` | `HSET` | `SET` | `GET` |
+|---|---|---|---|---|---|
+| Before, ns | 183 | 217 | 489 | 346 | 109 |
+| Added, ns | 5 | 24 | 46 | 13 | 2 |
+
+## What is left
+
+A write of tens of megabytes misses the 100 ms, though applying it does not. Later writes wait while it is sent to the
+other regions and synced, and copying it into an envelope can silence its node for long enough to be suspected. The cure
+would be to ship a large value ahead of its place in the order.
+
+The meter bounds one request, and one envelope. It does not share a shard fairly among many costly requests. Cancelling
+blocked pops is counted but never put off, so thousands of clients that each wait on hundreds of keys, and leave
+together, can still make one long step.

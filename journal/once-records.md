@@ -19,6 +19,9 @@ The log is its own order of expiry, which removes the second map. The id is 128 
 could find a collision could read another's reply. The command's digest only catches a client's mistake, so four bytes
 do. The expiry is rounded up to 17 ms, to fit five bytes.
 
+On a local cluster, the recipe left 60.9 MB in `once_bytes` for 219,000 jobs, which is 278 bytes a job. A replica's
+resident memory grew by 76 MiB in that run, its retained envelopes included.
+
 Records count toward `max_memory`, but refusing every `WB.ONCE` on a full shard would stop the workers that drain it.
 So they always have an eighth of the limit, and large replies never get more than half.
 

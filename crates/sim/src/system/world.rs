@@ -406,6 +406,7 @@ impl World {
             }
             let order = hosted.replica.order();
             order.check_invariants();
+            hosted.replica.check_invariants();
             let is_stray = self.strays.contains(&machine);
             let may_retire = machine != id.node || is_stray;
             promise!("replacing", !order.is_retired() || may_retire, "n{machine} retires");
