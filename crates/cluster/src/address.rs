@@ -20,6 +20,10 @@ impl Address {
         self.0.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']))
     }
 
+    pub fn port(&self) -> u16 {
+        self.0.rsplit(':').next().and_then(|port| port.parse().ok()).expect("it was validated")
+    }
+
     /// The address, if it is written as an IP address and so needs no look-up.
     pub fn literal(&self) -> Option<SocketAddr> {
         self.0.parse().ok()

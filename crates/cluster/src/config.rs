@@ -9,6 +9,7 @@
 //! client = "10.0.0.5:6379"
 //! peer = "10.0.0.5:6380"
 //! http = "10.0.0.5:6381"        # optional
+//! cluster = "10.0.0.5:6382"     # optional: for Redis Cluster clients
 //! data = "/var/lib/waybill"     # a relative path starts at this file's folder
 //! shards = [0]
 //!
@@ -75,6 +76,10 @@ pub struct Node {
     pub region: String,
     /// Where it serves the Redis protocol.
     pub client: Address,
+    /// Where it serves the same protocol as a master of a Redis Cluster.
+    pub cluster: Option<Address>,
+    /// Where clients reach that address, if NAT or a wildcard makes it differ.
+    pub cluster_announce: Option<Address>,
     /// Where it serves other nodes.
     pub peer: Address,
     /// Where it serves metrics, health and the live page.

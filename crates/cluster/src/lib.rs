@@ -5,6 +5,7 @@
 
 mod address;
 mod config;
+mod directory;
 mod resilience;
 mod security;
 mod settings;
@@ -13,6 +14,7 @@ mod validate;
 
 pub use address::Address;
 pub use config::{Config, Error, Node};
+pub use directory::{Directory, Home, Listing};
 pub use resilience::Resilience;
 pub use security::{Role, Security, User};
 pub use settings::{Limits, ReadProof, Storage, Tuning};

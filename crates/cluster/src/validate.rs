@@ -82,9 +82,24 @@ fn check_nodes(config: &Config) -> Result<(), Mistake> {
             let message = format!("{other} also has the address {}; change one", node.peer);
             return Err(mistake("peer", message));
         }
-        let http = node.http.as_ref();
-        if node.client == node.peer || http == Some(&node.client) || http == Some(&node.peer) {
-            return Err(mistake("client", "give client, peer and http a port each".into()));
+        let mut ports = HashSet::new();
+        let optional = node.http.iter().chain(&node.cluster);
+        if ![&node.client, &node.peer].into_iter().chain(optional).all(|it| ports.insert(it)) {
+            return Err(mistake(
+                "client",
+                "give client, peer, http and cluster a port each".into(),
+            ));
+        }
+        match (&node.cluster, &node.cluster_announce) {
+            (None, Some(_)) => {
+                let message = "there is nothing to announce; give this node a cluster address";
+                return Err(mistake("cluster_announce", message.into()));
+            }
+            (Some(own), None) if own.literal().is_some_and(|it| it.ip().is_unspecified()) => {
+                let message = format!("clients cannot be sent to {own}; add cluster_announce");
+                return Err(mistake("cluster", message));
+            }
+            _ => {}
         }
         if node.data.as_os_str().is_empty() {
             return Err(mistake("data", "the data folder is empty; name a folder".into()));

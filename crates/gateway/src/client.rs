@@ -16,9 +16,10 @@ use crate::pipeline::{
     Arrival, Command, Failure, Interruption, PAUSE, Pacer, Parts, Pipeline, Policy, Stage, Traffic,
     Wait,
 };
-use crate::plan::{Plan, Planned};
+use crate::plan::{Piece, Plan, Planned, Work};
 use crate::server::{Server, Usage};
 use crate::shards::Shards;
+use crate::share::tag_cursor;
 
 /// The commands parsed in one turn, so that one client's backlog cannot hold up the node. A reply
 /// that the gateway makes itself counts as one more command for every so many bytes.
@@ -77,8 +78,10 @@ pub struct Client {
 
 impl Client {
     pub fn new(now: Duration, profile: Profile, max_output_bytes: usize) -> Client {
+        let policy =
+            Policy { follows_redirects: profile.entrance.is_cluster(), ..Policy::default() };
         Client {
-            pipeline: Pipeline::new(profile.id, max_output_bytes),
+            pipeline: Pipeline::new(profile.id, policy, max_output_bytes),
             profile,
             input: Input::new(now),
             output: Output::default(),
@@ -232,7 +235,9 @@ impl Client {
         let is_stale_reader = server.config.stale_readers.iter().any(|name| name == user);
         let hold = if self.is_open() { hold } else { Duration::ZERO };
         let allows_stale_reads = allows_stale_reads || is_stale_reader;
-        self.pipeline.set_policy(Policy { hold, is_strict, allows_stale_reads });
+        // A strict pipeline's order holds only on one connection.
+        let follows_redirects = self.profile.entrance.is_cluster() && !is_strict;
+        self.pipeline.set_policy(Policy { hold, is_strict, allows_stale_reads, follows_redirects });
     }
 
     pub fn count_usage(&mut self, server: &mut Server) {
@@ -289,9 +294,7 @@ impl Client {
     #[inline]
     fn interpret(&mut self, now: Duration, args: Args, shared: &mut Shared) -> Action {
         let Shared { server, shards, .. } = shared;
-        let time_of_day = &|| shards.time_of_day(now);
-        let profile = &mut self.profile;
-        let mut call = Call { now, profile, server, map: shards.map(), time_of_day };
+        let mut call = Call { now, profile: &mut self.profile, server, shards };
         commands::interpret(&mut call, args, self.pipeline.is_empty())
     }
 
@@ -394,6 +397,7 @@ impl Client {
                     self.record_latency(now, &command, shared);
                 }
                 Stage::Replied(reply) => self.output.push_reply(reply, protocol),
+                Stage::Failed { failure: Failure::Moved, .. } => self.write_moved(&command, shared),
                 &Stage::Failed { failure, .. } => {
                     self.write_failure(&command, failure, &traffic, &mut shared.server);
                     self.record_if_slow(now, &command, shared);
@@ -416,6 +420,10 @@ impl Client {
             return self.output.push_reply(&merge.merge(replies.collect(), salt), protocol);
         }
         let (shard, answer) = parts.answers().next().expect("it has one part");
+        let cursor_tag = plan.special.as_ref().and_then(|special| special.cursor_tag);
+        if let Some(page) = cursor_tag.and_then(|tag| tag_cursor(&answer.reply, tag)) {
+            return self.output.push_reply(&page, protocol);
+        }
         let popped = answer.receipt.map(|receipt| {
             // A blocking pop is the last command parsed, so any input came after it.
             let followed = (!self.input.is_empty()).then(|| self.input.last_heard());
@@ -428,6 +436,19 @@ impl Client {
         {
             settle((popped, Fate::NeverSent), &mut shared.shards);
         }
+    }
+
+    fn write_moved(&mut self, command: &Command, shared: &mut Shared) {
+        let Work::One(Piece { slot, .. }) = command.plan().work else {
+            unreachable!("only a command for one slot is redirected");
+        };
+        shared.server.stats.redirected += 1;
+        let directory = shared.server.config.directory.as_ref().expect("it has a cluster address");
+        // A reload may have taken the home's address away since.
+        let home = directory.homes[shared.shards.map().owner(slot)];
+        let address = &directory.nodes[home.map_or(directory.me, |home| home.node)].address;
+        let text = format!("MOVED {slot} {}:{}", address.host(), address.port());
+        self.output.push_reply(&Reply::error(text), self.profile.protocol);
     }
 
     fn write_failure(

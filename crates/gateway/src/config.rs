@@ -13,6 +13,8 @@ pub struct Config {
     pub name: String,
     /// For each shard, its lanes from the nearest to the farthest.
     pub routes: Vec<Vec<usize>>,
+    /// Needed to take connections at [`crate::Entrance::Cluster`].
+    pub directory: Option<cluster::Directory>,
     pub limits: resp::Limits,
     /// Connections start as strangers. The caller must then check the passwords that they send.
     pub requires_login: bool,
@@ -41,6 +43,7 @@ impl Config {
             start: 0,
             name,
             routes,
+            directory: None,
             limits: resp::Limits::default(),
             requires_login: false,
             stale_readers: Vec::new(),

@@ -4,6 +4,26 @@ use cluster::ShardId;
 
 pub type ClientId = u64;
 
+/// Which of a node's two client addresses a connection came to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Entrance {
+    /// The node acts as one Redis that has every key.
+    Plain,
+    /// The node acts as a master of a Redis Cluster.
+    Cluster,
+}
+
+impl Entrance {
+    pub fn is_cluster(self) -> bool {
+        self == Entrance::Cluster
+    }
+
+    /// As `HELLO` and `INFO` show it.
+    pub(crate) fn mode(self) -> &'static str {
+        if self.is_cluster() { "cluster" } else { "standalone" }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ReplicaId {
     pub shard: ShardId,

@@ -4,7 +4,7 @@
 //!
 //! ```text
 //! connection, commands   bytes and replies; logins, settings, MULTI, and commands that need no shard
-//! plan                   from a data command to ops for hash slots
+//! plan, topology, share  from a data command to ops for hash slots, and what cluster clients are told
 //! pipeline               one connection's commands, in order
 //! shards                 sessions and links to the replicas
 //! ```
@@ -25,8 +25,10 @@ mod plan;
 mod scheduler;
 mod server;
 mod shards;
+mod share;
 mod slowlog;
 mod splice;
+mod topology;
 mod unfinished;
 mod words;
 
@@ -46,7 +48,7 @@ pub use commands::{Attempt, Description, catalog};
 pub use config::Config;
 pub use connection::Verdict;
 use connection::{PasswordCheck, Profile};
-pub use event::{ClientId, Event, ReplicaId};
+pub use event::{ClientId, Entrance, Event, ReplicaId};
 pub use latency::{Histogram, Latencies};
 use pipeline::{Interruption, Pacer, Wait};
 use scheduler::Scheduler;
@@ -93,12 +95,20 @@ impl Gateway {
 
     // Clients' sockets.
 
-    pub fn handle_connect(&mut self, now: Duration, peer: SocketAddr) -> ClientId {
+    pub fn handle_connect(
+        &mut self,
+        now: Duration,
+        peer: SocketAddr,
+        entrance: Entrance,
+    ) -> ClientId {
         let Server { config, stats, .. } = &mut self.shared.server;
+        if entrance.is_cluster() {
+            self.shared.shards.watch_homes();
+        }
         stats.connections += 1;
         stats.clients += 1;
         let id = stats.connections;
-        let profile = Profile::new(now, id, peer, config.requires_login);
+        let profile = Profile::new(now, id, peer, entrance, config.requires_login);
         let mut client = Box::new(Client::new(now, profile, config.max_output_bytes));
         if self.is_leaving {
             client.dismiss(now, true);
@@ -267,6 +277,12 @@ impl Gateway {
     }
 
     // The node.
+
+    /// Replaces the nodes to which cluster clients are sent.
+    pub fn set_directory(&mut self, directory: Option<cluster::Directory>) {
+        self.shared.shards.set_homes(directory.as_ref());
+        self.shared.server.config.directory = directory;
+    }
 
     /// Takes no more commands, answers those in flight, and closes each connection.
     pub fn leave(&mut self, now: Duration) {

@@ -33,25 +33,27 @@ pub enum Work {
     Nothing,
     One(Piece),
     Split(Box<[Piece]>, Merge),
-    /// The same op in every shard but those in which it has already run.
+    /// The same op in every shard but some.
     Everywhere {
         op: Bytes,
         merge: Merge,
-        done: Box<[ShardId]>,
+        /// The shards that are another node's share, and those in which it has already run.
+        skipped: Box<[ShardId]>,
+        has_run: bool,
     },
 }
 
 impl Work {
     /// The shard of each part.
     pub fn shards<'a>(&'a self, map: &'a SlotMap) -> impl Iterator<Item = ShardId> {
-        let (pieces, everywhere, done) = match self {
+        let (pieces, everywhere, skipped) = match self {
             Work::Nothing => (&[][..], 0, &[][..]),
             Work::One(piece) => (std::slice::from_ref(piece), 0, &[][..]),
             Work::Split(pieces, _) => (&pieces[..], 0, &[][..]),
-            Work::Everywhere { done, .. } => (&[][..], map.shard_count(), &done[..]),
+            Work::Everywhere { skipped, .. } => (&[][..], map.shard_count(), &skipped[..]),
         };
         let owners = pieces.iter().map(|piece| map.owner(piece.slot));
-        owners.chain((0..everywhere).filter(|shard| !done.contains(shard)))
+        owners.chain((0..everywhere).filter(|shard| !skipped.contains(shard)))
     }
 
     /// As [`Work::shards`], for a caller that must let go of the map.
@@ -119,6 +121,10 @@ pub struct Special {
     pub watched: Vec<Bytes>,
     /// What an `EXEC` adds to its shard's replies.
     pub splice: Splice,
+    /// An `EXEC` whose keys were watched on this connection.
+    pub is_guarded: bool,
+    /// What a `SCAN` on the cluster address adds to its cursor.
+    pub cursor_tag: Option<u64>,
 }
 
 #[derive(Default)]
@@ -148,6 +154,13 @@ impl Plan {
 
     pub fn blocks_for(&self) -> Option<Duration> {
         self.special.as_ref()?.blocks_for
+    }
+
+    /// Whether a cluster client could repeat it at another node. Not all know where `WB.ONCE` has its
+    /// key, and the other node would know nothing of a `WATCH` or a cursor.
+    pub fn may_be_redirected(&self) -> bool {
+        let stays = |it: &Special| it.is_once || it.is_guarded || it.cursor_tag.is_some();
+        !self.special.as_deref().is_some_and(stays)
     }
 
     /// Whether nothing behind it may be parsed before it is answered.
@@ -211,7 +224,15 @@ impl DataCommand {
         }
     }
 
-    fn scope(&self) -> Scope {
+    pub fn into_args(self) -> Args {
+        self.args
+    }
+
+    pub fn is_from_redis(&self) -> bool {
+        self.spec.is_some()
+    }
+
+    pub fn scope(&self) -> Scope {
         match self.spec {
             Some(spec) => spec.scope,
             None if self.args.len() == 1 => Scope::AllShards(Merge::Concat),
@@ -304,11 +325,12 @@ impl Planner<'_> {
         let keys = written.chain((!is_keyed).then_some(ANY_KEY)).collect();
         let grows = commands.iter().any(DataCommand::grows);
         let commands = commands.into_iter().map(|command| command.args).collect();
+        let is_guarded = !watches.is_empty();
         Ok(Plan {
             work: Work::One(self.piece(slot.unwrap_or(0), Op::Transaction { watches, commands })),
             change: Some(Change { slot, keys, grows, pops: false }),
-            special: (!splice.is_empty())
-                .then(|| Box::new(Special { splice, ..Special::default() })),
+            special: (is_guarded || !splice.is_empty())
+                .then(|| Box::new(Special { splice, is_guarded, ..Special::default() })),
         })
     }
 
@@ -344,12 +366,12 @@ impl Planner<'_> {
         Ok(plan)
     }
 
-    fn everywhere(&self, command: DataCommand, merge: Merge) -> Plan {
+    pub fn everywhere(&self, command: DataCommand, merge: Merge) -> Plan {
         let change = Change { slot: None, keys: smallvec![ANY_KEY], grows: false, pops: false };
         let op = Op::Command(command.args).encode(self.protocol);
         let work = match self.map.shard_count() {
             1 => Work::One(Piece { slot: 0, op }),
-            _ => Work::Everywhere { op, merge, done: Box::default() },
+            _ => Work::Everywhere { op, merge, skipped: Box::default(), has_run: false },
         };
         Plan { work, change: command.is_write.then_some(change), special: None }
     }

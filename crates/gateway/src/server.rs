@@ -36,6 +36,8 @@ pub struct Stats {
     pub refused: u64,
     /// Writes that were answered with `UNKNOWN`.
     pub unknown: u64,
+    /// Commands that were answered with `MOVED`.
+    pub redirected: u64,
     /// The times that a shard's open batches were sent again.
     pub resends: u64,
     pub usage: Usage,

@@ -16,7 +16,11 @@ impl Session {
     fn stranger() -> Session {
         let config = Config { requires_login: true, ..Config::new(0, "n".into(), vec![vec![0]]) };
         let mut gateway = Gateway::new(config, 1);
-        let client = gateway.handle_connect(START, "10.0.0.1:1".parse().unwrap());
+        let client = gateway.handle_connect(
+            START,
+            "10.0.0.1:1".parse().unwrap(),
+            waybill_gateway::Entrance::Plain,
+        );
         Session { gateway, client }
     }
 

@@ -8,7 +8,7 @@ use waybill_gateway::{Description, catalog};
 
 const MARKER: &str = "<!-- The rest is generated: UPDATE_DOCS=1 cargo test --test reference -->\n";
 
-const GROUPS: [(&str, &str); 8] = [
+const GROUPS: &[(&str, &str)] = &[
     ("list", "Lists"),
     ("hash", "Hashes"),
     ("string", "Strings and counters"),
@@ -17,6 +17,7 @@ const GROUPS: [(&str, &str); 8] = [
     ("waybill", "Waybill's own"),
     ("connection", "Connection"),
     ("server", "Server"),
+    ("cluster", "Redis Cluster"),
 ];
 
 fn traits(command: &Description) -> String {
@@ -37,7 +38,7 @@ fn traits(command: &Description) -> String {
 fn tables() -> String {
     assert!(catalog().all(|command| GROUPS.iter().any(|(group, _)| *group == command.group)));
     let mut text = String::new();
-    for (group, title) in GROUPS {
+    for &(group, title) in GROUPS {
         write!(text, "\n## {title}\n\n| Command | What it does | |\n|---|---|---|\n").unwrap();
         for command in catalog().filter(|command| command.group == group) {
             let usage = format!("{} {}", command.name.to_uppercase(), command.syntax);

@@ -17,7 +17,7 @@ pub struct Plan {
     pub shards: Option<usize>,
     /// Between two regions, in ms.
     pub round_trips: Vec<(String, String, u32)>,
-    /// The client port. The next two are for peers and HTTP.
+    /// The client port. The next three are for peers, HTTP and cluster clients.
     pub port: u16,
     pub data: PathBuf,
     /// More names for each certificate, such as a balancer's.
@@ -88,18 +88,19 @@ fn render_nodes(plan: &Plan, text: &mut String) -> Result<()> {
             if let Some((other, _)) = placed.iter().find(|(r, h)| h == host && r != region) {
                 bail!("{host} is in both {other} and {region}; a host is in one region");
             }
-            // A host that is named again gets another node, on the next three ports.
+            // A host that is named again gets another node, on the next four ports.
             let earlier = placed.iter().filter(|(_, other)| other == host).count();
             placed.push((region, host));
-            let port = usize::from(plan.port) + 3 * earlier;
+            let port = usize::from(plan.port) + 4 * earlier;
             let host = if host.contains(':') { format!("[{host}]") } else { host.clone() };
-            let [client, peer, http] = [0, 1, 2].map(|step| format!("{host}:{}", port + step));
+            let [client, peer, http, cluster] =
+                [0, 1, 2, 3].map(|step| format!("{host}:{}", port + step));
             let name = format!("{region}-{index}");
             let hosted: Vec<usize> = (index..shards).step_by(hosts.len()).collect();
             writeln!(
                 text,
                 "\n[[node]]\nname = {name:?}\nregion = {region:?}\nclient = {client:?}\n\
-                 peer = {peer:?}\nhttp = {http:?}\ndata = {:?}\nshards = {hosted:?}",
+                 cluster = {cluster:?}\npeer = {peer:?}\nhttp = {http:?}\ndata = {:?}\nshards = {hosted:?}",
                 plan.data.join(&name)
             )?;
         }

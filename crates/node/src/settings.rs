@@ -31,6 +31,7 @@ pub fn gateway(config: &Config, me: usize) -> gateway::Config {
         (config.limits.max_clients, config.limits.max_memory);
     gateway.slow_after = config.tuning.slow_after.unwrap_or(gateway.slow_after);
     gateway.busy_tick = gateway.busy_tick.max(turn_interval(config) * 3);
+    gateway.directory = config.directory(me);
     gateway.stale_readers = stale_readers(config);
     gateway.requires_login = !config.users.is_empty();
     gateway

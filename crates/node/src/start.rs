@@ -8,7 +8,7 @@ use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use cluster::{Address, Config};
-use gateway::Gateway;
+use gateway::{Entrance, Gateway};
 use host::{GatewaySide, ReplicaSide};
 use replica::Replica;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -36,7 +36,8 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     let (identity, client_tls) = settings::load(path, name)?;
     let identity = Arc::new(identity);
     let Identity { config, me, .. } = &*identity;
-    let (client_address, peer_address) = listen_addresses(config, *me)?;
+    let client_addresses = client_addresses(config, *me)?;
+    let peer_address = peer_address(config, *me)?;
     let client_limit = fit_clients_to_files(config, *me)?;
     // It stays locked until the exit, since the storage threads run until then.
     let folder = ManuallyDrop::new(DataFolder::open(config, name)?);
@@ -69,8 +70,12 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     replay_long_logs(clock, &mut replica_loop, &replicas)?;
 
     let registry = gateway_poller.registry();
-    let listener = Listener::bind(client_address, registry, Source::Listener.token())
-        .with_context(|| format!("cannot listen on {client_address}"))?;
+    let listen = |&(entrance, address): &(Entrance, SocketAddr)| {
+        let listener = Listener::bind(address, registry, Source::Listener.token());
+        Ok((entrance, listener.with_context(|| format!("cannot listen on {address}"))?))
+    };
+    let listeners = client_addresses.iter().map(listen).collect::<Result<_>>()?;
+    let client_address = client_addresses[0].1;
     let (cluster, shards, tls) =
         (&config.cluster, &config.nodes[*me].shards, identity.tls.is_some());
     info!(name, cluster, ?shards, %client_address, %peer_address, tls, "listening");
@@ -85,7 +90,7 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
         buffer: Default::default(),
         messages: Vec::new(),
         clock,
-        listener,
+        listeners,
         replicas,
         shared_identity,
         passwords,
@@ -105,23 +110,38 @@ fn gateway_side(identity: &Identity, folder: &DataFolder) -> Result<GatewaySide>
     Ok(GatewaySide::new(Gateway::new(settings, rand::random()), me, local.collect()))
 }
 
-/// The client and peer addresses, if it is safe to listen on them.
-fn listen_addresses(config: &Config, me: usize) -> Result<(SocketAddr, SocketAddr)> {
-    let resolve =
-        |address: &Address| address.resolve().with_context(|| format!("cannot resolve {address}"));
-    let (client, peer) = (resolve(&config.nodes[me].client)?, resolve(&config.nodes[me].peer)?);
-    let is_trusting = config.security.trust_everyone_on_the_network;
-    let otherwise = "or set trust_everyone_on_the_network = true under [security]";
+const OR_TRUST: &str = "or set trust_everyone_on_the_network = true under [security]";
+
+fn resolve(address: &Address) -> Result<SocketAddr> {
+    address.resolve().with_context(|| format!("cannot resolve {address}"))
+}
+
+/// The plain address and then any cluster address, if it is safe to listen on them.
+fn client_addresses(config: &Config, me: usize) -> Result<Vec<(Entrance, SocketAddr)>> {
+    let is_guarded = config.security.trust_everyone_on_the_network || !config.users.is_empty();
+    let check = |(entrance, address)| {
+        let address = resolve(address)?;
+        ensure!(
+            is_guarded || address.ip().is_loopback(),
+            "anyone who can reach {address} could read and change all data; add a [[user]], {OR_TRUST}"
+        );
+        Ok((entrance, address))
+    };
+    let node = &config.nodes[me];
+    let cluster = node.cluster.iter().map(|address| (Entrance::Cluster, address));
+    [(Entrance::Plain, &node.client)].into_iter().chain(cluster).map(check).collect()
+}
+
+/// The peer address, if it is safe to listen on it.
+fn peer_address(config: &Config, me: usize) -> Result<SocketAddr> {
+    let (peer, security) = (resolve(&config.nodes[me].peer)?, &config.security);
+    let is_guarded = security.trust_everyone_on_the_network || security.certificates.is_some();
     ensure!(
-        is_trusting || client.ip().is_loopback() || !config.users.is_empty(),
-        "anyone who can reach {client} could read and change all data; add a [[user]], {otherwise}"
+        is_guarded || peer.ip().is_loopback(),
+        "anyone who can reach {peer} could pose as a node; set `certificates` under [security] \\
+         (`waybill init` makes them), {OR_TRUST}"
     );
-    ensure!(
-        is_trusting || peer.ip().is_loopback() || config.security.certificates.is_some(),
-        "anyone who can reach {peer} could pose as a node; set `certificates` under [security] \
-         (`waybill init` makes them), {otherwise}"
-    );
-    Ok((client, peer))
+    Ok(peer)
 }
 
 /// Raises this process's limit on open files as far as it may, and returns the limit.

@@ -149,7 +149,11 @@ fn run(silent: usize, tamper: Tamper) -> usize {
     let mut world = World::new();
     for step in 0..200 {
         if step % 4 == 0 {
-            let client = world.gateway.handle_connect(world.now.mono, ([127, 0, 0, 1], 1).into());
+            let client = world.gateway.handle_connect(
+                world.now.mono,
+                ([127, 0, 0, 1], 1).into(),
+                gateway::Entrance::Plain,
+            );
             world.gateway.handle_input(world.now.mono, client, WORK[step / 4 % 8].as_bytes());
         }
         world.step((70..120).contains(&step).then_some(silent), tamper);

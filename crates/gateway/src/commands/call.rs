@@ -4,27 +4,38 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::SlotMap;
 use resp::{Args, Reply};
-use wire::Time;
 
 use crate::connection::Profile;
 use crate::event::ClientId;
 use crate::plan::{Plan, Planned, Planner};
 use crate::server::Server;
+use crate::shards::Shards;
+use crate::share::Share;
+use crate::topology::Topology;
 
 pub struct Call<'a> {
     pub now: Duration,
     pub profile: &'a mut Profile,
     pub server: &'a mut Server,
-    pub map: &'a SlotMap,
-    /// Tells the time of day on the cluster's clock, if it is known.
-    pub time_of_day: &'a dyn Fn() -> Option<Time>,
+    pub shards: &'a Shards,
 }
 
 impl Call<'_> {
     pub fn planner(&self) -> Planner<'_> {
-        Planner { map: self.map, protocol: self.profile.protocol }
+        Planner { map: self.shards.map(), protocol: self.profile.protocol }
+    }
+
+    /// Absent on the plain address.
+    pub fn topology(&self) -> Option<Topology<'_>> {
+        let directory = self.server.config.directory.as_ref()?;
+        self.profile.entrance.is_cluster().then(|| Topology::new(directory, self.shards))
+    }
+
+    /// Absent on the plain address.
+    pub fn share(&self) -> Option<Share<'_>> {
+        let shards = self.topology()?.own_shards();
+        Some(Share { map: self.shards.map(), protocol: self.profile.protocol, shards })
     }
 }
 

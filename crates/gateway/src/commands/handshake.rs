@@ -34,8 +34,8 @@ pub fn select(_: &mut Call, args: &[Bytes]) -> Handled {
 }
 
 pub fn reset(call: &mut Call, _: &[Bytes]) -> Handled {
-    let Profile { id, peer, opened, .. } = *call.profile;
-    let fresh = Profile::new(call.now, id, peer, call.server.config.requires_login);
+    let Profile { id, peer, entrance, opened, .. } = *call.profile;
+    let fresh = Profile::new(call.now, id, peer, entrance, call.server.config.requires_login);
     *call.profile = Profile { opened, ..fresh };
     Ok(Action::BeginPipeline(Reply::simple("RESET")))
 }
@@ -90,7 +90,7 @@ pub fn hello(call: &mut Call, args: &[Bytes]) -> Handled {
         ("version", Reply::bulk(REDIS_VERSION)),
         ("proto", Reply::Integer(if protocol == Protocol::Resp3 { 3 } else { 2 })),
         ("id", Reply::Integer(call.profile.id as i64)),
-        ("mode", Reply::bulk("standalone")),
+        ("mode", Reply::bulk(call.profile.entrance.mode())),
         ("role", Reply::bulk("master")),
         ("modules", Reply::Array(Vec::new())),
     ];

@@ -7,7 +7,6 @@ use keyspace::glob_matches;
 use resp::Reply;
 
 use super::call::{Call, Handled};
-use crate::config::Config;
 use crate::slowlog;
 use crate::words::{help, is, misused};
 
@@ -47,14 +46,14 @@ pub fn info(call: &mut Call, args: &[Bytes]) -> Handled {
     Ok(Reply::Verbatim(text.into()).into())
 }
 
-/// Every node calls itself a standalone master that is not loading. To a client that is the truth:
-/// it may send any command here, and must not wait, follow redirections or look for a primary.
+/// Every node calls itself a master that is not loading. To a client that is the truth: it may send
+/// any command here, and must not wait or look for a primary.
 fn own_fields(section: &str, call: &Call) -> Vec<(&'static str, String)> {
     let stats = &call.server.stats;
     let fields: &[(_, &dyn ToString)] = match section {
         "Server" => &[
             ("redis_version", &REDIS_VERSION),
-            ("redis_mode", &"standalone"),
+            ("redis_mode", &call.profile.entrance.mode()),
             ("waybill_version", &env!("CARGO_PKG_VERSION")),
             ("waybill_node", &call.server.config.name),
         ],
@@ -73,10 +72,14 @@ fn own_fields(section: &str, call: &Call) -> Vec<(&'static str, String)> {
             ("evicted_keys", &0),
             ("refused_commands", &stats.refused),
             ("unknown_outcomes", &stats.unknown),
+            ("redirected_commands", &stats.redirected),
             ("batch_resends", &stats.resends),
         ],
         "Replication" => &[("role", &"master"), ("connected_slaves", &0)],
-        "Cluster" => &[("cluster_enabled", &0), ("waybill_shards", &call.map.shard_count())],
+        "Cluster" => &[
+            ("cluster_enabled", &u8::from(call.profile.entrance.is_cluster())),
+            ("waybill_shards", &call.shards.map().shard_count()),
+        ],
         _ => &[],
     };
     fields.iter().map(|(name, value)| (*name, value.to_string())).collect()
@@ -89,7 +92,7 @@ pub fn config(call: &mut Call, args: &[Bytes]) -> Handled {
             let patterns =
                 patterns.iter().take(1024).map(|it| it[..it.len().min(256)].to_ascii_lowercase());
             let patterns: Vec<_> = patterns.collect();
-            let found = settings(&call.server.config).into_iter().filter(|(name, _)| {
+            let found = settings(call).into_iter().filter(|(name, _)| {
                 patterns.iter().any(|pattern| glob_matches(pattern, name.as_bytes()))
             });
             let found = found.map(|(name, value)| (Reply::bulk(name), Reply::bulk(value)));
@@ -104,12 +107,13 @@ pub fn config(call: &mut Call, args: &[Bytes]) -> Handled {
 }
 
 /// Redis's settings that have a true answer here.
-fn settings(config: &Config) -> Vec<(&'static str, String)> {
+fn settings(call: &Call) -> Vec<(&'static str, String)> {
+    let config = &call.server.config;
     let fields: [(_, &dyn ToString); _] = [
         ("appendfsync", &"always"),
         ("appendonly", &"yes"),
         ("client-query-buffer-limit", &config.limits.max_request_bytes),
-        ("cluster-enabled", &"no"),
+        ("cluster-enabled", &if call.profile.entrance.is_cluster() { "yes" } else { "no" }),
         ("databases", &1),
         ("maxclients", &config.max_clients),
         ("maxmemory", &config.max_memory),
@@ -128,7 +132,7 @@ fn settings(config: &Config) -> Vec<(&'static str, String)> {
 pub fn time(call: &mut Call, _: &[Bytes]) -> Handled {
     // Not `TRYAGAIN`, on which some clients would repeat the writes of a pipeline or transaction.
     let unknown = Reply::error("ERR this node has not yet learnt the time from a replica");
-    let micros = (call.time_of_day)().ok_or(unknown)? / 1000;
+    let micros = call.shards.time_of_day(call.now).ok_or(unknown)? / 1000;
     let parts = [micros / 1_000_000, micros % 1_000_000];
     Ok(Reply::Array(parts.map(|part| Reply::bulk(part.to_string())).into()).into())
 }

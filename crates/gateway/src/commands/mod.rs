@@ -6,6 +6,7 @@
 mod call;
 mod catalog;
 pub mod clients;
+mod cluster;
 mod guarantees;
 mod handshake;
 mod info;
@@ -14,6 +15,7 @@ mod table;
 mod transaction;
 
 use bytes::Bytes;
+use keyspace::Scope;
 use resp::{Args, Reply};
 
 use crate::connection::Transaction;
@@ -45,7 +47,14 @@ fn interpret_data(call: &mut Call, command: DataCommand) -> Action {
         let max_bytes = call.server.config.limits.max_request_bytes;
         return call.profile.transaction.queue(command, max_bytes).into();
     }
-    call.planner().command(command).map_or_else(Action::Reply, Action::Send)
+    // A cluster client does not know our own commands, and sends them to only one node.
+    let is_added_up = !command.scope().is_keyed() && command.is_from_redis();
+    let planned = match (command.scope(), is_added_up.then(|| call.share()).flatten()) {
+        (Scope::AllShards(merge), Some(share)) => share.everywhere(command, merge),
+        (Scope::Cursor, Some(share)) => share.scan(command),
+        _ => call.planner().command(command),
+    };
+    planned.map_or_else(Action::Reply, Action::Send)
 }
 
 /// An `Err` also spoils the open transaction.

@@ -1,12 +1,12 @@
 //! The commands that a gateway runs itself. Data commands have their table in `keyspace`.
 
+use ::cluster::Role;
 use bytes::Bytes;
-use cluster::Role;
 use keyspace::KeySpec;
 
 use super::call::{Action, Call, Handled};
 use super::catalog::{self, Description};
-use super::{clients, guarantees, handshake, info, login, transaction};
+use super::{clients, cluster, guarantees, handshake, info, login, transaction};
 
 type Run = fn(&mut Call, &[Bytes]) -> Handled;
 
@@ -32,6 +32,7 @@ pub enum InMulti {
 }
 use InMulti::{Queued, Refused, Runs};
 
+const CLUSTER: &str = "cluster";
 const CONNECTION: &str = "connection";
 const SERVER: &str = "server";
 const MULTI: &str = "transactions";
@@ -47,7 +48,7 @@ pub const COMMANDS: &[LocalCommand] = &[
         .doc("", "Opens a transaction."),
     row(MULTI, "unwatch", 1, Queued, transaction::unwatch)
         .doc("", "Forgets the watched keys."),
-    row(MULTI, "watch", -2, Runs, transaction::watch).all_keys()
+    row(MULTI, "watch", -2, Runs, transaction::watch).keys(1, -1)
         .doc("key [key ...]", "Makes EXEC fail if anyone, in any region, changes these keys first."),
 
     row(CONNECTION, "auth", -2, Refused, login::auth).alone().needs(None)
@@ -79,13 +80,19 @@ pub const COMMANDS: &[LocalCommand] = &[
     row(SERVER, "time", 1, Queued, info::time)
         .doc("", "Returns the time on the cluster's clock."),
 
+    row(CLUSTER, "asking", 1, Queued, cluster::asking)
+        .doc("", "Does nothing, since no node answers ASK."),
+    row(CLUSTER, "cluster", -2, Queued, cluster::cluster)
+        .doc("<SLOTS | SHARDS | NODES | INFO | MYID | KEYSLOT key>",
+             "Names this region's node for each slot. Only on the cluster address."),
+
     row(OURS, "readonly", 1, Refused, guarantees::readonly).alone()
         .doc("", "Allows stale reads while this node is cut off from a shard's majority."),
     row(OURS, "readwrite", 1, Refused, guarantees::readwrite).alone()
         .doc("", "Ends READONLY."),
     row(OURS, "wb.hold", 2, Refused, guarantees::hold).alone().needs(Some(Role::ReadWrite))
         .doc("ms", "Lets writes wait this long through an outage. 0 turns it off."),
-    row(OURS, "wb.once", -3, Refused, guarantees::once).needs(Some(Role::ReadWrite))
+    row(OURS, "wb.once", -3, Refused, guarantees::once).keys(3, 3).needs(Some(Role::ReadWrite))
         .doc("id command [argument ...]", "Runs a write once, however often it is sent."),
     row(OURS, "wb.writes", 2, Refused, guarantees::writes).alone()
         .doc("<OVERLAPPED | STRICT>", "Begins a pipeline. A STRICT one ends at its first failed write."),
@@ -129,8 +136,9 @@ impl LocalCommand {
         LocalCommand { role, ..self }
     }
 
-    const fn all_keys(mut self) -> Self {
-        self.description.key_spec = KeySpec::Range { first: 1, last: -1, step: 1 };
+    /// Cluster clients choose a node by these arguments.
+    const fn keys(mut self, first: usize, last: isize) -> Self {
+        self.description.key_spec = KeySpec::Range { first, last, step: 1 };
         self
     }
 

@@ -8,7 +8,7 @@ use cluster::Role;
 use resp::Protocol;
 
 use super::transaction::Transaction;
-use crate::event::ClientId;
+use crate::event::{ClientId, Entrance};
 
 /// The result of checking a password.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -38,6 +38,7 @@ pub enum PasswordCheck {
 pub struct Profile {
     pub id: ClientId,
     pub peer: SocketAddr,
+    pub entrance: Entrance,
     pub opened: Duration,
     pub login: Login,
     pub password_check: PasswordCheck,
@@ -56,11 +57,18 @@ pub struct Profile {
 }
 
 impl Profile {
-    pub fn new(now: Duration, id: ClientId, peer: SocketAddr, requires_login: bool) -> Profile {
+    pub fn new(
+        now: Duration,
+        id: ClientId,
+        peer: SocketAddr,
+        entrance: Entrance,
+        requires_login: bool,
+    ) -> Profile {
         let stranger = Login::Stranger { since: now };
         Profile {
             id,
             peer,
+            entrance,
             opened: now,
             login: if requires_login { stranger } else { Login::Known(Role::Admin) },
             password_check: PasswordCheck::None,

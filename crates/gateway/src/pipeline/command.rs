@@ -256,8 +256,7 @@ impl Command {
     /// Whether it is a write that has taken effect in some shard, or may have.
     pub fn may_have_effect(&self) -> bool {
         let has_answers = self.parts().is_some_and(|parts| parts.answers().next().is_some());
-        let has_run_somewhere =
-            matches!(&self.plan.work, Work::Everywhere { done, .. } if !done.is_empty());
+        let has_run_somewhere = matches!(&self.plan.work, Work::Everywhere { has_run: true, .. });
         let is_unknown = matches!(self.stage, Stage::Failed { failure: Failure::Unknown, .. });
         self.plan.is_write() && (has_answers || has_run_somewhere || is_unknown)
     }
@@ -459,11 +458,12 @@ impl Command {
             _ => {
                 // A `FLUSHALL` must not run again in the shards that have run it.
                 let is_write = self.plan.is_write();
-                if let Work::Everywhere { done, .. } = &mut self.plan.work
+                if let Work::Everywhere { skipped, has_run, .. } = &mut self.plan.work
                     && is_write
                 {
                     let ran = parts.answers().map(|(shard, _)| shard);
-                    *done = done.iter().copied().chain(ran).collect();
+                    *skipped = skipped.iter().copied().chain(ran).collect();
+                    *has_run |= parts.answers().next().is_some();
                 }
                 Stage::Void
             }

@@ -72,16 +72,8 @@ impl Pipeline {
         self.waits_for_window = false;
         self.send_claims(now, shards);
         while let Some(command) = self.queue.get(self.queue.cursor()) {
-            let sent = if !command.is_unsent() {
-                Ok(())
-            } else if !command.plan().is_write() && self.writes.is_idle() {
-                self.send_read(now, shards)
-            } else if let Some(failure) = self.reason_to_refuse(now, shards) {
-                self.fail(now, self.queue.cursor(), failure, shards);
-                Ok(())
-            } else {
-                self.send_logged(now, shards, pacer)
-            };
+            let sent =
+                if command.is_unsent() { self.send_next(now, shards, pacer) } else { Ok(()) };
             if let Err(wait) = sent {
                 self.waits_for_window = matches!(wait, Wait::Shard(it) if shards.get(it).is_open());
                 return wait;
@@ -146,6 +138,51 @@ impl Pipeline {
             });
         }
         true
+    }
+
+    fn send_next(
+        &mut self,
+        now: Duration,
+        shards: &mut Shards,
+        pacer: &mut Pacer,
+    ) -> Result<(), Wait> {
+        let number = self.queue.cursor();
+        let failure = self.reason_to_refuse(now, shards);
+        match failure.map_or_else(|| self.reason_to_redirect(now, shards), |it| Ok(Some(it)))? {
+            Some(failure) => self.fail(now, number, failure, shards),
+            None if self.queue.at(number).plan().is_write() || !self.writes.is_idle() => {
+                self.send_logged(now, shards, pacer)?;
+            }
+            None => self.send_read(now, shards)?,
+        }
+        Ok(())
+    }
+
+    /// Decides whether a cluster client must take its next command to another node.
+    fn reason_to_redirect(
+        &mut self,
+        now: Duration,
+        shards: &Shards,
+    ) -> Result<Option<Failure>, Wait> {
+        let command = self.queue.at(self.queue.cursor());
+        let shard = command.plan().work.only_shard(shards.map());
+        let Some(shard) = shard.filter(|_| self.policy.follows_redirects) else { return Ok(None) };
+        // A pop that has parked would lose its place in line.
+        let may_go = command.plan().may_be_redirected() && command.parked_at().is_none();
+        let is_behind_one = self.redirects.is_behind_one(shard, command.arrived());
+        if may_go && shards.get(shard).has_better_home() {
+            // An earlier write may yet fail, and this command must then be refused with it.
+            if !is_behind_one && !self.writes.is_idle() {
+                return Err(Wait::Results);
+            }
+            self.redirects.note(now, shard);
+            return Ok(Some(Failure::Moved));
+        }
+        Ok(match is_behind_one {
+            true if may_go => Some(Failure::Moved),
+            true if command.plan().is_write() => Some(Failure::BehindFailedWrite),
+            _ => None,
+        })
     }
 
     fn read_template(&self, floor: Time, wants_validity: bool) -> Read {

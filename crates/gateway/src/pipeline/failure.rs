@@ -18,6 +18,8 @@ pub enum Failure {
     /// A `WB.ONCE` has waited for as long as ids are remembered.
     OutlivedId,
     Unreadable,
+    /// A cluster client is to repeat it at its shard's home. This ends no pipeline.
+    Moved,
     /// The reply to a read, or its connection's replies together, would take too much memory.
     TooLarge,
     /// The only failure after which a write may have taken effect.
@@ -30,6 +32,7 @@ impl Failure {
             Failure::Full => {
                 Reply::error("OOM command not allowed when used memory > 'maxmemory'.")
             }
+            Failure::Moved => unreachable!("its reply names a slot and a node"),
             Failure::TooLarge => keyspace::errors::REPLY_TOO_LARGE,
             Failure::Unknown => Reply::error(
                 "UNKNOWN the write was not confirmed in time and may or may not be applied; send \
@@ -81,7 +84,7 @@ impl Failure {
             Failure::Unreadable => {
                 "no replica in reach can show that it is up to date; READONLY allows stale reads"
             }
-            Failure::Full | Failure::TooLarge | Failure::Unknown => return None,
+            Failure::Full | Failure::Moved | Failure::TooLarge | Failure::Unknown => return None,
         })
     }
 }

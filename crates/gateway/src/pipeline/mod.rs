@@ -10,6 +10,7 @@
 //! read_order   reads that run side by side
 //! write_order  writes that span shards
 //! abort        what follows a failed write
+//! redirects    what follows a `MOVED`
 //! pacing       writes that were held through an outage
 //! failure      the errors
 //! ```
@@ -21,6 +22,7 @@ mod failure;
 mod pacing;
 mod queue;
 mod read_order;
+mod redirects;
 mod write_order;
 
 use std::collections::VecDeque;
@@ -44,6 +46,7 @@ pub use pacing::Pacer;
 use pacing::Quota;
 use queue::Queue;
 use read_order::{Positions, ReadOrder};
+use redirects::Redirects;
 use write_order::WriteOrder;
 
 /// No more is parsed while this much is unanswered.
@@ -62,6 +65,8 @@ pub struct Policy {
     pub is_strict: bool,
     /// It reads on while its node is cut off.
     pub allows_stale_reads: bool,
+    /// It understands `MOVED`.
+    pub follows_redirects: bool,
 }
 
 pub struct Pipeline {
@@ -74,6 +79,7 @@ pub struct Pipeline {
     reads: ReadOrder,
     writes: WriteOrder,
     abort: Option<Box<Abort>>,
+    redirects: Redirects,
     quota: Quota,
     /// The commands whose `WB.ONCE` claim is still to be sent.
     claims: VecDeque<u64>,
@@ -89,15 +95,16 @@ pub struct Pipeline {
 }
 
 impl Pipeline {
-    pub fn new(client: ClientId, max_reply_bytes: usize) -> Pipeline {
+    pub fn new(client: ClientId, policy: Policy, max_reply_bytes: usize) -> Pipeline {
         Pipeline {
             client,
-            policy: Policy::default(),
+            policy,
             max_reply_bytes,
             queue: Queue::default(),
             reads: ReadOrder::default(),
             writes: WriteOrder::default(),
             abort: None,
+            redirects: Redirects::default(),
             quota: Quota::default(),
             claims: VecDeque::new(),
             run_end: 0,
@@ -438,7 +445,9 @@ impl Pipeline {
     fn fail(&mut self, now: Duration, number: u64, failure: Failure, shards: &mut Shards) {
         self.abandon(number, shards);
         let failure = self.queue.update(number, |command| command.fail(now, failure));
-        if let Some(change) = &self.queue.at(number).plan().change {
+        if let Some(change) = &self.queue.at(number).plan().change
+            && failure != Failure::Moved
+        {
             let is_strict = self.policy.is_strict;
             match &mut self.abort {
                 Some(abort) => abort.note_failure(now, number, change, failure),

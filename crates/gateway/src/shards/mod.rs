@@ -32,7 +32,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::{ShardId, SlotMap};
+use cluster::{Directory, ShardId, SlotMap};
 use wire::{Read, Request, Response, Time};
 
 use crate::config::Config;
@@ -42,7 +42,7 @@ use link::Outbox;
 use round::Rounds;
 use session::Session;
 pub use session::Write;
-pub use shard::Shard;
+pub use shard::{Health, Shard};
 pub use ticket::{Answer, Completion, Handle, ShardResult, Ticket};
 
 pub struct Shards {
@@ -60,7 +60,7 @@ impl Shards {
     pub fn new(config: &Config, session: u64) -> Shards {
         let new_shard =
             |(id, lanes): (_, &Vec<_>)| Shard::new(id, lanes, Session::new(session, &config.name));
-        Shards {
+        let mut shards = Shards {
             map: SlotMap::even(config.routes.len()),
             shards: config.routes.iter().enumerate().map(new_shard).collect(),
             rounds: Rounds::new(config),
@@ -68,7 +68,21 @@ impl Shards {
             changed: Vec::new(),
             is_changed: vec![false; config.routes.len()],
             floor: 0,
+        };
+        shards.set_homes(config.directory.as_ref());
+        shards
+    }
+
+    pub fn set_homes(&mut self, directory: Option<&Directory>) {
+        for (id, shard) in self.shards.iter_mut().enumerate() {
+            let lane = directory.and_then(|it| it.homes[id]).map(|home| home.lane);
+            shard.set_home(lane, directory.is_some_and(|it| it.hosted.contains(&id)));
         }
+    }
+
+    /// From now on, keeps each shard's [`Shard::home_health`] fresh, at the cost of some pings.
+    pub fn watch_homes(&mut self) {
+        self.shards.iter_mut().for_each(Shard::watch_home);
     }
 
     pub fn map(&self) -> &SlotMap {

@@ -20,6 +20,7 @@ use crate::event::{Event, ReplicaId};
 const QUIET_FOR_READS: Duration = Duration::from_millis(30);
 const QUIET_FOR_WRITES: Duration = Duration::from_millis(170);
 const QUIET_FOR_STATUS: Duration = Duration::from_millis(500);
+const QUIET_FOR_HOME: Duration = Duration::from_secs(1);
 
 /// After this long without a replica to write through, commands are refused without waiting.
 const OUTAGE: Duration = Duration::from_secs(1);
@@ -42,9 +43,27 @@ enum Reservation {
     Running(usize, Time),
 }
 
+/// What a replica is good for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Health {
+    Absent,
+    Readable,
+    Writable,
+}
+
+/// The replica to which this region's cluster clients are sent.
+#[derive(Default)]
+struct Home {
+    link: Option<usize>,
+    /// This node has a replica too, so a client gains nothing by going there.
+    is_hosted_here: bool,
+    is_watched: bool,
+}
+
 pub struct Shard {
     /// Nearest first. A link is named by its position here.
     links: Vec<Link>,
+    home: Home,
     session: Session,
     reads: Reads,
     stamps: Stamps,
@@ -67,6 +86,7 @@ impl Shard {
     pub fn new(shard: ShardId, lanes: &[usize], session: Session) -> Shard {
         Shard {
             links: lanes.iter().map(|&lane| Link::new(ReplicaId { shard, lane })).collect(),
+            home: Home::default(),
             session,
             reads: Reads::default(),
             stamps: Stamps::default(),
@@ -81,7 +101,29 @@ impl Shard {
         }
     }
 
+    pub fn set_home(&mut self, lane: Option<usize>, is_hosted_here: bool) {
+        self.home = Home { link: lane.map(|lane| self.link_of(lane)), is_hosted_here, ..self.home };
+    }
+
+    pub fn watch_home(&mut self) {
+        self.home.is_watched = true;
+    }
+
     // What a pipeline may ask.
+
+    pub fn home_health(&self) -> Health {
+        match self.home.link.map(|link| &self.links[link]) {
+            Some(link) if link.status().leaving => Health::Absent,
+            Some(link) if link.takes_writes() => Health::Writable,
+            Some(link) if link.takes_reads() => Health::Readable,
+            _ => Health::Absent,
+        }
+    }
+
+    /// Whether a cluster client would be served better by another node.
+    pub fn has_better_home(&self) -> bool {
+        !self.home.is_hosted_here && self.home_health() == Health::Writable
+    }
 
     /// Whether some replica takes this gateway's writes.
     pub fn is_open(&self) -> bool {
@@ -370,17 +412,24 @@ impl Shard {
             Some(QUIET_FOR_READS)
         } else if is_route && self.session.awaits_outcomes() {
             Some(QUIET_FOR_WRITES)
-        } else {
+        } else if status.term.is_none() || status.leaving {
             // Its next status is awaited, and will never come if its machine has lost power.
-            (status.term.is_none() || status.leaving).then_some(QUIET_FOR_STATUS)
+            Some(QUIET_FOR_STATUS)
+        } else {
+            (self.home.is_watched && self.home.link == Some(link)).then_some(QUIET_FOR_HOME)
         }
     }
 
     /// Whether the link is a detour that nobody has needed for a while.
     fn is_spare(&self, now: Duration, link: usize) -> bool {
-        let is_used = link == 0 || self.route == Some(link) || self.reads.has_any_on(link);
+        let is_used = self.is_kept(link) || self.route == Some(link) || self.reads.has_any_on(link);
         let is_wanted = self.last_demand.is_some_and(|demand| now < demand + KEEP_FOR);
         self.links[link].is_up() && !is_used && !is_wanted
+    }
+
+    /// Whether the link is connected even when it has nothing to do.
+    fn is_kept(&self, link: usize) -> bool {
+        link == 0 || self.home.link == Some(link)
     }
 
     fn attach(&mut self, link: usize, outbox: &mut Outbox) {
@@ -409,9 +458,10 @@ impl Shard {
             self.last_demand = Some(now);
         }
         let needs_others = self.is_wanted(now) && (!is_fine || self.reads.has_stranded());
-        let count = if needs_others { self.links.len() } else { 1 };
-        for link in &mut self.links[..count] {
-            link.dial(now, needs_others, outbox);
+        for link in 0..self.links.len() {
+            if needs_others || self.is_kept(link) {
+                self.links[link].dial(now, needs_others, outbox);
+            }
         }
     }
 

@@ -50,7 +50,11 @@ impl Rig {
     }
 
     pub fn client(&mut self) -> ClientId {
-        self.gateway.handle_connect(self.now, ([127, 0, 0, 1], 1).into())
+        self.gateway.handle_connect(
+            self.now,
+            ([127, 0, 0, 1], 1).into(),
+            waybill_gateway::Entrance::Plain,
+        )
     }
 
     pub fn increment(&mut self, client: ClientId, key: &str) {

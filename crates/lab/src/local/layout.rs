@@ -38,7 +38,7 @@ pub(super) struct Layout {
 
 /// How many consecutive ports a local cluster of this many shards takes.
 pub fn port_count(shards: usize) -> usize {
-    6 * REGIONS.len() * shards + LINKS.len()
+    7 * REGIONS.len() * shards + LINKS.len()
 }
 
 /// The first of enough consecutive free ports, from below the ephemeral range.
@@ -128,6 +128,10 @@ impl Layout {
         self.addr(6, link)
     }
 
+    pub fn cluster_addr(&self, node: usize) -> SocketAddr {
+        self.addr(6, LINKS.len() + node)
+    }
+
     pub fn routes(&self, link: usize) -> Vec<Route> {
         let mut routes = Vec::new();
         for dialer in 0..2 {
@@ -155,6 +159,7 @@ impl Layout {
             writeln!(file, "\n[[node]]\nname = \"{name}\"")?;
             writeln!(file, "region = \"{}\"", REGIONS[self.region(node)])?;
             writeln!(file, "client = \"{}\"", self.client_addr(node))?;
+            writeln!(file, "cluster = \"{}\"", self.cluster_addr(node))?;
             writeln!(file, "peer = \"{}\"", self.peer_addr(node))?;
             writeln!(file, "http = \"{}\"", self.http_addr(node))?;
             writeln!(file, "data = \"data/{name}\"\nshards = [{}]", node % self.shards)?;
@@ -213,6 +218,7 @@ mod tests {
                 layout.client_addr(node),
                 layout.peer_addr(node),
                 layout.http_addr(node),
+                layout.cluster_addr(node),
             ]);
         }
         for link in 0..LINKS.len() {

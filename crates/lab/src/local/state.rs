@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use super::layout::Layout;
+use super::layout::{Layout, Server};
 use super::network::{Faults, REGIONS};
 use super::process::Process;
 use crate::Node;
@@ -61,7 +61,8 @@ impl State {
             name: self.layout.name(node),
             region: REGIONS[self.layout.region(node)].to_owned(),
             addr: self.layout.client_addr(node),
-            cluster_addr: None,
+            cluster_addr: (self.layout.server == Server::Waybill)
+                .then(|| self.layout.cluster_addr(node)),
             pid: self.running(node).map(|process| process.pid),
         };
         (0..self.layout.node_count()).map(describe).collect()

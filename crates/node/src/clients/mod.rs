@@ -9,7 +9,7 @@ use std::mem;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use gateway::{ClientId, Gateway};
+use gateway::{ClientId, Entrance, Gateway};
 use mio::Registry;
 use mio::net::TcpStream;
 use rustc_hash::FxHashMap;
@@ -94,6 +94,7 @@ impl Clients {
         gateway: &mut Gateway,
         mut stream: TcpStream,
         from: SocketAddr,
+        entrance: Entrance,
     ) -> io::Result<()> {
         if self.clients.len() >= self.limit {
             // A TLS client is only closed: a handshake is more than a full node should spend.
@@ -104,7 +105,7 @@ impl Clients {
         }
         let tls = self.tls.as_ref().map(ClientTls::accept).transpose()?;
         let mut socket = Socket::new(stream, tls)?;
-        let id = gateway.handle_connect(now, from);
+        let id = gateway.handle_connect(now, from, entrance);
         if let Err(error) = socket.register(&self.registry, Source::Client(id).token()) {
             gateway.handle_closed(now, id);
             return Err(error);

@@ -9,7 +9,7 @@ use socket2::{Domain, Socket, Type};
 use tracing::warn;
 
 pub struct Listener {
-    socket: Option<TcpListener>,
+    socket: TcpListener,
     is_ready: bool,
     /// Connections wait that could not be accepted, and they will raise no further event.
     is_failing: bool,
@@ -25,7 +25,7 @@ impl Listener {
         socket.listen(i32::from(u16::MAX))?;
         let mut socket = TcpListener::from_std(socket.into());
         registry.register(&mut socket, token, Interest::READABLE)?;
-        Ok(Listener { socket: Some(socket), is_ready: false, is_failing: false })
+        Ok(Listener { socket, is_ready: false, is_failing: false })
     }
 
     pub fn is_ready(&self) -> bool {
@@ -50,16 +50,12 @@ impl Listener {
         if !std::mem::take(&mut self.is_ready) {
             return None;
         }
-        let result = self.socket.as_ref()?.accept();
+        let result = self.socket.accept();
         let failure = result.as_ref().err().filter(|error| error.kind() != ErrorKind::WouldBlock);
         if let Some(error) = failure.filter(|_| !self.is_failing) {
             warn!(%error, "cannot accept connections");
         }
         (self.is_ready, self.is_failing) = (result.is_ok(), failure.is_some());
         result.ok()
-    }
-
-    pub fn close(&mut self) {
-        self.socket = None;
     }
 }

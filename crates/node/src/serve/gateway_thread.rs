@@ -5,7 +5,7 @@ use std::sync::{Arc, RwLock, mpsc};
 use std::time::Duration;
 
 use anyhow::Result;
-use gateway::Attempt;
+use gateway::{Attempt, Entrance};
 use host::{GatewayOutput, GatewaySide, Link, ReplicaInput, ToGateway, ToReplica};
 use order::Now;
 use tracing::{debug, error, info, warn};
@@ -40,7 +40,7 @@ pub struct GatewayThread {
     pub shared_identity: Arc<RwLock<Arc<Identity>>>,
     pub commands: mpsc::Receiver<Command>,
     pub side: GatewaySide,
-    pub listener: Listener,
+    pub listeners: Vec<(Entrance, Listener)>,
     pub clients: Clients,
     pub passwords: Passwords,
     /// The sockets of the gateway's links to other nodes' replicas.
@@ -61,7 +61,8 @@ impl Handler for GatewayThread {
                 self.clients.handle_ready(now, self.side.gateway_mut(), id, event)
             }
             Source::Link(id) => self.links.handle_ready(id, event),
-            Source::Listener => self.listener.handle_ready(),
+            // They share a token, so each is tried.
+            Source::Listener => self.listeners.iter_mut().for_each(|(_, it)| it.handle_ready()),
             Source::Wake => {}
         }
     }
@@ -69,7 +70,7 @@ impl Handler for GatewayThread {
     fn read(&mut self, polled: Duration) {
         self.read_links(polled);
         self.accept();
-        self.clients.note_poll(polled, self.listener.is_drained());
+        self.clients.note_poll(polled, self.listeners.iter().all(|(_, it)| it.is_drained()));
         self.clients.read(self.side.gateway_mut(), &mut self.buffer);
         while let Ok(command) = self.commands.try_recv() {
             self.handle_command(self.clock.mono(), command);
@@ -89,7 +90,7 @@ impl Handler for GatewayThread {
     }
 
     fn tick(&mut self, polled: Duration, now: Duration) {
-        self.listener.retry();
+        self.listeners.iter_mut().for_each(|(_, it)| it.retry());
         self.links.tick(polled);
         if let Some(sample) = self.probe.tick(now, &self.identity.config, &mut self.side) {
             self.outbox.push(Mail::Sample(Box::new(sample)));
@@ -105,7 +106,8 @@ impl Handler for GatewayThread {
     }
 
     fn next_wake(&self) -> Duration {
-        let has_work = self.listener.is_ready() || self.clients.has_work() || self.links.has_work();
+        let may_accept = self.listeners.iter().any(|(_, it)| it.is_ready());
+        let has_work = may_accept || self.clients.has_work() || self.links.has_work();
         if has_work { Duration::ZERO } else { self.side.next_wake() }
     }
 }
@@ -138,11 +140,13 @@ impl GatewayThread {
     }
 
     fn accept(&mut self) {
-        for _ in 0..ACCEPTS_MAX {
-            let Some((stream, from)) = self.listener.accept() else { break };
-            let gateway = self.side.gateway_mut();
-            if let Err(error) = self.clients.accept(self.clock.mono(), gateway, stream, from) {
-                debug!(%from, %error, "lost a client as it connected");
+        let gateway = self.side.gateway_mut();
+        for (entrance, listener) in &mut self.listeners {
+            for (stream, from) in std::iter::from_fn(|| listener.accept()).take(ACCEPTS_MAX) {
+                let now = self.clock.mono();
+                if let Err(error) = self.clients.accept(now, gateway, stream, from, *entrance) {
+                    debug!(%from, %error, "lost a client as it connected");
+                }
             }
         }
     }
@@ -203,7 +207,7 @@ impl GatewayThread {
         match command {
             Command::Leave => {
                 info!("leaving: finishing the commands in flight");
-                self.listener.close();
+                self.listeners.clear();
                 self.side.leave(now);
             }
             Command::Reload(identity, client_tls) => {
@@ -212,10 +216,10 @@ impl GatewayThread {
                 }
                 let mut unchanged = identity.config.users.clone();
                 unchanged.retain(|user| self.identity.config.users.contains(user));
-                self.side.gateway_mut().review_users(now, &unchanged);
-                self.side
-                    .gateway_mut()
-                    .set_stale_readers(settings::stale_readers(&identity.config));
+                let gateway = self.side.gateway_mut();
+                gateway.review_users(now, &unchanged);
+                gateway.set_stale_readers(settings::stale_readers(&identity.config));
+                gateway.set_directory(identity.config.directory(identity.me));
                 self.identity = Arc::from(identity);
                 *self.shared_identity.write().expect("no holder panics") = self.identity.clone();
                 self.links.set_identity(self.identity.clone());

@@ -41,7 +41,7 @@ impl Sockets {
 
     pub fn handle(&mut self, now: Duration, connection: usize, up: Up, gateway: &mut Gateway) {
         if let Up::Connect(address) = up {
-            let client = gateway.handle_connect(now, address);
+            let client = gateway.handle_connect(now, address, gateway::Entrance::Plain);
             let unread = VecDeque::new();
             self.0
                 .insert(connection, Socket { client, unread, closes_at: None, is_closing: false });

@@ -99,7 +99,11 @@ impl Rig {
             0 => self.gateway.handle_eof(now, *client),
             1 | 2 => {
                 self.gateway.handle_closed(now, *client);
-                *client = self.gateway.handle_connect(now, "10.0.0.1:1".parse().unwrap());
+                *client = self.gateway.handle_connect(
+                    now,
+                    "10.0.0.1:1".parse().unwrap(),
+                    gateway::Entrance::Plain,
+                );
             }
             3..8 => self.gateway.handle_delivered(*client, self.dice.below(300) as u64),
             _ => {

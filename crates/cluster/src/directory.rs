@@ -1,0 +1,61 @@
+//! The nodes to which one node may send Redis Cluster clients: those of its own region.
+
+use crate::{Address, Config};
+
+/// A node that has a cluster address.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Listing {
+    pub name: String,
+    /// Where clients reach it.
+    pub address: Address,
+}
+
+/// The replica to which a region's cluster clients go for one shard while all is well.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Home {
+    /// Its node's position in [`Directory::nodes`].
+    pub node: usize,
+    pub lane: usize,
+}
+
+/// All the nodes of a region derive the same nodes and homes.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Directory {
+    pub nodes: Vec<Listing>,
+    /// The position of the node whose directory this is.
+    pub me: usize,
+    /// By shard. A shard has none if no listed node hosts it.
+    pub homes: Vec<Option<Home>>,
+    /// The shards that this node hosts, whether or not it is their home.
+    pub hosted: Vec<usize>,
+}
+
+impl Config {
+    /// Absent if the node has no cluster address.
+    pub fn directory(&self, me: usize) -> Option<Directory> {
+        let is_listed = |&node: &usize| {
+            self.nodes[node].region == self.nodes[me].region && self.nodes[node].cluster.is_some()
+        };
+        let listed: Vec<usize> = (0..self.nodes.len()).filter(is_listed).collect();
+        let position = |node| listed.binary_search(&node).ok();
+        let home_of = |shard| {
+            let hosts = self.hosts(shard).iter().enumerate();
+            let candidates =
+                hosts.filter_map(|(lane, &it)| Some(Home { node: position(it)?, lane }));
+            let candidates = Vec::from_iter(candidates);
+            // Where a region has several replicas of each shard, they take turns.
+            Some(candidates[shard.checked_rem(candidates.len())?])
+        };
+        let listing = |&node: &usize| {
+            let node = &self.nodes[node];
+            let address = node.cluster_announce.as_ref().or(node.cluster.as_ref())?.clone();
+            Some(Listing { name: node.name.clone(), address })
+        };
+        Some(Directory {
+            me: position(me)?,
+            nodes: listed.iter().filter_map(listing).collect(),
+            homes: (0..self.shard_count()).map(home_of).collect(),
+            hosted: self.nodes[me].shards.clone(),
+        })
+    }
+}

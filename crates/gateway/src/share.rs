@@ -1,0 +1,79 @@
+//! Confines a command that names no key to one node's share of the shards.
+//!
+//! A cluster client sends `SCAN`, `KEYS`, `DBSIZE` and `FLUSHALL` to every node, and adds up the answers.
+
+use bytes::Bytes;
+use cluster::{ShardId, SlotMap, slots_of};
+use keyspace::Merge;
+use resp::{Protocol, Reply};
+use wire::Op;
+
+use crate::plan::{DataCommand, Plan, Planned, Planner, Special, Work};
+
+const SHARE_CHANGED: &str =
+    "ERR this node's slots have changed since the scan began; start it again";
+
+/// A cursor has a slot and a position in its low 46 bits. The next seven tell which share it was made
+/// for, and it then still fits a JavaScript number.
+const TAG_SHIFT: u32 = 46;
+const SLOT_SHIFT: u32 = 32;
+
+pub struct Share<'a> {
+    pub map: &'a SlotMap,
+    pub protocol: Protocol,
+    /// In ascending order.
+    pub shards: Vec<ShardId>,
+}
+
+impl Share<'_> {
+    /// An `Err` is the whole reply, and need not be an error.
+    pub fn everywhere(&self, command: DataCommand, merge: Merge) -> Result<Planned, Reply> {
+        if self.shards.is_empty() {
+            return Err(merge.merge(Vec::new(), 0));
+        }
+        let mut plan =
+            Planner { map: self.map, protocol: self.protocol }.everywhere(command, merge);
+        if let Work::Everywhere { skipped, .. } = &mut plan.work {
+            *skipped = (0..self.map.shard_count()).filter(|it| !self.shards.contains(it)).collect();
+        }
+        Ok(Planned::Other(plan))
+    }
+
+    pub fn scan(&self, command: DataCommand) -> Result<Planned, Reply> {
+        let mut args = command.into_args();
+        let slot = keyspace::cursor_slot(&args)?;
+        let cursor = parse_cursor(&args[1]).expect("it has a slot");
+        if cursor != 0 && cursor >> TAG_SHIFT != self.tag() {
+            return Err(Reply::error(SHARE_CHANGED));
+        }
+        let reached = self.map.owner(slot);
+        let Some(&shard) = self.shards.iter().find(|&&shard| shard >= reached) else {
+            return Err(Reply::Array(vec![Reply::bulk("0"), Reply::Array(Vec::new())]));
+        };
+        let first_slot = slots_of(shard, self.map.shard_count()).start;
+        if shard != reached {
+            args[1] = (u64::from(first_slot) << SLOT_SHIFT).to_string().into();
+        }
+        let special = Special { cursor_tag: Some(self.tag()), ..Special::default() };
+        let plan = Plan::read(first_slot, Op::Command(args).encode(self.protocol));
+        Ok(Planned::Other(Plan { special: Some(Box::new(special)), ..plan }))
+    }
+
+    fn tag(&self) -> u64 {
+        let bytes = Vec::from_iter(self.shards.iter().flat_map(|it| (*it as u16).to_le_bytes()));
+        u64::from(wire::fingerprint(&bytes) % 128)
+    }
+}
+
+/// Marks the cursor in a shard's reply to `SCAN`. Returns `None` if the reply needs no change.
+pub fn tag_cursor(reply: &Bytes, tag: u64) -> Option<Reply> {
+    let (Reply::Array(mut page), _) = Reply::decode(reply).ok()?? else { return None };
+    let Reply::Bulk(text) = page.first_mut()? else { return None };
+    let cursor = parse_cursor(text).filter(|&cursor| cursor != 0)?;
+    *text = (cursor | tag << TAG_SHIFT).to_string().into();
+    Some(Reply::Array(page))
+}
+
+fn parse_cursor(text: &[u8]) -> Option<u64> {
+    str::from_utf8(text).ok()?.parse().ok()
+}

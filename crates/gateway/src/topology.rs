@@ -1,0 +1,122 @@
+//! What a node tells Redis Cluster clients about where each slot is served.
+//!
+//! Any node can serve any key, so this is only advice, and nodes need not agree on it. A shard's slots
+//! are advertised at its home, the node of this region that hosts it. While the home is unwell they are
+//! divided among several neighbours, who then share the detour to another region.
+
+use std::ops::Range;
+
+use cluster::{Directory, SLOTS, ShardId, slots_of};
+
+use crate::shards::{Health, Shards};
+
+/// How many neighbours stand in for one home.
+const STAND_INS: usize = 4;
+
+/// Slots, and the position in the directory of the node that is advertised for them.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Assignment {
+    pub slots: Range<u16>,
+    pub node: usize,
+}
+
+pub struct Topology<'a> {
+    pub directory: &'a Directory,
+    /// In the order of their slots.
+    assignments: Vec<Assignment>,
+}
+
+impl<'a> Topology<'a> {
+    pub fn new(directory: &'a Directory, shards: &Shards) -> Topology<'a> {
+        let health = Vec::from_iter(shards.iter().map(|shard| shard.home_health()));
+        Topology { directory, assignments: assign(directory, &health) }
+    }
+
+    pub fn assignments(&self) -> &[Assignment] {
+        &self.assignments
+    }
+
+    /// The slots that are advertised at one node.
+    pub fn slots_at(&self, node: usize) -> impl Iterator<Item = Range<u16>> {
+        self.assignments.iter().filter(move |it| it.node == node).map(|it| it.slots.clone())
+    }
+
+    /// The shards that this node answers for in `SCAN`, `KEYS` and their like. A cluster client adds
+    /// up all nodes' answers, so a shard that is divided counts where its first slot is.
+    pub fn own_shards(&self) -> Vec<ShardId> {
+        let count = self.directory.homes.len();
+        let own = Vec::from_iter(self.slots_at(self.directory.me));
+        let is_own =
+            |shard: &ShardId| own.iter().any(|it| it.contains(&slots_of(*shard, count).start));
+        (0..count).filter(is_own).collect()
+    }
+}
+
+fn assign(directory: &Directory, health: &[Health]) -> Vec<Assignment> {
+    // In a region that is cut off no home takes writes, and none gains by standing in for another.
+    let best = health.iter().copied().max().unwrap_or(Health::Absent).max(Health::Readable);
+    let fit_home = |shard: ShardId| directory.homes[shard].filter(|_| health[shard] == best);
+    let count = health.len();
+    let mut assignments: Vec<Assignment> = Vec::new();
+    for shard in 0..count {
+        let nodes = match fit_home(shard) {
+            Some(home) => vec![home.node],
+            None => {
+                let following = (1..count).filter_map(|step| fit_home((shard + step) % count));
+                let nodes = Vec::from_iter(following.map(|home| home.node).take(STAND_INS));
+                if nodes.is_empty() { vec![directory.me] } else { nodes }
+            }
+        };
+        let slots = slots_of(shard, count);
+        let border = |part: usize| slots.start + (slots.len() * part).div_ceil(nodes.len()) as u16;
+        for (part, &node) in nodes.iter().enumerate() {
+            let slots = border(part)..border(part + 1);
+            match assignments.last_mut() {
+                Some(last) if last.node == node || slots.is_empty() => last.slots.end = slots.end,
+                _ => assignments.push(Assignment { slots, node }),
+            }
+        }
+    }
+    debug_assert_eq!(assignments.iter().map(|it| it.slots.len()).sum::<usize>(), SLOTS);
+    assignments
+}
+
+#[cfg(test)]
+mod tests {
+    use cluster::Home;
+
+    use super::Health::{Absent, Readable, Writable};
+    use super::*;
+
+    /// For each shard, the nodes at which its slots are advertised by node 1. Shard n is at node n.
+    fn advertised(health: &[Health]) -> Vec<Vec<usize>> {
+        let homes = (0..health.len()).map(|node| Some(Home { node, lane: 0 })).collect();
+        let directory = Directory { nodes: Vec::new(), me: 1, homes, hosted: vec![1] };
+        let assignments = assign(&directory, health);
+        let nodes_of = |shard| {
+            let slots = slots_of(shard, health.len());
+            let overlaps =
+                |it: &&Assignment| it.slots.start < slots.end && slots.start < it.slots.end;
+            assignments.iter().filter(overlaps).map(|it| it.node).collect()
+        };
+        (0..health.len()).map(nodes_of).collect()
+    }
+
+    #[test]
+    fn an_unwell_home_is_stood_in_for_by_the_next_four_that_are_well() {
+        let health = [Writable, Writable, Writable, Absent, Readable, Writable, Writable];
+        let shared = vec![5, 6, 0, 1];
+        let expected = [vec![0], vec![1], vec![2], shared.clone(), shared, vec![5], vec![6]];
+        assert_eq!(advertised(&health), expected);
+    }
+
+    #[test]
+    fn homes_keep_their_slots_in_a_region_that_is_cut_off() {
+        assert_eq!(advertised(&[Readable, Readable, Absent]), [vec![0], vec![1], vec![0, 1]]);
+    }
+
+    #[test]
+    fn a_node_that_knows_of_no_other_advertises_itself() {
+        assert_eq!(advertised(&[Absent, Absent]), [vec![1], vec![1]]);
+    }
+}

@@ -1,0 +1,169 @@
+//! Each node's second address speaks Redis Cluster, and sends clients only to nodes that are well.
+
+mod common;
+
+use std::collections::BTreeSet;
+use std::process::Command;
+
+use common::{TestCluster, call, eventually, text};
+use lab::Client;
+use resp::Reply;
+
+/// In shards 0, 1 and 2 of three.
+const KEYS: [&str; 3] = ["b", "c", "a"];
+
+fn port(cluster: &TestCluster, name: &str) -> u16 {
+    let node = cluster.nodes().unwrap().into_iter().find(|node| node.name == name).unwrap();
+    node.cluster_addr.unwrap().port()
+}
+
+fn connect(cluster: &TestCluster, name: &str) -> Client {
+    Client::connect(([127, 0, 0, 1], port(cluster, name)).into()).unwrap()
+}
+
+fn items(reply: Reply) -> Vec<Reply> {
+    let Reply::Array(items) = reply else { panic!("not an array: {reply:?}") };
+    items
+}
+
+/// The first slot of each range, and its node's port.
+fn slots(client: &mut Client) -> Vec<(i64, u16)> {
+    let range = |range| match &items(range)[..] {
+        [Reply::Integer(first), _, Reply::Array(node)] => match node[1] {
+            Reply::Integer(port) => (*first, port as u16),
+            _ => panic!("no port in {node:?}"),
+        },
+        other => panic!("not a range: {other:?}"),
+    };
+    items(call(client, "CLUSTER SLOTS")).into_iter().map(range).collect()
+}
+
+/// Three shards, and a client of eu-0 to which all of them are advertised at home.
+fn start() -> (TestCluster, Client, Vec<(i64, u16)>) {
+    let cluster = TestCluster::start(3);
+    let homes = [(0, "eu-0"), (5462, "eu-1"), (10923, "eu-2")];
+    let homes = homes.map(|(first, name)| (first, port(&cluster, name))).to_vec();
+    for name in ["eu-1", "eu-2", "eu-0"] {
+        await_slots(&mut connect(&cluster, name), &homes);
+    }
+    let client = connect(&cluster, "eu-0");
+    (cluster, client, homes)
+}
+
+fn await_slots(client: &mut Client, expected: &[(i64, u16)]) {
+    eventually("the slots to be advertised", || (slots(client) == expected).then_some(()));
+}
+
+/// Returns the next cursor.
+fn scan_once(client: &mut Client, cursor: &str, found: &mut Vec<String>) -> String {
+    let mut page = items(call(client, &format!("SCAN {cursor} COUNT 7")));
+    found.extend(items(page.remove(1)).iter().map(text));
+    text(&page[0])
+}
+
+fn scan(client: &mut Client) -> Vec<String> {
+    let mut found = Vec::new();
+    let mut cursor = scan_once(client, "0", &mut found);
+    while cursor != "0" {
+        cursor = scan_once(client, &cursor, &mut found);
+    }
+    found
+}
+
+#[test]
+fn a_key_is_served_at_its_home_and_redirected_elsewhere() {
+    let (cluster, mut client, homes) = start();
+    assert_eq!(call(&mut client, &format!("INCR {}", KEYS[0])), Reply::Integer(1));
+    let moved = Reply::error(format!("MOVED 15495 127.0.0.1:{}", homes[2].1));
+    assert_eq!(call(&mut client, "INCR a"), moved);
+    assert_eq!(call(&mut client, "GET a"), moved);
+    assert_eq!(call(&mut connect(&cluster, "eu-2"), "INCR a"), Reply::Integer(1));
+
+    let mut plain = cluster.client("eu-0");
+    assert_eq!(call(&mut plain, "INCR a"), Reply::Integer(2));
+    assert!(call(&mut plain, "CLUSTER SLOTS").is_error());
+    assert!(text(&call(&mut plain, "INFO cluster")).contains("cluster_enabled:0"));
+    assert!(text(&call(&mut client, "INFO cluster")).contains("cluster_enabled:1"));
+}
+
+#[test]
+fn what_a_client_could_not_repeat_elsewhere_is_served_where_it_arrives() {
+    let (_cluster, mut client, _) = start();
+    assert_eq!(call(&mut client, "WB.ONCE id INCR a"), Reply::Integer(1));
+    for command in ["WATCH a", "MULTI", "INCR a"] {
+        assert!(!call(&mut client, command).is_error());
+    }
+    assert_eq!(call(&mut client, "EXEC"), Reply::Array(vec![Reply::Integer(2)]));
+    call(&mut client, "WB.WRITES STRICT");
+    assert_eq!(call(&mut client, "INCR a"), Reply::Integer(3));
+}
+
+#[test]
+fn neighbours_share_the_slots_of_a_paused_node_and_give_them_back() {
+    let (cluster, mut client, homes) = start();
+    cluster.pause("eu-1").unwrap();
+    await_slots(&mut client, &[(0, homes[0].1), (5462, homes[2].1), (8193, homes[0].1), homes[2]]);
+    let increment = format!("INCR {}", KEYS[1]);
+    assert_eq!(call(&mut client, "WB.HOLD 60000"), Reply::OK);
+    assert_eq!(call(&mut client, &increment), Reply::Integer(1));
+
+    cluster.resume("eu-1").unwrap();
+    await_slots(&mut client, &homes);
+    assert_eq!(
+        call(&mut client, &increment),
+        Reply::error(format!("MOVED 7365 127.0.0.1:{}", homes[1].1))
+    );
+}
+
+#[test]
+fn the_nodes_answers_about_all_keys_add_up_with_or_without_a_dead_node() {
+    let (cluster, mut client, homes) = start();
+    let mut plain = cluster.client("us-east");
+    let all = BTreeSet::from_iter((0..100).map(|number| format!("key:{number}")));
+    all.iter().for_each(|key| plain.queue(&["SET", key, "1"]));
+    plain.flush().unwrap();
+    all.iter().for_each(|_| assert_eq!(plain.receive().unwrap(), Reply::OK));
+    let assert_add_up = |names: &[&str]| {
+        let (mut scanned, mut listed, mut counted) = (Vec::new(), Vec::new(), 0);
+        for name in names {
+            let client = &mut connect(&cluster, name);
+            scanned.extend(scan(client));
+            listed.extend(items(call(client, "KEYS *")).iter().map(text));
+            let Reply::Integer(count) = call(client, "DBSIZE") else { panic!("no count") };
+            counted += count;
+        }
+        assert_eq!([scanned.len(), listed.len(), counted as usize], [all.len(); 3]);
+        assert_eq!([scanned, listed].map(BTreeSet::from_iter), [all.clone(), all.clone()]);
+    };
+    assert_add_up(&["eu-0", "eu-1", "eu-2"]);
+
+    let mut stand_in = connect(&cluster, "eu-2");
+    let cursor = scan_once(&mut stand_in, "0", &mut Vec::new());
+    cluster.kill("eu-1").unwrap();
+    let shared = [(0, homes[0].1), (5462, homes[2].1), (8193, homes[0].1), homes[2]];
+    await_slots(&mut client, &shared);
+    await_slots(&mut stand_in, &shared);
+    assert!(call(&mut stand_in, &format!("SCAN {cursor}")).is_error());
+    assert_add_up(&["eu-0", "eu-2"]);
+
+    let Reply::Integer(own) = call(&mut client, "DBSIZE") else { panic!("no count") };
+    assert_eq!(call(&mut client, "FLUSHALL"), Reply::OK);
+    assert_eq!(call(&mut plain, "DBSIZE"), Reply::Integer(100 - own));
+}
+
+#[test]
+fn the_tools_of_redis_work_in_their_cluster_modes() {
+    let (cluster, _, homes) = start();
+    let run = |program: &str, args: &str| {
+        let mut command = Command::new(program);
+        let output =
+            command.args(["-p", &homes[0].1.to_string()]).args(args.split(' ')).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    assert_eq!(run("redis-cli", "-c RPUSH a job"), "1\n");
+    assert_eq!(run("redis-cli", "-c BLPOP a 1"), "a\njob\n");
+    let report = run("redis-benchmark", "--cluster -q -t incr -n 300 -c 30");
+    assert!(report.contains("Cluster has 3 master nodes"), "{report}");
+    assert_ne!(call(&mut cluster.client("ap"), "DBSIZE"), Reply::Integer(0));
+}
