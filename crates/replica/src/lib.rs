@@ -455,6 +455,7 @@ impl Replica {
             serving,
             term: order.open_term().filter(|_| takes_writes),
             leaving: self.phase != Phase::Running,
+            slow: order.is_slow(),
             full: self.state.used_bytes() >= self.config.max_memory,
             ..Status::default()
         };

@@ -166,6 +166,9 @@ pub struct Status {
     /// The shard is at its memory limit.
     #[prost(bool, tag = "4")]
     pub full: bool,
+    /// It keeps falling behind its peers, so reads are better sent to one of them.
+    #[prost(bool, tag = "7")]
+    pub slow: bool,
     /// The order time that it would give a batch now.
     #[prost(fixed64, tag = "5")]
     pub clock: Time,

@@ -129,6 +129,7 @@ impl Reads {
 
 impl OpenRead {
     fn choose(&self, links: &[Link]) -> Option<usize> {
-        (0..links.len()).find(|&link| self.refused_by & 1 << link == 0 && links[link].takes_reads())
+        let may_ask = |&link: &usize| self.refused_by & 1 << link == 0 && links[link].takes_reads();
+        (0..links.len()).filter(may_ask).min_by_key(|&link| links[link].status().slow)
     }
 }

@@ -1,6 +1,6 @@
 //! A gateway's view of one shard: which replica to use, and what is outstanding there.
 //!
-//! Reads go to the nearest replica that serves, and writes to the nearest whose lane is open. Only
+//! Reads go to the nearest replica that keeps pace, and writes to the nearest whose lane is open. Only
 //! the nearest is kept connected. The others are dialled when it falters while there is work.
 
 use std::time::Duration;

@@ -45,6 +45,8 @@ impl Story {
                 self.rig.open(replica, Duration::ZERO);
                 return Ok(());
             }
+            ["slow"] => Response::Status(wire::Status { term: None, slow: true, ..open() }),
+            ["recovered"] => Response::Status(open()),
             ["stamp"] => Response::Stamped(Stamp { below: number("below"), time: number("time") }),
             ["reserved"] => {
                 Response::Reserved(Reservation { round: number("round"), time: number("time") })
