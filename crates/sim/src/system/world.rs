@@ -32,6 +32,8 @@ pub struct World {
     wrong_clocks: BTreeSet<usize>,
     /// By node, the parts per million that its wall clock gains, and when it last gained them.
     pub(super) drifts: BTreeMap<usize, (i64, Duration)>,
+    /// By node, the lag under which it last started. It cannot tell that from a clock that is ahead.
+    starting_lags: BTreeMap<usize, Duration>,
     /// The state that each shard had after some number of envelopes, as first seen.
     fingerprints: BTreeMap<(usize, u64), u64>,
     /// Nodes with a disk of another founding, which may therefore retire.
@@ -50,6 +52,7 @@ impl World {
             clients: Vec::new(),
             wrong_clocks: BTreeSet::new(),
             drifts: BTreeMap::new(),
+            starting_lags: BTreeMap::new(),
             fingerprints: BTreeMap::new(),
             strays: BTreeSet::new(),
             transfers: 0,
@@ -146,6 +149,7 @@ impl World {
     pub fn start(&mut self, node: usize) {
         if !self.is_up(node) {
             self.net.trace(|| format!("n{node} starts"));
+            self.starting_lags.insert(node, self.net.lags[node]);
             self.nodes[node].launch(node, &mut self.net);
         }
     }
@@ -417,7 +421,7 @@ impl World {
                 let behind = Duration::from_nanos(wall(now, 0).saturating_sub(order.clock(clocks)));
                 promise!(
                     "clocks",
-                    behind < MOST_LEAD,
+                    behind < MOST_LEAD + self.starting_lags[&id.node],
                     "n{} is {behind:?} slow at {now:?}",
                     id.node
                 );
