@@ -70,10 +70,10 @@ impl Default for Storage {
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// How often a replica with nothing to write beats.
+    /// How often a replica with nothing to write sends a heartbeat.
     #[serde(with = "humantime_serde")]
-    pub beat_interval: Option<Duration>,
-    /// The least time between two envelopes, and between two beats. More saves CPU, packets and
+    pub heartbeat_interval: Option<Duration>,
+    /// The least time between two envelopes, and between two heartbeats. More saves CPU, packets and
     /// fsyncs on a busy shard, and adds about as much to each write.
     #[serde(with = "humantime_serde")]
     pub batch_interval: Option<Duration>,

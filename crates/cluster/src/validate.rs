@@ -143,14 +143,15 @@ fn check_settings(config: &Config) -> Result<(), Mistake> {
         let message = "max_value is above max_request; raise max_request too";
         return Err(Mistake::new(&["limits", "max_value"], message));
     }
-    if tuning.beat_interval.is_some_and(|interval| interval.is_zero()) {
-        let message = "beat_interval is zero; write one such as \"5ms\"";
-        return Err(Mistake::new(&["tuning", "beat_interval"], message));
+    if tuning.heartbeat_interval.is_some_and(|interval| interval.is_zero()) {
+        let message = "heartbeat_interval is zero; write one such as \"5ms\"";
+        return Err(Mistake::new(&["tuning", "heartbeat_interval"], message));
     }
     if let Some(patience) = tuning.suspect_after
-        && patience <= 2 * tuning.beat_interval.unwrap_or_default()
+        && patience <= 2 * tuning.heartbeat_interval.unwrap_or_default()
     {
-        let message = "one late beat would close a lane; make suspect_after several beat intervals";
+        let message =
+            "one late heartbeat would close a lane; make suspect_after several heartbeat intervals";
         return Err(Mistake::new(&["tuning", "suspect_after"], message));
     }
     Ok(())

@@ -32,7 +32,7 @@ a = "10.0.0.1:9"
 [limits]
 max_memory = "2 MiB"
 [tuning]
-beat_interval = "3ms"
+heartbeat_interval = "3ms"
 "#;
 
 #[test]
@@ -45,7 +45,7 @@ fn placement_follows_the_file() {
     assert_eq!(config.dial_address(2, 0).as_str(), "10.0.0.1:9");
     assert_eq!(config.dial_address(1, 0).as_str(), "127.0.0.1:2");
     assert_eq!(config.limits.max_memory, 2 << 20);
-    assert_eq!(config.tuning.beat_interval, Some(Duration::from_millis(3)));
+    assert_eq!(config.tuning.heartbeat_interval, Some(Duration::from_millis(3)));
 }
 
 #[test]

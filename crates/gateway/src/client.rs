@@ -26,7 +26,8 @@ use crate::share::tag_cursor;
 const TURN_COMMANDS: usize = 4096;
 const REPLY_BYTES_PER_COMMAND: usize = 64;
 
-/// How long a client may take to log in, and how much it may leave unread until then.
+/// How long a *stranger*, a client that has not logged in, may take to do so, and how much output
+/// it may leave unread until then.
 const LOGIN_WITHIN: Duration = Duration::from_secs(10);
 const STRANGER_OUTPUT_BYTES: usize = 64 << 10;
 
@@ -168,7 +169,7 @@ impl Client {
 
     /// Queues a reply that is written the next time that the client is served.
     pub fn answer_later(&mut self, now: Duration, reply: Reply) {
-        let arrival = Arrival { now, earliest: now, found_connection_idle: false };
+        let arrival = Arrival { now, waiting_since: now, found_connection_idle: false };
         self.pipeline.push_reply(reply, arrival);
     }
 
@@ -260,10 +261,10 @@ impl Client {
             }
             let limits =
                 self.profile.role().map_or(STRANGER_LIMITS, |_| shared.server.config.limits);
-            let (parsed, earliest) = self.input.next(limits)?;
+            let (parsed, waiting_since) = self.input.next(limits)?;
             let found_connection_idle =
                 self.pipeline.is_empty() && self.output.unwritten().is_empty();
-            let arrival = Arrival { now, earliest, found_connection_idle };
+            let arrival = Arrival { now, waiting_since, found_connection_idle };
             let action = match parsed {
                 Ok(args) => self.interpret(now, args, shared),
                 Err(error @ ProtocolError::TooLarge(_)) if self.profile.role().is_some() => {
@@ -313,12 +314,12 @@ impl Client {
                 return self.send(planned, arrival, shared, local);
             }
             Action::Defer(args) => {
-                self.input.defer(args, arrival.earliest);
+                self.input.defer(args, arrival.waiting_since);
                 return 0;
             }
             Action::CheckPassword(attempt, args) => {
                 shared.attempts.push_back(attempt);
-                self.input.defer(args, arrival.earliest);
+                self.input.defer(args, arrival.waiting_since);
                 return 0;
             }
             Action::Survey(_) => unreachable!("the caller takes it"),
@@ -363,6 +364,7 @@ impl Client {
                     && let Some(found) = local(shards.map().owner(slot), question)
                     && found.valid_until >= found.stamp
                 {
+                    // The local route: the reply is written at once, and the pipeline never has it.
                     self.pipeline.raise_floor(found.stamp, shards);
                     self.output.push_reply(&found.reply, self.profile.protocol);
                     server.latencies.record(Kind::Read, Duration::ZERO);
@@ -387,7 +389,7 @@ impl Client {
     fn write_replies(&mut self, now: Duration, shared: &mut Shared) -> bool {
         let before = self.pipeline.progress();
         let traffic = self.traffic(now);
-        while self.pipeline.settle_head(now, &traffic, &mut shared.shards) {
+        while self.pipeline.resolve_head(now, &traffic, &mut shared.shards) {
             let command = self.pipeline.pop(&mut shared.shards);
             self.record_watches(&command);
             let protocol = self.profile.protocol;
@@ -428,7 +430,8 @@ impl Client {
             // A blocking pop is the last command parsed, so any input came after it.
             let followed = (!self.input.is_empty()).then(|| self.input.last_heard());
             let blocks_for = plan.blocks_for().unwrap_or_default();
-            let late_after = late_after(command.arrived(), self.profile.hold, blocks_for, followed);
+            let late_after =
+                late_after(command.waiting_since(), self.profile.hold, blocks_for, followed);
             Popped { shard, receipt, late_after }
         });
         let spliced = plan.special.as_ref().and_then(|it| it.splice.apply(&answer.reply, protocol));

@@ -348,7 +348,8 @@ impl Gateway {
 
     fn tick(&mut self, now: Duration) {
         let busy_tick = self.shared.server.config.busy_tick;
-        // Time in which this node did not run says nothing about any other.
+        // If this tick is late, this node was paused. That time must not count as a replica's
+        // silence.
         let lost = now.saturating_sub(self.next_tick + busy_tick);
         self.next_tick = now + IDLE_TICK;
         for shard in 0..self.shared.shards.map().shard_count() {

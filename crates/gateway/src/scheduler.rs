@@ -57,7 +57,7 @@ impl Scheduler {
         let entry = self.entries.get_mut(&id).expect("it has just been served");
         entry.is_ready = false;
         let waiting = match wait {
-            Wait::Shard(shard) | Wait::Stamp { shard, .. } => Some((shard, rank)),
+            Wait::Shard(shard) | Wait::TimeBound { shard, .. } => Some((shard, rank)),
             _ => None,
         };
         if waiting != entry.waiting {
@@ -66,7 +66,7 @@ impl Scheduler {
             }
             self.waiting.extend(waiting.map(|(shard, rank)| (shard, rank, id)));
         }
-        if matches!(wait, Wait::Round | Wait::Stamp { wants_round: true, .. }) {
+        if matches!(wait, Wait::Round | Wait::TimeBound { wants_round: true, .. }) {
             self.want_round.insert(id);
         }
         // An earlier timer is left to fire. That is cheaper than moving it for every command.

@@ -121,7 +121,8 @@ impl<H: HostedReplica> ReplicaSide<H> {
         &self.hosted
     }
 
-    /// The time to give a replica at this instant.
+    /// The time to give a replica at this instant. Its `wall` is the cluster's clock, not the
+    /// machine's.
     pub fn now(&self, mono: Duration) -> Now {
         cluster_time(&self.clock, mono)
     }
@@ -210,6 +211,7 @@ impl<H: HostedReplica> ReplicaSide<H> {
         self.clock.poll_message()
     }
 
+    /// Gives each replica its current proof, and lets it append, apply and answer.
     pub fn advance(&mut self, mono: Duration) {
         let now = self.now(mono);
         self.now = now;

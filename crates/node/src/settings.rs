@@ -92,7 +92,7 @@ pub fn order(config: &Config, shard: usize, lane: usize) -> order::Config {
     (order.sync_gap, order.beat_gap) = (batch, batch.max(order.beat_gap));
     order.active_beat = order.active_beat.max(batch * 2);
     order.idle_beat = order.idle_beat.max(batch * 3);
-    if let Some(interval) = config.tuning.beat_interval {
+    if let Some(interval) = config.tuning.heartbeat_interval {
         (order.idle_beat, order.active_beat) = (interval, order.active_beat.min(interval));
     }
     order.commit_margin = config.tuning.commit_margin.unwrap_or(UNBATCHED_MARGIN + batch);

@@ -18,7 +18,8 @@ use crate::{Config, LinkId};
 
 /// Batches beyond this many bytes start another envelope, so that none holds up a link for long.
 const ENVELOPE_BYTES: usize = 1 << 20;
-const WORTH_A_ROUND_BYTES: usize = 4 << 10;
+/// An envelope of this size is worth an fsync of its own, so it waits for a shorter interval.
+const HURRY_BYTES: usize = 4 << 10;
 
 /// Room for the writes that are in flight when a shard becomes full.
 const MEMORY_SLACK: usize = 32 << 20;
@@ -43,12 +44,14 @@ pub struct Intake {
     /// The next envelope, which has no time yet.
     unstamped: Option<Payload>,
     unstamped_bytes: usize,
+    /// Envelopes that have their times, and wait to be appended.
     stamped: BTreeMap<Time, Payload>,
     reservations: BTreeMap<LinkId, Reservation>,
-    /// The gateways that have asked for a stamp, and each one's latest question.
+    /// The gateways that have asked for a time bound, and each one's latest question.
     askers: BTreeMap<LinkId, u64>,
+    /// The next envelope is appended no sooner than this.
     next_append: Duration,
-    /// The same, once the next envelope is worth its round.
+    /// The same, once it has [`HURRY_BYTES`].
     next_hurried_append: Duration,
 }
 
@@ -58,7 +61,8 @@ fn observe(now: Now, time: Time, order: &mut Order) -> Result<(), Malformed> {
     if time > clock.saturating_add(span(MAX_CLOCK_JUMP)) {
         return Err(Malformed::Content("a time that is years ahead"));
     }
-    // Even if the clock is above it now. That may be the wall's doing, and the wall can fall back.
+    // Record it even if the clock is above it now, since the head start that put it there can
+    // shrink.
     order.observe(time);
     Ok(())
 }
@@ -118,12 +122,12 @@ impl Intake {
         time
     }
 
-    pub fn ask_stamp(&mut self, link: LinkId, below: u64) {
+    pub fn ask_time_bound(&mut self, link: LinkId, below: u64) {
         self.askers.insert(link, below);
     }
 
-    /// The questions that the clock can answer, since every batch has its time. Stamping at once
-    /// for each question would cost an envelope for each write.
+    /// The requests for time bounds, once every batch has its time and the clock is thus a bound.
+    /// Stamping at once for each request would cost an envelope for each write.
     pub fn take_answerable(&mut self) -> BTreeMap<LinkId, u64> {
         if self.unstamped.is_none() { std::mem::take(&mut self.askers) } else { BTreeMap::new() }
     }
@@ -139,7 +143,8 @@ impl Intake {
 
     /// Drops everything, when a term ends.
     pub fn clear(&mut self, order: &mut Order) {
-        (self.unstamped, self.unstamped_bytes) = (None, 0);
+        self.unstamped = None;
+        self.unstamped_bytes = 0;
         self.stamped.clear();
         self.reservations.clear();
         self.askers.clear();
@@ -183,7 +188,7 @@ impl Intake {
     fn push(&mut self, now: Now, batch: Batch, order: &mut Order) {
         self.unstamped_bytes += batch.encoded_len() + batch.repeated_bytes();
         self.unstamped.get_or_insert_default().batches.push(batch);
-        if self.unstamped_bytes >= WORTH_A_ROUND_BYTES {
+        if self.unstamped_bytes >= HURRY_BYTES {
             self.next_append = self.next_append.min(self.next_hurried_append);
         }
         if self.unstamped_bytes >= ENVELOPE_BYTES {
@@ -207,6 +212,7 @@ impl Intake {
         self.reservations.values().map(|reservation| reservation.time).min().unwrap_or(Time::MAX)
     }
 
+    /// Keeps this lane from promising a time at which it may still have to append.
     fn hold_promises(&self, order: &mut Order) {
         let before_first = self.stamped.keys().next().map_or(Time::MAX, |time| time - 1);
         let limit = before_first.min(self.reserved_from());

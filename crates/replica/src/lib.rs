@@ -32,7 +32,7 @@ use std::time::Duration;
 use clock::Proof;
 use keyspace::Keyspace;
 use order::{Cut, Now, Order, Time};
-use wire::{Found, Malformed, Question, Request, Reservation, Response, Stamp, Status, span};
+use wire::{Found, Malformed, Question, Request, Reservation, Response, Status, TimeBound, span};
 
 use intake::Intake;
 use links::Links;
@@ -46,7 +46,7 @@ pub use state::{State, Step, StepKind, Tables, UnclaimedList};
 /// Chosen by the caller: each link gets a higher one than the links opened before it.
 pub type LinkId = u64;
 
-/// Applied in one `advance`, so that a backlog cannot keep this replica from beating.
+/// The most that one `advance` applies, so that a backlog cannot delay this replica's heartbeats.
 const APPLY_OPS: u64 = 4096;
 const APPLY_BYTES: usize = 4 << 20;
 const APPLY_WORK: usize = 4_000_000;
@@ -54,7 +54,8 @@ const APPLY_WORK: usize = 4_000_000;
 /// How long a leaving replica waits for its gateways to move elsewhere.
 const DRAIN_LIMIT: Duration = Duration::from_secs(1);
 
-/// Gateways are told when the clock has gained or lost this much.
+/// Gateways extrapolate the order's clock from the last status. They get a new one when that
+/// estimate would be off by this much.
 const CLOCK_SURPRISE: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug)]
@@ -227,7 +228,8 @@ impl Replica {
         link: LinkId,
         request: Request,
     ) -> Result<(), Malformed> {
-        // Without a term the gateway has been told so, and will send its batches again.
+        // While this lane has no open term, writes are dropped unanswered. The gateway has been sent
+        // a status that says so, and will send its batches again.
         let takes_writes = self.status.term.is_some();
         match request {
             Request::Read(read) if !self.status.serving => {
@@ -240,19 +242,19 @@ impl Replica {
             }
             Request::Submit(submit) if takes_writes => {
                 let serial = submit.batch.serial;
-                if !self.pass_the_present(now)
+                if !self.raise_clock_to_latest(now)
                     || !self.intake.submit(now, link, submit, &mut self.order)?
                 {
                     self.links.send(link, Response::Rejected(serial));
                 }
             }
-            Request::Reserve(reserve) if takes_writes && self.pass_the_present(now) => {
+            Request::Reserve(reserve) if takes_writes && self.raise_clock_to_latest(now) => {
                 let time = self.intake.reserve(now, link, &reserve, &mut self.order);
                 let reservation = Reservation { round: reserve.round, time };
                 self.links.send(link, Response::Reserved(reservation));
             }
-            Request::Stamp(below) if takes_writes => self.intake.ask_stamp(link, below),
-            Request::Submit(_) | Request::Reserve(_) | Request::Stamp(_) => {}
+            Request::TimeBound(below) if takes_writes => self.intake.ask_time_bound(link, below),
+            Request::Submit(_) | Request::Reserve(_) | Request::TimeBound(_) => {}
             Request::Release(()) => self.intake.release(link),
             Request::Attach(attach) => {
                 self.links.attach(link, &attach);
@@ -281,7 +283,8 @@ impl Replica {
         }
         self.intake.append_due(now, &mut self.order);
         for (link, below) in self.intake.take_answerable() {
-            self.links.send(link, Response::Stamped(Stamp { below, time: self.order.clock(now) }));
+            self.links
+                .send(link, Response::TimeBound(TimeBound { below, time: self.order.clock(now) }));
         }
         self.continue_leaving(now);
         self.order.note_state(self.state.used_bytes());
@@ -366,20 +369,23 @@ impl Replica {
         let waits = self.config.keeps(Rule::CommitWait);
         let earliest = if waits { self.clock.at(now.mono).earliest } else { Time::MAX };
         self.has_backlog = false;
-        // Looking for the next envelope passes over fillers, which moves the applied time.
+        // `next_commit_time` skips the fillers that `order` writes for itself, which moves the
+        // applied time. So the snapshots and reads that wait for that time are served after it,
+        // before the next envelope.
         while !self.has_backlog && self.order.next_commit_time().is_some_and(|it| it <= earliest) {
             self.meet_moments();
             let (reads, mut view) = self.reads_with_view(now);
             reads.resume(&mut view);
             let Some(envelope) = self.order.poll_commit() else { break };
             bytes += envelope.ops.len();
-            // Only the lane's owner passes verdicts on: the link that a batch came by leads there.
+            // Only the lane's owner reports that a batch was rejected or a settlement applied, since
+            // the gateway sent the batch to that replica.
             let is_mine = envelope.lane == self.config.lane;
-            for (session, verdict) in self.state.apply(envelope.time, envelope.ops) {
+            for (session, response) in self.state.apply(envelope.time, envelope.ops) {
                 if is_mine {
-                    // A rejection for lateness needs the right time to be of use.
+                    // If the batch missed its deadline, the next copy needs a fresh clock reading.
                     let status = Response::Status(self.timed_status(now));
-                    self.links.send_to_session(session, [status, verdict]);
+                    self.links.send_to_session(session, [status, response]);
                 }
             }
             work += self.state.last_work();
@@ -402,7 +408,7 @@ impl Replica {
 
     /// Raises the order's clock above every time that anyone can have seen, so that a write which
     /// arrives now is ordered after them all. False if the cluster's clock is not known.
-    fn pass_the_present(&mut self, now: Now) -> bool {
+    fn raise_clock_to_latest(&mut self, now: Now) -> bool {
         let latest = self.clock.at(now.mono).latest;
         latest.inspect(|&latest| self.order.observe(latest)).is_some()
     }
@@ -418,7 +424,9 @@ impl Replica {
         }
     }
 
-    /// Expiry and leases move only with envelopes, so a quiet shard writes empty ones when needed.
+    /// *Chores* are the changes that time alone causes: expiries, lapsed leases and overdue
+    /// receipts. They run only when an envelope is applied, so a quiet shard writes an empty one
+    /// when needed.
     fn request_chores(&mut self, now: Now) {
         const BACKLOG: Duration = Duration::from_secs(1);
         if now.mono < self.next_chore_check {
@@ -446,7 +454,8 @@ impl Replica {
 
     fn publish_status(&mut self, now: Now) {
         let order = &self.order;
-        // Once caught up, a replica may fall behind and still read: floors keep the answers right.
+        // A replica that has caught up once keeps taking reads if it falls behind. Each read waits
+        // for its floor, or is refused.
         let serving = order.is_started() && (self.status.serving || order.is_caught_up());
         let has_clock = self.clock.at(now.mono).latest.is_some();
         let takes_writes =

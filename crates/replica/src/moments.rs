@@ -1,4 +1,5 @@
-//! Snapshots at an exact order time, which is how replicas, or shards, meet at one position.
+//! Snapshots at an exact order time, a *moment*. A backup takes one in every shard, and replicas
+//! compare theirs.
 //!
 //! The applied time reaches any time `t` after the last envelope at or below `t` is applied and
 //! before the first above it. So it is enough to look between envelopes.

@@ -69,8 +69,10 @@ struct Pending {
     protocol: Protocol,
     /// Absent if the clock had no proof when the read arrived.
     floor: Option<Time>,
+    /// The connection's own floor, if it allows stale reads.
     stale_floor: Option<Time>,
     needs_quorum: bool,
+    /// The gateway wants to know how far beyond the floor the answer holds.
     wants_validity: bool,
     arrived: Duration,
 }
@@ -130,7 +132,8 @@ impl Reads {
         Reads { needs_quorum: config.reads_need_quorum, has_floor, ..Reads::default() }
     }
 
-    /// The floor of a read whose gateway asks for `least`, if the clock had a proof when it arrived.
+    /// A read's floor: the clock's `latest` bound when it arrived, or the gateway's floor, `least`,
+    /// if that is higher. Absent if the clock had no proof.
     fn floor(&self, least: Time, on_arrival: Bounds) -> Option<Time> {
         on_arrival.latest.map(|latest| if self.has_floor { latest.max(least) } else { least })
     }
@@ -230,7 +233,8 @@ impl Reads {
         self.responses.drain(..)
     }
 
-    /// Gives a last attempt to the reads that cannot expect their obstacle to go.
+    /// Ends the wait of reads that are out of time, and of all reads if this replica is out of
+    /// touch. Each is answered, as a stale read if it allows that, or else refused.
     fn review(&mut self, view: &mut View) {
         let is_in_touch = view.is_in_touch();
         let now = view.now.mono;
@@ -312,8 +316,9 @@ impl Reads {
             return Err(Obstacle::Write(reading.stamp));
         }
         self.waits.answered += 1;
-        // This can be below the stamp when several lanes share a time. The gateway then asks again,
-        // since the next of their envelopes may belong to a run of which it has seen a part.
+        // If two lanes have envelopes with one time and only the first is applied, `valid_until` is
+        // below the stamp. The gateway then asks again, because the second envelope may belong to a
+        // run whose writes in another shard its client has already seen.
         let valid_until = unchanged_through.min(reading.expires.saturating_sub(1));
         Ok(Found { reply: reading.reply, stamp: reading.stamp, valid_until })
     }
@@ -356,7 +361,8 @@ impl Reads {
     }
 }
 
-/// A floor can be in the future. Asking for a horizon beyond the present would delay every write.
+/// Asks the peers for heartbeats that bring the horizon up to `floor`, but not beyond the present. A
+/// floor can be in the future, and promises that far ahead would delay every write.
 fn hurry_horizon(floor: Time, bounds: Bounds, view: &mut View) {
     if let Some(latest) = bounds.latest {
         view.order.await_horizon(floor.min(latest));

@@ -1,4 +1,4 @@
-//! An index of the keys that are written by envelopes which are held but not yet applied.
+//! An index of the keys that are written by envelopes which have arrived but are not yet applied.
 //!
 //! It is filled only when a read needs it, so a shard that is only written to pays nothing.
 

@@ -293,14 +293,16 @@ fn a_stamp_is_not_below_a_write_that_still_waited_for_its_envelope() {
         let (born, deadline) = (now.wall, Time::MAX);
         let batch =
             Batch { session, seq: 1, base: 1, born, deadline, ops, keys, ..Batch::default() };
-        for request in [Request::Submit(Submit { batch, floor: 0, at: None }), Request::Stamp(2)] {
+        for request in
+            [Request::Submit(Submit { batch, floor: 0, at: None }), Request::TimeBound(2)]
+        {
             replica.handle_request(now, LINK, request).unwrap();
         }
         replica.advance(now);
     }
     shard.run(20);
     while let Some((_, response)) = shard.replicas[0].poll_response() {
-        if let Response::Stamped(stamp) = response {
+        if let Response::TimeBound(stamp) = response {
             stamps.push(stamp.time);
         }
     }

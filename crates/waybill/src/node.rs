@@ -35,7 +35,7 @@ impl Args {
     pub fn run(self) -> ExitCode {
         let (writer, _flush_on_exit) =
             tracing_appender::non_blocking::NonBlockingBuilder::default()
-                // A full disk or a stuck pipe must cost log lines, never beats.
+                // A full disk or a stuck pipe must cost log lines, never heartbeats.
                 .lossy(true)
                 .buffered_lines_limit(4096)
                 .thread_name("log")

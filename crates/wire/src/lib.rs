@@ -23,7 +23,7 @@ pub use batch::{
 pub use ledger::LedgerCommand;
 pub use local::{Found, Question};
 pub use message::{
-    Answer, Attach, Read, Request, Reservation, Reserve, Response, Stamp, Status, Submit,
+    Answer, Attach, Read, Request, Reservation, Reserve, Response, Status, Submit, TimeBound,
 };
 pub use op::{Once, Op, OpDecoder, Watch, put_varint};
 pub use ops::{OpsWriter, push_op, split_ops};

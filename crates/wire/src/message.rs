@@ -26,9 +26,9 @@ pub enum Request {
     /// Asks for a [`Response::Pong`].
     #[prost(message, tag = "7")]
     Ping(()),
-    /// Asks for a [`Stamp`] of the batches sent so far, which are those below this seq.
+    /// Asks for a [`TimeBound`] of the batches sent so far, which are those below this seq.
     #[prost(uint64, tag = "8")]
-    Stamp(u64),
+    TimeBound(u64),
 }
 
 /// From a replica to a gateway.
@@ -56,7 +56,7 @@ pub enum Response {
     #[prost(message, tag = "8")]
     Pong(Status),
     #[prost(message, tag = "9")]
-    Stamped(Stamp),
+    TimeBound(TimeBound),
     /// Part of a large response has arrived, so the link is alive. No replica sends this: the
     /// gateway's own node makes it.
     #[prost(message, tag = "15")]
@@ -67,7 +67,7 @@ pub enum Response {
 pub struct Read {
     #[prost(uint64, tag = "1")]
     pub id: u64,
-    /// The answer must include every write up to this time, and up to the replica's clock.
+    /// The answer must include every write up to this time, and up to the replica's `latest` bound.
     #[prost(fixed64, tag = "2")]
     pub floor: Time,
     /// If present, a replica that is out of touch with its shard may answer by this floor alone.
@@ -121,7 +121,7 @@ pub struct Attach {
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
-pub struct Stamp {
+pub struct TimeBound {
     /// The seq that was asked about.
     #[prost(uint64, tag = "1")]
     pub below: u64,

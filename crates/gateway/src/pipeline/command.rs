@@ -1,7 +1,7 @@
 //! The life of one command, from being parsed to having its reply. Every change of stage is here.
 //!
 //! ```text
-//!   Unclaimed <--> Claiming                       a WB.ONCE whose id lives in another shard
+//!  NeedsClaim <--> Claiming                       a WB.ONCE whose id lives in another shard
 //!                     |
 //!                     v
 //!        +-------- Queued <-------------------+
@@ -9,7 +9,7 @@
 //!        v            v                       |
 //!     Reading      Logged -----------------> Void
 //!       |  ^          |  \                    ^
-//!       |  | stale    |   Parked ---> Cancelling  a blocking pop
+//!       |  | outdated |   Parked ---> Cancelling  a blocking pop
 //!       v  |          v     /            |
 //!       Read       Applied <-------------+
 //! ```
@@ -40,7 +40,8 @@ pub const CLAIM: u32 = u32::MAX;
 
 #[derive(Debug)]
 pub enum Stage {
-    Unclaimed,
+    /// It is a `WB.ONCE` whose id must first be tied to it, in the shard that owns the id.
+    NeedsClaim,
     Claiming(ShardId, OpId),
     Queued,
     /// It is being read outside the log.
@@ -51,7 +52,7 @@ pub enum Stage {
     Parked(Parts),
     /// Its shard has been asked to end its wait.
     Cancelling(Parts),
-    /// It came back unapplied.
+    /// Its shard has said that it did not run and never will, so it may be sent again.
     Void,
     Read(Parts),
     Applied(Parts),
@@ -143,12 +144,12 @@ pub struct Command {
     stage: Stage,
     /// When it was taken up, and the earliest time at which it may have reached this machine.
     began: Duration,
-    arrived: Duration,
+    waiting_since: Duration,
     /// When it must have its reply.
     deadline: Duration,
     /// A `WB.ONCE` may have been repeated through another node, unknown to this copy, since then.
     repeatable_since: Duration,
-    /// Its connection was idle when it came, so a client may take it for a pipeline's first.
+    /// Its connection was idle when it came, so it may be the first command of a pipeline.
     begins_pipeline: bool,
     blocking: Option<Box<Blocking>>,
 }
@@ -156,9 +157,10 @@ pub struct Command {
 /// How and when a command came.
 #[derive(Clone, Copy)]
 pub struct Arrival {
+    /// When the gateway took it up. This was read after it arrived, so it may date a read.
     pub now: Duration,
     /// The earliest time at which it may have reached this machine.
-    pub earliest: Duration,
+    pub waiting_since: Duration,
     pub found_connection_idle: bool,
 }
 
@@ -173,12 +175,12 @@ impl Command {
             parked_at: None,
         });
         Command {
-            stage: if plan.claim().is_some() { Stage::Unclaimed } else { Stage::Queued },
+            stage: if plan.claim().is_some() { Stage::NeedsClaim } else { Stage::Queued },
             plan,
             began: arrival.now,
-            arrived: arrival.earliest,
+            waiting_since: arrival.waiting_since,
             deadline: arrival.now + patience,
-            repeatable_since: arrival.earliest,
+            repeatable_since: arrival.waiting_since,
             begins_pipeline: arrival.found_connection_idle,
             blocking: blocking.map(Box::new),
         }
@@ -206,8 +208,8 @@ impl Command {
         self.began
     }
 
-    pub fn arrived(&self) -> Duration {
-        self.arrived
+    pub fn waiting_since(&self) -> Duration {
+        self.waiting_since
     }
 
     pub fn deadline(&self) -> Duration {
@@ -235,7 +237,7 @@ impl Command {
     }
 
     pub fn is_unsent(&self) -> bool {
-        matches!(self.stage, Stage::Unclaimed | Stage::Claiming(..) | Stage::Queued)
+        matches!(self.stage, Stage::NeedsClaim | Stage::Claiming(..) | Stage::Queued)
     }
 
     /// Whether it is in the log or on its way there, and its last outcome has not come.
@@ -243,7 +245,7 @@ impl Command {
         matches!(self.stage, Stage::Logged(_) | Stage::Parked(_) | Stage::Cancelling(_))
     }
 
-    /// Whether it has a reply, though a read's may yet prove stale.
+    /// Whether it has a reply, though a read's may yet prove outdated.
     pub fn is_answered(&self) -> bool {
         use Stage::{Applied, Failed, Read, Replied, Withdrawn};
         matches!(self.stage, Read(_) | Applied(_) | Replied(_) | Failed { .. } | Withdrawn)
@@ -297,7 +299,7 @@ impl Command {
     // How it changes.
 
     pub fn start_claiming(&mut self, shard: ShardId, op: OpId) {
-        assert!(matches!(self.stage, Stage::Unclaimed));
+        assert!(matches!(self.stage, Stage::NeedsClaim));
         self.stage = Stage::Claiming(shard, op);
     }
 
@@ -430,7 +432,7 @@ impl Command {
                 _ => Stage::Queued,
             },
             // A claim changes no key, so it can be sent any number of times.
-            _ => Stage::Unclaimed,
+            _ => Stage::NeedsClaim,
         };
     }
 

@@ -2,7 +2,8 @@
 //!
 //! - Reads go out together, outside the log, if no logged command is in flight.
 //! - Writes to one shard go out together, and its session keeps them in order.
-//! - A write to another shard waits for the stamp of the one before it, and takes that as its floor.
+//! - A write to another shard waits for the time bound of the one before it, and takes that as its
+//!   floor.
 //! - Many such writes go out together instead, as a run with one time.
 //! - A read between writes goes through the log with them. One after the last write waits for it.
 
@@ -25,8 +26,9 @@ use crate::shards::{Handle, Shards, Ticket, Write};
 const RUN_COMMANDS: u64 = 4096;
 
 /// A connection asks for a round if it has more than this many changes of shard among so many
-/// commands. Stamps cost it an RTT for each change. A round costs one in all, but holds up others.
-const STAMPED_CHANGES_MAX: usize = 4;
+/// commands. Time bounds cost it an RTT for each change. A round costs one in all, but holds up
+/// others.
+const CHANGES_WITHOUT_ROUND_MAX: usize = 4;
 const LOOK_AHEAD: u64 = 64;
 
 /// How often held writes look whether the nearest replica has caught up.
@@ -43,8 +45,8 @@ pub enum Wait {
     /// The shard has no replica that takes writes, has too much in flight, or is reserved.
     Shard(ShardId),
     /// The time of the previous write, in this shard, is not known yet. A connection that wants a
-    /// round waits for the stamp too, so that it moves even if rounds keep failing.
-    Stamp {
+    /// round waits for the time bound too, so that it moves even if rounds keep failing.
+    TimeBound {
         shard: ShardId,
         wants_round: bool,
     },
@@ -60,7 +62,7 @@ impl Wait {
             Wait::Input => "input",
             Wait::Results => "results",
             Wait::Shard(_) => "shard",
-            Wait::Stamp { .. } => "stamp",
+            Wait::TimeBound { .. } => "time-bound",
             Wait::Round => "round",
             Wait::Until(_) => "pacing",
         }
@@ -111,9 +113,9 @@ impl Pipeline {
         (self.run_end > cursor).then(|| self.write_floor(shards))
     }
 
-    /// Reads the oldest command again if its answer is stale, and with it those behind it that would
-    /// be. Returns whether it did.
-    pub(super) fn repeat_if_stale(&mut self, now: Duration, shards: &mut Shards) -> bool {
+    /// Reads the oldest command again if its answer is outdated, and with it those behind it that
+    /// would be. Returns whether it did.
+    pub(super) fn repeat_if_outdated(&mut self, now: Duration, shards: &mut Shards) -> bool {
         let positions = self.positions();
         let Stage::Read(parts) = self.queue.at(positions.head).stage() else { return false };
         let needed = self.floor.max(parts.time());
@@ -124,7 +126,8 @@ impl Pipeline {
         self.raise_floor(needed, shards);
         let floor = self.reads.repeat(positions, needed, shards.floor(), rtt.unwrap_or_default());
         let template = Read { is_repeat: true, ..self.read_template(floor, true) };
-        // A read that is still out has missed this floor, and could make all behind it stale again.
+        // A read that is still out has missed this floor, and could make all behind it outdated
+        // again.
         let sent = self.queue.range(positions.head..positions.cursor);
         let answered = sent.take_while(|command| command.is_answered()).count() as u64;
         for number in positions.head..positions.head + answered {
@@ -169,7 +172,7 @@ impl Pipeline {
         let Some(shard) = shard.filter(|_| self.policy.follows_redirects) else { return Ok(None) };
         // A pop that has parked would lose its place in line.
         let may_go = command.plan().may_be_redirected() && command.parked_at().is_none();
-        let is_behind_one = self.redirects.is_behind_one(shard, command.arrived());
+        let is_behind_one = self.redirects.is_behind_one(shard, command.waiting_since());
         if may_go && shards.get(shard).has_better_home() {
             // An earlier write may yet fail, and this command must then be refused with it.
             if !is_behind_one && !self.writes.is_idle() {
@@ -245,7 +248,7 @@ impl Pipeline {
         let command = self.queue.at(number);
         let target = command.plan().work.only_shard(shards.map());
         match (command.stage(), command.plan().claim()) {
-            (Stage::Unclaimed, Some(claim)) => {
+            (Stage::NeedsClaim, Some(claim)) => {
                 return Err(Wait::Shard(shards.map().owner(claim.slot)));
             }
             (Stage::Claiming(..), _) => return Err(Wait::Results),
@@ -269,7 +272,7 @@ impl Pipeline {
                 self.writes.note_logged(number, shard, seq);
                 // It will probably change shard again, and a question sent now needs no packet.
                 if is_after_another_shard {
-                    shards.get_mut(shard).want_stamp(seq);
+                    shards.get_mut(shard).want_time_bound(seq);
                 }
             }
         }
@@ -324,18 +327,18 @@ impl Pipeline {
 
     /// Succeeds if the next command can go in its shard's next batch, outside a run.
     fn await_order(&mut self, target: Option<ShardId>, shards: &mut Shards) -> Result<(), Wait> {
-        if let Need::Stamp { shard, seq } = self.writes.need(target) {
+        if let Need::TimeBound { shard, seq } = self.writes.need(target) {
             match shards.get_mut(shard).follow(seq) {
-                Some(stamp) => self.writes.note_stamp(stamp),
-                None => shards.get_mut(shard).want_stamp(seq),
+                Some(bound) => self.writes.note_time_bound(bound),
+                None => shards.get_mut(shard).want_time_bound(seq),
             }
         }
         let wait = match self.writes.need(target) {
             Need::Outcomes => return Err(Wait::Results),
             Need::Nothing => None,
             Need::Round => Some(Wait::Round),
-            Need::Stamp { shard, .. } => {
-                Some(Wait::Stamp { shard, wants_round: self.is_worth_a_round(shards) })
+            Need::TimeBound { shard, .. } => {
+                Some(Wait::TimeBound { shard, wants_round: self.is_worth_a_round(shards) })
             }
         };
         let mut needed = self.shards_for_run(self.queue.at(self.queue.cursor()), shards);
@@ -349,7 +352,7 @@ impl Pipeline {
         let targets = commands.flat_map(|command| command.plan().work.shards(shards.map()));
         let mut last = self.writes.last_shard();
         let mut changes = targets.filter(|&shard| last.replace(shard) != Some(shard));
-        changes.nth(STAMPED_CHANGES_MAX).is_some()
+        changes.nth(CHANGES_WITHOUT_ROUND_MAX).is_some()
     }
 
     /// Succeeds unless the next command was held through an outage, and must wait its turn.
@@ -382,7 +385,7 @@ impl Pipeline {
         for _ in 0..self.claims.len() {
             let Some(number) = self.claims.pop_front() else { break };
             let command =
-                self.queue.get(number).filter(|it| matches!(it.stage(), Stage::Unclaimed));
+                self.queue.get(number).filter(|it| matches!(it.stage(), Stage::NeedsClaim));
             let Some(claim) = command.and_then(|command| command.plan().claim()) else { continue };
             let shard = shards.map().owner(claim.slot);
             if !shards.get(shard).is_ready() {
@@ -405,8 +408,9 @@ fn was_held(now: Duration, command: &Command) -> bool {
     now >= command.began() + ANSWER_WITHIN && command.parked_at().is_none()
 }
 
-/// Held writes take no detour. A run that crosses regions just after a heal often misses its
-/// reservation, and its writes would then have waited only to be refused.
+/// Whether a held write waits for this region's replica to catch up, rather than use another's.
+/// A run that crosses regions just after a heal often misses its reservation, and its writes would
+/// then have waited only to be refused.
 fn awaits_healing(now: Duration, command: &Command, shards: &Shards) -> bool {
     let mut targets = command.plan().work.shards(shards.map());
     was_held(now, command) && targets.any(|shard| shards.get(shard).is_healing(now))

@@ -52,8 +52,8 @@ use write_order::WriteOrder;
 /// No more is parsed while this much is unanswered.
 const QUEUE_BYTES: usize = 32 << 20;
 
-/// Nor while this much waits for a shard that is working, but has too much in flight. A command's
-/// deadline runs from when it is parsed, so a bulk load would otherwise be refused for its own size.
+/// Parsing also stops while this much waits for a shard that works, but has too much in flight. A
+/// command's deadline runs from when it is parsed, so a bulk load would otherwise time itself out.
 const BACKPRESSURE_BYTES: usize = 2 << 20;
 
 /// What a client has chosen for its connection.
@@ -61,7 +61,7 @@ const BACKPRESSURE_BYTES: usize = 2 << 20;
 pub struct Policy {
     /// How long its writes may wait out an outage.
     pub hold: Duration,
-    /// The writes that take effect are the first so many that were sent, in all shards.
+    /// `WB.WRITES STRICT`: once a write has failed, no later one takes effect, in any shard.
     pub is_strict: bool,
     /// It reads on while its node is cut off.
     pub allows_stale_reads: bool,
@@ -88,7 +88,8 @@ pub struct Pipeline {
     last_logged: Duration,
     /// The next command's shard takes writes, but has no room for it yet.
     waits_for_window: bool,
-    /// The highest order time that this connection has been shown.
+    /// The highest order time that this connection has been shown. A stale read must still include
+    /// every write up to it. Other commands use the node's floor, which is never lower.
     floor: Time,
     /// The last order time at which a write that got `UNKNOWN` can take effect. Later writes follow it.
     doubt_floor: Time,
@@ -229,7 +230,7 @@ impl Pipeline {
             self.fail(now, number, failure, shards);
         } else if is_read && self.is_too_large(number) {
             self.fail(now, number, Failure::TooLarge, shards);
-        } else if matches!(self.queue.at(number).stage(), Stage::Unclaimed) {
+        } else if matches!(self.queue.at(number).stage(), Stage::NeedsClaim) {
             self.claims.push_back(number);
         }
         Ok(())
@@ -269,14 +270,14 @@ impl Pipeline {
         }
     }
 
-    /// Whether the oldest command can be popped. If it came back void, or its answer is stale, this
-    /// sees to that instead.
+    /// Whether the oldest command can be popped. If it came back void, or its answer is outdated,
+    /// this sends it again or fails it.
     #[inline]
-    pub fn settle_head(&mut self, now: Duration, traffic: &Traffic, shards: &mut Shards) -> bool {
+    pub fn resolve_head(&mut self, now: Duration, traffic: &Traffic, shards: &mut Shards) -> bool {
         let head = self.queue.head();
         let Some(command) = self.queue.get(head) else { return false };
         match command.stage() {
-            Stage::Read(_) => !self.repeat_if_stale(now, shards),
+            Stage::Read(_) => !self.repeat_if_outdated(now, shards),
             Stage::Failed { .. } => !self.holds_error_back(now, traffic),
             Stage::Void => {
                 self.resolve_void(now, shards);
@@ -287,7 +288,7 @@ impl Pipeline {
         }
     }
 
-    /// Takes the oldest command, which [`Pipeline::settle_head`] has found ready.
+    /// Takes the oldest command, which [`Pipeline::resolve_head`] has found ready.
     #[inline]
     pub fn pop(&mut self, shards: &mut Shards) -> Command {
         let command = self.queue.pop();

@@ -1,10 +1,10 @@
 //! Lets a connection's reads run side by side, and yet look as if they had run in turn.
 //!
 //! Each answer holds over a stretch of order time. One that ends before the time which an earlier
-//! answer has shown is *stale*, and is read again. Asking for "this time or later" would not settle
-//! that: keys that are written all the time would come back newer, and make each other stale for
-//! ever. So the repeats all get one floor that is slightly in the future, and each replica answers
-//! as it passes that time.
+//! answer has shown is *outdated*, and is read again. Asking for "this time or later" would not
+//! settle that: keys that are written all the time would come back newer, and make each other
+//! outdated for ever. So the repeats all get one floor that is slightly in the future, and each
+//! replica answers as it passes that time.
 
 use std::time::Duration;
 
@@ -21,8 +21,8 @@ const WINDOW_BYTES: usize = 8 << 20;
 const MIN_LEAD: Duration = Duration::from_millis(2);
 const MAX_LEAD: Duration = Duration::from_millis(256);
 
-/// Lasts from a stale answer until the commands that were queued then have been answered. Those that
-/// are sent meanwhile get a floor in the future too, or a long pipeline would be read twice.
+/// Lasts from an outdated answer until the commands that were queued then have been answered. Those
+/// that are sent meanwhile get a floor in the future too, or a long pipeline would be read twice.
 struct Repeating {
     lead: Duration,
     /// The floor of the last repeat, and the highest floor given to any read.
@@ -65,7 +65,7 @@ impl ReadOrder {
         self.is_idle(head) || is_settled && ((cursor - head) as usize) < self.window
     }
 
-    /// Notes that a read is being sent, and returns its floor. `newest` is the newest time known.
+    /// Notes that a read is being sent, and returns its floor. `newest` is the node's floor.
     pub fn send(&mut self, number: u64, newest: Time) -> Time {
         self.end = number + 1;
         match &mut self.repeating {
@@ -74,8 +74,8 @@ impl ReadOrder {
         }
     }
 
-    /// The oldest read is stale, because it must hold at `needed`. Returns the floor for the repeats.
-    /// `rtt` is that of its slowest shard.
+    /// The oldest read is outdated, because it must hold at `needed`. Returns the floor for the
+    /// repeats. `rtt` is that of its slowest shard.
     pub fn repeat(&mut self, queue: Positions, needed: Time, newest: Time, rtt: Duration) -> Time {
         let repeating = self.repeating.get_or_insert_with(|| {
             Box::new(Repeating {

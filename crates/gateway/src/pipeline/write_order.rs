@@ -1,8 +1,8 @@
 //! Keeps a connection's logged commands in order across shards, without waiting for their commits.
 //!
 //! Within one shard the session keeps the order. A command for another shard needs a floor that is
-//! at or above the time of the one before it. That is known once the replica has given a *stamp*,
-//! or if both commands are in a *run*, whose time the gateway chose.
+//! at or above the time of the one before it. That is known once the replica has given a *time
+//! bound*, or if both commands are in a *run*, whose time the gateway chose.
 
 use cluster::ShardId;
 use wire::Time;
@@ -19,7 +19,7 @@ enum Last {
     Timed { shard: Option<ShardId> },
     /// Several copies of it are out, and no one replica can bound the times of them all.
     Resent { shard: ShardId },
-    /// Some command in flight may turn out unapplied. Nothing may be sent behind it, or sent again.
+    /// A command in flight may turn out unapplied. Sending or resending another could leave a hole.
     Broken,
 }
 
@@ -27,8 +27,8 @@ enum Last {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Need {
     Nothing,
-    /// A stamp of this batch, or else a round that includes its shard.
-    Stamp {
+    /// A time bound of this batch, or else a round that includes its shard.
+    TimeBound {
         shard: ShardId,
         seq: u64,
     },
@@ -84,14 +84,14 @@ impl WriteOrder {
             _ if target.is_some() && target == self.last_shard() => Need::Nothing,
             Last::Resent { .. } => Need::Outcomes,
             _ if target.is_none() => Need::Round,
-            Last::Untimed { shard, seq } => Need::Stamp { shard, seq },
+            Last::Untimed { shard, seq } => Need::TimeBound { shard, seq },
             Last::Nothing | Last::Timed { .. } => Need::Nothing,
         }
     }
 
-    /// The stamp that [`Need::Stamp`] asked for has come.
-    pub fn note_stamp(&mut self, stamp: Time) {
-        self.floor = self.floor.max(stamp);
+    /// The time bound that [`Need::TimeBound`] asked for has come.
+    pub fn note_time_bound(&mut self, bound: Time) {
+        self.floor = self.floor.max(bound);
         self.last = Last::Timed { shard: self.last_shard() };
     }
 
@@ -146,12 +146,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_write_to_another_shard_follows_a_stamp_and_pins_the_write_before_it() {
+    fn a_write_to_another_shard_follows_a_time_bound_and_pins_the_write_before_it() {
         let mut order = WriteOrder::default();
         order.note_logged(0, 0, 7);
         assert_eq!(order.need(Some(0)), Need::Nothing);
-        assert_eq!(order.need(Some(1)), Need::Stamp { shard: 0, seq: 7 });
-        order.note_stamp(100);
+        assert_eq!(order.need(Some(1)), Need::TimeBound { shard: 0, seq: 7 });
+        order.note_time_bound(100);
         assert_eq!((order.need(Some(1)), order.floor()), (Need::Nothing, 100));
         order.note_logged(1, 1, 3);
         assert!(order.allow_resend(1, true));
@@ -160,7 +160,7 @@ mod tests {
     }
 
     #[test]
-    fn no_stamp_bounds_a_write_that_was_sent_twice() {
+    fn no_time_bound_covers_a_write_that_was_sent_twice() {
         let mut order = WriteOrder::default();
         order.note_logged(0, 0, 7);
         assert!(order.allow_resend(0, true));

@@ -1,4 +1,8 @@
 //! Tracks which popped items have reached their clients, to tell the shard.
+//!
+//! The shard keeps a *receipt* for each pop. A *settlement* tells it that all receipts up to some
+//! number were delivered, except those that it lists as undecided or in doubt. The shard moves the
+//! items in doubt to the unclaimed ledger.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -21,6 +21,7 @@ const REDIAL_STEP: Duration = Duration::from_millis(50);
 const URGENT_REDIAL_MAX: Duration = Duration::from_millis(250);
 const REDIAL_MAX: Duration = Duration::from_secs(1);
 
+/// The most that a slow link adds to the silence that prompts a ping.
 const MAX_SLOWNESS: Duration = Duration::from_millis(70);
 const MAX_RTT: Duration = Duration::from_millis(500);
 

@@ -12,7 +12,7 @@
 //!   waiters     parked pops and their lease
 //!   deliveries  which popped items have reached their clients
 //!   grants      until when the shard may still act on what was sent
-//! stamps      the time of a batch, ahead of its commit
+//! time_bounds an upper bound on a batch's time, known before its commit
 //! round       one time for a run of writes in several shards
 //! ```
 
@@ -23,8 +23,8 @@ mod reads;
 mod round;
 mod session;
 mod shard;
-mod stamps;
 mod ticket;
+mod time_bounds;
 mod waiters;
 mod window;
 

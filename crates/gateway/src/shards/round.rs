@@ -1,9 +1,10 @@
 //! Finds one order time for a long pipeline of writes that spans shards.
 //!
-//! Shards order independently, so a write must wait for the stamp of the one before it in another
-//! shard, at the cost of one RTT each. In a *round*, the gateway instead asks each replica involved
-//! for a reservation, takes a time above all their answers, and sends a whole *run* of writes with
-//! that time. The answers also bound the times of earlier writes, since links keep their order.
+//! Shards order independently, so a write must wait for the time bound of the one before it in
+//! another shard, at the cost of one RTT each. In a *round*, the gateway instead asks each replica
+//! involved for a reservation, takes a time above all their answers, and sends a whole *run* of
+//! writes with that time. The answers also bound the times of earlier writes, since links keep
+//! their order.
 //!
 //! One round serves every waiting connection. A reserved shard takes no other write from this
 //! gateway. So shards whose replica is in another region, after a failure, are reserved first, and
@@ -46,7 +47,7 @@ struct Round {
     floor: Time,
     /// The answers are ahead of the replicas' clocks until then. A run that was sent sooner would
     /// push those clocks ahead, and lengthen every other write's commit wait.
-    earliest: Duration,
+    send_at: Duration,
     deadline: Duration,
 }
 
@@ -77,7 +78,7 @@ impl Rounds {
 
     pub fn next_wake(&self) -> Duration {
         let is_complete = |round: &Round| round.is_answered() && round.unasked.is_empty();
-        let due = |round: &Round| if is_complete(round) { round.earliest } else { round.deadline };
+        let due = |round: &Round| if is_complete(round) { round.send_at } else { round.deadline };
         self.current.as_ref().map_or(Duration::MAX, due)
     }
 
@@ -89,7 +90,7 @@ impl Rounds {
             reserved: BTreeMap::new(),
             unasked: members.into_iter().collect(),
             floor,
-            earliest: Duration::ZERO,
+            send_at: Duration::ZERO,
             deadline: Duration::MAX,
         });
     }
@@ -107,15 +108,16 @@ impl Rounds {
         let asked: Vec<_> = round.unasked.extract_if(.., |id| is_far(*id) == has_far).collect();
         let Some(slowest) = asked.iter().map(|&id| shards[id].rtt()).max() else { return };
         let trip = if slowest > NEGLIGIBLE_RTT { slowest } else { Duration::ZERO };
-        // A replica's shard waits for whatever the lead lacks of the trip. But a whole trip of lead
-        // would put the run's time in the future of the near shards, and delay them instead.
+        // A reserved lane holds up its shard from the time that it answered until the run arrives,
+        // so it is asked to answer `lead` ahead of its clock. If near shards are still to be asked,
+        // a lead of a whole trip would put the run's time in their future, and delay them instead.
         let lead = if round.unasked.is_empty() { trip } else { trip / 2 };
         for id in asked {
             let reserve = Reserve { round: self.number, lead: span(lead), trip: span(trip) };
             shards[id].reserve(now, reserve, outbox);
             round.reserved.insert(id, None);
         }
-        round.earliest = now + lead;
+        round.send_at = now + lead;
         round.deadline = round.deadline.saturating_add(PATIENCE).min(now + trip + PATIENCE);
     }
 
@@ -133,7 +135,7 @@ impl Rounds {
         let has_failed = now >= round.deadline
             || round.reserved.keys().any(|&id| !shards[id].holds_reservation());
         if !has_failed {
-            if !round.is_answered() || !round.unasked.is_empty() || now < round.earliest {
+            if !round.is_answered() || !round.unasked.is_empty() || now < round.send_at {
                 return None;
             }
             let answers = round.reserved.values().flatten().copied();

@@ -52,6 +52,7 @@ struct OpenBatch {
     places: Vec<Place>,
     floor: Time,
     bytes: usize,
+    /// The order time of its first copy. A shard that has forgotten the session refuses old batches.
     born: Time,
     /// When the first copy was sent, and in which attempt.
     sent: Duration,
@@ -186,7 +187,8 @@ impl Session {
         self.waiters.cancel(op, timed_out);
     }
 
-    /// Deals with a result that nobody waits for.
+    /// Takes a result that no client waits for. Popped items go to the ledger, and a parked pop
+    /// ends.
     pub fn disown(&mut self, result: ShardResult) {
         match result {
             ShardResult::Answered(Answer { receipt: Some(receipt), .. }) => {
@@ -212,7 +214,8 @@ impl Session {
         batch.keys.dedup();
         // A later copy takes whatever time it gets, but must not fall below what came before it.
         batch.floor = batch.floor.max(run.unwrap_or(0));
-        // No copy applies below the floor, and a link that died unnoticed has missed any leap.
+        // `clock` can be far behind if the link died unnoticed and the cluster's clock then jumped.
+        // No copy is applied below the floor, so the batch is no older than that.
         batch.born = clock.max(batch.floor);
         batch.sent = now;
         batch.attempt = self.attempt;
@@ -248,7 +251,8 @@ impl Session {
         copies.map(|(position, ops)| self.copy(now, clock, position, ops)).collect()
     }
 
-    /// Returns a batch without ops, if some news cannot wait for the next write.
+    /// Returns a batch without ops, if a settlement, a cancel, a lease renewal or an acknowledgement
+    /// of outcomes cannot wait for the next write.
     pub fn news(&mut self, now: Duration, clock: Time, is_leaving: bool) -> Option<Submit> {
         let must_repeat = now >= self.last_settlement + REPEAT_EVERY;
         let must_settle = self.deliveries.is_unconfirmed() && must_repeat || self.may_settle(now);
@@ -273,7 +277,8 @@ impl Session {
         if outcomes.is_restart && outcomes.number > self.received {
             return self.restart(now, outcomes, done);
         }
-        // Repeats come from a replica that was given up on. After a gap, the next one resends.
+        // Outcomes are taken only in order. A duplicate comes from a replica that we have left, and
+        // a gap is filled by the replica that the session attaches to next.
         if outcomes.number.checked_sub(1) != Some(self.received) {
             return;
         }

@@ -12,8 +12,8 @@ use wire::{OpId, Read, ReceiptId, Request, Reserve, Response, Time};
 use super::link::{Link, Outbox};
 use super::reads::Reads;
 use super::session::{Session, Write};
-use super::stamps::Stamps;
 use super::ticket::{Answer, Completion, Handle, ShardResult, Ticket};
+use super::time_bounds::TimeBounds;
 use crate::event::{Event, ReplicaId};
 
 /// The silence that prompts a ping, by what is awaited. A write is answered only after a commit.
@@ -66,14 +66,16 @@ pub struct Shard {
     home: Home,
     session: Session,
     reads: Reads,
-    stamps: Stamps,
-    /// The link to which the session is attached.
+    time_bounds: TimeBounds,
+    /// The link that writes take. The session is attached to it, so their outcomes come back on it.
     route: Option<usize>,
     /// Batches that were sent on the route may have been dropped.
     must_resend: bool,
+    /// The route takes writes, and all earlier batches have been sent on it.
     is_open: bool,
     reservation: Reservation,
-    /// Batches below this seq may hold ops that could not be sent again.
+    /// A write in another shard may rely on the time of any batch below this seq. A new copy would
+    /// get a later time, so that op would have to be left out of it.
     pinned_below: u64,
     last_demand: Option<Duration>,
     /// Since when writes have been wanted and impossible.
@@ -89,7 +91,7 @@ impl Shard {
             home: Home::default(),
             session,
             reads: Reads::default(),
-            stamps: Stamps::default(),
+            time_bounds: TimeBounds::default(),
             route: None,
             must_resend: false,
             is_open: false,
@@ -173,7 +175,8 @@ impl Shard {
 
     // What a pipeline may do.
 
-    /// Notes that a write was wanted, so that other replicas are dialled if the nearest cannot take it.
+    /// Notes that a write is waiting, so that other replicas are dialled if the nearest cannot take
+    /// it.
     pub fn note_demand(&mut self, now: Duration) {
         self.last_demand = Some(now);
     }
@@ -219,16 +222,16 @@ impl Shard {
         self.session.disown(result);
     }
 
-    pub fn want_stamp(&mut self, seq: u64) {
-        self.stamps.want(seq);
+    pub fn want_time_bound(&mut self, seq: u64) {
+        self.time_bounds.want(seq);
     }
 
     /// The floor for a write that must follow this batch, once the replica has said. The batch can
     /// then no longer be sent again, since a new copy would get a later time.
     pub fn follow(&mut self, seq: u64) -> Option<Time> {
-        let stamp = self.stamps.of(seq)?;
+        let bound = self.time_bounds.of(seq)?;
         self.pinned_below = self.pinned_below.max(seq + 1);
-        Some(stamp)
+        Some(bound)
     }
 
     // What a round does.
@@ -301,7 +304,7 @@ impl Shard {
             Response::Outcomes(_) => self.hang_up(now, link, outbox),
             Response::Rejected(serial) => self.must_resend |= self.session.is_current(serial),
             Response::Settled(serial) => self.session.deliveries().settled(serial),
-            Response::Stamped(stamp) => self.stamps.note(stamp),
+            Response::TimeBound(bound) => self.time_bounds.note(bound),
             // The link has taken what these say.
             Response::Status(_) | Response::Pong(_) | Response::Progress(()) => {}
             Response::Reserved(_) => {}
@@ -379,7 +382,7 @@ impl Shard {
         if let Some(submit) = self.session.news(now, link.order_time(now), is_leaving) {
             link.send(Request::Submit(submit), outbox);
         }
-        if let Some(question) = self.stamps.question(self.session.next_seq()) {
+        if let Some(question) = self.time_bounds.question(self.session.next_seq()) {
             link.send(question, outbox);
         }
     }
@@ -440,7 +443,7 @@ impl Shard {
         if let Reservation::Held(held) = self.reservation {
             self.reservation = Reservation::Spoilt(held);
         }
-        self.stamps.ask_again();
+        self.time_bounds.ask_again();
         self.must_resend = false;
         self.is_open = true;
         self.links[link].send(Request::Attach(self.session.attachment()), outbox);

@@ -86,7 +86,7 @@ fn a_write_that_follows_a_leap_survives_a_link_that_died_before_it() {
     rig.increment(client, FIRST);
     rig.increment(client, SECOND);
     rig.requests();
-    rig.respond(NEAR[0], Response::Stamped(wire::Stamp { below: 2, time: leapt }));
+    rig.respond(NEAR[0], Response::TimeBound(wire::TimeBound { below: 2, time: leapt }));
     assert_eq!(rig.requests(), [(NEAR[1], "write")]);
     rig.count(NEAR[0], 1);
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use waybill_gateway::{ClientId, Event, ReplicaId};
-use wire::{OpId, Outcome, Outcomes, Request, Reservation, Response, Stamp, Status, span};
+use wire::{OpId, Outcome, Outcomes, Request, Reservation, Response, Status, TimeBound, span};
 
 use crate::rig::{FAR, FIRST, NEAR, Rig, SECOND};
 
@@ -23,9 +23,9 @@ fn a_short_pipeline_follows_a_stamp_and_reserves_nothing() {
     assert_eq!(rig.requests(), [(NEAR[0], "write")]);
 
     // An answer to a question that was never asked bounds nothing.
-    rig.respond(NEAR[0], Response::Stamped(Stamp { below: 9, time: 1 }));
+    rig.respond(NEAR[0], Response::TimeBound(TimeBound { below: 9, time: 1 }));
     assert_eq!(rig.requests(), []);
-    rig.respond(NEAR[0], Response::Stamped(Stamp { below: 2, time: 77 }));
+    rig.respond(NEAR[0], Response::TimeBound(TimeBound { below: 2, time: 77 }));
     rig.wait(spanning, 1);
     let floors = rig.submits.iter().map(|(replica, submit)| (*replica, submit.floor));
     assert_eq!(Vec::from_iter(floors), [(NEAR[1], 77)]);
@@ -37,7 +37,7 @@ fn a_long_pipeline_moves_by_stamps_while_its_rounds_go_unanswered() {
     let client = rig.client();
     send_long_pipeline(&mut rig, client);
     rig.wait(client, 5);
-    rig.respond(NEAR[0], Response::Stamped(Stamp { below: 2, time: 77 }));
+    rig.respond(NEAR[0], Response::TimeBound(TimeBound { below: 2, time: 77 }));
     rig.wait(client, 50);
     assert_eq!(Vec::from_iter(rig.submits.iter().map(|(replica, _)| *replica)), NEAR);
 }
@@ -53,7 +53,7 @@ fn a_write_that_was_sent_twice_commits_before_the_pipeline_enters_another_shard(
     assert_eq!(rig.requests(), [(FAR, "write")]);
     rig.increment(client, SECOND);
     assert_eq!(rig.requests(), []);
-    rig.respond(FAR, Response::Stamped(Stamp { below: 2, time: 1 }));
+    rig.respond(FAR, Response::TimeBound(TimeBound { below: 2, time: 1 }));
     assert_eq!(rig.requests(), []);
 
     let (first, codes) = (OpId { seq: 1, index: 0 }, vec![Outcome::Replied.code(4)]);

@@ -10,7 +10,8 @@ use std::time::Duration;
 use goldenscript::{Command, Context, Runner};
 use waybill_gateway::{ClientId, ReplicaId};
 use wire::{
-    Answer, Op, OpId, Outcome, Outcomes, Request, Reservation, Response, Stamp, Submit, split_ops,
+    Answer, Op, OpId, Outcome, Outcomes, Request, Reservation, Response, Submit, TimeBound,
+    split_ops,
 };
 
 use crate::rig::{FAR, NEAR, Rig, open};
@@ -47,7 +48,9 @@ impl Story {
             }
             ["slow"] => Response::Status(wire::Status { term: None, slow: true, ..open() }),
             ["recovered"] => Response::Status(open()),
-            ["stamp"] => Response::Stamped(Stamp { below: number("below"), time: number("time") }),
+            ["bound"] => {
+                Response::TimeBound(TimeBound { below: number("below"), time: number("time") })
+            }
             ["reserved"] => {
                 Response::Reserved(Reservation { round: number("round"), time: number("time") })
             }
@@ -126,7 +129,7 @@ fn describe(request: &Request) -> Option<String> {
                 batch.places.first().map(|place| format!(", in line since {}", place.since));
             format!("batch {} [{}] {time}{}", batch.seq, ops.join(", "), place.unwrap_or_default())
         }
-        Request::Stamp(below) => format!("stamp of batches below {below}?"),
+        Request::TimeBound(below) => format!("time bound of batches below {below}?"),
         Request::Reserve(reserve) => format!("reserve for round {}", reserve.round),
         Request::Release(()) => "release".into(),
         _ => return None,

@@ -17,7 +17,9 @@ pub const RESET_WINDOW: Duration = Duration::from_millis(250);
 pub struct Delivery {
     /// The end of the last reply that carries a popped item.
     awaited: u64,
+    /// What the client's host had acknowledged at the last look.
     sampled: u64,
+    /// What it had acknowledged one look earlier, with no reset since.
     confirmed: u64,
     /// Nothing past here is written until all up to here is confirmed.
     hold: u64,

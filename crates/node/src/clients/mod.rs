@@ -29,6 +29,7 @@ const WRITE_BYTES_MAX: usize = 256 << 10;
 const CATCH_UP_MAX: Duration = Duration::from_millis(10);
 /// Input that cannot have waited in its socket for longer counts as fresh.
 const FRESH_FOR: Duration = Duration::from_millis(200);
+/// The most sockets that one turn checks for the delivery of a pop's reply. See `delivery`.
 const LOOKS_MAX: usize = 256;
 /// A connection that is being closed, and takes no bytes for this long, is reset.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -210,7 +211,7 @@ impl Clients {
         }
     }
 
-    /// Returns the time.
+    /// Reads once from one client. Returns the time after the read.
     fn read_one(
         &mut self,
         gateway: &mut Gateway,
@@ -292,7 +293,8 @@ impl Clients {
         Ok(())
     }
 
-    /// Takes the looks that were due at `polled`, when the poll last reported every reset.
+    /// Checks the delivery of pops' replies on the sockets that were due by `polled`. Later ones
+    /// must wait, because a reset that came after that time has not been reported yet.
     pub fn look(&mut self, polled: Duration, gateway: &mut Gateway) {
         for _ in 0..LOOKS_MAX {
             let Some(&Reverse((due, id))) = self.looks.peek() else { break };

@@ -20,7 +20,7 @@ pub const HELLO_BYTES_MAX: usize = 1024;
 /// What a link carries. Each has connections of its own, so that none queues behind another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, prost::Enumeration)]
 pub enum Kind {
-    /// Envelopes, beats and seals between two replicas.
+    /// Envelopes, heartbeats and seals between two replicas.
     Live = 1,
     /// Envelopes for a replica that is catching up.
     Bulk = 2,

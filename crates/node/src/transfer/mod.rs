@@ -1,7 +1,7 @@
 //! Whole states on the move: catch-up from a peer, comparison with a peer, and backups.
 //!
 //! All of it runs on blocking threads and on connections of its own, so that bulk never queues
-//! ahead of a beat. A connection carries one [`message::Request`] and its answer.
+//! ahead of a heartbeat. A connection carries one [`message::Request`] and its answer.
 
 mod audit;
 mod fetch;

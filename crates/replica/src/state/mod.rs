@@ -108,11 +108,11 @@ impl State {
         self.budget = Budget::new(&payload);
         self.effects.unshared_string = None;
         self.do_chores();
-        let verdicts = payload.batches.into_iter().filter_map(|batch| {
+        let responses = payload.batches.into_iter().filter_map(|batch| {
             let session = batch.session;
-            self.apply_batch(batch).map(|verdict| (session, verdict))
+            self.apply_batch(batch).map(|response| (session, response))
         });
-        verdicts.collect()
+        responses.collect()
     }
 
     /// The work that the last envelope took beyond what its size accounts for, in estimated
@@ -200,18 +200,18 @@ impl State {
         self.restart_if_rolled_back(&batch);
         let session = self.tables.sessions.get_mut(&batch.session).expect("it was just made");
         let admission = session.admit(&batch, time);
-        let mut verdict = None;
+        let mut response = None;
         if let Some(settlement) = &batch.settlement {
             session.settle(settlement, &mut self.tables.ledger, &mut self.budget);
             let is_awaited = batch.ops.is_empty() || !settlement.doubts.is_empty();
-            verdict = is_awaited.then_some(Response::Settled(batch.serial));
+            response = is_awaited.then_some(Response::Settled(batch.serial));
         }
         self.places = std::mem::take(&mut batch.places);
         self.batch_deadline = batch.deadline;
         match admission {
             Admission::Next => self.run_ops(batch.session, batch.seq, batch.whole_ops()),
             Admission::Nothing => {}
-            Admission::OutOfOrder => verdict = rejected,
+            Admission::OutOfOrder => response = rejected,
         }
         for cancel in batch.cancels {
             self.cancel_waiter(batch.session, cancel);
@@ -220,7 +220,7 @@ impl State {
         if let Some(until) = batch.renewal {
             self.session(batch.session).renew(batch.received, until);
         }
-        verdict
+        response
     }
 
     fn run_ops(&mut self, session: u64, seq: u64, ops: Bytes) {

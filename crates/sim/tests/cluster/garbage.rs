@@ -177,7 +177,7 @@ impl Message for Request {
                 vec![&mut read.id, &mut read.floor, read.stale_floor.get_or_insert(0)]
             }
             Request::Attach(attach) => vec![&mut attach.session, &mut attach.received],
-            Request::Stamp(below) => vec![below],
+            Request::TimeBound(below) => vec![below],
             Request::Reserve(reserve) => vec![&mut reserve.round, &mut reserve.lead],
             Request::Submit(submit) => {
                 let (batch, number) = (&mut submit.batch, dice.below(20) as u64);
@@ -207,7 +207,7 @@ impl Message for Response {
         match self {
             Response::Answer(it) => vec![&mut it.id, &mut it.stamp, &mut it.valid_until],
             Response::Unanswerable(it) | Response::Rejected(it) | Response::Settled(it) => vec![it],
-            Response::Stamped(it) => vec![&mut it.below, &mut it.time],
+            Response::TimeBound(it) => vec![&mut it.below, &mut it.time],
             Response::Reserved(it) => vec![&mut it.round, &mut it.time],
             Response::Progress(()) => Vec::new(),
             Response::Status(it) | Response::Pong(it) => {

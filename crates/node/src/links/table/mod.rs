@@ -24,7 +24,7 @@ use crate::poller::Source;
 
 /// Accepted links that have not said who they are. The oldest makes way for the next.
 pub const STRANGERS_MAX: usize = 256;
-/// Requests taken from all gateways in one turn. However many they send, the beats must go out.
+/// Requests taken from all gateways in one turn. However many they send, the heartbeats must go out.
 const REQUESTS_MAX: usize = 1024;
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 const COMPLAINTS_MAX: usize = 64;

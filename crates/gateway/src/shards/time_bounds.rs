@@ -1,20 +1,20 @@
 //! What a replica has said about the times of this gateway's batches, ahead of their commit.
 //!
 //! A connection's write must be ordered above its previous one. If that went to another shard, the
-//! gateway asks there for a *stamp*: a time at or above the previous write's. The stamp becomes the
-//! next write's floor. Unlike a round, this holds nobody up, and involves one replica.
+//! gateway asks there for a *time bound*: a time at or above the previous write's. The bound becomes
+//! the next write's floor. Unlike a round, this holds nobody up, and involves one replica.
 
-use wire::{Request, Stamp, Time};
+use wire::{Request, Time, TimeBound};
 
 /// Each number is a batch's seq, and stands for all the batches below it.
 #[derive(Default)]
-pub struct Stamps {
+pub struct TimeBounds {
     wanted: u64,
     asked: u64,
-    known: Stamp,
+    known: TimeBound,
 }
 
-impl Stamps {
+impl TimeBounds {
     /// A time at or above that of the batch's first copy. Later copies may have any.
     pub fn of(&self, seq: u64) -> Option<Time> {
         (seq < self.known.below).then_some(self.known.time)
@@ -28,13 +28,13 @@ impl Stamps {
     pub fn question(&mut self, next_seq: u64) -> Option<Request> {
         (self.asked < self.wanted).then(|| {
             self.asked = next_seq;
-            Request::Stamp(next_seq)
+            Request::TimeBound(next_seq)
         })
     }
 
-    pub fn note(&mut self, stamp: Stamp) {
-        if self.known.below < stamp.below && stamp.below <= self.asked {
-            self.known = stamp;
+    pub fn note(&mut self, bound: TimeBound) {
+        if self.known.below < bound.below && bound.below <= self.asked {
+            self.known = bound;
         }
     }
 
