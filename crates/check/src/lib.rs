@@ -27,6 +27,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 
+pub use clients::Route;
 pub use faults::Kind;
 pub use local::{Local, Redis};
 pub use remote::Remote;

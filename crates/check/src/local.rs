@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use lab::local::{Cluster, Options, REGIONS, RoundTrips, Server, free_ports};
 use lab::system::Interrupt;
 
-use crate::clients::{Load, Route};
+use crate::clients::{Endpoints, Load, Route};
 use crate::faults::{Injector, Kind, Schedule, Shim};
 use crate::keys::Keys;
 use crate::record::{Entry, Recorder};
@@ -42,6 +42,8 @@ pub struct Local {
     /// More lines for the cluster file.
     pub settings: Vec<String>,
     pub clients: usize,
+    /// Redis is always reached as by a gateway.
+    pub route: Route,
     /// No fault begins after this long.
     pub duration: Duration,
     /// `None`: all that apply.
@@ -71,17 +73,18 @@ impl Local {
         let (kinds, shim) = self.prepare_faults(recorder);
         let cluster = Cluster::up(&self.cluster_options(shards, shim.as_ref())?)?;
         let nodes = cluster.nodes()?;
-        let mut routes = Route::direct(&nodes);
+        let mut endpoints = Endpoints::plain(&nodes);
         if self.redis == Some(Redis::Replicas) {
-            for (route, region) in routes.get_mut().unwrap().iter_mut().zip(REGIONS) {
-                route.reads = cluster.peer_addr(region, region)?;
+            for (node, region) in endpoints.get_mut().unwrap().iter_mut().zip(REGIONS) {
+                node.reads = cluster.peer_addr(region, region)?;
             }
         }
         let is_waybill = self.redis.is_none();
         let load = Load {
             recorder,
             nodes,
-            routes,
+            endpoints,
+            route: if is_waybill { self.route } else { Route::Gateway },
             keys: Keys { run: "check".into(), shards },
             login: Default::default(),
             clients: self.clients,

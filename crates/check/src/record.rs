@@ -51,6 +51,7 @@ pub struct Batch {
     pub node: u32,
     pub tie: Tie,
     pub mode: Mode,
+    pub via: Via,
     /// Just before the connection was dialled.
     pub opened: Micros,
     /// Just before the first byte was sent.
@@ -83,6 +84,19 @@ pub enum Mode {
     Plain,
     ReadOnly,
     Held,
+}
+
+/// How a pipeline came to its node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Via {
+    /// By the plain address.
+    #[default]
+    Gateway,
+    /// By the cluster address, at the client's own choice.
+    Direct,
+    /// By the cluster address, after a `MOVED` that named this node.
+    Redirect,
 }
 
 /// A reply as it is recorded.

@@ -8,7 +8,7 @@ use anyhow::Result;
 use lab::system::{Interrupt, raise_file_limit};
 use lab::{Login, Node};
 
-use crate::clients::{Load, Route};
+use crate::clients::{Endpoints, Load, Route};
 use crate::keys::Keys;
 use crate::record::Recorder;
 use crate::settle::Survey;
@@ -26,6 +26,7 @@ impl Remote {
         &self,
         path: &Path,
         clients: usize,
+        route: Route,
         region: Option<String>,
         duration: Duration,
         interrupt: &Interrupt,
@@ -35,7 +36,8 @@ impl Remote {
         let load = Load {
             recorder: &recorder,
             nodes: self.nodes.clone(),
-            routes: Route::direct(&self.nodes),
+            endpoints: Endpoints::plain(&self.nodes),
+            route,
             keys: self.keys.clone(),
             login: self.login.clone(),
             clients,

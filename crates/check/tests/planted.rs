@@ -1,7 +1,8 @@
 //! Each verdict can fail: small histories with one planted fault, beside their sound twins.
 //!
 //! A line is one pipeline: `CLIENT[FLAG]@NODE SENT-ANSWERED COMMAND = REPLY; ...`, with times in ms.
-//! `^` marks a reconnect, `~` a new `READONLY` connection, and `!` an old one. Other lines give a
+//! `^` marks a reconnect, `~` a new `READONLY` connection, and `!` an old one. `*` marks the
+//! cluster address, and `+` the same after a redirect. Other lines give a
 //! key's `final` state, an `incident`, a `cut`, or wrong clocks: a `skew` of a minority, with 5 ms
 //! between the regions, or `chaos`.
 
@@ -11,7 +12,7 @@ use waybill_check::judge::Promise::{self, *};
 use waybill_check::judge::Status;
 use waybill_check::keys::Keys;
 use waybill_check::record::{
-    Answer, Ask, Batch, Call, Entry, Final, Header, Mode, Tie, Window, WrongClocks,
+    Answer, Ask, Batch, Call, Entry, Final, Header, Mode, Tie, Via, Window, WrongClocks,
 };
 
 /// With two shards, `{a}` is in the second and `{b}` in the first.
@@ -67,7 +68,7 @@ fn entry(line: &str) -> Entry {
 fn batch(who: &str, (sent, answered): (u64, u64), calls: &str) -> Batch {
     let (client, region) = who.split_once('@').unwrap_or((who, "east"));
     let (tie, mode) = match &client[1..] {
-        "^" => (Tie::Reconnect, Mode::Plain),
+        "^" | "*" | "+" => (Tie::Reconnect, Mode::Plain),
         "~" => (Tie::Fresh, Mode::ReadOnly),
         "!" => (Tie::Same, Mode::ReadOnly),
         _ => (Tie::Same, Mode::Plain),
@@ -88,6 +89,11 @@ fn batch(who: &str, (sent, answered): (u64, u64), calls: &str) -> Batch {
         node: REGIONS.iter().position(|&name| name == region).unwrap() as u32,
         tie,
         mode,
+        via: match &client[1..] {
+            "*" => Via::Direct,
+            "+" => Via::Redirect,
+            _ => Via::Gateway,
+        },
         opened: if tie == Tie::Same { 0 } else { sent },
         sent,
         calls: calls.split("; ").map(call).collect(),
@@ -117,6 +123,18 @@ fn plant(broken: &[Promise], script: &str) {
         let report = judge(&parts.map(pick).collect::<String>(), 0);
         assert_eq!(report.verdicts.with_status(Status::Broken), expected, "\n{report}");
     }
+}
+
+#[test]
+fn a_redirect_that_breaks_its_rules() {
+    let plant = |broken, script: &str| plant(broken, &script.replace("MOVED", "-MOVED 1 h:1"));
+    let repeated = "1* 0-1 INCR {a}counter = MOVED \n 1+ 2-3 INCR {a}counter = 1";
+    plant(&[Once], &format!("{repeated} \n final {{a}}counter <1|2>"));
+    plant(&[Errors], "1<*|> 0-1 INCR {a}counter = MOVED");
+    plant(&[Errors], "1<*|+> 0-1 INCR {a}counter = MOVED");
+    plant(&[Errors], "1* 0-1 <|WB.ONCE id >INCR {a}counter = MOVED");
+    plant(&[Pipelines], "1* 0-1 INCR {a}counter = MOVED; INCR <{b}|{a}>counter = 1");
+    plant(&[Pipelines], "1* 0-1 INCR <{b}|{a}>counter = -TRYAGAIN; INCR {a}counter = MOVED");
 }
 
 #[test]

@@ -97,6 +97,15 @@ impl Ask {
         self.writes().first()?.split(' ').find(|word| word.starts_with('{'))
     }
 
+    /// The key by which a cluster client routes it.
+    pub fn first_key(&self) -> Option<&str> {
+        match self {
+            Ask::Read(command) => command.split(' ').nth(1),
+            Ask::Watch(key) | Ask::Unclaimed(key) => Some(key),
+            _ => self.key(),
+        }
+    }
+
     /// For a blocking pop, how long it asks to wait. Zero is for ever.
     pub fn timeout(&self) -> Option<Duration> {
         Command::parse(self.writes().first()?)?.timeout
@@ -181,6 +190,11 @@ impl Answer {
             Answer::Error(text) => text.split(' ').next(),
             _ => None,
         }
+    }
+
+    /// The `slot host:port` of a `MOVED` error.
+    pub fn redirect(&self) -> Option<&str> {
+        if let Answer::Error(text) = self { text.strip_prefix("MOVED ") } else { None }
     }
 
     /// A refusal that says `UNKNOWN`, so that no client sends its whole pipeline again.

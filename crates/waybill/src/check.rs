@@ -11,7 +11,7 @@ use anstream::{eprintln, print, println};
 use anyhow::{Context, Result, ensure};
 use check::keys::Keys;
 use check::record::{self, MILLISECOND};
-use check::{Kind, Local, Redis, Remote, Report};
+use check::{Kind, Local, Redis, Remote, Report, Route};
 use clap::{Args, Subcommand};
 use lab::Login;
 use lab::local::RoundTrips;
@@ -56,6 +56,9 @@ struct Whole {
     /// Clients of 23 kinds; a quarter as many again only pop, for the timings
     #[arg(long, default_value_t = 184)]
     clients: usize,
+    /// How the clients reach their keys
+    #[arg(long, default_value = "both")]
+    route: Route,
     /// As for `waybill local up`
     #[arg(long, value_name = "MS-OR-TABLE", default_value_t)]
     rtt: RoundTrips,
@@ -95,6 +98,9 @@ struct Record {
     /// Clients of 23 kinds; a quarter as many again only pop, for the timings
     #[arg(long, default_value_t = 184)]
     clients: usize,
+    /// How the clients reach their keys
+    #[arg(long, default_value = "both")]
+    route: Route,
     /// The region in which these clients are at home; some still visit the others [default: all]
     #[arg(long)]
     region: Option<String>,
@@ -153,6 +159,7 @@ impl Whole {
             rtt: self.rtt,
             settings: self.set,
             clients: self.clients,
+            route: self.route,
             duration: self.duration,
             faults: if self.calm { Some(Vec::new()) } else { self.faults },
             tour: self.tour,
@@ -181,6 +188,7 @@ impl Record {
         remote.record(
             &self.out,
             self.clients,
+            self.route,
             self.region,
             self.duration,
             &Interrupt::on_signals()?,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use check::judge::Promise::*;
 use check::judge::Status;
-use check::{Kind, Local, Redis, Report};
+use check::{Kind, Local, Redis, Report, Route};
 use common::{TestCluster, WAYBILL};
 use lab::local::RoundTrips;
 use tempfile::TempDir;
@@ -24,6 +24,7 @@ fn run(adjust: impl FnOnce(&mut Local)) -> Report {
         rtt: RoundTrips::uniform(30),
         settings: Vec::new(),
         clients: 92,
+        route: Route::Gateway,
         duration: Duration::from_secs(5),
         faults: None,
         tour: false,
@@ -76,6 +77,19 @@ fn so_it_does_with_three_shards() {
         check.faults = Some(vec![Kill, Pause, Stop, SlowNode, Restart]);
     });
     assert!(report.passed);
+}
+
+#[test]
+fn so_it_does_for_clients_on_both_routes() {
+    use Kind::*;
+    let report = run(|check| {
+        check.shards = 3;
+        check.route = Route::Both;
+        check.duration = Duration::from_secs(20);
+        check.faults = Some(vec![Kill, Pause, Stop, Stutter, CutRegion]);
+    });
+    assert!(report.passed);
+    assert!(report.to_string().contains(" redirects"));
 }
 
 /// This loses data if a node acknowledges a write before its sync. A plain power loss seldom does.

@@ -1,6 +1,7 @@
 //! The clients. Each is a thread with a [`Style`] of connecting and a kind of [`Work`], and records
 //! every command and reply. None of them judges anything.
 
+mod maps;
 mod session;
 mod work;
 
@@ -12,6 +13,7 @@ use std::thread;
 use anyhow::{Result, ensure};
 use lab::{Login, Node};
 
+use self::maps::RegionMap;
 use self::session::{Session, Style};
 use self::work::Work;
 use crate::keys::Keys;
@@ -44,9 +46,20 @@ const CAST: [(Style, Work); 23] = [
     (Style::Steady, Work::Read),
 ];
 
+/// How the clients reach their keys.
+#[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq)]
+pub enum Route {
+    /// Each sends everything to one node's plain address
+    Gateway,
+    /// As Redis Cluster clients do. Only the READONLY ones stay on the plain address, which they need
+    Direct,
+    /// Half of the clients take each route
+    Both,
+}
+
 /// Where a node's clients connect. A Redis client may read from a replica instead.
 #[derive(Clone, Copy, PartialEq)]
-pub struct Route {
+pub struct Endpoints {
     pub writes: SocketAddr,
     pub reads: SocketAddr,
 }
@@ -54,7 +67,8 @@ pub struct Route {
 pub struct Load<'a> {
     pub recorder: &'a Recorder,
     pub nodes: Vec<Node>,
-    pub routes: RwLock<Vec<Route>>,
+    pub endpoints: RwLock<Vec<Endpoints>>,
+    pub route: Route,
     pub keys: Keys,
     pub login: Login,
     pub clients: usize,
@@ -74,6 +88,8 @@ pub struct Load<'a> {
 struct Stage<'a> {
     load: &'a Load<'a>,
     groups: Vec<String>,
+    /// Empty if no client takes the direct route.
+    maps: Vec<RegionMap>,
     /// Keeps this recorder's items and connection names apart from those of others.
     name: String,
     /// For each shard, the fuse that was lit last.
@@ -81,10 +97,10 @@ struct Stage<'a> {
     stop: AtomicBool,
 }
 
-impl Route {
-    pub fn direct(nodes: &[Node]) -> RwLock<Vec<Route>> {
+impl Endpoints {
+    pub fn plain(nodes: &[Node]) -> RwLock<Vec<Endpoints>> {
         RwLock::new(
-            nodes.iter().map(|node| Route { writes: node.addr, reads: node.addr }).collect(),
+            nodes.iter().map(|node| Endpoints { writes: node.addr, reads: node.addr }).collect(),
         )
     }
 }
@@ -100,15 +116,20 @@ impl Load<'_> {
         self.recorder.add(&Entry::Header(header));
         let name = format!("{:07x}", rand::random::<u32>() >> 4);
         let fuses = (0..self.keys.shards).map(|_| RwLock::default()).collect();
-        let stage =
-            &Stage { load: self, groups: self.keys.groups(), name, fuses, stop: false.into() };
+        let maps = match self.route {
+            Route::Gateway => Vec::new(),
+            Route::Direct | Route::Both => RegionMap::read_all(&self.nodes, &self.login)?,
+        };
+        let groups = self.keys.groups();
+        let stage = &Stage { load: self, groups, maps, name, fuses, stop: false.into() };
         let cast = (0..self.clients).map(|client| CAST[client % CAST.len()]);
         let probes = (0..self.clients / 4).map(|_| (Style::Homebound, Work::Probe));
         thread::scope(|scope| {
             let spawned = cast.chain(probes).zip(0..).try_for_each(|((style, work), client)| {
                 let home = homes[client as usize % homes.len()];
+                let is_direct = self.is_direct(client as usize, style);
                 let run = move || {
-                    let mut session = Session::new(stage, client, home, style);
+                    let mut session = Session::new(stage, client, home, style, is_direct);
                     while !stage.stop.load(Ordering::Relaxed) {
                         work.step(&mut session);
                     }
@@ -119,6 +140,16 @@ impl Load<'_> {
             stage.stop.store(true, Ordering::Relaxed);
             outcome
         })
+    }
+
+    fn is_direct(&self, client: usize, style: Style) -> bool {
+        match self.route {
+            _ if style == Style::ReadOnly => false,
+            Route::Gateway => false,
+            Route::Direct => true,
+            // Whole casts take turns, so that each kind of client takes both routes.
+            Route::Both => client / CAST.len() % 2 == 1,
+        }
     }
 
     /// The nodes at which clients are at home, taking the regions in turn.

@@ -1,5 +1,9 @@
 //! One client's connections: opening, changing and losing them, and recording what passes.
+//!
+//! A client of the direct route divides a pipeline among the nodes of one region. It sends the parts
+//! one after another, so the judge can demand their order too. Its style decides which region it is in.
 
+use std::collections::VecDeque;
 use std::thread;
 use std::time::Duration;
 
@@ -7,9 +11,10 @@ use lab::Client;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Route, Stage};
+use super::maps::RegionMap;
+use super::{Endpoints, Stage};
 use crate::keys;
-use crate::record::{self, Answer, Ask, Batch, Call, Entry, Micros, Mode, SECOND, Tie};
+use crate::record::{self, Answer, Ask, Batch, Call, Entry, Micros, Mode, SECOND, Tie, Via};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Longer than a node takes to refuse a write, and shorter than some pauses.
@@ -17,8 +22,10 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const HOLD: Duration = Duration::from_secs(40);
 /// How long a client that had to leave its home node stays away.
 const EXILE: Micros = 3 * SECOND;
-/// The most connections that a hopping client keeps open.
+/// The most connections that a hopping or direct client keeps open.
 const HOPS_KEPT: usize = 16;
+/// A direct client sends one pipeline in so many to any node, as one with a stale map would.
+const ASTRAY_ONE_IN: u32 = 12;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Style {
@@ -39,11 +46,32 @@ pub(super) enum Style {
 
 struct Connection {
     node: usize,
-    route: Route,
+    endpoints: Endpoints,
     opened: Micros,
     writes: Client,
-    /// Only if the route sends reads elsewhere.
+    /// Only if reads go elsewhere.
     reads: Option<Client>,
+}
+
+/// The commands of a pipeline that go to one node.
+struct Part {
+    node: usize,
+    via: Via,
+    positions: Vec<usize>,
+}
+
+impl Part {
+    /// Takes each command's position and node.
+    fn divide(via: Via, commands: impl IntoIterator<Item = (usize, usize)>) -> VecDeque<Part> {
+        let mut parts: VecDeque<Part> = VecDeque::new();
+        for (position, node) in commands {
+            match parts.iter_mut().find(|part| part.node == node) {
+                Some(part) => part.positions.push(position),
+                None => parts.push_back(Part { node, via, positions: vec![position] }),
+            }
+        }
+        parts
+    }
 }
 
 pub(super) struct Session<'a> {
@@ -52,6 +80,7 @@ pub(super) struct Session<'a> {
     pub client: u32,
     /// The first of the few shards that it uses, so that clients meet even in a large cluster.
     pub first_shard: usize,
+    pub is_direct: bool,
     home: usize,
     style: Style,
     /// The first is in use. If one breaks, all are replaced.
@@ -61,12 +90,29 @@ pub(super) struct Session<'a> {
 }
 
 impl<'a> Session<'a> {
-    pub fn new(stage: &'a Stage<'a>, client: u32, home: usize, style: Style) -> Session<'a> {
+    pub fn new(
+        stage: &'a Stage<'a>,
+        client: u32,
+        home: usize,
+        style: Style,
+        is_direct: bool,
+    ) -> Session<'a> {
         let mut random = ChaCha8Rng::seed_from_u64(stage.load.seed);
         random.set_stream(1 + u64::from(client));
         let first_shard = random.random_range(0..stage.load.keys.shards);
         let (connections, tie) = (Vec::new(), Tie::Fresh);
-        Session { stage, random, client, first_shard, home, style, connections, tie, names: 0 }
+        Session {
+            stage,
+            random,
+            client,
+            first_shard,
+            is_direct,
+            home,
+            style,
+            connections,
+            tie,
+            names: 0,
+        }
     }
 
     /// A name that no other client or recorder uses.
@@ -85,27 +131,106 @@ impl<'a> Session<'a> {
 
     /// Sends a pipeline on whichever connection the client's style picks next.
     pub fn send(&mut self, commands: Vec<impl Into<Ask>>) -> Vec<Answer> {
-        self.choose_connection();
-        self.send_on_same(commands)
+        let replies = self.route(commands, true);
+        self.back_off(replies)
     }
 
     /// Sends a pipeline on the last one's connection. Nothing is sent if that has broken.
     pub fn send_on_same(&mut self, commands: Vec<impl Into<Ask>>) -> Vec<Answer> {
-        let replies = self.exchange(commands, true);
+        let replies = self.exchange(commands, self.usual_via(), true);
+        self.back_off(replies)
+    }
+
+    /// Sends a pipeline and hangs up at once, if this load allows that.
+    pub fn send_and_hang_up(&mut self, commands: Vec<impl Into<Ask>>) -> Vec<Answer> {
+        self.route(commands, !self.stage.load.hang_ups)
+    }
+
+    pub fn disconnect(&mut self) {
+        self.connections.clear();
+    }
+
+    fn back_off(&mut self, replies: Vec<Answer>) -> Vec<Answer> {
         if replies.iter().any(|got| !got.is_success()) {
             self.rest(60);
         }
         replies
     }
 
-    /// Sends a pipeline and hangs up at once, if this load allows that.
-    pub fn send_and_hang_up(&mut self, commands: Vec<impl Into<Ask>>) -> Vec<Answer> {
+    fn route(&mut self, commands: Vec<impl Into<Ask>>, waits: bool) -> Vec<Answer> {
+        if self.is_direct {
+            return self
+                .route_by_slot(&Vec::from_iter(commands.into_iter().map(Into::into)), waits);
+        }
         self.choose_connection();
-        self.exchange(commands, !self.stage.load.hang_ups)
+        self.exchange(commands, Via::Gateway, waits)
     }
 
-    pub fn disconnect(&mut self) {
-        self.connections.clear();
+    /// A command that could not be sent counts as lost.
+    fn route_by_slot(&mut self, asks: &[Ask], waits: bool) -> Vec<Answer> {
+        let map = self.choose_region();
+        // What follows a WATCH must share its connection, so the caller starts again after a MOVED.
+        let is_watch = matches!(asks[0], Ask::Watch(_));
+        let astray = self.one_in(ASTRAY_ONE_IN).then(|| map.any_node(&mut self.random));
+        let pinned = astray.or_else(|| is_watch.then(|| map.node_for(&asks[0])));
+        let nodes = asks.iter().map(|ask| pinned.unwrap_or_else(|| map.node_for(ask)));
+        let mut parts = Part::divide(Via::Direct, nodes.enumerate());
+        let mut replies = vec![Answer::Lost; asks.len()];
+        while let Some(part) = parts.pop_front() {
+            let answers = self.send_part(map, &part, asks, waits);
+            let mut moved = Vec::new();
+            for (&position, got) in part.positions.iter().zip(answers) {
+                // The judge reports a second redirect, so there is no need to follow it.
+                if part.via == Via::Direct && !is_watch {
+                    moved.extend(self.follow(map, &got).map(|node| (position, node)));
+                }
+                replies[position] = got;
+            }
+            parts.extend(Part::divide(Via::Redirect, moved));
+        }
+        if waits && replies.iter().any(|got| !got.is_success()) {
+            map.refresh_soon();
+        }
+        replies
+    }
+
+    fn choose_region(&mut self) -> &'a RegionMap {
+        if self.style == Style::Roaming && self.one_in(4) {
+            self.disconnect();
+        }
+        let anywhere = self.random.random_range(0..self.stage.load.nodes.len());
+        let node = match self.style {
+            Style::Hopping => anywhere,
+            Style::Roaming => self.connections.first().map_or(anywhere, |open| open.node),
+            _ => self.home,
+        };
+        self.stage.maps.iter().find(|map| map.has(node)).expect("every region has a map")
+    }
+
+    /// If the map's node cannot be reached, any other in the region is asked instead.
+    fn send_part(
+        &mut self,
+        map: &RegionMap,
+        part: &Part,
+        asks: &[Ask],
+        waits: bool,
+    ) -> Vec<Answer> {
+        let neighbour = map.any_node(&mut self.random);
+        let is_connected = self.switch_to(part.node).is_some()
+            || (part.via == Via::Direct && self.switch_to(neighbour).is_some());
+        if !is_connected {
+            self.disconnect();
+        }
+        self.exchange(part.positions.iter().map(|&it| asks[it].clone()).collect(), part.via, waits)
+    }
+
+    /// The node to which a reply sends the client, if it does.
+    fn follow(&self, map: &RegionMap, got: &Answer) -> Option<usize> {
+        let report = |error| {
+            let text = format!("client {} cannot follow {got}: {error:#}", self.client);
+            self.stage.load.recorder.add(&Entry::Incident(text));
+        };
+        map.follow(got.redirect()?).map_err(report).ok()
     }
 
     fn choose_connection(&mut self) {
@@ -128,7 +253,7 @@ impl<'a> Session<'a> {
     }
 
     fn wants_new_connections(&mut self) -> bool {
-        let Some(&Connection { node, route, opened, .. }) = self.connections.first() else {
+        let Some(&Connection { node, endpoints, opened, .. }) = self.connections.first() else {
             return false;
         };
         let load = self.stage.load;
@@ -139,12 +264,19 @@ impl<'a> Session<'a> {
             Style::Hopping => false,
             _ => node != self.home && age > EXILE,
         };
-        is_restless || route != load.routes.read().unwrap()[node]
+        is_restless || endpoints != load.endpoints.read().unwrap()[node]
     }
 
     fn hop(&mut self) -> Option<()> {
         self.tie = self.tie.max(Tie::Reconnect);
         let node = self.random.random_range(0..self.stage.load.nodes.len());
+        self.switch_to(node)
+    }
+
+    fn switch_to(&mut self, node: usize) -> Option<()> {
+        if self.connections.first().is_none_or(|open| open.node != node) {
+            self.tie = self.tie.max(Tie::Reconnect);
+        }
         let Some(open) = self.connections.iter().position(|it| it.node == node) else {
             self.connections.truncate(HOPS_KEPT - 1);
             return self.greet(self.dial(node)?);
@@ -179,20 +311,26 @@ impl<'a> Session<'a> {
             Mode::ReadOnly => Some("READONLY".into()),
             Mode::Held => Some(format!("WB.HOLD {}", HOLD.as_millis())),
         });
-        self.exchange(greeting, true).iter().all(Answer::is_success).then_some(())
+        self.exchange(greeting, self.usual_via(), true).iter().all(Answer::is_success).then_some(())
     }
 
     fn dial(&self, node: usize) -> Option<Connection> {
         let load = self.stage.load;
-        let (route, opened) = (load.routes.read().unwrap()[node], load.recorder.now());
+        let (endpoints, opened) = (load.endpoints.read().unwrap()[node], load.recorder.now());
         let is_held = self.style == Style::Held && load.is_waybill;
         let open = |addr| {
             let mut client = Client::connect_within(addr, &load.login, DIAL_TIMEOUT).ok()?;
             client.set_timeout(if is_held { HOLD + PATIENCE } else { PATIENCE }).ok()?;
             Some(client)
         };
-        let reads = if route.reads == route.writes { None } else { Some(open(route.reads)?) };
-        Some(Connection { node, route, opened, writes: open(route.writes)?, reads })
+        let Endpoints { writes, reads } = endpoints;
+        let reads = if reads == writes { None } else { Some(open(reads)?) };
+        let writes = open(if self.is_direct { load.nodes[node].cluster_addr? } else { writes })?;
+        Some(Connection { node, endpoints, opened, writes, reads })
+    }
+
+    fn usual_via(&self) -> Via {
+        if self.is_direct { Via::Direct } else { Via::Gateway }
     }
 
     fn mode(&self) -> Mode {
@@ -203,7 +341,7 @@ impl<'a> Session<'a> {
         }
     }
 
-    fn exchange(&mut self, commands: Vec<impl Into<Ask>>, waits: bool) -> Vec<Answer> {
+    fn exchange(&mut self, commands: Vec<impl Into<Ask>>, via: Via, waits: bool) -> Vec<Answer> {
         let (load, mode) = (self.stage.load, self.mode());
         let Some(connection) = self.connections.first_mut() else {
             return vec![Answer::Lost; commands.len()];
@@ -240,7 +378,16 @@ impl<'a> Session<'a> {
         }
         let replies = calls.iter().map(|call| call.1.clone()).collect();
         let (client, tie) = (self.client, std::mem::take(&mut self.tie));
-        load.recorder.add(&Entry::Batch(Batch { client, node, tie, mode, opened, sent, calls }));
+        load.recorder.add(&Entry::Batch(Batch {
+            client,
+            node,
+            tie,
+            mode,
+            via,
+            opened,
+            sent,
+            calls,
+        }));
         replies
     }
 }

@@ -86,6 +86,8 @@ impl<'a> Session<'a> {
             1..3 => format!("HGET {group}{HASH} field"),
             3..6 => format!("LLEN {group}{LOG}"),
             6 => format!("MGET {group}{} {group}{}", TWINS[0], TWINS[1]),
+            // A cluster client names only one slot in a command.
+            _ if self.is_direct => format!("MGET {group}{COUNTER} {group}{}", TWINS[0]),
             _ => format!("MGET {group}{COUNTER} {}{}", self.group(), TWINS[0]),
         }
     }

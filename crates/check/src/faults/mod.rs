@@ -135,6 +135,7 @@ impl Act<'_> {
             Kind::PauseRegion => self.pause(region),
             Kind::Restart => self.restart(),
             Kind::SlowNode => self.slow_node(),
+            Kind::Stutter => self.stutter(),
             Kind::Replace => self.replace(),
             Kind::ClockDayAhead => self.skew_node(DAY_MILLIS),
             Kind::ClockDayBehind => self.skew_node(-DAY_MILLIS),

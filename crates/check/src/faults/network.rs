@@ -98,7 +98,7 @@ impl Act<'_> {
     /// What a region must do to go on writing to Redis while it cannot reach the primary.
     pub(super) fn fail_over(&mut self) -> Result<()> {
         let index = if self.strike.region == 0 { self.strike.other } else { self.strike.region };
-        let (region, routes) = (REGIONS[index], &self.injector.load.routes);
+        let (region, endpoints) = (REGIONS[index], &self.injector.load.endpoints);
         let replica = self.cluster.peer_addr(region, region)?;
         let primary = self.cluster.peer_addr(region, REGIONS[0])?.port().to_string();
         let follow = |whom: [&str; 2]| {
@@ -109,9 +109,9 @@ impl Act<'_> {
         self.region = region;
         self.set_links(&[cut(region, None, false)])?;
         follow(["NO", "ONE"])?;
-        let usual = std::mem::replace(&mut routes.write().unwrap()[index].writes, replica);
+        let usual = std::mem::replace(&mut endpoints.write().unwrap()[index].writes, replica);
         self.cut_region()?;
-        routes.write().unwrap()[index].writes = usual;
+        endpoints.write().unwrap()[index].writes = usual;
         follow(["127.0.0.1", &primary])
     }
 }

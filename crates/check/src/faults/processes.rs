@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::process::Command;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lab::local::{Cluster, free_ports};
@@ -74,6 +75,16 @@ impl Act<'_> {
         })
     }
 
+    pub(super) fn stutter(&mut self) -> Result<()> {
+        self.repeat(|act| {
+            act.cluster.pause(act.node)?;
+            thread::sleep(Duration::from_millis(150));
+            act.cluster.resume(act.node)?;
+            thread::sleep(Duration::from_millis(50));
+            Ok(())
+        })
+    }
+
     /// Clients go on using the old process. Afterwards the double is replaced in its turn, by an
     /// empty disk at the first address.
     pub(super) fn replace(&mut self) -> Result<()> {
@@ -110,7 +121,7 @@ impl Act<'_> {
         let text = fs::read_to_string(self.cluster.config_path())?;
         let mut text = text.replace(&format!("data/{}\"", self.node), &format!("data/{name}\""));
         let addresses = [&old.client, &old.peer, old.http.as_ref().context("no HTTP address")?];
-        for (address, port) in addresses.into_iter().zip(free_ports(1)?..) {
+        for (address, port) in addresses.into_iter().chain(&old.cluster).zip(free_ports(1)?..) {
             text = text.replace(&format!("\"{address}\""), &format!("\"127.0.0.1:{port}\""));
         }
         Ok(text)

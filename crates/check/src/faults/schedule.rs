@@ -19,6 +19,8 @@ pub enum Kind {
     Stop,
     /// A node that runs a quarter of the time
     SlowNode,
+    /// A node is stopped for 150 ms in every 200
+    Stutter,
     CutRegion,
     CutLink,
     /// A region hears the others, but is not heard

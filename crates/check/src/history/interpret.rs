@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Access, History, KeyId, Kind, Oddity, Op, OpId, Outcome};
 use crate::keys::{self, LOG, TWINS};
-use crate::record::{Answer, Ask, Batch, Call, Tie};
+use crate::record::{Answer, Ask, Batch, Call, Tie, Via};
 
 /// What carries over from one batch to a later one.
 #[derive(Default)]
@@ -44,7 +44,9 @@ impl History {
         if batch.tie == Tie::Fresh {
             self.memory.fuses.remove(&batch.client);
         }
-        for call in &batch.calls {
+        self.judge_redirects(batch, line, watched.is_some());
+        for call in batch.calls.iter().filter(|call| call.1.redirect().is_none()) {
+            self.direct_calls += usize::from(batch.via != Via::Gateway);
             match &call.0 {
                 Ask::Transaction { commands, .. } => {
                     self.add_transaction(batch, line, call, commands, watched)?;

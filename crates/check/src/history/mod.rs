@@ -1,6 +1,7 @@
 //! The record, boiled down to numbered operations, versions and items for the judge.
 
 mod interpret;
+mod redirects;
 
 use std::path::PathBuf;
 
@@ -98,6 +99,8 @@ pub enum Oddity {
     /// Twins that differ, or a transaction that ran although its watched key had changed.
     Transaction,
     Once,
+    /// A redirect that would put a pipeline out of order, or leave a hole in it.
+    Pipeline,
     /// A key that was set, and is gone without a `DEL` or an expiry.
     Vanished,
     Incident,
@@ -126,6 +129,8 @@ pub struct History {
     pub twins_compared: usize,
     pub watches_passed: usize,
     pub once_repeats: usize,
+    pub direct_calls: usize,
+    pub redirects: usize,
     pub final_reads: usize,
     key_ids: FxHashMap<String, KeyId>,
     item_ids: FxHashMap<String, ItemId>,

@@ -86,6 +86,7 @@ impl Judge<'_> {
                 Oddity::Reply => Promise::Errors,
                 Oddity::Transaction => Promise::Atomic,
                 Oddity::Once => Promise::Once,
+                Oddity::Pipeline => Promise::Pipelines,
                 Oddity::Vanished => Promise::Saved,
                 Oddity::Incident => Promise::Recovery,
             };
@@ -104,6 +105,16 @@ impl Judge<'_> {
         self.verdicts.saw(Promise::Atomic, history.twins_compared, "looks at twins", 10);
         self.verdicts.saw(Promise::Atomic, history.watches_passed, "commits under WATCH", 1);
         self.verdicts.saw(Promise::Once, history.once_repeats, "repeated replies", 3);
+        if history.direct_calls > 0 {
+            self.verdicts.saw(
+                Promise::Errors,
+                history.direct_calls,
+                "calls on the direct route",
+                1,
+            );
+            let needed = usize::from(history.shards() > 1);
+            self.verdicts.saw(Promise::Errors, history.redirects, "redirects", needed);
+        }
         let with =
             |outcome| self.count(|op| op.writes() && op.verb != "MULTI" && op.outcome == outcome);
         let counts = [Outcome::Refused, Outcome::Full, Outcome::Unknown].map(with);

@@ -28,5 +28,6 @@ pub use jobs::Verdict;
 pub use plan::{LoadKind, Part, Plan, Preload, Route, TimedFault};
 pub use record::{FaultMark, Record};
 pub use report::{ALL, GeneratorHealth, Phase, Report, Row, Table};
+pub use route::SlotMap;
 pub use run::run;
 pub use tally::{Class, Misses};

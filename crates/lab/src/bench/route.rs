@@ -26,7 +26,7 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// One region's servers, and the slots that each is believed to serve.
-pub(super) struct SlotMap {
+pub struct SlotMap {
     servers: Vec<SocketAddr>,
     /// For each slot, an index into `servers`.
     owners: Vec<AtomicUsize>,
