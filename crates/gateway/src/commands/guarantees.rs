@@ -12,8 +12,10 @@ use crate::words::is;
 /// A held write must be answered while its shard still remembers the session.
 const MAX_HOLD: Duration = SESSION_LIFE.checked_div(2).unwrap();
 
+/// Cluster clients send this by themselves, to be allowed to read from a replica. So on the cluster
+/// address it is no sign that the application accepts stale reads.
 pub fn readonly(call: &mut Call, _: &[Bytes]) -> Handled {
-    call.profile.allows_stale_reads = true;
+    call.profile.allows_stale_reads = !call.profile.entrance.is_cluster();
     Ok(Reply::OK.into())
 }
 

@@ -87,7 +87,8 @@ pub const COMMANDS: &[LocalCommand] = &[
              "Names this region's node for each slot. Only on the cluster address."),
 
     row(OURS, "readonly", 1, Refused, guarantees::readonly).alone()
-        .doc("", "Allows stale reads while this node is cut off from a shard's majority."),
+        .doc("", "Allows stale reads while this node is cut off from a shard's majority. \
+             Does nothing on the cluster address."),
     row(OURS, "readwrite", 1, Refused, guarantees::readwrite).alone()
         .doc("", "Ends READONLY."),
     row(OURS, "wb.hold", 2, Refused, guarantees::hold).alone().needs(Some(Role::ReadWrite))
