@@ -34,6 +34,13 @@ acknowledgement cannot reach ap sooner than 145 ms after the envelope left us-we
 
 So a replica allows for itself only as long as the quickest lane takes. On a network of equal RTTs the two forms are the same.
 
+### Then both, by turns
+
+That choice was made on the hot queue, which has no reads. In `mixed` the top keys are written hundreds of times a second from
+every region, so eu and ap always have a write of their own pending, and every read of such a key there would wait 18 or 28 ms.
+The target is 2. Neither form is best for both loads, so a replica now takes the longer head start for a minute after a read has
+had to wait for a write. A shard of queues keeps the quicker failover, and a shard with hot keys gets its reads.
+
 ## What else it had to cover
 
 - **The heartbeat interval.** With three replicas an envelope is saved everywhere after about one one-way trip, so a promise

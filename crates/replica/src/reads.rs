@@ -274,7 +274,10 @@ impl Reads {
             Err(_) if !view.is_in_touch() => self.answer_stale(&read, view),
             Err(Obstacle::Quorum) => self.for_quorum.add(span(read.arrived), read),
             Err(Obstacle::Horizon) => self.for_horizon.add(floor, read),
-            Err(Obstacle::Write(time)) => self.for_write.add(time, read),
+            Err(Obstacle::Write(time)) => {
+                view.order.note_contended_read(view.now);
+                self.for_write.add(time, read);
+            }
         }
     }
 

@@ -16,7 +16,12 @@ fn ms(millis: u64) -> Duration {
 }
 
 fn experiment(replicas: usize, rtts: Rtts, trouble: Trouble, load: f64) -> Experiment {
-    Experiment { config: Config::new(0, replicas, 1), rtts, trouble, length: ms(2000), load }
+    Experiment {
+        rtts,
+        length: ms(2000),
+        load,
+        ..Experiment::new(Config::new(0, replicas, 1), trouble)
+    }
 }
 
 /// A running shard whose replicas are all `rtt` apart.
@@ -50,6 +55,25 @@ fn every_envelope_is_final_before_its_time() {
             let longest = outcome.final_lags.last().unwrap();
             assert!(longest.is_zero(), "{longest:?}: {replicas} {rtts:?}");
         }
+    }
+}
+
+fn contended(trouble: Trouble) -> Experiment {
+    Experiment { has_contended_reads: true, ..experiment(4, DEFAULT_RTTS, trouble, 0.2) }
+}
+
+#[test]
+fn far_replicas_keep_contended_reads_from_waiting() {
+    let longest_wait = |it: Experiment| *it.run().unwrap().final_lags.last().unwrap();
+    assert!(longest_wait(experiment(4, DEFAULT_RTTS, Trouble::None, 0.2)) > ms(20));
+    assert_eq!(longest_wait(contended(Trouble::None)), ms(0));
+}
+
+#[test]
+fn their_longer_head_start_keeps_a_failover_under_350_ms() {
+    for trouble in (0..4).flat_map(|region| [Trouble::Kill(region), Trouble::Cut(region)]) {
+        let slowest = contended(trouble).run().unwrap().slowest();
+        assert!(slowest < ms(350), "{trouble:?}: {slowest:?}");
     }
 }
 

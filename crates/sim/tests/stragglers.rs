@@ -12,7 +12,12 @@ fn ms(millis: u64) -> Duration {
 }
 
 fn experiment(replicas: usize, rtts: Rtts, trouble: Trouble, load: f64) -> Experiment {
-    Experiment { config: Config::new(0, replicas, 1), rtts, trouble, length: ms(16_000), load }
+    Experiment {
+        rtts,
+        length: ms(16_000),
+        load,
+        ..Experiment::new(Config::new(0, replicas, 1), trouble)
+    }
 }
 
 /// The trouble lasts from 4 s to 12 s, which is longer than a closed lane waits to keep pace.

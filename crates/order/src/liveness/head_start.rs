@@ -5,16 +5,19 @@
 //! margin. The author's promises then also reach every replica before the clock does, and a read
 //! does not wait for the horizon. A wrong head start costs time, and never safety.
 //!
-//! The head start follows from the RTTs alone, and each RTT is the least of the last second or two.
-//! Nothing that the head start causes can change it, and neither load nor a stutter inflates it.
+//! The head start follows from the RTTs, and each RTT is the least of the last second or two, so
+//! neither load nor a stutter inflates it.
 
 use std::time::Duration;
 
 use crate::order::Order;
-use crate::{Config, MAX_REPLICAS};
+use crate::{Config, MAX_REPLICAS, Now};
 
 /// Where saving an envelope takes less than this, the margin shrinks in proportion.
 const FULL_MARGIN_FROM: Duration = Duration::from_millis(50);
+
+/// How long a replica expects more contended reads after the last one.
+const CONTENTION_LASTS: Duration = Duration::from_secs(60);
 
 /// The one-way delay between each pair of the replicas that count, where it is known.
 pub(crate) type Delays = [[Option<Duration>; MAX_REPLICAS]; MAX_REPLICAS];
@@ -23,6 +26,7 @@ pub(crate) type Delays = [[Option<Duration>; MAX_REPLICAS]; MAX_REPLICAS];
 pub(crate) struct HeadStart {
     length: Duration,
     outlasts_heartbeat: bool,
+    contended_until: Duration,
 }
 
 impl HeadStart {
@@ -37,7 +41,8 @@ impl HeadStart {
     /// Works the head start out afresh. It stays as it was while no majority is in reach.
     pub fn review(&mut self, order: &Order) {
         let (config, delays) = (&order.config, &order.delays());
-        let Some(saved) = time_to_save(config, delays) else { return };
+        let has_contended_reads = order.now.mono < self.contended_until;
+        let Some(saved) = time_to_save(config, delays, has_contended_reads) else { return };
         let heartbeat_interval = order.next_heartbeat_interval();
         self.outlasts_heartbeat = heartbeat_interval <= saved;
         let farthest = delays[config.me].into_iter().flatten().max().unwrap_or_default();
@@ -52,6 +57,11 @@ impl HeadStart {
 }
 
 impl Order {
+    /// Says that a read here has had to wait for a write to its key.
+    pub fn note_contended_read(&mut self, now: Now) {
+        self.head_start.contended_until = now.mono + CONTENTION_LASTS;
+    }
+
     /// How far ahead of the wall clock this replica stamps, promises and vouches.
     pub fn head_start(&self) -> Duration {
         self.head_start.length
@@ -60,13 +70,16 @@ impl Order {
 
 /// How long it takes until every replica knows that one of my envelopes is saved.
 ///
-/// A far replica is the last to learn that of its own envelopes, and it allows for itself only as
-/// long as the quickest lane takes. Any lead of one lane over another is added to the first lane's
-/// writes whenever the second fails or is late.
-fn time_to_save(config: &Config, delays: &Delays) -> Option<Duration> {
+/// A far replica is the last to learn that of its own envelopes, and until then its reads of their
+/// keys wait. But any lead of one lane over another is added to the first lane's writes whenever the
+/// second fails or is late. So it allows for itself in full only while it has such reads.
+fn time_to_save(config: &Config, delays: &Delays, has_contended_reads: bool) -> Option<Duration> {
     let replicas = || 0..config.replicas;
     let known_at = |author, observer| known_saved_at(config, delays, author, observer);
     let everywhere = |author| replicas().filter_map(|it| known_at(author, it)).max();
+    if has_contended_reads {
+        return everywhere(config.me);
+    }
     let at_peers = config.others().filter_map(|it| known_at(config.me, it)).max();
     let quickest = replicas().filter_map(everywhere).min();
     everywhere(config.me).min(at_peers.max(quickest))

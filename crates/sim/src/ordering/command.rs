@@ -146,7 +146,9 @@ impl Latency {
                 continue;
             }
             let (length, load) = (Duration::from_secs(self.seconds), (self.rate / 1000.0).min(1.0));
-            match (Experiment { config: self.config(), rtts, trouble, length, load }).run() {
+            match (Experiment { rtts, length, load, ..Experiment::new(self.config(), trouble) })
+                .run()
+            {
                 Ok(outcome) => print_row(&name, &outcome, self.replicas.into()),
                 Err(violation) => {
                     println!("{name} breaks {violation}");

@@ -105,6 +105,8 @@ pub struct Experiment {
     pub length: Duration,
     /// The chance that a region has a write in any one millisecond.
     pub load: f64,
+    /// Whether every region reads keys that are being written.
+    pub has_contended_reads: bool,
 }
 
 #[derive(Debug, Default)]
@@ -166,12 +168,17 @@ impl Experiment {
             trouble,
             length: Duration::from_secs(20),
             load: 0.5,
+            has_contended_reads: false,
         }
     }
 
     pub fn run(&self) -> Result<Outcome, Violation> {
         let mut world = self.build()?;
         let replicas = self.config.replicas;
+        if self.has_contended_reads {
+            (0..replicas).for_each(|region| world.call(region, Order::note_contended_read));
+            world.run_for(WARM_UP)?;
+        }
         let mut outcome = Outcome::default();
         let mut clients: Vec<Clients> = (0..replicas).map(|_| Clients::default()).collect();
         let mut thaw = [Duration::ZERO; MAX_REPLICAS];
