@@ -18,6 +18,9 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 
 **Clients and commands**
 
+- [visible-time.md](visible-time.md): linearizable reads without a round trip, and all that they replaced
+- [gateway-layers.md](gateway-layers.md): the gateway in layers, and answering within 1.5 s
+- [cluster-address.md](cluster-address.md): letting clients route, with no agreement on who is alive
 - [sessions-not-op-ids.md](sessions-not-op-ids.md): exactly once by numbered batches
 - [runs-across-shards.md](runs-across-shards.md): one time for a pipeline that spans shards
 - [stamps.md](stamps.md): rounds that kept failing at 60 shards, and asking one replica instead

@@ -1,0 +1,43 @@
+# Letting clients route
+
+**Each node has a second address on which it is a Redis Cluster master. What it tells clients is only advice, so nodes need not agree
+on it.** This stands.
+
+## The problem
+
+With 60 shards, 59 commands in 60 were forwarded. Replies on a connection come in order, so each waited behind the slowest machine that
+its connection had just used. On 64 to 96 VMs, reads took 3 to 9 times as long as Redis's.
+
+## No agreement on who is alive
+
+Redis Cluster votes on who owns a slot, because only the owner may serve it. Here any node may, and linearizable reads make it safe for
+a client to change node for each command. So a node redirects only to a neighbour that hosts the shard and is taking writes, and otherwise
+serves the key itself. A node never redirects a shard that it hosts, so redirects cannot loop, however much the nodes' views differ.
+
+An idle link costs nothing, and so does not notice that its peer is paused. A node that has had a cluster client therefore pings each
+home once a second. We thought of serving the first command and using it as the probe. But `CLUSTER SLOTS` would then have named dead nodes.
+
+## `MOVED` and a pipeline's order
+
+A client repeats a redirected command elsewhere, without telling its caller. That can break a pipeline in two ways.
+
+1. **The home fails between two commands.** The first is redirected and the second is served here, so the second runs first.
+2. **The home returns between two commands.** The first is served here and fails. The second is redirected and succeeds, which leaves a hole.
+
+For the second, a redirect waits until the connection's earlier writes are answered. For the first we considered:
+
+| | Why not |
+|---|---|
+| Redirect that shard for the rest of the connection's life | A client loops between a dead home and a neighbour that stands in for it. |
+| Close the connection | go-redis then repeats the whole pipeline, with the writes that were applied. |
+| Until the input pauses, as after a failed write | ioredis shares one connection, which never pauses. It also needs a timer. |
+| **For commands that arrive within 500 ms** | A client may be sent to a dead node for that long. |
+
+Three kinds of command are never redirected. The other node would know nothing of a `WATCH`, so a redirected `EXEC` would run
+unguarded. Not every client knows where `WB.ONCE` has its key. And a strict pipeline's order holds only on one connection.
+
+## Commands that name no key
+
+A cluster client sends `DBSIZE` or `SCAN` to every master and adds up. A dead node's slots are divided among four neighbours, but
+shards cannot count part of themselves. So the neighbour that has the shard's first slot answers for all of it, and the sum is right.
+A cursor carries seven bits of a hash of the node's share, so that a scan fails, 127 times in 128, if the share has changed under it.

@@ -1,0 +1,51 @@
+# The gateway in layers
+
+**The gateway is four layers that call only downward, and a command's life is one enum.** This stands.
+
+## The problem
+
+Reviewers could not pick the gateway up. Its files were short, but nearly all of them were `impl Client` or `impl Context`, so
+any line could change any field. A command's state was spread over several flags and queues, its modules imported each other in a
+cycle, and testing a transition took a replica.
+
+## What we built
+
+| Layer | Knows | Does not know |
+|---|---|---|
+| `connection`, `commands` | bytes, logins, `MULTI` | shards |
+| `plan` | which slots a command needs | which shard owns them |
+| `pipeline` | the order of one connection's commands | sockets, links |
+| `shards` | sessions, links, failover | commands, connections |
+
+The lowest layer takes a `Ticket` with each request and hands it back with the result, so it never calls up. The one place where it
+used to is a resend, which needs the ops from the pipelines. It now returns the tickets, and its caller fetches the ops.
+
+`pipeline/command.rs` has every transition of `Stage`. The golden scripts in `crates/gateway/tests/scripts` play the replicas by hand.
+
+A plan names slots, and the slot map is consulted when it is sent. Redirects for cluster clients were the first use of that.
+
+## It did not get shorter
+
+The aim was a fifth less than the 14,834 lines that `gateway` and `node` had. After the redesign the two, with the new `host`, were
+about as long as before. `gateway` itself grew by a sixth, though it lost features: private state costs accessors, and each type has
+a sentence that says what it is for. `node` lost the grid and its copy of the glue, but gained foundings and the clock's links.
+
+## Answering within 1.5 s
+
+Jedis's cluster client sends a command again after 2 s, so the bound on a write's answer fell from 2.5 s to 1.5.
+
+A write that gets `UNKNOWN` must not take effect after its client's next write. So a copy of a batch is valid for 700 ms, and none is sent
+later than 700 ms before the deadline. That has a price: a write which has waited 700 ms behind its own pipeline is refused unsent. The
+simulator sees it in about one rolling restart in 100, with five regions and a node that has just started.
+
+A bulk load hit the same limit, because a deadline runs from when a command is parsed, and the gateway parsed 32 MiB ahead.
+
+| | Result |
+|---|---|
+| Stop parsing at 2 MiB unsent | A 6 MB pipeline in an outage got a fresh deadline for each 2 MiB, and its last write was answered after 1.9 s. One stormy seed in 500 caught it. |
+| **The same, but only while a working shard's window is full** | A bulk load is slowed and not refused, and an outage is answered in one go. |
+
+## What we meant to remove, and kept
+
+Rounds ask far shards first and near ones afterwards. We planned to ask all at once. But a reservation holds up its shard's writes
+for as long as it lasts, and the near shards would then be held for a trip to another region.
