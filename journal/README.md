@@ -50,6 +50,7 @@ An entry describes the code as it was then; [docs/](../docs/README.md) describes
 - [two-sides.md](two-sides.md): a thread for the gateway, and what the peak ran into next
 - [grid.md](grid.md): 14 packets a turn in place of 118, by way of a node that nobody relies on, and why it was removed
 - [starved.md](starved.md): what a starved or restarting node costs the others
+- [event-loop.md](event-loop.md): always two threads, a pure core between them, and one rule for pacing
 - [pacing.md](pacing.md): waking less on a crowded machine, and not sleeping on a roomy one
 
 **Storage**

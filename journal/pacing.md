@@ -1,5 +1,7 @@
 # Waking less on a crowded machine, and not sleeping on a roomy one
 
+The threads and their pacing have since changed: see [event-loop.md](event-loop.md).
+
 ## 240 nodes on 32 cores
 At `a3c32ad` they idled at 7.1 cores with their proxies. Under 150,000 ops/s and a hot queue they
 collapsed: 2 pops a second, and 836 seals in the logs. With 60 shards nothing batches by itself. Each

@@ -1,5 +1,7 @@
 # A thread for the gateway, and what the peak ran into next
 
+The threads and their pacing have since changed: see [event-loop.md](event-loop.md).
+
 At 500,000 pops a second the one loop was 83 to 93% busy, and the p99 was up to 1,128 ms
 ([peak-throughput.md](peak-throughput.md)). Latencies here are in ms for us-east / us-west / eu / ap, from a
 32-core virtual machine that ran nothing else, with the variants taking turns. Costs for each operation

@@ -9,6 +9,7 @@
 //! signals      leaving, and reloading the cluster file
 //! serve        the gateway's thread and the replicas', and the loop that each runs
 //! poller       sleeping until a socket is ready, or until the `alarm` rings
+//! pace         whether a thread sleeps, spins or rests between its turns
 //! settings     from the cluster file to each state machine's settings
 //! clients      client sockets, and whether a pop's reply was delivered
 //! links        connections to other nodes
@@ -33,6 +34,7 @@ pub mod http;
 pub mod init;
 mod links;
 pub mod net;
+mod pace;
 mod passwords;
 mod poller;
 pub mod redis_client;

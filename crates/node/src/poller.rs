@@ -11,6 +11,7 @@ use mio::{Events, Poll, Registry, Token, Waker};
 use crate::Wake;
 use crate::alarm::Alarm;
 use crate::clock::Clock;
+use crate::pace::Pace;
 
 /// A gap this long means that the process was paused, and the sockets may hold news.
 pub const PAUSE: Duration = Duration::from_millis(20);
@@ -19,9 +20,7 @@ pub const ACCEPTS_MAX: usize = 32;
 
 pub struct Poller {
     clock: Clock,
-    /// The least time between the starts of two turns, unless the first has left work over.
-    turn_interval: Duration,
-    last_turn: Duration,
+    pace: Pace,
     poll: Poll,
     alarm: Alarm,
     events: Events,
@@ -29,13 +28,13 @@ pub struct Poller {
 
 impl Poller {
     /// Also returns the function with which other threads end a wait.
-    pub fn new(clock: Clock, turn_interval: Duration) -> io::Result<(Poller, Wake)> {
+    pub fn new(clock: Clock, pace: Pace) -> io::Result<(Poller, Wake)> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), Source::Wake.token())?;
         let wake = Arc::new(move || waker.wake().expect("the poll outlives every thread"));
         let alarm = Alarm::new(poll.registry(), Source::Wake.token())?;
         let events = Events::with_capacity(1024);
-        Ok((Poller { clock, turn_interval, last_turn: Duration::ZERO, poll, alarm, events }, wake))
+        Ok((Poller { clock, pace, poll, alarm, events }, wake))
     }
 
     pub fn registry(&self) -> &Registry {
@@ -48,21 +47,37 @@ impl Poller {
         mut due: Duration,
         mut handle: impl FnMut(Duration, Source, &Event),
     ) -> Duration {
-        if !due.is_zero() && !self.turn_interval.is_zero() {
-            thread::sleep((self.last_turn + self.turn_interval).saturating_sub(self.clock.mono()));
+        let began = self.clock.mono();
+        let has_work = due.is_zero();
+        let mut spin_until = began;
+        match self.pace {
+            Pace::Spin(time) => spin_until += time,
+            Pace::Rest(rest) if !has_work => thread::sleep(rest.ends_at().saturating_sub(began)),
+            Pace::Rest(_) | Pace::Sleep => {}
         }
         loop {
             let before = self.clock.mono();
-            let timeout =
-                if due > before { self.alarm.set(before, due) } else { Some(Duration::ZERO) };
+            let spins = before < due.min(spin_until);
+            let timeout = if spins || before >= due {
+                Some(Duration::ZERO)
+            } else {
+                self.alarm.set(before, due)
+            };
             let result = self.poll.poll(&mut self.events, timeout);
+            if spins && self.events.is_empty() {
+                thread::yield_now();
+                continue;
+            }
             let now = self.clock.mono();
+            let ready = self.events.iter().count();
             self.events.iter().for_each(|event| handle(now, Source::of(event.token()), event));
-            let has_seen_all = self.events.iter().count() < self.events.capacity();
+            let has_seen_all = ready < self.events.capacity();
             let was_paused = now >= due.max(before) + PAUSE;
             match result {
                 Ok(()) if has_seen_all && !was_paused => {
-                    self.last_turn = now;
+                    if !has_work && let Pace::Rest(rest) = &mut self.pace {
+                        rest.note_turn(now, ready);
+                    }
                     return now;
                 }
                 Err(error) if error.kind() != ErrorKind::Interrupted => {

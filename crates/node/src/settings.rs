@@ -9,11 +9,14 @@ use cluster::{Config, ReadProof, slots_of};
 
 use crate::net::hello::Identity;
 use crate::net::tls::ClientTls;
+use crate::pace::{Pace, Rest};
 
-/// With 5 GB, about a minute of a hot queue. A restart takes 20 s.
+/// The log that is kept for an absent peer, as a share of the shard's data. With 5 GB that is about a
+/// minute of a hot queue, and a restart takes 20 s.
 const RETAINED_SHARE: f64 = 0.125;
 /// The default commit margin is this plus the batch interval.
 const UNBATCHED_MARGIN: Duration = Duration::from_millis(7);
+const SPIN: Duration = Duration::from_micros(200);
 
 pub fn load(path: &Path, name: &str) -> Result<(Identity, Option<ClientTls>)> {
     let config = Config::load(path)?;
@@ -27,8 +30,8 @@ pub fn gateway(config: &Config, me: usize) -> gateway::Config {
     gateway.generation = config.nodes[me].generation;
     gateway.limits.max_bulk_bytes = config.limits.max_value;
     gateway.limits.max_request_bytes = config.limits.max_request;
-    (gateway.max_clients, gateway.max_memory) =
-        (config.limits.max_clients, config.limits.max_memory);
+    gateway.max_clients = config.limits.max_clients;
+    gateway.max_memory = config.limits.max_memory;
     gateway.slow_after = config.tuning.slow_after.unwrap_or(gateway.slow_after);
     gateway.busy_tick = gateway.busy_tick.max(turn_interval(config) * 3);
     gateway.directory = config.directory(me);
@@ -56,9 +59,26 @@ fn batch_interval(config: &Config) -> Duration {
     config.tuning.batch_interval.unwrap_or(fitting)
 }
 
-/// Waking for a message costs several times as much as handling it. So where nodes share a core, each
-/// lets messages gather between its turns.
-pub fn turn_interval(config: &Config) -> Duration {
+/// The gateway thread also spins, if it forwards reads and the node has a second core.
+pub fn gateway_pace(config: &Config, me: usize) -> Pace {
+    let forwards = config.nodes[me].shards.len() < config.shard_count();
+    let usual_spin = if forwards && cores() >= 2.0 { SPIN } else { Duration::ZERO };
+    let spin = config.tuning.spin.unwrap_or(usual_spin);
+    match replica_pace(config) {
+        Pace::Sleep if !spin.is_zero() => Pace::Spin(spin),
+        pace => pace,
+    }
+}
+
+/// A node that shares a core with others rests between its turns.
+pub fn replica_pace(config: &Config) -> Pace {
+    match turn_interval(config) {
+        Duration::ZERO => Pace::Sleep,
+        interval => Pace::Rest(Rest::up_to(interval)),
+    }
+}
+
+fn turn_interval(config: &Config) -> Duration {
     let nodes_per_core = if cores() < 0.5 { (1.0 / cores()).min(8.0) } else { 0.0 };
     config.tuning.turn_interval.unwrap_or(Duration::from_micros(1250).mul_f64(nodes_per_core))
 }
@@ -89,11 +109,13 @@ pub fn order(config: &Config, shard: usize, lane: usize) -> order::Config {
     let address = crc32fast::hash(node.peer.as_str().as_bytes());
     order.address = u64::from(node.generation) << 32 | u64::from(address);
     let batch = batch_interval(config);
-    (order.sync_gap, order.beat_gap) = (batch, batch.max(order.beat_gap));
+    order.sync_gap = batch;
+    order.beat_gap = order.beat_gap.max(batch);
     order.active_beat = order.active_beat.max(batch * 2);
     order.idle_beat = order.idle_beat.max(batch * 3);
     if let Some(interval) = config.tuning.heartbeat_interval {
-        (order.idle_beat, order.active_beat) = (interval, order.active_beat.min(interval));
+        order.idle_beat = interval;
+        order.active_beat = order.active_beat.min(interval);
     }
     order.commit_margin = config.tuning.commit_margin.unwrap_or(UNBATCHED_MARGIN + batch);
     order.patience = config.tuning.suspect_after.unwrap_or(order.patience);

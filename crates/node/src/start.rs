@@ -43,8 +43,8 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     let folder = ManuallyDrop::new(DataFolder::open(config, name)?);
 
     let clock = Clock::start();
-    let (replica_poller, wake_replicas) = Poller::new(clock, settings::turn_interval(config))?;
-    let (gateway_poller, wake_gateway) = Poller::new(clock, settings::turn_interval(config))?;
+    let (replica_poller, wake_replicas) = Poller::new(clock, settings::replica_pace(config))?;
+    let (gateway_poller, wake_gateway) = Poller::new(clock, settings::gateway_pace(config, *me))?;
     let (to_replicas, from_gateway) = mailbox(wake_replicas.clone());
     let (to_gateway, from_replicas) = mailbox(wake_gateway.clone());
     let passwords = Passwords::new(&config.users, wake_gateway.clone())?;

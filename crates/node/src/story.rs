@@ -1,4 +1,4 @@
-//! A replica's turns of fate as log lines. `event` is a stable name to search for; the message
+//! Logs a replica's seals, rejoins and other changes of state. `event` is a stable name to search for; the message
 //! says what it means for clients.
 
 use std::time::Duration;
@@ -15,7 +15,7 @@ pub struct Story {
     lane: usize,
     /// The shard's nodes, by lane.
     names: Vec<String>,
-    /// Since when it has lacked each, if it does.
+    /// Since when it has heard no majority, and since when it has been behind, if it is so now.
     without_majority: Option<Duration>,
     behind: Option<Duration>,
     /// For each lane, when it was suspected here, until its seal is known.

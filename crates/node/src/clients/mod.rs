@@ -20,8 +20,9 @@ use crate::net::tls::ClientTls;
 use crate::net::{ReadBuffer, Socket};
 use crate::poller::Source;
 
-/// How long one turn may read from clients. The links get the loop back after that.
-const READ_SLICE: Duration = Duration::from_millis(1);
+/// How long one turn may read from clients. Workers that wait for the same commit are answered
+/// together and ask again together. Long slices would keep them in that lump, and they would queue.
+const READ_SLICE: Duration = Duration::from_micros(100);
 /// Writing costs more than reading, and replies must not pile up behind requests.
 const WRITE_SLICE: Duration = READ_SLICE.saturating_mul(3);
 const WRITE_BYTES_MAX: usize = 256 << 10;

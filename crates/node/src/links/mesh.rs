@@ -56,7 +56,7 @@ impl Mesh {
         Mesh { me, names: config.nodes.iter().map(|node| node.name.clone()).collect(), pairs }
     }
 
-    /// Where to send.
+    /// The links on which to send a message for this route.
     pub fn links(&self, route: Route) -> impl Iterator<Item = LinkId> + use<> {
         let Pair { dialled, accepted, .. } = self.pairs[&route];
         let links =
@@ -64,7 +64,7 @@ impl Mesh {
         links.into_iter().flatten()
     }
 
-    /// The link that will last.
+    /// The link that remains if both ends have dialled.
     pub fn link(&self, route: Route) -> Option<LinkId> {
         let Pair { dialled, accepted, .. } = *self.pairs.get(&route)?;
         if self.me < route.node { dialled.or(accepted) } else { accepted.or(dialled) }

@@ -7,9 +7,9 @@
 //!
 //! ```text
 //! link      one connection: handshake, frames, deadlines
-//! table     all connections, and whose turn it is
+//! table     all connections, and which of them are ready
 //! mesh      re-dials between replicas (a gateway re-dials for itself)
-//! network   those together, with the listener
+//! network   the table and the mesh together, with the peer port
 //! ```
 
 mod dismissals;
@@ -36,7 +36,7 @@ pub struct End {
     pub dialled: bool,
 }
 
-/// Events can still come for a link that the loop has closed.
+/// Events that were polled earlier can name a link that has since been closed.
 pub enum Event {
     Up(End),
     Frame(End, Bytes),

@@ -11,9 +11,8 @@ use sha2::{Digest, Sha256};
 
 use super::tls;
 
-/// The newest and the oldest version of the protocols between nodes that this build speaks.
+/// The version of the protocols between nodes that this build speaks.
 const VERSION: u32 = 3;
-const VERSION_MIN: u32 = 3;
 /// All that a stranger can make us buffer.
 pub const HELLO_BYTES_MAX: usize = 1024;
 
@@ -183,9 +182,9 @@ impl Identity {
 
     fn check_sender(&self, hello: &Hello) -> Result<usize, String> {
         let (cluster, name) = (&self.config.cluster, &self.config.nodes[self.me].name);
-        if !(VERSION_MIN..=VERSION).contains(&hello.version) {
+        if hello.version != VERSION {
             return Err(format!(
-                "{name} speaks versions {VERSION_MIN} to {VERSION} of the peer protocol, not {}; \
+                "{name} speaks version {VERSION} of the peer protocol, not {}; \
                  upgrade the older node",
                 hello.version
             ));

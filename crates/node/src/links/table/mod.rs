@@ -22,7 +22,7 @@ use crate::net::hello::{Identity, Kind, Route};
 use crate::net::{ReadBuffer, Resolver, Socket};
 use crate::poller::Source;
 
-/// Accepted links that have not said who they are. The oldest makes way for the next.
+/// The most accepted links that may be waiting for their hello. One more closes the oldest.
 pub const STRANGERS_MAX: usize = 256;
 /// Requests taken from all gateways in one turn. However many they send, the heartbeats must go out.
 const REQUESTS_MAX: usize = 1024;
@@ -180,7 +180,7 @@ impl Table {
         !(self.reads.is_empty() && self.writes.is_empty() && self.events.is_empty())
     }
 
-    /// Gives each readable link one bounded turn. Gateways that must wait are first in the next.
+    /// Reads a bounded amount from each ready link. Gateways that are put off go first in the next turn.
     pub fn read(&mut self, now: Duration, buffer: &mut ReadBuffer) {
         let (ready, mut put_off, mut requests) = (self.reads.len(), 0, 0);
         let mut arrivals = mem::take(&mut self.arrivals);
@@ -209,7 +209,7 @@ impl Table {
         self.arrivals = arrivals;
     }
 
-    /// Gives each link with output one bounded turn.
+    /// Writes a bounded amount to each link that has output.
     pub fn write(&mut self, now: Duration) {
         let ready = self.writes.len();
         for index in 0..ready {
