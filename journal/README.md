@@ -1,7 +1,8 @@
 # Journal
 
 One file for each design decision: the problem, the options with their numbers, and the wrong guesses.
-An entry describes the code as it was then; [docs/](../docs/README.md) describes it as it is.
+An entry describes the code as it was then; [docs/](../docs/README.md) describes it as it is. If a decision no longer
+stands, the entry's first line says what replaced it.
 
 **Ordering**
 

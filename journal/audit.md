@@ -1,5 +1,7 @@
 # An audit from the documents alone
 
+> **These audits judged an earlier contract.** [Linearizable reads](visible-time.md) have since replaced tokens, pools and connection ages; see [judging-real-time.md](judging-real-time.md).
+
 The simulators and `waybill check` were written beside the system, and could share its authors' blind
 spots. So [the audit](../audit/README.md) was written in another language, with a stock client, by
 someone who had read only the documents. The code was opened only to explain a finding.

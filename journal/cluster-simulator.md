@@ -1,5 +1,7 @@
 # The cluster simulator, and what it found
 
+> **Partly replaced.** Its judge of causal order for connections and pools gave way to [one of strict serializability](judging-real-time.md).
+
 The gateway and the replica had been reasoned about and compiled, but never run. `waybill-sim
 cluster` runs them, with the order, the keyspace, the log, checkpoints and state transfer, on 1 to 4
 shards of 1 to 5 replicas, behind Redis clients on simulated TCP. Only the event loop and its threads

@@ -1,5 +1,7 @@
 # When a region's load lands on one replica
 
+> **Replaced.** A gateway now always uses the nearest replica that works, even if it is crowded, and [cluster clients](cluster-address.md) are spread over several neighbours instead.
+
 ## The problem, and how we knew
 
 On 64 VMs at full load, cutting a whole region off hardly showed: the slowest pop elsewhere took about 500 ms. Losing

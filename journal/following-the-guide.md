@@ -1,5 +1,7 @@
 # Following the guide
 
+> **Partly replaced.** Keeping a pool on one node gave way to [linearizable reads](visible-time.md), so the example balancer has no affinity any more.
+
 **The problem.** The operations guide had been followed only on one machine, by its author, with no
 systemd and no balancer. So someone who had not seen the code followed it to the letter on eight
 two-core VMs. [The guide](../docs/operations.md#what-has-been-tried) has the results; this is what

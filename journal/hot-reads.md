@@ -1,5 +1,7 @@
 # Reads of keys that are written all the time
 
+> **Partly replaced.** Shared answers gave way to [linearizable reads](visible-time.md); reading in the near future still stands, with a floor in place of the aim.
+
 Two problems with one cause: under Zipf traffic a few keys change every millisecond, and everyone reads them.
 
 ## Reads that made each other stale for ever

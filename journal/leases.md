@@ -1,5 +1,7 @@
 # A parked pop's lease
 
+> **The rule stands, with shorter times.** To answer a write within 1.5 s, a lease now lasts 1.3 s and a copy 0.7 s.
+
 A write that got `UNKNOWN` must never take effect after a later write of its connection. For most writes
 each copy's deadline sees to that. Seed 93007534 of the cluster simulator (at `763b8af`) showed that a
 blocking pop escaped: it had parked unheard, its cancel was stuck on a stalled link, and a push served it

@@ -1,6 +1,6 @@
 # One event loop, and what a local read costs
 
-The threads and their pacing have since changed: see [event-loop.md](event-loop.md).
+> **Partly replaced.** A node now always has [two threads that run one loop](event-loop.md), and [a floor from the clock](visible-time.md) has replaced a read's age.
 
 All numbers here are from a 32-core machine that other work kept at a load average of 45 to 180. CPU
 time for each operation stayed comparable between runs that alternated. Latency did not.

@@ -1,6 +1,6 @@
 # Waking less on a crowded machine, and not sleeping on a roomy one
 
-The threads and their pacing have since changed: see [event-loop.md](event-loop.md).
+> **Replaced.** The feedback that started spinning and gathering gave way to [one rule, chosen at the start from the node's cores](event-loop.md).
 
 ## 240 nodes on 32 cores
 At `a3c32ad` they idled at 7.1 cores with their proxies. Under 150,000 ops/s and a hot queue they

@@ -1,7 +1,7 @@
 # An error must not invite a repeat of an applied write
 
 **Decision.** A command that finds its connection idle gets `UNKNOWN` in place of `TRYAGAIN` if a write behind it
-may be applied. The rule is in `gateway/src/client/retries.rs`.
+may be applied. The rule is in `Pipeline::retry_is_unsafe`.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Exactly once by numbered batches, not by an id for each op
 
+> **One detail is replaced.** The 5 s after a freeze are gone: a `WB.ONCE` now counts its age from [when it may have reached its socket](late-replies.md).
+
 ## The problem
 
 A gateway whose replica dies must send its writes through another, without any being applied twice,

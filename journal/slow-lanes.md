@@ -1,5 +1,7 @@
 # One bad link or slow node sets everyone's tail
 
+> **Partly replaced.** Every lane now has [a head start](head-starts.md), not only a far one, and a node that stutters [gives up its lane](stragglers.md).
+
 ## The problem
 
 A write waits for every open lane. To see what that costs, `waybill-sim latency rough` runs the real order

@@ -1,5 +1,7 @@
 # Closing the small print
 
+> **The decisions stand, with shorter times.** A write is now answered within 1.5 s rather than 2.5, and a silent gateway's waiters are dismissed after 1.3 s.
+
 The audit held every promise, but measured four places where the documents excused less than one would
 expect. Only the options marked as chosen were built; the others were weighed on paper.
 

@@ -1,5 +1,7 @@
 # Stamps: order across shards without holding anyone up
 
+> **The decision stands, under another name.** What this entry calls a stamp is now a *time bound*, and the grid that it mentions has been removed.
+
 ## The problem, and how we knew
 
 On 64 VMs writes took 60 ms longer at the median than on 16. We blamed packets, and built [the grid](grid.md). To

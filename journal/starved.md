@@ -1,5 +1,7 @@
 # What a starved or restarting node costs the others
 
+> **Partly replaced.** The pulse is gone, since the replicas always have a thread of their own, and a slow replica now [gives up its lane](stragglers.md).
+
 Latencies are in ms. Real processes ran on a 32-core virtual machine that ran nothing else, but whose host withheld
 up to five cores at times. Old and new took turns.
 

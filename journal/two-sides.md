@@ -1,6 +1,6 @@
 # A thread for the gateway, and what the peak ran into next
 
-The threads and their pacing have since changed: see [event-loop.md](event-loop.md).
+> **Partly replaced.** The two threads stand, but every node now has them, and [one loop and one rule for pacing](event-loop.md) have replaced the rest.
 
 At 500,000 pops a second the one loop was 83 to 93% busy, and the p99 was up to 1,128 ms
 ([peak-throughput.md](peak-throughput.md)). Latencies here are in ms for us-east / us-west / eu / ap, from a

@@ -70,8 +70,8 @@ func (s *strand) neighbours() []string {
 	return nodes[:(len(nodes)+2)/3]
 }
 
-// stutter pauses relays for about as long as a sender waits for one, so that what they held arrives
-// just before or after its second copy.
+// stutter pauses some neighbours for about as long as a gateway waits before it tries another replica,
+// so that what they held arrives just before or after its second copy.
 func (s *strand) stutter() {
 	s.withNodes(s.neighbours(), func(nodes []string) {
 		signal := func(signal syscall.Signal) {

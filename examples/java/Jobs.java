@@ -24,8 +24,8 @@ public class Jobs {
   static volatile boolean stop;
 
   static RedisClient connect(String address) {
-    // Jedis never sends a command again by itself, but its default timeout of 2 s is shorter than
-    // the 2.5 s that Waybill may take to say that a write did not get through.
+    // Jedis never sends a command again by itself, but its default timeout of 2 s is too short. It
+    // must outlast a blocking pop, and the 2 s for which Waybill counts on a client to wait.
     var config = DefaultJedisClientConfig.builder().socketTimeoutMillis(5000).build();
     return RedisClient.builder().hostAndPort(HostAndPort.from(address)).clientConfig(config).build();
   }

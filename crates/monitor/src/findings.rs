@@ -89,7 +89,7 @@ impl Kind {
             Kind::Unreachable => ("No answer from",
                 "Other replicas serve in their place. Start them, or replace their machines."),
             Kind::CutOff => ("Out of touch with a majority:",
-                "Open connections keep reading there; writes are refused or held. Check the network."),
+                "Writes there are refused or held, and only stale reads are answered. Check the network."),
             Kind::Starting => ("Starting:",
                 "A replica neither votes nor serves until enough peers have answered it."),
             Kind::Leaving => ("Leaving:", "Told to stop, and finishing the commands in flight."),
