@@ -70,3 +70,9 @@ figure. That last change has not been run at 240 nodes.
 - One dead node turned its region's links amber.
 - The first page drew its lanes as `[object HTMLSpanElement]`. Only a browser could have shown it,
   and there is now a test that runs one.
+
+## Unclaimed jobs on a page that shows no keys
+
+The page should list unclaimed jobs, but its port has no password, and keys can hold anything. We weighed a setting that
+shows keys, and a login for the page, and built neither. The page lists each list by shard, count and age, and
+`waybill unclaimed` gives the keys. It speaks to the client address, so it is subject to the users and TLS that already exist.
