@@ -39,14 +39,14 @@ use std::{fs, io};
 
 use serde::Deserialize;
 
-use crate::{Address, Limits, Security, Storage, Tuning, User, validate};
+use crate::{Address, Lane, Limits, NodeId, Security, ShardId, Storage, Tuning, User, validate};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     /// The cluster's id.
     pub cluster: String,
-    /// A node's index is its position here.
+    /// A node's id is its position here.
     #[serde(rename = "node")]
     pub nodes: Vec<Node>,
     #[serde(default)]
@@ -66,7 +66,7 @@ pub struct Config {
     pub(crate) dial: BTreeMap<String, BTreeMap<String, Address>>,
     /// For each shard, its nodes by lane.
     #[serde(skip)]
-    hosts: Vec<Vec<usize>>,
+    hosts: Vec<Vec<NodeId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -86,7 +86,7 @@ pub struct Node {
     pub http: Option<Address>,
     pub data: PathBuf,
     /// The shards of which it hosts a replica.
-    pub shards: Vec<usize>,
+    pub shards: Vec<ShardId>,
     /// Raised when another machine takes this node's place. One that comes back with a lower
     /// number in its own file is told to retire.
     #[serde(default)]
@@ -137,22 +137,30 @@ impl Config {
         Ok(config)
     }
 
-    pub fn node_index(&self, name: &str) -> Result<usize, Error> {
-        let index = self.nodes.iter().position(|node| node.name == name);
-        index.ok_or_else(|| Error::NoSuchNode(name.to_owned()))
+    pub fn node_id(&self, name: &str) -> Result<NodeId, Error> {
+        let id = self.node_ids().find(|&id| self.nodes[id].name == name);
+        id.ok_or_else(|| Error::NoSuchNode(name.to_owned()))
+    }
+
+    pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + Clone + use<> {
+        NodeId::all(self.nodes.len())
+    }
+
+    pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + Clone + use<> {
+        ShardId::all(self.shard_count())
     }
 
     pub fn shard_count(&self) -> usize {
         self.hosts.len()
     }
 
-    /// The indexes of the nodes that host `shard`, by lane.
-    pub fn hosts(&self, shard: usize) -> &[usize] {
+    /// The nodes that host `shard`, by lane.
+    pub fn hosts(&self, shard: ShardId) -> &[NodeId] {
         &self.hosts[shard]
     }
 
-    pub fn lane_of(&self, shard: usize, node: usize) -> Option<usize> {
-        self.hosts[shard].iter().position(|&host| host == node)
+    pub fn lane_of(&self, shard: ShardId, node: NodeId) -> Option<Lane> {
+        self.hosts[shard].iter().position(|&host| host == node).map(Lane)
     }
 
     /// Region names, in order of first appearance.
@@ -174,17 +182,17 @@ impl Config {
     }
 
     /// The address at which node `from` reaches the peer port of node `to`.
-    pub fn dial_address(&self, from: usize, to: usize) -> &Address {
+    pub fn dial_address(&self, from: NodeId, to: NodeId) -> &Address {
         let target = &self.nodes[to];
         let table = self.dial.get(&self.nodes[from].region);
         table.and_then(|table| table.get(&target.name)).unwrap_or(&target.peer)
     }
 
     /// For each shard, its lanes as seen from `node`, nearest first.
-    pub fn routes(&self, node: usize) -> Vec<Vec<usize>> {
+    pub fn routes(&self, node: NodeId) -> Vec<Vec<Lane>> {
         let region = &self.nodes[node].region;
-        let route = |hosts: &Vec<usize>| {
-            let mut lanes: Vec<usize> = (0..hosts.len()).collect();
+        let route = |hosts: &Vec<NodeId>| {
+            let mut lanes = Vec::from_iter(Lane::all(hosts.len()));
             lanes.sort_by_key(|&lane| {
                 let host = &self.nodes[hosts[lane]];
                 let distance = self.round_trip(region, &host.region).unwrap_or(Duration::MAX);

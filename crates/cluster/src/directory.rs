@@ -1,6 +1,6 @@
 //! The nodes to which one node may send Redis Cluster clients: those of its own region.
 
-use crate::{Address, Config};
+use crate::{Address, Config, Lane, NodeId, REPLICAS_MAX, ShardId};
 
 /// A node that has a cluster address.
 #[derive(Clone, Debug, PartialEq)]
@@ -15,7 +15,7 @@ pub struct Listing {
 pub struct Home {
     /// Its node's position in [`Directory::nodes`].
     pub node: usize,
-    pub lane: usize,
+    pub lane: Lane,
 }
 
 /// All the nodes of a region derive the same nodes and homes.
@@ -27,26 +27,26 @@ pub struct Directory {
     /// By shard. A shard has none if no listed node hosts it.
     pub homes: Vec<Option<Home>>,
     /// The shards that this node hosts, whether or not it is their home.
-    pub hosted: Vec<usize>,
+    pub hosted: Vec<ShardId>,
 }
 
 impl Config {
     /// Absent if the node has no cluster address.
-    pub fn directory(&self, me: usize) -> Option<Directory> {
-        let is_listed = |&node: &usize| {
+    pub fn directory(&self, me: NodeId) -> Option<Directory> {
+        let is_listed = |&node: &NodeId| {
             self.nodes[node].region == self.nodes[me].region && self.nodes[node].cluster.is_some()
         };
-        let listed: Vec<usize> = (0..self.nodes.len()).filter(is_listed).collect();
+        let listed = Vec::from_iter(self.node_ids().filter(is_listed));
         let position = |node| listed.binary_search(&node).ok();
-        let home_of = |shard| {
-            let hosts = self.hosts(shard).iter().enumerate();
+        let home_of = |shard: ShardId| {
+            let hosts = Lane::all(REPLICAS_MAX).zip(self.hosts(shard));
             let candidates =
                 hosts.filter_map(|(lane, &it)| Some(Home { node: position(it)?, lane }));
             let candidates = Vec::from_iter(candidates);
             // Where a region has several replicas of each shard, they take turns.
-            Some(candidates[shard.checked_rem(candidates.len())?])
+            Some(candidates[shard.0.checked_rem(candidates.len())?])
         };
-        let listing = |&node: &usize| {
+        let listing = |&node: &NodeId| {
             let node = &self.nodes[node];
             let address = node.cluster_announce.as_ref().or(node.cluster.as_ref())?.clone();
             Some(Listing { name: node.name.clone(), address })
@@ -54,7 +54,7 @@ impl Config {
         Some(Directory {
             me: position(me)?,
             nodes: listed.iter().filter_map(listing).collect(),
-            homes: (0..self.shard_count()).map(home_of).collect(),
+            homes: self.shard_ids().map(home_of).collect(),
             hosted: self.nodes[me].shards.clone(),
         })
     }

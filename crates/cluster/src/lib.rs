@@ -6,6 +6,7 @@
 mod address;
 mod config;
 mod directory;
+mod ids;
 mod resilience;
 mod security;
 mod settings;
@@ -15,10 +16,11 @@ mod validate;
 pub use address::Address;
 pub use config::{Config, Error, Node};
 pub use directory::{Directory, Home, Listing};
+pub use ids::{Lane, NodeId, ShardId};
 pub use resilience::Resilience;
 pub use security::{Role, Security, User};
 pub use settings::{Limits, ReadProof, Storage, Tuning};
-pub use slots::{SLOTS, ShardId, SlotMap, shard_of, slot_of, slots_of};
+pub use slots::{SLOTS, SlotMap, shard_of, slot_of, slots_of};
 
 /// The most replicas that one shard may have.
 pub const REPLICAS_MAX: usize = 5;

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::fmt;
 
-use crate::Config;
+use crate::{Config, ShardId};
 
 /// The fields are in the order of their importance, so the least value is the weakest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,7 +17,7 @@ pub struct Resilience {
 }
 
 impl Config {
-    pub fn resilience_of(&self, shard: usize) -> Resilience {
+    pub fn resilience_of(&self, shard: ShardId) -> Resilience {
         let mut regions =
             Vec::from_iter(self.hosts(shard).iter().map(|&it| &self.nodes[it].region));
         regions.sort();
@@ -26,7 +26,7 @@ impl Config {
 
     /// Of the weakest shard.
     pub fn resilience(&self) -> Resilience {
-        let shards = (0..self.shard_count()).map(|shard| self.resilience_of(shard));
+        let shards = self.shard_ids().map(|shard| self.resilience_of(shard));
         shards.min().expect("a cluster has a shard")
     }
 }

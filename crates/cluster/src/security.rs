@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use serde::Deserialize;
 
-use crate::Config;
 use crate::validate::{Mistake, check_name};
+use crate::{Config, NodeId};
 
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -50,7 +50,7 @@ impl fmt::Debug for User {
 
 impl Config {
     /// The DNS name that a node's certificate must carry.
-    pub fn certified_name(&self, node: usize) -> String {
+    pub fn certified_name(&self, node: NodeId) -> String {
         format!("{}.{}.waybill", self.nodes[node].name, self.cluster)
     }
 }

@@ -4,10 +4,9 @@ use std::ops::Range;
 
 use crc::{CRC_16_XMODEM, Crc, Table};
 
-pub const SLOTS: usize = 16384;
+use crate::ShardId;
 
-/// A shard's number, from 0.
-pub type ShardId = usize;
+pub const SLOTS: usize = 16384;
 
 static CRC16: Crc<u16, Table<16>> = Crc::<u16, Table<16>>::new(&CRC_16_XMODEM);
 
@@ -34,14 +33,14 @@ fn hash_tag(key: &[u8]) -> Option<&[u8]> {
 }
 
 /// The shard that owns `slot` in a cluster of `shards` shards.
-pub fn shard_of(slot: u16, shards: usize) -> usize {
-    usize::from(slot) * shards / SLOTS
+pub fn shard_of(slot: u16, shards: usize) -> ShardId {
+    ShardId(usize::from(slot) * shards / SLOTS)
 }
 
 /// The contiguous slots that `shard` owns.
-pub fn slots_of(shard: usize, shards: usize) -> Range<u16> {
-    let first = |shard: usize| (shard * SLOTS).div_ceil(shards) as u16;
-    first(shard)..first(shard + 1)
+pub fn slots_of(shard: ShardId, shards: usize) -> Range<u16> {
+    let first = |number: usize| (number * SLOTS).div_ceil(shards) as u16;
+    first(shard.0)..first(shard.0 + 1)
 }
 
 /// Says which shard owns each slot.
@@ -54,7 +53,7 @@ pub struct SlotMap {
 impl SlotMap {
     /// Divides the slots among `shards` shards as [`slots_of`] does.
     pub fn even(shards: usize) -> SlotMap {
-        let owners = (0..SLOTS as u16).map(|slot| shard_of(slot, shards) as u16);
+        let owners = (0..SLOTS as u16).map(|slot| shard_of(slot, shards).0 as u16);
         SlotMap { owners: owners.collect(), shards }
     }
 
@@ -62,8 +61,12 @@ impl SlotMap {
         self.shards
     }
 
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        ShardId::all(self.shards)
+    }
+
     pub fn owner(&self, slot: u16) -> ShardId {
-        self.owners[usize::from(slot)].into()
+        ShardId(self.owners[usize::from(slot)].into())
     }
 }
 
@@ -98,7 +101,7 @@ mod tests {
     fn shards_tile_the_slots() {
         for shards in [1, 2, 3, 7, 60, 1000, SLOTS] {
             let mut next = 0;
-            for shard in 0..shards {
+            for shard in ShardId::all(shards) {
                 let slots = slots_of(shard, shards);
                 assert_eq!(slots.start, next);
                 assert!(!slots.is_empty());

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use toml::de::DeTable;
 
-use crate::{Config, NODES_MAX, REPLICAS_MAX, SLOTS};
+use crate::{Config, NODES_MAX, NodeId, REPLICAS_MAX, SLOTS, ShardId};
 
 pub(crate) struct Mistake {
     /// The keys and array indexes that lead to the wrong value.
@@ -41,7 +41,7 @@ impl Mistake {
 }
 
 /// Checks the whole file, and returns each shard's nodes by lane.
-pub(crate) fn check(config: &Config) -> Result<Vec<Vec<usize>>, Mistake> {
+pub(crate) fn check(config: &Config) -> Result<Vec<Vec<NodeId>>, Mistake> {
     check_name(&config.cluster).map_err(|message| Mistake::new(&["cluster"], message))?;
     if config.nodes.is_empty() {
         return Err(Mistake::new(&["node"], "there are no nodes; add a [[node]] table"));
@@ -128,7 +128,7 @@ fn check_routes(config: &Config) -> Result<(), Mistake> {
         for name in table.keys() {
             let unknown =
                 |error: crate::Error| Mistake::new(&["dial", region, name], error.to_string());
-            config.node_index(name).map_err(unknown)?;
+            config.node_id(name).map_err(unknown)?;
         }
     }
     Ok(())
@@ -157,8 +157,8 @@ fn check_settings(config: &Config) -> Result<(), Mistake> {
     Ok(())
 }
 
-fn place_shards(config: &Config) -> Result<Vec<Vec<usize>>, Mistake> {
-    let mut hosts: BTreeMap<usize, Vec<usize>> = BTreeMap::new();
+fn place_shards(config: &Config) -> Result<Vec<Vec<NodeId>>, Mistake> {
+    let mut hosts: BTreeMap<ShardId, Vec<NodeId>> = BTreeMap::new();
     for (index, node) in config.nodes.iter().enumerate() {
         let mistake = |message: String| Err(Mistake::in_node(index, "shards", message));
         if node.shards.is_empty() {
@@ -166,23 +166,23 @@ fn place_shards(config: &Config) -> Result<Vec<Vec<usize>>, Mistake> {
         }
         for &shard in &node.shards {
             let nodes = hosts.entry(shard).or_default();
-            if shard >= SLOTS {
+            if shard.0 >= SLOTS {
                 return mistake(format!("there is no shard {shard}; use 0 to {}", SLOTS - 1));
-            } else if nodes.contains(&index) {
+            } else if nodes.contains(&NodeId(index)) {
                 return mistake(format!("shard {shard} is listed twice; list it once"));
             } else if nodes.len() == REPLICAS_MAX {
                 return mistake(format!(
                     "shard {shard} has over {REPLICAS_MAX} replicas; drop one"
                 ));
             }
-            nodes.push(index);
+            nodes.push(NodeId(index));
         }
     }
     for (expected, (&shard, nodes)) in hosts.iter().enumerate() {
-        if shard != expected {
+        if shard.0 != expected {
             let message =
                 format!("no node hosts shard {expected}; number shards from 0, with no gap");
-            return Err(Mistake::in_node(nodes[0], "shards", message));
+            return Err(Mistake::in_node(nodes[0].0, "shards", message));
         }
     }
     Ok(hosts.into_values().collect())

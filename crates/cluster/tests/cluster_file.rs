@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use waybill_cluster::{Config, NODES_MAX};
+use waybill_cluster::{Config, Lane, NODES_MAX, NodeId, ShardId};
 
 const FILE: &str = r#"cluster = "test"
 [[node]]
@@ -39,11 +39,11 @@ heartbeat_interval = "3ms"
 fn placement_follows_the_file() {
     let config = Config::parse(FILE).unwrap();
     assert_eq!(config.shard_count(), 2);
-    assert_eq!(config.hosts(1), [0, 2]);
-    assert_eq!(config.lane_of(1, 2), Some(1));
-    assert_eq!(config.routes(0), [vec![0, 2, 1], vec![0, 1]]);
-    assert_eq!(config.dial_address(2, 0).as_str(), "10.0.0.1:9");
-    assert_eq!(config.dial_address(1, 0).as_str(), "127.0.0.1:2");
+    assert_eq!(config.hosts(ShardId(1)), [0, 2].map(NodeId));
+    assert_eq!(config.lane_of(ShardId(1), NodeId(2)), Some(Lane(1)));
+    assert_eq!(config.routes(NodeId(0)), [&[0, 2, 1].map(Lane)[..], &[0, 1].map(Lane)]);
+    assert_eq!(config.dial_address(NodeId(2), NodeId(0)).as_str(), "10.0.0.1:9");
+    assert_eq!(config.dial_address(NodeId(1), NodeId(0)).as_str(), "127.0.0.1:2");
     assert_eq!(config.limits.max_memory, 2 << 20);
     assert_eq!(config.tuning.heartbeat_interval, Some(Duration::from_millis(3)));
 }

@@ -2,17 +2,19 @@
 
 use std::time::Duration;
 
+use cluster::{Lane, NodeId};
+
 #[derive(Clone, Debug)]
 pub struct Config {
     /// The node's position in the cluster, and how often its machine has been replaced. With these,
     /// no two gateways give a run the same time.
-    pub index: usize,
+    pub node: NodeId,
     pub generation: u32,
     /// Counts this machine's starts, for the same reason.
     pub start: u8,
     pub name: String,
     /// For each shard, its lanes from the nearest to the farthest.
-    pub routes: Vec<Vec<usize>>,
+    pub routes: Vec<Vec<Lane>>,
     /// Needed to take connections at [`crate::Entrance::Cluster`].
     pub directory: Option<cluster::Directory>,
     pub limits: resp::Limits,
@@ -36,9 +38,9 @@ pub struct Config {
 }
 
 impl Config {
-    pub fn new(index: usize, name: String, routes: Vec<Vec<usize>>) -> Config {
+    pub fn new(node: NodeId, name: String, routes: Vec<Vec<Lane>>) -> Config {
         Config {
-            index,
+            node,
             generation: 0,
             start: 0,
             name,

@@ -1,6 +1,6 @@
 //! The names by which a gateway and its caller refer to things, and what the gateway asks for.
 
-use cluster::ShardId;
+use cluster::{Lane, ShardId};
 
 pub type ClientId = u64;
 
@@ -27,7 +27,7 @@ impl Entrance {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ReplicaId {
     pub shard: ShardId,
-    pub lane: usize,
+    pub lane: Lane,
 }
 
 /// What the gateway needs its caller to do.

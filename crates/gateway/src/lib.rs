@@ -352,7 +352,7 @@ impl Gateway {
         // silence.
         let lost = now.saturating_sub(self.next_tick + busy_tick);
         self.next_tick = now + IDLE_TICK;
-        for shard in 0..self.shared.shards.map().shard_count() {
+        for shard in self.shared.shards.map().shards() {
             self.shared.shards.tick(now, shard, lost, &mut self.completions);
             self.deliver_completions(now, shard);
         }

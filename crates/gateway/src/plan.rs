@@ -53,7 +53,7 @@ impl Work {
             Work::Everywhere { skipped, .. } => (&[][..], map.shard_count(), &skipped[..]),
         };
         let owners = pieces.iter().map(|piece| map.owner(piece.slot));
-        owners.chain((0..everywhere).filter(|shard| !skipped.contains(shard)))
+        owners.chain(ShardId::all(everywhere).filter(|shard| !skipped.contains(shard)))
     }
 
     /// As [`Work::shards`], for a caller that must let go of the map.

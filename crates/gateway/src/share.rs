@@ -34,7 +34,7 @@ impl Share<'_> {
         let mut plan =
             Planner { map: self.map, protocol: self.protocol }.everywhere(command, merge);
         if let Work::Everywhere { skipped, .. } = &mut plan.work {
-            *skipped = (0..self.map.shard_count()).filter(|it| !self.shards.contains(it)).collect();
+            *skipped = self.map.shards().filter(|it| !self.shards.contains(it)).collect();
         }
         Ok(Planned::Other(plan))
     }
@@ -60,7 +60,7 @@ impl Share<'_> {
     }
 
     fn tag(&self) -> u64 {
-        let bytes = Vec::from_iter(self.shards.iter().flat_map(|it| (*it as u16).to_le_bytes()));
+        let bytes = Vec::from_iter(self.shards.iter().flat_map(|it| (it.0 as u16).to_le_bytes()));
         u64::from(wire::fingerprint(&bytes) % 128)
     }
 }

@@ -48,7 +48,7 @@ impl<'a> Topology<'a> {
         let own = Vec::from_iter(self.slots_at(self.directory.me));
         let is_own =
             |shard: &ShardId| own.iter().any(|it| it.contains(&slots_of(*shard, count).start));
-        (0..count).filter(is_own).collect()
+        ShardId::all(count).filter(is_own).collect()
     }
 }
 
@@ -58,11 +58,12 @@ fn assign(directory: &Directory, health: &[Health]) -> Vec<Assignment> {
     let fit_home = |shard: ShardId| directory.homes[shard].filter(|_| health[shard] == best);
     let count = health.len();
     let mut assignments: Vec<Assignment> = Vec::new();
-    for shard in 0..count {
+    for shard in ShardId::all(count) {
         let nodes = match fit_home(shard) {
             Some(home) => vec![home.node],
             None => {
-                let following = (1..count).filter_map(|step| fit_home((shard + step) % count));
+                let following =
+                    (1..count).filter_map(|step| fit_home(ShardId((shard.0 + step) % count)));
                 let nodes = Vec::from_iter(following.map(|home| home.node).take(STAND_INS));
                 if nodes.is_empty() { vec![directory.me] } else { nodes }
             }
@@ -83,15 +84,15 @@ fn assign(directory: &Directory, health: &[Health]) -> Vec<Assignment> {
 
 #[cfg(test)]
 mod tests {
-    use cluster::Home;
+    use cluster::{Home, Lane};
 
     use super::Health::{Absent, Readable, Writable};
     use super::*;
 
     /// For each shard, the nodes at which its slots are advertised by node 1. Shard n is at node n.
     fn advertised(health: &[Health]) -> Vec<Vec<usize>> {
-        let homes = (0..health.len()).map(|node| Some(Home { node, lane: 0 })).collect();
-        let directory = Directory { nodes: Vec::new(), me: 1, homes, hosted: vec![1] };
+        let homes = (0..health.len()).map(|node| Some(Home { node, lane: Lane(0) })).collect();
+        let directory = Directory { nodes: Vec::new(), me: 1, homes, hosted: vec![ShardId(1)] };
         let assignments = assign(&directory, health);
         let nodes_of = |shard| {
             let slots = slots_of(shard, health.len());
@@ -99,7 +100,7 @@ mod tests {
                 |it: &&Assignment| it.slots.start < slots.end && slots.start < it.slots.end;
             assignments.iter().filter(overlaps).map(|it| it.node).collect()
         };
-        (0..health.len()).map(nodes_of).collect()
+        ShardId::all(health.len()).map(nodes_of).collect()
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cluster::{Role, User};
+use cluster::{Lane, NodeId, Role, User};
 use waybill_gateway::{ClientId, Config, Event, Gateway, Verdict};
 
 const START: Duration = Duration::ZERO;
@@ -14,7 +14,10 @@ struct Session {
 
 impl Session {
     fn stranger() -> Session {
-        let config = Config { requires_login: true, ..Config::new(0, "n".into(), vec![vec![0]]) };
+        let config = Config {
+            requires_login: true,
+            ..Config::new(NodeId(0), "n".into(), vec![vec![Lane(0)]])
+        };
         let mut gateway = Gateway::new(config, 1);
         let client = gateway.handle_connect(
             START,

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use cluster::NodeId;
 use gateway::{Attempt, Event, Gateway, ReadLocal, ReplicaId};
 use rustc_hash::FxHashMap;
 
@@ -39,7 +40,7 @@ struct Dialled {
 
 pub struct GatewaySide {
     gateway: Gateway,
-    node: usize,
+    node: NodeId,
     /// The replicas on this node.
     local: Vec<ReplicaId>,
     /// The gateway has at most one link to each replica. These two maps mirror each other.
@@ -54,7 +55,7 @@ pub struct GatewaySide {
 
 impl GatewaySide {
     /// `local` lists the replicas that `node` hosts.
-    pub fn new(gateway: Gateway, node: usize, local: Vec<ReplicaId>) -> GatewaySide {
+    pub fn new(gateway: Gateway, node: NodeId, local: Vec<ReplicaId>) -> GatewaySide {
         GatewaySide {
             gateway,
             node,

@@ -24,6 +24,7 @@ mod replica_side;
 
 use std::time::Duration;
 
+use cluster::NodeId;
 use gateway::ReplicaId;
 use wire::{Request, Response};
 
@@ -49,7 +50,7 @@ pub enum ToReplica {
     /// The gateway of node `from` asks for a link to `replica`.
     Open {
         replica: ReplicaId,
-        from: usize,
+        from: NodeId,
     },
     Request(Request),
     Close,

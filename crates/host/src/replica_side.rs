@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use clock::Clock;
+use cluster::{NodeId, ShardId};
 use gateway::ReplicaId;
 use order::{Now, Outgoing};
 use replica::Replica;
@@ -21,7 +22,7 @@ const LINGER: Duration = Duration::from_millis(50);
 
 /// A replica, together with whatever the caller keeps for it, such as its disk.
 pub trait HostedReplica {
-    fn shard(&self) -> usize;
+    fn shard(&self) -> ShardId;
     fn replica(&self) -> &Replica;
     fn replica_mut(&mut self) -> &mut Replica;
 }
@@ -35,9 +36,9 @@ pub enum ReplicaInput {
     /// The last connection to that replica has ended.
     PeerLost(ReplicaId),
     /// A clock message from another node, and the socket that brought it.
-    Clock { from: usize, socket: u64, bytes: Bytes },
+    Clock { from: NodeId, socket: u64, bytes: Bytes },
     /// A connection for clock messages to that node has opened.
-    ClockLinkUp(usize),
+    ClockLinkUp(NodeId),
     /// This node's gateway has left, so the replicas may.
     Leave,
     /// Other nodes say that another machine has taken this one's place.
@@ -49,7 +50,7 @@ pub enum ReplicaOutput {
     /// To a gateway. After [`ToGateway::Closed`] the caller closes the link.
     Link(Link, ToGateway),
     /// To another replica of this shard, if there is a connection to it.
-    Peer { shard: usize, message: Outgoing },
+    Peer { shard: ShardId, message: Outgoing },
     /// A gateway or a peer broke the protocol. The caller reports that, and drops any socket.
     Reject { link: Link, why: String },
 }
@@ -74,9 +75,9 @@ enum Phase {
 /// The replica's end of a gateway's link.
 #[derive(Clone, Copy)]
 struct Accepted {
-    shard: usize,
+    shard: ShardId,
     /// The gateway's node.
-    from: usize,
+    from: NodeId,
     /// What the replica calls the link. It needs numbers that rise in the order of opening.
     number: replica::LinkId,
 }
@@ -128,8 +129,8 @@ impl<H: HostedReplica> ReplicaSide<H> {
     }
 
     /// What a hosted shard's replica may rely on.
-    pub fn proof(&self, shard: usize) -> clock::Proof {
-        self.clock.proof(shard)
+    pub fn proof(&self, shard: ShardId) -> clock::Proof {
+        self.clock.proof(shard.0)
     }
 
     pub fn clock_status(&self) -> clock::Status {
@@ -146,7 +147,7 @@ impl<H: HostedReplica> ReplicaSide<H> {
     }
 
     /// Panics unless `shard` is hosted here.
-    pub fn shard_mut(&mut self, shard: usize) -> &mut H {
+    pub fn shard_mut(&mut self, shard: ShardId) -> &mut H {
         let hosted = self.hosted.iter_mut().find(|hosted| hosted.shard() == shard);
         hosted.expect("links lead only to hosted shards")
     }
@@ -161,20 +162,20 @@ impl<H: HostedReplica> ReplicaSide<H> {
                 ReplicaInput::Link(link, message) => self.handle_link(link, message),
                 ReplicaInput::Peer { from, socket, bytes } => {
                     let order = self.replica_mut(from.shard).order_mut();
-                    if let Err(error) = order.handle_message(now, from.lane, bytes) {
+                    if let Err(error) = order.handle_message(now, from.lane.0, bytes) {
                         self.reject(Link::Socket(socket), error);
                     }
                 }
                 ReplicaInput::PeerLost(peer) => {
-                    self.replica_mut(peer.shard).order_mut().handle_link_lost(now, peer.lane);
+                    self.replica_mut(peer.shard).order_mut().handle_link_lost(now, peer.lane.0);
                 }
                 ReplicaInput::Clock { from, socket, bytes } => {
                     let Now { mono, wall } = machine;
-                    if let Err(error) = self.clock.handle_message(mono, wall, from, &bytes) {
+                    if let Err(error) = self.clock.handle_message(mono, wall, from.0, &bytes) {
                         self.reject(Link::Socket(socket), error);
                     }
                 }
-                ReplicaInput::ClockLinkUp(node) => self.clock.handle_link_up(node),
+                ReplicaInput::ClockLinkUp(node) => self.clock.handle_link_up(node.0),
                 ReplicaInput::Leave if self.phase == Phase::Serving => {
                     self.hosted.iter_mut().for_each(|hosted| hosted.replica_mut().leave(now));
                     self.phase = Phase::Leaving { deadline: now.mono + LEAVE_TIMEOUT };
@@ -189,7 +190,7 @@ impl<H: HostedReplica> ReplicaSide<H> {
     ///
     /// The question says when the read arrived. The replica's timers stay at this side's last turn:
     /// they may move only after the peers' sockets have been read, or a healthy peer would seem silent.
-    pub fn read_local(&mut self, shard: usize, question: Question) -> Option<Found> {
+    pub fn read_local(&mut self, shard: ShardId, question: Question) -> Option<Found> {
         let hosted = self.hosted.iter_mut().find(|hosted| hosted.shard() == shard)?;
         hosted.replica_mut().read_local(self.now, question)
     }
@@ -207,8 +208,8 @@ impl<H: HostedReplica> ReplicaSide<H> {
     }
 
     /// The next clock message, and the node to send it to if there is a connection.
-    pub fn poll_clock_message(&mut self) -> Option<(usize, Vec<u8>)> {
-        self.clock.poll_message()
+    pub fn poll_clock_message(&mut self) -> Option<(NodeId, Vec<u8>)> {
+        self.clock.poll_message().map(|(to, bytes)| (NodeId(to), bytes))
     }
 
     /// Gives each replica its current proof, and lets it append, apply and answer.
@@ -216,7 +217,7 @@ impl<H: HostedReplica> ReplicaSide<H> {
         let now = self.now(mono);
         self.now = now;
         for hosted in &mut self.hosted {
-            let proof = self.clock.proof(hosted.shard());
+            let proof = self.clock.proof(hosted.shard().0);
             #[cfg(feature = "mutations")]
             let proof = self.unproved.unwrap_or(proof);
             let replica = hosted.replica_mut();
@@ -297,7 +298,7 @@ impl<H: HostedReplica> ReplicaSide<H> {
         }
     }
 
-    fn open(&mut self, link: Link, shard: usize, from: usize) {
+    fn open(&mut self, link: Link, shard: ShardId, from: NodeId) {
         // A gateway has one link to a replica at a time, so an older one is dead even if no reset came.
         let older = self.accepted.iter().find(|(_, it)| it.shard == shard && it.from == from);
         if let Some((&older, _)) = older {
@@ -331,7 +332,7 @@ impl<H: HostedReplica> ReplicaSide<H> {
         self.hosted.iter().map(H::replica)
     }
 
-    fn replica_mut(&mut self, shard: usize) -> &mut Replica {
+    fn replica_mut(&mut self, shard: ShardId) -> &mut Replica {
         self.shard_mut(shard).replica_mut()
     }
 }

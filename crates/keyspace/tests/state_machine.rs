@@ -6,6 +6,7 @@ mod generate;
 
 use arbtest::arbtest;
 use bytes::Bytes;
+use cluster::ShardId;
 use generate::Generator;
 use keyspace::{Access, ChunkError, Effects, Keyspace, SlotBuilder, UndoLog, commands, lookup};
 use rand::RngExt;
@@ -309,7 +310,7 @@ fn pops_report_what_they_took_and_moves_do_not() {
 #[test]
 fn a_scan_crosses_shards_and_returns_lasting_keys_once_despite_churn() {
     let mut shards: Vec<_> =
-        (0..3).map(|shard| Keyspace::new(cluster::slots_of(shard, 3))).collect();
+        (0..3).map(|shard| Keyspace::new(cluster::slots_of(ShardId(shard), 3))).collect();
     let write = |shards: &mut [Keyspace], line: String| {
         run(&mut shards[cluster::shard_of(cluster::slot_of(&words(&line)[1]), 3)], &line, START)
     };

@@ -1,9 +1,9 @@
 //! What is wrong, worst first. Each kind of trouble is one finding however many nodes have it, so a
 //! lost region of sixty nodes takes as many lines as a lost node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::Config;
+use cluster::{Config, NodeId, ShardId};
 use serde::Serialize;
 
 use crate::overview::{Answer, describe_healing};
@@ -64,7 +64,7 @@ pub struct Finding {
     pub advice: &'static str,
     /// All who have it.
     pub nodes: Vec<String>,
-    pub shards: Vec<usize>,
+    pub shards: Vec<ShardId>,
 }
 
 impl Kind {
@@ -122,8 +122,8 @@ impl Kind {
 
 #[derive(Clone, Copy)]
 enum Subject {
-    Node(usize),
-    Shard(usize),
+    Node(NodeId),
+    Shard(ShardId),
 }
 
 struct Case {
@@ -149,7 +149,7 @@ pub fn examine(config: &Config, answers: &[Answer], shards: &[Shard]) -> Vec<Fin
             examiner.disk(member);
         }
     }
-    for (node, answer) in answers.iter().enumerate() {
+    for (node, answer) in config.node_ids().zip(answers) {
         let Ok(report) = answer else { continue };
         examiner.errors(node, report);
         examiner.clock(node, report);
@@ -164,7 +164,7 @@ impl Examiner<'_> {
 
     fn quorum(&mut self, shard: &Shard) {
         let (count, majority) = (shard.members.len(), shard.majority());
-        let subject = Subject::Shard(shard.index);
+        let subject = Subject::Shard(shard.id);
         let kind = match shard.spare() {
             None if shard.has_majority() => {
                 let lag = shard.freshest().and_then(|replica| replica.lag_ms);
@@ -173,7 +173,7 @@ impl Examiner<'_> {
             }
             None => Kind::NoMajority,
             Some(0) if shard.sound() < count => Kind::OneFailureFromStopping,
-            Some(_) if self.config.resilience_of(shard.index).spare_replicas == 0 => {
+            Some(_) if self.config.resilience_of(shard.id).spare_replicas == 0 => {
                 let detail = match count {
                     1 => "one copy, which is lost with its disk",
                     _ => "two copies, and every write needs both",
@@ -195,7 +195,7 @@ impl Examiner<'_> {
 
     fn data(&mut self, shard: &Shard) {
         let Some(data) = shard.freshest().map(|replica| replica.data) else { return };
-        let subject = Subject::Shard(shard.index);
+        let subject = Subject::Shard(shard.id);
         let share = data.used_bytes as f64 / data.max_bytes.max(1) as f64;
         if share >= NEARLY_FULL {
             let kind = if share >= 1.0 { Kind::MemoryFull } else { Kind::MemoryNearlyFull };
@@ -213,7 +213,7 @@ impl Examiner<'_> {
             if a.state.is_sound() && b.state.is_sound() && a.is_linked_to(b) == Some(false) {
                 let [a, b] = [a, b].map(|member| &self.config.nodes[member.node].region);
                 let detail = format!("between {a} and {b}");
-                self.note(Kind::LinkDown, Subject::Shard(shard.index), 0.0, detail);
+                self.note(Kind::LinkDown, Subject::Shard(shard.id), 0.0, detail);
             }
         }
     }
@@ -274,7 +274,7 @@ impl Examiner<'_> {
         }
     }
 
-    fn errors(&mut self, node: usize, report: &Report) {
+    fn errors(&mut self, node: NodeId, report: &Report) {
         let detail = match (report.recent.refused, report.recent.unknown) {
             (0, 0) => return,
             (_, 0) => "TRYAGAIN or OOM",
@@ -283,7 +283,7 @@ impl Examiner<'_> {
         self.note(Kind::Errors, Subject::Node(node), 0.0, detail);
     }
 
-    fn clock(&mut self, node: usize, report: &Report) {
+    fn clock(&mut self, node: NodeId, report: &Report) {
         let (Some(clock), subject) = (report.clock, Subject::Node(node)) else { return };
         // A node that is starting or cut off has no proof either, and has a finding already.
         let is_in_touch = |it: &Replica| it.phase == Phase::Running && it.hears_majority;
@@ -340,17 +340,13 @@ fn gather(config: &Config, kind: Kind, mut cases: Vec<Case>) -> Finding {
 }
 
 /// The nodes and the shards, each once and in order.
-fn split(subjects: &[Subject]) -> (Vec<usize>, Vec<usize>) {
-    let (mut nodes, mut shards) = (Vec::new(), Vec::new());
+fn split(subjects: &[Subject]) -> (Vec<NodeId>, Vec<ShardId>) {
+    let (mut nodes, mut shards) = (BTreeSet::new(), BTreeSet::new());
     for subject in subjects {
         match *subject {
-            Subject::Node(node) => nodes.push(node),
-            Subject::Shard(shard) => shards.push(shard),
-        }
+            Subject::Node(node) => nodes.insert(node),
+            Subject::Shard(shard) => shards.insert(shard),
+        };
     }
-    for list in [&mut nodes, &mut shards] {
-        list.sort_unstable();
-        list.dedup();
-    }
-    (nodes, shards)
+    (Vec::from_iter(nodes), Vec::from_iter(shards))
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cluster::Config;
+use cluster::{Config, NodeId, ShardId};
 use serde::Serialize;
 
 use crate::clocks::Clocks;
@@ -74,7 +74,7 @@ pub struct Link {
 
 #[derive(Debug, Serialize)]
 pub struct ShardSummary {
-    pub shard: usize,
+    pub shard: ShardId,
     /// How many more replicas it can lose. `None` if it has stopped.
     pub spare: Option<usize>,
     pub keys: u64,
@@ -98,7 +98,7 @@ impl Overview {
     /// `answers` is by node.
     pub fn new(config: &Config, answers: &[Answer]) -> Overview {
         let shards: Vec<Shard> =
-            (0..config.shard_count()).map(|shard| Shard::new(config, shard, answers)).collect();
+            config.shard_ids().map(|shard| Shard::new(config, shard, answers)).collect();
         let findings = findings::examine(config, answers, &shards);
         let data = || shards.iter().filter_map(Shard::freshest).map(|replica| replica.data);
         let regions = config.regions().into_iter();
@@ -129,8 +129,8 @@ fn unclaimed_lists(shards: &[Shard]) -> Vec<UnclaimedList> {
 }
 
 fn region(config: &Config, name: &str, answers: &[Answer], shards: &[Shard]) -> Region {
-    let is_here = |node: usize| config.nodes[node].region == name;
-    let answers = || (0..answers.len()).filter(|&node| is_here(node)).map(|node| &answers[node]);
+    let is_here = |node: NodeId| config.nodes[node].region == name;
+    let answers = || config.node_ids().filter(|&node| is_here(node)).map(|node| &answers[node]);
     let reports = || answers().flatten();
     let lanes = || shards.iter().flat_map(|shard| &shard.members).filter(|it| is_here(it.node));
     let rate = |count: fn(&Traffic) -> u64| {
@@ -201,7 +201,7 @@ fn summarise(config: &Config, shard: &Shard) -> ShardSummary {
             node: config.nodes[member.node].name.clone(),
             region: config.nodes[member.node].region.clone(),
             state: member.state,
-            term: witness.and_then(|it| it.lanes.get(member.lane)).map(|lane| lane.term),
+            term: witness.and_then(|it| it.lanes.get(member.lane.0)).map(|lane| lane.term),
             lag_ms: member.replica.and_then(|replica| replica.lag_ms),
             healed: healing.map(Replica::healed),
             healing: healing.map(describe_healing),
@@ -209,7 +209,7 @@ fn summarise(config: &Config, shard: &Shard) -> ShardSummary {
     };
     let data = shard.freshest().map(|replica| replica.data).unwrap_or_default();
     ShardSummary {
-        shard: shard.index,
+        shard: shard.id,
         spare: shard.spare(),
         keys: data.keys,
         used_bytes: data.used_bytes,

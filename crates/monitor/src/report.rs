@@ -3,6 +3,7 @@
 //! These types are the JSON of `GET /report`. A missing field takes its default, so that nodes of
 //! neighbouring versions can read each other during an upgrade.
 
+use cluster::{Lane, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::traffic::Traffic;
@@ -83,8 +84,8 @@ pub struct Gateway {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Replica {
-    pub shard: usize,
-    pub lane: usize,
+    pub shard: ShardId,
+    pub lane: Lane,
     pub phase: Phase,
     pub boot: u64,
     pub hears_majority: bool,
@@ -94,7 +95,7 @@ pub struct Replica {
     pub peak_lag_ms: f64,
     /// How far ahead of the cluster's clock it stamps its writes. No write of its lane is faster.
     pub head_start_ms: f64,
-    pub lanes: Vec<Lane>,
+    pub lanes: Vec<LaneState>,
     pub peers: Vec<Peer>,
     pub data: Data,
     /// The first few of the lists that have unclaimed jobs.
@@ -116,7 +117,7 @@ pub enum Phase {
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
-pub struct Lane {
+pub struct LaneState {
     pub term: u64,
     pub is_open: bool,
 }
@@ -124,7 +125,7 @@ pub struct Lane {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Peer {
-    pub lane: usize,
+    pub lane: Lane,
     pub node: String,
     /// Whether their own link works. If not, it may still be heard through a third replica.
     pub is_linked: bool,
@@ -156,7 +157,7 @@ pub struct Data {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct UnclaimedList {
-    pub shard: usize,
+    pub shard: ShardId,
     pub jobs: u64,
     /// How long ago the first of them was popped, and through which node.
     pub age_ms: f64,
@@ -240,25 +241,25 @@ impl Report {
         }
     }
 
-    pub fn replica(&self, shard: usize) -> Option<&Replica> {
+    pub fn replica(&self, shard: ShardId) -> Option<&Replica> {
         self.replicas.iter().find(|replica| replica.shard == shard)
     }
 }
 
 impl Replica {
     pub fn is_open(&self) -> bool {
-        self.lanes.get(self.lane).is_some_and(|lane| lane.is_open)
+        self.lanes.get(self.lane.0).is_some_and(|lane| lane.is_open)
     }
 
     pub fn is_behind(&self) -> bool {
         self.phase == Phase::CatchingUp || self.lag_ms.is_none_or(|lag| lag > LAG_MAX_MS)
     }
 
-    pub fn peer(&self, lane: usize) -> Option<&Peer> {
+    pub fn peer(&self, lane: Lane) -> Option<&Peer> {
         self.peers.iter().find(|peer| peer.lane == lane)
     }
 
-    pub fn hears(&self, lane: usize) -> bool {
+    pub fn hears(&self, lane: Lane) -> bool {
         self.peer(lane).is_some_and(Peer::is_heard)
     }
 

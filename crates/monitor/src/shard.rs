@@ -3,7 +3,7 @@
 //! Neither is enough alone. A cut-off replica still believes its lane open, and a node whose HTTP
 //! port is out of the observer's reach may be voting perfectly well.
 
-use cluster::Config;
+use cluster::{Config, Lane, NodeId, ShardId};
 use serde::Serialize;
 
 use crate::overview::Answer;
@@ -51,8 +51,8 @@ impl State {
 }
 
 pub struct Member<'a> {
-    pub node: usize,
-    pub lane: usize,
+    pub node: NodeId,
+    pub lane: Lane,
     pub state: State,
     pub replica: Option<&'a Replica>,
 }
@@ -75,20 +75,20 @@ impl<'a> Member<'a> {
 }
 
 pub struct Shard<'a> {
-    pub index: usize,
+    pub id: ShardId,
     /// By lane.
     pub members: Vec<Member<'a>>,
 }
 
 impl<'a> Shard<'a> {
     /// `answers` is by node.
-    pub fn new(config: &Config, index: usize, answers: &'a [Answer]) -> Shard<'a> {
-        let hosts = config.hosts(index);
-        let report = |node: usize| answers[node].as_ref().ok();
-        let replica = |node: usize| report(node).and_then(|report| report.replica(index));
+    pub fn new(config: &Config, id: ShardId, answers: &'a [Answer]) -> Shard<'a> {
+        let hosts = config.hosts(id);
+        let report = |node: NodeId| answers[node].as_ref().ok();
+        let replica = |node: NodeId| report(node).and_then(|report| report.replica(id));
         let witnesses: Vec<&Replica> = hosts.iter().filter_map(|&node| replica(node)).collect();
         let least_lag = witnesses.iter().filter_map(|it| it.lag_ms).fold(STALL_MS, f64::min);
-        let member = |(lane, &node): (usize, &usize)| {
+        let member = |(lane, &node): (Lane, &NodeId)| {
             let state = match (report(node).map(|report| report.activity), replica(node)) {
                 (Some(Activity::Recovering), _) => State::Starting,
                 (Some(Activity::Leaving), _) => State::Leaving,
@@ -97,7 +97,7 @@ impl<'a> Shard<'a> {
             };
             Member { node, lane, state, replica: replica(node) }
         };
-        Shard { index, members: hosts.iter().enumerate().map(member).collect() }
+        Shard { id, members: Lane::all(hosts.len()).zip(hosts).map(member).collect() }
     }
 
     pub fn replicas(&self) -> impl Iterator<Item = &'a Replica> {
@@ -106,7 +106,7 @@ impl<'a> Shard<'a> {
 
     /// Every two members, once.
     pub fn pairs(&self) -> impl Iterator<Item = (&Member<'a>, &Member<'a>)> {
-        self.members.iter().flat_map(|a| self.members[a.lane + 1..].iter().map(move |b| (a, b)))
+        self.members.iter().flat_map(|a| self.members[a.lane.0 + 1..].iter().map(move |b| (a, b)))
     }
 
     /// The replica that has applied the most, to speak for the shard's data.
@@ -177,8 +177,8 @@ fn by_its_own_word(replica: &Replica, least_lag_ms: f64) -> State {
 }
 
 /// Only an open lane shows from outside that its owner is up to date.
-fn by_hearsay(lane: usize, witnesses: &[&Replica]) -> State {
-    let is_open = |witness: &Replica| witness.lanes.get(lane).is_some_and(|lane| lane.is_open);
+fn by_hearsay(lane: Lane, witnesses: &[&Replica]) -> State {
+    let is_open = |witness: &Replica| witness.lanes.get(lane.0).is_some_and(|lane| lane.is_open);
     let vouches = |it: &&Replica| it.hears_majority && it.hears(lane) && is_open(it);
     if witnesses.iter().any(vouches) { State::Unseen } else { State::Down }
 }

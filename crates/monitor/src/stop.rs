@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use cluster::Config;
+use cluster::{Config, NodeId, ShardId};
 use serde::Serialize;
 
 use crate::overview::Answer;
@@ -22,21 +22,21 @@ pub struct StopVerdict {
 
 impl StopVerdict {
     /// The nodes whose answers the verdict depends on.
-    pub fn witnesses(config: &Config, stopping: &[usize]) -> Vec<usize> {
-        let shards = (0..config.shard_count()).map(|shard| config.hosts(shard));
+    pub fn witnesses(config: &Config, stopping: &[NodeId]) -> Vec<NodeId> {
+        let shards = config.shard_ids().map(|shard| config.hosts(shard));
         let touched = shards.filter(|hosts| hosts.iter().any(|host| stopping.contains(host)));
         touched.flatten().copied().collect()
     }
 
     /// `answers` is by node.
-    pub fn new(config: &Config, answers: &[Answer], stopping: &[usize]) -> StopVerdict {
-        let mut shards_by_reason: BTreeMap<String, Vec<usize>> = BTreeMap::new();
-        for index in 0..config.shard_count() {
-            if config.hosts(index).iter().any(|host| stopping.contains(host))
+    pub fn new(config: &Config, answers: &[Answer], stopping: &[NodeId]) -> StopVerdict {
+        let mut shards_by_reason: BTreeMap<String, Vec<ShardId>> = BTreeMap::new();
+        for shard in config.shard_ids() {
+            if config.hosts(shard).iter().any(|host| stopping.contains(host))
                 && let Some(reason) =
-                    objection(config, &Shard::new(config, index, answers), stopping)
+                    objection(config, &Shard::new(config, shard, answers), stopping)
             {
-                shards_by_reason.entry(reason).or_default().push(index);
+                shards_by_reason.entry(reason).or_default().push(shard);
             }
         }
         let reasons: Vec<String> = shards_by_reason
@@ -49,7 +49,7 @@ impl StopVerdict {
 
 /// A majority must remain that is up to date, has its lanes open, and needs no relay from the nodes
 /// that stop. Each must say so itself: for this question hearsay will not do.
-fn objection(config: &Config, shard: &Shard, stopping: &[usize]) -> Option<String> {
+fn objection(config: &Config, shard: &Shard, stopping: &[NodeId]) -> Option<String> {
     let stays = |member: &Member| !stopping.contains(&member.node);
     let fit: Vec<&Member> =
         shard.members.iter().filter(|it| stays(it) && it.state == State::Open).collect();

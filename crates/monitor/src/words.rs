@@ -1,7 +1,7 @@
 //! Numbers and lists, short enough for one line at 240 nodes.
 
 use bytesize::ByteSize;
-use cluster::Config;
+use cluster::{Config, NodeId, ShardId};
 
 const LISTED_MAX: usize = 4;
 
@@ -32,11 +32,11 @@ pub fn counted(number: usize, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }
 
-/// "all of ap, eu-3 and 5 more", from node indexes.
-pub fn nodes(config: &Config, nodes: &[usize]) -> String {
+/// "all of ap, eu-3 and 5 more".
+pub fn nodes(config: &Config, nodes: &[NodeId]) -> String {
     let mut items = Vec::new();
     for region in config.regions() {
-        let all = (0..config.nodes.len()).filter(|&node| config.nodes[node].region == region);
+        let all = config.node_ids().filter(|&node| config.nodes[node].region == region);
         let (named, others): (Vec<_>, Vec<_>) = all.partition(|node| nodes.contains(node));
         if others.is_empty() && named.len() > 1 {
             items.push((format!("all of {region}"), named.len()));
@@ -48,11 +48,11 @@ pub fn nodes(config: &Config, nodes: &[usize]) -> String {
 }
 
 /// "shards 0-7, 12".
-pub fn shards(shards: &[usize]) -> String {
+pub fn shards(shards: &[ShardId]) -> String {
     let mut sorted = shards.to_vec();
     sorted.sort_unstable();
     sorted.dedup();
-    let runs = sorted.chunk_by(|a, b| a + 1 == *b).map(|run| match run {
+    let runs = sorted.chunk_by(|a, b| a.0 + 1 == b.0).map(|run| match run {
         [first, .., last] => (format!("{first}-{last}"), run.len()),
         _ => (run[0].to_string(), 1),
     });

@@ -1,7 +1,9 @@
 //! Made-up reports from 240 nodes, for troubles that are hard to stage with real processes.
 
-use cluster::Config;
-use waybill_monitor::report::{Activity, Clock, Data, Lane, Need, Peer, Phase, Replica, Transfer};
+use cluster::{Config, Lane, NodeId, ShardId};
+use waybill_monitor::report::{
+    Activity, Clock, Data, LaneState, Need, Peer, Phase, Replica, Transfer,
+};
 use waybill_monitor::{Answer, Kind, Overview, Report, Severity, StopVerdict};
 
 const REGIONS: [&str; 4] = ["us-east", "us-west", "eu", "ap"];
@@ -21,18 +23,18 @@ fn index(region: usize, shard: usize) -> usize {
 
 fn healthy(region: usize, shard: usize) -> Answer {
     let peer = |lane: usize| Peer {
-        lane,
+        lane: Lane(lane),
         is_linked: true,
         silence_ms: Some(5.0),
         round_trip_ms: Some(ROUND_TRIPS[region][lane]),
         ..Peer::default()
     };
     let replica = Replica {
-        shard,
-        lane: region,
+        shard: ShardId(shard),
+        lane: Lane(region),
         hears_majority: true,
         lag_ms: Some(100.0),
-        lanes: vec![Lane { term: 1, is_open: true }; 4],
+        lanes: vec![LaneState { term: 1, is_open: true }; 4],
         peers: (0..4).filter(|&lane| lane != region).map(peer).collect(),
         data: Data { keys: 10, used_bytes: 500, max_bytes: 1000, ..Data::default() },
         ..Replica::default()
@@ -65,7 +67,7 @@ impl Fleet {
     }
 
     fn peer(&mut self, region: usize, shard: usize, lane: usize) -> &mut Peer {
-        self.replica(region, shard).peers.iter_mut().find(|peer| peer.lane == lane).unwrap()
+        self.replica(region, shard).peers.iter_mut().find(|peer| peer.lane == Lane(lane)).unwrap()
     }
 
     fn kill(&mut self, region: usize, shard: usize) {
@@ -103,7 +105,12 @@ impl Fleet {
     }
 
     fn objections(&self, stopping: &[usize]) -> Vec<String> {
-        StopVerdict::new(&self.config, &self.answers, stopping).reasons
+        StopVerdict::new(
+            &self.config,
+            &self.answers,
+            &Vec::from_iter(stopping.iter().copied().map(NodeId)),
+        )
+        .reasons
     }
 }
 

@@ -6,7 +6,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use cluster::Config;
+use cluster::{Config, NodeId};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PublicKeyData,
@@ -34,11 +34,11 @@ pub fn create(config: &Config) -> Result<()> {
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     let key = new_key()?;
     write_pair(folder, "ca", &params.self_signed(&key)?.pem(), &key)?;
-    (0..config.nodes.len()).try_for_each(|node| issue(config, node))
+    config.node_ids().try_for_each(|node| issue(config, node))
 }
 
 /// Writes a new pair for one node, valid for its hosts and for the cluster's `client_names`.
-pub fn issue(config: &Config, node: usize) -> Result<()> {
+pub fn issue(config: &Config, node: NodeId) -> Result<()> {
     let folder = folder(config)?;
     let issuer = issuer(folder)?;
     let (identity, node) = (config.certified_name(node), &config.nodes[node]);

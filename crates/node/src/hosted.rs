@@ -1,6 +1,7 @@
 //! One replica on this node, with its disk.
 
 use anyhow::{Context, Result};
+use cluster::{Lane, ShardId};
 use host::HostedReplica;
 use order::Now;
 use replica::Replica;
@@ -9,8 +10,8 @@ use crate::storage::Storage;
 use crate::story::Story;
 
 pub struct Hosted {
-    pub shard: usize,
-    pub lane: usize,
+    pub shard: ShardId,
+    pub lane: Lane,
     pub replica: Replica,
     pub storage: Storage,
     pub story: Story,
@@ -31,7 +32,7 @@ impl Hosted {
 }
 
 impl HostedReplica for Hosted {
-    fn shard(&self) -> usize {
+    fn shard(&self) -> ShardId {
         self.shard
     }
 

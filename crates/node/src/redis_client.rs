@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use cluster::Config;
+use cluster::{Config, NodeId};
 use resp::Reply;
 
 use crate::net::{Stream, tls};
@@ -23,7 +23,11 @@ pub struct RedisClient {
 
 impl RedisClient {
     /// Connects to the client address of `node`, with TLS if the cluster file says so, and logs in.
-    pub fn connect(config: &Config, node: usize, credentials: &Credentials) -> Result<RedisClient> {
+    pub fn connect(
+        config: &Config,
+        node: NodeId,
+        credentials: &Credentials,
+    ) -> Result<RedisClient> {
         let tls = tls::dial_as_client(config, node, credentials.authority.as_deref())?;
         let stream = Stream::connect(&config.nodes[node].client, tls)?;
         let mut client = RedisClient { stream };

@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{env, thread};
 
 use anyhow::Result;
-use cluster::{Config, ReadProof, slots_of};
+use cluster::{Config, Lane, NodeId, ReadProof, ShardId, slots_of};
 
 use crate::net::hello::Identity;
 use crate::net::tls::ClientTls;
@@ -20,12 +20,12 @@ const SPIN: Duration = Duration::from_micros(200);
 
 pub fn load(path: &Path, name: &str) -> Result<(Identity, Option<ClientTls>)> {
     let config = Config::load(path)?;
-    let me = config.node_index(name)?;
+    let me = config.node_id(name)?;
     let client_tls = ClientTls::load(&config, me)?;
     Ok((Identity::new(config, me)?, client_tls))
 }
 
-pub fn gateway(config: &Config, me: usize) -> gateway::Config {
+pub fn gateway(config: &Config, me: NodeId) -> gateway::Config {
     let mut gateway = gateway::Config::new(me, config.nodes[me].name.clone(), config.routes(me));
     gateway.generation = config.nodes[me].generation;
     gateway.limits.max_bulk_bytes = config.limits.max_value;
@@ -60,7 +60,7 @@ fn batch_interval(config: &Config) -> Duration {
 }
 
 /// The gateway thread also spins, if it forwards reads and the node has a second core.
-pub fn gateway_pace(config: &Config, me: usize) -> Pace {
+pub fn gateway_pace(config: &Config, me: NodeId) -> Pace {
     let forwards = config.nodes[me].shards.len() < config.shard_count();
     let usual_spin = if forwards && cores() >= 2.0 { SPIN } else { Duration::ZERO };
     let spin = config.tuning.spin.unwrap_or(usual_spin);
@@ -83,28 +83,31 @@ fn turn_interval(config: &Config) -> Duration {
     config.tuning.turn_interval.unwrap_or(Duration::from_micros(1250).mul_f64(nodes_per_core))
 }
 
-pub fn clock(config: &Config, me: usize) -> ::clock::Config {
+pub fn clock(config: &Config, me: NodeId) -> ::clock::Config {
     let names = config.regions();
     let region = |node: &cluster::Node| names.iter().position(|&name| name == node.region);
     ::clock::Config {
-        me,
+        me: me.0,
         regions: config.nodes.iter().map(|node| region(node).expect("it is listed")).collect(),
-        shards: (0..config.shard_count()).map(|shard| config.hosts(shard).into()).collect(),
+        shards: config
+            .shard_ids()
+            .map(|shard| config.hosts(shard).iter().map(|node| node.0).collect())
+            .collect(),
         life: rand::random(),
     }
 }
 
-pub fn replica(config: &Config, shard: usize, lane: usize) -> replica::Config {
-    let mut replica = replica::Config::new(lane, slots_of(shard, config.shard_count()));
+pub fn replica(config: &Config, shard: ShardId, lane: Lane) -> replica::Config {
+    let mut replica = replica::Config::new(lane.0, slots_of(shard, config.shard_count()));
     replica.max_memory = config.limits.max_memory;
     replica.batch_interval = batch_interval(config);
     replica.reads_need_quorum = config.tuning.reads == ReadProof::Quorum;
     replica
 }
 
-pub fn order(config: &Config, shard: usize, lane: usize) -> order::Config {
+pub fn order(config: &Config, shard: ShardId, lane: Lane) -> order::Config {
     let hosts = config.hosts(shard);
-    let mut order = order::Config::new(lane, hosts.len(), rand::random());
+    let mut order = order::Config::new(lane.0, hosts.len(), rand::random());
     let node = &config.nodes[hosts[lane]];
     let address = crc32fast::hash(node.peer.as_str().as_bytes());
     order.address = u64::from(node.generation) << 32 | u64::from(address);

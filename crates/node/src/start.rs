@@ -7,7 +7,7 @@ use std::sync::{Arc, RwLock};
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
-use cluster::{Address, Config};
+use cluster::{Address, Config, NodeId, ShardId};
 use gateway::{Entrance, Gateway};
 use host::{GatewaySide, ReplicaSide};
 use replica::Replica;
@@ -117,7 +117,7 @@ fn resolve(address: &Address) -> Result<SocketAddr> {
 }
 
 /// The plain address and then any cluster address, if it is safe to listen on them.
-fn client_addresses(config: &Config, me: usize) -> Result<Vec<(Entrance, SocketAddr)>> {
+fn client_addresses(config: &Config, me: NodeId) -> Result<Vec<(Entrance, SocketAddr)>> {
     let is_guarded = config.security.trust_everyone_on_the_network || !config.users.is_empty();
     let check = |(entrance, address)| {
         let address = resolve(address)?;
@@ -133,7 +133,7 @@ fn client_addresses(config: &Config, me: usize) -> Result<Vec<(Entrance, SocketA
 }
 
 /// The peer address, if it is safe to listen on it.
-fn peer_address(config: &Config, me: usize) -> Result<SocketAddr> {
+fn peer_address(config: &Config, me: NodeId) -> Result<SocketAddr> {
     let (peer, security) = (resolve(&config.nodes[me].peer)?, &config.security);
     let is_guarded = security.trust_everyone_on_the_network || security.certificates.is_some();
     ensure!(
@@ -152,9 +152,9 @@ pub fn raise_file_limit() -> usize {
 }
 
 /// Returns how many clients fit beside all the files that the node itself needs.
-fn fit_clients_to_files(config: &Config, me: usize) -> Result<usize> {
+fn fit_clients_to_files(config: &Config, me: NodeId) -> Result<usize> {
     let files = raise_file_limit();
-    let outgoing: usize = (0..config.shard_count()).map(|shard| config.hosts(shard).len()).sum();
+    let outgoing: usize = config.shard_ids().map(|shard| config.hosts(shard).len()).sum();
     let for_each_replica = config.nodes.len() + 64;
     let for_the_clock = 2 * config.nodes.len();
     let for_the_node = 64 + for_the_clock + STRANGERS_MAX + outgoing + http::files_needed(config);
@@ -184,7 +184,7 @@ fn recover_all(
     hooks: Hooks,
 ) -> Result<Arc<SharedReplicas>> {
     let Identity { config, me, .. } = identity;
-    let recover = |&shard: &usize| {
+    let recover = |&shard: &ShardId| {
         let lane = config.lane_of(shard, *me).expect("the node hosts this shard");
         let (storage, order, saved) =
             Storage::open(folder, shard, settings::order(config, shard, lane), hooks.clone())?;

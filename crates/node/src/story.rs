@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use cluster::Config;
+use cluster::{Config, Lane, ShardId};
 use order::{Event, LaneState, Now, Order, Suspicion};
 use tracing::{info, warn};
 
@@ -11,8 +11,8 @@ use tracing::{info, warn};
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Story {
-    shard: usize,
-    lane: usize,
+    shard: ShardId,
+    lane: Lane,
     /// The shard's nodes, by lane.
     names: Vec<String>,
     /// Since when it has heard no majority, and since when it has been behind, if it is so now.
@@ -26,7 +26,7 @@ pub struct Story {
 }
 
 impl Story {
-    pub fn new(config: &Config, shard: usize, lane: usize) -> Story {
+    pub fn new(config: &Config, shard: ShardId, lane: Lane) -> Story {
         let hosts = config.hosts(shard);
         Story {
             shard,
@@ -60,7 +60,7 @@ impl Story {
             if let Some(since) = self.sealed[lane].take_if(|_| status.state == LaneState::Open) {
                 let (shard, owner, term) = (self.shard, &self.names[lane][..], status.term);
                 let after_ms = millis(now.mono - since);
-                info!(event = "rejoined", shard, owner, term, after_ms, "{owner} has a lane again");
+                info!(event = "rejoined", %shard, owner, term, after_ms, "{owner} has a lane again");
             }
         }
     }
@@ -71,18 +71,18 @@ impl Story {
             Some(Change::Lost) => {
                 warn!(
                     event = "majority_lost",
-                    shard, "out of touch with a majority: no writes here"
+                    %shard, "out of touch with a majority: no writes here"
                 );
             }
             Some(Change::Regained { after_ms }) => {
-                info!(event = "majority_heard", shard, after_ms, "in touch with a majority");
+                info!(event = "majority_heard", %shard, after_ms, "in touch with a majority");
             }
             None => {}
         }
         match track(&mut self.behind, now, order.is_caught_up()) {
-            Some(Change::Lost) => warn!(event = "fell_behind", shard, "behind the majority"),
+            Some(Change::Lost) => warn!(event = "fell_behind", %shard, "behind the majority"),
             Some(Change::Regained { after_ms }) => {
-                info!(event = "caught_up", shard, after_ms, "caught up with the majority");
+                info!(event = "caught_up", %shard, after_ms, "caught up with the majority");
             }
             None => {}
         }
@@ -99,39 +99,39 @@ impl Story {
                     Suspicion::Incomplete => "writes envelopes that do not arrive",
                 };
                 let owner = &self.names[lane][..];
-                warn!(event = "suspected", shard, owner, term, "{owner} {why}: sealing its lane");
+                warn!(event = "suspected", %shard, owner, term, "{owner} {why}: sealing its lane");
             }
             Event::Sealed { lane, end } => {
                 let (owner, term, seq) = (&self.names[lane][..], end.term, end.seq);
                 let after_ms = self.suspected[lane].take().map(|since| millis(now - since));
-                let meaning = if lane == self.lane {
+                let meaning = if lane == self.lane.0 {
                     "this node's lane is sealed: its writes go through other lanes"
                 } else {
                     self.sealed[lane].get_or_insert(now);
                     &format!("{owner}'s lane is sealed: commits no longer wait for it")
                 };
-                info!(event = "sealed", shard, owner, term, seq, after_ms, "{meaning}");
+                info!(event = "sealed", %shard, owner, term, seq, after_ms, "{meaning}");
             }
             Event::Knocked { term } => {
-                info!(event = "knocked", shard, term, "asking peers to open this node's lane");
+                info!(event = "knocked", %shard, term, "asking peers to open this node's lane");
             }
             Event::Opened { term } => {
-                info!(event = "opened", shard, term, "this node's lane is open and takes writes");
+                info!(event = "opened", %shard, term, "this node's lane is open and takes writes");
             }
-            Event::Starting { boot } => info!(event = "starting", shard, boot, "{event}"),
-            Event::Started { boot } => info!(event = "started", shard, boot, "{event}"),
+            Event::Starting { boot } => info!(event = "starting", %shard, boot, "{event}"),
+            Event::Started { boot } => info!(event = "started", %shard, boot, "{event}"),
             Event::Slow => warn!(
                 event = "slow",
-                shard,
+                %shard,
                 "this node stalls or its disk is slow, while its peers are healthy: its lane is \
                  closed until it keeps pace again"
             ),
-            Event::NoLongerSlow => info!(event = "no_longer_slow", shard, "{event}"),
-            Event::NeedsCheckpoint => info!(event = "needs_checkpoint", shard, "{event}"),
-            Event::Installed { .. } => info!(event = "installed", shard, "{event}"),
+            Event::NoLongerSlow => info!(event = "no_longer_slow", %shard, "{event}"),
+            Event::NeedsCheckpoint => info!(event = "needs_checkpoint", %shard, "{event}"),
+            Event::Installed { .. } => info!(event = "installed", %shard, "{event}"),
             Event::Retired => warn!(
                 event = "retired",
-                shard,
+                %shard,
                 "another machine has taken this node's place. If that was a mistake, stop that \
                  machine, raise this node's `generation` in every cluster file, and start it again"
             ),
@@ -139,7 +139,7 @@ impl Story {
                 let peer = &self.names[lane][..];
                 warn!(
                     event = "other_founding",
-                    shard,
+                    %shard,
                     peer,
                     "ignoring {peer}: its disk and this one come from different runs of `form` or \
                      `restore`. Move away the shard's folder on whichever node is wrong"
@@ -147,7 +147,7 @@ impl Story {
             }
             Event::Outvoted => warn!(
                 event = "outvoted",
-                shard,
+                %shard,
                 "a majority of this shard comes from another run of `form` or `restore` than this \
                  disk, which is left as it is. To join them, move the shard's folder away and start \
                  again. To restore the shard, stop all its nodes and restore each of them"

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use arbtest::arbitrary::{Result, Unstructured};
 use bytes::Bytes;
+use cluster::{Lane, NodeId, ShardId};
 use gateway::{Event, Gateway, ReplicaId};
 use order::{Now, Order};
 use replica::Replica;
@@ -57,7 +58,8 @@ impl World {
             replica.set_clock(clock::Proof::trusting(now.mono, now.wall));
             replica
         };
-        let config = gateway::Config::new(0, "fuzz".into(), vec![(0..REPLICAS).collect()]);
+        let config =
+            gateway::Config::new(NodeId(0), "fuzz".into(), vec![Lane::all(REPLICAS).collect()]);
         let replicas = (0..REPLICAS).map(replica).collect();
         World { now, gateway: Gateway::new(config, 1), replicas, links: [0; REPLICAS], replies: 0 }
     }
@@ -121,7 +123,7 @@ impl World {
             }
         }
         while let Some((_, response)) = self.replicas[lane].poll_response() {
-            let (id, mut bytes) = (ReplicaId { shard: 0, lane }, Vec::new());
+            let (id, mut bytes) = (ReplicaId { shard: ShardId(0), lane: Lane(lane) }, Vec::new());
             response.encode(&mut bytes);
             match Response::decode(tamper(Traffic::Responses, bytes)) {
                 Ok(response) => self.gateway.handle_response(now.mono, id, response),

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use anstream::println;
 use anyhow::{Result, ensure};
-use cluster::Config;
+use cluster::{Config, ShardId};
 use node::backup;
 
 #[derive(clap::Subcommand)]
@@ -32,7 +32,7 @@ pub enum Command {
         from: PathBuf,
         /// Only this one of the node's shards
         #[arg(long)]
-        shard: Option<usize>,
+        shard: Option<ShardId>,
         /// Set aside the data that the node has now
         #[arg(long)]
         replace: bool,
@@ -44,7 +44,7 @@ pub enum Command {
         #[command(flatten)]
         node: Node,
         #[arg(long)]
-        shard: usize,
+        shard: ShardId,
         /// A new folder for the shard's state
         #[arg(long, value_name = "FOLDER")]
         to: PathBuf,
@@ -59,7 +59,7 @@ pub enum Command {
         node: Node,
         /// Only this one of the node's shards
         #[arg(long)]
-        shard: Option<usize>,
+        shard: Option<ShardId>,
         /// If the disk is old after all, acknowledged writes may be lost and jobs handed out twice
         #[arg(long)]
         accept_risk: bool,
@@ -135,7 +135,7 @@ fn print_restored(restored: &backup::Restored) {
     }
 }
 
-fn print_losses(name: &str, shard: usize, recovery: &backup::Recovery) {
+fn print_losses(name: &str, shard: ShardId, recovery: &backup::Recovery) {
     println!("WHAT MAY BE LOST: acknowledged writes that never reached {name}. Those were taken");
     for (node, time) in &recovery.last_heard {
         println!("  by {node} after {}", date(*time));

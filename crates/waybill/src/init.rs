@@ -86,7 +86,7 @@ impl Init {
 impl Certify {
     pub fn run(self) -> Result<()> {
         let config = cluster::Config::load(&self.config)?;
-        node::certificates::issue(&config, config.node_index(&self.name)?)?;
+        node::certificates::issue(&config, config.node_id(&self.name)?)?;
         println!("Wrote {0}.pem and {0}.key.", self.name);
         Ok(())
     }

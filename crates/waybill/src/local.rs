@@ -149,7 +149,7 @@ impl Up {
 /// that, since they can go through another region's lane.
 fn settle(cluster: &Cluster, interrupt: &Interrupt) -> Result<()> {
     let config = cluster::Config::load(&cluster.config_path())?;
-    let nodes = Vec::from_iter(0..config.nodes.len());
+    let nodes = Vec::from_iter(config.node_ids());
     let deadline = Instant::now() + SETTLE_TIMEOUT;
     lab::system::raise_file_limit();
     while !interrupt.is_raised() {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anstream::{eprintln, print};
 use anyhow::{Result, ensure};
-use cluster::Config;
+use cluster::{Config, NodeId};
 use monitor::{Overview, Severity, StopVerdict};
 use node::http::{SURVEY_TIMEOUT, survey};
 
@@ -89,7 +89,7 @@ impl Args {
             let text = if self.json { json(&verdict)? } else { verdict.to_string() };
             return Ok((text, u8::from(!verdict.safe)));
         }
-        let answers = survey(&config, &Vec::from_iter(0..config.nodes.len()), timeout)?;
+        let answers = survey(&config, &Vec::from_iter(config.node_ids()), timeout)?;
         let overview = Overview::new(&config, &answers);
         let is_coloured = io::stdout().is_terminal() && env::var_os("NO_COLOR").is_none();
         let text = if self.json { json(&overview)? } else { overview.screen(is_coloured) };
@@ -106,11 +106,11 @@ fn json(value: &impl serde::Serialize) -> Result<String> {
     Ok(serde_json::to_string_pretty(value)? + "\n")
 }
 
-fn select(config: &Config, targets: &[String]) -> Result<Vec<usize>> {
+fn select(config: &Config, targets: &[String]) -> Result<Vec<NodeId>> {
     let mut selected = Vec::new();
     for target in targets {
         let before = selected.len();
-        let nodes = config.nodes.iter().enumerate();
+        let nodes = config.node_ids().zip(&config.nodes);
         selected.extend(
             nodes
                 .filter(|(_, it)| it.name == *target || it.region == *target)

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use anstream::println;
 use anyhow::{Result, bail};
-use cluster::Config;
+use cluster::{Config, NodeId};
 use node::redis_client::{Credentials, RedisClient};
 use resp::Reply;
 
@@ -41,7 +41,7 @@ impl Args {
     pub fn run(self) -> Result<()> {
         let config = Config::load(&self.cluster.path()?)?;
         let nodes = match &self.node {
-            Some(name) => vec![config.node_index(name)?],
+            Some(name) => vec![config.node_id(name)?],
             None => nodes_to_try(&config),
         };
         let login = self.password.clone().map(|password| (self.user.clone(), password));
@@ -74,9 +74,9 @@ impl Args {
 }
 
 /// Two nodes of each region, taking the regions in turn. Any node can answer for all shards.
-fn nodes_to_try(config: &Config) -> Vec<usize> {
+fn nodes_to_try(config: &Config) -> Vec<NodeId> {
     let nth_of = |region: &str, nth| {
-        (0..config.nodes.len()).filter(|&node| config.nodes[node].region == region).nth(nth)
+        config.node_ids().filter(|&node| config.nodes[node].region == region).nth(nth)
     };
     let regions = config.regions();
     (0..2).flat_map(|nth| regions.iter().filter_map(move |region| nth_of(region, nth))).collect()

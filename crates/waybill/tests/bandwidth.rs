@@ -4,6 +4,7 @@ mod common;
 
 use std::time::Duration;
 
+use cluster::ShardId;
 use common::{TestCluster, call, eventually};
 use lab::Client;
 use lab::local::{Impairment, REGIONS};
@@ -132,7 +133,8 @@ fn a_checkpoint_keeps_a_write_that_is_held_but_not_yet_applied() {
 #[test]
 fn a_large_reply_crosses_a_slow_detour() {
     let (cluster, value) = (TestCluster::start(2), large_value(6_000_000));
-    let in_shard_0 = |key: &String| cluster::shard_of(cluster::slot_of(key.as_bytes()), 2) == 0;
+    let in_shard_0 =
+        |key: &String| cluster::shard_of(cluster::slot_of(key.as_bytes()), 2) == ShardId(0);
     let key = (0..).map(|number| format!("jobs:{number}")).find(in_shard_0).unwrap();
     let reply = patient_client(&cluster, "us-east").call(&["RPUSH", &key, &value]);
     assert_eq!(reply.unwrap(), Reply::Integer(1));

@@ -6,6 +6,7 @@ use std::process::Command;
 use std::thread;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use cluster::ShardId;
 use common::{TestCluster, WAYBILL, call, eventually};
 use lab::Client;
 use lab::bench::{ALL, Class};
@@ -54,7 +55,7 @@ fn the_partitioned_route_gives_each_server_its_slots_and_each_region_all_keys() 
             panic!("KEYS gave no list")
         };
         let half = |key| cluster::shard_of(cluster::slot_of(common::text(key).as_bytes()), 2);
-        assert!(keys.len() > 200 && keys.iter().all(|key| half(key) == index % 2));
+        assert!(keys.len() > 200 && keys.iter().all(|key| half(key) == ShardId(index % 2)));
     }
 }
 

@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::thread;
 
+use cluster::ShardId;
 use common::{WAYBILL, call, eventually};
 use lab::local::free_ports;
 use lab::{Authority, Client, Login};
@@ -144,7 +145,7 @@ fn init_gives_each_region_one_replica_of_each_shard() {
     let config = cluster::Config::load(&site.path("x/cluster.toml")).unwrap();
     assert_eq!(config.shard_count(), 7);
     for shard in 0..7 {
-        let regions = config.hosts(shard).iter().map(|&node| &config.nodes[node].region);
+        let regions = config.hosts(ShardId(shard)).iter().map(|&node| &config.nodes[node].region);
         assert!(regions.eq(["a", "b"]));
     }
     for (words, advice) in [

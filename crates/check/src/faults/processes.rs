@@ -117,7 +117,7 @@ impl Act<'_> {
 
     fn config_of_double(&self, name: &str) -> Result<String> {
         let config = cluster::Config::load(&self.cluster.config_path())?;
-        let old = &config.nodes[config.node_index(self.node)?];
+        let old = &config.nodes[config.node_id(self.node)?];
         let text = fs::read_to_string(self.cluster.config_path())?;
         let mut text = text.replace(&format!("data/{}\"", self.node), &format!("data/{name}\""));
         let addresses = [&old.client, &old.peer, old.http.as_ref().context("no HTTP address")?];

@@ -238,7 +238,7 @@ impl History {
     }
 
     pub fn shard(&self, op: &Op) -> usize {
-        cluster::shard_of(self.keys[op.key].slot, self.shards())
+        cluster::shard_of(self.keys[op.key].slot, self.shards()).0
     }
 
     pub fn node(&self, op: &Op) -> &String {

@@ -148,12 +148,12 @@ mod tests {
     #[test]
     fn a_write_to_another_shard_follows_a_time_bound_and_pins_the_write_before_it() {
         let mut order = WriteOrder::default();
-        order.note_logged(0, 0, 7);
-        assert_eq!(order.need(Some(0)), Need::Nothing);
-        assert_eq!(order.need(Some(1)), Need::TimeBound { shard: 0, seq: 7 });
+        order.note_logged(0, ShardId(0), 7);
+        assert_eq!(order.need(Some(ShardId(0))), Need::Nothing);
+        assert_eq!(order.need(Some(ShardId(1))), Need::TimeBound { shard: ShardId(0), seq: 7 });
         order.note_time_bound(100);
-        assert_eq!((order.need(Some(1)), order.floor()), (Need::Nothing, 100));
-        order.note_logged(1, 1, 3);
+        assert_eq!((order.need(Some(ShardId(1))), order.floor()), (Need::Nothing, 100));
+        order.note_logged(1, ShardId(1), 3);
         assert!(order.allow_resend(1, true));
         assert!(!order.allow_resend(0, true));
         assert!(!order.allow_resend(1, true), "the write before it is now a blank");
@@ -162,12 +162,12 @@ mod tests {
     #[test]
     fn no_time_bound_covers_a_write_that_was_sent_twice() {
         let mut order = WriteOrder::default();
-        order.note_logged(0, 0, 7);
+        order.note_logged(0, ShardId(0), 7);
         assert!(order.allow_resend(0, true));
-        order.note_logged(1, 0, 8);
-        assert_eq!(order.need(Some(1)), Need::Outcomes);
+        order.note_logged(1, ShardId(0), 8);
+        assert_eq!(order.need(Some(ShardId(1))), Need::Outcomes);
         assert!(!order.allows_run());
         order.note_head(2);
-        assert_eq!(order.need(Some(1)), Need::Nothing);
+        assert_eq!(order.need(Some(ShardId(1))), Need::Nothing);
     }
 }

@@ -62,7 +62,7 @@ impl Shards {
             |(id, lanes): (_, &Vec<_>)| Shard::new(id, lanes, Session::new(session, &config.name));
         let mut shards = Shards {
             map: SlotMap::even(config.routes.len()),
-            shards: config.routes.iter().enumerate().map(new_shard).collect(),
+            shards: ShardId::all(config.routes.len()).zip(&config.routes).map(new_shard).collect(),
             rounds: Rounds::new(config),
             outbox: Outbox::default(),
             changed: Vec::new(),
@@ -74,7 +74,7 @@ impl Shards {
     }
 
     pub fn set_homes(&mut self, directory: Option<&Directory>) {
-        for (id, shard) in self.shards.iter_mut().enumerate() {
+        for (id, shard) in self.map.shards().zip(&mut self.shards) {
             let lane = directory.and_then(|it| it.homes[id]).map(|home| home.lane);
             shard.set_home(lane, directory.is_some_and(|it| it.hosted.contains(&id)));
         }

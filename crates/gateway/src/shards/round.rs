@@ -67,7 +67,7 @@ pub struct Rounds {
 impl Rounds {
     pub fn new(config: &Config) -> Rounds {
         let generation = Time::from(config.generation) % GENERATIONS;
-        let machine = config.index as Time * GENERATIONS + generation;
+        let machine = config.node.0 as Time * GENERATIONS + generation;
         let mark = (machine * STARTS + Time::from(config.start) % STARTS) % MARKS;
         Rounds { mark, number: 0, current: None, last_time: 0 }
     }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::ShardId;
+use cluster::{Lane, ShardId};
 use wire::{OpId, Read, ReceiptId, Request, Reserve, Response, Time};
 
 use super::link::{Link, Outbox};
@@ -85,7 +85,7 @@ pub struct Shard {
 }
 
 impl Shard {
-    pub fn new(shard: ShardId, lanes: &[usize], session: Session) -> Shard {
+    pub fn new(shard: ShardId, lanes: &[Lane], session: Session) -> Shard {
         Shard {
             links: lanes.iter().map(|&lane| Link::new(ReplicaId { shard, lane })).collect(),
             home: Home::default(),
@@ -103,7 +103,7 @@ impl Shard {
         }
     }
 
-    pub fn set_home(&mut self, lane: Option<usize>, is_hosted_here: bool) {
+    pub fn set_home(&mut self, lane: Option<Lane>, is_hosted_here: bool) {
         self.home = Home { link: lane.map(|lane| self.link_of(lane)), is_hosted_here, ..self.home };
     }
 
@@ -265,19 +265,19 @@ impl Shard {
 
     // What the network reports.
 
-    pub fn handle_link_up(&mut self, now: Duration, lane: usize, outbox: &mut Outbox) {
+    pub fn handle_link_up(&mut self, now: Duration, lane: Lane, outbox: &mut Outbox) {
         let link = self.link_of(lane);
         self.links[link].connected(now, outbox);
     }
 
-    pub fn handle_link_down(&mut self, now: Duration, lane: usize) {
+    pub fn handle_link_down(&mut self, now: Duration, lane: Lane) {
         self.lose_link(now, self.link_of(lane));
     }
 
     pub fn handle_response(
         &mut self,
         now: Duration,
-        lane: usize,
+        lane: Lane,
         response: Response,
         outbox: &mut Outbox,
         completions: &mut Vec<Completion>,
@@ -483,7 +483,7 @@ impl Shard {
         }
     }
 
-    fn link_of(&self, lane: usize) -> usize {
+    fn link_of(&self, lane: Lane) -> usize {
         let link = self.links.iter().position(|link| link.replica().lane == lane);
         link.expect("only the shard's own lanes are dialled")
     }

@@ -21,7 +21,7 @@ fn reads_for(input: &str, lines: usize) -> usize {
         rig.now += ROUND_TRIP;
         for (replica, request) in requests {
             let Request::Read(read) = request else { continue };
-            let applied = span(rig.now) + replica.shard as Time * 10_000;
+            let applied = span(rig.now) + replica.shard.0 as Time * 10_000;
             let stamp = applied.max(read.floor);
             let reply = if input.starts_with("MGET") { "*1\r\n$-1\r\n" } else { "$-1\r\n" }.into();
             let (id, valid_until) = (read.id, stamp + 999);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cluster::{Lane, NodeId, ShardId};
 use waybill_gateway::{ClientId, Config, Gateway, ReplicaId};
 use wire::{OpId, Outcome, Outcomes, Request, Response, Status, Submit};
 
@@ -9,8 +10,11 @@ use wire::{OpId, Outcome, Outcomes, Request, Response, Status, Submit};
 pub const FIRST: &str = "bar";
 pub const SECOND: &str = "foo";
 
-pub const NEAR: [ReplicaId; 2] = [ReplicaId { shard: 0, lane: 0 }, ReplicaId { shard: 1, lane: 0 }];
-pub const FAR: ReplicaId = ReplicaId { shard: 0, lane: 1 };
+pub const NEAR: [ReplicaId; 2] = [
+    ReplicaId { shard: ShardId(0), lane: Lane(0) },
+    ReplicaId { shard: ShardId(1), lane: Lane(0) },
+];
+pub const FAR: ReplicaId = ReplicaId { shard: ShardId(0), lane: Lane(1) };
 
 pub fn open() -> Status {
     Status { serving: true, term: Some(1), ..Status::default() }
@@ -29,7 +33,7 @@ impl Rig {
     }
 
     pub fn on_machine(index: usize, generation: u32, start: u8) -> Rig {
-        let config = Config::new(index, "node".into(), vec![vec![0, 1]; 2]);
+        let config = Config::new(NodeId(index), "node".into(), vec![vec![Lane(0), Lane(1)]; 2]);
         let gateway = Gateway::new(Config { generation, start, ..config }, 1);
         let mut rig = Rig { gateway, now: Duration::ZERO, submits: Vec::new() };
         NEAR.into_iter().for_each(|replica| rig.open(replica, Duration::ZERO));

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cluster::ShardId;
 use waybill_gateway::{ClientId, Event, ReplicaId};
 use wire::{OpId, Outcome, Outcomes, Request, Reservation, Response, Status, TimeBound, span};
 
@@ -106,7 +107,7 @@ fn a_region_with_no_near_shard_reserves_a_whole_trip_ahead() {
 
     both_far.fail_over();
     both_far.gateway.handle_link_down(both_far.now, NEAR[1]);
-    let (other, far) = (both_far.client(), ReplicaId { shard: 1, ..FAR });
+    let (other, far) = (both_far.client(), ReplicaId { shard: ShardId(1), ..FAR });
     both_far.increment(other, SECOND);
     assert_eq!(both_far.requests(), []);
     both_far.open(far, trip);

@@ -64,7 +64,7 @@ impl SlotMap {
 
     /// Divides the slots among the servers as a new cluster does among its shards.
     fn even(servers: Vec<SocketAddr>) -> Arc<SlotMap> {
-        let owners = (0..SLOTS as u16).map(|slot| shard_of(slot, servers.len()).into()).collect();
+        let owners = (0..SLOTS as u16).map(|slot| shard_of(slot, servers.len()).0.into()).collect();
         Arc::new(SlotMap { servers, owners, names: Mutex::default(), is_in_doubt: false.into() })
     }
 

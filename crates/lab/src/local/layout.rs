@@ -194,6 +194,8 @@ impl Layout {
 mod tests {
     use std::collections::BTreeSet;
 
+    use cluster::NodeId;
+
     use super::*;
 
     fn layout(shards: usize) -> Layout {
@@ -236,7 +238,7 @@ mod tests {
         let config = cluster::Config::parse(&layout.cluster_file("id").unwrap()).unwrap();
         assert_eq!(config.limits.max_clients, 9);
         for (from, to) in (0..8).flat_map(|from| (0..8).map(move |to| (from, to))) {
-            let dialled = config.dial_address(from, to).resolve().unwrap();
+            let dialled = config.dial_address(NodeId(from), NodeId(to)).resolve().unwrap();
             let ends = [layout.region(from), layout.region(to)];
             let Some(link) = LINKS.iter().position(|&[a, b]| ends == [a, b] || ends == [b, a])
             else {

@@ -17,7 +17,7 @@ const PROBES_AT_ONCE: usize = 64;
 /// A key that starts with `prefix` and belongs to `shard`.
 pub fn key_in_shard(prefix: &str, shard: usize, shards: usize) -> String {
     let is_in_shard =
-        |key: &String| cluster::shard_of(cluster::slot_of(key.as_bytes()), shards) == shard;
+        |key: &String| cluster::shard_of(cluster::slot_of(key.as_bytes()), shards).0 == shard;
     let key = (0..1 << 24).map(|suffix| format!("{prefix}{suffix}")).find(is_in_shard);
     key.expect("the prefix has a hash tag, or there is no such shard")
 }

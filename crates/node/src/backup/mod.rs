@@ -13,6 +13,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use cluster::ShardId;
 use order::Time;
 use prost::Message;
 use replica::transfer::Piece;
@@ -37,7 +38,7 @@ struct Header {
     time: Time,
 }
 
-fn file_of(folder: &Path, shard: usize) -> PathBuf {
+fn file_of(folder: &Path, shard: ShardId) -> PathBuf {
     folder.join(format!("shard-{shard}.backup"))
 }
 
@@ -61,7 +62,7 @@ fn write_file(
     header: Header,
     mut next: impl FnMut() -> Result<Piece>,
 ) -> Result<u64> {
-    let file = File::create(file_of(folder, header.shard as usize))?;
+    let file = File::create(file_of(folder, ShardId(header.shard as usize)))?;
     let mut output = BufWriter::with_capacity(1 << 20, &file);
     message::write(&mut output, &header)?;
     let mut is_last = false;

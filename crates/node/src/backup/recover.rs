@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use cluster::Config;
+use cluster::{Config, ShardId};
 use order::{Now, Time};
 use replica::{Replica, Salvaged};
 
@@ -21,22 +21,24 @@ pub struct Recovery {
 }
 
 /// Writes the new folder `to`. The survivor's own data stays as it is.
-pub fn recover(config: &Config, name: &str, shard: usize, to: &Path) -> Result<Recovery> {
+pub fn recover(config: &Config, name: &str, shard: ShardId, to: &Path) -> Result<Recovery> {
     let folder = DataFolder::open(config, name)?;
-    let lane = (shard < config.shard_count())
-        .then(|| config.lane_of(shard, config.node_index(name).ok()?));
+    let lane =
+        (shard.0 < config.shard_count()).then(|| config.lane_of(shard, config.node_id(name).ok()?));
     let lane = lane.flatten().with_context(|| format!("{name} does not host shard {shard}"))?;
     let (hosts, slots) = (config.hosts(shard), folder.slots(shard));
     let wall = SystemTime::UNIX_EPOCH.elapsed()?.as_nanos() as Time;
     let now = || Now { mono: Duration::ZERO, wall };
-    let restarted = restart::read(&folder, shard, order::Config::new(lane, hosts.len(), 0), &now)?;
-    let replica = Replica::new(replica::Config::new(lane, slots), restarted.order, restarted.state);
+    let restarted =
+        restart::read(&folder, shard, order::Config::new(lane.0, hosts.len(), 0), &now)?;
+    let replica =
+        Replica::new(replica::Config::new(lane.0, slots), restarted.order, restarted.state);
     let time = replica.order().clock(now());
     let Salvaged { snapshot, last_heard } = replica.salvage(hosts.len());
     ensure!(last_heard.iter().any(|&time| time > 0), "{folder} holds nothing of shard {shard}");
 
     let shards = config.shard_count() as u64;
-    let header = Header { format: FORMAT, shard: shard as u64, shards, time };
+    let header = Header { format: FORMAT, shard: shard.0 as u64, shards, time };
     let mut pieces = replica::transfer::pieces(&snapshot, &[]);
     write_folder(to, |to| write_file(to, header, || pieces.next().context("no end")))?;
     let names = hosts.iter().map(|&node| config.nodes[node].name.clone());

@@ -5,7 +5,7 @@ use std::io::BufReader;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use cluster::Config;
+use cluster::{Config, ShardId};
 use order::Time;
 use replica::Backup;
 use replica::checkpoint::Recovered;
@@ -17,7 +17,7 @@ use crate::storage::DataFolder;
 use crate::transfer::message;
 
 pub struct Restored {
-    pub shard: usize,
+    pub shard: ShardId,
     pub time: Time,
     pub keys: usize,
     /// Where the files went that the shard had before.
@@ -29,7 +29,7 @@ pub fn restore(
     config: &Config,
     name: &str,
     from: &Path,
-    only: Option<usize>,
+    only: Option<ShardId>,
     replace: bool,
 ) -> Result<Vec<Restored>> {
     let folder = DataFolder::open(config, name)?;
@@ -37,7 +37,7 @@ pub fn restore(
     let mut staged = Vec::new();
     for shard in shards {
         ensure!(folder.shards().contains(&shard), "{name} does not host shard {shard}");
-        let has_data = !folder.files.shard(shard)?.list()?.is_empty();
+        let has_data = !folder.files.shard(shard.0)?.list()?.is_empty();
         ensure!(
             replace || !has_data,
             "{folder} already holds shard {shard}; use an empty folder, or add --replace to set \
@@ -52,14 +52,14 @@ pub fn restore(
     }
     // Nothing is replaced until every file has proved sound.
     let adopt = |(restored, has_data): (Restored, bool)| {
-        let set_aside = has_data.then(|| folder.files.keep_aside(restored.shard)).transpose()?;
-        folder.files.adopt_staged(restored.shard)?;
+        let set_aside = has_data.then(|| folder.files.keep_aside(restored.shard.0)).transpose()?;
+        folder.files.adopt_staged(restored.shard.0)?;
         Ok(Restored { set_aside, ..restored })
     };
     staged.into_iter().map(adopt).collect()
 }
 
-fn read(folder: &DataFolder, shard: usize, path: &Path) -> Result<Backup> {
+fn read(folder: &DataFolder, shard: ShardId, path: &Path) -> Result<Backup> {
     let mut input = BufReader::with_capacity(1 << 20, File::open(path)?);
     let header: Header = message::read(&mut input)?;
     let shards = folder.config().shard_count();
@@ -69,7 +69,7 @@ fn read(folder: &DataFolder, shard: usize, path: &Path) -> Result<Backup> {
         header.format
     );
     ensure!(
-        (header.shard, header.shards) == (shard as u64, shards as u64),
+        (header.shard, header.shards) == (shard.0 as u64, shards as u64),
         "it holds shard {} of {}, not shard {shard} of {shards}; the new cluster needs the same \
          number of shards",
         header.shard,
@@ -78,15 +78,16 @@ fn read(folder: &DataFolder, shard: usize, path: &Path) -> Result<Backup> {
     let mut receiver = Receiver::empty(folder.slots(shard));
     loop {
         if let Some(snapshot) = receiver.add(message::read_piece(&mut input)?)? {
-            return Ok(Backup { shard, time: header.time, snapshot });
+            return Ok(Backup { shard: shard.0, time: header.time, snapshot });
         }
     }
 }
 
 fn stage(folder: &DataFolder, backup: Backup) -> Result<()> {
     let shard = backup.shard;
-    let Recovered { log, mut checkpointer, .. } = folder.read(shard, folder.files.stage(shard)?)?;
-    let replicas = folder.config().hosts(shard).len();
+    let Recovered { log, mut checkpointer, .. } =
+        folder.read(ShardId(shard), folder.files.stage(shard)?)?;
+    let replicas = folder.config().hosts(ShardId(shard)).len();
     checkpointer.save(backup.into_founding(replicas, rand::random(), log.end())?, |_| {})?;
     Ok(())
 }

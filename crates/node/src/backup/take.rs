@@ -10,7 +10,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use cluster::Config;
+use cluster::{Config, Lane, NodeId, ShardId};
 use order::Time;
 
 use super::{FORMAT, Header, write_file, write_folder};
@@ -29,7 +29,7 @@ pub struct Backup {
 /// Saves every shard into the new folder `to`, from the replicas nearest to node `name`, whose
 /// certificate it uses.
 pub fn take(config: &Config, name: &str, to: &Path) -> Result<Backup> {
-    let near = config.node_index(name)?;
+    let near = config.node_id(name)?;
     let identity = Identity::new(config.clone(), near)?;
     let dial = |node, shard| dial_transfer(&identity, node, shard);
     write_folder(to, |folder| {
@@ -44,7 +44,7 @@ pub fn take(config: &Config, name: &str, to: &Path) -> Result<Backup> {
             message::ask(&mut link, Ask::StateAt(time))?;
             let mut input = BufReader::with_capacity(64 << 10, link);
             let shards = config.shard_count() as u64;
-            let header = Header { format: FORMAT, shard: shard as u64, shards, time };
+            let header = Header { format: FORMAT, shard: shard.0 as u64, shards, time };
             write_file(folder, header, || message::read_piece(&mut input))
         })?;
         Ok(Backup { time, bytes: sizes.iter().sum() })
@@ -54,10 +54,10 @@ pub fn take(config: &Config, name: &str, to: &Path) -> Result<Backup> {
 /// The nearest node whose replica is up to date.
 fn find_source(
     config: &Config,
-    shard: usize,
-    lanes: &[usize],
-    dial: impl Fn(usize, usize) -> io::Result<Stream>,
-) -> Result<usize> {
+    shard: ShardId,
+    lanes: &[Lane],
+    dial: impl Fn(NodeId, ShardId) -> io::Result<Stream>,
+) -> Result<NodeId> {
     let mut problems = Vec::new();
     for node in lanes.iter().map(|&lane| config.hosts(shard)[lane]) {
         match dial(node, shard).map_err(Into::into).and_then(ask_clock) {
@@ -75,13 +75,13 @@ fn ask_clock(mut link: Stream) -> Result<Time> {
 
 fn for_each_shard<T: Send>(
     config: &Config,
-    work: impl Fn(usize) -> Result<T> + Sync,
+    work: impl Fn(ShardId) -> Result<T> + Sync,
 ) -> Result<Vec<T>> {
     let work = |shard| work(shard).with_context(|| format!("cannot back up shard {shard}"));
     std::thread::scope(|scope| {
         let work = &work;
         let threads: Vec<_> =
-            (0..config.shard_count()).map(|shard| scope.spawn(move || work(shard))).collect();
+            config.shard_ids().map(|shard| scope.spawn(move || work(shard))).collect();
         threads.into_iter().map(|thread| thread.join().expect("a backup does not panic")).collect()
     })
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use cluster::{Config, slots_of};
+use cluster::{Config, Lane, ShardId, slots_of};
 use gateway::{Gateway, Histogram};
 use host::{GatewaySide, ReplicaSide};
 use monitor::info::Sections;
@@ -116,7 +116,7 @@ fn gateway_report(now: Duration, config: &Config, gateway: &Gateway, is_leaving:
 impl Parts<'_> {
     fn replica(&self, now: Now, hosted: &Hosted) -> report::Replica {
         let status = hosted.replica.order().status(now);
-        let lane = |lane: &order::LaneStatus| report::Lane {
+        let lane = |lane: &order::LaneStatus| report::LaneState {
             term: lane.term,
             is_open: lane.state == LaneState::Open,
         };
@@ -152,10 +152,10 @@ impl Parts<'_> {
         }
     }
 
-    fn peer(&self, shard: usize, peer: &order::PeerStatus) -> report::Peer {
+    fn peer(&self, shard: ShardId, peer: &order::PeerStatus) -> report::Peer {
         let node = self.config.hosts(shard)[peer.lane];
         report::Peer {
-            lane: peer.lane,
+            lane: Lane(peer.lane),
             node: self.config.nodes[node].name.clone(),
             // The order gives up on a link after three heartbeats, which is too nervous for a person.
             is_linked: self.links.is_linked(shard, node),

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use cluster::ShardId;
 use monitor::info::{self, Sections};
 use monitor::report::{Activity, Process, Report};
 use monitor::traffic::Traffic;
@@ -44,7 +45,7 @@ pub struct Reporter {
 struct Past {
     bases: VecDeque<Traffic>,
     /// By shard.
-    peak_lags_ms: BTreeMap<usize, f64>,
+    peak_lags_ms: BTreeMap<ShardId, f64>,
     process: Process,
 }
 

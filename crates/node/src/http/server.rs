@@ -119,7 +119,7 @@ impl Server {
             return body.clone();
         }
         let config = &self.identity().config;
-        let answers = ask_all(config, &Vec::from_iter(0..config.nodes.len()), SURVEY_TIMEOUT).await;
+        let answers = ask_all(config, &Vec::from_iter(config.node_ids()), SURVEY_TIMEOUT).await;
         last.insert((Instant::now(), json(&Overview::new(config, &answers)))).1.clone()
     }
 

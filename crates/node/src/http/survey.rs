@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
-use cluster::{Address, Config};
+use cluster::{Address, Config, NodeId};
 use http_body_util::{BodyExt, Empty, Limited};
 use hyper::Request;
 use hyper::client::conn::http1;
@@ -19,7 +19,7 @@ pub const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 const REPORT_BYTES_MAX: usize = 4 << 20;
 
 /// Blocks until each of `nodes` has answered or `timeout` has passed. The result is by node.
-pub fn survey(config: &Config, nodes: &[usize], timeout: Duration) -> io::Result<Vec<Answer>> {
+pub fn survey(config: &Config, nodes: &[NodeId], timeout: Duration) -> io::Result<Vec<Answer>> {
     let runtime = super::runtime()?;
     let answers = runtime.block_on(ask_all(config, nodes, timeout));
     // A name look-up may still hang.
@@ -27,10 +27,10 @@ pub fn survey(config: &Config, nodes: &[usize], timeout: Duration) -> io::Result
     Ok(answers)
 }
 
-pub(super) async fn ask_all(config: &Config, nodes: &[usize], timeout: Duration) -> Vec<Answer> {
+pub(super) async fn ask_all(config: &Config, nodes: &[NodeId], timeout: Duration) -> Vec<Answer> {
     let mut answers = vec![Err("not asked".to_owned()); config.nodes.len()];
     let mut requests = JoinSet::new();
-    for (index, node) in config.nodes.iter().enumerate().filter(|(it, _)| nodes.contains(it)) {
+    for (index, node) in config.node_ids().zip(&config.nodes).filter(|(it, _)| nodes.contains(it)) {
         match node.http.clone() {
             None => answers[index] = Err("no `http` address in the cluster file".into()),
             Some(address) => {

@@ -10,6 +10,7 @@
 
 use std::time::Duration;
 
+use cluster::NodeId;
 use rustc_hash::FxHashMap;
 use tracing::info;
 
@@ -23,7 +24,7 @@ const REDIAL_NEIGHBOUR_AFTER: Duration = Duration::from_secs(1);
 const SPARE_LIFETIME: Duration = Duration::from_millis(500);
 
 pub struct Mesh {
-    me: usize,
+    me: NodeId,
     names: Vec<String>,
     pairs: FxHashMap<Route, Pair>,
 }
@@ -42,7 +43,7 @@ impl Mesh {
     pub fn new(identity: &Identity) -> Mesh {
         let &Identity { ref config, me, .. } = identity;
         let neighbour = || Pair { is_neighbour: true, ..Pair::default() };
-        let clock_peers = (0..config.nodes.len()).filter(|&node| identity.is_clock_peer(node));
+        let clock_peers = config.node_ids().filter(|&node| identity.is_clock_peer(node));
         let mut pairs: FxHashMap<_, _> =
             clock_peers.map(|node| (Route::clock(node), neighbour())).collect();
         for &shard in &config.nodes[me].shards {
@@ -75,7 +76,7 @@ impl Mesh {
         let is_first = end.route.kind != Kind::Bulk && self.link(end.route).is_none();
         if is_first && end.route.kind == Kind::Live {
             let (peer, shard) = (&self.names[end.route.node], end.route.shard);
-            info!(peer, shard, event = "link_up", "link up");
+            info!(peer, %shard, event = "link_up", "link up");
         }
         let pair = self.pair(end.route);
         pair.changed = Some(now);
@@ -99,7 +100,7 @@ impl Mesh {
         if was_last {
             info!(
                 peer = self.names[end.route.node],
-                shard = end.route.shard,
+                shard = %end.route.shard,
                 why,
                 event = "link_down",
                 "link down"

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cluster::{NodeId, ShardId};
 use mio::Registry;
 use tracing::debug;
 
@@ -48,7 +49,7 @@ impl Links {
         }
     }
 
-    pub fn is_linked(&self, shard: usize, node: usize) -> bool {
+    pub fn is_linked(&self, shard: ShardId, node: NodeId) -> bool {
         self.mesh.link(Route { kind: Kind::Live, shard, node }).is_some()
     }
 

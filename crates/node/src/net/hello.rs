@@ -4,7 +4,7 @@
 //! must not exchange anything else. Addresses are left out of the comparison: a machine can be
 //! replaced, and the others told, one at a time.
 
-use cluster::Config;
+use cluster::{Config, NodeId, ShardId};
 use gateway::ReplicaId;
 use prost::Message;
 use sha2::{Digest, Sha256};
@@ -96,32 +96,32 @@ impl Answer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Route {
     pub kind: Kind,
-    pub shard: usize,
-    pub node: usize,
+    pub shard: ShardId,
+    pub node: NodeId,
 }
 
 impl Route {
-    pub fn clock(node: usize) -> Route {
-        Route { kind: Kind::Clock, shard: 0, node }
+    pub fn clock(node: NodeId) -> Route {
+        Route { kind: Kind::Clock, shard: ShardId(0), node }
     }
 }
 
 /// One node's view of the cluster, from which it greets and judges others.
 pub struct Identity {
     pub config: Config,
-    pub me: usize,
+    pub me: NodeId,
     pub tls: Option<tls::PeerTls>,
     placement: u64,
 }
 
 impl Identity {
-    pub fn new(config: Config, me: usize) -> anyhow::Result<Identity> {
+    pub fn new(config: Config, me: NodeId) -> anyhow::Result<Identity> {
         let tls = tls::PeerTls::load(&config, me)?;
         Ok(Identity { placement: placement(&config), config, me, tls })
     }
 
     /// Panics unless `node` hosts `shard`, which [`Self::admit`] has checked for each link.
-    pub fn replica_on(&self, node: usize, shard: usize) -> ReplicaId {
+    pub fn replica_on(&self, node: NodeId, shard: ShardId) -> ReplicaId {
         ReplicaId { shard, lane: self.config.lane_of(shard, node).expect("the node hosts it") }
     }
 
@@ -133,7 +133,7 @@ impl Identity {
             from: self.config.nodes[self.me].name.clone(),
             to: self.config.nodes[route.node].name.clone(),
             kind: route.kind.into(),
-            shard: route.shard as u32,
+            shard: route.shard.0 as u32,
             generation: self.config.nodes[self.me].generation,
         }
     }
@@ -159,8 +159,8 @@ impl Identity {
             let stranger = || format!("{} is no clock peer of {}", hello.from, hello.to).into();
             return self.is_clock_peer(node).then(|| Route::clock(node)).ok_or_else(stranger);
         }
-        let shard = hello.shard as usize;
-        let hosts = |node: usize| self.config.nodes[node].shards.contains(&shard);
+        let shard = ShardId(hello.shard as usize);
+        let hosts = |node: NodeId| self.config.nodes[node].shards.contains(&shard);
         if !hosts(self.me) {
             return Err(format!("{} does not host shard {shard}", hello.to).into());
         }
@@ -174,13 +174,13 @@ impl Identity {
     }
 
     /// Whether that is another node of this one's region, or of one of its shards.
-    pub fn is_clock_peer(&self, node: usize) -> bool {
+    pub fn is_clock_peer(&self, node: NodeId) -> bool {
         let (own, other) = (&self.config.nodes[self.me], &self.config.nodes[node]);
         let shares_shard = own.shards.iter().any(|shard| other.shards.contains(shard));
         node != self.me && (own.region == other.region || shares_shard)
     }
 
-    fn check_sender(&self, hello: &Hello) -> Result<usize, String> {
+    fn check_sender(&self, hello: &Hello) -> Result<NodeId, String> {
         let (cluster, name) = (&self.config.cluster, &self.config.nodes[self.me].name);
         if hello.version != VERSION {
             return Err(format!(
@@ -207,7 +207,7 @@ impl Identity {
             return Err(format!("this is {name}, not {to}; check the peer addresses"));
         }
         let unknown = |_| format!("no node is named {}", hello.from.escape_debug());
-        self.config.node_index(&hello.from).map_err(unknown)
+        self.config.node_id(&hello.from).map_err(unknown)
     }
 
     /// Whether `other` could take this one's place in a running node.
@@ -222,7 +222,7 @@ fn placement(config: &Config) -> u64 {
     for node in &config.nodes {
         digest.update(format!("{} {}\n", node.name, node.region));
     }
-    for shard in 0..config.shard_count() {
+    for shard in config.shard_ids() {
         config.hosts(shard).iter().for_each(|node| digest.update(format!("{node} ")));
         digest.update("\n");
     }

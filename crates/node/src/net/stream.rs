@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
-use cluster::Address;
+use cluster::{Address, NodeId, ShardId};
 use prost::Message;
 use rustls::Connection;
 
@@ -20,7 +20,7 @@ pub struct Stream {
 }
 
 /// Opens a transfer link to `node`'s replica of `shard`, in the name of `identity`.
-pub fn dial_transfer(identity: &Identity, node: usize, shard: usize) -> io::Result<Stream> {
+pub fn dial_transfer(identity: &Identity, node: NodeId, shard: ShardId) -> io::Result<Stream> {
     let tls = identity.tls.as_ref().map(|tls| tls.dial(&identity.config, node)).transpose()?;
     let mut stream = Stream::connect(identity.config.dial_address(identity.me, node), tls)?;
 

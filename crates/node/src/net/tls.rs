@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use cluster::Config;
+use cluster::{Config, NodeId};
 use rustls::client::verify_server_name;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
@@ -31,7 +31,7 @@ pub struct PeerTls {
 pub struct ClientTls(Arc<ServerConfig>);
 
 impl PeerTls {
-    pub fn load(config: &Config, me: usize) -> Result<Option<PeerTls>> {
+    pub fn load(config: &Config, me: NodeId) -> Result<Option<PeerTls>> {
         let Some(folder) = &config.security.certificates else { return Ok(None) };
         let name = &config.nodes[me].name;
         let roots = Arc::new(read_roots(&folder.join("ca.pem"))?);
@@ -58,7 +58,7 @@ impl PeerTls {
         Ok(Some(PeerTls { dialling: Arc::new(dialling), accepting: Arc::new(accepting) }))
     }
 
-    pub fn dial(&self, config: &Config, node: usize) -> io::Result<Connection> {
+    pub fn dial(&self, config: &Config, node: NodeId) -> io::Result<Connection> {
         let name = ServerName::try_from(config.certified_name(node)).map_err(io::Error::other)?;
         Ok(ClientConnection::new(self.dialling.clone(), name).map_err(io::Error::other)?.into())
     }
@@ -71,7 +71,7 @@ impl PeerTls {
 impl ClientTls {
     /// Clients see `NODE.client.pem` if there is one, such as from a public authority, and
     /// otherwise the node's own certificate.
-    pub fn load(config: &Config, me: usize) -> Result<Option<ClientTls>> {
+    pub fn load(config: &Config, me: NodeId) -> Result<Option<ClientTls>> {
         let security = &config.security;
         let Some(folder) = security.certificates.as_ref().filter(|_| security.client_tls) else {
             return Ok(None);
@@ -97,7 +97,7 @@ impl ClientTls {
 /// a certificate for the address's host, and otherwise the node's own.
 pub(crate) fn dial_as_client(
     config: &Config,
-    node: usize,
+    node: NodeId,
     authority: Option<&Path>,
 ) -> Result<Option<Connection>> {
     let security = &config.security;
@@ -116,12 +116,12 @@ pub(crate) fn dial_as_client(
 }
 
 /// Whether the other end of `session` proved to be `node`.
-pub fn is_certified(session: Option<&Connection>, config: &Config, node: usize) -> bool {
+pub fn is_certified(session: Option<&Connection>, config: &Config, node: NodeId) -> bool {
     let certificate = session.and_then(|session| session.peer_certificates()?.first());
     certificate.is_some_and(|certificate| names(certificate, config, node))
 }
 
-fn names(certificate: &CertificateDer, config: &Config, node: usize) -> bool {
+fn names(certificate: &CertificateDer, config: &Config, node: NodeId) -> bool {
     let name = ServerName::try_from(config.certified_name(node));
     match (ParsedCertificate::try_from(certificate), name) {
         (Ok(certificate), Ok(name)) => verify_server_name(&certificate, &name).is_ok(),

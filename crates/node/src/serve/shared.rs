@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use cluster::ShardId;
 use host::ReplicaSide;
 use wire::{Found, Question};
 
@@ -19,7 +20,7 @@ use crate::hosted::Hosted;
 const LOCK_WAIT: Duration = Duration::from_micros(150);
 
 pub struct SharedReplicas {
-    shards: Vec<usize>,
+    shards: Vec<ShardId>,
     /// The replica thread is waiting for the lock.
     is_wanted: AtomicBool,
     side: Mutex<ReplicaSide<Hosted>>,
@@ -43,7 +44,7 @@ impl SharedReplicas {
 
     /// Answers the local reads of one turn of the gateway thread. After one of them has waited in
     /// vain, the others do not wait, because the replica thread is then in a long turn.
-    pub fn reader(&self) -> impl FnMut(usize, Question) -> Option<Found> {
+    pub fn reader(&self) -> impl FnMut(ShardId, Question) -> Option<Found> {
         let mut wait = LOCK_WAIT;
         move |shard, question| {
             if !self.shards.contains(&shard) {

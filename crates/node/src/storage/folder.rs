@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use cluster::Config;
+use cluster::{Config, NodeId, ShardId};
 use order::{Now, Order};
 use replica::checkpoint::{self, Recovered};
 use store::{Disk, Folder, Identity, Options};
@@ -18,13 +18,13 @@ use crate::settings;
 pub struct DataFolder {
     pub(crate) files: Folder,
     config: Config,
-    node: usize,
+    node: NodeId,
 }
 
 impl DataFolder {
     /// Refuses a folder that is in use, someone else's, or of a newer format.
     pub fn open(config: &Config, name: &str) -> anyhow::Result<DataFolder> {
-        let node = config.node_index(name)?;
+        let node = config.node_id(name)?;
         let mut identity = Identity {
             cluster: config.cluster.clone(),
             node: name.to_owned(),
@@ -33,8 +33,8 @@ impl DataFolder {
         };
         for &shard in &config.nodes[node].shards {
             let lane = config.lane_of(shard, node).expect("the node hosts its own shards");
-            identity.lanes.insert(shard as u64, lane as u64);
-            identity.replicas.insert(shard as u64, config.hosts(shard).len() as u64);
+            identity.lanes.insert(shard.0 as u64, lane.0 as u64);
+            identity.replicas.insert(shard.0 as u64, config.hosts(shard).len() as u64);
         }
         let path = &config.nodes[node].data;
         let files = Folder::open(path, &identity)
@@ -50,16 +50,20 @@ impl DataFolder {
         &self.config
     }
 
-    pub(crate) fn shards(&self) -> &[usize] {
+    pub(crate) fn shards(&self) -> &[ShardId] {
         &self.config.nodes[self.node].shards
     }
 
-    pub(crate) fn slots(&self, shard: usize) -> Range<u16> {
+    pub(crate) fn slots(&self, shard: ShardId) -> Range<u16> {
         cluster::slots_of(shard, self.config.shard_count())
     }
 
     /// Recovers the files of `shard` that lie on `disk`.
-    pub(crate) fn read(&self, shard: usize, disk: impl Disk + 'static) -> store::Result<Recovered> {
+    pub(crate) fn read(
+        &self,
+        shard: ShardId,
+        disk: impl Disk + 'static,
+    ) -> store::Result<Recovered> {
         let salt = RandomState::new().hash_one(shard);
         let options = Options::new(self.config.storage.log_size as u64, salt);
         checkpoint::open(Arc::new(disk), options, self.slots(shard))
@@ -79,10 +83,10 @@ pub fn form(config: &Config, name: &str) -> anyhow::Result<()> {
     let folder = DataFolder::open(config, name)?;
     for &shard in folder.shards() {
         let Recovered { mut log, cut, records, .. } =
-            folder.read(shard, folder.files.shard(shard)?)?;
+            folder.read(shard, folder.files.shard(shard.0)?)?;
         if cut.is_none()
             && let [only] = &records[..]
-            && order::is_founding_record(shard, only.clone())
+            && order::is_founding_record(shard.0, only.clone())
         {
             continue;
         }
@@ -91,22 +95,27 @@ pub fn form(config: &Config, name: &str) -> anyhow::Result<()> {
             "{folder} has been used, and only a new folder can found a cluster. To start the node, \
              run `waybill node`; to found a new cluster, stop every node and empty every folder"
         );
-        log.append(&[order::founding_record(shard, rand::random())])?;
+        log.append(&[order::founding_record(shard.0, rand::random())])?;
     }
     Ok(())
 }
 
 /// Records an operator's word that the node's disk is the one that it last wrote, for `only` that
 /// shard or for all. The next start of each then needs no more than a majority. Returns the shards.
-pub fn trust_disk(config: &Config, name: &str, only: Option<usize>) -> anyhow::Result<Vec<usize>> {
+pub fn trust_disk(
+    config: &Config,
+    name: &str,
+    only: Option<ShardId>,
+) -> anyhow::Result<Vec<ShardId>> {
     let folder = DataFolder::open(config, name)?;
     let shards = only.map_or(folder.shards().to_vec(), |shard| vec![shard]);
     let mut pending = Vec::new();
     for &shard in &shards {
-        let lane = (shard < config.shard_count()).then(|| config.lane_of(shard, folder.node));
+        let lane = (shard.0 < config.shard_count()).then(|| config.lane_of(shard, folder.node));
         let lane = lane.flatten().with_context(|| format!("{name} does not host shard {shard}"))?;
-        let Recovered { log, cut, records, .. } = folder.read(shard, folder.files.shard(shard)?)?;
-        let config = order::Config { shard, ..settings::order(config, shard, lane) };
+        let Recovered { log, cut, records, .. } =
+            folder.read(shard, folder.files.shard(shard.0)?)?;
+        let config = order::Config { shard: shard.0, ..settings::order(config, shard, lane) };
         let order = Order::recover(config, cut, records, Now { mono: Duration::ZERO, wall: 0 })?;
         let record = order.trusting_record().with_context(|| {
             format!(

@@ -22,6 +22,7 @@ use std::ops::Range;
 use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
+use cluster::{Lane, ShardId};
 use keyspace::Keyspace;
 use monitor::report;
 use order::{LogRoom, Now, Order};
@@ -42,7 +43,7 @@ pub trait Stream: Read + Write + Send {}
 impl<T: Read + Write + Send> Stream for T {}
 
 /// Opens a transfer link to the replica of a shard in a lane.
-pub type Dial = Arc<dyn Fn(usize, usize) -> io::Result<Box<dyn Stream>> + Send + Sync>;
+pub type Dial = Arc<dyn Fn(ShardId, Lane) -> io::Result<Box<dyn Stream>> + Send + Sync>;
 
 /// What storage needs from the node around it.
 #[derive(Clone)]
@@ -56,8 +57,8 @@ pub struct Hooks {
 /// The replica that a [`Storage`] serves, as its threads know it.
 #[derive(Clone)]
 pub(crate) struct Host {
-    pub shard: usize,
-    pub lane: usize,
+    pub shard: ShardId,
+    pub lane: Lane,
     pub slots: Range<u16>,
     /// The node of each lane.
     pub names: Arc<[String]>,
@@ -84,7 +85,7 @@ impl Storage {
     /// Recovers the replica of `shard` from the folder, and starts its threads.
     pub fn open(
         folder: &DataFolder,
-        shard: usize,
+        shard: ShardId,
         config: order::Config,
         hooks: Hooks,
     ) -> anyhow::Result<Opened> {
@@ -95,7 +96,7 @@ impl Storage {
         let cluster = folder.config();
         let host = Host {
             shard,
-            lane,
+            lane: Lane(lane),
             slots: folder.slots(shard),
             names: cluster
                 .hosts(shard)
@@ -157,7 +158,7 @@ impl Storage {
         if self.keeper.is_busy() {
             self.keeper.hurry(source.is_some() || self.budget.is_urgent(usage.log_bytes));
         } else if let Some(lane) = source.filter(|_| self.schedule.may_fetch(now.mono)) {
-            self.keeper.start(keeper::Job::CatchUp { lane });
+            self.keeper.start(keeper::Job::CatchUp { lane: Lane(lane) });
         } else if self.schedule.is_due(now.mono, usage) {
             self.keeper.start(keeper::Job::Checkpoint);
         }
@@ -191,7 +192,7 @@ impl Host {
         name: &str,
         work: impl FnOnce() + Send + 'static,
     ) -> io::Result<()> {
-        let span = tracing::info_span!("replica", shard = self.shard);
+        let span = tracing::info_span!("replica", shard = %self.shard);
         let thread = std::thread::Builder::new().name(format!("{name}-{}", self.shard));
         thread.spawn(move || {
             lower_priority(5);

@@ -5,6 +5,7 @@ use std::sync::Mutex;
 use std::time::Instant;
 
 use anyhow::bail;
+use cluster::ShardId;
 use keyspace::Keyspace;
 use order::{Now, Order};
 use replica::Tables;
@@ -28,7 +29,7 @@ pub(crate) struct Restarted {
 /// which is no safer than an empty one, and would rest on our guess of where the damage ends.
 pub(super) fn restart(
     folder: &DataFolder,
-    shard: usize,
+    shard: ShardId,
     config: order::Config,
     now: &dyn Fn() -> Now,
 ) -> anyhow::Result<Restarted> {
@@ -42,9 +43,9 @@ pub(super) fn restart(
              them, or move the folder away and use `waybill restore`"
         );
     }
-    let aside = folder.files.set_aside(shard)?;
+    let aside = folder.files.set_aside(shard.0)?;
     error!(
-        shard,
+        %shard,
         "{damage}. Moved the shard's files to {}; this replica starts empty and will copy its \
          peers. Check this machine's disk",
         aside.display()
@@ -54,28 +55,28 @@ pub(super) fn restart(
 
 pub(crate) fn read(
     folder: &DataFolder,
-    shard: usize,
+    shard: ShardId,
     config: order::Config,
     now: &dyn Fn() -> Now,
 ) -> store::Result<Restarted> {
     let began = Instant::now();
-    let disk = folder.files.shard(shard).map_err(Error::io("open", "the shard's folder"))?;
+    let disk = folder.files.shard(shard.0).map_err(Error::io("open", "the shard's folder"))?;
     let Recovered { log, checkpointer, cut, records, torn_tail } = folder.read(shard, disk)?;
     if torn_tail {
-        warn!(shard, "dropped the end of the log, which a crash had cut short before its sync");
+        warn!(%shard, "dropped the end of the log, which a crash had cut short before its sync");
     }
     let state = cut.is_some().then(|| load(&checkpointer)).transpose()?;
     if cut.is_none() && records.is_empty() {
         info!(
-            shard,
+            %shard,
             "no data here: waiting to copy it from peers (a new cluster needs `waybill form`)"
         );
     } else {
         let log_bytes = log.end() - checkpointer.log_position();
         let checkpoint_bytes = checkpointer.bytes();
-        info!(shard, checkpoint_bytes, log_bytes, took = ?began.elapsed(), "read the disk");
+        info!(%shard, checkpoint_bytes, log_bytes, took = ?began.elapsed(), "read the disk");
     }
-    let config = order::Config { shard, ..config };
+    let config = order::Config { shard: shard.0, ..config };
     let order = Order::recover(config, cut, records, now()).map_err(|problem| match problem {
         order::Error::OtherShard(shard) => Error::OtherShard { shard },
         problem => Error::unintelligible("the log", problem),

@@ -10,6 +10,7 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use cluster::Lane;
 use order::Time;
 use replica::Snapshot;
 use tracing::{debug, error};
@@ -43,7 +44,7 @@ pub(crate) fn spawn_auditor(host: Host, recent: RecentDigests) -> io::Result<()>
         return Ok(());
     }
     host.clone().spawn_background("audit", move || {
-        let peers = (1..host.names.len()).map(|step| (host.lane + step) % host.names.len());
+        let peers = (1..host.names.len()).map(|step| Lane((host.lane.0 + step) % host.names.len()));
         for peer in peers.cycle() {
             let Ok(passed) = await_round(&host) else { return };
             if let Some((time, snapshot)) = passed {
@@ -91,7 +92,7 @@ fn interval(host: &Host) -> Time {
     (host.settings.digest_interval.as_nanos() as Time).max(1_000_000)
 }
 
-fn compare(host: &Host, peer: usize, ours: &[Digests]) -> anyhow::Result<()> {
+fn compare(host: &Host, peer: Lane, ours: &[Digests]) -> anyhow::Result<()> {
     let mut link = (host.dial)(host.shard, peer)?;
     message::ask(&mut link, Ask::Digests(()))?;
     let theirs = message::read_answer(&mut link)?.digests;

@@ -4,6 +4,7 @@ use std::io::BufReader;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use cluster::Lane;
 use monitor::report::Transfer;
 use replica::Snapshot;
 use replica::transfer::{Piece, Receiver};
@@ -41,7 +42,7 @@ impl Fetcher {
 
     /// Copies a second time if the envelopes after the first copy are gone by its end. That brings
     /// only what changed meanwhile, and the peer keeps more for it.
-    pub fn fetch(&mut self, lane: usize) -> anyhow::Result<Fetched> {
+    pub fn fetch(&mut self, lane: Lane) -> anyhow::Result<Fetched> {
         let from = self.host.names[lane].clone();
         let failure = || format!("cannot copy the state of {from}");
         info!(
@@ -62,7 +63,7 @@ impl Fetcher {
         Ok(fetched)
     }
 
-    fn receive(&mut self, lane: usize, is_repeat: bool) -> anyhow::Result<Fetched> {
+    fn receive(&mut self, lane: Lane, is_repeat: bool) -> anyhow::Result<Fetched> {
         let Host { shard, slots, remote, dial, names, .. } = &self.host;
         let own = remote.call(|turn| turn.replica.snapshot())?;
         let cut = Some(own.cut.clone());

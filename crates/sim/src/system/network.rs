@@ -184,7 +184,7 @@ impl Network {
     }
 
     pub fn dial(&mut self, gateway: ProcessId, replica: ReplicaId) -> usize {
-        let node = self.plan.host(replica.shard, replica.lane);
+        let node = self.plan.host(replica.shard.0, replica.lane.0);
         let ends = [gateway, ProcessId { node, boot: self.boots[node] }];
         self.links.push(Link {
             replica,

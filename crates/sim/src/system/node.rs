@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use cluster::{Lane, NodeId, ShardId};
 use gateway::{Gateway, ReplicaId};
 use host::{
     GatewayOutput, GatewaySide, Link, ReplicaInput, ReplicaOutput, ReplicaSide, ToGateway,
@@ -135,17 +136,26 @@ impl Node {
         let open = |(&shard, disk)| Hosted::open(shard, node, self.address, disk, now, net);
         let hosted = self.disks.iter().map(open).collect();
         let lane = net.plan.region(node);
-        let local = self.disks.keys().map(|&shard| ReplicaId { shard, lane }).collect();
-        let routes = vec![net.plan.nearest_lanes(node); net.plan.shards];
+        let local = self
+            .disks
+            .keys()
+            .map(|&shard| ReplicaId { shard: ShardId(shard), lane: Lane(lane) })
+            .collect();
+        let lanes = Vec::from_iter(net.plan.nearest_lanes(node).into_iter().map(Lane));
+        let routes = vec![lanes; net.plan.shards];
         let config = gateway::Config {
             generation: self.address as u32,
             start: net.boots[node] as u8,
             max_queued_bytes: net.plan.max_queued_bytes,
-            ..gateway::Config::new(node, format!("n{node}"), routes)
+            ..gateway::Config::new(NodeId(node), format!("n{node}"), routes)
         };
         let process = self.process.insert(Process {
             id: ProcessId { node, boot: net.boots[node] },
-            gateway_side: GatewaySide::new(Gateway::new(config, net.dice.bits()), node, local),
+            gateway_side: GatewaySide::new(
+                Gateway::new(config, net.dice.bits()),
+                NodeId(node),
+                local,
+            ),
             replica_side: ReplicaSide::new(hosted, net.plan.clock(node, net.boots[node]), now),
             inbox: VecDeque::new(),
             next_turn: Duration::MAX,
@@ -293,15 +303,17 @@ impl Process {
     fn feed_replicas(&mut self, now: Now, inputs: VecDeque<Input>, net: &mut Network) {
         for input in inputs {
             let input = match input {
-                Input::Peer { shard, lane, bytes } => {
-                    ReplicaInput::Peer { from: ReplicaId { shard, lane }, socket: 0, bytes }
-                }
+                Input::Peer { shard, lane, bytes } => ReplicaInput::Peer {
+                    from: ReplicaId { shard: ShardId(shard), lane: Lane(lane) },
+                    socket: 0,
+                    bytes,
+                },
                 Input::Link(index, _, frame) => {
                     ReplicaInput::Link(Link::Socket(index as u64), self.decode(index, frame, net))
                 }
                 Input::Clock { from, bytes } => {
                     // The rule that `stamps_early` breaks is about requests.
-                    let input = ReplicaInput::Clock { from, socket: 0, bytes };
+                    let input = ReplicaInput::Clock { from: NodeId(from), socket: 0, bytes };
                     let now = self.clocks(net);
                     self.replica_side.handle_inputs(&mut vec![input], || now);
                     continue;
@@ -309,7 +321,7 @@ impl Process {
                 Input::GatewayLeft => ReplicaInput::Leave,
                 Input::Disk(shard, done) => {
                     let now = self.replica_side.now(now.mono);
-                    self.replica_side.shard_mut(shard).collect(now, done, self.id, net);
+                    self.replica_side.shard_mut(ShardId(shard)).collect(now, done, self.id, net);
                     continue;
                 }
                 Input::DialTimeout(_) | Input::Socket(..) => unreachable!("it is the gateway's"),
@@ -325,7 +337,7 @@ impl Process {
         }
         self.replica_side.advance_clock(now);
         while let Some((to, bytes)) = self.replica_side.poll_clock_message() {
-            net.send_to_clock(self.id.node, to, bytes.into());
+            net.send_to_clock(self.id.node, to.0, bytes.into());
         }
     }
 
@@ -336,7 +348,7 @@ impl Process {
                 let link = &net.links[index];
                 ToReplica::Open {
                     replica: link.replica,
-                    from: link.ends[End::Gateway as usize].node,
+                    from: NodeId(link.ends[End::Gateway as usize].node),
                 }
             }
             Frame::Data(bytes) => {
@@ -455,7 +467,7 @@ impl Process {
                     self.send_to_gateway(index as usize, message, net);
                 }
                 ReplicaOutput::Peer { shard, message } => {
-                    net.send_to_peer(node, net.plan.host(shard, message.to), shard, message);
+                    net.send_to_peer(node, net.plan.host(shard.0, message.to), shard.0, message);
                 }
                 ReplicaOutput::Reject { why, .. } => panic!("a node broke the protocol: {why}"),
             }

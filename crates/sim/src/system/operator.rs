@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use clap::ValueEnum;
+use cluster::ShardId;
 use order::Now;
 use replica::transfer::{self, Receiver};
 use replica::{Backup, Snapshot};
@@ -185,7 +186,7 @@ impl Operator {
 
     fn replica(&mut self, node: usize) -> &mut replica::Replica {
         let process = self.world.nodes[node].process.as_mut().expect("it runs");
-        &mut process.replica_side.shard_mut(SHARD).replica
+        &mut process.replica_side.shard_mut(ShardId(SHARD)).replica
     }
 
     /// As `waybill recover` does, applies all that a stopped node holds.

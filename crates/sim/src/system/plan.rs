@@ -184,7 +184,7 @@ impl Plan {
     }
 
     pub fn shard_of(&self, key: &str) -> usize {
-        cluster::shard_of(cluster::slot_of(key.as_bytes()), self.shards)
+        cluster::shard_of(cluster::slot_of(key.as_bytes()), self.shards).0
     }
 
     /// Hash tags, with their braces, whose slots are in `shard`.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cluster::ShardId;
 use host::HostedReplica;
 use order::{Now, Order, Write};
 use replica::checkpoint::{self, Capture, Checkpointer};
@@ -75,8 +76,8 @@ pub struct Hosted {
 }
 
 impl HostedReplica for Hosted {
-    fn shard(&self) -> usize {
-        self.shard
+    fn shard(&self) -> ShardId {
+        ShardId(self.shard)
     }
 
     fn replica(&self) -> &Replica {
@@ -97,7 +98,8 @@ impl Hosted {
         now: Now,
         net: &mut Network,
     ) -> Self {
-        let (lane, slots) = (net.plan.region(node), cluster::slots_of(shard, net.plan.shards));
+        let (lane, slots) =
+            (net.plan.region(node), cluster::slots_of(ShardId(shard), net.plan.shards));
         let found = checkpoint::open(Arc::new(disk.clone()), options(), slots.clone())
             .expect("a crash leaves a disk readable");
         let saved = found.cut.is_some().then(|| found.checkpointer.load().expect(DISK));

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
+use cluster::ShardId;
 use order::LogRoom;
 use replica::Replica;
 use store::SimulatedDisk;
@@ -213,7 +214,8 @@ impl World {
         let gateway = ProcessId { node, boot: self.net.boots[node] };
         for link in 0..self.net.links.len() {
             let known = &self.net.links[link];
-            if known.ends[End::Gateway as usize] == gateway && known.replica.shard == shard {
+            if known.ends[End::Gateway as usize] == gateway && known.replica.shard == ShardId(shard)
+            {
                 for (end, id) in [End::Gateway, End::Replica].into_iter().zip(known.ends) {
                     self.deliver(id, Input::Link(link, end, Frame::Close));
                 }
@@ -460,7 +462,7 @@ impl World {
         let is_cut = self.net.is_cut(id.node, source) || self.net.is_cut(source, id.node);
         let process = self.nodes[source].process.as_mut();
         let snapshot = process.filter(|it| !is_cut && it.paused_until <= now).map(|process| {
-            let replica = &mut process.replica_side.shard_mut(shard).replica;
+            let replica = &mut process.replica_side.shard_mut(ShardId(shard)).replica;
             let snapshot = replica.snapshot();
             replica.order_mut().retain_from(&snapshot.cut, 0);
             replica.order_mut().end_retention();

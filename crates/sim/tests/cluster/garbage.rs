@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use cluster::{Lane, NodeId, ShardId};
 use gateway::{Event, Gateway, ReplicaId};
 use order::{Now, Order};
 use replica::{Replica, Tables};
@@ -53,8 +54,9 @@ impl Rig {
             replica.set_clock(clock::Proof::trusting(now.mono, now.wall));
             (replica, 0)
         };
-        let config = gateway::Config::new(0, "n".into(), vec![vec![0]; shards]);
-        let (gateway, replicas) = (Gateway::new(config, seed), (0..shards).map(replica).collect());
+        let config = gateway::Config::new(NodeId(0), "n".into(), vec![vec![Lane(0)]; shards]);
+        let (gateway, replicas) =
+            (Gateway::new(config, seed), ShardId::all(shards).map(replica).collect());
         let odds = [(); 3].map(|()| dice.pick(&[0.0, 0.02, 0.2]));
         Rig { dice, now, gateway, replicas, clients: [0; 4], odds }
     }
@@ -131,7 +133,11 @@ impl Rig {
         replica.check_invariants();
         while let Some((_, response)) = replica.poll_response() {
             for response in bend(response, self.odds[1], &mut self.dice) {
-                self.gateway.handle_response(self.now.mono, ReplicaId { shard, lane: 0 }, response);
+                self.gateway.handle_response(
+                    self.now.mono,
+                    ReplicaId { shard: ShardId(shard), lane: Lane(0) },
+                    response,
+                );
             }
         }
     }

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Instant;
 use std::{fs, thread};
 
-use cluster::Config;
+use cluster::{Config, NodeId, ShardId};
 use mio::{Events, Poll};
 use prost::Message;
 use tempfile::TempDir;
@@ -17,9 +17,9 @@ use crate::net::dial_transfer;
 use crate::net::hello::Hello;
 
 const KINDS: [Kind; 4] = [Kind::Live, Kind::Bulk, Kind::Gateway, Kind::Transfer];
-const A: usize = 0;
-const B: usize = 1;
-const C: usize = 2;
+const A: NodeId = NodeId(0);
+const B: NodeId = NodeId(1);
+const C: NodeId = NodeId(2);
 
 /// Nodes a and b host shard 0, and c hosts shard 1. Only b listens.
 fn config(cluster: &str, listener: &TcpListener, certificates: Option<&Path>) -> Config {
@@ -107,7 +107,7 @@ impl Rig {
     }
 
     fn connect(&mut self, kind: Kind) -> LinkId {
-        let id = self.a.dial(Route { kind, shard: 0, node: B });
+        let id = self.a.dial(Route { kind, shard: ShardId(0), node: B });
         self.run_until(|rig| matches!(rig.b.events[..], [Event::Up(_)]));
         id
     }
@@ -116,7 +116,7 @@ impl Rig {
     fn refusals_of(&mut self, stranger: Identity) -> String {
         self.a = Side::new(stranger);
         for kind in KINDS {
-            self.a.dial(Route { kind, shard: 0, node: B });
+            self.a.dial(Route { kind, shard: ShardId(0), node: B });
         }
         self.run_until(|rig| rig.a.events.len() == KINDS.len() && rig.b.links.links.is_empty());
         assert!(self.a.events.iter().all(|event| matches!(event, Event::Down(..))));
@@ -150,8 +150,9 @@ fn frames_arrive_whole_and_in_order() {
 fn a_flood_from_gateways_is_read_over_several_turns_and_holds_up_no_peer() {
     let mut rig = Rig::new(false);
     let kinds = [[Kind::Gateway; 8].as_slice(), &[Kind::Live]].concat();
-    let ids =
-        Vec::from_iter(kinds.iter().map(|&kind| rig.a.dial(Route { kind, shard: 0, node: B })));
+    let ids = Vec::from_iter(
+        kinds.iter().map(|&kind| rig.a.dial(Route { kind, shard: ShardId(0), node: B })),
+    );
     let is_up = |side: &Side| side.events.len() == kinds.len();
     rig.run_until(|rig| is_up(&rig.a) && is_up(&rig.b));
     rig.b.events.clear();
@@ -176,7 +177,7 @@ fn a_transfer_link_passes_to_a_thread() {
         let mut rig = Rig::new(tls);
         let identity = Identity::new(rig.config.clone(), C).unwrap();
         let dialler = thread::spawn(move || {
-            let mut stream = dial_transfer(&identity, B, 0).unwrap();
+            let mut stream = dial_transfer(&identity, B, ShardId(0)).unwrap();
             stream.write_all(b"ping").unwrap();
             let mut reply = vec![0; 1 << 20];
             stream.read_exact(&mut reply).unwrap();
@@ -265,9 +266,9 @@ fn a_certificate_counts_only_for_its_own_node_and_cluster() {
 #[test]
 fn a_hello_must_fit_the_placement() {
     let rig = Rig::new(false);
-    let good = rig.a.links.identity.hello(Route { kind: Kind::Live, shard: 0, node: B });
+    let good = rig.a.links.identity.hello(Route { kind: Kind::Live, shard: ShardId(0), node: B });
     let judge = |hello: Hello| rig.b.links.identity.admit(&hello.encode_to_vec(), None);
-    assert_eq!(judge(good.clone()), Ok(Route { kind: Kind::Live, shard: 0, node: A }));
+    assert_eq!(judge(good.clone()), Ok(Route { kind: Kind::Live, shard: ShardId(0), node: A }));
     for (hello, why) in [
         (Hello { version: 99, ..good.clone() }, "upgrade the older node"),
         (Hello { to: "c".into(), ..good.clone() }, "this is b, not c"),
@@ -303,7 +304,7 @@ fn fuzzed_openings_never_harm_the_acceptor() {
     let mut rig = Rig::new(false);
     let address = rig.listener.local_addr().unwrap();
     arbtest::arbtest(|random| {
-        let route = Route { kind: *random.choose(&KINDS)?, shard: 0, node: B };
+        let route = Route { kind: *random.choose(&KINDS)?, shard: ShardId(0), node: B };
         let mut hello = rig.a.links.identity.hello(route).encode_to_vec();
         let mut mutate = |bytes: &mut Vec<u8>| {
             while random.ratio(1, 2)? && !random.is_empty() {

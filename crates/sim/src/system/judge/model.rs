@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bytes::Bytes;
-use cluster::{shard_of, slot_of};
+use cluster::{ShardId, shard_of, slot_of};
 use history::Command;
 use history::model::Keys;
 use order::Time;
@@ -210,7 +210,7 @@ impl Model {
         let words: Vec<&str> = ask.writes()[0].split(' ').collect();
         if let Ask::Flush { .. } = ask {
             let shard_of = |key: &str| shard_of(slot_of(key.as_bytes()), history.trails.len());
-            self.keys.flush(write, |key| shard_of(key) == self.shard);
+            self.keys.flush(write, |key| shard_of(key) == ShardId(self.shard));
             return Some(Answer::Text("OK".into()));
         }
         if let Ask::Transaction { guard, commands } = ask {
