@@ -41,7 +41,7 @@ on separate machines they cannot.
 ## Taking the rules out
 
 `crates/sim/tests/mutations.rs` removes the commit wait, the read floor, the clock's proof, and the rule to read
-the clock after a request has arrived. Each is caught within the first six stormy seeds. The test counts only a cycle
+the clock after a request has arrived. Each was caught within the first six stormy seeds. After later changes, the commit wait took 120. The test counts only a cycle
 in what clients saw. The simulator's look inside a replica would have caught the missing commit wait at once, and proved
 nothing about the judge.
 
@@ -57,6 +57,9 @@ nothing about the judge.
 - **Quorum reads do not make the clock needless across shards.** We made the clock's bounds wrong on purpose, by trusting wall clocks that
   were 100 ms apart. With quorum reads, 9 of 60 calm seeds still broke: a pipeline of reads, or an `MGET`, saw a later write in
   one shard and missed an earlier one in another. Its parts agree on one order time, and order times were then out of real-time order.
+
+Still open: in 2 of 4,200 seeds, both rolling restarts of five regions, a node that had just started refused the later writes of a
+mixed pipeline with `TRYAGAIN`. Its own replicas were not ready, and the detours used up the 700 ms in which a write may be sent.
 
 The judges had three faults of their own. An `EXEC` that was aborted unsent counted as a write, which bound a `READONLY`
 connection to real time. A held write's `ERR` counted as a failure. And a failing seed took some 15 s to explain, because the
