@@ -1,4 +1,6 @@
-// A job queue on Waybill with go-redis. Usage: go run . [--plain] HOST:PORT [HOST:PORT ...]
+// A job queue on Waybill with go-redis. Usage: go run . [--plain] NODE [NODE ...]
+//
+// A NODE is HOST:PORT, or cluster:HOST:PORT,HOST:PORT,... with the cluster addresses of one region.
 package main
 
 import (
@@ -8,6 +10,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -24,43 +27,67 @@ const (
 	ready = tag + ":ready"
 )
 
-func connect(address string) *redis.Client {
-	// By default go-redis sends a command again after a timeout or a dropped connection, which
-	// would push a job twice, or pop two and return one.
+// By default go-redis sends a command again after a timeout or a dropped connection, which would
+// push a job twice, or pop two and return one.
+func connect(address string) redis.UniversalClient {
+	if addresses, isCluster := strings.CutPrefix(address, "cluster:"); isCluster {
+		return redis.NewClusterClient(&redis.ClusterOptions{
+			Addrs: strings.Split(addresses, ","),
+			// This also stops it from following MOVED, so retry does that.
+			MaxRedirects: -1,
+			ReadTimeout:  5 * time.Second,
+			// WB.ONCE never gets MOVED, so only this brings it back to a node that has returned.
+			ClusterStateReloadInterval: 5 * time.Second,
+		})
+	}
 	return redis.NewClient(&redis.Options{Addr: address, MaxRetries: -1, ReadTimeout: 5 * time.Second})
 }
 
+func send(client redis.UniversalClient, command []any) (any, error) {
+	request := redis.NewCmd(context.Background(), command...)
+	if command[0] == "WB.ONCE" {
+		request.SetFirstKeyPos(3) // A cluster client chooses the node by this argument.
+	}
+	_ = client.Process(context.Background(), request)
+	return request.Result()
+}
+
+var passingCodes = regexp.MustCompile("^(TRYAGAIN|UNKNOWN|MOVED) ")
+
 // retry sends a command until it is answered. Only for one that is harmless to repeat.
-func retry(client *redis.Client, command ...any) any {
+func retry(client redis.UniversalClient, command ...any) any {
 	deadline := time.Now().Add(time.Minute) // Well within the five minutes that WB.ONCE remembers.
 	for {
-		reply, err := client.Do(context.Background(), command...).Result()
+		reply, err := send(client, command)
 		if err == nil || errors.Is(err, redis.Nil) {
 			return reply
 		}
 		var fromServer redis.Error
-		passing := !errors.As(err, &fromServer) ||
-			strings.HasPrefix(err.Error(), "TRYAGAIN") || strings.HasPrefix(err.Error(), "UNKNOWN")
+		passing := !errors.As(err, &fromServer) || passingCodes.MatchString(err.Error())
 		if !passing || time.Now().After(deadline) {
 			log.Fatalf("%v: %v", command, err)
+		}
+		if cluster, isCluster := client.(*redis.ClusterClient); isCluster {
+			cluster.ReloadState(context.Background())
 		}
 		time.Sleep(200 * time.Millisecond)
 	}
 }
 
 // once runs a write exactly once. The tag in the id saves a commit for keys that share it.
-func once(client *redis.Client, command ...any) any {
+func once(client redis.UniversalClient, command ...any) any {
 	return retry(client, append([]any{"WB.ONCE", tag + rand.Text()}, command...)...)
 }
 
-func produce(client *redis.Client) string {
+func produce(client redis.UniversalClient) string {
 	job := "job:" + rand.Text()
 	once(client, "HSET", job, "state", "queued", "to", "someone@example.com")
+	// The push waits for that reply. A cluster client would send a pipeline's parts side by side.
 	once(client, "RPUSH", ready, job)
 	return job
 }
 
-func work(client *redis.Client, name int, stop *atomic.Bool) {
+func work(client redis.UniversalClient, name int, stop *atomic.Bool) {
 	active := fmt.Sprint(tag, ":active:", name)
 	for !stop.Load() {
 		job := once(client, "BLMOVE", ready, active, "LEFT", "RIGHT", 1)
@@ -79,7 +106,7 @@ func work(client *redis.Client, name int, stop *atomic.Bool) {
 }
 
 // workPlainly prints jobs until it pops "stop". One whose reply is lost goes to the unclaimed ledger.
-func workPlainly(client *redis.Client) {
+func workPlainly(client redis.UniversalClient) {
 	for {
 		// A repeat is a new pop, so it needs no WB.ONCE.
 		popped, ok := retry(client, "BLPOP", tag+":plain", 1).([]any)
@@ -94,7 +121,7 @@ func workPlainly(client *redis.Client) {
 	}
 }
 
-func runBatch(producer *redis.Client) []string {
+func runBatch(producer redis.UniversalClient) []string {
 	queued := make(chan string)
 	for range jobCount {
 		go func() { queued <- produce(producer) }()
@@ -113,7 +140,7 @@ func main() {
 	logging.Disable() // It would log every failed dial, and each command reports its own error.
 	addresses := os.Args[1:]
 	if len(addresses) == 0 {
-		log.Fatal("usage: go run . [--plain] HOST:PORT [HOST:PORT ...]")
+		log.Fatal("usage: go run . [--plain] NODE [NODE ...]")
 	}
 	var stop atomic.Bool
 	var workers sync.WaitGroup

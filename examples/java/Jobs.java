@@ -1,8 +1,12 @@
-// A job queue on Waybill with Jedis. Usage: java -cp 'target/dependency/*' Jobs.java [--plain] HOST:PORT...
+// A job queue on Waybill with Jedis. Usage: java -cp 'target/dependency/*' Jobs.java [--plain] NODE...
+//
+// A NODE is HOST:PORT, or cluster:HOST:PORT,HOST:PORT,... with the cluster addresses of one region.
 
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -12,6 +16,9 @@ import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.RedisClient;
+import redis.clients.jedis.RedisClusterClient;
+import redis.clients.jedis.UnifiedJedis;
+import redis.clients.jedis.exceptions.JedisClusterOperationException;
 import redis.clients.jedis.exceptions.JedisConnectionException;
 import redis.clients.jedis.exceptions.JedisException;
 
@@ -23,25 +30,51 @@ public class Jobs {
 
   static volatile boolean stop;
 
-  static RedisClient connect(String address) {
-    // Jedis never sends a command again by itself, but its default timeout of 2 s is too short. It
-    // must outlast a blocking pop, and the 2 s for which Waybill counts on a client to wait.
+  static UnifiedJedis connect(String address) {
+    // The default timeout of 2 s is too short. It must outlast a blocking pop, and the 2 s for which
+    // Waybill counts on a client to wait.
     var config = DefaultJedisClientConfig.builder().socketTimeoutMillis(5000).build();
-    return RedisClient.builder().hostAndPort(HostAndPort.from(address)).clientConfig(config).build();
+    if (!address.startsWith("cluster:")) {
+      // This client never sends a command again by itself.
+      return RedisClient.builder().hostAndPort(HostAndPort.from(address)).clientConfig(config).build();
+    }
+    var nodes = new HashSet<HostAndPort>();
+    for (String node : address.substring("cluster:".length()).split(",")) {
+      nodes.add(HostAndPort.from(node));
+    }
+    return RedisClusterClient.builder()
+        .nodes(nodes)
+        .clientConfig(config)
+        // By default it sends a command again after a timeout or a dropped connection, which would
+        // push a job twice. After a MOVED it now only updates its slots, and retry does the rest.
+        .maxAttempts(1)
+        // WB.ONCE never gets MOVED, so only this brings it back to a node that has returned.
+        .topologyRefreshPeriod(Duration.ofSeconds(5))
+        .build();
+  }
+
+  static CommandArguments command(String name, String... args) {
+    var command = new CommandArguments(() -> name.getBytes(StandardCharsets.UTF_8));
+    int keyIndex = name.equals("WB.ONCE") ? 2 : 0; // A cluster client chooses the node by the key.
+    for (int index = 0; index < args.length; index++) {
+      if (index == keyIndex) command.key(args[index]);
+      else command.add(args[index]);
+    }
+    return command;
   }
 
   /** Sends a command until it is answered. Only for one that is harmless to repeat. */
-  static String retry(RedisClient client, String name, String... args) throws InterruptedException {
+  static String retry(UnifiedJedis client, String name, String... args) throws InterruptedException {
     long deadline = System.currentTimeMillis() + 60_000; // Well within what WB.ONCE remembers.
     while (true) {
       try {
-        var command = new CommandArguments(() -> name.getBytes(StandardCharsets.UTF_8));
-        Object reply = client.executeCommand(command.addObjects((Object[]) args));
+        Object reply = client.executeCommand(command(name, args));
         if (reply instanceof List<?> keyAndItem) reply = keyAndItem.get(1);
         if (reply instanceof byte[] bytes) return new String(bytes, StandardCharsets.UTF_8);
         return reply == null ? null : reply.toString();
       } catch (JedisException error) {
         boolean passing = error instanceof JedisConnectionException
+            || error instanceof JedisClusterOperationException
             || String.valueOf(error.getMessage()).matches("(TRYAGAIN|UNKNOWN).*");
         if (!passing || System.currentTimeMillis() > deadline) throw error;
         Thread.sleep(200);
@@ -50,15 +83,16 @@ public class Jobs {
   }
 
   /** Runs a write exactly once. The tag in the id saves a commit for keys that share it. */
-  static String once(RedisClient client, String... command) throws InterruptedException {
+  static String once(UnifiedJedis client, String... command) throws InterruptedException {
     var args = new ArrayList<>(List.of(command));
     args.add(0, TAG + UUID.randomUUID());
     return retry(client, "WB.ONCE", args.toArray(String[]::new));
   }
 
-  static String produce(RedisClient client) throws InterruptedException {
+  static String produce(UnifiedJedis client) throws InterruptedException {
     String job = "job:" + UUID.randomUUID();
     once(client, "HSET", job, "state", "queued", "to", "someone@example.com");
+    // The push waits for that reply. A cluster client would send a pipeline's parts side by side.
     once(client, "RPUSH", READY, job);
     return job;
   }

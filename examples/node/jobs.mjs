@@ -1,4 +1,6 @@
-// A job queue on Waybill with ioredis. Usage: node jobs.mjs [--plain] HOST:PORT [HOST:PORT ...]
+// A job queue on Waybill with ioredis. Usage: node jobs.mjs [--plain] NODE [NODE ...]
+//
+// A NODE is HOST:PORT, or cluster:HOST:PORT,HOST:PORT,... with the cluster addresses of one region.
 
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
@@ -11,7 +13,13 @@ const TAG = "{jobs-node}";
 const READY = `${TAG}:ready`;
 
 function connect(address) {
-  const client = new Redis(`redis://${address}`, {
+  const [, addresses] = address.split("cluster:");
+  const client = addresses ? connectToCluster(addresses.split(",")) : connectToNode(address);
+  return client.on("error", () => {}); // Each command reports its own error.
+}
+
+function connectToNode(address) {
+  return new Redis(`redis://${address}`, {
     // By default ioredis sends unanswered commands again when it reconnects, which would push a
     // job twice, or pop two and return one. The timeout fails those commands instead.
     autoResendUnfulfilledCommands: false,
@@ -20,7 +28,27 @@ function connect(address) {
     // that it takes is discarded.
     enableOfflineQueue: false,
   });
-  return client.on("error", () => {}); // Each command reports its own error.
+}
+
+function connectToCluster(addresses) {
+  return new Redis.Cluster(addresses, {
+    // By default it sends a command again when its connection closes.
+    retryDelayOnFailover: 0,
+    // Not commandTimeout. A pop that has timed out would still follow a MOVED or TRYAGAIN, and the
+    // job that it then took would be discarded.
+    redisOptions: { socketTimeout: 5000 },
+    // Otherwise a repeat could wait for longer than WB.ONCE remembers its id.
+    enableOfflineQueue: false,
+    // WB.ONCE never gets MOVED, so only this brings it back to a node that has returned.
+    slotsRefreshInterval: 5000,
+  });
+}
+
+function send(client, [name, ...args]) {
+  const command = new Redis.Command(name, args, { replyEncoding: "utf8" });
+  // A cluster client chooses the node by this argument.
+  if (name === "WB.ONCE") command.getKeys = () => [args[2]];
+  return client.sendCommand(command);
 }
 
 // Sends a command until it is answered. Only for one that is harmless to repeat.
@@ -28,7 +56,7 @@ async function retry(client, ...command) {
   const deadline = Date.now() + 60_000; // Well within the five minutes that WB.ONCE remembers.
   for (;;) {
     try {
-      return await client.call(...command);
+      return await send(client, command);
     } catch (error) {
       const passing = error.name !== "ReplyError" || /^(TRYAGAIN|UNKNOWN)/.test(error.message);
       if (!passing || Date.now() > deadline) throw error;
@@ -43,6 +71,7 @@ const once = (client, ...command) => retry(client, "WB.ONCE", TAG + randomUUID()
 async function produce(client) {
   const job = `job:${randomUUID()}`;
   await once(client, "HSET", job, "state", "queued", "to", "someone@example.com");
+  // The push waits for that reply. A cluster client would send a pipeline's parts side by side.
   await once(client, "RPUSH", READY, job);
   return job;
 }
@@ -91,7 +120,7 @@ async function main(addresses) {
   const workers = addresses.map((address, name) => work(address, name, stop.signal));
 
   // Replies come in order, so a read would wait for the writes ahead of it. A second connection
-  // keeps reads fast, and still sees the first one's writes, since both go to the same node.
+  // keeps reads fast, and still sees the first one's writes.
   const [writer, reader] = [connect(addresses[0]), connect(addresses[0])];
   const jobs = [];
   do jobs.push(...(await runBatch(writer, reader)));
@@ -104,5 +133,5 @@ async function main(addresses) {
 }
 
 const args = process.argv.slice(2);
-assert(args.length > 0, "usage: node jobs.mjs [--plain] HOST:PORT [HOST:PORT ...]");
+assert(args.length > 0, "usage: node jobs.mjs [--plain] NODE [NODE ...]");
 await (args[0] === "--plain" ? Promise.all(args.slice(1).map(workPlainly)) : main(args));

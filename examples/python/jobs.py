@@ -1,13 +1,19 @@
-"""A job queue on Waybill with redis-py. Usage: python jobs.py [--plain] HOST:PORT [HOST:PORT ...]"""
+"""A job queue on Waybill with redis-py. Usage: python jobs.py [--plain] NODE [NODE ...]
+
+A NODE is HOST:PORT, or cluster:HOST:PORT,HOST:PORT,... with the cluster addresses of one region.
+"""
 
 import sys
 import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import redis
 from redis.backoff import NoBackoff
+from redis.cluster import ClusterNode
+from redis.exceptions import ClusterError, RedisClusterException, TryAgainError
 from redis.retry import Retry
 
 JOBS = 40
@@ -15,14 +21,45 @@ JOBS = 40
 TAG = "{jobs-python}"
 READY = f"{TAG}:ready"
 
+# By default redis-py sends a command again after a timeout or a dropped connection, which would
+# push a job twice, or pop two and return one.
+SETTINGS = {"retry": Retry(NoBackoff(), 0), "socket_timeout": 5, "decode_responses": True}
+
+# A cluster client raises the last two when it finds no node, or has had TRYAGAIN many times.
+PASSING_ERRORS = (
+    redis.ConnectionError,
+    redis.TimeoutError,
+    TryAgainError,
+    RedisClusterException,
+    ClusterError,
+)
+
+
+def host_and_port(address):
+    host, port = address.rsplit(":", 1)
+    return host, int(port)
+
 
 def connect(address):
-    host, port = address.rsplit(":", 1)
-    # By default redis-py sends a command again after a timeout or a dropped connection, which
-    # would push a job twice, or pop two and return one.
-    return redis.Redis(
-        host, int(port), decode_responses=True, socket_timeout=5, retry=Retry(NoBackoff(), 0)
-    )
+    if address.startswith("cluster:"):
+        return connect_to_cluster(address.removeprefix("cluster:").split(","))
+    return redis.Redis(*host_and_port(address), **SETTINGS)
+
+
+def connect_to_cluster(addresses):
+    """Its pipelines re-send whatever the settings say, so each write in one needs WB.ONCE."""
+    nodes = [ClusterNode(*host_and_port(address)) for address in addresses]
+    client = redis.RedisCluster(startup_nodes=nodes, dynamic_startup_nodes=False, **SETTINGS)
+    threading.Thread(target=refresh_slots, args=[client], daemon=True).start()
+    return client
+
+
+def refresh_slots(client):
+    """WB.ONCE never gets MOVED, so nothing else would bring it back to a node that has returned."""
+    while True:
+        time.sleep(5)
+        with suppress(redis.RedisError, RedisClusterException):
+            client.nodes_manager.initialize(disconnect_startup_nodes_pools=False)
 
 
 def retry(client, *command):
@@ -31,10 +68,9 @@ def retry(client, *command):
     while True:
         try:
             return client.execute_command(*command)
-        except redis.RedisError as error:
-            passing = isinstance(
-                error, (redis.ConnectionError, redis.TimeoutError, redis.exceptions.TryAgainError)
-            ) or str(error).startswith(("TRYAGAIN", "UNKNOWN"))
+        except (redis.RedisError, RedisClusterException) as error:
+            has_passing_code = str(error).startswith(("TRYAGAIN", "UNKNOWN"))
+            passing = has_passing_code or isinstance(error, PASSING_ERRORS)
             if not passing or time.monotonic() > deadline:
                 raise
             time.sleep(0.2)
@@ -48,6 +84,7 @@ def once(client, *command):
 def produce(client):
     job = f"job:{uuid.uuid4()}"
     once(client, "HSET", job, "state", "queued", "to", "someone@example.com")
+    # The push waits for that reply. A cluster client would send a pipeline's parts side by side.
     once(client, "RPUSH", READY, job)
     return job
 
