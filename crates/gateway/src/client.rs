@@ -356,7 +356,7 @@ impl Client {
         local: ReadLocal,
     ) -> usize {
         let Shared { server, shards, .. } = shared;
-        let plan = match planned {
+        let mut plan = match planned {
             Planned::Other(plan) => plan,
             Planned::Read { slot, op } => {
                 let question = Question { op: &op, floor: shards.floor(), arrived: arrival.now };
@@ -373,6 +373,10 @@ impl Client {
                 Plan::read(slot, op.encode(self.profile.protocol))
             }
         };
+        // A client that followed a `MOVED` now would send its `EXEC` to a node that watches nothing.
+        if self.profile.entrance.is_cluster() && self.profile.transaction.is_watching() {
+            plan.mark_guarded();
+        }
         let is_overloaded = server.stats.usage.queued_bytes >= server.config.max_queued_bytes;
         if is_overloaded && !self.pipeline.holds_writes() {
             self.pipeline.push_refused(plan, arrival, Failure::Overloaded, shards);
@@ -422,6 +426,9 @@ impl Client {
             return self.output.push_reply(&merge.merge(replies.collect(), salt), protocol);
         }
         let (shard, answer) = parts.answers().next().expect("it has one part");
+        if self.profile.entrance.is_cluster() && !shared.shards.get(shard).is_hosted_here() {
+            shared.server.stats.forwarded += 1;
+        }
         let cursor_tag = plan.special.as_ref().and_then(|special| special.cursor_tag);
         if let Some(page) = cursor_tag.and_then(|tag| tag_cursor(&answer.reply, tag)) {
             return self.output.push_reply(&page, protocol);

@@ -121,7 +121,7 @@ pub struct Special {
     pub watched: Vec<Bytes>,
     /// What an `EXEC` adds to its shard's replies.
     pub splice: Splice,
-    /// An `EXEC` whose keys were watched on this connection.
+    /// It came while its connection watched keys, which no other node knows of.
     pub is_guarded: bool,
     /// What a `SCAN` on the cluster address adds to its cursor.
     pub cursor_tag: Option<u64>,
@@ -161,6 +161,10 @@ impl Plan {
     pub fn may_be_redirected(&self) -> bool {
         let stays = |it: &Special| it.is_once || it.is_guarded || it.cursor_tag.is_some();
         !self.special.as_deref().is_some_and(stays)
+    }
+
+    pub fn mark_guarded(&mut self) {
+        self.special_mut().is_guarded = true;
     }
 
     /// Whether nothing behind it may be parsed before it is answered.

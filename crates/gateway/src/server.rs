@@ -38,6 +38,8 @@ pub struct Stats {
     pub unknown: u64,
     /// Commands that were answered with `MOVED`.
     pub redirected: u64,
+    /// Commands of cluster clients that another node's replica answered.
+    pub forwarded: u64,
     /// The times that a shard's open batches were sent again.
     pub resends: u64,
     pub usage: Usage,

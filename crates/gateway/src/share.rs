@@ -3,12 +3,13 @@
 //! A cluster client sends `SCAN`, `KEYS`, `DBSIZE` and `FLUSHALL` to every node, and adds up the answers.
 
 use bytes::Bytes;
-use cluster::{ShardId, SlotMap, slots_of};
+use cluster::{ShardId, SlotMap, slot_of, slots_of};
 use keyspace::Merge;
 use resp::{Protocol, Reply};
 use wire::Op;
 
 use crate::plan::{DataCommand, Plan, Planned, Planner, Special, Work};
+use crate::words::is;
 
 const SHARE_CHANGED: &str =
     "ERR this node's slots have changed since the scan began; start it again";
@@ -63,6 +64,21 @@ impl Share<'_> {
         let bytes = Vec::from_iter(self.shards.iter().flat_map(|it| (it.0 as u16).to_le_bytes()));
         u64::from(wire::fingerprint(&bytes) % 128)
     }
+}
+
+/// The slot of every key that a `KEYS` or `SCAN` can find, if its pattern spells out a `{tag}`.
+pub fn slot_of_pattern(args: &[Bytes]) -> Option<u16> {
+    let pattern = match args {
+        [name, pattern] if is(name, "keys") => pattern,
+        [name, _, options @ ..] if is(name, "scan") => {
+            &options.chunks_exact(2).rfind(|option| is(&option[0], "match"))?[1]
+        }
+        _ => return None,
+    };
+    let literal = pattern.split(|byte| b"*?[\\".contains(byte)).next()?;
+    let after_brace = literal.splitn(2, |&byte| byte == b'{').nth(1)?;
+    let tag_length = after_brace.iter().position(|&byte| byte == b'}')?;
+    (tag_length > 0).then(|| slot_of(literal))
 }
 
 /// Marks the cursor in a shard's reply to `SCAN`. Returns `None` if the reply needs no change.

@@ -41,6 +41,11 @@ impl<'a> Topology<'a> {
         self.assignments.iter().filter(move |it| it.node == node).map(|it| it.slots.clone())
     }
 
+    /// Whether this node advertises itself for the slot.
+    pub fn is_own(&self, slot: u16) -> bool {
+        self.slots_at(self.directory.me).any(|slots| slots.contains(&slot))
+    }
+
     /// The shards that this node answers for in `SCAN`, `KEYS` and their like. A cluster client adds
     /// up all nodes' answers, so a shard that is divided counts where its first slot is.
     pub fn own_shards(&self) -> Vec<ShardId> {

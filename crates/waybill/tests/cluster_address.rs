@@ -55,17 +55,17 @@ fn await_slots(client: &mut Client, expected: &[(i64, u16)]) {
 }
 
 /// Returns the next cursor.
-fn scan_once(client: &mut Client, cursor: &str, found: &mut Vec<String>) -> String {
-    let mut page = items(call(client, &format!("SCAN {cursor} COUNT 7")));
+fn scan_once(client: &mut Client, cursor: &str, pattern: &str, found: &mut Vec<String>) -> String {
+    let mut page = items(call(client, &format!("SCAN {cursor} MATCH {pattern} COUNT 7")));
     found.extend(items(page.remove(1)).iter().map(text));
     text(&page[0])
 }
 
-fn scan(client: &mut Client) -> Vec<String> {
+fn scan(client: &mut Client, pattern: &str) -> Vec<String> {
     let mut found = Vec::new();
-    let mut cursor = scan_once(client, "0", &mut found);
+    let mut cursor = scan_once(client, "0", pattern, &mut found);
     while cursor != "0" {
-        cursor = scan_once(client, &cursor, &mut found);
+        cursor = scan_once(client, &cursor, pattern, &mut found);
     }
     found
 }
@@ -98,6 +98,53 @@ fn what_a_client_could_not_repeat_elsewhere_is_served_where_it_arrives() {
     assert_eq!(call(&mut client, "INCR a"), Reply::Integer(3));
 }
 
+/// A client that followed a `MOVED` would send its `EXEC` to a node that watches nothing.
+#[test]
+fn a_connection_is_not_redirected_while_it_watches_a_key() {
+    let (_cluster, mut client, _) = start();
+    assert_eq!(call(&mut client, "WATCH a"), Reply::OK);
+    assert_eq!(call(&mut client, "GET a"), Reply::Nil);
+    for command in ["MULTI", "INCR a"] {
+        assert!(!call(&mut client, command).is_error());
+    }
+    assert_eq!(call(&mut client, "EXEC"), Reply::Array(vec![Reply::Integer(1)]));
+    assert!(call(&mut client, "GET a").is_error());
+}
+
+#[test]
+fn a_node_counts_the_commands_of_cluster_clients_that_it_forwards() {
+    let (cluster, mut client, _) = start();
+    call(&mut cluster.client("eu-0"), "INCR a");
+    for command in ["INCR b", "WB.ONCE 1 INCR b", "WB.ONCE 2 INCR a", "INCR a"] {
+        call(&mut client, command);
+    }
+    let stats = text(&call(&mut client, "INFO stats"));
+    assert!(stats.contains("\nforwarded_cluster_commands:1\r"), "{stats}");
+    assert!(stats.contains("\nredirected_commands:1\r"), "{stats}");
+}
+
+/// Jedis sends such a scan only to the node of the tag's slot, and other clients send it to all.
+#[test]
+fn a_tagged_pattern_is_answered_by_the_one_node_that_has_its_slot() {
+    let (cluster, mut client, homes) = start();
+    // In slot 9842, which is in the second half of shard 1.
+    let key = "{1}:job";
+    assert_eq!(call(&mut cluster.client("us-east"), &format!("SET {key} 1")), Reply::OK);
+    cluster.kill("eu-1").unwrap();
+    let mut other = connect(&cluster, "eu-2");
+    let shared = [(0, homes[0].1), (5462, homes[2].1), (8193, homes[0].1), homes[2]];
+    await_slots(&mut client, &shared);
+    await_slots(&mut other, &shared);
+    let found = |client: &mut Client, pattern: &str| {
+        let listed = items(call(client, &format!("KEYS {pattern}"))).len();
+        let scanned = scan(client, pattern).len();
+        assert_eq!(listed, scanned);
+        listed
+    };
+    assert_eq!([found(&mut client, "{1}*"), found(&mut other, "{1}*")], [1, 0]);
+    assert_eq!([found(&mut client, "*{1}*"), found(&mut other, "*{1}*")], [0, 1]);
+}
+
 #[test]
 fn neighbours_share_the_slots_of_a_paused_node_and_give_them_back() {
     let (cluster, mut client, homes) = start();
@@ -127,7 +174,7 @@ fn the_nodes_answers_about_all_keys_add_up_with_or_without_a_dead_node() {
         let (mut scanned, mut listed, mut counted) = (Vec::new(), Vec::new(), 0);
         for name in names {
             let client = &mut connect(&cluster, name);
-            scanned.extend(scan(client));
+            scanned.extend(scan(client, "*"));
             listed.extend(items(call(client, "KEYS *")).iter().map(text));
             let Reply::Integer(count) = call(client, "DBSIZE") else { panic!("no count") };
             counted += count;
@@ -138,7 +185,7 @@ fn the_nodes_answers_about_all_keys_add_up_with_or_without_a_dead_node() {
     assert_add_up(&["eu-0", "eu-1", "eu-2"]);
 
     let mut stand_in = connect(&cluster, "eu-2");
-    let cursor = scan_once(&mut stand_in, "0", &mut Vec::new());
+    let cursor = scan_once(&mut stand_in, "0", "*", &mut Vec::new());
     cluster.kill("eu-1").unwrap();
     let shared = [(0, homes[0].1), (5462, homes[2].1), (8193, homes[0].1), homes[2]];
     await_slots(&mut client, &shared);

@@ -8,10 +8,10 @@ use resp::{Args, Reply};
 
 use crate::connection::Profile;
 use crate::event::ClientId;
-use crate::plan::{Plan, Planned, Planner};
+use crate::plan::{DataCommand, Plan, Planned, Planner};
 use crate::server::Server;
 use crate::shards::Shards;
-use crate::share::Share;
+use crate::share::{Share, slot_of_pattern};
 use crate::topology::Topology;
 
 pub struct Call<'a> {
@@ -33,8 +33,14 @@ impl Call<'_> {
     }
 
     /// Absent on the plain address.
-    pub fn share(&self) -> Option<Share<'_>> {
-        let shards = self.topology()?.own_shards();
+    pub fn share(&self, command: &DataCommand) -> Option<Share<'_>> {
+        let topology = self.topology()?;
+        let shards = match slot_of_pattern(command.args()) {
+            // Some clients ask only the node of that slot, even if its shard counts elsewhere.
+            Some(slot) if topology.is_own(slot) => vec![self.shards.map().owner(slot)],
+            Some(_) => Vec::new(),
+            None => topology.own_shards(),
+        };
         Some(Share { map: self.shards.map(), protocol: self.profile.protocol, shards })
     }
 }

@@ -73,6 +73,7 @@ fn own_fields(section: &str, call: &Call) -> Vec<(&'static str, String)> {
             ("refused_commands", &stats.refused),
             ("unknown_outcomes", &stats.unknown),
             ("redirected_commands", &stats.redirected),
+            ("forwarded_cluster_commands", &stats.forwarded),
             ("batch_resends", &stats.resends),
         ],
         "Replication" => &[("role", &"master"), ("connected_slaves", &0)],

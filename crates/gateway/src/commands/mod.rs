@@ -49,7 +49,7 @@ fn interpret_data(call: &mut Call, command: DataCommand) -> Action {
     }
     // A cluster client does not know our own commands, and sends them to only one node.
     let is_added_up = !command.scope().is_keyed() && command.is_from_redis();
-    let planned = match (command.scope(), is_added_up.then(|| call.share()).flatten()) {
+    let planned = match (command.scope(), is_added_up.then(|| call.share(&command)).flatten()) {
         (Scope::AllShards(merge), Some(share)) => share.everywhere(command, merge),
         (Scope::Cursor, Some(share)) => share.scan(command),
         _ => call.planner().command(command),

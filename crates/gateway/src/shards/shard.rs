@@ -122,6 +122,10 @@ impl Shard {
         }
     }
 
+    pub fn is_hosted_here(&self) -> bool {
+        self.home.is_hosted_here
+    }
+
     /// Whether a cluster client would be served better by another node.
     pub fn has_better_home(&self) -> bool {
         !self.home.is_hosted_here && self.home_health() == Health::Writable
