@@ -1,11 +1,11 @@
 """Runs both recipes of docs/job-queue.md with each stock client, while nodes are paused and killed.
 
 scripts/examples calls it with a running local cluster of three shards:
-    examples-under-faults.py WAYBILL CLUSTER_FOLDER CLIENT=COMMAND...
+    examples-under-faults.py WAYBILL CLUSTER_FOLDER <plain | cluster> CLIENT=COMMAND...
 
 With BLMOVE and WB.ONCE, each example checks for itself that every job ran once. With plain pops, its
 workers print their jobs, and this script checks that each job was printed once, is still in the list,
-or is in the unclaimed ledger.
+or is in the unclaimed ledger. Cluster clients must also find their way back to the direct route.
 """
 
 import json
@@ -34,7 +34,20 @@ FAULTS = [
     ("kill", ["eu-0", "ap-0"], 4, "start"),  # Shard 0 has no majority.
     ("kill", ["us-east-2"], 1, "start"),
 ]
+# Cluster clients use every node of their region, so each of the first three hits every shard.
+CLUSTER_FAULTS = [
+    ("pause", ["us-east-0", "us-west-1", "eu-2"], 7, "resume"),
+    ("kill", ["us-west-0", "eu-1", "us-east-2"], 7, "start"),
+    ("stop", ["eu-0", "us-east-1", "ap-2"], 1, "start"),
+    ("cut", ["us-east"], 4, "heal"),
+    ("kill", ["eu"], 2, "start"),  # Its clients have no node left.
+    ("kill", ["eu-0", "ap-0", "us-west-1", "ap-1", "us-east-2", "ap-2"], 4, "start"),  # No majority.
+    # Workers wait at the stand-ins for longer than it takes them all to learn of those.
+    ("kill", ["us-east-0", "us-west-1", "eu-2"], 7, "start"),
+]
 SECONDS_BETWEEN_FAULTS = 3
+# An idle worker sends a command every second.
+DIRECT_SECONDS = 3
 # Only turns a hang into a failure.
 PATIENCE = 120
 
@@ -112,26 +125,61 @@ def wait_for(condition, seconds):
     return True
 
 
-def main(waybill, folder, *arguments):
+def await_direct_route(nodes, examples):
+    """Waits until every example works, and no node has to forward or redirect any command."""
+    clients = [connect(node["addr"]) for node in nodes]
+
+    def indirect_commands():
+        stats = [retry(client, "INFO", "stats") for client in clients]
+        return sum(it["forwarded_cluster_commands"] + it["redirected_commands"] for it in stats)
+
+    def is_direct():
+        before = indirect_commands()
+        printed = [example.printed.stat().st_size for example in examples]
+        time.sleep(DIRECT_SECONDS)
+        all_work = all(it.printed.stat().st_size > size for it, size in zip(examples, printed))
+        return all_work and indirect_commands() == before
+
+    assert wait_for(is_direct, PATIENCE), "some client has not returned to the direct route"
+    count = indirect_commands()
+    assert count > 0, "no client ever left the direct route"
+    print(f"{count} commands were forwarded or redirected, and then none for {DIRECT_SECONDS} s")
+
+
+def cluster_addresses(nodes):
+    """The argument by which the examples know each region."""
+    regions = {}
+    for node in nodes:
+        regions.setdefault(node["region"], []).append(node["cluster_addr"])
+    return ["cluster:" + ",".join(addresses) for addresses in regions.values()]
+
+
+def main(waybill, folder, route, *arguments):
     def inject(action, targets):
-        for target in targets:
-            subprocess.run([waybill, "local", "fault", "--dir", folder, action, target], check=True)
+        fault = [waybill, "local", "fault", "--dir", folder, action]
+        for command in [fault] if action == "heal" else [fault + [it] for it in targets]:
+            subprocess.run(command, check=True)
 
     nodes = json.loads((Path(folder) / "nodes.json").read_text())
     addresses = [node["addr"] for node in nodes if node["name"].endswith("-2")]
     database = connect(addresses[-1])
+    faults = {"plain": FAULTS, "cluster": CLUSTER_FAULTS}[route]
+    if route == "cluster":
+        addresses = cluster_addresses(nodes)
     once(database, "SET", "repeat", "yes")
     with ExitStack() as cleanup:
         examples = [Example(it, addresses, database, cleanup) for it in arguments]
         for example in examples:
             assert wait_for(example.has_begun, PATIENCE), f"{example.name} did not begin"
-        for action, targets, seconds, undo in FAULTS:
+        for action, targets, seconds, undo in faults:
             time.sleep(SECONDS_BETWEEN_FAULTS)
             print(f"{action} {' and '.join(targets)} for {seconds} s", flush=True)
             inject(action, targets)
             time.sleep(seconds)
             inject(undo, targets)
         time.sleep(SECONDS_BETWEEN_FAULTS)
+        if route == "cluster":
+            await_direct_route(nodes, examples)
         for example in examples:
             example.assert_running()
         once(database, "DEL", "repeat")

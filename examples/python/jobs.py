@@ -3,6 +3,7 @@
 A NODE is HOST:PORT, or cluster:HOST:PORT,HOST:PORT,... with the cluster addresses of one region.
 """
 
+import logging
 import sys
 import threading
 import time
@@ -146,4 +147,5 @@ def main(addresses):
 
 
 if __name__ == "__main__":
+    logging.disable()  # It would log every failed refresh, and each command reports its own error.
     main(sys.argv[1:] or sys.exit(__doc__))
