@@ -102,7 +102,7 @@ pub struct Status {
     pub applied_time: Time,
     /// How many envelopes the shard has ever applied, up to here.
     pub applied_count: u64,
-    /// How far the applied time trails the clock.
+    /// How far the applied time trails the time of day.
     pub lag: Duration,
     /// See [`Order::head_start`].
     pub head_start: Duration,
@@ -193,7 +193,7 @@ impl Order {
             horizon: self.progress.horizon,
             applied_time: self.progress.applied_time,
             applied_count: self.progress.applied_count,
-            lag: Duration::from_nanos(clock.saturating_sub(self.progress.applied_time)),
+            lag: Duration::from_nanos(self.wall(now).saturating_sub(self.progress.applied_time)),
             head_start: self.head_start(),
             patience: self.shared_patience(),
             retained_bytes: self.retained_bytes(),
