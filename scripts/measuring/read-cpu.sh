@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Compares the CPU for a GET of a local key with Redis's: all of the server's threads, beats included.
+# Compares the CPU for a GET of a local key with Redis's: all of the server's threads, heartbeats included.
 #
 #     scripts/measure read-cpu [ROUNDS] [PORT] [MORE FOR `local up`]     # needs Redis; Linux only
 set -euo pipefail

@@ -34,6 +34,23 @@ pub use replica_side::{Exit, HostedReplica, ReplicaInput, ReplicaOutput, Replica
 /// How long the gateway, and then the replicas, may take to leave.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(4);
 
+/// One reading of the machine's own two clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct MachineTime {
+    /// The monotonic clock.
+    pub mono: Duration,
+    /// The wall clock, in nanoseconds since the Unix epoch.
+    pub wall: order::Time,
+}
+
+impl MachineTime {
+    /// Takes the wall clock for the cluster's clock. A replica gets this time while it reads its
+    /// disk, when the node has heard from no one. If it is wrong, that costs only time.
+    pub fn trusting_wall(self) -> order::Now {
+        order::Now { mono: self.mono, cluster_time: self.wall }
+    }
+}
+
 /// Names one connection between a gateway and a replica. No name is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Link {

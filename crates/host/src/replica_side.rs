@@ -15,7 +15,7 @@ use replica::Replica;
 use rustc_hash::FxHashMap;
 use wire::{Found, Question};
 
-use crate::{LEAVE_TIMEOUT, Link, ToGateway, ToReplica};
+use crate::{LEAVE_TIMEOUT, Link, MachineTime, ToGateway, ToReplica};
 
 /// How long a node stays after its replicas have left, so that their last messages get out.
 const LINGER: Duration = Duration::from_millis(50);
@@ -99,8 +99,9 @@ pub struct ReplicaSide<H> {
 }
 
 impl<H: HostedReplica> ReplicaSide<H> {
-    pub fn new(hosted: Vec<H>, clock: clock::Config, machine: Now) -> Self {
-        let on_disk = |hosted: &H| hosted.replica().order().clock(Now { wall: 0, ..machine });
+    pub fn new(hosted: Vec<H>, clock: clock::Config, machine: MachineTime) -> Self {
+        let unknown = Now { mono: machine.mono, cluster_time: 0 };
+        let on_disk = |hosted: &H| hosted.replica().order().clock(unknown);
         let saved = hosted.iter().map(on_disk).max().unwrap_or_default();
         let clock = Clock::new(clock, machine.mono, machine.wall, saved);
         let now = cluster_time(&clock, machine.mono);
@@ -122,8 +123,7 @@ impl<H: HostedReplica> ReplicaSide<H> {
         &self.hosted
     }
 
-    /// The time to give a replica at this instant. Its `wall` is the cluster's clock, not the
-    /// machine's.
+    /// The time to give a replica at this instant.
     pub fn now(&self, mono: Duration) -> Now {
         cluster_time(&self.clock, mono)
     }
@@ -153,7 +153,11 @@ impl<H: HostedReplica> ReplicaSide<H> {
     }
 
     /// Empties `inputs`.
-    pub fn handle_inputs(&mut self, inputs: &mut Vec<ReplicaInput>, clock: impl FnOnce() -> Now) {
+    pub fn handle_inputs(
+        &mut self,
+        inputs: &mut Vec<ReplicaInput>,
+        clock: impl FnOnce() -> MachineTime,
+    ) {
         let machine = clock();
         let now = self.now(machine.mono);
         self.now = now;
@@ -170,7 +174,7 @@ impl<H: HostedReplica> ReplicaSide<H> {
                     self.replica_mut(peer.shard).order_mut().handle_link_lost(now, peer.lane.0);
                 }
                 ReplicaInput::Clock { from, socket, bytes } => {
-                    let Now { mono, wall } = machine;
+                    let MachineTime { mono, wall } = machine;
                     if let Err(error) = self.clock.handle_message(mono, wall, from.0, &bytes) {
                         self.reject(Link::Socket(socket), error);
                     }
@@ -197,7 +201,7 @@ impl<H: HostedReplica> ReplicaSide<H> {
 
     /// Renews the replicas' proofs. Call it before [`Self::advance`], and send the clock's messages in
     /// between: any delay in sending them widens the bounds.
-    pub fn advance_clock(&mut self, machine: Now) {
+    pub fn advance_clock(&mut self, machine: MachineTime) {
         if machine.mono < self.clock.next_wake() {
             return;
         }
@@ -338,5 +342,5 @@ impl<H: HostedReplica> ReplicaSide<H> {
 }
 
 fn cluster_time(clock: &Clock, mono: Duration) -> Now {
-    Now { mono, wall: clock.time(mono).unwrap_or(0) }
+    Now { mono, cluster_time: clock.time(mono).unwrap_or(0) }
 }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use order::Now;
+use host::MachineTime;
 use rustix::time::{ClockId, clock_gettime};
 
 /// Time daemons change the rate of Linux's usual monotonic clock, chrony by up to 8%, when they correct
@@ -26,9 +26,9 @@ impl Clock {
         monotonic() - self.started
     }
 
-    pub fn now(self) -> Now {
+    pub fn now(self) -> MachineTime {
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Now { mono: self.mono(), wall: wall.as_nanos() as u64 }
+        MachineTime { mono: self.mono(), wall: wall.as_nanos() as u64 }
     }
 }
 

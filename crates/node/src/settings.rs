@@ -113,12 +113,12 @@ pub fn order(config: &Config, shard: ShardId, lane: Lane) -> order::Config {
     order.address = u64::from(node.generation) << 32 | u64::from(address);
     let batch = batch_interval(config);
     order.sync_gap = batch;
-    order.beat_gap = order.beat_gap.max(batch);
-    order.active_beat = order.active_beat.max(batch * 2);
-    order.idle_beat = order.idle_beat.max(batch * 3);
+    order.heartbeat_gap = order.heartbeat_gap.max(batch);
+    order.active_heartbeat = order.active_heartbeat.max(batch * 2);
+    order.idle_heartbeat = order.idle_heartbeat.max(batch * 3);
     if let Some(interval) = config.tuning.heartbeat_interval {
-        order.idle_beat = interval;
-        order.active_beat = order.active_beat.min(interval);
+        order.idle_heartbeat = interval;
+        order.active_heartbeat = order.active_heartbeat.min(interval);
     }
     order.commit_margin = config.tuning.commit_margin.unwrap_or(UNBATCHED_MARGIN + batch);
     order.patience = config.tuning.suspect_after.unwrap_or(order.patience);

@@ -52,7 +52,7 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     // HTTP starts before recovery, so that a node that reads gigabytes is not taken for dead.
     let probe = http::start(shared_identity.clone(), clock)?;
     let hooks = storage_hooks(clock, wake_replicas, shared_identity.clone());
-    let replicas = recover_all(&identity, &folder, hooks)?;
+    let replicas = recover_all(&identity, &folder, clock, hooks)?;
 
     // The ports open only now. During a long recovery, a refused connection sends everyone elsewhere.
     let links = Links::new(clock, identity.clone(), peer_address, replica_poller.registry())
@@ -169,7 +169,7 @@ fn fit_clients_to_files(config: &Config, me: NodeId) -> Result<usize> {
 
 fn storage_hooks(clock: Clock, wake: Wake, identity: Arc<RwLock<Arc<Identity>>>) -> Hooks {
     Hooks {
-        now: Arc::new(move || clock.now()),
+        now: Arc::new(move || clock.now().trusting_wall()),
         wake,
         dial: Arc::new(move |shard, lane| {
             let identity = identity.read().expect("no holder panics").clone();
@@ -181,6 +181,7 @@ fn storage_hooks(clock: Clock, wake: Wake, identity: Arc<RwLock<Arc<Identity>>>)
 fn recover_all(
     identity: &Identity,
     folder: &DataFolder,
+    clock: Clock,
     hooks: Hooks,
 ) -> Result<Arc<SharedReplicas>> {
     let Identity { config, me, .. } = identity;
@@ -192,6 +193,6 @@ fn recover_all(
         Ok(Hosted { shard, lane, replica, storage, story: Story::new(config, shard, lane) })
     };
     let hosted = config.nodes[*me].shards.iter().map(recover).collect::<Result<_>>()?;
-    let side = ReplicaSide::new(hosted, settings::clock(config, *me), (hooks.now)());
+    let side = ReplicaSide::new(hosted, settings::clock(config, *me), clock.now());
     Ok(Arc::new(SharedReplicas::new(side)))
 }

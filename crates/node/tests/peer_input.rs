@@ -50,12 +50,12 @@ type Tamper<'a> = &'a mut dyn FnMut(Traffic, Vec<u8>) -> Bytes;
 
 impl World {
     fn new() -> World {
-        let now = Now { mono: Duration::ZERO, wall: 1_800_000_000_000_000_000 };
+        let now = Now { mono: Duration::ZERO, cluster_time: 1_800_000_000_000_000_000 };
         let replica = |lane| {
             let config = order::Config::new(lane, REPLICAS, lane as u64);
             let order = Order::recover(config, None, [order::founding_record(0, 1)], now).unwrap();
             let mut replica = Replica::new(replica::Config::new(lane, 0..16384), order, None);
-            replica.set_clock(clock::Proof::trusting(now.mono, now.wall));
+            replica.set_clock(clock::Proof::trusting(now.mono, now.cluster_time));
             replica
         };
         let config =
@@ -66,7 +66,7 @@ impl World {
 
     fn step(&mut self, silent: Option<usize>, tamper: Tamper) {
         self.now.mono += Duration::from_millis(5);
-        self.now.wall += 5_000_000;
+        self.now.cluster_time += 5_000_000;
         self.step_gateway(tamper);
         for lane in (0..REPLICAS).filter(|&lane| Some(lane) != silent) {
             self.step_replica(lane, silent, tamper);

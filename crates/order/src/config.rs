@@ -45,14 +45,14 @@ pub struct Config {
     /// A fingerprint of this replica's address, by which a replaced machine knows to retire.
     pub address: u64,
     /// How long news may wait after the last heartbeat. It shrinks where RTTs are under 100 ms.
-    pub beat_gap: Duration,
+    pub heartbeat_gap: Duration,
     /// How long envelopes may wait for the disk after the last write began. It shrinks where
     /// RTTs are under 100 ms.
     pub sync_gap: Duration,
     /// The most time between two heartbeats while some lane has written recently.
-    pub active_beat: Duration,
+    pub active_heartbeat: Duration,
     /// The most time between two heartbeats in an idle shard.
-    pub idle_beat: Duration,
+    pub idle_heartbeat: Duration,
     /// The least silence after which a lane is suspected. Stretches on a slow or jittery network.
     pub patience: Duration,
     /// How far a lane's promises may trail the majority's clocks, beyond an RTT.
@@ -74,7 +74,7 @@ pub struct Config {
     /// Envelopes are refused while this much waits for the disk.
     pub unsynced_bytes: usize,
     /// The most bytes of envelopes that go with one heartbeat. The rest follow in chunks.
-    pub beat_bytes: usize,
+    pub heartbeat_bytes: usize,
     /// The size of a chunk. A slow link must still deliver one well within a fetch's deadline.
     pub chunk_bytes: usize,
     /// How much of one lane a fetch asks for at a time.
@@ -95,10 +95,10 @@ impl Config {
             replicas,
             seed,
             address: 0,
-            beat_gap: Duration::from_millis(2),
+            heartbeat_gap: Duration::from_millis(2),
             sync_gap: Duration::ZERO,
-            active_beat: Duration::from_millis(10),
-            idle_beat: Duration::from_millis(25),
+            active_heartbeat: Duration::from_millis(10),
+            idle_heartbeat: Duration::from_millis(25),
             patience: Duration::from_millis(70),
             trail_limit: Duration::from_millis(150),
             commit_margin: Duration::from_millis(8),
@@ -108,7 +108,7 @@ impl Config {
             retained_bytes: 128 << 20,
             retained_share: 0.0,
             unsynced_bytes: 256 << 20,
-            beat_bytes: 128 << 10,
+            heartbeat_bytes: 128 << 10,
             chunk_bytes: 32 << 10,
             fetch_window_bytes: 16 << 20,
             fetch_bytes_per_second: 400 << 20,

@@ -77,7 +77,7 @@ pub struct Now {
     pub mono: Duration,
     /// The cluster's clock, as this machine knows it, or zero if it does not know it yet. If it is wrong
     /// or jumps, that costs only time.
-    pub wall: Time,
+    pub cluster_time: Time,
 }
 
 /// Input from a peer or a disk that cannot be right.

@@ -24,9 +24,9 @@ pub(crate) struct Message {
     /// The author's monotonic clock, in nanoseconds.
     #[prost(uint64, tag = "4")]
     pub sent: u64,
-    /// The author's wall clock, uncorrected.
+    /// The author's cluster time, uncorrected.
     #[prost(fixed64, tag = "5")]
-    pub wall: Time,
+    pub cluster_time: Time,
     /// One bit for each replica that the author does not hear directly.
     #[prost(uint32, tag = "6")]
     pub deaf_to: u32,
@@ -46,7 +46,7 @@ pub(crate) struct Message {
 #[derive(Clone, PartialEq, prost::Oneof)]
 pub(crate) enum Body {
     #[prost(message, tag = "9")]
-    Beat(Beat),
+    Heartbeat(Heartbeat),
     #[prost(message, tag = "10")]
     Vote(Vote),
     #[prost(message, tag = "11")]
@@ -63,7 +63,7 @@ pub(crate) enum Body {
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
-pub(crate) struct Beat {
+pub(crate) struct Heartbeat {
     /// Vouches that the author knew no later terms than these when its clock reached this time.
     #[prost(fixed64, tag = "1")]
     pub time: Time,
@@ -261,9 +261,12 @@ impl Body {
     fn check(&self, replicas: usize) -> Result<(), Error> {
         let is_lane = |lane: u32| (lane as usize) < replicas;
         match self {
-            Body::Beat(beat) => {
-                ensure(beat.time < MAX_NUMBER && beat.lanes.len() == replicas, "beat")?;
-                ensure(beat.lanes.iter().all(LaneReport::is_sane), "lane report")
+            Body::Heartbeat(heartbeat) => {
+                ensure(
+                    heartbeat.time < MAX_NUMBER && heartbeat.lanes.len() == replicas,
+                    "heartbeat",
+                )?;
+                ensure(heartbeat.lanes.iter().all(LaneReport::is_sane), "lane report")
             }
             Body::Vote(vote) => ensure(is_lane(vote.lane) && vote.is_sane(), "vote"),
             Body::Hello(_) | Body::Confirm(_) => Ok(()),
@@ -316,7 +319,7 @@ impl Vote {
 #[allow(missing_docs)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MessageKind {
-    Beat,
+    Heartbeat,
     Envelopes,
     Prepare,
     Fenced,
@@ -335,10 +338,12 @@ pub enum MessageKind {
 pub fn message_kind(bytes: &Bytes) -> Option<MessageKind> {
     let message: Message = record::decode(bytes.clone()).ok()?;
     Some(match message.body {
-        Some(Body::Beat(Beat { chunks_after: None, .. })) if message.envelopes.is_empty() => {
-            MessageKind::Beat
+        Some(Body::Heartbeat(Heartbeat { chunks_after: None, .. }))
+            if message.envelopes.is_empty() =>
+        {
+            MessageKind::Heartbeat
         }
-        Some(Body::Beat(_)) | None => MessageKind::Envelopes,
+        Some(Body::Heartbeat(_)) | None => MessageKind::Envelopes,
         Some(Body::Vote(vote)) => match vote.step? {
             Step::Prepare(_) => MessageKind::Prepare,
             Step::Fenced(_) => MessageKind::Fenced,

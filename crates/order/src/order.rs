@@ -129,7 +129,7 @@ impl Order {
     fn empty(config: Config, now: Now) -> Order {
         let replicas = config.replicas;
         Order {
-            rng: ChaCha8Rng::seed_from_u64(config.seed ^ now.wall.rotate_left(32)),
+            rng: ChaCha8Rng::seed_from_u64(config.seed ^ now.cluster_time.rotate_left(32)),
             check_ops: |_| Ok(()),
             config,
             now,
@@ -231,7 +231,7 @@ impl Order {
         self.learn_envelopes(&message.envelopes)?;
         match &message.body {
             _ if !is_current => {}
-            Some(Body::Beat(beat)) => self.handle_heartbeat(&message, beat)?,
+            Some(Body::Heartbeat(heartbeat)) => self.handle_heartbeat(&message, heartbeat)?,
             Some(Body::Vote(vote)) => self.handle_vote(author, *vote)?,
             Some(Body::Hello(hello)) => self.handle_hello(&message, *hello),
             Some(Body::Answer(answer)) => self.handle_answer(&message, answer)?,
@@ -244,7 +244,7 @@ impl Order {
     /// Does whatever is due. Call it after each round of input, and at [`Order::next_wake`].
     pub fn advance(&mut self, now: Now) {
         self.set_now(now);
-        self.alarm = Alarm::new(self.now.mono, self.now.mono + self.config.idle_beat);
+        self.alarm = Alarm::new(self.now.mono, self.now.mono + self.config.idle_heartbeat);
         if self.is_retired() {
             return self.advance_disk();
         }
@@ -276,7 +276,7 @@ impl Order {
     }
 
     pub(crate) fn set_now(&mut self, now: Now) {
-        self.now = Now { mono: now.mono.max(self.now.mono), wall: now.wall };
+        self.now = Now { mono: now.mono.max(self.now.mono), cluster_time: now.cluster_time };
     }
 
     pub(crate) fn wake_now(&mut self) {

@@ -62,7 +62,7 @@ pub struct PeerStatus {
     pub silence: Option<Duration>,
     /// Whether it is heard over its own link.
     pub direct: bool,
-    /// Its wall clock minus this machine's, in nanoseconds.
+    /// Its cluster time minus this machine's, in nanoseconds.
     pub clock_offset: Option<i64>,
 }
 
@@ -193,7 +193,9 @@ impl Order {
             horizon: self.progress.horizon,
             applied_time: self.progress.applied_time,
             applied_count: self.progress.applied_count,
-            lag: Duration::from_nanos(self.wall(now).saturating_sub(self.progress.applied_time)),
+            lag: Duration::from_nanos(
+                self.cluster_time(now).saturating_sub(self.progress.applied_time),
+            ),
             head_start: self.head_start(),
             patience: self.shared_patience(),
             retained_bytes: self.retained_bytes(),
@@ -237,7 +239,9 @@ impl Order {
             rtt: peer.measured_rtt(),
             silence: peer.silence(now.mono),
             direct: self.hears_directly(lane),
-            clock_offset: peer.wall(now.mono).map(|wall| wall.wrapping_sub(now.wall) as i64),
+            clock_offset: peer
+                .cluster_time(now.mono)
+                .map(|cluster_time| cluster_time.wrapping_sub(now.cluster_time) as i64),
         }
     }
 }

@@ -52,7 +52,7 @@ impl Order {
             to: to.map(|to| to as u32),
             boots: self.boots.clone(),
             sent: nanos(self.now.mono),
-            wall: self.now.wall,
+            cluster_time: self.now.cluster_time,
             deaf_to: unheard.map(|peer| 1 << peer).sum(),
             envelopes,
             body,

@@ -18,7 +18,7 @@ struct Shard {
 
 impl Shard {
     fn new(size: usize, log: &[Bytes]) -> Shard {
-        let now = Now { mono: Duration::ZERO, wall: 1_800_000_000_000_000_000 };
+        let now = Now { mono: Duration::ZERO, cluster_time: 1_800_000_000_000_000_000 };
         let start = |me| Order::recover(Config::new(me, size, me as u64), None, log.to_vec(), now);
         let replicas = (0..size).map(|me| start(me).unwrap()).collect();
         Shard { now, replicas, applied: vec![vec![]; size], messages: vec![], records: vec![] }
@@ -27,7 +27,7 @@ impl Shard {
     fn run(&mut self, millis: u64) {
         for _ in 0..millis {
             self.now.mono += Duration::from_millis(1);
-            self.now.wall += 1_000_000;
+            self.now.cluster_time += 1_000_000;
             for me in 0..self.replicas.len() {
                 self.step(me);
             }

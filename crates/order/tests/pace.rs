@@ -47,7 +47,7 @@ impl Shard {
 
     fn now(&self) -> Now {
         let mono = Duration::from_millis(self.millis);
-        Now { mono, wall: 1_800_000_000_000_000_000 + mono.as_nanos() as u64 }
+        Now { mono, cluster_time: 1_800_000_000_000_000_000 + mono.as_nanos() as u64 }
     }
 
     fn run(&mut self, millis: u64) {

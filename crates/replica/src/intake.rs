@@ -118,7 +118,7 @@ impl Intake {
         let time = order.clock(now) + span(lead);
         let expires = now.mono + trip + RESERVATION_LIFE;
         self.reservations.insert(link, Reservation { time, expires });
-        self.hold_promises(order);
+        self.limit_promises(order);
         time
     }
 
@@ -148,7 +148,7 @@ impl Intake {
         self.stamped.clear();
         self.reservations.clear();
         self.askers.clear();
-        order.hold_promises(None);
+        order.limit_promises(None);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -174,7 +174,7 @@ impl Intake {
                 self.next_hurried_append = now.mono + order::hurried(self.interval);
             }
         }
-        self.hold_promises(order);
+        self.limit_promises(order);
     }
 
     pub fn next_wake(&self) -> Duration {
@@ -193,7 +193,7 @@ impl Intake {
         }
         if self.unstamped_bytes >= ENVELOPE_BYTES {
             self.stamp(now, order);
-            self.hold_promises(order);
+            self.limit_promises(order);
         }
     }
 
@@ -213,9 +213,9 @@ impl Intake {
     }
 
     /// Keeps this lane from promising a time at which it may still have to append.
-    fn hold_promises(&self, order: &mut Order) {
+    fn limit_promises(&self, order: &mut Order) {
         let before_first = self.stamped.keys().next().map_or(Time::MAX, |time| time - 1);
         let limit = before_first.min(self.reserved_from());
-        order.hold_promises((limit < Time::MAX).then_some(limit));
+        order.limit_promises((limit < Time::MAX).then_some(limit));
     }
 }

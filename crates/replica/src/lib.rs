@@ -482,6 +482,10 @@ impl Replica {
     }
 
     fn timed_status(&self, now: Now) -> Status {
-        Status { clock: self.order.clock(now), wall: self.order.wall(now), ..self.status }
+        Status {
+            clock: self.order.clock(now),
+            cluster_time: self.order.cluster_time(now),
+            ..self.status
+        }
     }
 }

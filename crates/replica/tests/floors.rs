@@ -14,23 +14,23 @@ fn run(replica: &mut Replica, now: &mut Now, millis: u32) -> Vec<Response> {
         while let Some(write) = replica.order_mut().poll_write() {
             replica.order_mut().handle_synced(*now, write.persist_in(&mut Vec::new()));
         }
-        *now = Now { mono: now.mono + step, wall: now.wall + span(step) };
+        *now = Now { mono: now.mono + step, cluster_time: now.cluster_time + span(step) };
     }
     std::iter::from_fn(|| replica.poll_response()).map(|(_, response)| response).collect()
 }
 
 #[test]
 fn a_write_is_ordered_above_its_floor_even_if_the_clock_falls_back_before_it_is_stamped() {
-    let mut now = Now { mono: Duration::ZERO, wall: 1 << 60 };
+    let mut now = Now { mono: Duration::ZERO, cluster_time: 1 << 60 };
     let order =
         Order::recover(order::Config::new(0, 1, 1), None, [order::founding_record(0, 1)], now);
     let mut replica = Replica::new(Config::new(0, 0..16384), order.unwrap(), None);
-    replica.set_clock(clock::Proof::trusting(now.mono, now.wall));
+    replica.set_clock(clock::Proof::trusting(now.mono, now.cluster_time));
     replica.handle_link_opened(now, 1);
     run(&mut replica, &mut now, 3000);
 
-    let ahead = Now { wall: now.wall + span(Duration::from_millis(50)), ..now };
-    let floor = ahead.wall - 1;
+    let ahead = Now { cluster_time: now.cluster_time + span(Duration::from_millis(50)), ..now };
+    let floor = ahead.cluster_time - 1;
     let mut ops = Vec::new();
     let increment = Op::Command(["incr", "a"].into_iter().map(Into::into).collect());
     push_op(&mut ops, &increment.encode(resp::Protocol::Resp2));

@@ -27,12 +27,12 @@ fn command(text: &'static str) -> Op {
 
 impl Shard {
     fn new(lanes: usize) -> Shard {
-        let now = Now { mono: Duration::ZERO, wall: 1 << 60 };
+        let now = Now { mono: Duration::ZERO, cluster_time: 1 << 60 };
         let start = |lane| {
             let config = order::Config::new(lane, lanes, lane as u64);
             let order = Order::recover(config, None, [order::founding_record(0, 1)], now).unwrap();
             let mut replica = Replica::new(Config::new(lane, 0..16384), order, None);
-            replica.set_clock(Proof::trusting(now.mono, now.wall));
+            replica.set_clock(Proof::trusting(now.mono, now.cluster_time));
             replica.handle_link_opened(now, LINK);
             replica
         };
@@ -58,8 +58,10 @@ impl Shard {
                     order.handle_synced(now, write.persist_in(&mut Vec::new()));
                 }
             }
-            self.now =
-                Now { mono: now.mono + Duration::from_millis(1), wall: now.wall + MILLISECOND };
+            self.now = Now {
+                mono: now.mono + Duration::from_millis(1),
+                cluster_time: now.cluster_time + MILLISECOND,
+            };
         }
     }
 
@@ -70,7 +72,7 @@ impl Shard {
             push_op(&mut ops, &command(text).encode(Protocol::Resp2));
             keys.extend(text.split(' ').skip(1).map(|word| fingerprint(word.as_bytes())));
         }
-        let (born, deadline, ops) = (self.now.wall, Time::MAX, ops.into());
+        let (born, deadline, ops) = (self.now.cluster_time, Time::MAX, ops.into());
         let batch =
             Batch { session, seq: 1, base: 1, born, deadline, ops, keys, ..Batch::default() };
         let submit = Request::Submit(Submit { batch, floor: 0, at });
@@ -104,7 +106,7 @@ impl Shard {
 
     /// Increments `a` at three times, 10 ms apart and ahead of the clock, and returns the first.
     fn write_ahead(&mut self) -> Time {
-        let first = self.now.wall + 50 * MILLISECOND;
+        let first = self.now.cluster_time + 50 * MILLISECOND;
         for session in 0..3 {
             self.write(0, session + 1, &["incr a"], Some(first + session * 10 * MILLISECOND));
             self.run(2);
@@ -113,7 +115,7 @@ impl Shard {
     }
 
     fn run_until(&mut self, time: Time) {
-        self.run(((time - self.now.wall) / MILLISECOND) as u32);
+        self.run(((time - self.now.cluster_time) / MILLISECOND) as u32);
     }
 }
 
@@ -146,9 +148,14 @@ fn a_read_waits_for_an_unapplied_write_to_its_own_key_and_for_no_other() {
 #[test]
 fn a_read_waits_for_a_push_that_may_wake_a_move_into_its_key() {
     let mut shard = Shard::new(1);
-    shard.write(0, 1, &["blmove from to left left 0"], Some(shard.now.wall + 5 * MILLISECOND));
+    shard.write(
+        0,
+        1,
+        &["blmove from to left left 0"],
+        Some(shard.now.cluster_time + 5 * MILLISECOND),
+    );
     shard.run(10);
-    let time = shard.now.wall + 5 * MILLISECOND;
+    let time = shard.now.cluster_time + 5 * MILLISECOND;
     shard.write(0, 2, &["rpush from job"], Some(time));
     shard.run_until(time);
     assert!(shard.try_read("llen to", 0).is_none());
@@ -159,7 +166,7 @@ fn a_read_waits_for_a_push_that_may_wake_a_move_into_its_key() {
 #[test]
 fn no_read_is_answered_from_between_two_envelopes_of_one_time() {
     let mut shard = Shard::new(2);
-    let time = shard.now.wall + 50 * MILLISECOND;
+    let time = shard.now.cluster_time + 50 * MILLISECOND;
     // So many that the replica takes a break before the second envelope.
     shard.write(0, 1, &["incr a"; 5000], Some(time));
     shard.write(1, 2, &["incr a"], Some(time));
@@ -175,10 +182,10 @@ fn no_read_is_answered_from_between_two_envelopes_of_one_time() {
 #[test]
 fn an_expiry_ends_an_answer_and_has_a_commit_wait_of_its_own() {
     let mut shard = Shard::new(1);
-    shard.write(0, 1, &["set a alive px 50"], Some(shard.now.wall + 5 * MILLISECOND));
+    shard.write(0, 1, &["set a alive px 50"], Some(shard.now.cluster_time + 5 * MILLISECOND));
     shard.run(10);
     // This moves the horizon past the expiry.
-    shard.write(0, 2, &["incr b"], Some(shard.now.wall + 100 * MILLISECOND));
+    shard.write(0, 2, &["incr b"], Some(shard.now.cluster_time + 100 * MILLISECOND));
     shard.run(5);
     shard.ask("get a", 0, None);
     shard.run(1);
@@ -198,7 +205,7 @@ fn a_read_with_a_floor_in_the_future_is_answered_as_that_time_is_passed() {
     shard.ask("get a", floor, None);
     // All three writes are then applied in one turn.
     shard.now.mono += Duration::from_millis(100);
-    shard.now.wall += 100 * MILLISECOND;
+    shard.now.cluster_time += 100 * MILLISECOND;
     shard.run(1);
     let answer = shard.answer().unwrap();
     assert_eq!(answer.reply, "$1\r\n2\r\n");
@@ -218,18 +225,20 @@ fn a_read_in_company_holds_until_the_next_write_to_its_key() {
 #[test]
 fn a_floor_that_is_never_reached_is_given_up() {
     let mut shard = Shard::new(1);
-    shard.ask("get a", shard.now.wall + 3_600_000 * MILLISECOND, None);
+    shard.ask("get a", shard.now.cluster_time + 3_600_000 * MILLISECOND, None);
     shard.run(1100);
     let mut responses = std::iter::from_fn(|| shard.replicas[0].poll_response());
     assert!(responses.any(|(_, response)| response == Response::Unanswerable(0)));
-    assert!(shard.replicas[0].order().clock(shard.now) < shard.now.wall + 100 * MILLISECOND);
+    assert!(
+        shard.replicas[0].order().clock(shard.now) < shard.now.cluster_time + 100 * MILLISECOND
+    );
 }
 
 #[test]
 fn a_replica_that_is_cut_off_or_has_no_clock_answers_only_stale_reads() {
     for is_cut_off in [true, false] {
         let mut shard = Shard::new(3);
-        shard.write(0, 1, &["incr a"], Some(shard.now.wall + 50 * MILLISECOND));
+        shard.write(0, 1, &["incr a"], Some(shard.now.cluster_time + 50 * MILLISECOND));
         shard.run(100);
         if is_cut_off {
             shard.is_cut = true;
@@ -239,7 +248,7 @@ fn a_replica_that_is_cut_off_or_has_no_clock_answers_only_stale_reads() {
         shard.run(1000);
         assert!(shard.try_read("get a", 0).is_none());
         shard.ask("get a", 0, None);
-        shard.ask("get a", 0, Some(shard.now.wall + 1000 * MILLISECOND));
+        shard.ask("get a", 0, Some(shard.now.cluster_time + 1000 * MILLISECOND));
         assert_eq!(shard.answer(), None);
         shard.ask("get a", 0, Some(0));
         assert_eq!(shard.answer().unwrap().reply, "$1\r\n1\r\n");
@@ -290,7 +299,7 @@ fn a_stamp_is_not_below_a_write_that_still_waited_for_its_envelope() {
         let mut ops = Vec::new();
         push_op(&mut ops, &command("INCR a").encode(Protocol::Resp2));
         let (ops, keys) = (ops.into(), vec![fingerprint(b"a")]);
-        let (born, deadline) = (now.wall, Time::MAX);
+        let (born, deadline) = (now.cluster_time, Time::MAX);
         let batch =
             Batch { session, seq: 1, base: 1, born, deadline, ops, keys, ..Batch::default() };
         for request in
@@ -322,16 +331,18 @@ impl Lone {
         let (config, now) = (order::Config::new(0, 1, seed), self.shard.now);
         let order = Order::recover(config, None, self.log.clone(), now).unwrap();
         self.shard.replicas = vec![Replica::new(Config::new(0, 0..16384), order, None)];
-        self.shard.replicas[0].set_clock(Proof::trusting(now.mono, now.wall));
+        self.shard.replicas[0].set_clock(Proof::trusting(now.mono, now.cluster_time));
         self.shard.replicas[0].handle_link_opened(now, LINK);
     }
 
     /// Lets `millis` pass, in which nothing reaches the disk.
     fn wait(&mut self, millis: usize) {
         for _ in 0..millis {
-            let Now { mono, wall } = self.shard.now;
-            self.shard.now =
-                Now { mono: mono + Duration::from_millis(1), wall: wall + MILLISECOND };
+            let Now { mono, cluster_time } = self.shard.now;
+            self.shard.now = Now {
+                mono: mono + Duration::from_millis(1),
+                cluster_time: cluster_time + MILLISECOND,
+            };
             self.shard.replicas[0].advance(self.shard.now);
         }
     }

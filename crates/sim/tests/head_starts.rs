@@ -129,7 +129,7 @@ fn reads_that_wait_on_a_wide_network_send_nothing() {
             }
             world.run_for(ms(1)).unwrap();
         }
-        world.order(0).unwrap().status(Now { mono: ms(0), wall: 0 }).counters.messages_sent
+        world.order(0).unwrap().status(Now { mono: ms(0), cluster_time: 0 }).counters.messages_sent
     };
     assert_eq!(messages_with(true), messages_with(false));
 }

@@ -103,7 +103,7 @@ fn a_lane_that_comes_and_goes_leaves_no_growing_trace() {
         world.run_for(ms(50)).unwrap();
     }
     let order = world.order(0).unwrap();
-    assert!(order.status(Now { mono: ms(0), wall: 0 }).lanes[3].term >= 100);
+    assert!(order.status(Now { mono: ms(0), cluster_time: 0 }).lanes[3].term >= 100);
     let records = order.restate(&order.cut()).len();
     assert!(records < 20, "{records} records");
 }
@@ -128,7 +128,7 @@ fn a_peers_checkpoint_carries_only_the_envelopes_that_it_does_not_cover() {
 
     let records = restarted.restate(&halfway);
     assert!(records.len() < 120, "{} records", records.len());
-    let now = Now { mono: ms(0), wall: 0 };
+    let now = Now { mono: ms(0), cluster_time: 0 };
     let recovered = Order::recover(Config::new(3, 4, 1), Some(halfway), records, now).unwrap();
     assert_eq!(recovered.unapplied(0, Time::MAX).count(), 100);
 }
@@ -141,7 +141,7 @@ fn an_owner_that_still_beats_may_hold_its_promises_for_twice_the_patience() {
         world.run_for(ms(2000)).unwrap();
         let term = world.order(3).unwrap().open_term().unwrap();
         for (holds, time) in [(true, hold), (false, 1000)] {
-            world.hold_promises(3, holds);
+            world.limit_promises(3, holds);
             world.run_for(ms(time)).unwrap();
         }
         world.order(3).unwrap().open_term() != Some(term)

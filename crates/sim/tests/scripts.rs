@@ -1,7 +1,7 @@
 //! Golden scripts: short stories of the protocol, with every step recorded.
 //!
 //! Replicas `a` to `d` are 10 ms apart one way, and an fsync takes 1 ms. `b1.2` is the second
-//! envelope of term 1 in lane b. Beats flow all the time, and are not shown. A command in brackets
+//! envelope of term 1 in lane b. Heartbeats flow all the time, and are not shown. A command in brackets
 //! is silent. After a deliberate change, run with `UPDATE_GOLDENFILES=1` and read the diff.
 
 use std::error::Error;

@@ -174,7 +174,7 @@ pub struct Status {
     pub clock: Time,
     /// The time of day on the cluster's clock.
     #[prost(fixed64, tag = "6")]
-    pub wall: Time,
+    pub cluster_time: Time,
 }
 
 #[derive(Message)]

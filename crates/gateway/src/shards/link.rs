@@ -117,7 +117,7 @@ impl Link {
     /// The time of day on the cluster's clock, if the replica has told it.
     pub fn time_of_day(&self, now: Duration) -> Option<Time> {
         let elapsed = span(now.saturating_sub(self.status_heard));
-        self.status.serving.then(|| self.status.wall.saturating_add(elapsed))
+        self.status.serving.then(|| self.status.cluster_time.saturating_add(elapsed))
     }
 
     /// An estimate of the RTT that one slow answer does not raise for long.

@@ -28,7 +28,7 @@ pub fn recover(config: &Config, name: &str, shard: ShardId, to: &Path) -> Result
     let lane = lane.flatten().with_context(|| format!("{name} does not host shard {shard}"))?;
     let (hosts, slots) = (config.hosts(shard), folder.slots(shard));
     let wall = SystemTime::UNIX_EPOCH.elapsed()?.as_nanos() as Time;
-    let now = || Now { mono: Duration::ZERO, wall };
+    let now = || Now { mono: Duration::ZERO, cluster_time: wall };
     let restarted =
         restart::read(&folder, shard, order::Config::new(lane.0, hosts.len(), 0), &now)?;
     let replica =

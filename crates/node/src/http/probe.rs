@@ -190,7 +190,7 @@ fn unclaimed_lists(now: Now, hosted: &Hosted) -> Vec<report::UnclaimedList> {
     let describe = |list: replica::UnclaimedList| report::UnclaimedList {
         shard: hosted.shard,
         jobs: list.entries as u64,
-        age_ms: millis(Duration::from_nanos(now.wall.saturating_sub(list.first_popped_at))),
+        age_ms: millis(Duration::from_nanos(now.cluster_time.saturating_sub(list.first_popped_at))),
         node: String::from_utf8_lossy(&list.first_node).into(),
     };
     hosted.replica.unclaimed_lists().take(UNCLAIMED_LISTS_MAX).map(describe).collect()

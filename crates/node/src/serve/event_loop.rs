@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use mio::event::Event;
-use order::Now;
 
 use crate::clock::Clock;
 use crate::poller::{PAUSE, Poller, Source};
@@ -27,7 +26,7 @@ pub trait Handler {
     fn handle_ready(&mut self, now: Duration, source: Source, event: &Event);
     fn read(&mut self, polled: Duration);
     /// Breaks when the node has left, and fails when the node cannot go on.
-    fn advance(&mut self, now: Now) -> Result<ControlFlow<()>>;
+    fn advance(&mut self, now: Duration) -> Result<ControlFlow<()>>;
     /// Called once in each [`TICK`], before the turn's writes.
     fn tick(&mut self, polled: Duration, now: Duration);
     fn write(&mut self, polled: Duration, now: Duration);
@@ -57,22 +56,22 @@ impl<H: Handler> EventLoop<H> {
         loop {
             let began = self.read(self.handler.next_wake().min(next_tick));
             let mut polled = began;
-            let mut now = self.clock.now();
-            if now.mono - polled > PAUSE {
+            let mut now = self.clock.mono();
+            if now - polled > PAUSE {
                 // Messages may have come during the pause. No timer may fire before they are read.
                 polled = self.read(Duration::ZERO);
-                now = self.clock.now();
+                now = self.clock.mono();
             }
             if self.handler.advance(now)?.is_break() {
                 return Ok(());
             }
             if polled >= next_tick {
                 next_tick = polled + TICK;
-                self.handler.tick(polled, now.mono);
+                self.handler.tick(polled, now);
             }
-            self.handler.write(polled, now.mono);
+            self.handler.write(polled, now);
             slowness.note("turn", self.clock.mono() - began);
-            if is_done(now.mono) {
+            if is_done(now) {
                 return Ok(());
             }
         }

@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::Result;
 use gateway::{Attempt, Entrance};
 use host::{GatewayOutput, GatewaySide, Link, ReplicaInput, ToGateway, ToReplica};
-use order::Now;
 use tracing::{debug, error, info, warn};
 use wire::Response;
 
@@ -83,9 +82,9 @@ impl Handler for GatewayThread {
         }
     }
 
-    fn advance(&mut self, now: Now) -> Result<ControlFlow<()>> {
+    fn advance(&mut self, now: Duration) -> Result<ControlFlow<()>> {
         self.side.advance(&mut self.replicas.reader(), || self.clock.mono());
-        self.carry_out(now.mono);
+        self.carry_out(now);
         Ok(ControlFlow::Continue(()))
     }
 

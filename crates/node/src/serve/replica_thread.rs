@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use gateway::ReplicaId;
 use host::{Exit, Link, ReplicaInput, ReplicaOutput, ToGateway, ToReplica};
-use order::Now;
 use tracing::{error, warn};
 use wire::Request;
 
@@ -194,10 +193,10 @@ impl Handler for ReplicaThread {
         }
     }
 
-    fn advance(&mut self, now: Now) -> Result<ControlFlow<()>> {
+    fn advance(&mut self, now: Duration) -> Result<ControlFlow<()>> {
         let replicas = self.replicas.clone();
         let mut side = replicas.lock();
-        let now = side.now(now.mono);
+        let now = side.now(now);
         for hosted in side.hosted_mut() {
             hosted.collect(now)?;
         }

@@ -13,7 +13,7 @@ use crate::order::Order;
 use crate::status::Suspicion;
 use crate::{MAX_REPLICAS, Time, nanos, nth_highest};
 
-const MISSED_BEATS: u32 = 4;
+const MISSED_HEARTBEATS: u32 = 4;
 const PATIENCE_MAX: Duration = Duration::from_secs(2);
 /// A longer stall of this process was a pause, and says nothing of how busy the machine is.
 const STALL_MAX: Duration = Duration::from_secs(1);
@@ -67,7 +67,7 @@ impl FailureDetector {
     ) -> [Option<Suspicion>; MAX_REPLICAS] {
         let now = order.now.mono;
         let asleep = now - self.last_review.replace(now).unwrap_or(now);
-        let stall = asleep.saturating_sub(order.config.idle_beat);
+        let stall = asleep.saturating_sub(order.config.idle_heartbeat);
         if stall <= STALL_MAX {
             self.stalls.record(now, asleep.saturating_sub(order.heartbeat_interval()));
         }
@@ -90,7 +90,7 @@ impl FailureDetector {
         let now = order.now.mono;
         let stutter = nth_highest(order.links.iter().map(|link| link.longest_gap(now)), 2);
         let trouble = (stutter.max(self.stalls.get(now)) * 2).min(PATIENCE_MAX);
-        order.config.patience.max(order.heartbeat_interval() * MISSED_BEATS).max(trouble)
+        order.config.patience.max(order.heartbeat_interval() * MISSED_HEARTBEATS).max(trouble)
     }
 
     /// The silence after which one lane is suspected.

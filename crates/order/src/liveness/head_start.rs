@@ -62,7 +62,7 @@ impl Order {
         self.head_start.contended_until = now.mono + CONTENTION_LASTS;
     }
 
-    /// How far ahead of the wall clock this replica stamps, promises and vouches.
+    /// How far ahead of the cluster's clock this replica stamps, promises and vouches.
     pub fn head_start(&self) -> Duration {
         self.head_start.length
     }

@@ -77,8 +77,11 @@ impl HeartbeatTimer {
     pub fn next_due(&self, order: &Order) -> Duration {
         // With records queued, the heartbeat that acknowledges them will bring the time along.
         let is_urgent = self.has_news || (self.owes_time(order) && !order.disk.has_records());
-        let pause =
-            if is_urgent { order.gap(order.config.beat_gap) } else { order.heartbeat_interval() };
+        let pause = if is_urgent {
+            order.gap(order.config.heartbeat_gap)
+        } else {
+            order.heartbeat_interval()
+        };
         self.last_sent.map_or(Duration::ZERO, |last| last + pause)
     }
 }
@@ -91,12 +94,12 @@ impl Order {
 
     /// The most time until the next heartbeat, given that the shard may turn idle meanwhile.
     pub(crate) fn next_heartbeat_interval(&self) -> Duration {
-        self.heartbeat_interval_at(self.now.mono + self.config.active_beat)
+        self.heartbeat_interval_at(self.now.mono + self.config.active_heartbeat)
     }
 
     fn heartbeat_interval_at(&self, instant: Duration) -> Duration {
         let is_active = within(self.heartbeat_timer.last_envelope, instant, ACTIVE_FOR);
-        if is_active { self.config.active_beat } else { self.config.idle_beat }
+        if is_active { self.config.active_heartbeat } else { self.config.idle_heartbeat }
     }
 
     /// How long news may wait for more to join it: `wanted`, or less where RTTs are short.

@@ -20,10 +20,10 @@ const LATE: Duration = Duration::from_millis(30);
 /// Lateness that lasts this long is a slower route, and no backlog.
 const LATE_FOR_GOOD: Duration = Duration::from_secs(1);
 
-/// A peer's wall clock, with its monotonic clock then, and mine when that arrived.
+/// A peer's cluster time, with its monotonic clock then, and mine when that arrived.
 #[derive(Clone, Copy)]
 struct Reading {
-    wall: Time,
+    cluster_time: Time,
     sent: u64,
     arrived: Duration,
 }
@@ -40,20 +40,20 @@ pub(crate) struct LinkStats {
     ticked: Option<Duration>,
     /// The longest recent gap between two ticks.
     gaps: Peak,
-    wall: Option<Reading>,
+    cluster_time: Option<Reading>,
     /// Since when its messages have all been [`LATE`].
     late_since: Option<Duration>,
     /// The shortest RTT of this window and of the one before.
     rtts: [Option<Duration>; 2],
     rtt_window: Duration,
-    /// A reading of the peer's wall clock, and my earliest instant at which it can have been taken.
-    wall_bound: Option<(Time, Duration)>,
+    /// A reading of the peer's cluster time, and my earliest instant at which it can have been taken.
+    cluster_time_bound: Option<(Time, Duration)>,
 }
 
 impl LinkStats {
     /// Notes a message that is newer than any before it, with the peer's two clocks.
-    pub fn note_message(&mut self, now: Duration, wall: Time, sent: u64) {
-        self.record_wall(now, wall, sent);
+    pub fn note_message(&mut self, now: Duration, cluster_time: Time, sent: u64) {
+        self.record_cluster_time(now, cluster_time, sent);
         self.heard = Some(now);
     }
 
@@ -113,50 +113,54 @@ impl LinkStats {
         self.measured_rtt().unwrap_or(RTT_UNKNOWN)
     }
 
-    /// Takes a reading of the peer's wall clock, unless the message was held up on its way.
+    /// Takes a reading of the peer's cluster time, unless the message was held up on its way.
     ///
     /// After a cut or a pause all peers' backlogs arrive at once. Taken as news, they would outvote
-    /// this replica's wall clock, and set it back by the length of the outage.
-    fn record_wall(&mut self, now: Duration, wall: Time, sent: u64) {
+    /// this replica's cluster time, and set it back by the length of the outage.
+    fn record_cluster_time(&mut self, now: Duration, cluster_time: Time, sent: u64) {
         // A peer that does not know the time yet must not set this replica's clock back.
-        if wall == 0 {
+        if cluster_time == 0 {
             return;
         }
-        let wall = plausible(wall);
-        let is_late = self.wall.is_some_and(|last| {
+        let cluster_time = plausible(cluster_time);
+        let is_late = self.cluster_time.is_some_and(|last| {
             let passed = sent.wrapping_sub(last.sent);
-            let has_stepped = wall.wrapping_sub(last.wall).abs_diff(passed) > nanos(LATE);
+            let has_stepped =
+                cluster_time.wrapping_sub(last.cluster_time).abs_diff(passed) > nanos(LATE);
             !has_stepped && nanos(now.saturating_sub(last.arrived + LATE)) > passed
         });
         if !self.heard_within(now, LATE_FOR_GOOD / 2) {
             self.late_since = None;
         }
         if !is_late || now >= *self.late_since.get_or_insert(now) + LATE_FOR_GOOD {
-            self.wall = Some(Reading { wall, sent, arrived: now });
+            self.cluster_time = Some(Reading { cluster_time, sent, arrived: now });
             self.late_since = None;
         }
     }
 
-    /// The best estimate of what the peer's wall clock reads now.
-    pub fn wall(&self, now: Duration) -> Option<Time> {
-        Some(self.wall_at_least(now)? + nanos(self.measured_rtt().unwrap_or_default() / 2))
+    /// The best estimate of what the peer's cluster time reads now.
+    pub fn cluster_time(&self, now: Duration) -> Option<Time> {
+        Some(self.cluster_time_at_least(now)? + nanos(self.measured_rtt().unwrap_or_default() / 2))
     }
 
-    /// The least that the peer's wall clock can read now, which is if its messages take no time.
-    pub fn wall_at_least(&self, now: Duration) -> Option<Time> {
-        self.wall.map(|Reading { wall, arrived, .. }| wall + nanos(now.saturating_sub(arrived)))
+    /// The least that the peer's cluster time can read now, which is if its messages take no time.
+    pub fn cluster_time_at_least(&self, now: Duration) -> Option<Time> {
+        self.cluster_time.map(|Reading { cluster_time, arrived, .. }| {
+            cluster_time + nanos(now.saturating_sub(arrived))
+        })
     }
 
-    /// Takes the wall clock from a message that completed a round trip.
-    pub fn bound_wall(&mut self, now: Duration, wall: Time, rtt: Duration) {
-        if rtt <= RTT_MAX && wall > 0 {
-            self.wall_bound = Some((plausible(wall), now.saturating_sub(rtt)));
+    /// Takes the cluster's clock from a message that completed a round trip.
+    pub fn bound_cluster_time(&mut self, now: Duration, cluster_time: Time, rtt: Duration) {
+        if rtt <= RTT_MAX && cluster_time > 0 {
+            self.cluster_time_bound = Some((plausible(cluster_time), now.saturating_sub(rtt)));
         }
     }
 
-    /// The most that the peer's wall clock can read now, which is if its messages take the whole RTT.
-    pub fn wall_at_most(&self, now: Duration) -> Option<Time> {
-        self.wall_bound.map(|(wall, since)| wall + nanos(now.saturating_sub(since)))
+    /// The most that the peer's cluster time can read now, which is if its messages take the whole RTT.
+    pub fn cluster_time_at_most(&self, now: Duration) -> Option<Time> {
+        self.cluster_time_bound
+            .map(|(cluster_time, since)| cluster_time + nanos(now.saturating_sub(since)))
     }
 
     pub fn heard_within(&self, now: Duration, span: Duration) -> bool {
@@ -176,11 +180,11 @@ impl LinkStats {
 mod tests {
     use super::*;
 
-    /// Takes times in ms, and returns what the peer's wall clock is then thought to read.
-    fn hear(peer: &mut LinkStats, now: u64, wall: u64, sent: u64) -> u64 {
+    /// Takes times in ms, and returns what the peer's cluster time is then thought to read.
+    fn hear(peer: &mut LinkStats, now: u64, cluster_time: u64, sent: u64) -> u64 {
         let now = Duration::from_millis(now);
-        peer.note_message(now, wall * 1_000_000, sent * 1_000_000);
-        peer.wall(now).unwrap() / 1_000_000
+        peer.note_message(now, cluster_time * 1_000_000, sent * 1_000_000);
+        peer.cluster_time(now).unwrap() / 1_000_000
     }
 
     #[test]

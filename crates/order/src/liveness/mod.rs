@@ -8,6 +8,7 @@
 //! updates a copy, and stores that back.
 
 pub mod ballots;
+mod cluster_time;
 pub mod failure_detector;
 pub mod fetch_server;
 pub mod head_start;
@@ -21,7 +22,6 @@ pub mod repair;
 pub mod retention;
 pub mod start_delay;
 pub mod straggler;
-mod wall;
 
 use std::time::Duration;
 

@@ -39,7 +39,7 @@ impl Order {
 
     /// Whether a peer has been heard lately, by any path.
     pub(crate) fn is_present(&self, peer: usize) -> bool {
-        self.links[peer].heard_within(self.now.mono, PRESENCE + self.config.idle_beat * 2)
+        self.links[peer].heard_within(self.now.mono, PRESENCE + self.config.idle_heartbeat * 2)
     }
 
     /// The RTT that replica `from` measures to `to`, if both are present.

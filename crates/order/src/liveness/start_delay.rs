@@ -34,8 +34,8 @@ impl StartDelay {
         // A ceiling is furthest ahead after a slow fsync, or a pause that passed for one.
         let longest = order.config.ceiling_lead * 2 + SYNC_TIME_MAX * 3;
         let at_latest = self.since.unwrap_or(now.mono) + longest;
-        let ahead = order.clock.latest.saturating_sub(self.shard_time.max(order.wall(now)));
-        if now.wall == 0 {
+        let ahead = order.clock.latest.saturating_sub(self.shard_time.max(order.cluster_time(now)));
+        if now.cluster_time == 0 {
             // The node does not know the time yet.
             at_latest
         } else if ahead > nanos(longest) {
@@ -44,10 +44,10 @@ impl StartDelay {
         } else if ahead == 0 {
             now.mono
         } else {
-            // Only the wall clock moves by itself. A peer's time may stay a nanosecond short until
+            // Only the cluster's clock moves by itself. A peer's time may stay a nanosecond short until
             // its next message, and waking for that nanosecond would spin.
-            let wall_is_short_by = order.clock.latest - order.wall(now);
-            at_latest.min(now.mono + Duration::from_nanos(wall_is_short_by))
+            let short_by = order.clock.latest - order.cluster_time(now);
+            at_latest.min(now.mono + Duration::from_nanos(short_by))
         }
     }
 }

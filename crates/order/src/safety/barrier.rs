@@ -4,7 +4,7 @@
 //! after some instant, one of them vouched for each horizon of that instant, and its clock is still
 //! at or above it. The heartbeats are flowing anyway, and no clock needs to be right.
 //!
-//! A barrier is also at or above the wall clock of that instant. With right clocks it thus covers what
+//! A barrier is also at or above the cluster's clock of that instant. With right clocks it thus covers what
 //! other shards had applied, even if this shard's disks have stalled and its times stand at the ceiling.
 
 use std::collections::VecDeque;
@@ -52,11 +52,11 @@ impl Order {
         }
         if self.config.replicas == 1 {
             let covered = echoed.front()?.1.max(self.progress.horizon);
-            let wall = self.wall_at(since);
-            if wall > covered {
-                self.observe(wall);
+            let cluster_time = self.cluster_time_at(since);
+            if cluster_time > covered {
+                self.observe(cluster_time);
             }
-            return Some(covered.max(wall));
+            return Some(covered.max(cluster_time));
         }
         if self.barriers.hurried < Some(since) {
             self.barriers.hurried = Some(self.now.mono);
@@ -65,9 +65,9 @@ impl Order {
         None
     }
 
-    /// The wall clock at a monotonic instant. For a caller on another thread, that can be after `now`.
-    fn wall_at(&self, instant: Duration) -> Time {
-        (self.wall(self.now) + nanos(instant)).saturating_sub(nanos(self.now.mono))
+    /// The cluster's clock at a monotonic instant. For a caller on another thread, that can be after `now`.
+    fn cluster_time_at(&self, instant: Duration) -> Time {
+        (self.cluster_time(self.now) + nanos(instant)).saturating_sub(nanos(self.now.mono))
     }
 
     pub(crate) fn advance_barriers(&mut self) {
@@ -88,7 +88,7 @@ impl Order {
         let peers = self.config.others().map(|peer| &self.peers[peer]);
         let echoers = peers.filter(|peer| peer.echoed.is_some_and(|echo| echo.0 >= sent));
         let time = echoers.map(|peer| peer.time).fold(my_time.max(self.horizon()), Time::max);
-        let time = time.max(self.wall_at(sent).min(self.clock.latest));
+        let time = time.max(self.cluster_time_at(sent).min(self.clock.latest));
 
         let rounds = &mut self.barriers.echoed;
         rounds.push_back((sent, time));

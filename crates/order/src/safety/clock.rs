@@ -1,7 +1,7 @@
 //! The hybrid clock, and the ceiling that carries it over a restart.
 //!
 //! Safety needs only that a replica's times never go back, even across a crash. So it sends no time
-//! above a *ceiling* that it has on disk, and restarts above that. Following the wall clock is for
+//! above a *ceiling* that it has on disk, and restarts above that. Following the cluster's clock is for
 //! speed: when clocks agree, a peer's promise is already on its way before an envelope reaches it.
 
 use crate::order::Order;
@@ -23,10 +23,10 @@ impl Clock {
 }
 
 impl Order {
-    /// The time for a new envelope: the wall clock plus the head start, and at least every time
+    /// The time for a new envelope: the cluster's clock plus the head start, and at least every time
     /// sent, received or observed.
     pub fn clock(&self, now: Now) -> Time {
-        self.clock.latest.max(self.wall(now) + nanos(self.head_start()))
+        self.clock.latest.max(self.cluster_time(now) + nanos(self.head_start()))
     }
 
     /// Raises the clock to `time`, and tells the peers soon so that the horizon gets there.

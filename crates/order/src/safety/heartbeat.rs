@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::envelope::{Envelope, Position};
-use crate::message::{Beat, Body, Echo, HeldRange, LaneReport, Message, Promise};
+use crate::message::{Body, Echo, Heartbeat, HeldRange, LaneReport, Message, Promise};
 use crate::order::Order;
 use crate::record::TermRecord;
 use crate::{Error, Rule, Time, nanos};
@@ -54,8 +54,8 @@ impl Order {
         }
         let (records, chunks_after) = self.fill_heartbeat(unsent);
         let lanes = (0..self.config.replicas).map(|lane| self.report(lane)).collect();
-        let beat = Beat { time, lanes, hurry, chunks_after };
-        self.post(self.pack(None, Some(Body::Beat(beat)), records));
+        let heartbeat = Heartbeat { time, lanes, hurry, chunks_after };
+        self.post(self.pack(None, Some(Body::Heartbeat(heartbeat)), records));
         if let Some(after) = chunks_after {
             self.config.others().for_each(|peer| self.send_unasked(peer, me, after));
         }
@@ -66,7 +66,7 @@ impl Order {
         let (mut records, mut bytes) = (Vec::new(), 0);
         for Envelope { term, seq, record, .. } in unsent {
             bytes += record.len();
-            if bytes > self.config.beat_bytes && self.config.keeps(Rule::Pieces) {
+            if bytes > self.config.heartbeat_bytes && self.config.keeps(Rule::Pieces) {
                 return (records, Some(Position::new(term, seq - 1)));
             }
             records.push(record);
@@ -84,41 +84,45 @@ impl Order {
             fenced: durable.fenced,
             seal: lane.seals_from(0).next_back(),
             promise: peer.promise,
-            echo: peer.beat.map(echo),
+            echo: peer.heartbeat.map(echo),
             rtt: self.rtt_between(self.config.me, index).map_or(0, |rtt| rtt.as_micros() as u32),
             lateness: self.peers[self.config.me].lateness[index].as_millis() as u32,
         }
     }
 
-    pub(crate) fn handle_heartbeat(&mut self, message: &Message, beat: &Beat) -> Result<(), Error> {
+    pub(crate) fn handle_heartbeat(
+        &mut self,
+        message: &Message,
+        heartbeat: &Heartbeat,
+    ) -> Result<(), Error> {
         let (author, me) = (message.author as usize, self.config.me);
         // Terms come first: the heartbeat's time vouches only together with them.
-        for (lane, report) in beat.lanes.iter().enumerate() {
+        for (lane, report) in heartbeat.lanes.iter().enumerate() {
             self.learn_term(lane, report.term);
             self.learn_term(lane, report.promise.map_or(0, |promise| promise.last.term));
             if let Some(end) = report.seal {
                 self.learn(TermRecord::sealed(lane, end))?;
             }
         }
-        if beat.chunks_after.is_some_and(|after| self.lanes[author].holds(after)) {
+        if heartbeat.chunks_after.is_some_and(|after| self.lanes[author].holds(after)) {
             self.expect_chunks(author);
         }
         let peer = &mut self.peers[author];
         if message.sent == peer.newest {
-            for (lane, report) in beat.lanes.iter().enumerate() {
+            for (lane, report) in heartbeat.lanes.iter().enumerate() {
                 peer.ranges[lane] = report.range;
                 peer.rtts[lane] = report.rtt;
                 peer.lateness[lane] = Duration::from_millis(report.lateness.into());
             }
             peer.knows_my_seal =
-                beat.lanes[me].seal.is_some_and(|it| it.term == self.lanes[me].top);
+                heartbeat.lanes[me].seal.is_some_and(|it| it.term == self.lanes[me].top);
         }
         if !self.is_started() {
-            self.start_delay.note_heartbeat(beat.time);
+            self.start_delay.note_heartbeat(heartbeat.time);
             return Ok(());
         }
-        self.count_time(message, beat.time);
-        for (lane, report) in beat.lanes.iter().enumerate() {
+        self.count_time(message, heartbeat.time);
+        for (lane, report) in heartbeat.lanes.iter().enumerate() {
             let seen = &mut self.peers[author].seen[lane];
             *seen = report.seen().max(*seen);
             let names_latest_boot = message.boots[lane] == self.boots[lane];
@@ -127,13 +131,13 @@ impl Order {
             }
         }
         let peer = &mut self.peers[author];
-        peer.my_term = peer.my_term.max(beat.lanes[me].term);
-        if let Some(echo) = beat.lanes[me].echo.filter(|_| message.boots[me] == self.boot()) {
-            self.count_echo(author, echo, message.wall);
+        peer.my_term = peer.my_term.max(heartbeat.lanes[me].term);
+        if let Some(echo) = heartbeat.lanes[me].echo.filter(|_| message.boots[me] == self.boot()) {
+            self.count_echo(author, echo, message.cluster_time);
         }
-        if beat.hurry {
+        if heartbeat.hurry {
             // If my promises are held back now, another heartbeat follows once they are let go.
-            self.heartbeat_timer.note_awaited(beat.time);
+            self.heartbeat_timer.note_awaited(heartbeat.time);
             self.heartbeat_timer.note_news();
         }
         Ok(())
@@ -147,8 +151,8 @@ impl Order {
         self.clock.raise(time);
         let peer = &mut self.peers[author];
         peer.time = peer.time.max(time);
-        if peer.beat.is_none_or(|(echo, _)| (sent, time) > (echo.sent, echo.time)) {
-            peer.beat = Some((Echo { sent, time, age: 0 }, now));
+        if peer.heartbeat.is_none_or(|(echo, _)| (sent, time) > (echo.sent, echo.time)) {
+            peer.heartbeat = Some((Echo { sent, time, age: 0 }, now));
         }
     }
 
@@ -160,13 +164,13 @@ impl Order {
         }
     }
 
-    fn count_echo(&mut self, author: usize, echo: Echo, wall: Time) {
+    fn count_echo(&mut self, author: usize, echo: Echo, cluster_time: Time) {
         let (now, peer) = (self.now.mono, &mut self.peers[author]);
         let sent = Duration::from_nanos(echo.sent);
         if let Some(elapsed) = now.checked_sub(sent) {
             let rtt = elapsed.saturating_sub(Duration::from_nanos(echo.age));
             self.links[author].record_rtt(now, rtt);
-            self.links[author].bound_wall(now, wall, rtt);
+            self.links[author].bound_cluster_time(now, cluster_time, rtt);
             peer.echoed = peer.echoed.max(Some((sent, echo.time)));
         }
     }

@@ -21,7 +21,7 @@ pub(crate) struct Peer {
     /// The latest promise whose envelopes have all arrived.
     pub usable_promise: Option<Promise>,
     /// The peer's newest heartbeat, which I echo, and when that arrived.
-    pub beat: Option<(Echo, Duration)>,
+    pub heartbeat: Option<(Echo, Duration)>,
     /// The newest heartbeat of mine that the peer has echoed: when I sent it, and its time.
     pub echoed: Option<(Duration, Time)>,
 

@@ -162,7 +162,7 @@ impl Order {
         if !self.config.keeps(Rule::CrashVectors) {
             let said = &mut self.peers[peer];
             said.newest = 0;
-            said.beat = None;
+            said.heartbeat = None;
             said.fetch_ids.fill(0);
             return;
         }

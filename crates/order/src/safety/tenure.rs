@@ -33,7 +33,7 @@ pub(crate) struct Tenure {
     running: Option<Running>,
     /// Whatever I write next must be stamped above this.
     promised: Time,
-    /// The limit set by [`Order::hold_promises`].
+    /// The limit set by [`Order::limit_promises`].
     limit: Option<Time>,
     /// My envelopes since the last heartbeat.
     unsent: Vec<Envelope>,
@@ -78,7 +78,7 @@ impl Order {
 
     /// Promises nothing above `limit` for now, so that the caller can still write just above it.
     /// Every replica waits meanwhile: hold for a few milliseconds at most.
-    pub fn hold_promises(&mut self, limit: Option<Time>) {
+    pub fn limit_promises(&mut self, limit: Option<Time>) {
         self.tenure.limit = limit;
         if self.heartbeat_timer.owes_time(self) {
             self.wake_now();

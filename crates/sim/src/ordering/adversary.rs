@@ -148,13 +148,13 @@ impl Climate {
 
 fn draw_config(dice: &mut Dice, options: Options) -> Config {
     let replicas = options.replicas.unwrap_or(dice.pick(&[1, 2, 3, 3, 3, 4, 4, 4, 4, 4, 4, 5]));
-    let beat = dice.millis(&[20, 30]);
+    let heartbeat = dice.millis(&[20, 30]);
     assert!(cfg!(feature = "mutations") || options.without.is_none(), "built without mutations");
     Config {
-        beat_gap: dice.millis(&[1, 10, 10]),
-        sync_gap: beat / 10,
-        active_beat: beat,
-        idle_beat: beat,
+        heartbeat_gap: dice.millis(&[1, 10, 10]),
+        sync_gap: heartbeat / 10,
+        active_heartbeat: heartbeat,
+        idle_heartbeat: heartbeat,
         patience: dice.millis(&[60, 60, 200, 1000]),
         ceiling_lead: dice.millis(&[100, 300]),
         retained_bytes: dice.pick(&[0, 2000, 1 << 20]),
@@ -331,7 +331,7 @@ impl Adversary {
             self.world.await_horizon(machine);
         }
         if self.dice.chance(0.1) {
-            self.world.hold_promises(machine, self.dice.chance(0.3));
+            self.world.limit_promises(machine, self.dice.chance(0.3));
         }
         if self.climate.clocks == Clocks::Wild && self.dice.chance(0.03) {
             let ahead = self.dice.up_to(Duration::from_secs(5)).as_nanos() as u64;
@@ -410,7 +410,7 @@ impl Adversary {
         self.world.links.iter_mut().for_each(|links| links.fill(calm));
         for index in 0..self.world.machines.len() {
             self.world.resume(index);
-            self.world.hold_promises(index, false);
+            self.world.limit_promises(index, false);
             let machine = &mut self.world.machines[index];
             (machine.disk_hung, machine.sync_time) = (false, Duration::from_millis(1));
         }

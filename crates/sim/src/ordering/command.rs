@@ -116,11 +116,11 @@ pub struct Latency {
     #[arg(long, value_name = "MS")]
     repair_after: Option<f64>,
     #[arg(long, value_name = "MS")]
-    beat_gap: Option<f64>,
+    heartbeat_gap: Option<f64>,
     #[arg(long, value_name = "MS")]
-    active_beat: Option<f64>,
+    active_heartbeat: Option<f64>,
     #[arg(long, value_name = "MS")]
-    idle_beat: Option<f64>,
+    idle_heartbeat: Option<f64>,
     #[arg(long, value_name = "MS")]
     commit_margin: Option<f64>,
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..=5))]
@@ -172,9 +172,9 @@ impl Latency {
             patience: or(self.patience, usual.patience),
             trail_limit: or(self.trail_limit, usual.trail_limit),
             repair_after: or(self.repair_after, usual.repair_after),
-            beat_gap: or(self.beat_gap, usual.beat_gap),
-            active_beat: or(self.active_beat, usual.active_beat),
-            idle_beat: or(self.idle_beat, usual.idle_beat),
+            heartbeat_gap: or(self.heartbeat_gap, usual.heartbeat_gap),
+            active_heartbeat: or(self.active_heartbeat, usual.active_heartbeat),
+            idle_heartbeat: or(self.idle_heartbeat, usual.idle_heartbeat),
             commit_margin: or(self.commit_margin, usual.commit_margin),
             ..usual
         }

@@ -131,15 +131,15 @@ impl World {
     }
 
     /// Stops the lane's promises where they are, as a reservation does, or lets them go on.
-    pub fn hold_promises(&mut self, index: usize, holds: bool) {
-        self.call(index, |order, now| order.hold_promises(holds.then(|| order.clock(now))));
+    pub fn limit_promises(&mut self, index: usize, holds: bool) {
+        self.call(index, |order, now| order.limit_promises(holds.then(|| order.clock(now))));
     }
 
     /// Has the replica wait for its horizon to reach the clock, as a read does. Returns that time.
     pub fn await_horizon(&mut self, index: usize) -> Time {
         let mut floor = 0;
         self.call(index, |order, now| {
-            floor = order.wall(now);
+            floor = order.cluster_time(now);
             order.await_horizon(floor);
         });
         floor

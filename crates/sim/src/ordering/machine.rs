@@ -94,7 +94,7 @@ impl Machine {
     pub fn clocks(&self, now: Duration) -> Now {
         let launched = self.process.as_ref().map_or(now, |process| process.launched);
         let wall = (EPOCH + now.as_nanos() as u64).saturating_add_signed(self.skew);
-        Now { mono: now - launched, wall }
+        Now { mono: now - launched, cluster_time: wall }
     }
 
     /// Its process, if that is running and not paused.

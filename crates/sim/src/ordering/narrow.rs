@@ -9,7 +9,7 @@ impl World {
     /// Call it before any machine is on.
     pub(super) fn narrow(&mut self, dice: &mut Dice) {
         self.config.chunk_bytes = dice.pick(&[1000, 4000]);
-        self.config.beat_bytes = dice.pick(&[1000, 4000]);
+        self.config.heartbeat_bytes = dice.pick(&[1000, 4000]);
         self.config.fetch_window_bytes = dice.pick(&[20_000, 100_000]);
         let rates: &[u32] = dice.pick(&[&[100_000][..], &[100_000, 1_000_000], &[2_000_000]]);
         for bandwidth in self.bandwidths.iter_mut().flatten() {

@@ -38,7 +38,7 @@ pub struct World {
     pub(super) replies: Vec<(usize, Duration)>,
     pub(super) events: Vec<Event>,
     pub(super) barriers: u64,
-    /// One line for each thing that happens, if set. Plain beats are left out.
+    /// One line for each thing that happens, if set. Plain heartbeats are left out.
     pub trace: Option<Vec<String>>,
 }
 
@@ -307,7 +307,7 @@ impl World {
             self.tripped = Some(sender);
         }
         let blocked = link.blocked & bit != 0;
-        if let Some(kind) = kind.filter(|&kind| kind != MessageKind::Beat) {
+        if let Some(kind) = kind.filter(|&kind| kind != MessageKind::Heartbeat) {
             let fate = if blocked { " (blocked)" } else { "" };
             self.note(sender, || format!("-> {} {kind:?}{fate}", letter(to)));
         }

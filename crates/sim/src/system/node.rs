@@ -7,10 +7,10 @@ use bytes::Bytes;
 use cluster::{Lane, NodeId, ShardId};
 use gateway::{Gateway, ReplicaId};
 use host::{
-    GatewayOutput, GatewaySide, Link, ReplicaInput, ReplicaOutput, ReplicaSide, ToGateway,
-    ToReplica,
+    GatewayOutput, GatewaySide, Link, MachineTime, ReplicaInput, ReplicaOutput, ReplicaSide,
+    ToGateway, ToReplica,
 };
-use order::{Now, Time};
+use order::Time;
 use store::SimulatedDisk;
 use wire::{Question, Request, Response};
 
@@ -98,7 +98,7 @@ pub struct Process {
     /// A side that does not run, and until when.
     pub stall: Option<(Side, Duration)>,
     /// By [`Side`], the latest time that its thread has read.
-    last_ran: [Now; 2],
+    last_ran: [MachineTime; 2],
     /// What the gateway's thread takes for the time after it read its input.
     gateway_read_at: Duration,
     /// States to fetch: the shard, and the lane that has it.
@@ -131,9 +131,13 @@ impl Node {
 
     pub fn launch(&mut self, node: usize, net: &mut Network) {
         net.boots[node] += 1;
-        let now =
-            Now { mono: Duration::ZERO, wall: wall(net.now + net.plan.drift(node), self.skew) };
-        let open = |(&shard, disk)| Hosted::open(shard, node, self.address, disk, now, net);
+        let now = MachineTime {
+            mono: Duration::ZERO,
+            wall: wall(net.now + net.plan.drift(node), self.skew),
+        };
+        let open = |(&shard, disk)| {
+            Hosted::open(shard, node, self.address, disk, now.trusting_wall(), net)
+        };
         let hosted = self.disks.iter().map(open).collect();
         let lane = net.plan.region(node);
         let local = self
@@ -216,9 +220,9 @@ pub fn wall(now: Duration, skew: i64) -> Time {
 }
 
 impl Process {
-    pub fn clocks(&self, net: &Network) -> Now {
+    pub fn clocks(&self, net: &Network) -> MachineTime {
         let drifted = net.now + net.plan.drift(self.id.node);
-        Now { mono: self.mono_at(net.now), wall: wall(drifted, self.skew) }
+        MachineTime { mono: self.mono_at(net.now), wall: wall(drifted, self.skew) }
     }
 
     fn mono_at(&self, time: Duration) -> Duration {
@@ -249,7 +253,7 @@ impl Process {
     /// One turn of both threads. A pause can come between any two of its steps; what the state
     /// machines had to say by then goes out late.
     pub fn turn(&mut self, net: &mut Network) {
-        type Step = fn(&mut Process, Now, &mut Network);
+        type Step = fn(&mut Process, MachineTime, &mut Network);
         const STEPS: [(Option<Side>, Step); 6] = [
             (None, Process::take_input),
             (Some(Side::Gateway), Process::advance_gateway),
@@ -277,7 +281,7 @@ impl Process {
         self.stall.is_none_or(|(stalled, _)| stalled != side)
     }
 
-    fn take_input(&mut self, now: Now, net: &mut Network) {
+    fn take_input(&mut self, now: MachineTime, net: &mut Network) {
         for side in [Side::Replicas, Side::Gateway] {
             if !self.runs(side) {
                 continue;
@@ -300,7 +304,7 @@ impl Process {
         }
     }
 
-    fn feed_replicas(&mut self, now: Now, inputs: VecDeque<Input>, net: &mut Network) {
+    fn feed_replicas(&mut self, now: MachineTime, inputs: VecDeque<Input>, net: &mut Network) {
         for input in inputs {
             let input = match input {
                 Input::Peer { shard, lane, bytes } => ReplicaInput::Peer {
@@ -330,7 +334,7 @@ impl Process {
         }
     }
 
-    fn follow_clock(&mut self, now: Now, net: &mut Network) {
+    fn follow_clock(&mut self, now: MachineTime, net: &mut Network) {
         #[cfg(feature = "mutations")]
         if net.plan.trusts_wall_clocks {
             self.replica_side.unproved = Some(clock::Proof::trusting(now.mono, now.wall));
@@ -380,7 +384,7 @@ impl Process {
         }
     }
 
-    fn advance_gateway(&mut self, _: Now, _: &mut Network) {
+    fn advance_gateway(&mut self, _: MachineTime, _: &mut Network) {
         let read_local =
             &mut |shard, question: Question| self.replica_side.read_local(shard, question);
         self.gateway_side.advance(read_local, || self.gateway_read_at);
@@ -405,7 +409,7 @@ impl Process {
         self.gateway_side.handle_messages(&mut vec![(link, message)], || now);
     }
 
-    fn follow_gateway(&mut self, now: Now, net: &mut Network) {
+    fn follow_gateway(&mut self, now: MachineTime, net: &mut Network) {
         while let Some(output) = self.gateway_side.poll_output() {
             match output {
                 GatewayOutput::Client(gateway::Event::Close(client)) => self.sockets.close(client),
@@ -452,7 +456,7 @@ impl Process {
         }
     }
 
-    fn follow_replicas(&mut self, now: Now, net: &mut Network) {
+    fn follow_replicas(&mut self, now: MachineTime, net: &mut Network) {
         let (node, now) = (self.id.node, self.replica_side.now(now.mono));
         for hosted in self.replica_side.hosted_mut() {
             let shard = hosted.shard;
@@ -490,7 +494,7 @@ impl Process {
         net.send(index, End::Gateway, frame);
     }
 
-    fn finish_turn(&mut self, now: Now, net: &mut Network) {
+    fn finish_turn(&mut self, now: MachineTime, net: &mut Network) {
         let mut wake = self
             .stall
             .map_or(Duration::MAX, |(_, until)| self.mono_at(until) + Duration::from_nanos(1));

@@ -191,7 +191,7 @@ impl Operator {
 
     /// As `waybill recover` does, applies all that a stopped node holds.
     fn recover(&mut self, node: usize) -> Backup {
-        let now = Now { mono: Duration::ZERO, wall: wall(self.world.now(), 0) };
+        let now = Now { mono: Duration::ZERO, cluster_time: wall(self.world.now(), 0) };
         let disk = self.world.nodes[node].disks[&SHARD].copy();
         let replica = Hosted::open(SHARD, node, 0, &disk, now, &mut self.world.net).replica;
         let time = replica.order().clock(now);

@@ -29,7 +29,7 @@ pub struct Plan {
     /// By region, a limit on each connection that enters or leaves it. Empty if there is none.
     pub bandwidths: Vec<Option<Bandwidth>>,
     pub sync_time: Duration,
-    /// Nodes with less than eight cores batch for longer, and beat less often.
+    /// Nodes with less than eight cores batch for longer, and send fewer heartbeats.
     pub batch_interval: Duration,
     /// By node, how far its clock is ahead of the true time, though not so far as to count as wrong.
     /// Empty if all are exact.

@@ -109,9 +109,9 @@ impl Hosted {
             address,
             retained_bytes: net.plan.retained_bytes,
             sync_gap: batch_interval.max(Duration::from_millis(4)),
-            beat_gap: batch_interval.max(usual.beat_gap),
-            active_beat: usual.active_beat.max(batch_interval * 2),
-            idle_beat: usual.idle_beat.max(batch_interval * 3),
+            heartbeat_gap: batch_interval.max(usual.heartbeat_gap),
+            active_heartbeat: usual.active_heartbeat.max(batch_interval * 2),
+            idle_heartbeat: usual.idle_heartbeat.max(batch_interval * 3),
             #[cfg(feature = "mutations")]
             without: net.plan.without,
             ..usual

@@ -55,7 +55,7 @@ fn a_new_connection_does_not_miss_the_half_of_a_pipeline_that_stalled_disks_hold
         let [writer, before] = [(); 2].map(|()| script.client(0));
         let [sound, stalled] = [0, 1].map(|shard| script.tag(shard));
         (regions..2 * regions).for_each(|node| script.stall_disk(node, millis(1600)));
-        // The shard's beats have now reached their ceilings.
+        // The shard's heartbeats have now reached their ceilings.
         script.wait(800);
         script
             .send(writer, [&stalled, &sound].map(|tag| write(format!("APPEND {tag}a 1,"))).into());

@@ -44,14 +44,14 @@ struct Rig {
 impl Rig {
     fn new(seed: u64) -> Rig {
         let mut dice = Dice::new(seed);
-        let now = Now { mono: Duration::ZERO, wall: 1_800_000_000_000_000_000 };
+        let now = Now { mono: Duration::ZERO, cluster_time: 1_800_000_000_000_000_000 };
         let shards = dice.pick(&[1, 2]);
         let replica = |shard| {
             let config = order::Config::new(0, 1, seed);
             let order = Order::recover(config, None, [order::founding_record(0, 1)], now).unwrap();
             let config = replica::Config::new(0, cluster::slots_of(shard, shards));
             let mut replica = Replica::new(config, order, None);
-            replica.set_clock(clock::Proof::trusting(now.mono, now.wall));
+            replica.set_clock(clock::Proof::trusting(now.mono, now.cluster_time));
             (replica, 0)
         };
         let config = gateway::Config::new(NodeId(0), "n".into(), vec![vec![Lane(0)]; shards]);
@@ -63,7 +63,10 @@ impl Rig {
 
     fn step(&mut self) {
         let time = self.dice.millis(&[0, 1, 1, 1, 5, 20, 200]);
-        self.now = Now { mono: self.now.mono + time, wall: self.now.wall + wire::span(time) };
+        self.now = Now {
+            mono: self.now.mono + time,
+            cluster_time: self.now.cluster_time + wire::span(time),
+        };
         self.move_a_client();
         self.gateway.advance(self.now.mono, &mut |_, _| None);
         self.gateway.check_invariants();
@@ -124,7 +127,7 @@ impl Rig {
 
     fn run_replica(&mut self, shard: usize) {
         let (replica, _) = &mut self.replicas[shard];
-        replica.set_clock(clock::Proof::trusting(self.now.mono, self.now.wall));
+        replica.set_clock(clock::Proof::trusting(self.now.mono, self.now.cluster_time));
         replica.advance(self.now);
         while let Some(write) = replica.order_mut().poll_write() {
             replica.order_mut().handle_synced(self.now, write.persist_in(&mut Vec::new()));
@@ -217,7 +220,7 @@ impl Message for Response {
             Response::Reserved(it) => vec![&mut it.round, &mut it.time],
             Response::Progress(()) => Vec::new(),
             Response::Status(it) | Response::Pong(it) => {
-                vec![&mut it.clock, &mut it.wall, it.term.get_or_insert(0)]
+                vec![&mut it.clock, &mut it.cluster_time, it.term.get_or_insert(0)]
             }
             Response::Outcomes(it) => {
                 let header = [&mut it.number, &mut it.first.seq, &mut it.time];

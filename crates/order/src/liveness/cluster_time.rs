@@ -1,0 +1,39 @@
+//! The defence against one wrong clock, which would otherwise move order time for the whole shard.
+
+use std::time::Duration;
+
+use super::link_stats::LinkStats;
+use crate::order::Order;
+use crate::{MAX_REPLICAS, Now, Time, nanos, plausible};
+
+/// Peers' readings of the cluster's clock are only estimated, so ours may differ by this much before it is overruled.
+const CLOCK_TOLERANCE: Duration = Duration::from_millis(5);
+
+impl Order {
+    /// The cluster's clock, held between the shard's second-lowest and second-highest, so that no
+    /// single clock can move order time.
+    pub fn cluster_time(&self, now: Now) -> Time {
+        let own = plausible(now.cluster_time);
+        let mut times = [own; MAX_REPLICAS];
+        let mut count = 1;
+        for cluster_time in self.links.iter().filter_map(|peer| peer.cluster_time(now.mono)) {
+            times[count] = cluster_time;
+            count += 1;
+        }
+        let times = &mut times[..count];
+        times.sort_unstable();
+        let tolerance = nanos(CLOCK_TOLERANCE);
+        let held = match count {
+            1 => own,
+            2 => own.min(times[0] + tolerance),
+            _ => own.clamp(times[1].saturating_sub(tolerance), times[count - 2] + tolerance),
+        };
+        // A link that is slower one way makes a peer's clock seem wrong. So ours is overruled only
+        // when no delay can explain the difference.
+        let may_agree = |peer: &LinkStats| match held < own {
+            true => peer.cluster_time_at_most(now.mono).is_some_and(|most| own <= most),
+            false => peer.cluster_time_at_least(now.mono).is_some_and(|least| least <= own),
+        };
+        if held != own && self.links.iter().any(may_agree) { own } else { held }
+    }
+}
