@@ -189,9 +189,9 @@ impl Config {
     }
 
     /// For each shard, its lanes as seen from `node`, nearest first.
-    pub fn routes(&self, node: NodeId) -> Vec<Vec<Lane>> {
+    pub fn nearest_lanes(&self, node: NodeId) -> Vec<Vec<Lane>> {
         let region = &self.nodes[node].region;
-        let route = |hosts: &Vec<NodeId>| {
+        let by_distance = |hosts: &Vec<NodeId>| {
             let mut lanes = Vec::from_iter(Lane::all(hosts.len()));
             lanes.sort_by_key(|&lane| {
                 let host = &self.nodes[hosts[lane]];
@@ -200,6 +200,6 @@ impl Config {
             });
             lanes
         };
-        self.hosts.iter().map(route).collect()
+        self.hosts.iter().map(by_distance).collect()
     }
 }

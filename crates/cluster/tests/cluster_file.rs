@@ -41,7 +41,7 @@ fn placement_follows_the_file() {
     assert_eq!(config.shard_count(), 2);
     assert_eq!(config.hosts(ShardId(1)), [0, 2].map(NodeId));
     assert_eq!(config.lane_of(ShardId(1), NodeId(2)), Some(Lane(1)));
-    assert_eq!(config.routes(NodeId(0)), [&[0, 2, 1].map(Lane)[..], &[0, 1].map(Lane)]);
+    assert_eq!(config.nearest_lanes(NodeId(0)), [&[0, 2, 1].map(Lane)[..], &[0, 1].map(Lane)]);
     assert_eq!(config.dial_address(NodeId(2), NodeId(0)).as_str(), "10.0.0.1:9");
     assert_eq!(config.dial_address(NodeId(1), NodeId(0)).as_str(), "127.0.0.1:2");
     assert_eq!(config.limits.max_memory, 2 << 20);

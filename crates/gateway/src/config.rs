@@ -14,7 +14,7 @@ pub struct Config {
     pub start: u8,
     pub name: String,
     /// For each shard, its lanes from the nearest to the farthest.
-    pub routes: Vec<Vec<Lane>>,
+    pub nearest_lanes: Vec<Vec<Lane>>,
     /// Needed to take connections at [`crate::Entrance::Cluster`].
     pub directory: Option<cluster::Directory>,
     pub limits: resp::Limits,
@@ -38,13 +38,13 @@ pub struct Config {
 }
 
 impl Config {
-    pub fn new(node: NodeId, name: String, routes: Vec<Vec<Lane>>) -> Config {
+    pub fn new(node: NodeId, name: String, nearest_lanes: Vec<Vec<Lane>>) -> Config {
         Config {
             node,
             generation: 0,
             start: 0,
             name,
-            routes,
+            nearest_lanes,
             directory: None,
             limits: resp::Limits::default(),
             requires_login: false,

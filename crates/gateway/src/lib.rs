@@ -43,7 +43,7 @@ use wire::{Request, Response};
 
 pub use client::ReadLocal;
 use client::{Client, Served, Shared};
-use commands::clients::{self, Order};
+use commands::clients::{self, Intervention};
 pub use commands::{Attempt, Description, catalog};
 pub use config::Config;
 pub use connection::Verdict;
@@ -424,13 +424,13 @@ impl Gateway {
         let connected = self.clients.values().filter(|client| !client.output.is_closed());
         let all = connected.map(|client| client.summary());
         let surveyed = clients::survey(now, args, self.clients[&id].summary(), all);
-        let (reply, orders) = surveyed.unwrap_or_else(|error| (error, Vec::new()));
+        let (reply, interventions) = surveyed.unwrap_or_else(|error| (error, Vec::new()));
         self.shared.server.stats.commands += 1;
         self.with_client(id, |client, _| client.answer_later(now, reply));
-        for (target, order) in orders {
-            self.with_client(target, |client, _| match order {
-                Order::Kill => client.dismiss(now, false),
-                Order::Unblock { with_error } => {
+        for (target, intervention) in interventions {
+            self.with_client(target, |client, _| match intervention {
+                Intervention::Kill => client.dismiss(now, false),
+                Intervention::Unblock { with_error } => {
                     let reason =
                         if with_error { Interruption::Error } else { Interruption::Timeout };
                     client.pipeline.interrupt(now, reason);

@@ -58,7 +58,7 @@ impl Work {
 
     /// As [`Work::shards`], for a caller that must let go of the map.
     #[inline]
-    pub fn route(&self, map: &SlotMap) -> SmallVec<[ShardId; 1]> {
+    pub fn shard_list(&self, map: &SlotMap) -> SmallVec<[ShardId; 1]> {
         match self.only_shard(map) {
             Some(shard) => SmallVec::from_buf([shard]),
             None => self.shards(map).collect(),

@@ -26,7 +26,8 @@ pub fn load(path: &Path, name: &str) -> Result<(Identity, Option<ClientTls>)> {
 }
 
 pub fn gateway(config: &Config, me: NodeId) -> gateway::Config {
-    let mut gateway = gateway::Config::new(me, config.nodes[me].name.clone(), config.routes(me));
+    let mut gateway =
+        gateway::Config::new(me, config.nodes[me].name.clone(), config.nearest_lanes(me));
     gateway.generation = config.nodes[me].generation;
     gateway.limits.max_bulk_bytes = config.limits.max_value;
     gateway.limits.max_request_bytes = config.limits.max_request;

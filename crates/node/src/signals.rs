@@ -16,7 +16,7 @@ use crate::serve::Command;
 use crate::settings::load;
 
 /// Keeps any SIGHUP for [`watch`], so that one during recovery does not kill the process.
-pub fn hold_reloads() -> io::Result<Signals> {
+pub fn defer_reloads() -> io::Result<Signals> {
     Signals::new([SIGHUP])
 }
 

@@ -32,7 +32,7 @@ use crate::{settings, signals};
 
 /// Runs the node until it has left on SIGTERM, or cannot go on.
 pub fn run(path: &Path, name: &str) -> Result<()> {
-    let signals = signals::hold_reloads()?;
+    let signals = signals::defer_reloads()?;
     let (identity, client_tls) = settings::load(path, name)?;
     let identity = Arc::new(identity);
     let Identity { config, me, .. } = &*identity;

@@ -18,11 +18,11 @@
 pub mod checkpoint;
 mod intake;
 mod links;
-mod moments;
 mod payload;
 mod reads;
 mod salvage;
 mod state;
+mod timed_snapshots;
 pub mod transfer;
 mod unapplied;
 
@@ -36,12 +36,12 @@ use wire::{Found, Malformed, Question, Request, Reservation, Response, Status, T
 
 use intake::Intake;
 use links::Links;
-use moments::Moments;
 pub use payload::Payload;
 pub use reads::ReadWaits;
 use reads::{Reads, View};
 pub use salvage::{Backup, Salvaged};
 pub use state::{State, Step, StepKind, Tables, UnclaimedList};
+use timed_snapshots::TimedSnapshots;
 
 /// Chosen by the caller: each link gets a higher one than the links opened before it.
 pub type LinkId = u64;
@@ -157,7 +157,7 @@ pub struct Replica {
     intake: Intake,
     reads: Reads,
     links: Links,
-    moments: Moments,
+    timed_snapshots: TimedSnapshots,
     /// What the gateways have been told.
     status: Status,
     /// How far the order's clock was ahead of the monotonic one at that time.
@@ -185,7 +185,7 @@ impl Replica {
             clock: Proof::default(),
             reads: Reads::new(&config),
             links: Links::default(),
-            moments: Moments::default(),
+            timed_snapshots: TimedSnapshots::default(),
             status: Status::default(),
             clock_lead: 0,
             phase: Phase::Running,
@@ -322,7 +322,7 @@ impl Replica {
         if !self.order.install(now, snapshot.cut) {
             return None;
         }
-        self.skip_moments();
+        self.skip_due_snapshots();
         let replaced = self.state.replace(snapshot.keyspace, snapshot.tables);
         self.links.send_all_outcomes(&self.state.tables);
         Some(replaced)
@@ -373,7 +373,7 @@ impl Replica {
         // applied time. So the snapshots and reads that wait for that time are served after it,
         // before the next envelope.
         while !self.has_backlog && self.order.next_commit_time().is_some_and(|it| it <= earliest) {
-            self.meet_moments();
+            self.take_due_snapshots();
             let (reads, mut view) = self.reads_with_view(now);
             reads.resume(&mut view);
             let Some(envelope) = self.order.poll_commit() else { break };
@@ -392,7 +392,7 @@ impl Replica {
             self.has_backlog =
                 self.state.ops_applied >= stop_at || bytes >= APPLY_BYTES || work >= APPLY_WORK;
         }
-        self.meet_moments();
+        self.take_due_snapshots();
         for session in self.state.take_notified() {
             self.links.send_outcomes(session, &self.state.tables);
         }

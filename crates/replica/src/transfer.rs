@@ -21,7 +21,7 @@ use crate::{Snapshot, Tables};
 /// Unchanged slots under one digest. Few enough that hashing them does not look like silence.
 const RUN_SLOTS: usize = 64;
 
-/// A stream is `Begin`, then `Chunk* Proof` until all slots are covered, then `Tables* End`.
+/// A stream is `Begin`, then `Chunk* Digest` until all slots are covered, then `Tables* End`.
 #[derive(Clone, PartialEq, Oneof)]
 pub enum Piece {
     /// The snapshot's cut.
@@ -31,7 +31,7 @@ pub enum Piece {
     #[prost(bytes = "bytes", tag = "2")]
     Chunk(Bytes),
     #[prost(message, tag = "3")]
-    Proof(Proof),
+    Digest(SlotsDigest),
     #[prost(bytes = "bytes", tag = "4")]
     Tables(Bytes),
     #[prost(message, tag = "5")]
@@ -40,7 +40,7 @@ pub enum Piece {
 
 /// Covers the next slots: the one whose chunks came last, or a run that has not changed.
 #[derive(Clone, Copy, PartialEq, Message)]
-pub struct Proof {
+pub struct SlotsDigest {
     #[prost(uint32, tag = "1")]
     pub slots: u32,
     #[prost(fixed64, tag = "2")]
@@ -93,8 +93,9 @@ fn slot_pieces(
 ) -> impl Iterator<Item = Piece> {
     let first = slots.start;
     let chunks = since.into_iter().flat_map(move |since| keyspace.slot_chunks(first, since));
-    let proof = move || Proof { slots: slots.len() as u32, digest: digest(keyspace, slots) };
-    chunks.map(|chunk| Piece::Chunk(chunk.into())).chain(once_with(proof).map(Piece::Proof))
+    let covered =
+        move || SlotsDigest { slots: slots.len() as u32, digest: digest(keyspace, slots) };
+    chunks.map(|chunk| Piece::Chunk(chunk.into())).chain(once_with(covered).map(Piece::Digest))
 }
 
 fn last_pieces(tables: &Tables) -> Vec<Piece> {
@@ -165,7 +166,7 @@ impl Receiver {
                 stream.builder.get_or_insert_with(begin).add(&chunk).map_err(malformed)?;
                 stream
             }
-            (Piece::Proof(proof), Some(stream)) => self.cover(stream, proof)?,
+            (Piece::Digest(covered), Some(stream)) => self.cover(stream, covered)?,
             (Piece::Tables(chunk), Some(mut stream)) => {
                 stream.tables.extend_from_slice(&chunk);
                 stream
@@ -184,8 +185,8 @@ impl Receiver {
         Ok(None)
     }
 
-    fn cover(&mut self, mut stream: Stream, proof: Proof) -> Result<Stream, Error> {
-        let (first, count) = (stream.uncovered.start, proof.slots as usize);
+    fn cover(&mut self, mut stream: Stream, covered: SlotsDigest) -> Result<Stream, Error> {
+        let (first, count) = (stream.uncovered.start, covered.slots as usize);
         if !(1..=stream.uncovered.len()).contains(&count) {
             return Err(Error::OutOfPlace);
         }
@@ -193,7 +194,7 @@ impl Receiver {
             self.keyspace.set_slot(first, builder.finish().map_err(malformed)?);
         }
         stream.uncovered.start += count as u16;
-        if digest(&self.keyspace, first..stream.uncovered.start) != proof.digest {
+        if digest(&self.keyspace, first..stream.uncovered.start) != covered.digest {
             return Err(Error::Mismatch(first));
         }
         let index = usize::from(first - self.keyspace.slots().start);

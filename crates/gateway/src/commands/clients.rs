@@ -38,7 +38,7 @@ pub struct Summary<'a> {
 
 /// What an administrator has asked to be done to a connection.
 #[derive(Clone, Copy)]
-pub enum Order {
+pub enum Intervention {
     /// Close it once its commands in flight are answered, since a reply may hold a job.
     Kill,
     Unblock {
@@ -46,7 +46,7 @@ pub enum Order {
     },
 }
 
-type Surveyed = Result<(Reply, Vec<(ClientId, Order)>), Reply>;
+type Surveyed = Result<(Reply, Vec<(ClientId, Intervention)>), Reply>;
 
 pub fn client(call: &mut Call, args: &[Bytes]) -> Handled {
     let profile = &mut *call.profile;
@@ -122,8 +122,9 @@ fn unblock(all: &[Summary], id: &[u8], reason: Option<&Bytes>) -> Surveyed {
     };
     let id = integer(id)?;
     let targets = all.iter().filter(|client| client.profile.id as i64 == id && client.is_blocked);
-    let orders: Vec<_> = targets.map(|it| (it.profile.id, Order::Unblock { with_error })).collect();
-    Ok((Reply::Integer(orders.len() as i64), orders))
+    let interventions: Vec<_> =
+        targets.map(|it| (it.profile.id, Intervention::Unblock { with_error })).collect();
+    Ok((Reply::Integer(interventions.len() as i64), interventions))
 }
 
 fn list(now: Duration, mut all: Vec<Summary>, filter: &[Bytes]) -> Result<Reply, Reply> {
@@ -149,7 +150,7 @@ fn kill(mut all: Vec<Summary>, my_id: ClientId, filters: &[Bytes]) -> Surveyed {
     if let [address] = filters {
         let victim = all.iter().find(|client| is_at(client, address));
         let victim = victim.ok_or(Reply::error("ERR No such client"))?;
-        return Ok((Reply::OK, vec![(victim.profile.id, Order::Kill)]));
+        return Ok((Reply::OK, vec![(victim.profile.id, Intervention::Kill)]));
     }
     let mut spares_me = true;
     for filter in filters.chunks(2) {
@@ -171,8 +172,8 @@ fn kill(mut all: Vec<Summary>, my_id: ClientId, filters: &[Bytes]) -> Surveyed {
         }
     }
     all.retain(|client| !spares_me || client.profile.id != my_id);
-    let orders = all.iter().map(|client| (client.profile.id, Order::Kill)).collect();
-    Ok((Reply::Integer(all.len() as i64), orders))
+    let interventions = all.iter().map(|client| (client.profile.id, Intervention::Kill)).collect();
+    Ok((Reply::Integer(all.len() as i64), interventions))
 }
 
 /// Every client here is of Redis's type `normal`.

@@ -200,10 +200,10 @@ impl Pipeline {
         let number = self.queue.cursor();
         let floor = self.reads.send(number, shards.floor());
         let work = &self.queue.at(number).plan().work;
-        let has_company = self.queue.len() > 1 || work.merge().is_some();
-        let template = self.read_template(floor, has_company);
+        let wants_validity = self.queue.len() > 1 || work.merge().is_some();
+        let template = self.read_template(floor, wants_validity);
         let mut parts = Parts::default();
-        for (part, shard) in (0..).zip(work.route(shards.map())) {
+        for (part, shard) in (0..).zip(work.shard_list(shards.map())) {
             let ticket = Ticket { client: self.client, command: number, part };
             let read = Read { op: op_of(work, part).clone(), ..template.clone() };
             parts.push(shard, shards.read(now, shard, ticket, read));
@@ -289,7 +289,7 @@ impl Pipeline {
         let (floor, parked_at) = (self.write_floor(shards), command.parked_at());
         let (mut parts, mut seq) = (Parts::default(), 0);
         let work = &command.plan().work;
-        for (part, shard) in (0..).zip(work.route(shards.map())) {
+        for (part, shard) in (0..).zip(work.shard_list(shards.map())) {
             let op = op_of(work, part);
             let ticket = Ticket { client: self.client, command: number, part };
             let id = shards.write(now, shard, Write { ticket, op, keys, floor, parked_at });

@@ -61,12 +61,15 @@ impl Shards {
         let new_shard =
             |(id, lanes): (_, &Vec<_>)| Shard::new(id, lanes, Session::new(session, &config.name));
         let mut shards = Shards {
-            map: SlotMap::even(config.routes.len()),
-            shards: ShardId::all(config.routes.len()).zip(&config.routes).map(new_shard).collect(),
+            map: SlotMap::even(config.nearest_lanes.len()),
+            shards: ShardId::all(config.nearest_lanes.len())
+                .zip(&config.nearest_lanes)
+                .map(new_shard)
+                .collect(),
             rounds: Rounds::new(config),
             outbox: Outbox::default(),
             changed: Vec::new(),
-            is_changed: vec![false; config.routes.len()],
+            is_changed: vec![false; config.nearest_lanes.len()],
             floor: 0,
         };
         shards.set_homes(config.directory.as_ref());

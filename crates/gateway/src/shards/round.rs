@@ -132,8 +132,8 @@ impl Rounds {
     /// has succeeded, they take the run's writes until then.
     pub fn conclude(&mut self, now: Duration, shards: &mut [Shard]) -> Option<Vec<ShardId>> {
         let round = self.current.as_ref()?;
-        let has_failed = now >= round.deadline
-            || round.reserved.keys().any(|&id| !shards[id].holds_reservation());
+        let has_failed =
+            now >= round.deadline || round.reserved.keys().any(|&id| !shards[id].has_reservation());
         if !has_failed {
             if !round.is_answered() || !round.unasked.is_empty() || now < round.send_at {
                 return None;

@@ -156,8 +156,8 @@ impl Session {
         &mut self.deliveries
     }
 
-    /// Batches take another route from now on, so their past latency is no guide.
-    pub fn forget_route(&mut self) {
+    /// Batches take another path from now on, so their past latency is no guide.
+    pub fn forget_path(&mut self) {
         self.window.forget_path();
     }
 

@@ -36,7 +36,7 @@ const KEEP_FOR: Duration = Duration::from_secs(30);
 #[derive(Clone, Copy, PartialEq)]
 enum Reservation {
     None,
-    Held(usize),
+    Asked(usize),
     /// Batches were sent again after it was asked for, so its answer does not bound their times.
     Spoilt(usize),
     /// The run is being gathered, and will be ordered at this time.
@@ -68,10 +68,10 @@ pub struct Shard {
     reads: Reads,
     time_bounds: TimeBounds,
     /// The link that writes take. The session is attached to it, so their outcomes come back on it.
-    route: Option<usize>,
-    /// Batches that were sent on the route may have been dropped.
+    write_link: Option<usize>,
+    /// Batches that were sent on the write link may have been dropped.
     must_resend: bool,
-    /// The route takes writes, and all earlier batches have been sent on it.
+    /// The write link takes writes, and all earlier batches have been sent on it.
     is_open: bool,
     reservation: Reservation,
     /// A write in another shard may rely on the time of any batch below this seq. A new copy would
@@ -92,7 +92,7 @@ impl Shard {
             session,
             reads: Reads::default(),
             time_bounds: TimeBounds::default(),
-            route: None,
+            write_link: None,
             must_resend: false,
             is_open: false,
             reservation: Reservation::None,
@@ -147,7 +147,7 @@ impl Shard {
     }
 
     pub fn is_full(&self) -> bool {
-        self.is_open && self.route.is_some_and(|route| self.links[route].status().full)
+        self.is_open && self.write_link.is_some_and(|link| self.links[link].status().full)
     }
 
     /// Whether writes have been impossible for so long that waiting is pointless.
@@ -162,7 +162,7 @@ impl Shard {
 
     /// The RTT to the replica that takes writes.
     pub fn rtt(&self) -> Duration {
-        self.route.map_or(Duration::ZERO, |route| self.links[route].rtt())
+        self.write_link.map_or(Duration::ZERO, |link| self.links[link].rtt())
     }
 
     pub fn nearest(&self) -> &Link {
@@ -193,7 +193,7 @@ impl Shard {
     pub fn write(&mut self, now: Duration, write: Write, outbox: &mut Outbox) -> OpId {
         let id = self.session.push(write);
         if self.session.is_batch_full() {
-            self.send_batch(now, self.route.expect("a ready shard has a route"), outbox);
+            self.send_batch(now, self.write_link.expect("a ready shard has a write link"), outbox);
         }
         id
     }
@@ -241,24 +241,26 @@ impl Shard {
     // What a round does.
 
     pub fn reserve(&mut self, now: Duration, reserve: Reserve, outbox: &mut Outbox) {
-        let route = self.route.expect("only ready shards join a round");
-        self.links[route].reserve(now, reserve, outbox);
-        self.reservation = Reservation::Held(route);
+        let link = self.write_link.expect("only ready shards join a round");
+        self.links[link].reserve(now, reserve, outbox);
+        self.reservation = Reservation::Asked(link);
     }
 
-    pub fn holds_reservation(&self) -> bool {
-        self.is_open && matches!(self.reservation, Reservation::Held(_))
+    pub fn has_reservation(&self) -> bool {
+        self.is_open && matches!(self.reservation, Reservation::Asked(_))
     }
 
     pub fn begin_run(&mut self, time: Time) {
-        let Reservation::Held(link) = self.reservation else { panic!("no reservation is held") };
+        let Reservation::Asked(link) = self.reservation else {
+            panic!("no reservation was asked for")
+        };
         self.reservation = Reservation::Running(link, time);
     }
 
     /// Sends the run, if there is one, and ends the reservation.
     pub fn release(&mut self, now: Duration, outbox: &mut Outbox) {
-        use Reservation::{Held, Running, Spoilt};
-        let (Held(link) | Spoilt(link) | Running(link, _)) = self.reservation else { return };
+        use Reservation::{Asked, Running, Spoilt};
+        let (Asked(link) | Spoilt(link) | Running(link, _)) = self.reservation else { return };
         if self.running().is_some() {
             self.send_batch(now, link, outbox);
             self.pinned_below = self.session.next_seq();
@@ -292,7 +294,7 @@ impl Shard {
         }
         let term = self.links[link].status().term;
         self.links[link].hear(now, &response);
-        self.must_resend |= self.route == Some(link) && self.links[link].status().term != term;
+        self.must_resend |= self.write_link == Some(link) && self.links[link].status().term != term;
         match response {
             Response::Answer(wire::Answer { id, stamp, valid_until, reply }) => {
                 let answer = Answer { reply, time: stamp, valid_until, receipt: None };
@@ -328,7 +330,7 @@ impl Shard {
         outbox: &mut Outbox,
         completions: &mut Vec<Completion>,
     ) {
-        let clock = self.route.map(|route| self.links[route].order_time(now));
+        let clock = self.write_link.map(|link| self.links[link].order_time(now));
         self.session.expire(now, clock, completions);
         self.reads.expire(now, self.is_out(now), completions);
         for link in 0..self.links.len() {
@@ -342,7 +344,7 @@ impl Shard {
         }
     }
 
-    /// Dials what is needed and chooses the route. If the session had to be attached anew, returns
+    /// Dials what is needed and chooses the write link. If the session had to be attached anew, returns
     /// the tickets of its unanswered ops, and the caller must then call [`Shard::resend`].
     pub fn steer(&mut self, now: Duration, outbox: &mut Outbox) -> Option<Vec<Ticket>> {
         self.dial(now, outbox);
@@ -357,11 +359,11 @@ impl Shard {
             return None;
         };
         self.closed_since = None;
-        let route_works = self.route.is_some_and(|route| self.links[route].takes_writes());
+        let write_link_works = self.write_link.is_some_and(|link| self.links[link].takes_writes());
         // Moving by choice is not worth refusing a write, so pinned batches are left to finish.
-        let stays = self.route == Some(best) || self.session.base() < self.pinned_below;
-        if route_works && !self.must_resend && stays {
-            self.is_open = self.route == Some(best);
+        let stays = self.write_link == Some(best) || self.session.base() < self.pinned_below;
+        if write_link_works && !self.must_resend && stays {
+            self.is_open = self.write_link == Some(best);
             return None;
         }
         self.attach(best, outbox);
@@ -370,7 +372,7 @@ impl Shard {
 
     /// Sends the open batches again, with the op or a blank for each ticket that `steer` returned.
     pub fn resend(&mut self, now: Duration, ops: Vec<Option<Bytes>>, outbox: &mut Outbox) {
-        let link = &mut self.links[self.route.expect("the session has just been attached")];
+        let link = &mut self.links[self.write_link.expect("the session has just been attached")];
         for submit in self.session.resend(now, link.order_time(now), ops) {
             link.send(Request::Submit(submit), outbox);
         }
@@ -378,11 +380,11 @@ impl Shard {
 
     /// Sends the writes gathered since the last call, and whatever else the session has to say.
     pub fn flush(&mut self, now: Duration, is_leaving: bool, outbox: &mut Outbox) {
-        let Some(route) = self.route.filter(|&route| self.links[route].takes_writes()) else {
+        let Some(link) = self.write_link.filter(|&link| self.links[link].takes_writes()) else {
             return;
         };
-        self.send_batch(now, route, outbox);
-        let link = &mut self.links[route];
+        self.send_batch(now, link, outbox);
+        let link = &mut self.links[link];
         if let Some(submit) = self.session.news(now, link.order_time(now), is_leaving) {
             link.send(Request::Submit(submit), outbox);
         }
@@ -392,8 +394,8 @@ impl Shard {
     }
 
     pub fn check_invariants(&self) {
-        assert!(self.route.is_none_or(|route| self.links[route].is_up()));
-        assert!(!self.is_open || self.route.is_some() && !self.must_resend);
+        assert!(self.write_link.is_none_or(|link| self.links[link].is_up()));
+        assert!(!self.is_open || self.write_link.is_some() && !self.must_resend);
         assert!(self.running().is_none(), "a run is sent within one turn");
         self.session.check_invariants();
         self.reads.check_invariants();
@@ -413,11 +415,11 @@ impl Shard {
 
     /// How long the link may say nothing before it is pinged, if anything is expected of it.
     fn normal_silence(&self, link: usize) -> Option<Duration> {
-        let is_route = self.route == Some(link);
+        let is_write_link = self.write_link == Some(link);
         let status = self.links[link].status();
-        if self.reads.has_any_on(link) || is_route && self.reservation != Reservation::None {
+        if self.reads.has_any_on(link) || is_write_link && self.reservation != Reservation::None {
             Some(QUIET_FOR_READS)
-        } else if is_route && self.session.awaits_outcomes() {
+        } else if is_write_link && self.session.awaits_outcomes() {
             Some(QUIET_FOR_WRITES)
         } else if status.term.is_none() || status.leaving {
             // Its next status is awaited, and will never come if its machine has lost power.
@@ -429,7 +431,8 @@ impl Shard {
 
     /// Whether the link is a detour that nobody has needed for a while.
     fn is_spare(&self, now: Duration, link: usize) -> bool {
-        let is_used = self.is_kept(link) || self.route == Some(link) || self.reads.has_any_on(link);
+        let is_used =
+            self.is_kept(link) || self.write_link == Some(link) || self.reads.has_any_on(link);
         let is_wanted = self.last_demand.is_some_and(|demand| now < demand + KEEP_FOR);
         self.links[link].is_up() && !is_used && !is_wanted
     }
@@ -440,12 +443,12 @@ impl Shard {
     }
 
     fn attach(&mut self, link: usize, outbox: &mut Outbox) {
-        if let Some(old) = self.route.replace(link).filter(|&old| old != link) {
+        if let Some(old) = self.write_link.replace(link).filter(|&old| old != link) {
             self.links[old].send(Request::Detach(()), outbox);
-            self.session.forget_route();
+            self.session.forget_path();
         }
-        if let Reservation::Held(held) = self.reservation {
-            self.reservation = Reservation::Spoilt(held);
+        if let Reservation::Asked(asked) = self.reservation {
+            self.reservation = Reservation::Spoilt(asked);
         }
         self.time_bounds.ask_again();
         self.must_resend = false;
@@ -480,10 +483,10 @@ impl Shard {
     fn lose_link(&mut self, now: Duration, link: usize) {
         self.reads.strand(now, link);
         self.links[link].disconnected(now);
-        if self.route == Some(link) {
-            self.route = None;
+        if self.write_link == Some(link) {
+            self.write_link = None;
             self.is_open = false;
-            self.session.forget_route();
+            self.session.forget_path();
         }
     }
 

@@ -76,7 +76,7 @@ impl Window {
         }
     }
 
-    /// Batches take another route from now on.
+    /// Batches take another path from now on.
     pub fn forget_path(&mut self) {
         self.quickest = [Duration::MAX; 2];
     }

@@ -33,9 +33,10 @@ pub fn take(config: &Config, name: &str, to: &Path) -> Result<Backup> {
     let identity = Identity::new(config.clone(), near)?;
     let dial = |node, shard| dial_transfer(&identity, node, shard);
     write_folder(to, |folder| {
-        let routes = config.routes(near);
-        let sources =
-            for_each_shard(config, |shard| find_source(config, shard, &routes[shard], dial))?;
+        let nearest_lanes = config.nearest_lanes(near);
+        let sources = for_each_shard(config, |shard| {
+            find_source(config, shard, &nearest_lanes[shard], dial)
+        })?;
         // Reaching a source may have taken seconds, so the first clocks may be stale by now.
         let clocks = for_each_shard(config, |shard| ask_clock(dial(sources[shard], shard)?))?;
         let time = clocks.into_iter().max().unwrap_or(0) + NOTICE.as_nanos() as Time;

@@ -22,7 +22,7 @@ pub struct Delivery {
     /// What it had acknowledged one look earlier, with no reset since.
     confirmed: u64,
     /// Nothing past here is written until all up to here is confirmed.
-    hold: u64,
+    delay_past: u64,
 }
 
 impl Delivery {
@@ -36,14 +36,14 @@ impl Delivery {
 
     /// The client is on its way out, and may have closed already. A later reply, even QUIT's own,
     /// would then draw a reset that we could not tell from that of an unread pop.
-    pub fn hold_later_replies(&mut self) {
-        if self.hold == 0 {
-            self.hold = self.awaited;
+    pub fn delay_later_replies(&mut self) {
+        if self.delay_past == 0 {
+            self.delay_past = self.awaited;
         }
     }
 
     pub fn write_limit(&self) -> u64 {
-        if self.confirmed < self.hold { self.hold } else { u64::MAX }
+        if self.confirmed < self.delay_past { self.delay_past } else { u64::MAX }
     }
 
     /// A look that found no reset. Returns what is newly confirmed.

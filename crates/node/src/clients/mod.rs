@@ -137,7 +137,7 @@ impl Clients {
             return self.abort(now, gateway, id);
         }
         if client.socket.is_hung_up() {
-            client.delivery.hold_later_replies();
+            client.delivery.delay_later_replies();
         }
         if client.socket.is_readable() && !mem::replace(&mut client.in_reads, true) {
             self.reads.push_back(id);
@@ -183,7 +183,7 @@ impl Clients {
     pub fn close(&mut self, now: Duration, id: ClientId) {
         let Some(client) = self.clients.get_mut(&id) else { return };
         client.closing.get_or_insert(now);
-        client.delivery.hold_later_replies();
+        client.delivery.delay_later_replies();
         self.schedule_read(id);
         self.schedule_write(id);
         self.schedule_look(now + RESET_WINDOW, id);
@@ -243,7 +243,7 @@ impl Clients {
             gateway.handle_input(now, id, input);
         }
         if is_open && client.socket.has_ended() {
-            client.delivery.hold_later_replies();
+            client.delivery.delay_later_replies();
             gateway.handle_eof(now, id);
         }
         let (is_readable, has_unflushed) =

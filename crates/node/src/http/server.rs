@@ -70,7 +70,7 @@ impl Server {
     async fn serve(&self, stream: TcpStream, has_asked: &AtomicBool) {
         let service = service_fn(|request: Request<_>| async move {
             has_asked.store(true, Ordering::Relaxed);
-            Ok::<_, Infallible>(self.route(request.method(), request.uri().path()).await)
+            Ok::<_, Infallible>(self.answer(request.method(), request.uri().path()).await)
         });
         let connection = http1::Builder::new()
             .keep_alive(false)
@@ -83,7 +83,7 @@ impl Server {
         let _ = timeout(CONNECTION_TIMEOUT, connection).await;
     }
 
-    async fn route(&self, method: &Method, path: &str) -> Response {
+    async fn answer(&self, method: &Method, path: &str) -> Response {
         if method != Method::GET && method != Method::HEAD {
             return respond(StatusCode::METHOD_NOT_ALLOWED, TEXT, "this port changes nothing\n");
         }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use prost::Message;
 
 use crate::net::frame::{Decoder, FRAME_BYTES_MAX, Outbox};
-use crate::net::hello::{Answer, HELLO_BYTES_MAX, Identity, Kind, Route};
+use crate::net::hello::{Answer, Channel, HELLO_BYTES_MAX, Identity, Kind};
 use crate::net::{ReadBuffer, Socket};
 
 /// Reads and writes of one link in one turn: about 1 MiB each way, or a millisecond.
@@ -57,7 +57,7 @@ enum Phase {
     AwaitingAnswer,
     /// Answered. After a pause or a cut, hellos arrive from diallers that gave up long ago, so a
     /// link replaces an older one only when its dialler has spoken again.
-    AwaitingProof,
+    AwaitingFirstFrame,
     Up,
 }
 
@@ -71,7 +71,7 @@ pub enum Arrival {
 pub struct Link {
     pub socket: Socket,
     /// None until an accepted link's hello has been admitted.
-    pub route: Option<Route>,
+    pub channel: Option<Channel>,
     pub dialled: bool,
     pub in_reads: bool,
     pub in_writes: bool,
@@ -89,7 +89,7 @@ impl Link {
     pub fn accepted(socket: Socket, now: Duration) -> Link {
         Link {
             socket,
-            route: None,
+            channel: None,
             dialled: false,
             in_reads: false,
             in_writes: false,
@@ -103,15 +103,15 @@ impl Link {
         }
     }
 
-    pub fn dialled(socket: Socket, now: Duration, identity: &Identity, route: Route) -> Link {
+    pub fn dialled(socket: Socket, now: Duration, identity: &Identity, channel: Channel) -> Link {
         let mut link = Link {
-            route: Some(route),
+            channel: Some(channel),
             dialled: true,
             phase: Phase::AwaitingAnswer,
             connected: false,
             ..Link::accepted(socket, now)
         };
-        link.send_message(now, &identity.hello(route));
+        link.send_message(now, &identity.hello(channel));
         link
     }
 
@@ -121,8 +121,8 @@ impl Link {
 
     /// An admitted transfer link whose answer has gone out, and which now belongs to a thread.
     pub fn is_ready_for_thread(&self) -> bool {
-        let is_transfer = self.route.is_some_and(|route| route.kind == Kind::Transfer);
-        is_transfer && self.phase == Phase::AwaitingProof && self.outbox.bytes() == 0
+        let is_transfer = self.channel.is_some_and(|channel| channel.kind == Kind::Transfer);
+        is_transfer && self.phase == Phase::AwaitingFirstFrame && self.outbox.bytes() == 0
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -144,7 +144,7 @@ impl Link {
 
     /// It was dialled by a gateway, whose requests it brings.
     pub fn carries_responses(&self) -> bool {
-        !self.dialled && self.route.is_some_and(|route| route.kind == Kind::Gateway)
+        !self.dialled && self.channel.is_some_and(|channel| channel.kind == Kind::Gateway)
     }
 
     pub fn wants_write(&self) -> bool {
@@ -169,7 +169,7 @@ impl Link {
         now: Duration,
         identity: &Identity,
         buffer: &mut ReadBuffer,
-        mut arrive: impl FnMut(Route, Arrival),
+        mut arrive: impl FnMut(Channel, Arrival),
     ) -> Result<(), Fault> {
         let mut is_mid_frame = false;
         for _ in 0..if self.carries_responses() { READS_OF_REQUESTS_MAX } else { READS_MAX } {
@@ -193,12 +193,12 @@ impl Link {
             }
         }
         // A gateway watches its own links, and would take a slow, large response for silence.
-        let is_watched = |route: &Route| route.kind == Kind::Gateway && self.dialled;
-        if let Some(route) = self.route.filter(is_watched)
+        let is_watched = |channel: &Channel| channel.kind == Kind::Gateway && self.dialled;
+        if let Some(channel) = self.channel.filter(is_watched)
             && is_mid_frame
             && self.is_up()
         {
-            arrive(route, Arrival::Progress);
+            arrive(channel, Arrival::Progress);
         }
         if self.socket.has_ended() {
             return Err(Fault::Lost("the other end closed it".into()));
@@ -211,10 +211,10 @@ impl Link {
         now: Duration,
         identity: &Identity,
         frame: Bytes,
-        arrive: &mut impl FnMut(Route, Arrival),
+        arrive: &mut impl FnMut(Channel, Arrival),
     ) -> Result<(), Fault> {
-        let Some(route) = self.route else { return self.handle_hello(now, identity, &frame) };
-        if route.kind == Kind::Transfer && !self.dialled {
+        let Some(channel) = self.channel else { return self.handle_hello(now, identity, &frame) };
+        if channel.kind == Kind::Transfer && !self.dialled {
             return Err(Fault::Refused("it did not wait for the answer to its hello".into()));
         }
         if self.phase == Phase::AwaitingAnswer {
@@ -223,15 +223,15 @@ impl Link {
             })?;
             self.outbox(now).push(|_| {});
             self.phase = Phase::Up;
-            arrive(route, Arrival::Up);
+            arrive(channel, Arrival::Up);
             return Ok(());
         }
-        if self.phase == Phase::AwaitingProof {
+        if self.phase == Phase::AwaitingFirstFrame {
             self.phase = Phase::Up;
-            arrive(route, Arrival::Up);
+            arrive(channel, Arrival::Up);
         }
         if !frame.is_empty() {
-            arrive(route, Arrival::Frame(frame));
+            arrive(channel, Arrival::Frame(frame));
         }
         Ok(())
     }
@@ -247,8 +247,8 @@ impl Link {
         if verdict.is_err() {
             let _ = self.write(now);
         }
-        self.route = Some(verdict.map_err(|refusal| Fault::Refused(refusal.why))?);
-        self.phase = Phase::AwaitingProof;
+        self.channel = Some(verdict.map_err(|refusal| Fault::Refused(refusal.why))?);
+        self.phase = Phase::AwaitingFirstFrame;
         Ok(())
     }
 
@@ -284,7 +284,7 @@ impl Link {
         }
         // After a cut, TCP would resume only at its next retransmission, up to minutes later, and
         // then deliver everything stale first. Gateways watch their own links.
-        let silence_max = match self.route.map(|route| route.kind) {
+        let silence_max = match self.channel.map(|channel| channel.kind) {
             Some(Kind::Live) => Duration::from_secs(1),
             Some(Kind::Bulk) => Duration::from_secs(8),
             // In a large region pings are seconds apart, and keep-alives would outnumber them.

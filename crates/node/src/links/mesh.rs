@@ -16,7 +16,7 @@ use tracing::info;
 
 use super::table::Table;
 use super::{End, LinkId};
-use crate::net::hello::{Identity, Kind, Route};
+use crate::net::hello::{Channel, Identity, Kind};
 
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 /// A region has many nodes. One that comes back dials the others itself.
@@ -26,7 +26,7 @@ const SPARE_LIFETIME: Duration = Duration::from_millis(500);
 pub struct Mesh {
     me: NodeId,
     names: Vec<String>,
-    pairs: FxHashMap<Route, Pair>,
+    pairs: FxHashMap<Channel, Pair>,
 }
 
 #[derive(Default)]
@@ -45,40 +45,43 @@ impl Mesh {
         let neighbour = || Pair { is_neighbour: true, ..Pair::default() };
         let clock_peers = config.node_ids().filter(|&node| identity.is_clock_peer(node));
         let mut pairs: FxHashMap<_, _> =
-            clock_peers.map(|node| (Route::clock(node), neighbour())).collect();
+            clock_peers.map(|node| (Channel::clock(node), neighbour())).collect();
         for &shard in &config.nodes[me].shards {
             for &node in config.hosts(shard).iter().filter(|&&node| node != me) {
                 for kind in [Kind::Live, Kind::Bulk] {
-                    pairs.insert(Route { kind, shard, node }, Pair::default());
+                    pairs.insert(Channel { kind, shard, node }, Pair::default());
                 }
-                pairs.insert(Route::clock(node), Pair::default());
+                pairs.insert(Channel::clock(node), Pair::default());
             }
         }
         Mesh { me, names: config.nodes.iter().map(|node| node.name.clone()).collect(), pairs }
     }
 
-    /// The links on which to send a message for this route.
-    pub fn links(&self, route: Route) -> impl Iterator<Item = LinkId> + use<> {
-        let Pair { dialled, accepted, .. } = self.pairs[&route];
-        let links =
-            if route.kind == Kind::Live { [dialled, accepted] } else { [self.link(route), None] };
+    /// The links on which to send a message of this channel.
+    pub fn links(&self, channel: Channel) -> impl Iterator<Item = LinkId> + use<> {
+        let Pair { dialled, accepted, .. } = self.pairs[&channel];
+        let links = if channel.kind == Kind::Live {
+            [dialled, accepted]
+        } else {
+            [self.link(channel), None]
+        };
         links.into_iter().flatten()
     }
 
     /// The link that remains if both ends have dialled.
-    pub fn link(&self, route: Route) -> Option<LinkId> {
-        let Pair { dialled, accepted, .. } = *self.pairs.get(&route)?;
-        if self.me < route.node { dialled.or(accepted) } else { accepted.or(dialled) }
+    pub fn link(&self, channel: Channel) -> Option<LinkId> {
+        let Pair { dialled, accepted, .. } = *self.pairs.get(&channel)?;
+        if self.me < channel.node { dialled.or(accepted) } else { accepted.or(dialled) }
     }
 
     /// Returns whether this is the first live or clock link to that peer.
     pub fn handle_up(&mut self, now: Duration, end: End, table: &mut Table) -> bool {
-        let is_first = end.route.kind != Kind::Bulk && self.link(end.route).is_none();
-        if is_first && end.route.kind == Kind::Live {
-            let (peer, shard) = (&self.names[end.route.node], end.route.shard);
+        let is_first = end.channel.kind != Kind::Bulk && self.link(end.channel).is_none();
+        if is_first && end.channel.kind == Kind::Live {
+            let (peer, shard) = (&self.names[end.channel.node], end.channel.shard);
             info!(peer, %shard, event = "link_up", "link up");
         }
-        let pair = self.pair(end.route);
+        let pair = self.pair(end.channel);
         pair.changed = Some(now);
         if end.dialled {
             pair.dialled = pair.dialling.take();
@@ -90,24 +93,26 @@ impl Mesh {
 
     /// Returns whether that was the last live link to that peer.
     pub fn handle_down(&mut self, now: Duration, end: End, why: &str, table: &mut Table) -> bool {
-        let was_up = self.link(end.route).is_some();
-        let pair = self.pair(end.route);
+        let was_up = self.link(end.channel).is_some();
+        let pair = self.pair(end.channel);
         pair.changed = Some(now);
         for slot in [&mut pair.dialling, &mut pair.dialled, &mut pair.accepted] {
             slot.take_if(|id| *id == end.id);
         }
-        let was_last = end.route.kind == Kind::Live && was_up && self.link(end.route).is_none();
+        let was_last = end.channel.kind == Kind::Live && was_up && self.link(end.channel).is_none();
         if was_last {
             info!(
-                peer = self.names[end.route.node],
-                shard = %end.route.shard,
+                peer = self.names[end.channel.node],
+                shard = %end.channel.shard,
                 why,
                 event = "link_down",
                 "link down"
             );
             // The other links share the live one's fate, and are too quiet to notice as soon.
-            for route in [Route { kind: Kind::Bulk, ..end.route }, Route::clock(end.route.node)] {
-                let pair = self.pair(route);
+            for channel in
+                [Channel { kind: Kind::Bulk, ..end.channel }, Channel::clock(end.channel.node)]
+            {
+                let pair = self.pair(channel);
                 for id in [pair.dialled.take(), pair.accepted.take()].into_iter().flatten() {
                     table.close(id);
                 }
@@ -117,17 +122,17 @@ impl Mesh {
     }
 
     pub fn tick(&mut self, now: Duration, table: &mut Table) {
-        for (&route, pair) in &mut self.pairs {
+        for (&channel, pair) in &mut self.pairs {
             let settled_for = pair.changed.map_or(Duration::MAX, |changed| now - changed);
             // The higher node closes the spare. If it does not, the two links lead to different
             // machines, and the one that dialled us may be a replacement that must catch up.
-            let lifetime = if self.me > route.node { SPARE_LIFETIME } else { 6 * SPARE_LIFETIME };
+            let lifetime = if self.me > channel.node { SPARE_LIFETIME } else { 6 * SPARE_LIFETIME };
             let redial = if pair.is_neighbour { REDIAL_NEIGHBOUR_AFTER } else { REDIAL_AFTER };
             match (pair.dialling, pair.dialled, pair.accepted) {
                 (None, None, None) if settled_for >= redial => {
                     let id = table.new_id();
                     pair.dialling = Some(id);
-                    table.dial(now, id, route);
+                    table.dial(now, id, channel);
                 }
                 (_, Some(spare), Some(_)) if settled_for >= lifetime => {
                     table.close(spare);
@@ -138,7 +143,7 @@ impl Mesh {
         }
     }
 
-    fn pair(&mut self, route: Route) -> &mut Pair {
-        self.pairs.entry(route).or_default()
+    fn pair(&mut self, channel: Channel) -> &mut Pair {
+        self.pairs.entry(channel).or_default()
     }
 }

@@ -23,7 +23,7 @@ use bytes::Bytes;
 pub use self::network::Links;
 pub use self::table::{STRANGERS_MAX, Table};
 use crate::net::Stream;
-use crate::net::hello::Route;
+use crate::net::hello::Channel;
 
 /// Unique within one [`Table`], and never reused.
 pub type LinkId = u64;
@@ -32,7 +32,7 @@ pub type LinkId = u64;
 #[derive(Clone, Copy)]
 pub struct End {
     pub id: LinkId,
-    pub route: Route,
+    pub channel: Channel,
     pub dialled: bool,
 }
 
@@ -44,7 +44,7 @@ pub enum Event {
     Progress(End),
     /// Ends each dial and each link that was up, and says why.
     Down(End, String),
-    Transfer(Route, Box<Stream>),
+    Transfer(Channel, Box<Stream>),
     /// A peer says that another machine has taken this node's place.
     Replaced,
 }

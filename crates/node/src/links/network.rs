@@ -14,7 +14,7 @@ use super::Event;
 use super::mesh::Mesh;
 use super::table::Table;
 use crate::clock::Clock;
-use crate::net::hello::{Identity, Kind, Route};
+use crate::net::hello::{Channel, Identity, Kind};
 use crate::net::{Listener, ReadBuffer};
 use crate::poller::{ACCEPTS_MAX, Source};
 
@@ -43,14 +43,14 @@ impl Links {
     }
 
     /// To a peer replica, if there is a link to it.
-    pub fn send_to_peer(&mut self, now: Duration, route: Route, body: Bytes) {
-        for id in self.mesh.links(route) {
+    pub fn send_to_peer(&mut self, now: Duration, channel: Channel, body: Bytes) {
+        for id in self.mesh.links(channel) {
             self.table.send(now, id, |outbox| outbox.push_shared(body.clone()));
         }
     }
 
     pub fn is_linked(&self, shard: ShardId, node: NodeId) -> bool {
-        self.mesh.link(Route { kind: Kind::Live, shard, node }).is_some()
+        self.mesh.link(Channel { kind: Kind::Live, shard, node }).is_some()
     }
 
     pub fn handle_ready(&mut self, source: Source, event: &mio::event::Event) {
@@ -81,10 +81,10 @@ impl Links {
         loop {
             let event = self.table.poll_event()?;
             let is_news = match &event {
-                Event::Up(end) if end.route.kind != Kind::Gateway => {
+                Event::Up(end) if end.channel.kind != Kind::Gateway => {
                     self.mesh.handle_up(now, *end, &mut self.table)
                 }
-                Event::Down(end, why) if end.route.kind != Kind::Gateway => {
+                Event::Down(end, why) if end.channel.kind != Kind::Gateway => {
                     self.mesh.handle_down(now, *end, why, &mut self.table)
                 }
                 _ => true,

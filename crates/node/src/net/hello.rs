@@ -94,15 +94,15 @@ impl Answer {
 
 /// The other end of a link, and the link's purpose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Route {
+pub struct Channel {
     pub kind: Kind,
     pub shard: ShardId,
     pub node: NodeId,
 }
 
-impl Route {
-    pub fn clock(node: NodeId) -> Route {
-        Route { kind: Kind::Clock, shard: ShardId(0), node }
+impl Channel {
+    pub fn clock(node: NodeId) -> Channel {
+        Channel { kind: Kind::Clock, shard: ShardId(0), node }
     }
 }
 
@@ -125,15 +125,15 @@ impl Identity {
         ReplicaId { shard, lane: self.config.lane_of(shard, node).expect("the node hosts it") }
     }
 
-    pub fn hello(&self, route: Route) -> Hello {
+    pub fn hello(&self, channel: Channel) -> Hello {
         Hello {
             version: VERSION,
             cluster: self.config.cluster.clone(),
             placement: self.placement,
             from: self.config.nodes[self.me].name.clone(),
-            to: self.config.nodes[route.node].name.clone(),
-            kind: route.kind.into(),
-            shard: route.shard.0 as u32,
+            to: self.config.nodes[channel.node].name.clone(),
+            kind: channel.kind.into(),
+            shard: channel.shard.0 as u32,
             generation: self.config.nodes[self.me].generation,
         }
     }
@@ -143,7 +143,7 @@ impl Identity {
         &self,
         frame: &[u8],
         session: Option<&rustls::Connection>,
-    ) -> Result<Route, Refusal> {
+    ) -> Result<Channel, Refusal> {
         let hello = Hello::decode(frame).map_err(|_| "the hello is malformed")?;
         let node = self.check_sender(&hello)?;
         if self.tls.is_some() && !tls::is_certified(session, &self.config, node) {
@@ -157,7 +157,7 @@ impl Identity {
         let kind = Kind::try_from(hello.kind).map_err(|_| "this kind of link is unknown")?;
         if kind == Kind::Clock {
             let stranger = || format!("{} is no clock peer of {}", hello.from, hello.to).into();
-            return self.is_clock_peer(node).then(|| Route::clock(node)).ok_or_else(stranger);
+            return self.is_clock_peer(node).then(|| Channel::clock(node)).ok_or_else(stranger);
         }
         let shard = ShardId(hello.shard as usize);
         let hosts = |node: NodeId| self.config.nodes[node].shards.contains(&shard);
@@ -170,7 +170,7 @@ impl Identity {
         if matches!(kind, Kind::Live | Kind::Bulk) && !hosts(node) {
             return Err(format!("{} is not a peer in shard {shard}", hello.from).into());
         }
-        Ok(Route { kind, shard, node })
+        Ok(Channel { kind, shard, node })
     }
 
     /// Whether that is another node of this one's region, or of one of its shards.

@@ -9,7 +9,7 @@ use prost::Message;
 use rustls::Connection;
 
 use super::frame::{self, Decoder};
-use super::hello::{Answer, HELLO_BYTES_MAX, Identity, Kind, Route};
+use super::hello::{Answer, Channel, HELLO_BYTES_MAX, Identity, Kind};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const IO_TIMEOUT: Duration = Duration::from_secs(10);
@@ -24,7 +24,7 @@ pub fn dial_transfer(identity: &Identity, node: NodeId, shard: ShardId) -> io::R
     let tls = identity.tls.as_ref().map(|tls| tls.dial(&identity.config, node)).transpose()?;
     let mut stream = Stream::connect(identity.config.dial_address(identity.me, node), tls)?;
 
-    let hello = identity.hello(Route { kind: Kind::Transfer, shard, node });
+    let hello = identity.hello(Channel { kind: Kind::Transfer, shard, node });
     stream.write_frame(&hello.encode_to_vec())?;
     let mut decoder = Decoder::default();
     loop {

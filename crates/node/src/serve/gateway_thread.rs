@@ -18,7 +18,7 @@ use crate::clients::Clients;
 use crate::clock::Clock;
 use crate::http::Probe;
 use crate::links::{Event, Table};
-use crate::net::hello::{Identity, Kind, Route};
+use crate::net::hello::{Channel, Identity, Kind};
 use crate::net::tls::ClientTls;
 use crate::net::{Listener, ReadBuffer};
 use crate::passwords::Passwords;
@@ -193,7 +193,11 @@ impl GatewayThread {
         match message {
             ToReplica::Open { replica, .. } => {
                 let node = self.identity.config.hosts(replica.shard)[replica.lane];
-                self.links.dial(now, id, Route { kind: Kind::Gateway, shard: replica.shard, node });
+                self.links.dial(
+                    now,
+                    id,
+                    Channel { kind: Kind::Gateway, shard: replica.shard, node },
+                );
             }
             ToReplica::Request(request) => {
                 self.links.send(now, id, |outbox| outbox.push(|out| request.encode(out)));

@@ -16,7 +16,7 @@ use super::mailbox::{Receiver, Sender};
 use crate::clock::Clock;
 use crate::http::Sample;
 use crate::links::{End, Event, Links};
-use crate::net::hello::{Identity, Kind, Route};
+use crate::net::hello::{Channel, Identity, Kind};
 use crate::poller::Source;
 
 #[derive(Debug, thiserror::Error)]
@@ -76,23 +76,23 @@ impl ReplicaThread {
     fn translate(&mut self, now: Duration, event: Event) -> Option<ReplicaInput> {
         let from_gateway = |end: End, message| ReplicaInput::Link(Link::Socket(end.id), message);
         Some(match event {
-            Event::Up(end) if end.route.kind == Kind::Gateway => {
-                let replica = self.identity.replica_on(self.identity.me, end.route.shard);
-                from_gateway(end, ToReplica::Open { replica, from: end.route.node })
+            Event::Up(end) if end.channel.kind == Kind::Gateway => {
+                let replica = self.identity.replica_on(self.identity.me, end.channel.shard);
+                from_gateway(end, ToReplica::Open { replica, from: end.channel.node })
             }
-            Event::Frame(end, frame) if end.route.kind == Kind::Gateway => {
+            Event::Frame(end, frame) if end.channel.kind == Kind::Gateway => {
                 let request = Request::decode(frame);
                 let request = request.map_err(|why| self.links.table.reject(now, end.id, why));
                 from_gateway(end, request.map_or(ToReplica::Close, ToReplica::Request))
             }
-            Event::Down(end, _) if end.route.kind == Kind::Gateway => {
+            Event::Down(end, _) if end.channel.kind == Kind::Gateway => {
                 from_gateway(end, ToReplica::Close)
             }
-            Event::Up(end) if end.route.kind == Kind::Clock => {
-                ReplicaInput::ClockLinkUp(end.route.node)
+            Event::Up(end) if end.channel.kind == Kind::Clock => {
+                ReplicaInput::ClockLinkUp(end.channel.node)
             }
-            Event::Frame(end, bytes) if end.route.kind == Kind::Clock => {
-                ReplicaInput::Clock { from: end.route.node, socket: end.id, bytes }
+            Event::Frame(end, bytes) if end.channel.kind == Kind::Clock => {
+                ReplicaInput::Clock { from: end.channel.node, socket: end.id, bytes }
             }
             Event::Up(_) | Event::Progress(_) => return None,
             Event::Frame(end, bytes) => {
@@ -100,15 +100,15 @@ impl ReplicaThread {
             }
             Event::Down(end, _) => ReplicaInput::PeerLost(self.peer(end)),
             Event::Replaced => ReplicaInput::Replaced,
-            Event::Transfer(route, stream) => {
-                self.replicas.lock().shard_mut(route.shard).storage.acceptor().serve(stream);
+            Event::Transfer(channel, stream) => {
+                self.replicas.lock().shard_mut(channel.shard).storage.acceptor().serve(stream);
                 return None;
             }
         })
     }
 
     fn peer(&self, end: End) -> ReplicaId {
-        self.identity.replica_on(end.route.node, end.route.shard)
+        self.identity.replica_on(end.channel.node, end.channel.shard)
     }
 
     fn read_mail(&mut self) {
@@ -140,7 +140,7 @@ impl ReplicaThread {
         drop(side);
         if !messages.is_empty() {
             for (node, bytes) in messages {
-                self.links.send_to_peer(polled, Route::clock(node), bytes.into());
+                self.links.send_to_peer(polled, Channel::clock(node), bytes.into());
             }
             self.links.table.write(polled);
         }
@@ -163,7 +163,7 @@ impl ReplicaThread {
             ReplicaOutput::Peer { shard, message } => {
                 let kind = if message.bulk { Kind::Bulk } else { Kind::Live };
                 let node = self.identity.config.hosts(shard)[message.to];
-                self.links.send_to_peer(now, Route { kind, shard, node }, message.bytes);
+                self.links.send_to_peer(now, Channel { kind, shard, node }, message.bytes);
             }
             ReplicaOutput::Reject { link: Link::Socket(id), why } => table.reject(now, id, why),
             ReplicaOutput::Reject { link: Link::Local(_), why } => {

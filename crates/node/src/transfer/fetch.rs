@@ -100,8 +100,8 @@ impl Fetcher {
 
 fn count(progress: &mut Transfer, piece: &Piece) {
     progress.bytes += piece.encoded_len() as u64;
-    if let Piece::Proof(proof) = piece {
-        progress.slots_done = progress.slots_done.saturating_add(proof.slots);
+    if let Piece::Digest(digest) = piece {
+        progress.slots_done = progress.slots_done.saturating_add(digest.slots);
     }
 }
 

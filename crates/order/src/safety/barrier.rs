@@ -15,8 +15,8 @@ use crate::{Now, Time, nanos, nth_highest};
 
 /// A round is a heartbeat of mine that a majority has echoed. Rounds older than this are merged into
 /// one, once their times have been applied.
-const ROUNDS_KEPT_FOR: Duration = Duration::from_secs(5);
-const ROUNDS_MAX: usize = 8192;
+const ECHOES_KEPT_FOR: Duration = Duration::from_secs(5);
+const ECHOES_MAX: usize = 8192;
 
 #[derive(Default)]
 pub(crate) struct Barriers {
@@ -28,7 +28,7 @@ pub(crate) struct Barriers {
 
 impl Barriers {
     pub fn check_invariants(&self) {
-        assert!(self.echoed.len() <= ROUNDS_MAX);
+        assert!(self.echoed.len() <= ECHOES_MAX);
         let mut newest = self.echoed.iter().rev().map(|&(sent, _)| sent);
         if let (Some(last), Some(before)) = (newest.next(), newest.next()) {
             assert!(before < last);
@@ -45,8 +45,8 @@ impl Order {
         self.set_now(now);
         let echoed = &self.barriers.echoed;
         // An instant before all the rounds needs no search.
-        let oldest = echoed.front().filter(|round| round.0 >= since);
-        let search = || echoed.get(echoed.partition_point(|round| round.0 < since));
+        let oldest = echoed.front().filter(|echo| echo.0 >= since);
+        let search = || echoed.get(echoed.partition_point(|echo| echo.0 < since));
         if let Some(&(_, time)) = oldest.or_else(search) {
             return Some(time);
         }
@@ -90,16 +90,16 @@ impl Order {
         let time = echoers.map(|peer| peer.time).fold(my_time.max(self.horizon()), Time::max);
         let time = time.max(self.cluster_time_at(sent).min(self.clock.latest));
 
-        let rounds = &mut self.barriers.echoed;
-        rounds.push_back((sent, time));
+        let echoed = &mut self.barriers.echoed;
+        echoed.push_back((sent, time));
         // Dropping a round is always safe, since the next one then answers for it.
-        while rounds.get(1).is_some_and(|&(next_sent, next_time)| {
-            next_sent + ROUNDS_KEPT_FOR < sent && next_time <= self.progress.applied_time
+        while echoed.get(1).is_some_and(|&(next_sent, next_time)| {
+            next_sent + ECHOES_KEPT_FOR < sent && next_time <= self.progress.applied_time
         }) {
-            rounds.pop_front();
+            echoed.pop_front();
         }
-        if rounds.len() > ROUNDS_MAX {
-            rounds.remove(1);
+        if echoed.len() > ECHOES_MAX {
+            echoed.remove(1);
         }
     }
 }

@@ -100,19 +100,19 @@ pub fn is_founding_record(shard: usize, record: Bytes) -> bool {
 
 /// What a peer last said of its disk.
 #[derive(PartialEq)]
-enum Claim {
+enum DiskState {
     Empty,
     Marked(Mark),
     Founded(Founding),
 }
 
-impl Claim {
+impl DiskState {
     fn is_in(&self, founding: &Founding) -> bool {
-        matches!(self, Claim::Founded(theirs) if theirs.is_same_as(founding))
+        matches!(self, DiskState::Founded(theirs) if theirs.is_same_as(founding))
     }
 }
 
-/// Asks the outsiders to confirm their foundings. A claim alone may have been on its way since before
+/// Asks the outsiders to confirm their foundings. A state alone may have been on its way since before
 /// its disk was replaced.
 #[derive(Default)]
 struct Challenge {
@@ -125,7 +125,7 @@ struct Challenge {
 pub(crate) struct Lineage {
     mark: Option<Mark>,
     founding: Option<Founding>,
-    outsiders: [Option<Claim>; MAX_REPLICAS],
+    outsiders: [Option<DiskState>; MAX_REPLICAS],
     challenge: Option<Challenge>,
 }
 
@@ -185,11 +185,11 @@ impl Lineage {
     }
 
     /// Whether a peer can never be in one founding with this disk, unless an operator steps in.
-    fn clashes_with(&self, claim: &Claim, config: &Config) -> bool {
-        match claim {
-            Claim::Empty => false,
-            Claim::Founded(founding) => !self.fits(founding, config),
-            Claim::Marked(Mark { origin, .. }) => {
+    fn clashes_with(&self, state: &DiskState, config: &Config) -> bool {
+        match state {
+            DiskState::Empty => false,
+            DiskState::Founded(founding) => !self.fits(founding, config),
+            DiskState::Marked(Mark { origin, .. }) => {
                 let mine = self.founding.as_ref().map(|founding| founding.origin);
                 let mine = mine.or(self.mark.map(|mark| mark.origin));
                 origin.backup != 0 && mine.is_some_and(|mine| mine != *origin)
@@ -199,19 +199,19 @@ impl Lineage {
 
     /// The foundings of the outsiders that have one.
     fn foreign(&self) -> impl Iterator<Item = &Founding> {
-        self.outsiders.iter().filter_map(|claim| match claim {
-            Some(Claim::Founded(founding)) => Some(founding),
+        self.outsiders.iter().filter_map(|state| match state {
+            Some(DiskState::Founded(founding)) => Some(founding),
             _ => None,
         })
     }
 
     /// How many of `peers` say that they are in `founding`.
     fn count_in(&self, founding: &Founding, peers: [bool; MAX_REPLICAS]) -> usize {
-        let claims = self.outsiders.iter().zip(peers).filter(|&(_, counts)| counts);
-        claims.filter(|(it, _)| it.as_ref().is_some_and(|it| it.is_in(founding))).count()
+        let states = self.outsiders.iter().zip(peers).filter(|&(_, counts)| counts);
+        states.filter(|(it, _)| it.as_ref().is_some_and(|it| it.is_in(founding))).count()
     }
 
-    /// The peers whose claims are known to be fresh.
+    /// The peers whose states are known to be fresh.
     fn confirmed(&self) -> [bool; MAX_REPLICAS] {
         self.challenge.as_ref().map(|challenge| challenge.answered).unwrap_or_default()
     }
@@ -240,8 +240,8 @@ impl Lineage {
         let mut empty_disks = 0;
         for peer in config.others() {
             match self.outsiders[peer] {
-                Some(Claim::Marked(mark)) if mark.origin == origin => tokens[peer] = mark.token,
-                Some(Claim::Empty) => empty_disks += 1,
+                Some(DiskState::Marked(mark)) if mark.origin == origin => tokens[peer] = mark.token,
+                Some(DiskState::Empty) => empty_disks += 1,
                 _ => {}
             }
         }
@@ -262,15 +262,15 @@ impl Order {
     pub(crate) fn admit(&mut self, message: &Message) -> bool {
         let author = message.author as usize;
         if self.lineage.shares(message.founding.as_ref(), &self.config) {
-            self.note_claim(author, None);
+            self.note_disk_state(author, None);
             return true;
         }
-        let claim = match (&message.founding, &message.body) {
-            (Some(founding), _) => Claim::Founded(founding.clone()),
-            (None, Some(Body::Hello(Hello { mark: Some(mark), .. }))) => Claim::Marked(*mark),
-            (None, _) => Claim::Empty,
+        let state = match (&message.founding, &message.body) {
+            (Some(founding), _) => DiskState::Founded(founding.clone()),
+            (None, Some(Body::Hello(Hello { mark: Some(mark), .. }))) => DiskState::Marked(*mark),
+            (None, _) => DiskState::Empty,
         };
-        self.note_claim(author, Some(claim));
+        self.note_disk_state(author, Some(state));
         match (&message.body, message.challenge, &mut self.lineage.challenge) {
             (Some(Body::Confirm(nonce)), _, Some(mine)) if *nonce == mine.nonce => {
                 mine.answered[author] = true;
@@ -285,19 +285,20 @@ impl Order {
         self.lineage.shares(message.founding.as_ref(), &self.config)
     }
 
-    fn note_claim(&mut self, peer: usize, claim: Option<Claim>) {
-        if self.lineage.outsiders[peer] == claim {
+    fn note_disk_state(&mut self, peer: usize, state: Option<DiskState>) {
+        if self.lineage.outsiders[peer] == state {
             return;
         }
-        if claim.as_ref().is_some_and(|claim| self.lineage.clashes_with(claim, &self.config)) {
+        if state.as_ref().is_some_and(|state| self.lineage.clashes_with(state, &self.config)) {
             self.emit(Event::OtherFounding { lane: peer });
         }
-        if let (Life::Unfounded { next_hello }, Some(Claim::Founded(_))) = (&mut self.life, &claim)
+        if let (Life::Unfounded { next_hello }, Some(DiskState::Founded(_))) =
+            (&mut self.life, &state)
         {
             // The peer may have had no founding to confirm when the last challenge reached it.
             *next_hello = Duration::ZERO;
         }
-        self.lineage.outsiders[peer] = claim;
+        self.lineage.outsiders[peer] = state;
         self.lineage.challenge.iter_mut().for_each(|challenge| challenge.answered[peer] = false);
         self.review_challenge();
     }

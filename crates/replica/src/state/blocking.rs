@@ -57,7 +57,7 @@ impl State {
             destination,
         });
         out.push_silent(Outcome::Parked);
-        out.has_loose_ends = true;
+        out.must_post_early = true;
     }
 
     /// Hands newly pushed items to whoever has waited longest. A woken move can wake others.

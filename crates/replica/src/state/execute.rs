@@ -140,7 +140,7 @@ impl State {
         }
         self.effects.taken.clear();
         out.push_reply(mark);
-        out.has_loose_ends |= once_id.is_some() && out.mark().receipts > mark.receipts;
+        out.must_post_early |= once_id.is_some() && out.mark().receipts > mark.receipts;
     }
 
     #[inline]

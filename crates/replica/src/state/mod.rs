@@ -240,14 +240,14 @@ impl State {
             } else {
                 // The next steps may answer an op of this very batch again, or take its items over.
                 // The first answer must be in the outbox by then.
-                if outcomes.has_loose_ends && Op::is_once(op) {
+                if outcomes.must_post_early && Op::is_once(op) {
                     is_outbox_full = self.post(session, &mut outcomes);
                 }
                 let (id, start) = (outcomes.next_op(), outcomes.replies.len());
                 self.run_op(session, op, decoded, &mut outcomes);
                 self.note_run(op, session, id, &outcomes.replies[start..]);
                 if !self.effects.ready.is_empty() {
-                    if outcomes.has_loose_ends {
+                    if outcomes.must_post_early {
                         is_outbox_full = self.post(session, &mut outcomes);
                     }
                     self.serve_waiters();
@@ -299,7 +299,7 @@ impl State {
                 silent.push(id);
                 return true;
             }
-            silence < span(SESSION_LIFE) || session.has_receipts() || session.reprieve(time)
+            silence < span(SESSION_LIFE) || session.has_receipts() || session.grant_grace(time)
         });
         silent.into_iter().for_each(|session| self.dismiss_waiters(session));
         self.serve_backlog();

@@ -24,7 +24,7 @@ pub struct OutcomesBuilder {
     /// Of the items that receipts find in `replies`.
     shared_bytes: usize,
     /// One of its ops is parked, or popped under `WB.ONCE`.
-    pub has_loose_ends: bool,
+    pub must_post_early: bool,
 }
 
 /// Where an op's reply and receipts begin in an [`OutcomesBuilder`].
@@ -82,7 +82,7 @@ impl OutcomesBuilder {
     /// Takes the outcomes so far, if there are any, and goes on with the next op.
     pub fn finish(&mut self, number: u64, time: Time) -> Option<(Outcomes, Option<Receipts>)> {
         let first = self.first;
-        (self.first, self.has_loose_ends) = (self.next_op(), false);
+        (self.first, self.must_post_early) = (self.next_op(), false);
         let codes = drain(&mut self.codes);
         let (replies, packed) = (drain(&mut self.replies), drain(&mut self.receipts));
         if codes.is_empty() {

@@ -51,7 +51,7 @@ pub struct Counters {
     stalled_at: u64,
     /// It has been silent for one [`wire::SESSION_LIFE`] already.
     #[prost(bool, tag = "6")]
-    is_reprieved: bool,
+    has_had_grace: bool,
     /// The pops that were parked in outcomes up to this number may take effect until that time.
     #[prost(uint64, tag = "7")]
     renewed_through: u64,
@@ -130,7 +130,7 @@ impl Session {
     }
 
     pub fn admit(&mut self, batch: &Batch, time: Time) -> Admission {
-        (self.last_heard, self.counters.is_reprieved) = (time, false);
+        (self.last_heard, self.counters.has_had_grace) = (time, false);
         while let Some(sent) = self.outbox.pop_front_if(|sent| sent.number <= batch.received) {
             self.outbox_bytes -= sent.replies.len();
         }
@@ -173,9 +173,9 @@ impl Session {
 
     /// Gives a silent session a second life, once. The silence may be a mere leap of the clocks,
     /// and its gateway in the middle of a batch.
-    pub fn reprieve(&mut self, time: Time) -> bool {
+    pub fn grant_grace(&mut self, time: Time) -> bool {
         self.last_heard = time;
-        !std::mem::replace(&mut self.counters.is_reprieved, true)
+        !std::mem::replace(&mut self.counters.has_had_grace, true)
     }
 
     /// Takes no more ops until the gateway has seen everything posted so far.

@@ -18,7 +18,7 @@ use super::dismissals::Dismissals;
 use super::link::{Arrival, Fault, Link};
 use super::{End, Event, LinkId};
 use crate::net::frame::Outbox;
-use crate::net::hello::{Identity, Kind, Route};
+use crate::net::hello::{Channel, Identity, Kind};
 use crate::net::{ReadBuffer, Resolver, Socket};
 use crate::poller::Source;
 
@@ -42,7 +42,7 @@ pub struct Table {
     writes: Vec<LinkId>,
     events: VecDeque<Event>,
     /// Scratch space, empty between calls.
-    arrivals: Vec<(Route, Arrival)>,
+    arrivals: Vec<(Channel, Arrival)>,
     /// When each complaint was last logged: a refused node dials several times a second.
     complaints: HashMap<String, Duration>,
     dismissals: Dismissals,
@@ -75,7 +75,7 @@ impl Table {
         let tls = self.identity.tls.as_ref().map(|tls| tls.accept()).transpose()?;
         let id = self.new_id();
         self.insert(id, Link::accepted(Socket::new(stream, tls)?, now))?;
-        self.strangers.retain(|id| self.links.get(id).is_some_and(|link| link.route.is_none()));
+        self.strangers.retain(|id| self.links.get(id).is_some_and(|link| link.channel.is_none()));
         self.strangers.push_back(id);
         if self.strangers.len() > STRANGERS_MAX {
             self.close(self.strangers[0]);
@@ -83,8 +83,8 @@ impl Table {
         Ok(())
     }
 
-    pub fn dial(&mut self, now: Duration, id: LinkId, route: Route) {
-        self.connect(now, End { id, route, dialled: true }, now);
+    pub fn dial(&mut self, now: Duration, id: LinkId, channel: Channel) {
+        self.connect(now, End { id, channel, dialled: true }, now);
     }
 
     pub fn new_id(&mut self) -> LinkId {
@@ -94,7 +94,7 @@ impl Table {
 
     fn connect(&mut self, now: Duration, end: End, since: Duration) {
         let identity = self.identity.clone();
-        let name = identity.config.dial_address(identity.me, end.route.node);
+        let name = identity.config.dial_address(identity.me, end.channel.node);
         match self.resolver.get(name) {
             Some(address) => {
                 if let Err(error) = self.connect_to(now, end, address) {
@@ -114,9 +114,9 @@ impl Table {
 
     fn connect_to(&mut self, now: Duration, end: End, address: SocketAddr) -> io::Result<()> {
         let Identity { config, tls, .. } = &*self.identity;
-        let tls = tls.as_ref().map(|tls| tls.dial(config, end.route.node)).transpose()?;
+        let tls = tls.as_ref().map(|tls| tls.dial(config, end.channel.node)).transpose()?;
         let socket = Socket::new(TcpStream::connect(address)?, tls)?;
-        self.insert(end.id, Link::dialled(socket, now, &self.identity, end.route))
+        self.insert(end.id, Link::dialled(socket, now, &self.identity, end.channel))
     }
 
     fn insert(&mut self, id: LinkId, mut link: Link) -> io::Result<()> {
@@ -141,12 +141,14 @@ impl Table {
 
     /// Drops a link over which something senseless came, and logs why. Its last event is `Down`.
     pub fn reject(&mut self, now: Duration, id: LinkId, why: impl ToString) {
-        let Some(&Link { route: Some(route), dialled, .. }) = self.links.get(&id) else { return };
-        let name = self.identity.config.nodes[route.node].name.clone();
+        let Some(&Link { channel: Some(channel), dialled, .. }) = self.links.get(&id) else {
+            return;
+        };
+        let name = self.identity.config.nodes[channel.node].name.clone();
         let why = why.to_string();
         self.complain(now, &name, &why);
         self.close(id);
-        self.events.push_front(Event::Down(End { id, route, dialled }, why));
+        self.events.push_front(Event::Down(End { id, channel, dialled }, why));
     }
 
     /// Queues one frame, if the link still exists.
@@ -194,14 +196,14 @@ impl Table {
                 continue;
             }
             link.in_reads = false;
-            let result = link.read(now, &self.identity, buffer, |route, arrival| {
-                arrivals.push((route, arrival));
+            let result = link.read(now, &self.identity, buffer, |channel, arrival| {
+                arrivals.push((channel, arrival));
             });
             requests += if brings_requests { arrivals.len() } else { 0 };
-            self.events.extend(arrivals.drain(..).map(|(route, arrival)| match arrival {
-                Arrival::Up => Event::Up(End { id, route, dialled }),
-                Arrival::Progress => Event::Progress(End { id, route, dialled }),
-                Arrival::Frame(frame) => Event::Frame(End { id, route, dialled }, frame),
+            self.events.extend(arrivals.drain(..).map(|(channel, arrival)| match arrival {
+                Arrival::Up => Event::Up(End { id, channel, dialled }),
+                Arrival::Progress => Event::Progress(End { id, channel, dialled }),
+                Arrival::Frame(frame) => Event::Frame(End { id, channel, dialled }, frame),
             }));
             self.settle(now, id, result);
         }
@@ -227,9 +229,9 @@ impl Table {
 
     fn hand_over(&mut self, id: LinkId) {
         let link = self.links.remove(&id).expect("the caller found it");
-        let route = link.route.expect("it was admitted");
+        let channel = link.channel.expect("it was admitted");
         match link.socket.into_blocking(&self.registry) {
-            Ok(stream) => self.events.push_back(Event::Transfer(route, Box::new(stream))),
+            Ok(stream) => self.events.push_back(Event::Transfer(channel, Box::new(stream))),
             Err(error) => debug!(%error, "lost a transfer link"),
         }
     }
@@ -243,12 +245,12 @@ impl Table {
         let mut outcomes = Vec::new();
         for (&id, link) in &mut self.links {
             // Most links are idle gateway links, which have no deadline.
-            let is_gateway = link.route.is_some_and(|route| route.kind == Kind::Gateway);
+            let is_gateway = link.channel.is_some_and(|channel| channel.kind == Kind::Gateway);
             if is_gateway && link.is_up() && link.queued_bytes() == 0 {
                 continue;
             }
-            let round_trip = link.route.and_then(|route| {
-                config.round_trip(&config.nodes[*me].region, &config.nodes[route.node].region)
+            let round_trip = link.channel.and_then(|channel| {
+                config.round_trip(&config.nodes[*me].region, &config.nodes[channel.node].region)
             });
             let result = link.tick(now, round_trip.unwrap_or_default());
             if result.is_err() || link.wants_write() {
@@ -269,9 +271,9 @@ impl Table {
 
     fn fail(&mut self, now: Duration, id: LinkId, fault: Fault) {
         let Some(link) = self.links.remove(&id) else { return };
-        let (route, dialled, was_up) = (link.route, link.dialled, link.is_up());
-        let peer = match route {
-            Some(route) => self.identity.config.nodes[route.node].name.clone(),
+        let (channel, dialled, was_up) = (link.channel, link.dialled, link.is_up());
+        let peer = match channel {
+            Some(channel) => self.identity.config.nodes[channel.node].name.clone(),
             None => link.socket.peer_address().map_or("?".into(), |from| from.ip().to_string()),
         };
         let why = match fault {
@@ -279,7 +281,8 @@ impl Table {
                 let why = "its cluster file gives this node a later `generation`. If this machine \
                            is to stay, give it that generation or a higher one in every file";
                 self.complain(now, &peer, why);
-                let region = route.map(|route| &self.identity.config.nodes[route.node].region);
+                let region =
+                    channel.map(|channel| &self.identity.config.nodes[channel.node].region);
                 if region.is_some_and(|region| self.dismissals.note(now, region)) {
                     self.events.push_back(Event::Replaced);
                 }
@@ -292,13 +295,13 @@ impl Table {
                 why
             }
             Fault::Lost(why) => {
-                debug!(peer, ?route, why, "lost a link");
+                debug!(peer, ?channel, why, "lost a link");
                 link.socket.abort();
                 why
             }
         };
-        if let Some(route) = route.filter(|_| dialled || was_up) {
-            self.events.push_back(Event::Down(End { id, route, dialled }, why));
+        if let Some(channel) = channel.filter(|_| dialled || was_up) {
+            self.events.push_back(Event::Down(End { id, channel, dialled }, why));
         }
     }
 

@@ -49,9 +49,9 @@ impl Side {
         Side { poll, links, events: Vec::new() }
     }
 
-    fn dial(&mut self, route: Route) -> LinkId {
+    fn dial(&mut self, channel: Channel) -> LinkId {
         let id = self.links.new_id();
-        self.links.dial(Duration::ZERO, id, route);
+        self.links.dial(Duration::ZERO, id, channel);
         id
     }
 
@@ -107,7 +107,7 @@ impl Rig {
     }
 
     fn connect(&mut self, kind: Kind) -> LinkId {
-        let id = self.a.dial(Route { kind, shard: ShardId(0), node: B });
+        let id = self.a.dial(Channel { kind, shard: ShardId(0), node: B });
         self.run_until(|rig| matches!(rig.b.events[..], [Event::Up(_)]));
         id
     }
@@ -116,7 +116,7 @@ impl Rig {
     fn refusals_of(&mut self, stranger: Identity) -> String {
         self.a = Side::new(stranger);
         for kind in KINDS {
-            self.a.dial(Route { kind, shard: ShardId(0), node: B });
+            self.a.dial(Channel { kind, shard: ShardId(0), node: B });
         }
         self.run_until(|rig| rig.a.events.len() == KINDS.len() && rig.b.links.links.is_empty());
         assert!(self.a.events.iter().all(|event| matches!(event, Event::Down(..))));
@@ -141,7 +141,9 @@ fn frames_arrive_whole_and_in_order() {
         });
         rig.run_until(|rig| rig.b.events.len() == 1 + sent.len());
         for (event, body) in rig.b.events[1..].iter().zip(&sent) {
-            assert!(matches!(event, Event::Frame(end, got) if end.route.node == A && got == body));
+            assert!(
+                matches!(event, Event::Frame(end, got) if end.channel.node == A && got == body)
+            );
         }
     }
 }
@@ -151,7 +153,7 @@ fn a_flood_from_gateways_is_read_over_several_turns_and_holds_up_no_peer() {
     let mut rig = Rig::new(false);
     let kinds = [[Kind::Gateway; 8].as_slice(), &[Kind::Live]].concat();
     let ids = Vec::from_iter(
-        kinds.iter().map(|&kind| rig.a.dial(Route { kind, shard: ShardId(0), node: B })),
+        kinds.iter().map(|&kind| rig.a.dial(Channel { kind, shard: ShardId(0), node: B })),
     );
     let is_up = |side: &Side| side.events.len() == kinds.len();
     rig.run_until(|rig| is_up(&rig.a) && is_up(&rig.b));
@@ -164,7 +166,8 @@ fn a_flood_from_gateways_is_read_over_several_turns_and_holds_up_no_peer() {
     rig.a.turn();
     rig.b.turn();
     let count = |kind| {
-        let is_of_kind = |it: &&Event| matches!(it, Event::Frame(end, _) if end.route.kind == kind);
+        let is_of_kind =
+            |it: &&Event| matches!(it, Event::Frame(end, _) if end.channel.kind == kind);
         rig.b.events.iter().filter(is_of_kind).count()
     };
     assert_eq!([count(Kind::Gateway), count(Kind::Live)], [REQUESTS_MAX; 2]);
@@ -266,9 +269,9 @@ fn a_certificate_counts_only_for_its_own_node_and_cluster() {
 #[test]
 fn a_hello_must_fit_the_placement() {
     let rig = Rig::new(false);
-    let good = rig.a.links.identity.hello(Route { kind: Kind::Live, shard: ShardId(0), node: B });
+    let good = rig.a.links.identity.hello(Channel { kind: Kind::Live, shard: ShardId(0), node: B });
     let judge = |hello: Hello| rig.b.links.identity.admit(&hello.encode_to_vec(), None);
-    assert_eq!(judge(good.clone()), Ok(Route { kind: Kind::Live, shard: ShardId(0), node: A }));
+    assert_eq!(judge(good.clone()), Ok(Channel { kind: Kind::Live, shard: ShardId(0), node: A }));
     for (hello, why) in [
         (Hello { version: 99, ..good.clone() }, "upgrade the older node"),
         (Hello { to: "c".into(), ..good.clone() }, "this is b, not c"),
@@ -304,8 +307,8 @@ fn fuzzed_openings_never_harm_the_acceptor() {
     let mut rig = Rig::new(false);
     let address = rig.listener.local_addr().unwrap();
     arbtest::arbtest(|random| {
-        let route = Route { kind: *random.choose(&KINDS)?, shard: ShardId(0), node: B };
-        let mut hello = rig.a.links.identity.hello(route).encode_to_vec();
+        let channel = Channel { kind: *random.choose(&KINDS)?, shard: ShardId(0), node: B };
+        let mut hello = rig.a.links.identity.hello(channel).encode_to_vec();
         let mut mutate = |bytes: &mut Vec<u8>| {
             while random.ratio(1, 2)? && !random.is_empty() {
                 let at = random.choose_index(bytes.len())?;

@@ -11,7 +11,7 @@ use order::Time;
 use crate::{Replica, Snapshot};
 
 #[derive(Default)]
-pub struct Moments {
+pub struct TimedSnapshots {
     awaited: BTreeSet<Time>,
     settled: Vec<(Time, Option<Snapshot>)>,
 }
@@ -20,33 +20,33 @@ impl Replica {
     /// Asks for the state that holds exactly the envelopes up to `time`.
     pub fn snapshot_at(&mut self, time: Time) {
         if time <= self.order.applied_time() {
-            self.moments.settled.push((time, None));
+            self.timed_snapshots.settled.push((time, None));
         } else {
-            self.moments.awaited.insert(time);
+            self.timed_snapshots.awaited.insert(time);
         }
     }
 
     /// Answers [`Replica::snapshot_at`]: `None` for a time that had passed, or was jumped over.
     pub fn poll_snapshot(&mut self) -> Option<(Time, Option<Snapshot>)> {
-        self.moments.settled.pop()
+        self.timed_snapshots.settled.pop()
     }
 
     /// Call this before each envelope is applied.
-    pub(crate) fn meet_moments(&mut self) {
-        self.settle_moments(|replica| Some(replica.snapshot()));
+    pub(crate) fn take_due_snapshots(&mut self) {
+        self.answer_due_snapshots(|replica| Some(replica.snapshot()));
     }
 
     /// Call this after a jump.
-    pub(crate) fn skip_moments(&mut self) {
-        self.settle_moments(|_| None);
+    pub(crate) fn skip_due_snapshots(&mut self) {
+        self.answer_due_snapshots(|_| None);
     }
 
-    fn settle_moments(&mut self, snapshot: impl Fn(&Self) -> Option<Snapshot>) {
-        while let Some(&time) = self.moments.awaited.first()
+    fn answer_due_snapshots(&mut self, snapshot: impl Fn(&Self) -> Option<Snapshot>) {
+        while let Some(&time) = self.timed_snapshots.awaited.first()
             && time <= self.order.applied_time()
         {
-            self.moments.awaited.remove(&time);
-            self.moments.settled.push((time, snapshot(self)));
+            self.timed_snapshots.awaited.remove(&time);
+            self.timed_snapshots.settled.push((time, snapshot(self)));
         }
     }
 }
