@@ -29,7 +29,7 @@ var (
 	shards   = flag.Int("shards", 3, "shards, each with a node in each of four regions")
 	scale    = flag.Int("scale", 1, "multiplies the sessions")
 	port     = flag.Int("port", 0, "the cluster's first port, or 0 for any free ones")
-	faults   = flag.String("faults", strings.Join(cluster.FaultNames(), ","), "the faults to draw from, or none, or "+cluster.RollBack+" to see the audit fail")
+	faults   = flag.String("faults", strings.Join(cluster.FaultNames(), ","), "the faults to draw from, or none, or "+cluster.RollBack+" or "+cluster.WrongClocks+" to see the audit fail")
 	rtt      = flag.String("rtt", "60,80,150,140,100,150", "the round trips, as for waybill local up")
 	setting  = flag.String("set", "", "more lines for the cluster file, with ; between them")
 	flushing = flag.Bool("flush", false, "run FLUSHALL all the time, with the only load that can be judged beside it")
@@ -62,7 +62,7 @@ func audit() (passed bool, err error) {
 		names = strings.Split(*faults, ",")
 	}
 	for _, name := range names {
-		if name != cluster.RollBack && !slices.Contains(cluster.FaultNames(), name) {
+		if !cluster.IsFatal(name) && !slices.Contains(cluster.FaultNames(), name) {
 			return false, fmt.Errorf("there is no fault called %q", name)
 		}
 	}

@@ -44,7 +44,9 @@ func (s *session) anyRead() *record.Op {
 	case 0:
 		return command("GET", s.chainKey(0))
 	case 1:
-		return command("MGET", s.chainKey(0), s.chainKey(0), s.chainKey(0), s.chainKey(0))
+		if s.style != routed { // A cluster client refuses an MGET across slots, or splits it.
+			return command("MGET", s.chainKey(0), s.chainKey(0), s.chainKey(0), s.chainKey(0))
+		}
 	}
 	return command("STRLEN", s.chainKey(0))
 }
@@ -115,7 +117,7 @@ func (s *session) pipelineAcrossShards() {
 			ops[index] = s.anyRead()
 		case s.chance(onces):
 			ops[index] = s.once(s.anyAppend())
-		case s.chance(8):
+		case s.chance(8) && s.style != routed:
 			ops[index] = s.transaction(s.chainPair(2))
 		default:
 			ops[index] = s.anyAppend()

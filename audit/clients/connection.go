@@ -38,8 +38,13 @@ type connection struct {
 func connect(recorder *record.Recorder, node cluster.Node, name string, mode record.Mode, protocol int) *connection {
 	var dialled atomic.Bool
 	c := &connection{node: node, mode: mode, opened: recorder.Now()}
+	address := node.Addr
+	// A strict pipeline is never redirected, so either address must serve it.
+	if mode == record.Unrouted || mode.IsStrict() && rand.IntN(3) == 0 {
+		address = node.ClusterAddr
+	}
 	c.client = redis.NewClient(&redis.Options{
-		Addr: node.Addr, ClientName: name, Protocol: protocol,
+		Addr: address, ClientName: name, Protocol: protocol,
 		MaxRetries: -1, DialerRetries: 1, PoolSize: 1,
 		ReadTimeout: -1, WriteTimeout: -1, ContextTimeoutEnabled: true,
 		MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
@@ -59,6 +64,7 @@ func connect(recorder *record.Recorder, node cluster.Node, name string, mode rec
 	c.conn = c.client.Conn()
 	greeting := map[record.Mode][]string{
 		record.Plain:          {"PING"},
+		record.Unrouted:       {"PING"},
 		record.Trickled:       {"PING"},
 		record.StrictTrickled: {"PING"},
 		record.Dripped:        {"PING"},
@@ -123,13 +129,7 @@ func (c *connection) exchange(patience time.Duration, ops ...*record.Op) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	pipeline := c.conn.Pipeline()
-	queue := func(words ...string) *redis.Cmd {
-		args := make([]any, len(words))
-		for index, word := range words {
-			args[index] = word
-		}
-		return pipeline.Do(ctx, args...)
-	}
+	queue := func(words ...string) *redis.Cmd { return pipeline.Do(ctx, arguments(words)...) }
 	if c.mode.IsStrict() {
 		queue("WB.WRITES", "STRICT")
 	}
@@ -141,27 +141,39 @@ func (c *connection) exchange(patience time.Duration, ops ...*record.Op) {
 				queue(queued...)
 			}
 		}
-		if op.Once != "" {
-			results[index] = queue(append([]string{"WB.ONCE", op.Once}, op.Args...)...)
-		} else {
-			results[index] = queue(op.Args...)
-		}
+		results[index] = queue(op.Words()...)
 	}
 	_, _ = pipeline.Exec(ctx) // Each command has its own error.
 	for index, result := range results {
-		var fromServer redis.Error
-		switch err := result.Err(); {
-		case err == nil || errors.Is(err, redis.Nil):
-			ops[index].Reply = plain(result.Val())
-		case errors.As(err, &fromServer):
-			ops[index].Error = err.Error()
-		case result.Val() != nil:
-			// It was answered before the connection broke.
-			ops[index].Reply, c.broken = plain(result.Val()), true
-		default:
-			ops[index].Error, c.broken = record.Broken+err.Error(), true
-		}
+		c.broken = !takeResult(ops[index], result) || c.broken
 	}
+}
+
+func arguments(words []string) []any {
+	args := make([]any, len(words))
+	for index, word := range words {
+		args[index] = word
+	}
+	return args
+}
+
+// takeResult fills in the op's reply or error, and says whether the connection is still sound.
+func takeResult(op *record.Op, result *redis.Cmd) bool {
+	var fromServer redis.Error
+	switch err := result.Err(); {
+	case err == nil || errors.Is(err, redis.Nil):
+		op.Reply = plain(result.Val())
+	case errors.As(err, &fromServer):
+		op.Error = fromServer.Error()
+	case result.Val() != nil:
+		// It was answered before the connection broke.
+		op.Reply = plain(result.Val())
+		return false
+	default:
+		op.Error = record.Broken + err.Error()
+		return false
+	}
+	return true
 }
 
 func plain(reply any) any {

@@ -4,10 +4,13 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 
 	"waybill/audit/cluster"
 	"waybill/audit/record"
@@ -17,6 +20,7 @@ import (
 type Load struct {
 	recorder *record.Recorder
 	nodes    []cluster.Node
+	routers  map[string]*redis.ClusterClient
 	seed     uint64
 	group    sync.WaitGroup
 
@@ -34,6 +38,8 @@ type role struct {
 }
 
 var writingStyles = []style{steady, roaming, pooled, hopping, hopping}
+
+var clusterStyles = []style{routed, unrouted}
 
 var roles = []role{
 	{(*session).mix, 8, writingStyles},
@@ -60,10 +66,23 @@ var roles = []role{
 	{(*session).scan, 1, []style{roaming}},
 	{(*session).takeTurns, 1, []style{steady}},
 	{(*session).watchExpiry, 2, []style{steady, roaming, hopping}},
+	{(*session).mix, 8, []style{unrouted}},
+	{(*session).pipelineAcrossShards, 6, clusterStyles},
+	{(*session).hopAcrossShards, 8, clusterStyles},
+	{(*session).writeOneSlot, 6, clusterStyles},
+	{(*session).readBack, 6, clusterStyles},
+	{(*session).read, 4, clusterStyles},
+	{(*session).produce, 2, clusterStyles},
+	{(*session).work, 6, clusterStyles},
+	{(*session).small, 2, clusterStyles},
+	{(*session).scanMasters, 2, []style{routed}},
 	{(*session).fillShard, 1, []style{steady}},
 	{(*session).outrunDisk, 1, []style{steady}},
 	{(*session).addBallast, 2, []style{steady}},
 }
+
+// rudeRoles hang up on purpose, so a calm run leaves them out.
+var rudeRoles = []role{{(*session).requeueLostPop, 8, []style{roaming}}}
 
 // flushingRoles run instead of the others, whose judges need keys that last.
 var flushingRoles = []role{
@@ -82,11 +101,13 @@ type Options struct {
 
 // Start writes the fixed keys, and then runs the sessions until ctx ends.
 func Start(ctx context.Context, recorder *record.Recorder, nodes []cluster.Node, options Options) *Load {
-	load := &Load{recorder: recorder, nodes: nodes, seed: options.Seed}
+	load := &Load{recorder: recorder, nodes: nodes, routers: newRouters(nodes), seed: options.Seed}
 	load.newSession(steady).writeFixedKeys()
 	cast := roles
 	if options.Flushing {
 		cast = flushingRoles
+	} else if !options.Calm {
+		cast = slices.Concat(roles, rudeRoles)
 	}
 	for _, role := range cast {
 		for _, style := range role.styles {

@@ -98,6 +98,25 @@ func (s *session) sweepLedgers() {
 	s.rest(500 * time.Millisecond)
 }
 
+// requeueLostPop hangs up on a WB.ONCE pop, requeues its item from the ledger, and then repeats it.
+func (s *session) requeueLostPop() {
+	key := fmt.Sprintf("%c{r%d}", record.Requeued, s.next())
+	if s.send(command("RPUSH", key, "item")).Error != "" {
+		return
+	}
+	worker := s.newSession(impatient)
+	pop := worker.send(s.once(command("LPOP", key)))
+	worker.hangUp()
+	for tries := 0; pop.Broke() && tries < 12; tries++ {
+		time.Sleep(500 * time.Millisecond)
+		for _, entry := range record.Ledger(s.send(command("WB.UNCLAIMED", key)).Reply) {
+			s.send(command("WB.REQUEUE", key, entry.ID))
+			s.insist(s.send(&record.Op{Args: pop.Args, Once: pop.Once}))
+			return
+		}
+	}
+}
+
 // giveUpWaiting parks on a list of its own until the timeout, which in an outage leaves the pop in
 // doubt. It writes elsewhere, looks at the list, and tempts the pop with an item. The push is held,
 // so that it lands as the outage ends.

@@ -27,6 +27,8 @@ const (
 	streaming                    // sends its pipelines a little at a time
 	strictStreaming              // the same, with strict pipelines
 	dripping                     // sends one command at a time, without waiting
+	routed                       // a cluster client, in any region for each pipeline
+	unrouted                     // as hopping, but on the cluster addresses
 	impatient                    // hangs up in the middle of commands
 )
 
@@ -96,6 +98,9 @@ func (s *session) hop() bool {
 	node := s.anyNode()
 	index := slices.IndexFunc(s.open, func(c *connection) bool { return c.node.Name == node.Name })
 	if index < 0 {
+		if s.style == unrouted {
+			return s.add(node, record.Unrouted)
+		}
 		return s.add(node, record.Plain)
 	}
 	s.current = s.open[index]
@@ -107,7 +112,7 @@ func (s *session) choose() bool {
 	if s.style == roaming && s.chance(30) || s.random.IntN(1000) == 0 {
 		s.hangUp()
 	}
-	if s.style == hopping {
+	if s.style == hopping || s.style == unrouted {
 		return s.hop()
 	}
 	if s.current == nil {
@@ -120,6 +125,9 @@ func (s *session) choose() bool {
 
 // send runs a pipeline wherever the session's style leads, and returns its last op.
 func (s *session) send(ops ...*record.Op) *record.Op {
+	if s.style == routed {
+		return s.sendRouted(ops)
+	}
 	for !s.choose() {
 		if s.abandoned.Load() {
 			return &record.Op{Error: record.Broken + "never sent"}

@@ -17,6 +17,7 @@ var Regions = []string{"us-east", "us-west", "eu", "ap"}
 
 type Node struct {
 	Name, Region, Addr string
+	ClusterAddr        string `json:"cluster_addr"`
 	Pid                int
 }
 
@@ -29,11 +30,14 @@ type Cluster struct {
 // Up starts a cluster in dir, passing options on to `waybill local up`.
 func Up(program, dir string, shards int, options []string) (*Cluster, error) {
 	c := &Cluster{Program: program, Dir: dir, Shards: shards}
-	args := append([]string{"local", "up", "--dir", dir, "--detach", "--shards", fmt.Sprint(shards)}, options...)
+	wrapper, err := wrapProgram(program, c.clockFolder())
+	if err != nil {
+		return nil, err
+	}
+	args := append([]string{"local", "up", "--dir", dir, "--detach", "--program", wrapper, "--shards", fmt.Sprint(shards)}, options...)
 	if _, err := c.run(args...); err != nil {
 		return nil, err
 	}
-	var err error
 	c.Nodes, err = c.currentNodes()
 	return c, err
 }

@@ -14,8 +14,9 @@ import (
 	"waybill/audit/record"
 )
 
-// Nemesis strikes from three independent strands, so faults overlap: one breaks the network, one
-// breaks nodes at random, and one lies in wait for a seal, a checkpoint or a catch-up.
+// Nemesis strikes from four independent strands, so faults overlap: one breaks the network, one
+// breaks nodes at random, one lies in wait for a seal, a checkpoint or a catch-up, and one sets
+// wall clocks wrong.
 type Nemesis struct {
 	cluster  *Cluster
 	recorder *record.Recorder
@@ -34,15 +35,18 @@ type strand struct {
 
 type faults map[string]func(*strand)
 
-var strands = []faults{networkFaults, nodeFaults, ambushes}
+var strands = []faults{networkFaults, nodeFaults, ambushes, clockFaults}
 
 // FaultNames lists the faults under which the promises must hold.
 func FaultNames() (names []string) {
 	for _, table := range strands {
 		names = append(names, slices.Sorted(maps.Keys(table))...)
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return name == RollBack })
+	return slices.DeleteFunc(names, IsFatal)
 }
+
+// IsFatal says whether the fault goes beyond the promises, and so must make the audit fail.
+func IsFatal(name string) bool { return name == RollBack || name == WrongClocks }
 
 // Strike runs the named faults until ctx ends, and returns once all are mended.
 func Strike(ctx context.Context, c *Cluster, recorder *record.Recorder, seed uint64, names []string, journal io.Writer) {

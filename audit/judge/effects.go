@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"fmt"
 	"math"
 	"reflect"
 	"slices"
@@ -83,11 +84,12 @@ func (c *court) addAttempt(e *effect, op *record.Op, index int) {
 }
 
 func (c *court) judgeErrors() {
+	touched := c.ledgersTouched()
 	for _, op := range c.Ops {
 		if op.Error != "" {
 			c.Evidence[Errors]++
 		}
-		if op.Outcome() == record.Unexpected {
+		if op.Outcome() == record.Unexpected && !(isRevoked(op) && touched[op.Key()]) {
 			c.breach(Errors, "an error outside the contract", op)
 		}
 		if strings.HasPrefix(op.Error, "OOM") && !grows(op) {
@@ -126,6 +128,25 @@ func (c *court) judgeHoles() {
 	}
 }
 
+// judgeResends stands for a client that sends a whole pipeline again if its first reply is TRYAGAIN.
+// It judges those that left in one write, on one connection.
+func (c *court) judgeResends() {
+	for _, batch := range c.batches {
+		first := batch[0]
+		if !strings.HasPrefix(first.Error, "TRYAGAIN") || first.Queued != nil || first.Mode == record.Routed ||
+			first.Mode.Trickles() || first.Mode.IsStrict() || !slices.ContainsFunc(batch[1:], (*record.Op).IsWrite) {
+			continue
+		}
+		c.Evidence[Resends]++
+		for _, op := range batch[1:] {
+			e := c.of[op]
+			if op.IsWrite() && (op.Outcome() == record.Answered || c.applied[e] && e.live == 1 && e.Op == op) {
+				c.breach(Resends, "a write applied behind a first reply that invites a resend", first, op)
+			}
+		}
+	}
+}
+
 // judgeScans expects each session to walk the fixed keys from cursor 0 to cursor 0, again and again.
 func (c *court) judgeScans() {
 	found := map[int][]string{}
@@ -140,8 +161,8 @@ func (c *court) judgeScans() {
 		c.Evidence[Scan]++
 		keys := found[op.Session]
 		slices.Sort(keys)
-		if len(keys) != record.FixedKeys || len(slices.Compact(keys)) != record.FixedKeys {
-			c.breach(Scan, "a scan missed or repeated a key", op)
+		if distinct := len(slices.Compact(keys)); len(keys) != record.FixedKeys || distinct != record.FixedKeys {
+			c.breach(Scan, fmt.Sprintf("a scan returned %d keys, of which %d differ, for %d", len(keys), distinct, record.FixedKeys), op)
 		}
 		delete(found, op.Session)
 	}

@@ -30,6 +30,8 @@ const (
 	Atomic      Check = "atomic"
 	Watch       Check = "watch"
 	Once        Check = "once"
+	Revoked     Check = "revoked"
+	Resends     Check = "resends"
 	Refusals    Check = "refusals"
 	Errors      Check = "errors"
 	Hold        Check = "hold"
@@ -60,6 +62,8 @@ var checks = []struct {
 	{Atomic, "transactions"},
 	{Watch, "watched transactions that ran"},
 	{Once, "repeats answered"},
+	{Revoked, "repeats refused after a requeue"},
+	{Resends, "pipelines with writes behind a first TRYAGAIN"},
 	{Refusals, "refused writes looked for"},
 	{Errors, "errors"},
 	{Hold, "held writes that waited over 1.5 s"},
@@ -102,6 +106,8 @@ func Judge(history *record.History) *Report {
 	c.judgeQueues()
 	c.judgeSmallHistories()
 	c.judgeHoles()
+	c.judgeResends()
+	c.judgeRevokedPops()
 	c.judgeLatePops()
 	c.judgeFlushes()
 	c.judgeSerialOrder()

@@ -88,7 +88,11 @@ func parseCommand(op *record.Op, words []string) {
 }
 
 func parseReply(op *record.Op, reply string) {
-	if slices.Contains([]string{"TRYAGAIN", "OOM", "UNKNOWN", "ERR", "broken:"}, reply) {
+	if reply == "REVOKED" {
+		op.Error = "ERR its item has been requeued or dropped since"
+		return
+	}
+	if slices.Contains([]string{"TRYAGAIN", "OOM", "UNKNOWN", "ERR", "MOVED", "broken:"}, reply) {
 		op.Error = reply + " why"
 		return
 	}

@@ -175,10 +175,10 @@ var planted = []struct {
 		c1 = a
 		c2 = b`},
 	{"a hole after a refusal", NoHoles, `
-		1 0-1: APPEND c{1}x a -> TRYAGAIN; APPEND c{[2|1]}y b -> 6
+		1 0-1: STRLEN c0 -> 0; APPEND c{1}x a -> TRYAGAIN; APPEND c{[2|1]}y b -> 6
 		c{[2|1]}y = b`},
 	{"a hole across the slots of a strict pipeline", NoHoles, `
-		1 0-91 [held|strict]: APPEND c{1}x a -> TRYAGAIN; APPEND c{2}y b -> 6
+		1 0-91 [held|strict]: STRLEN c0 -> 0; APPEND c{1}x a -> TRYAGAIN; APPEND c{2}y b -> 6
 		c{2}y = b`},
 	{"a hole in a strict pipeline that came in pieces", NoHoles, `
 		1 0-1 [trickled|strict-trickled]: APPEND c1 a -> TRYAGAIN; APPEND c1 b -> 6
@@ -246,6 +246,26 @@ var planted = []struct {
 	{"a scan that repeats a key", Scan, `
 		1 0-1: SCAN 0 -> 7,` + fixedKeysBut0() + `
 		1 2-3: SCAN 7 -> 0,[f0|f1]`},
+	{"a repeat that gets a requeued item", Revoked, `
+		1 0-1: RPUSH r1 x -> 1
+		2 2-3: WB.ONCE id LPOP r1 -> broken:
+		1 4-5: WB.REQUEUE r1 1 -> 1
+		1 6-7: WB.ONCE id LPOP r1 -> [REVOKED|x]`},
+	{"a repeat that is refused for no reason", Errors, `
+		2 2-3: WB.ONCE id LPOP r1 -> broken:
+		1 4-5: WB.REQUEUE r1 1 -> [1|0]
+		1 6-7: WB.ONCE id LPOP r1 -> REVOKED`},
+	{"a first reply that invites a resend", Resends, `
+		1 0-1: APPEND c1 a -> [UNKNOWN|TRYAGAIN]; APPEND c2 b -> 6
+		c2 = b`},
+	{"a redirect on the plain address", Errors, `
+		1 0-1 [unrouted|]: APPEND c1 a -> MOVED`},
+	{"a redirected write that applied", Refusals, `
+		1 0-1 unrouted: APPEND c1 a -> MOVED
+		c1 = [|a]`},
+	{"a write that passes a redirected one", NoHoles, `
+		1 0-1 unrouted: APPEND c1 a -> MOVED; APPEND c1 b -> [MOVED|6]
+		c1 = [|b]`},
 	{"regions that differ", Recovery, `
 		1 0-1: APPEND c1 a -> 6
 		c1 = a

@@ -117,6 +117,7 @@ func (c *court) traceLedgers(all items) {
 	}
 	for _, e := range c.effects {
 		switch name := e.Args[0]; {
+		case e.Family() != record.Queue:
 		case name == "WB.UNCLAIMED":
 			for _, entry := range record.Ledger(e.Reply) {
 				if it := enter(e.Key(), entry); entry.State == "undelivered" {

@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"waybill/audit/record"
@@ -16,8 +17,26 @@ func (c *court) noteTimings() {
 	}
 	c.note("%d faults; %d commands: %d answered, %d refused, %d in doubt", len(c.Faults), len(c.Ops),
 		outcomes[record.Answered], outcomes[record.Refused], outcomes[record.InDoubt])
+	c.noteClusterAddresses()
 	c.noteSlowAnswers()
 	c.noteTurns()
+}
+
+func (c *court) noteClusterAddresses() {
+	for _, mode := range []record.Mode{record.Routed, record.Unrouted} {
+		sent, answered, moved := 0, 0, 0
+		for _, op := range c.Ops {
+			if op.Mode != mode {
+				continue
+			}
+			if sent++; op.Error == "" {
+				answered++
+			} else if strings.HasPrefix(op.Error, "MOVED") {
+				moved++
+			}
+		}
+		c.note("%s commands on the cluster addresses: %d, of which %d were answered and %d ended in MOVED", mode, sent, answered, moved)
+	}
 }
 
 func (c *court) noteSlowAnswers() {
@@ -26,7 +45,7 @@ func (c *court) noteSlowAnswers() {
 	writes := 0
 	for _, batch := range c.batches {
 		last := batch[len(batch)-1]
-		if !last.IsWrite() || last.Mode.Holds() || last.Mode.Trickles() || slices.ContainsFunc(batch, (*record.Op).Blocks) {
+		if !last.IsWrite() || last.Mode.Holds() || last.Mode == record.Routed || last.Mode.Trickles() || slices.ContainsFunc(batch, (*record.Op).Blocks) {
 			continue
 		}
 		if writes++; last.Return-last.Call > writeLimit+slack && !c.disturbed(last, "") {

@@ -18,6 +18,8 @@ const (
 	Turn = 't'
 	// Waiting keys are lists that see one blocking pop and one push.
 	Waiting = 'w'
+	// Requeued keys are lists whose one item is popped under WB.ONCE, lost, and requeued.
+	Requeued = 'r'
 	// Flushed keys are set once, just before or after a FLUSHALL in its pipeline.
 	Flushed = 'z'
 	// Fixed keys are written before the faults and never again.
@@ -49,6 +51,14 @@ func (op *Op) Key() string {
 		return ""
 	}
 	return op.Args[1]
+}
+
+// Words are the op as it is sent, apart from what a transaction queues.
+func (op *Op) Words() []string {
+	if op.Once != "" {
+		return append([]string{"WB.ONCE", op.Once}, op.Args...)
+	}
+	return op.Args
 }
 
 // Family is the first letter of the op's key, or 0.

@@ -66,6 +66,10 @@ const (
 	StrictTrickled Mode = "strict-trickled"
 	// Dripped is Trickled with one whole command in each piece.
 	Dripped Mode = "dripped"
+	// Routed is go-redis's cluster client, which chooses among the region's nodes and follows MOVED.
+	Routed Mode = "routed"
+	// Unrouted is a connection to a cluster address that sends any key, and takes MOVED for a refusal.
+	Unrouted Mode = "unrouted"
 )
 
 func (m Mode) IsStrict() bool { return m == Strict || m == StrictTrickled }
@@ -85,6 +89,14 @@ func (op *Op) Outcome() Outcome {
 		return Answered
 	case "TRYAGAIN", "OOM":
 		return Refused
+	case "ERR":
+		if op.Mode == Routed && strings.HasSuffix(op.Error, "since the scan began; start it again") {
+			return Refused
+		}
+	case "MOVED":
+		if op.Mode == Routed || op.Mode == Unrouted {
+			return Refused
+		}
 	case "UNKNOWN", strings.TrimSpace(Broken):
 		return InDoubt
 	}
