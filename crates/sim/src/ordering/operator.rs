@@ -42,6 +42,10 @@ pub enum Deed {
     Usurp,
     /// `trust-disk`, on disks that deserve it
     TrustDisk,
+    /// As `wrong-folder`, amid late messages. Three replicas may then stop until the stray is emptied
+    WrongFolderAmidLateMessages,
+    /// As `usurp`, but disks from before it may come back. One that retires its own machine is emptied
+    UsurpKeepingOldDisks,
 }
 
 /// Runs one seed, whose deeds are drawn from `deeds`. Returns the verdict and any trace.
@@ -54,6 +58,7 @@ pub fn run(seed: u64, options: Options, deeds: &[Deed]) -> (Result<Tally, Violat
         backups: Vec::new(),
         origin: None,
         abandoned: Vec::new(),
+        has_outdated_copies: Vec::new(),
     };
     let verdict = operator.play(deeds).map(|()| operator.adversary.tally());
     (verdict, operator.adversary.world.trace.unwrap_or_default())
@@ -67,6 +72,8 @@ struct Operator {
     origin: Option<Time>,
     /// Every lane's disk at the end of each earlier founding.
     abandoned: Vec<Vec<Disk>>,
+    /// The machines that may get a disk from before their generation was raised.
+    has_outdated_copies: Vec<usize>,
 }
 
 impl Operator {
@@ -130,6 +137,17 @@ impl Operator {
                 self.misplace(victim, disk, true)
             }
             Deed::Usurp => self.usurp(victim),
+            Deed::WrongFolderAmidLateMessages => {
+                let disk = self.disk_of_another_cluster(victim)?;
+                self.start_on(victim, disk, true)
+            }
+            Deed::UsurpKeepingOldDisks => {
+                let copies = self.adversary.backups[victim].clone();
+                self.usurp(victim)?;
+                self.adversary.backups[victim].extend(copies);
+                self.has_outdated_copies.push(victim);
+                Ok(())
+            }
             Deed::TrustDisk => self.restart_a_bare_majority(victim),
         }
     }
@@ -150,6 +168,7 @@ impl Operator {
         let disks = self.world().machines.iter().map(|machine| machine.disk.clone()).collect();
         self.abandoned.push(disks);
         self.origin = backup;
+        self.has_outdated_copies.clear();
         self.world().judge.begin_founding(backup.is_some());
         for index in 0..lanes {
             self.adversary.backups[index] = vec![Disk::default()];
@@ -189,13 +208,17 @@ impl Operator {
             // A late message can make a replica start over, which two of three cannot do alone.
             self.world().parked.retain(|(_, input)| !matches!(input, Input::Message { .. }));
         }
+        self.start_on(victim, disk, is_stray)?;
+        let others = Vec::from_iter((0..self.lanes()).filter(|&it| it != victim));
+        if self.lanes() >= 3 { self.demand_commits(&others) } else { self.check_no_one_retired() }
+    }
+
+    fn start_on(&mut self, victim: usize, disk: Disk, is_stray: bool) -> Result<(), Violation> {
         self.stop(victim);
         self.world().swap_disk(victim, disk);
         self.world().machines[victim].is_stray = is_stray;
         self.world().power_on(victim)?;
-        self.world().run_for(Duration::from_millis(300))?;
-        let others = Vec::from_iter((0..self.lanes()).filter(|&it| it != victim));
-        if self.lanes() >= 3 { self.demand_commits(&others) } else { self.check_no_one_retired() }
+        self.world().run_for(Duration::from_millis(300))
     }
 
     /// A disk of a shard that has been through more restarts than this one, at other addresses.
@@ -317,7 +340,14 @@ impl Operator {
         }
     }
 
-    fn check_no_one_retired(&self) -> Result<(), Violation> {
+    fn check_no_one_retired(&mut self) -> Result<(), Violation> {
+        for &machine in &self.has_outdated_copies {
+            let world = &mut self.adversary.world;
+            let has_old_disk = world.machines[machine].rebuilding;
+            if has_old_disk && world.order(machine).is_some_and(Order::is_retired) {
+                world.wipe(machine);
+            }
+        }
         let world = &self.adversary.world;
         let retired = |&it: &usize| world.order(it).is_some_and(Order::is_retired);
         let wronged = (0..self.lanes()).filter(retired).find(|&it| !world.machines[it].is_stray);
