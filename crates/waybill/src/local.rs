@@ -55,7 +55,7 @@ pub struct Up {
     /// Shards, each with one node in each region [default: as last time, or 1]
     #[arg(long, value_name = "N")]
     shards: Option<usize>,
-    /// The first of the 24 N + 6 ports to use, or 0 for any free ones [default: as last time, or 7000]
+    /// The first of the 28 N + 6 ports to use, or 0 for any free ones [default: as last time, or 7000]
     #[arg(long, value_name = "P")]
     port: Option<u16>,
     /// Round trips between regions: one number for all links (0 for no delay), six numbers (us-east
