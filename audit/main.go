@@ -89,7 +89,7 @@ func audit() (passed bool, err error) {
 }
 
 // settings make checkpoints, digests and full shards frequent. Most seeds also make nearly every return a slow
-// copy of state; the rest leave it to the log. Odd seeds give the gateway its own thread.
+// copy of state; the rest leave it to the log.
 func settings() []string {
 	options := []string{"--port", fmt.Sprint(*port), "--rtt", *rtt, "--jitter", "4",
 		"--set", `limits.max_memory = "32 MiB"`,

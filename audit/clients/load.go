@@ -66,6 +66,7 @@ var roles = []role{
 	{(*session).scan, 1, []style{roaming}},
 	{(*session).takeTurns, 1, []style{steady}},
 	{(*session).watchExpiry, 2, []style{steady, roaming, hopping}},
+	{(*session).watchLongExpiry, 4, []style{hopping}},
 	{(*session).mix, 8, []style{unrouted}},
 	{(*session).pipelineAcrossShards, 6, clusterStyles},
 	{(*session).hopAcrossShards, 8, clusterStyles},

@@ -132,8 +132,13 @@ func (s *session) flush() {
 }
 
 // watchExpiry sets a key for a while, as a lock would be, and reads it until after it should go.
-func (s *session) watchExpiry() {
-	key, life := fmt.Sprintf("%c%d", record.Expiring, s.next()), 500+s.random.IntN(3000)
+func (s *session) watchExpiry() { s.watchKey(500 + s.random.IntN(3000)) }
+
+// watchLongExpiry outlasts the pause with which the cluster's clock leaps, and so can notice a leap.
+func (s *session) watchLongExpiry() { s.watchKey(8000 + s.random.IntN(8000)) }
+
+func (s *session) watchKey(life int) {
+	key := fmt.Sprintf("%c%d", record.Expiring, s.next())
 	if s.send(command("SET", key, "held", "PX", fmt.Sprint(life))).Error != "" {
 		return
 	}

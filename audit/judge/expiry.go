@@ -9,8 +9,8 @@ import (
 // expirySlack allows for times that are rounded to a millisecond.
 const expirySlack = 2 * time.Millisecond
 
-// judgeExpiry expects each key to be set once, and then read by the same session. All nodes and the
-// recorder share one clock, so a key has no excuse to go early or late.
+// judgeExpiry expects each key to be set once, and then read by the same session. Most nodes share
+// the recorder's clock, so a key has no excuse to go early or late.
 func (c *court) judgeExpiry() {
 	sets, gone := map[string]*record.Op{}, map[string]*record.Op{}
 	var earliest, latest time.Duration
