@@ -27,7 +27,7 @@ pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     check_errors(history, model, plan)?;
     check_holes(history, model, plan)?;
     check_strict_pipelines(history, model)?;
-    check_holds(history, model)?;
+    check_holds(history)?;
     check_waits(history)?;
     check_retries(history, model)?;
     let steps = || history.trails.iter().flat_map(|trail| trail.values().flatten());
@@ -231,7 +231,7 @@ fn check_strict_pipelines(history: &History, model: &Model) -> Verdict {
 }
 
 /// Held writes wait out any fault, if they are strict or all in one shard.
-fn check_holds(history: &History, model: &Model) -> Verdict {
+fn check_holds(history: &History) -> Verdict {
     let mut is_covered = vec![history.trails.len() == 1; history.connections.len()];
     let mut has_failed = vec![false; history.connections.len()];
     for (id, call) in history.calls.iter().enumerate() {
@@ -246,7 +246,6 @@ fn check_holds(history: &History, model: &Model) -> Verdict {
         let node = history.node_of(call);
         let is_excused = *at + ANSWER_WITHIN >= call.sent + connection.hold
             || text.starts_with("OOM")
-            || model.is_revoked(id) && call.error_code() == Some("ERR")
             || connection.stopped_sending.is_some_and(|stopped| stopped <= *at)
             || history.leaves.iter().any(|&(left, since)| left == node && since <= *at)
             || matches!(call.ask, Ask::Once(..)) && call.error_code() == Some("UNKNOWN");

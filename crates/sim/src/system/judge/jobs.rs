@@ -47,7 +47,7 @@ pub fn check(history: &History, model: &Model) -> Verdict<u64> {
             let is_plain =
                 |call: &Call| !matches!(call.ask, Ask::Once(..)) && call.ask.timeout().is_none();
             let is_overdue = |it| is_plain(it) && is_later(history, it, LATE_AFTER + ARRIVAL_ERROR);
-            item.overdue += usize::from(!history.has_faults && calls().all(is_overdue));
+            item.overdue += usize::from(calls().all(is_overdue));
             (item.pops, item.last_pop) = (item.pops + 1, write);
         }
     }
