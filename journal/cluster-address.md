@@ -38,6 +38,12 @@ unguarded. Not every client knows where `WB.ONCE` has its key. And a strict pipe
 
 ## Commands that name no key
 
-A cluster client sends `DBSIZE` or `SCAN` to every master and adds up. A dead node's slots are divided among four neighbours, but
-shards cannot count part of themselves. So the neighbour that has the shard's first slot answers for all of it, and the sum is right.
+A cluster client sends `DBSIZE` or `SCAN` to every master and adds up. At first a neighbour answered for a dead node's shard. That
+was wrong: [the audit](audit.md#linearizable-reads-and-the-cluster-address) saw 3 of 652 scans leave out a shard with no error, and `FLUSHALL` could
+answer `OK` and leave a third of the keys. The client's list of masters was from the outage, and the neighbour had given the shard back.
+
+A node cannot see a client's list, so these commands are now refused while a home is away and for 30 s after it returns. A list that is
+older still gives a short answer. Refusing always would be exact, but would break every cluster client's `SCAN`. Flushing all shards from
+any node would delete more than the same command does in Redis.
+
 A cursor carries seven bits of a hash of the node's share, so that a scan fails, 127 times in 128, if the share has changed under it.

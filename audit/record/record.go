@@ -90,7 +90,7 @@ func (op *Op) Outcome() Outcome {
 	case "TRYAGAIN", "OOM":
 		return Refused
 	case "ERR":
-		if op.Mode == Routed && strings.HasSuffix(op.Error, "since the scan began; start it again") {
+		if op.Mode == Routed && op.Args[0] == "SCAN" && strings.Contains(op.Error, "answers may not add up") {
 			return Refused
 		}
 	case "MOVED":

@@ -54,6 +54,14 @@ fn await_slots(client: &mut Client, expected: &[(i64, u16)]) {
     eventually("the slots to be advertised", || (slots(client) == expected).then_some(()));
 }
 
+/// A lane may have opened only after the first cluster client came.
+fn await_settled(cluster: &TestCluster) {
+    for name in ["eu-0", "eu-1", "eu-2"] {
+        let mut client = connect(cluster, name);
+        eventually("a count", || client.call(&["DBSIZE"]).ok().filter(|it| !it.is_error()));
+    }
+}
+
 /// Returns the next cursor.
 fn scan_once(client: &mut Client, cursor: &str, pattern: &str, found: &mut Vec<String>) -> String {
     let mut page = items(call(client, &format!("SCAN {cursor} MATCH {pattern} COUNT 7")));
@@ -126,22 +134,19 @@ fn a_node_counts_the_commands_of_cluster_clients_that_it_forwards() {
 /// Jedis sends such a scan only to the node of the tag's slot, and other clients send it to all.
 #[test]
 fn a_tagged_pattern_is_answered_by_the_one_node_that_has_its_slot() {
-    let (cluster, mut client, homes) = start();
-    // In slot 9842, which is in the second half of shard 1.
+    let (cluster, mut client, _) = start();
+    // In slot 9842, which is in shard 1.
     let key = "{1}:job";
     assert_eq!(call(&mut cluster.client("us-east"), &format!("SET {key} 1")), Reply::OK);
-    cluster.kill("eu-1").unwrap();
-    let mut other = connect(&cluster, "eu-2");
-    let shared = [(0, homes[0].1), (5462, homes[2].1), (8193, homes[0].1), homes[2]];
-    await_slots(&mut client, &shared);
-    await_slots(&mut other, &shared);
+    let mut other = connect(&cluster, "eu-1");
+    await_settled(&cluster);
     let found = |client: &mut Client, pattern: &str| {
         let listed = items(call(client, &format!("KEYS {pattern}"))).len();
         let scanned = scan(client, pattern).len();
         assert_eq!(listed, scanned);
         listed
     };
-    assert_eq!([found(&mut client, "{1}*"), found(&mut other, "{1}*")], [1, 0]);
+    assert_eq!([found(&mut client, "{1}*"), found(&mut other, "{1}*")], [0, 1]);
     assert_eq!([found(&mut client, "*{1}*"), found(&mut other, "*{1}*")], [0, 1]);
 }
 
@@ -163,39 +168,50 @@ fn neighbours_share_the_slots_of_a_paused_node_and_give_them_back() {
 }
 
 #[test]
-fn the_nodes_answers_about_all_keys_add_up_with_or_without_a_dead_node() {
-    let (cluster, mut client, homes) = start();
+fn the_nodes_answers_about_all_keys_add_up() {
+    let (cluster, mut client, _) = start();
     let mut plain = cluster.client("us-east");
     let all = BTreeSet::from_iter((0..100).map(|number| format!("key:{number}")));
     all.iter().for_each(|key| plain.queue(&["SET", key, "1"]));
     plain.flush().unwrap();
     all.iter().for_each(|_| assert_eq!(plain.receive().unwrap(), Reply::OK));
-    let assert_add_up = |names: &[&str]| {
-        let (mut scanned, mut listed, mut counted) = (Vec::new(), Vec::new(), 0);
-        for name in names {
-            let client = &mut connect(&cluster, name);
-            scanned.extend(scan(client, "*"));
-            listed.extend(items(call(client, "KEYS *")).iter().map(text));
-            let Reply::Integer(count) = call(client, "DBSIZE") else { panic!("no count") };
-            counted += count;
-        }
-        assert_eq!([scanned.len(), listed.len(), counted as usize], [all.len(); 3]);
-        assert_eq!([scanned, listed].map(BTreeSet::from_iter), [all.clone(), all.clone()]);
-    };
-    assert_add_up(&["eu-0", "eu-1", "eu-2"]);
-
-    let mut stand_in = connect(&cluster, "eu-2");
-    let cursor = scan_once(&mut stand_in, "0", "*", &mut Vec::new());
-    cluster.kill("eu-1").unwrap();
-    let shared = [(0, homes[0].1), (5462, homes[2].1), (8193, homes[0].1), homes[2]];
-    await_slots(&mut client, &shared);
-    await_slots(&mut stand_in, &shared);
-    assert!(call(&mut stand_in, &format!("SCAN {cursor}")).is_error());
-    assert_add_up(&["eu-0", "eu-2"]);
+    await_settled(&cluster);
+    let (mut scanned, mut listed, mut counted) = (Vec::new(), Vec::new(), 0);
+    for name in ["eu-0", "eu-1", "eu-2"] {
+        let client = &mut connect(&cluster, name);
+        scanned.extend(scan(client, "*"));
+        listed.extend(items(call(client, "KEYS *")).iter().map(text));
+        let Reply::Integer(count) = call(client, "DBSIZE") else { panic!("no count") };
+        counted += count;
+    }
+    assert_eq!([scanned.len(), listed.len(), counted as usize], [all.len(); 3]);
+    assert_eq!([scanned, listed].map(BTreeSet::from_iter), [all.clone(), all.clone()]);
 
     let Reply::Integer(own) = call(&mut client, "DBSIZE") else { panic!("no count") };
     assert_eq!(call(&mut client, "FLUSHALL"), Reply::OK);
     assert_eq!(call(&mut plain, "DBSIZE"), Reply::Integer(100 - own));
+}
+
+/// A client that learnt of the masters during the outage would leave out the shard of eu-1.
+#[test]
+fn commands_about_all_keys_are_refused_while_a_node_is_away_and_just_after() {
+    let (cluster, mut client, homes) = start();
+    await_settled(&cluster);
+    let mut plain = cluster.client("us-east");
+    assert_eq!(call(&mut plain, &format!("SET {} 1", KEYS[0])), Reply::OK);
+    let assert_refused = |client: &mut Client| {
+        for command in ["SCAN 0", "KEYS *", "KEYS {1}*", "DBSIZE", "FLUSHALL"] {
+            let reply = call(client, command);
+            assert!(matches!(&reply, Reply::Error(it) if it.contains("add up")), "{reply:?}");
+        }
+    };
+    cluster.pause("eu-1").unwrap();
+    await_slots(&mut client, &[(0, homes[0].1), (5462, homes[2].1), (8193, homes[0].1), homes[2]]);
+    assert_refused(&mut client);
+    cluster.resume("eu-1").unwrap();
+    await_slots(&mut client, &homes);
+    assert_refused(&mut client);
+    assert_eq!(call(&mut plain, "DBSIZE"), Reply::Integer(1));
 }
 
 #[test]

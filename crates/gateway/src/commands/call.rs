@@ -14,6 +14,9 @@ use crate::shards::Shards;
 use crate::share::{Share, slot_of_pattern};
 use crate::topology::Topology;
 
+const UNSETTLED: &str = "ERR a node of this region is away or has just come back, so the masters' \
+    answers may not add up; try again later, or send this to any node's plain address";
+
 pub struct Call<'a> {
     pub now: Duration,
     pub profile: &'a mut Profile,
@@ -33,15 +36,18 @@ impl Call<'_> {
     }
 
     /// Absent on the plain address.
-    pub fn share(&self, command: &DataCommand) -> Option<Share<'_>> {
-        let topology = self.topology()?;
+    pub fn share(&self, command: &DataCommand) -> Result<Option<Share<'_>>, Reply> {
+        let Some(topology) = self.topology() else { return Ok(None) };
+        if !topology.is_settled(self.now) {
+            return Err(Reply::error(UNSETTLED));
+        }
         let shards = match slot_of_pattern(command.args()) {
             // Some clients ask only the node of that slot, even if its shard counts elsewhere.
             Some(slot) if topology.is_own(slot) => vec![self.shards.map().owner(slot)],
             Some(_) => Vec::new(),
             None => topology.own_shards(),
         };
-        Some(Share { map: self.shards.map(), protocol: self.profile.protocol, shards })
+        Ok(Some(Share { map: self.shards.map(), protocol: self.profile.protocol, shards }))
     }
 }
 

@@ -49,9 +49,11 @@ fn interpret_data(call: &mut Call, command: DataCommand) -> Action {
     }
     // A cluster client does not know our own commands, and sends them to only one node.
     let is_added_up = !command.scope().is_keyed() && command.is_from_redis();
-    let planned = match (command.scope(), is_added_up.then(|| call.share(&command)).flatten()) {
-        (Scope::AllShards(merge), Some(share)) => share.everywhere(command, merge),
-        (Scope::Cursor, Some(share)) => share.scan(command),
+    let share = if is_added_up { call.share(&command) } else { Ok(None) };
+    let planned = match (command.scope(), share) {
+        (Scope::AllShards(_) | Scope::Cursor, Err(refusal)) => Err(refusal),
+        (Scope::AllShards(merge), Ok(Some(share))) => share.everywhere(command, merge),
+        (Scope::Cursor, Ok(Some(share))) => share.scan(command),
         _ => call.planner().command(command),
     };
     planned.map_or_else(Action::Reply, Action::Send)

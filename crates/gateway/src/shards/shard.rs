@@ -58,6 +58,8 @@ struct Home {
     /// This node has a replica too, so a client gains nothing by going there.
     is_hosted_here: bool,
     is_watched: bool,
+    /// When its health last rose while it was watched.
+    recovered: Option<Duration>,
 }
 
 pub struct Shard {
@@ -124,6 +126,10 @@ impl Shard {
 
     pub fn is_hosted_here(&self) -> bool {
         self.home.is_hosted_here
+    }
+
+    pub fn home_recovered(&self) -> Option<Duration> {
+        self.home.recovered
     }
 
     /// Whether a cluster client would be served better by another node.
@@ -293,7 +299,11 @@ impl Shard {
             return;
         }
         let term = self.links[link].status().term;
+        let health = self.home.is_watched.then(|| self.home_health());
         self.links[link].hear(now, &response);
+        if health.is_some_and(|before| self.home_health() > before) {
+            self.home.recovered = Some(now);
+        }
         self.must_resend |= self.write_link == Some(link) && self.links[link].status().term != term;
         match response {
             Response::Answer(wire::Answer { id, stamp, valid_until, reply }) => {
