@@ -14,7 +14,7 @@ use crate::{LEAVE_TIMEOUT, Link, ToGateway, ToReplica};
 pub enum GatewayOutput {
     /// An event about a client's socket. It is never about a link.
     Client(Event),
-    /// Answer with [`Gateway::handle_verdict`].
+    /// Check this password, and answer with [`Gateway::handle_verdict`].
     CheckPassword(Attempt),
     Link(Link, ToReplica),
     /// The gateway has left, or has run out of time for it. Pass [`crate::ReplicaInput::Leave`] on.
@@ -48,7 +48,8 @@ pub struct GatewaySide {
     replicas: FxHashMap<Link, ReplicaId>,
     dials: u64,
     phase: Phase,
-    /// The gateway has been told something since it last advanced, or is about to be.
+    /// The gateway has had input since it last advanced, or will get some when its last event is
+    /// carried out.
     must_advance: bool,
     outputs: VecDeque<GatewayOutput>,
 }
@@ -73,12 +74,13 @@ impl GatewaySide {
         &self.gateway
     }
 
-    /// For what happens to clients' sockets.
+    /// Gives access to the gateway, so that the caller can report what happens on clients' sockets.
     pub fn gateway_mut(&mut self) -> &mut Gateway {
         &mut self.gateway
     }
 
-    /// Empties `messages`. Those on a link that the gateway has since closed are dropped.
+    /// Handles all of `messages`, and leaves it empty. Those on a link that the gateway has since
+    /// closed are dropped.
     pub fn handle_messages(
         &mut self,
         messages: &mut Vec<(Link, ToGateway)>,
@@ -119,8 +121,8 @@ impl GatewaySide {
         self.phase == Phase::Serving
     }
 
-    /// Runs the commands that clients have sent so far. `read_local` leads to
-    /// [`crate::ReplicaSide::read_local`], if that side is free.
+    /// Runs the commands that clients have sent so far. `read_local` should call
+    /// [`crate::ReplicaSide::read_local`], or return `None` if that side is busy.
     pub fn advance(&mut self, read_local: ReadLocal, clock: impl FnOnce() -> Duration) {
         let now = clock();
         self.must_advance = false;

@@ -29,7 +29,7 @@ pub trait HostedReplica {
 
 #[expect(clippy::large_enum_variant, reason = "nearly all are requests")]
 pub enum ReplicaInput {
-    /// From a gateway.
+    /// A message from a gateway.
     Link(Link, ToReplica),
     /// A message from another replica of a hosted shard, and the socket that brought it.
     Peer { from: ReplicaId, socket: u64, bytes: Bytes },
@@ -47,9 +47,9 @@ pub enum ReplicaInput {
 
 /// What the replica side needs its caller to do.
 pub enum ReplicaOutput {
-    /// To a gateway. After [`ToGateway::Closed`] the caller closes the link.
+    /// Send this to a gateway. After [`ToGateway::Closed`] the caller closes the link.
     Link(Link, ToGateway),
-    /// To another replica of this shard, if there is a connection to it.
+    /// Send this to another replica of the shard, if there is a link to it.
     Peer { shard: ShardId, message: Outgoing },
     /// A gateway or a peer broke the protocol. The caller reports that, and drops any socket.
     Reject { link: Link, why: String },
@@ -78,7 +78,7 @@ struct Accepted {
     shard: ShardId,
     /// The gateway's node.
     from: NodeId,
-    /// What the replica calls the link. It needs numbers that rise in the order of opening.
+    /// The replica's own number for the link. Later links get higher numbers.
     number: replica::LinkId,
 }
 
@@ -128,7 +128,7 @@ impl<H: HostedReplica> ReplicaSide<H> {
         cluster_time(&self.clock, mono)
     }
 
-    /// What a hosted shard's replica may rely on.
+    /// The proof of the cluster's clock that this shard's replica is given.
     pub fn proof(&self, shard: ShardId) -> clock::Proof {
         self.clock.proof(shard.0)
     }
@@ -137,7 +137,7 @@ impl<H: HostedReplica> ReplicaSide<H> {
         self.clock.status()
     }
 
-    /// For the replicas' disks.
+    /// Gives access to the replicas, so that the caller can drive their disks.
     pub fn hosted_mut(&mut self) -> &mut [H] {
         &mut self.hosted
     }
@@ -152,7 +152,7 @@ impl<H: HostedReplica> ReplicaSide<H> {
         hosted.expect("links lead only to hosted shards")
     }
 
-    /// Empties `inputs`.
+    /// Handles all of `inputs`, and leaves it empty. It calls `clock` once, to date them.
     pub fn handle_inputs(
         &mut self,
         inputs: &mut Vec<ReplicaInput>,
@@ -264,7 +264,7 @@ impl<H: HostedReplica> ReplicaSide<H> {
         self.phase == Phase::Serving
     }
 
-    /// Once this is some, the node stops.
+    /// Why the node must stop now, if it must.
     pub fn exit(&self) -> Option<Exit> {
         if let Phase::Stopped(exit) = self.phase { Some(exit) } else { None }
     }

@@ -13,7 +13,8 @@ use mio::{Registry, Token};
 pub struct Alarm {
     timer: std::os::fd::OwnedFd,
     set_for: Duration,
-    /// The timer runs on a clock that NTP may speed up, so from this time on it may have fired.
+    /// Until this time the timer is certain not to have fired. It is earlier than `set_for`,
+    /// because the timer runs on a clock that NTP may speed up.
     pending_until: Duration,
 }
 

@@ -56,7 +56,8 @@ pub fn issue(config: &Config, node: NodeId) -> Result<()> {
     write_pair(folder, &node.name, &params.signed_by(&key, &issuer)?.pem(), &key)
 }
 
-/// While the authority is being changed `ca.pem` holds two, and only one of them is the key's.
+/// Loads the authority that `ca.key` belongs to. During a change of authority, `ca.pem` holds two
+/// certificates.
 fn issuer(folder: &Path) -> Result<Issuer<'static, KeyPair>> {
     let read = |file: &str| {
         let path = folder.join(file);
@@ -73,7 +74,8 @@ fn issuer(folder: &Path) -> Result<Issuer<'static, KeyPair>> {
     anyhow::bail!("in {}, ca.key belongs to no certificate in ca.pem", folder.display())
 }
 
-/// The library's default curve, P-384, makes each handshake several times dearer.
+/// Makes a P-256 key. The library's default curve, P-384, makes each handshake cost several times
+/// as much.
 fn new_key() -> Result<KeyPair> {
     Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }

@@ -13,9 +13,9 @@ pub struct Plan {
     pub cluster: String,
     /// Each region's name and hosts.
     pub regions: Vec<(String, Vec<String>)>,
-    /// By default as many as the largest region has hosts.
+    /// The number of shards. By default it is the number of hosts in the largest region.
     pub shards: Option<usize>,
-    /// Between two regions, in ms.
+    /// Pairs of regions, each with its RTT in milliseconds.
     pub round_trips: Vec<(String, String, u32)>,
     /// The client port. The next three are for peers, HTTP and cluster clients.
     pub port: u16,
@@ -72,7 +72,8 @@ fn render(plan: &Plan, logins: &[Login]) -> Result<String> {
     Ok(text)
 }
 
-/// Every region deals all the shards out among its hosts, so each holds one replica of each.
+/// Writes the `[[node]]` tables. Each region's hosts take the shards in turn, so that a region has
+/// one replica of every shard.
 fn render_nodes(plan: &Plan, text: &mut String) -> Result<()> {
     let regions = &plan.regions;
     ensure!((1..=REPLICAS_MAX).contains(&regions.len()), "name 1 to {REPLICAS_MAX} regions");

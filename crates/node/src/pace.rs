@@ -3,7 +3,8 @@
 
 use std::time::Duration;
 
-/// A turn with this many ready sockets is worth the wake-up that it costs.
+/// A turn that has this many ready sockets is *full*: it does enough to justify the cost of waking
+/// the thread.
 const FULL_TURN: u32 = 16;
 
 #[derive(Clone, Copy)]

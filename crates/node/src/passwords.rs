@@ -4,10 +4,10 @@
 //! cost 5,000 of them. Attempts with the same name and password share one hash, run on a thread,
 //! and its verdict is remembered under a salted digest. Only new guesses are slow.
 //!
-//! A right password looks like a guess until it is hashed, and behind a balancer both come from one
-//! address. So no attempt is turned away for the others' sake. Each hash goes to an address drawn by
-//! lot, and then to one of its waiting connections. Unlike a queue, that gives a client that times out
-//! and tries again the same chance as one that stayed.
+//! A right password cannot be told from a guess until it is hashed, and behind a load balancer both
+//! come from one address. So no attempt is refused because of the others. The next hash goes to an
+//! address picked at random, and then to one of that address's waiting connections. Unlike a queue,
+//! that gives a client that times out and reconnects the same chance as one that kept waiting.
 
 use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
@@ -21,12 +21,12 @@ use sha2::{Digest, Sha256};
 
 use crate::Wake;
 
-/// While more guesses wait, those whose clients have hung up are dropped. Each connection has one
-/// guess at a time, so the connection limit bounds the rest.
+/// When more guesses than this are waiting, those whose clients have hung up are dropped. Each
+/// connection has one guess at a time, so the connection limit bounds the rest.
 const CROWD: usize = 64;
 const WRONG_GUESSES_MAX: usize = 1024;
 
-/// Stands for a name and a password. The salt is secret, so comparing these leaks nothing.
+/// A salted digest of a name and a password. The salt is secret, so comparing these leaks nothing.
 type Guess = [u8; 32];
 
 pub struct Passwords {

@@ -13,9 +13,10 @@ use crate::alarm::Alarm;
 use crate::clock::Clock;
 use crate::pace::Pace;
 
-/// A gap this long means that the process was paused, and the sockets may hold news.
+/// If the loop runs this much later than it should, the process was paused, and must read its
+/// sockets again before it judges any timeout.
 pub const PAUSE: Duration = Duration::from_millis(20);
-/// Connections accepted in one turn.
+/// The most connections that one listener accepts in one turn.
 pub const ACCEPTS_MAX: usize = 32;
 
 pub struct Poller {

@@ -1,9 +1,10 @@
-//! A restart on a machine that has more nodes than cores.
+//! Lowers the priority of a restart, on a machine that has more nodes than cores.
 //!
-//! The scheduler gives a thread that replays a log as much as one that serves clients, so sixty
-//! restarts would starve everyone. A thread can lower its priority but never raise it again. So such
-//! a node reads its disk and replays its log on threads that it then ends, and takes clients only
-//! afterwards: they could not be served well from there, and would all have to take the detour.
+//! The scheduler gives a thread that replays a log as much CPU as one that serves clients, so sixty
+//! restarts at once would starve the running nodes. A thread can lower its priority but never raise
+//! it again. So such a node reads its disk and replays its log on temporary threads of low
+//! priority. It takes clients only afterwards, since until then it would serve them badly, through
+//! other regions.
 
 use std::thread;
 use std::time::Duration;
@@ -14,18 +15,20 @@ use crate::clock::Clock;
 use crate::serve::{EventLoop, ReplicaThread, SharedReplicas};
 use crate::settings;
 
-/// Less than this is replayed in a moment.
+/// A shorter log is replayed so quickly that it needs no special care.
 const LONG_LOG_BYTES: usize = 8 << 20;
 /// A replica that applies nothing for this long is waiting for its peers, which may never come.
 const STALLED_AFTER: Duration = Duration::from_secs(3);
-/// A machine that stays full must not keep the node out for good.
+/// The longest time at low priority, so that a machine which stays busy cannot keep the node out
+/// for ever.
 const YIELD_FOR: Duration = Duration::from_secs(30);
 
 fn is_crowded() -> bool {
     settings::cores() < 1.0
 }
 
-/// On a crowded machine, does `work` with only what the running nodes leave.
+/// Runs `work`. On a crowded machine it gets the lowest priority, and so only the CPU that the
+/// running nodes leave.
 pub fn yielding<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     if !is_crowded() {
         return work();
@@ -37,7 +40,8 @@ pub fn yielding<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     thread::scope(|scope| scope.spawn(lowered).join().expect("a panic stops the node"))
 }
 
-/// Of this thread and those that it starts. Only Linux keeps a priority for each thread.
+/// Lowers the priority of this thread, and of those that it starts. Only Linux keeps a priority for
+/// each thread.
 pub fn lower_priority(steps: i32) {
     if cfg!(target_os = "linux") {
         // Failing costs only latency.

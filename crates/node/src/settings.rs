@@ -52,8 +52,8 @@ pub fn cores() -> f64 {
     share.filter(|&share| share >= 0.001).unwrap_or_else(all)
 }
 
-/// A round of envelope, sync and acknowledgements costs the same for one write as for a hundred,
-/// so the fewer cores a node has, the fewer rounds it makes.
+/// The least time between two envelopes. An envelope, its fsync and its acknowledgements cost the
+/// same for one write as for a hundred, so a node with fewer cores makes fewer and larger ones.
 fn batch_interval(config: &Config) -> Duration {
     let fitting = Duration::from_millis(8).div_f64(cores());
     let fitting = fitting.clamp(Duration::from_millis(1), Duration::from_millis(24));

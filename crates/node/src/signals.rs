@@ -15,7 +15,8 @@ use crate::net::hello::Identity;
 use crate::serve::Command;
 use crate::settings::load;
 
-/// Keeps any SIGHUP for [`watch`], so that one during recovery does not kill the process.
+/// Catches SIGHUP and keeps it for [`watch`], so that one during recovery does not kill the
+/// process.
 pub fn defer_reloads() -> io::Result<Signals> {
     Signals::new([SIGHUP])
 }

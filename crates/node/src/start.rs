@@ -39,7 +39,7 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     let client_addresses = client_addresses(config, *me)?;
     let peer_address = peer_address(config, *me)?;
     let client_limit = fit_clients_to_files(config, *me)?;
-    // It stays locked until the exit, since the storage threads run until then.
+    // The folder stays locked until the process exits, since the storage threads run until then.
     let folder = ManuallyDrop::new(DataFolder::open(config, name)?);
 
     let clock = Clock::start();

@@ -1,5 +1,5 @@
-//! Logs a replica's seals, rejoins and other changes of state. `event` is a stable name to search for; the message
-//! says what it means for clients.
+//! Logs a replica's seals, rejoins and other changes of state. In each line, `event` is a stable
+//! name to search for, and the message says what the change means for clients.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use cluster::{Config, Lane, ShardId};
 use order::{Event, LaneState, Now, Order, Suspicion};
 use tracing::{info, warn};
 
-/// For the changes that the order raises no event for.
+/// How often to check for the changes that `order` raises no event for.
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Story {

@@ -10,8 +10,9 @@ use crate::status::Event;
 use crate::{Now, Time};
 
 impl Order {
-    /// Says that the link to the replica of `lane` has ended. A starved process keeps its links, so
-    /// if silence follows, it gets no more than the least patience.
+    /// Reports that the link to the replica of `lane` has ended. If that replica now stays silent,
+    /// it is suspected after the shortest patience: a process that was only short of CPU would have
+    /// kept its links.
     pub fn handle_link_lost(&mut self, now: Now, lane: usize) {
         self.set_now(now);
         self.links[lane].note_link_lost(self.now.mono);
@@ -67,7 +68,7 @@ impl Order {
         self.alarm = alarm;
     }
 
-    /// Brings up to date what a heartbeat carries: the head start in its time, and the lateness.
+    /// Recomputes the head start and the lateness report, which the next heartbeat depends on.
     pub(crate) fn review_before_heartbeat(&mut self) {
         let (now, me) = (self.now.mono, self.config.me);
         let mut head_start = self.head_start;
@@ -82,7 +83,7 @@ impl Order {
         }
     }
 
-    /// Forgets the judgements of an earlier boot. What it measured of the network stays.
+    /// Resets the heuristics for a new boot. The measurements of the network are kept.
     pub(crate) fn reset_heuristics(&mut self) {
         self.failure_detector = FailureDetector::default();
         self.pace = Pace::default();

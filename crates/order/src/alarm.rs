@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-/// Each call of `advance` sets it afresh, so a deadline that no longer matters needs no cancelling.
+/// Each call of `advance` starts with a new alarm, so a deadline that no longer matters need not be
+/// cancelled.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Alarm {
-    /// When it was reset. Deadlines up to then have been dealt with.
+    /// When the alarm was made. Deadlines up to then have been dealt with.
     since: Duration,
     rings_at: Duration,
 }
@@ -19,14 +20,14 @@ impl Alarm {
         self.rings_at
     }
 
-    /// Has the replica woken at `deadline`, unless that has come already.
+    /// Asks for the replica to be woken at `deadline`, unless that has passed already.
     pub fn set(&mut self, deadline: Duration) {
         if deadline > self.since {
             self.rings_at = self.rings_at.min(deadline);
         }
     }
 
-    /// Has the replica advanced again without delay.
+    /// Asks for the replica to be advanced again without delay.
     pub fn ring(&mut self, now: Duration) {
         self.rings_at = self.rings_at.min(now);
     }

@@ -22,7 +22,7 @@ pub enum Rule {
     CrashVectors,
     /// A restart begins above every time that it ever sent.
     ClockCeiling,
-    /// A start takes over its peers' lanes, fences and clocks.
+    /// A starting replica copies its peers' lanes, fences and clocks.
     StartMerge,
     /// Messages and checkpoints of another founding are ignored.
     FoundingIdentity,
@@ -31,7 +31,7 @@ pub enum Rule {
     Pieces,
 }
 
-/// How one replica takes part. Only `replicas` bears on safety.
+/// One replica's settings. Only `replicas` affects safety.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// The shard's number, by which another shard's files are recognised.
@@ -40,20 +40,23 @@ pub struct Config {
     pub me: usize,
     /// How many replicas the shard has.
     pub replicas: usize,
-    /// Must differ on every start of the process: it tells one boot from another.
+    /// The random seed. It must differ on every start of the process, because it tells one boot
+    /// from another.
     pub seed: u64,
     /// A fingerprint of this replica's address, by which a replaced machine knows to retire.
     pub address: u64,
-    /// How long news may wait after the last heartbeat. It shrinks where RTTs are under 100 ms.
+    /// The least time between two heartbeats when there is something new to report. It shrinks
+    /// where RTTs are under 100 ms.
     pub heartbeat_gap: Duration,
-    /// How long envelopes may wait for the disk after the last write began. It shrinks where
-    /// RTTs are under 100 ms.
+    /// The least time between the starts of two log writes, so that each fsync covers more
+    /// envelopes. It shrinks where RTTs are under 100 ms.
     pub sync_gap: Duration,
     /// The most time between two heartbeats while some lane has written recently.
     pub active_heartbeat: Duration,
     /// The most time between two heartbeats in an idle shard.
     pub idle_heartbeat: Duration,
-    /// The least silence after which a lane is suspected. Stretches on a slow or jittery network.
+    /// The least silence after which a lane is suspected. The failure detector allows more on a
+    /// slow or jittery network.
     pub patience: Duration,
     /// How far a lane's promises may trail the majority's clocks, beyond an RTT.
     pub trail_limit: Duration,
@@ -68,8 +71,8 @@ pub struct Config {
     pub ceiling_lead: Duration,
     /// How many bytes of applied envelopes are kept in memory for peers that lack them.
     pub retained_bytes: usize,
-    /// This share of the state's size is kept instead, if that is more, since a large replica takes
-    /// longer to restart.
+    /// The limit on kept envelopes is this fraction of the state's size, if that is more than
+    /// `retained_bytes`. A large replica takes longer to restart, and so misses more.
     pub retained_share: f64,
     /// Envelopes are refused while this much waits for the disk.
     pub unsynced_bytes: usize,
@@ -121,7 +124,8 @@ impl Config {
         self.replicas / 2 + 1
     }
 
-    /// The peers that a start must hear, so as to meet every quorum that it was ever part of.
+    /// How many peers a starting replica must hear from. That many include a member of every
+    /// majority that it was ever part of.
     pub(crate) fn start_quorum(&self) -> usize {
         (self.replicas - self.majority() + 1).min(self.replicas - 1)
     }

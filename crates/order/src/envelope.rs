@@ -38,7 +38,7 @@ impl fmt::Display for Position {
     }
 }
 
-/// One batch of writes in a lane. Cloning is cheap.
+/// One entry of a lane: some writes, and their order time. Cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Envelope {
     /// The replica that wrote it.
@@ -51,8 +51,10 @@ pub struct Envelope {
     pub time: Time,
     /// The writes, which mean nothing to this crate.
     pub ops: Bytes,
-    /// Encoded once by its author; these same bytes are sent, relayed and logged everywhere.
+    /// The whole envelope as its author encoded it. These same bytes are sent, relayed and logged
+    /// everywhere.
     pub(crate) record: Bytes,
+    /// Whether this is an empty envelope that `order` wrote for its own purposes.
     pub(crate) filler: bool,
 }
 

@@ -44,7 +44,8 @@ impl Order {
         }
     }
 
-    /// Notes that a lane's owner is sending in chunks what comes next in it.
+    /// Notes that the lane's owner is sending the lane's next envelopes in chunks, so that they are
+    /// not fetched as well.
     pub(crate) fn expect_chunks(&mut self, lane: usize) {
         let mut repair = self.repair.lane(lane);
         repair.expect_chunks(self, lane);

@@ -17,15 +17,17 @@
 //! - All of this holds within one **founding** of the shard. A disk from before a `restore` or a
 //!   second `form` belongs to another, and is ignored (`founding`).
 //!
-//! Those modules are in `safety`. The heuristics that decide *when* to suspect, send, reopen or fetch
-//! are in `liveness`, where they can read that state but not write it, and `advice` joins the two.
-//! Lost envelopes are fetched (`fetch`), large ones travel in parts (`pieces`), and broken links are
-//! bridged (`transport`). `docs/protocol.md` tells the whole story.
+//! Those modules are in `safety`. The heuristics that decide *when* to suspect, send, reopen or
+//! fetch are in `liveness`, where they can read that state but not write it, and `advice` joins the
+//! two. Lost envelopes are fetched (`fetch`), large ones travel in parts (`pieces`), and broken
+//! links are bridged (`transport`). `docs/protocol.md` tells the whole story.
+//!
+//! Comments in this crate say "I" and "my" for the replica that runs the code.
 //!
 //! # Driving an [`Order`]
 //!
 //! It has no clock, socket or disk. Give it input with the `handle_*` methods, call
-//! [`Order::advance`] after each round of input and at [`Order::next_wake`], then drain the
+//! [`Order::advance`] after each batch of input and at [`Order::next_wake`], then drain the
 //! `poll_*` methods. Links may lose, repeat and reorder messages. Whatever must not be said before
 //! it is on disk is held back here until [`Order::handle_synced`].
 //!
@@ -70,10 +72,10 @@ pub use transport::Outgoing;
 /// Order time: nanoseconds since the Unix epoch, on a hybrid logical clock.
 pub type Time = u64;
 
-/// One reading of the machine's two clocks.
+/// The present moment, on the two clocks that a replica uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Now {
-    /// Time since any fixed start. Never goes back.
+    /// The monotonic clock: the time since any fixed start. It never goes back.
     pub mono: Duration,
     /// The cluster's clock, as this machine knows it, or zero if it does not know it yet. If it is wrong
     /// or jumps, that costs only time.
@@ -100,10 +102,12 @@ pub enum Error {
     Ops(&'static str),
 }
 
-/// No honest term, seq, round or time comes near this, so arithmetic on checked input is safe.
+/// The limit on every term, seq, ballot round and time in the input. No correct peer comes near it,
+/// and it keeps arithmetic on those numbers from overflowing.
 const MAX_NUMBER: u64 = 1 << 62;
 
-/// Bounds a time from outside, so that what is stamped after it still passes every peer's checks.
+/// Caps a time that came from outside, so that any time stamped after it is still below
+/// [`MAX_NUMBER`], which peers check.
 fn plausible(time: Time) -> Time {
     time.min(MAX_NUMBER / 2)
 }

@@ -57,14 +57,15 @@ pub(crate) enum Body {
     Fetch(Fetch),
     #[prost(message, tag = "14")]
     Chunk(Chunk),
-    /// Hands a challenge back to a replica outside the author's founding.
+    /// Answers the challenge of a replica outside the author's founding, by returning its nonce.
     #[prost(fixed64, tag = "17")]
     Confirm(u64),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub(crate) struct Heartbeat {
-    /// Vouches that the author knew no later terms than these when its clock reached this time.
+    /// The author's vouch: when its clock reached this time, it knew of no later terms than those
+    /// in `lanes`.
     #[prost(fixed64, tag = "1")]
     pub time: Time,
     #[prost(message, repeated, tag = "2")]
@@ -91,7 +92,8 @@ pub(crate) struct LaneReport {
     /// The latest seal that the author knows.
     #[prost(message, optional, tag = "4")]
     pub seal: Option<Position>,
-    /// The latest promise by the boot of the owner that this message names.
+    /// The latest promise for this lane. It was made by the owner's boot that the message's `boots`
+    /// names.
     #[prost(message, optional, tag = "5")]
     pub promise: Option<Promise>,
     #[prost(message, optional, tag = "6")]
@@ -99,7 +101,8 @@ pub(crate) struct LaneReport {
     /// The author's RTT to the owner in microseconds, or 0 if it does not hear it.
     #[prost(uint32, tag = "7")]
     pub rtt: u32,
-    /// How late the author finds the owner's heartbeats, or its own disk, in milliseconds.
+    /// The lateness of the owner's heartbeats as the author measures it, in milliseconds. For the
+    /// author's own lane, it is the lateness of its fsyncs.
     #[prost(uint32, tag = "8")]
     pub lateness: u32,
 }
@@ -186,7 +189,7 @@ pub(crate) struct FenceReport {
     pub accepted: Option<Proposal>,
 }
 
-/// A starter asks its peers to record the boot that this message names.
+/// A starting replica asks its peers to record the boot that this message names.
 #[derive(Clone, Copy, PartialEq, prost::Message)]
 pub(crate) struct Hello {
     #[prost(uint64, tag = "1")]
@@ -196,6 +199,7 @@ pub(crate) struct Hello {
     pub mark: Option<Mark>,
 }
 
+/// A peer's answer to a [`Hello`]: all that the starting replica may have forgotten.
 #[derive(Clone, PartialEq, prost::Message)]
 pub(crate) struct Answer {
     #[prost(uint64, tag = "1")]
@@ -224,12 +228,13 @@ pub(crate) struct Fetch {
     pub until: Position,
     #[prost(uint64, tag = "5")]
     pub bytes: u64,
-    /// The asker already has one of the envelopes up to here.
+    /// How much the asker already has of an envelope that was arriving in pieces.
     #[prost(message, optional, tag = "6")]
     pub resume: Option<Offset>,
 }
 
-/// Goes with the envelopes that answer a fetch, or carries a piece of one.
+/// One part of the answer to a fetch. Its whole envelopes are in the message's `envelopes`, and a
+/// piece of a large one is in `piece`.
 #[derive(Clone, PartialEq, prost::Message)]
 pub(crate) struct Chunk {
     #[prost(uint32, tag = "1")]
@@ -315,7 +320,7 @@ impl Vote {
     }
 }
 
-/// What a message is for. Lets a trace name it, and a simulator single it out.
+/// What a message is for. Traces print this, and the simulator uses it to pick messages to drop.
 #[allow(missing_docs)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MessageKind {

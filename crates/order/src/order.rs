@@ -1,4 +1,4 @@
-//! The state of one replica, and the way in: recovery, messages and time.
+//! The state of one replica, and its entry points: recovery, messages and the passing of time.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -61,7 +61,8 @@ pub struct Order {
 
     // The state of the safety rules that is lost in a crash.
     pub(crate) life: Life,
-    /// One for each lane. My own holds my own acknowledgements, time and promise.
+    /// What each replica has said, by lane. The entry for my own lane has my acknowledgements, time
+    /// and promise.
     pub(crate) peers: Vec<Peer>,
     pub(crate) progress: Progress,
     pub(crate) tenure: Tenure,
@@ -69,7 +70,7 @@ pub struct Order {
     pub(crate) sealings: Sealings,
 
     // The heuristics.
-    /// One for each lane.
+    /// My measurements of each replica, by lane.
     pub(crate) links: Vec<LinkStats>,
     pub(crate) failure_detector: FailureDetector,
     pub(crate) straggler: Straggler,
@@ -197,7 +198,7 @@ impl Order {
         Ok(())
     }
 
-    /// Has [`Order::handle_message`] refuse envelopes that fail `check`, so that none can commit.
+    /// Makes [`Order::handle_message`] refuse envelopes that fail `check`, so that none can commit.
     pub fn check_ops_with(&mut self, check: CheckOps) {
         self.check_ops = check;
     }
@@ -241,7 +242,7 @@ impl Order {
         Ok(())
     }
 
-    /// Does whatever is due. Call it after each round of input, and at [`Order::next_wake`].
+    /// Does whatever is due. Call it after each batch of input, and at [`Order::next_wake`].
     pub fn advance(&mut self, now: Now) {
         self.set_now(now);
         self.alarm = Alarm::new(self.now.mono, self.now.mono + self.config.idle_heartbeat);
@@ -316,11 +317,13 @@ impl Order {
         }
     }
 
+    /// Logs the next envelope of a lane, and adds it to the lane.
     pub(crate) fn hold(&mut self, envelope: Envelope) {
         self.disk.log(envelope.record.clone());
         self.lanes[envelope.lane].push(envelope);
     }
 
+    /// Holds those of the lane's early envelopes that now fit, as far as the disk keeps up.
     pub(crate) fn hold_early(&mut self, lane: usize) {
         while !self.is_disk_behind()
             && let Some(envelope) = self.lanes[lane].pop_early()
@@ -335,11 +338,12 @@ impl Order {
         }
     }
 
-    /// Records news that holds no seal, and so cannot contradict anything.
+    /// As [`Order::learn`], for a record that has no seal and so cannot contradict anything.
     pub(crate) fn learn_own(&mut self, news: TermRecord) {
         self.learn(news).expect("only a seal can conflict");
     }
 
+    /// Merges in what has been learned about a term, and logs it if it is new.
     pub(crate) fn learn(&mut self, news: TermRecord) -> Result<(), Error> {
         let lane = news.lane as usize;
         if !self.lanes[lane].learn(news)? {

@@ -9,7 +9,7 @@ use crate::envelope::{Envelope, Position};
 
 /// The largest envelope that a peer may announce.
 const ENVELOPE_BYTES_MAX: u64 = 2 << 30;
-/// Memory is reserved only this far on the word of a first piece.
+/// The most memory that is reserved when a first piece arrives, whatever total it claims.
 const RESERVE_BYTES_MAX: u64 = 128 << 20;
 
 /// A place inside an envelope's record.

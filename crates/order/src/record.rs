@@ -33,7 +33,8 @@ pub(crate) fn decode<M: prost::Message + Default>(mut bytes: Bytes) -> Result<M,
 pub(crate) struct Boot {
     #[prost(uint64, tag = "1")]
     pub number: u64,
-    /// Tells apart two boots that took the same number because a disk was lost in between.
+    /// A random number that tells apart two boots which took the same number because a disk was
+    /// lost in between.
     #[prost(fixed64, tag = "2")]
     pub nonce: u64,
     #[prost(uint64, tag = "3")]
@@ -82,7 +83,7 @@ pub(crate) struct TermRecord {
 }
 
 impl TermRecord {
-    /// Says only that the term exists.
+    /// A record that says only that the term exists.
     pub fn bare(lane: usize, term: u64) -> TermRecord {
         TermRecord { lane: lane as u32, term, ..TermRecord::default() }
     }
@@ -115,7 +116,7 @@ pub(crate) struct EnvelopeRecord {
     pub seen: Vec<Position>,
     #[prost(bytes = "bytes", tag = "5")]
     pub ops: Bytes,
-    /// Written by the order itself, and never shown to its caller.
+    /// Whether this is an empty envelope that `order` wrote for itself. Its caller never sees one.
     #[prost(bool, tag = "6")]
     pub filler: bool,
 }
@@ -126,10 +127,11 @@ pub(crate) struct Boots {
     pub boots: Vec<Boot>,
 }
 
-/// This disk has finished a start. A later record of this kind replaces an earlier one.
+/// Records that this disk has finished a start. A later record of this kind replaces an earlier
+/// one.
 #[derive(Clone, Copy, PartialEq, prost::Message)]
 pub(crate) struct Member {
-    /// Where it last finished a start.
+    /// The machine's address when it last finished a start.
     #[prost(uint64, tag = "1")]
     pub address: u64,
     /// It has heard, at that address, that another machine has taken its place.

@@ -11,15 +11,16 @@ use crate::{Now, Time};
 /// Where a replica is in its life.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
-    /// Asking its peers what it may have forgotten. Neither votes nor serves.
+    /// It is asking its peers what it may have forgotten, and neither votes nor serves.
     Starting,
-    /// Votes, but is behind the majority.
+    /// It votes, but is behind the majority.
     CatchingUp,
-    /// Up to date, as far as it has heard.
+    /// It is up to date, as far as it has heard.
     Running,
-    /// Closing its lane in order to exit.
+    /// It is closing its lane in order to exit.
     Leaving,
-    /// Replaced by a machine at another address, or left behind by another founding.
+    /// It was replaced by a machine at another address, or the shard has gone on in another
+    /// founding.
     Retired,
 }
 
@@ -79,7 +80,7 @@ pub struct Counters {
     pub relayed: u64,
     /// Batches written to the log, each with one fsync.
     pub writes: u64,
-    /// Terms that this replica was the first to doubt, as far as it knew.
+    /// Terms that this replica suspected before it heard that any other had.
     pub suspicions: u64,
     /// Seals learned, of any lane.
     pub seals: u64,
@@ -127,11 +128,11 @@ pub enum Suspicion {
     Silent,
     /// Its promises come, but far behind the majority's clocks.
     Trailing,
-    /// It promises after envelopes that no one else has received.
+    /// Its promises name envelopes that no other replica has received.
     Incomplete,
 }
 
-/// A turn in the story of a replica.
+/// A change in a replica's state that is worth a line in the operator's log.
 #[allow(missing_docs)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {

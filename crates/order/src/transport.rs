@@ -1,4 +1,4 @@
-//! Sending, and getting round a broken link.
+//! Sends messages, and relays them around a broken link.
 //!
 //! Every message says whom its author does not hear. While a peer says so, the others pass it the
 //! missing replica's messages, byte for byte. On a healthy network nothing is relayed.
@@ -16,7 +16,8 @@ use crate::{nanos, record};
 pub struct Outgoing {
     /// The lane of the replica to send it to.
     pub to: usize,
-    /// Catch-up traffic, already paced. Send it where it cannot queue ahead of a heartbeat.
+    /// Whether this is catch-up traffic, whose rate is already limited. Send that on a link where
+    /// it cannot queue ahead of a heartbeat.
     pub bulk: bool,
     /// The message.
     pub bytes: Bytes,

@@ -1,7 +1,8 @@
 //! A [`Snapshot`] as a checkpoint on disk: one part for each slot, and one for the tables.
 //!
-//! The checkpoint's head is the cut, followed by the order's restated records. Those records and
-//! the log from the checkpoint's position on are all that [`order::Order::recover`] needs.
+//! The checkpoint's head is the cut, followed by the records from [`order::Order::restate`]. Those
+//! records and the log from the checkpoint's position on are all that [`order::Order::recover`]
+//! needs.
 
 use std::convert::Infallible;
 use std::ops::Range;
@@ -28,9 +29,9 @@ pub struct Recovered {
 
 /// All that a checkpoint holds, taken at one moment.
 pub struct Capture {
-    /// The replica's own, or a peer's that is further ahead.
+    /// The replica's own snapshot, or that of a peer which is further ahead.
     pub snapshot: Snapshot,
-    /// From [`order::Order::restate`].
+    /// The records that replace the old log, from [`order::Order::restate`].
     pub restated: Vec<Bytes>,
     /// The log's end, once every write that the order had handed out by then is durable.
     pub log_position: Position,
@@ -48,7 +49,8 @@ pub struct Checkpointer {
     slots: Range<u16>,
     /// The checkpoint on disk has every change up to this time.
     saved_time: Time,
-    /// The lineage of the state that it holds. A state of any other is written whole.
+    /// Identifies the keyspace that the checkpoint was taken from. Only the changed slots of that
+    /// keyspace need writing, but any other, such as a peer's, is written whole.
     lineage: Lineage,
 }
 
@@ -96,8 +98,8 @@ impl Checkpointer {
         Tables::decode(encoded.into()).map_err(unintelligible)
     }
 
-    /// Writes the slots that changed since the last checkpoint, commits, and cuts the log. Calls
-    /// `pace` after each chunk, and returns the bytes written in all.
+    /// Writes the slots that changed since the last checkpoint, commits, and deletes the log before
+    /// it. Calls `pace` after each chunk, and returns the bytes written in all.
     ///
     /// After [`Error::is_disk_full`] the previous checkpoint stands, and saving may be tried again.
     pub fn save(&mut self, capture: Capture, pace: impl FnMut(Written)) -> Result<u64> {
@@ -133,7 +135,8 @@ impl Checkpointer {
         let slots = wanted.into_iter().filter_map(|part| u16::try_from(part).ok());
         let slots = Vec::from_iter(slots.filter(|&slot| keyspace.slot_changed(slot) > 0));
         let tables = tables.encode();
-        // A slot's size is known only as it is in memory, so progress is reckoned in those terms.
+        // A slot's size on disk is not known in advance, so progress is measured by its size in
+        // memory.
         let weight = |slot: u16| keyspace.slot_bytes(slot) + 1;
         let total = slots.iter().copied().map(weight).sum::<usize>() + tables.len();
         let mut done = 0;

@@ -16,17 +16,20 @@ use wire::{Batch, Malformed, RESERVATION_LIFE, Reserve, Submit, span};
 use crate::payload::{Payload, check_batch};
 use crate::{Config, LinkId};
 
-/// Batches beyond this many bytes start another envelope, so that none holds up a link for long.
+/// Batches beyond this many bytes start another envelope, so that no envelope blocks a link for
+/// long.
 const ENVELOPE_BYTES: usize = 1 << 20;
 /// An envelope of this size is worth an fsync of its own, so it waits for a shorter interval.
 const HURRY_BYTES: usize = 4 << 10;
 
-/// Room for the writes that are in flight when a shard becomes full.
+/// How far, beyond an eighth, the state may exceed `max_memory`. It leaves room for the writes that
+/// are in flight when a shard becomes full.
 const MEMORY_SLACK: usize = 32 << 20;
 
 const MAX_LEAD: Duration = Duration::from_secs(1);
 
-/// No honest floor is this far ahead, and the clock can never be brought back.
+/// A floor that is further ahead than this is refused. No correct gateway sends one, and the clock
+/// can never be set back.
 const MAX_CLOCK_JUMP: Duration = Duration::from_secs(10 * 365 * 86_400);
 
 /// How soon to try again while the clock ceiling is on its way to disk.
@@ -47,15 +50,16 @@ pub struct Intake {
     /// Envelopes that have their times, and wait to be appended.
     stamped: BTreeMap<Time, Payload>,
     reservations: BTreeMap<LinkId, Reservation>,
-    /// The gateways that have asked for a time bound, and each one's latest question.
+    /// The links that have asked for a time bound, each with the seq in its latest request.
     askers: BTreeMap<LinkId, u64>,
     /// The next envelope is appended no sooner than this.
     next_append: Duration,
-    /// The same, once it has [`HURRY_BYTES`].
+    /// An earlier value for `next_append`, which applies once the next envelope has
+    /// [`HURRY_BYTES`].
     next_hurried_append: Duration,
 }
 
-/// Lets a client's floor raise the clock, unless it is absurd.
+/// Raises the order's clock to a time that a gateway sent, unless that is absurdly far ahead.
 fn observe(now: Now, time: Time, order: &mut Order) -> Result<(), Malformed> {
     let clock = order.clock(now);
     if time > clock.saturating_add(span(MAX_CLOCK_JUMP)) {
@@ -84,7 +88,8 @@ impl Intake {
         }
     }
 
-    /// False if the batch belongs to a run that came too late for its reservation.
+    /// Queues a batch for the lane. Returns false if it belongs to a run that came too late for its
+    /// reservation.
     pub fn submit(
         &mut self,
         now: Now,
@@ -126,8 +131,9 @@ impl Intake {
         self.askers.insert(link, below);
     }
 
-    /// The requests for time bounds, once every batch has its time and the clock is thus a bound.
-    /// Stamping at once for each request would cost an envelope for each write.
+    /// Takes the requests for time bounds that can be answered now. That is all of them once every
+    /// batch has its time, since the clock is then a bound. Stamping at once for each request would
+    /// cost an envelope for each write.
     pub fn take_answerable(&mut self) -> BTreeMap<LinkId, u64> {
         if self.unstamped.is_none() { std::mem::take(&mut self.askers) } else { BTreeMap::new() }
     }
@@ -141,7 +147,7 @@ impl Intake {
         self.unstamped.get_or_insert_default();
     }
 
-    /// Drops everything, when a term ends.
+    /// Drops every batch, reservation and request. Call it when a term ends.
     pub fn clear(&mut self, order: &mut Order) {
         self.unstamped = None;
         self.unstamped_bytes = 0;

@@ -43,7 +43,8 @@ pub use salvage::{Backup, Salvaged};
 pub use state::{State, Step, StepKind, Tables, UnclaimedList};
 use timed_snapshots::TimedSnapshots;
 
-/// Chosen by the caller: each link gets a higher one than the links opened before it.
+/// Names a gateway's link. The caller must give each link a higher number than those opened before
+/// it.
 pub type LinkId = u64;
 
 /// The most that one `advance` applies, so that a backlog cannot delay this replica's heartbeats.
@@ -65,15 +66,16 @@ pub struct Config {
     pub slots: Range<u16>,
     /// Bytes of state above which gateways refuse writes that add data.
     pub max_memory: usize,
-    /// Replies that a gateway may leave uncollected before its ops are void. A few small commands
-    /// can ask for huge replies, and every replica has to keep them.
+    /// The bytes of replies that a gateway may leave uncollected. Beyond that its ops are void. A
+    /// few small commands can ask for huge replies, and every replica has to keep them.
     pub max_outbox_bytes: usize,
     /// The least time between two envelopes. A write to an idle lane does not wait.
     pub batch_interval: Duration,
-    /// Keeps the sessions that should be restarted.
+    /// Breaks the rule that a session restarts when its shard has gone back to an earlier state.
     #[cfg(feature = "mutations")]
     pub without_session_restarts: bool,
-    /// Makes every read wait for a round of heartbeats too, so that it rests on no clock.
+    /// Makes every read also wait until a majority has echoed a heartbeat, so that it relies on no
+    /// clock.
     pub reads_need_quorum: bool,
     /// The safety rule to break.
     #[cfg(feature = "mutations")]
@@ -130,7 +132,8 @@ pub struct Stats {
     pub sessions: usize,
     /// Outcomes that their gateways have not acknowledged.
     pub uncollected: usize,
-    /// Batches of pops, and overdue items, whose delivery may yet be confirmed.
+    /// The pops whose delivery may yet be confirmed. Those of one `Outcomes` count as one, and each
+    /// overdue item counts singly.
     pub unconfirmed: usize,
     pub waiters: usize,
     pub unclaimed: usize,
@@ -160,12 +163,13 @@ pub struct Replica {
     timed_snapshots: TimedSnapshots,
     /// What the gateways have been told.
     status: Status,
-    /// How far the order's clock was ahead of the monotonic one at that time.
+    /// How far the order's clock was ahead of the monotonic one when that status was sent.
     clock_lead: u64,
     phase: Phase,
     /// `advance` stopped with committed envelopes left to apply.
     has_backlog: bool,
-    /// When the next commit wait ends, of an envelope or of an expiry that a read waits for.
+    /// When the next commit wait ends. That is the wait of an envelope, or of an expiry that a read
+    /// depends on.
     commit_wait_ends: Duration,
     next_chore_check: Duration,
 }
@@ -206,7 +210,8 @@ impl Replica {
         &self.order
     }
 
-    /// For peers' messages and the log. Commits are this replica's to poll.
+    /// Gives access to the order, for peers' messages and the log. The caller must not poll its
+    /// commits, which this replica does itself.
     pub fn order_mut(&mut self) -> &mut Order {
         &mut self.order
     }
@@ -468,7 +473,8 @@ impl Replica {
             full: self.state.used_bytes() >= self.config.max_memory,
             ..Status::default()
         };
-        // Gateways reckon their deadlines from the clock that they last heard of.
+        // Gateways compute their deadlines from the clock in the last status, so they must hear
+        // when it jumps.
         let clock_lead = order.clock(now).saturating_sub(span(now.mono));
         if status == self.status && clock_lead.abs_diff(self.clock_lead) < span(CLOCK_SURPRISE) {
             return;

@@ -18,7 +18,8 @@ pub struct Links {
     open: BTreeMap<LinkId, Option<u64>>,
     attachments: BTreeMap<u64, Attachment>,
     /// For each open link that has been detached: the session, and the last outcomes that it was
-    /// sent. A link loses nothing, and sending large outcomes twice would only clog a slow one.
+    /// sent. If the session attaches through that link again, sending resumes from there. A link
+    /// loses nothing, and sending large outcomes twice would only clog a slow one.
     left_off: BTreeMap<LinkId, (u64, u64)>,
     responses: VecDeque<(LinkId, Response)>,
 }

@@ -1,33 +1,37 @@
-//! What an envelope carries, and what it must not. Once one has committed, every replica has to
-//! apply it, and again at each replay of its log. So it is checked before any of them holds it.
+//! The contents of an envelope, and the checks on them.
+//!
+//! Once an envelope has committed, every replica has to apply it, and again at each replay of its
+//! log. So a replica checks it before holding it.
 
 use bytes::Bytes;
 use prost::Message;
 use wire::Batch;
 
-/// Far more than a gateway's batch leaves out.
+/// The most that a batch may grow when its ops' shared prefixes are restored. A gateway's batches
+/// stay far below this.
 const REPEATED_BYTES_MAX: usize = 4 << 20;
 
 #[derive(Message)]
 pub struct Payload {
     #[prost(message, repeated, tag = "1")]
     pub batches: Vec<Batch>,
-    /// Bytes of state above which ops that add data are void. Gateways stop well before, but not
-    /// at once, and a short command can add megabytes. It travels here so that replicas agree.
+    /// The size of the state above which ops that add data are void. Gateways refuse such ops well
+    /// below it, but they learn of a full shard late, and a short command can add megabytes. The
+    /// limit travels in the envelope so that all replicas use the same one.
     #[prost(uint64, optional, tag = "2")]
     pub memory_limit: Option<u64>,
-    /// [`crate::Config::max_outbox_bytes`], for the same reason.
+    /// The author's [`crate::Config::max_outbox_bytes`], which all replicas must agree on too.
     #[prost(uint64, optional, tag = "3")]
     pub outbox_limit: Option<u64>,
 }
 
-/// For a gateway's batch.
+/// Checks a batch that a gateway has sent.
 pub fn check_batch(batch: &Batch) -> Result<(), &'static str> {
     let is_modest = batch.repeated_bytes() <= REPEATED_BYTES_MAX;
     is_modest.then_some(()).ok_or("a batch that expands beyond reason")
 }
 
-/// For a peer's envelope.
+/// Checks the contents of an envelope that a peer has sent.
 pub fn check(payload: Bytes) -> Result<(), &'static str> {
     let payload = Payload::decode(payload).or(Err("something other than batches"))?;
     payload.batches.iter().try_for_each(check_batch)

@@ -23,7 +23,7 @@ use crate::{Config, LinkId, Rule};
 /// A read that has waited this long is refused, so that its gateway can try another replica.
 const PATIENCE: Duration = Duration::from_millis(1000);
 
-/// How often the waiting reads are checked for having waited in vain.
+/// How often the waiting reads are checked for having timed out.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(25);
 
 const MAX_WAITING: usize = 100_000;
@@ -67,7 +67,7 @@ struct Pending {
     id: u64,
     op: Op,
     protocol: Protocol,
-    /// Absent if the clock had no proof when the read arrived.
+    /// The read's floor. It is absent if the clock had no proof when the read arrived.
     floor: Option<Time>,
     /// The connection's own floor, if it allows stale reads.
     stale_floor: Option<Time>,
@@ -114,11 +114,12 @@ pub struct Reads {
     /// False only when the simulator breaks that rule.
     has_floor: bool,
     unapplied: UnappliedWrites,
-    /// By arrival, by floor, and by the time of the write. One list for each [`Obstacle`].
+    /// One wait list for each [`Obstacle`]. Their thresholds are the read's arrival, its floor, and
+    /// the time of the write that it waits for.
     for_quorum: WaitList,
     for_horizon: WaitList,
     for_write: WaitList,
-    /// Reads that found [`TURN_BUDGET`] spent.
+    /// The reads that were put off because [`TURN_BUDGET`] was spent.
     for_budget: VecDeque<Pending>,
     spent: usize,
     next_review: Duration,

@@ -1,4 +1,5 @@
-//! Founding a shard on a saved state, and the last resort for getting one: a lone survivor's disk.
+//! Founds a shard on a saved state. That is a backup or, as a last resort, what the disk of the
+//! only surviving replica holds.
 
 use order::{Envelope, Time};
 

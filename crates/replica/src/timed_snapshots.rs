@@ -1,5 +1,5 @@
-//! Snapshots at an exact order time, a *moment*. A backup takes one in every shard, and replicas
-//! compare theirs.
+//! Snapshots at an exact order time. A backup takes one in every shard, and replicas compare
+//! theirs.
 //!
 //! The applied time reaches any time `t` after the last envelope at or below `t` is applied and
 //! before the first above it. So it is enough to look between envelopes.
@@ -26,17 +26,19 @@ impl Replica {
         }
     }
 
-    /// Answers [`Replica::snapshot_at`]: `None` for a time that had passed, or was jumped over.
+    /// The next result of [`Replica::snapshot_at`]. It has no snapshot if the time had already
+    /// passed, or if the replica skipped it by installing a peer's state.
     pub fn poll_snapshot(&mut self) -> Option<(Time, Option<Snapshot>)> {
         self.timed_snapshots.settled.pop()
     }
 
-    /// Call this before each envelope is applied.
+    /// Takes the snapshots whose times have been reached. Call it before each envelope is applied.
     pub(crate) fn take_due_snapshots(&mut self) {
         self.answer_due_snapshots(|replica| Some(replica.snapshot()));
     }
 
-    /// Call this after a jump.
+    /// Gives up the snapshots whose times have been skipped. Call it after installing a peer's
+    /// state.
     pub(crate) fn skip_due_snapshots(&mut self) {
         self.answer_due_snapshots(|_| None);
     }

@@ -18,7 +18,8 @@ use prost::{Message, Oneof};
 use crate::checkpoint::TABLES_CHUNK_BYTES;
 use crate::{Snapshot, Tables};
 
-/// Unchanged slots under one digest. Few enough that hashing them does not look like silence.
+/// The most unchanged slots that one digest covers. Hashing more could take so long that the
+/// receiver would think the sender dead.
 const RUN_SLOTS: usize = 64;
 
 /// A stream is `Begin`, then `Chunk* Digest` until all slots are covered, then `Tables* End`.
@@ -27,7 +28,7 @@ pub enum Piece {
     /// The snapshot's cut.
     #[prost(bytes = "bytes", tag = "1")]
     Begin(Bytes),
-    /// Of the first slot that is not yet covered.
+    /// Part of the contents of the first slot that is not yet covered.
     #[prost(bytes = "bytes", tag = "2")]
     Chunk(Bytes),
     #[prost(message, tag = "3")]
@@ -38,7 +39,8 @@ pub enum Piece {
     End(()),
 }
 
-/// Covers the next slots: the one whose chunks came last, or a run that has not changed.
+/// The digest of the next slots. That is either the one slot whose chunks came last, or several
+/// that have not changed.
 #[derive(Clone, Copy, PartialEq, Message)]
 pub struct SlotsDigest {
     #[prost(uint32, tag = "1")]
@@ -57,7 +59,7 @@ pub enum Error {
     Mismatch(u16),
 }
 
-/// Equal for equal contents of `slots`. Reads all of them.
+/// A digest of the contents of `slots`. It reads all their data.
 pub fn digest(keyspace: &Keyspace, slots: Range<u16>) -> u64 {
     slots.fold(0, |all: u64, slot| all.rotate_left(7).wrapping_add(keyspace.slot_digest(slot)))
 }
@@ -71,8 +73,9 @@ pub fn pieces<'a>(snapshot: &'a Snapshot, since: &[Time]) -> impl Iterator<Item 
         .chain(once(tables).flat_map(last_pieces))
 }
 
-/// The same stream, but lets go of each slot once it is sent. What the replica overwrites in such a
-/// slot is then no longer held twice, which leaves that memory to the log that the receiver needs.
+/// Emits the same stream as [`pieces`], but drops each slot from the snapshot once it is sent. Data
+/// that the replica then overwrites is not in memory twice, which leaves more room for the
+/// envelopes that the receiver will need.
 pub fn send<E>(
     mut snapshot: Snapshot,
     since: &[Time],
@@ -104,7 +107,8 @@ fn last_pieces(tables: &Tables) -> Vec<Piece> {
     chunks.chain([Piece::End(())]).collect()
 }
 
-/// Each changed slot with the time from which to send it, and between them runs with none.
+/// Divides the slots into ranges. A changed slot is a range of its own, with the time after which
+/// its changes must be sent. A range of unchanged slots has no time.
 fn plan(snapshot: &Snapshot, since: &[Time]) -> Vec<(Range<u16>, Option<Time>)> {
     let mut plan: Vec<(Range<u16>, Option<Time>)> = Vec::new();
     for (index, slot) in snapshot.keyspace.slots().enumerate() {

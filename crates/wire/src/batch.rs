@@ -18,10 +18,11 @@ pub fn fingerprint(key: &[u8]) -> u32 {
 pub struct Batch {
     #[prost(fixed64, tag = "1")]
     pub session: u64,
-    /// The gateway's node, for the ledger to name.
+    /// The name of the gateway's node. The unclaimed ledger shows it.
     #[prost(bytes = "bytes", tag = "2")]
     pub node: Bytes,
-    /// The place in the session, from 1. A batch with no ops has 0, and may be lost or repeated.
+    /// The batch's number in its session, from 1. A batch with no ops has 0, and may be lost or
+    /// repeated.
     #[prost(uint64, tag = "3")]
     pub seq: u64,
     /// The gateway has given up on every unapplied batch below this one.
@@ -31,21 +32,22 @@ pub struct Batch {
     /// blanked out, so an earlier copy of its successor must not be applied after it.
     #[prost(uint64, tag = "5")]
     pub attempt: u64,
-    /// Different in every copy of every batch of the session, and rising.
+    /// Numbers every copy of every batch of the session, in the order of sending.
     #[prost(uint64, tag = "6")]
     pub serial: u64,
-    /// No copy was applied before this. Tells a new session from one that has been forgotten.
+    /// No copy of this batch was applied before this time. A shard that does not know the session
+    /// can tell from this whether the session is new, or so old that it may have been forgotten.
     #[prost(fixed64, tag = "7")]
     pub born: Time,
-    /// This copy is void if it is ordered later. The pops that it parks can take effect only by
-    /// then too, until a renewal covers them.
+    /// This copy is void if it is ordered after this time. This is also the first lease of any pops
+    /// that it parks.
     #[prost(fixed64, tag = "8")]
     pub deadline: Time,
     /// The gateway has every [`Outcomes`] up to this number.
     #[prost(uint64, tag = "9")]
     pub received: u64,
-    /// Written by [`crate::OpsWriter`] and read by [`Batch::whole_ops`]. They stay one string until they are
-    /// applied, so that passing a batch on costs nothing for each op.
+    /// The ops, as [`crate::OpsWriter`] writes them and [`Batch::whole_ops`] reads them. They stay
+    /// one string until they are applied, so that passing a batch on costs nothing for each op.
     #[prost(bytes = "bytes", tag = "10")]
     pub ops: Bytes,
     /// Fingerprints of the keys that the ops write, so that reads of other keys need not wait.
@@ -55,14 +57,16 @@ pub struct Batch {
     pub settlement: Option<Settlement>,
     #[prost(message, repeated, tag = "13")]
     pub cancels: Vec<Cancel>,
-    /// In the order of their ops.
+    /// The places in line of any blocking pops that are being sent again, in the order of their
+    /// ops.
     #[prost(message, repeated, tag = "14")]
     pub places: Vec<Place>,
-    /// For each op, how many bytes it leaves out because the one before begins with them too.
+    /// For each op, the length of the prefix that it shares with the op before, and so leaves out.
     #[prost(bytes = "bytes", tag = "15")]
     pub repeats: Bytes,
-    /// Lets the pops that were parked in outcomes up to `received` take effect until this time. Such a
-    /// batch repeats all the session's `cancels`, so it covers no pop that its client has given up.
+    /// Extends to this time the lease of the pops that were parked in outcomes up to `received`. A
+    /// batch with a renewal repeats all the session's `cancels`, so that it renews no pop that its
+    /// client has given up.
     #[prost(fixed64, optional, tag = "17")]
     pub renewal: Option<Time>,
 }
@@ -81,7 +85,7 @@ pub struct OpId {
 pub struct Cancel {
     #[prost(message, required, tag = "1")]
     pub op: OpId,
-    /// Its client is still there and gets nil. Otherwise the pop never happened.
+    /// If true, the client is still there and gets nil. Otherwise the pop is void.
     #[prost(bool, tag = "2")]
     pub timed_out: bool,
 }
@@ -89,7 +93,7 @@ pub struct Cancel {
 /// The place in line of a blocking pop that is sent again because its lease lapsed.
 #[derive(Clone, Copy, PartialEq, Message)]
 pub struct Place {
-    /// Of the op in its batch.
+    /// The index of the op in its batch.
     #[prost(uint32, tag = "1")]
     pub index: u32,
     /// When it first parked.
@@ -106,16 +110,16 @@ pub struct ReceiptId {
     pub position: u32,
 }
 
-/// Says which popped items reached their clients: all in outcomes up to `through`, but for those
-/// named here.
+/// Says which popped items reached their clients. That is all the items in outcomes up to number
+/// `through`, except those listed here.
 #[derive(Clone, PartialEq, Message)]
 pub struct Settlement {
     #[prost(uint64, tag = "1")]
     pub through: u64,
-    /// Not known yet.
+    /// The replies whose delivery is not known yet.
     #[prost(message, repeated, tag = "2")]
     pub undecided: Vec<ReceiptId>,
-    /// Never to be confirmed.
+    /// The replies whose delivery will never be confirmed.
     #[prost(message, repeated, tag = "3")]
     pub doubts: Vec<Doubt>,
 }
@@ -132,7 +136,7 @@ pub struct Doubt {
 /// What became of consecutive ops of one batch.
 #[derive(Clone, PartialEq, Message)]
 pub struct Outcomes {
-    /// The place in the session's outbox, from 1.
+    /// Numbers the session's `Outcomes`, from 1.
     #[prost(uint64, tag = "1")]
     pub number: u64,
     #[prost(message, required, tag = "2")]
@@ -145,8 +149,9 @@ pub struct Outcomes {
     /// Their replies, end to end.
     #[prost(bytes = "bytes", tag = "5")]
     pub replies: Bytes,
-    /// Holds no outcomes, and says that the shard has lost the session's past. Its parked pops are
-    /// gone, and no outcome will come for a batch below `first.seq`. Its number leaps ahead.
+    /// If true, this has no outcomes, and says that the shard has gone back to an earlier state and
+    /// restarted the session. Its parked pops are gone, and no outcome will come for a batch below
+    /// `first.seq`. `number` then skips far ahead.
     #[prost(bool, tag = "6")]
     pub is_restart: bool,
 }
@@ -154,7 +159,7 @@ pub struct Outcomes {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
     Replied,
-    /// Replied with popped items, whose delivery the gateway must settle.
+    /// It replied with popped items, whose delivery the gateway must settle.
     Took,
     /// It waits for a push. Another outcome will follow.
     Parked,

@@ -42,7 +42,7 @@ pub const SESSION_LIFE: Duration = Duration::from_secs(3600);
 /// How long a shard remembers the reply to a `WB.ONCE`.
 pub const ONCE_WINDOW: Duration = Duration::from_secs(300);
 
-/// How long past the expected trip a replica holds its promises back for a [`Reserve`].
+/// How long a replica keeps a reservation after the run was expected to arrive.
 pub const RESERVATION_LIFE: Duration = Duration::from_millis(60);
 
 /// A duration in the unit of [`Time`].
@@ -58,7 +58,7 @@ pub enum Malformed {
     Encoding(#[from] prost::DecodeError),
     #[error("malformed message: {0}")]
     Content(&'static str),
-    /// The one case that a client can cause. It gets this text.
+    /// This is the only variant that a client can cause, and the client is shown its text.
     #[error("the transaction is too large: its commands may have 131072 arguments in all")]
     TooLarge,
 }

@@ -6,7 +6,7 @@ use resp::{Protocol, Reply};
 
 use crate::{Answer, Op, Time};
 
-/// The counterpart of [`crate::Read`].
+/// A local read: what [`crate::Read`] is on a link.
 #[derive(Clone, Copy)]
 pub struct Question<'a> {
     pub op: &'a Op,
@@ -15,7 +15,7 @@ pub struct Question<'a> {
     pub arrived: Duration,
 }
 
-/// The counterpart of [`Answer`].
+/// The result of a local read: what [`Answer`] is on a link.
 pub struct Found {
     pub reply: Reply,
     pub stamp: Time,

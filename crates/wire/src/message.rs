@@ -26,7 +26,8 @@ pub enum Request {
     /// Asks for a [`Response::Pong`].
     #[prost(message, tag = "7")]
     Ping(()),
-    /// Asks for a [`TimeBound`] of the batches sent so far, which are those below this seq.
+    /// Asks for a [`TimeBound`] on the batches sent so far. The number is the seq of the next
+    /// batch.
     #[prost(uint64, tag = "8")]
     TimeBound(u64),
 }
@@ -36,7 +37,7 @@ pub enum Request {
 pub enum Response {
     #[prost(message, tag = "1")]
     Answer(Answer),
-    /// The read with this id cannot be answered here without breaking a promise.
+    /// The read with this id cannot be answered here without the risk of a wrong answer.
     #[prost(uint64, tag = "2")]
     Unanswerable(u64),
     #[prost(message, tag = "3")]
@@ -50,7 +51,7 @@ pub enum Response {
     Settled(u64),
     #[prost(message, tag = "6")]
     Reserved(Reservation),
-    /// Sent when the link opens and whenever it changes.
+    /// The replica's status. It is sent when the link opens and whenever it changes.
     #[prost(message, tag = "7")]
     Status(Status),
     #[prost(message, tag = "8")]
@@ -70,17 +71,19 @@ pub struct Read {
     /// The answer must include every write up to this time, and up to the replica's `latest` bound.
     #[prost(fixed64, tag = "2")]
     pub floor: Time,
-    /// If present, a replica that is out of touch with its shard may answer by this floor alone.
+    /// Present if the connection allows stale reads. A replica that is out of touch with its shard
+    /// may then answer with only the writes up to this time.
     #[prost(fixed64, optional, tag = "3")]
     pub stale_floor: Option<Time>,
     /// An encoded [`crate::Op`].
     #[prost(bytes = "bytes", tag = "4")]
     pub op: Bytes,
-    /// The answer must agree with other shards' answers, so the gateway wants to know how far
-    /// beyond the floor it holds.
+    /// The gateway must check this answer against other answers, so it wants `valid_until` to be as
+    /// late as the replica can show.
     #[prost(bool, tag = "5")]
     pub wants_validity: bool,
-    /// It has been answered before, as of a time below `floor`. So it needs no second quorum.
+    /// This read was answered before, and is repeated because that answer was outdated. It need not
+    /// wait for a quorum again.
     #[prost(bool, tag = "6")]
     pub is_repeat: bool,
 }
@@ -89,12 +92,13 @@ pub struct Read {
 pub struct Answer {
     #[prost(uint64, tag = "1")]
     pub id: u64,
-    /// The reply holds at every time from `stamp` to `valid_until`, which may be none.
+    /// The reply is right at every order time from `stamp` to `valid_until`. That range is empty if
+    /// `valid_until` is the lower.
     #[prost(fixed64, tag = "2")]
     pub stamp: Time,
     #[prost(fixed64, tag = "3")]
     pub valid_until: Time,
-    /// In the protocol version that the op asked for.
+    /// The reply, encoded in the protocol version that the op asked for.
     #[prost(bytes = "bytes", tag = "4")]
     pub reply: Bytes,
 }
@@ -106,7 +110,8 @@ pub struct Submit {
     /// The batch must be ordered above this time.
     #[prost(fixed64, tag = "2")]
     pub floor: Time,
-    /// Part of a run: the batch is ordered at exactly this time, under the link's reservation.
+    /// Present if the batch is part of a run. It is then ordered at exactly this time, under the
+    /// link's reservation.
     #[prost(fixed64, optional, tag = "3")]
     pub at: Option<Time>,
 }
@@ -125,17 +130,19 @@ pub struct TimeBound {
     /// The seq that was asked about.
     #[prost(uint64, tag = "1")]
     pub below: u64,
-    /// At or above the time of every batch that came before the question on this link.
+    /// A time at or above that of every batch that came before the request on this link.
     #[prost(fixed64, tag = "2")]
     pub time: Time,
 }
 
-/// Asks a replica to keep its lane able to take any time above the one that it answers with.
+/// Asks a replica for a reservation: it answers with a time, and keeps every later time free in its
+/// lane.
 #[derive(Clone, PartialEq, Message)]
 pub struct Reserve {
     #[prost(uint64, tag = "1")]
     pub round: u64,
-    /// Nanoseconds by which the answer should be ahead. Nobody else waits during them.
+    /// How far ahead of the replica's clock the answer should be, in nanoseconds. For that long,
+    /// the reservation makes no other replica wait.
     #[prost(uint64, tag = "2")]
     pub lead: u64,
     /// Nanoseconds after which the gateway expects its run to arrive.
@@ -147,14 +154,15 @@ pub struct Reserve {
 pub struct Reservation {
     #[prost(uint64, tag = "1")]
     pub round: u64,
-    /// Also at or above the time of every batch that came earlier on this link.
+    /// Every time above this is kept free. It is also at or above the time of every batch that came
+    /// earlier on this link.
     #[prost(fixed64, tag = "2")]
     pub time: Time,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
 pub struct Status {
-    /// It has started and holds a state that it may read from.
+    /// The replica has started and caught up, so it takes reads.
     #[prost(bool, tag = "1")]
     pub serving: bool,
     /// The term in which it takes batches. When that ends, uncommitted ones may be gone.

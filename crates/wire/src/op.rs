@@ -36,7 +36,7 @@ pub struct Watch {
 pub struct Once {
     /// The client's id, prefixed with its user.
     pub id: Bytes,
-    /// Of the command, to notice an id that is used for another.
+    /// A hash of the command, by which a shard notices that an id is reused for another command.
     pub digest: Bytes,
 }
 
@@ -118,8 +118,9 @@ impl Op {
     }
 }
 
-/// Decodes a batch's ops in turn. Neighbours tend to share their name and key, or everything, and
-/// comparing a string costs less than counting another reference to it.
+/// Decodes a batch's ops in turn, and reuses the strings that an op shares with the one before.
+/// Neighbours often have the same name and key, and comparing a string is cheaper than cloning a
+/// `Bytes`.
 pub struct OpDecoder<'a> {
     ops: &'a Bytes,
     previous: &'a [u8],
@@ -131,7 +132,7 @@ impl<'a> OpDecoder<'a> {
         OpDecoder { ops, previous: &[], decoded: Op::decode(Bytes::new()) }
     }
 
-    /// As [`Op::decode`], for an op that lies within the batch's.
+    /// As [`Op::decode`]. `op` must be a slice of the `ops` that the decoder was made with.
     #[inline]
     pub fn decode(&mut self, op: &'a [u8]) -> &Result<(Op, Protocol), Malformed> {
         if op != self.previous && self.amend(op).is_none() {
@@ -175,7 +176,7 @@ fn length_bytes(length: usize) -> usize {
     encoded_len_varint(length as u64)
 }
 
-/// Several times as fast as prost's, which writes each byte as a slice.
+/// Appends a varint. This is several times as fast as prost's, which writes each byte as a slice.
 #[inline]
 pub fn put_varint(mut number: usize, out: &mut Vec<u8>) {
     while number >= 0x80 {
@@ -196,7 +197,8 @@ fn put_args(args: &[Bytes], out: &mut Vec<u8>) {
     args.iter().for_each(|arg| put_string(arg, out));
 }
 
-/// A count of bytes or of items. Each item takes at least a byte, so one bound serves both.
+/// Reads a count of bytes or of items. Each item takes at least a byte, so neither count can exceed
+/// the bytes that remain.
 #[inline]
 pub(crate) fn get_length(input: &mut (impl Buf + AsRef<[u8]>)) -> Result<usize, Malformed> {
     let (length, width) = match *input.as_ref() {
@@ -225,7 +227,8 @@ fn get_args(input: &mut Bytes) -> Result<Args, Malformed> {
     if args.is_empty() { Err(Malformed::Content("a command with no name")) } else { Ok(args) }
 }
 
-/// Gives up on a huge transaction early, since even decoding it would take too long.
+/// Reads a transaction's commands. It gives up early on a huge one, since even decoding that would
+/// take too long.
 fn get_commands(input: &mut Bytes) -> Result<Vec<Args>, Malformed> {
     let mut arguments = 0;
     get_list(input, |input| {

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use crate::Batch;
 use crate::op::{get_length, put_string, put_varint};
 
-/// Room for a name and a key. It bounds the work that a byte of log can stand for.
+/// The longest prefix that an op may leave out, which is enough for a name and a key. The limit
+/// bounds how much work a few bytes of log can cause.
 const REPEAT_MAX: usize = 96;
 
 /// Appends an encoded [`crate::Op`]. An empty one is a blank: it keeps its place and does nothing.
@@ -17,7 +18,7 @@ pub fn push_op(ops: &mut Vec<u8>, op: &[u8]) {
     put_string(op, ops);
 }
 
-/// Ends early if `ops` is malformed.
+/// Yields each encoded op in `ops`. It ends early if `ops` is malformed.
 pub fn split_ops(mut ops: &[u8]) -> impl Iterator<Item = &[u8]> {
     let next = move || {
         let length = if ops.is_empty() { None } else { get_length(&mut ops).ok() }?;
@@ -50,7 +51,7 @@ impl OpsWriter {
         self.ops.is_empty()
     }
 
-    /// Takes the ops and their repeats.
+    /// Returns [`Batch::ops`] and [`Batch::repeats`], and starts afresh.
     pub fn finish(&mut self) -> (Bytes, Bytes) {
         self.previous.clear();
         let has_repeats = self.repeats.iter().any(|&repeat| repeat > 0);
@@ -69,7 +70,7 @@ fn common_start(a: &[u8], b: &[u8]) -> usize {
 }
 
 impl Batch {
-    /// What its ops have left out.
+    /// The total length of the prefixes that its ops leave out.
     pub fn repeated_bytes(&self) -> usize {
         self.repeats.iter().map(|&repeat| usize::from(repeat)).sum()
     }

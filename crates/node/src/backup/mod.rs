@@ -1,4 +1,4 @@
-//! State in files of its own: backups, what a lone survivor held, and clusters founded on either.
+//! Backups: taking one, making one from the only surviving disk, and founding a cluster on one.
 //!
 //! A backup is a folder with one file for each shard: a [`Header`], then the same frames that a
 //! peer would get in a transfer. The folder takes its name only once every file is synced.
@@ -42,7 +42,7 @@ fn file_of(folder: &Path, shard: ShardId) -> PathBuf {
     folder.join(format!("shard-{shard}.backup"))
 }
 
-/// Has `fill` write a folder that appears at `path` whole or not at all.
+/// Calls `fill` to write a folder, which then appears at `path` whole or not at all.
 fn write_folder<T>(path: &Path, fill: impl FnOnce(&Path) -> Result<T>) -> Result<T> {
     ensure!(!path.exists(), "{} exists already; name a new folder", path.display());
     let path = std::path::absolute(path)?.components().collect::<PathBuf>();

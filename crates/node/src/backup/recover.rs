@@ -1,7 +1,8 @@
 //! Turns what one stopped survivor holds into a backup of its shard.
 //!
-//! A shard that has lost its majority for good cannot know what it had acknowledged, so it never
-//! goes on by itself. Going on regardless is founding the shard anew, and uses the same path.
+//! A shard that has lost its majority for good cannot know which writes it had acknowledged, so it
+//! never resumes by itself. An operator who accepts that loss founds the shard anew, by restoring
+//! this backup.
 
 use std::path::Path;
 use std::time::{Duration, SystemTime};

@@ -24,7 +24,8 @@ pub struct Restored {
     pub set_aside: Option<PathBuf>,
 }
 
-/// Restores `only` that shard, or all that the node hosts. Only with `replace` may they have data.
+/// Restores the shard `only`, or else every shard that the node hosts. A shard that already has
+/// data here is refused, unless `replace` is set.
 pub fn restore(
     config: &Config,
     name: &str,

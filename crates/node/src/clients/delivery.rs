@@ -8,11 +8,13 @@
 
 use std::time::Duration;
 
-/// Long enough for a delayed acknowledgement.
+/// The time from a pop's reply to the first look. It is long enough for a delayed TCP
+/// acknowledgement.
 pub const FIRST_LOOK: Duration = Duration::from_millis(50);
 pub const RESET_WINDOW: Duration = Duration::from_millis(250);
 
-/// All positions count bytes of the connection's output.
+/// The progress of one connection's output. All positions count its bytes since the connection
+/// opened.
 #[derive(Default)]
 pub struct Delivery {
     /// The end of the last reply that carries a popped item.
@@ -34,8 +36,9 @@ impl Delivery {
         self.confirmed < self.awaited
     }
 
-    /// The client is on its way out, and may have closed already. A later reply, even QUIT's own,
-    /// would then draw a reset that we could not tell from that of an unread pop.
+    /// Delays the replies behind the last pop until its delivery is confirmed. Call this when the
+    /// client is leaving. If it has closed already, any later reply, even that to `QUIT`, would
+    /// cause a reset, and that would look as if the pop had gone unread.
     pub fn delay_later_replies(&mut self) {
         if self.delay_past == 0 {
             self.delay_past = self.awaited;
@@ -46,7 +49,7 @@ impl Delivery {
         if self.confirmed < self.delay_past { self.delay_past } else { u64::MAX }
     }
 
-    /// A look that found no reset. Returns what is newly confirmed.
+    /// Records a look that found no reset. Returns the position that is newly confirmed, if any.
     pub fn look(&mut self, acknowledged: impl FnOnce() -> u64) -> Option<u64> {
         let news = (self.sampled > self.confirmed).then_some(self.sampled);
         self.confirmed = self.sampled;

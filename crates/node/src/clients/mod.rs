@@ -21,14 +21,16 @@ use crate::net::{ReadBuffer, Socket};
 use crate::poller::Source;
 
 /// How long one turn may read from clients. Workers that wait for the same commit are answered
-/// together and ask again together. Long slices would keep them in that lump, and they would queue.
+/// together, and ask again together. If a turn read all of them, they would stay bunched and queue
+/// behind each other.
 const READ_SLICE: Duration = Duration::from_micros(100);
-/// Writing costs more than reading, and replies must not pile up behind requests.
+/// How long one turn may write to clients. It is longer, because writing costs more than reading
+/// and replies must not pile up behind requests.
 const WRITE_SLICE: Duration = READ_SLICE.saturating_mul(3);
 const WRITE_BYTES_MAX: usize = 256 << 10;
-/// In a long turn, writing may take as long as making the replies did, up to this.
+/// A turn may also write for as long as it took to make its replies, up to this much.
 const CATCH_UP_MAX: Duration = Duration::from_millis(10);
-/// Input that cannot have waited in its socket for longer counts as fresh.
+/// Input that may have waited in its socket for longer than this is reported to the gateway as old.
 const FRESH_FOR: Duration = Duration::from_millis(200);
 /// The most sockets that one turn checks for the delivery of a pop's reply. See `delivery`.
 const LOOKS_MAX: usize = 256;
@@ -46,14 +48,15 @@ pub struct Clients {
     looks: BinaryHeap<Reverse<(Duration, ClientId)>>,
     /// Input that a poll reports from now on arrived after this time.
     polled: Duration,
-    /// The same for connections that are accepted from now on.
+    /// Connections that are accepted from now on arrived after this time.
     accepted: Duration,
 }
 
 struct Client {
     socket: Socket,
     delivery: Delivery,
-    /// Once the gateway has finished with it: when it last made progress.
+    /// Present once the gateway has asked to close the connection. It is when the closing last made
+    /// progress.
     closing: Option<Duration>,
     /// While input may be waiting: the earliest time at which it may have arrived.
     unread_since: Option<Duration>,
@@ -69,7 +72,7 @@ impl Clients {
         Clients { clock, registry, tls, limit, clients, reads, writes, looks, polled, accepted }
     }
 
-    /// Every event up to `polled` has been handled.
+    /// Notes that every event up to `polled` has been handled.
     pub fn note_poll(&mut self, polled: Duration, has_accepted_all: bool) {
         self.polled = polled;
         if has_accepted_all {
@@ -172,7 +175,7 @@ impl Clients {
         }
     }
 
-    /// The output now ends with, or soon after, a pop's reply.
+    /// Starts watching the delivery of the client's output so far, which contains a pop's reply.
     pub fn await_delivery(&mut self, now: Duration, gateway: &Gateway, id: ClientId) {
         let Some(client) = self.clients.get_mut(&id) else { return };
         client.delivery.await_up_to(client.socket.written() + gateway.output(id).len() as u64);
@@ -226,8 +229,8 @@ impl Clients {
         let is_open = client.closing.is_none();
         if is_open && !gateway.wants_input(id) {
             let now = self.clock.mono();
-            // A client that left behind unread input cannot wait for us to get to it: its held
-            // writes or blocked pop would go on in its name.
+            // The client has hung up behind input that is not being read. The gateway must hear
+            // that now, or the client's held writes or blocked pop would go on without it.
             if client.socket.is_hung_up() && gateway.is_waiting(id) {
                 gateway.handle_eof(now, id);
             }

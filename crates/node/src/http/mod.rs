@@ -58,8 +58,8 @@ pub(crate) fn start(identity: Arc<RwLock<Arc<Identity>>>, clock: Clock) -> Resul
     Ok(probe)
 }
 
-/// Otherwise the kernel may give this thread the loop's core at the moment that the loop wakes it.
-/// It keeps its fair share, so that a busy node still answers its health checks.
+/// Keeps this thread from preempting an event loop at the moment that the loop wakes it. It still
+/// gets its fair share of the CPU, so that a busy node answers its health checks.
 #[allow(unsafe_code, reason = "no safe wrapper offers this call")]
 fn never_preempt() {
     // SAFETY: the parameter is plain integers, for which zero is valid, and it is only read.

@@ -157,7 +157,8 @@ impl Parts<'_> {
         report::Peer {
             lane: Lane(peer.lane),
             node: self.config.nodes[node].name.clone(),
-            // The order gives up on a link after three heartbeats, which is too nervous for a person.
+            // `order` counts a link as down after three missed heartbeats, which would flicker on a
+            // status screen. So this reports the socket's state.
             is_linked: self.links.is_linked(shard, node),
             silence_ms: peer.silence.map(millis),
             round_trip_ms: peer.rtt.map(millis),

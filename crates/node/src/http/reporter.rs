@@ -20,17 +20,18 @@ use super::Probe;
 use crate::clock::Clock;
 use crate::net::hello::Identity;
 
-/// How often `INFO` is refreshed, and a base for rates is kept.
+/// How often `INFO` is refreshed, and the counters are saved as a base for rates.
 const INTERVAL: Duration = Duration::from_secs(1);
 /// Rates and percentiles reach back over this many of those bases.
 const BASES: usize = 2;
-/// Asking the allocator costs more than all the rest, so an idle node does it only this often.
+/// An idle node asks for the allocator's figures only this often, since that costs more than the
+/// rest of the report.
 const IDLE_MEASURE: Duration = Duration::from_secs(10);
 /// A loop that takes longer to answer is reported as stalled.
 const STALL: Duration = Duration::from_secs(1);
 
 pub struct Reporter {
-    /// Only the names are filled in.
+    /// A report in which only the names and the version are filled in.
     blank: Report,
     client_port: String,
     clock: Clock,
@@ -44,7 +45,7 @@ pub struct Reporter {
 #[derive(Default)]
 struct Past {
     bases: VecDeque<Traffic>,
-    /// By shard.
+    /// Each shard's highest lag since its replica fell behind, from which its progress is shown.
     peak_lags_ms: BTreeMap<ShardId, f64>,
     process: Process,
 }
@@ -81,7 +82,7 @@ impl Reporter {
                 self.past().process = report.process;
             }
             if report.replicas.is_empty() {
-                // Go on as soon as the loop does.
+                // The loop is recovering or stalled. Try again as soon as it gives a sample.
                 let mut samples = self.samples.clone();
                 samples.mark_unchanged();
                 self.is_wanted.store(true, Relaxed);
@@ -96,7 +97,7 @@ impl Reporter {
         }
     }
 
-    /// From a sample taken after this call began.
+    /// Makes a report from a sample that is taken after this call began.
     pub async fn report(&self) -> Report {
         let mut report = match self.sample().await {
             Ok(sample) => Report::clone(&sample),
@@ -147,7 +148,7 @@ impl Past {
     }
 }
 
-/// A figure that cannot be had is zero.
+/// Measures the process's memory and CPU time. A figure that is not available is zero.
 fn measure_process() -> Process {
     let allocated = epoch::advance().and_then(|_| stats::allocated::read());
     let stat = fs::read_to_string("/proc/self/stat").unwrap_or_default();

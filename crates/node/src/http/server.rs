@@ -38,9 +38,11 @@ type Response = hyper::Response<Full<Bytes>>;
 pub struct Server {
     identity: Arc<RwLock<Arc<Identity>>>,
     reporter: Arc<Reporter>,
-    /// The last one, and when it was finished. Locked during a survey.
+    /// The last overview of the cluster, and when it was finished. The lock is held during a
+    /// survey.
     overview: Mutex<Option<(Instant, Bytes)>>,
-    /// The same, but good only for requests that came before its survey began.
+    /// The last answer to `/can-stop`, and when its survey began. It is reused only for requests
+    /// that came before then.
     verdict: Mutex<Option<(Instant, Response)>>,
 }
 
@@ -66,7 +68,7 @@ impl Server {
         }
     }
 
-    /// One request a connection, so that an idle browser holds none.
+    /// Serves one request and closes, so that an idle browser keeps no connection open.
     async fn serve(&self, stream: TcpStream, has_asked: &AtomicBool) {
         let service = service_fn(|request: Request<_>| async move {
             has_asked.store(true, Ordering::Relaxed);
@@ -79,7 +81,7 @@ impl Server {
             .timer(TokioTimer::new())
             .header_read_timeout(REQUEST_TIMEOUT)
             .serve_connection(TokioIo::new(stream), service);
-        // A caller that is slow, rude or gone is no news.
+        // A caller that is slow, malformed or gone is not worth logging.
         let _ = timeout(CONNECTION_TIMEOUT, connection).await;
     }
 

@@ -14,7 +14,8 @@ use monitor::{Answer, Report};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 
-/// Two round trips to the far side of the world, and the second for which a stalled node waits.
+/// How long to wait for a report. It allows for two round trips around the world, and for the
+/// second after which a node reports itself stalled.
 pub const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 const REPORT_BYTES_MAX: usize = 4 << 20;
 
@@ -71,7 +72,8 @@ async fn ask(address: Address) -> Result<Report> {
     tokio::join!(exchange, connection).0
 }
 
-/// Without the address or the error number, so that nodes with one trouble share one line.
+/// Describes an error without its address or number, so that nodes with the same problem can be
+/// listed on one line.
 fn describe(error: &anyhow::Error) -> String {
     match error.downcast_ref::<io::Error>().map(io::Error::kind) {
         Some(ErrorKind::ConnectionRefused) => "connection refused".into(),

@@ -6,12 +6,13 @@
 
 use std::time::Duration;
 
-/// A refused node dials several times a second, so an older refusal has been withdrawn.
+/// How long a refusal counts. A refused node dials several times a second, so a refusal that is not
+/// repeated in this time has been withdrawn.
 const MEMORY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Dismissals {
-    /// The region that last said so, and when.
+    /// The region that last called this node replaced, and when.
     last: Option<(String, Duration)>,
 }
 

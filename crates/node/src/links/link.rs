@@ -10,20 +10,23 @@ use crate::net::frame::{Decoder, FRAME_BYTES_MAX, Outbox};
 use crate::net::hello::{Answer, Channel, HELLO_BYTES_MAX, Identity, Kind};
 use crate::net::{ReadBuffer, Socket};
 
-/// Reads and writes of one link in one turn: about 1 MiB each way, or a millisecond.
+/// The most reads of one link in one turn. Like the limit on writes below, it comes to about 1 MiB,
+/// or a millisecond.
 const READS_MAX: usize = 16;
-/// A gateway's requests cost far more for each byte than anything else.
+/// A gateway's link is read less, since requests cost far more for each byte than anything else.
 const READS_OF_REQUESTS_MAX: usize = 2;
 const WRITE_BYTES_MAX: usize = 1 << 20;
 
-/// A link that is this far behind is dropped. One frame may exceed it.
+/// A link with this much queued is dropped. A single frame may exceed it.
 const QUEUE_BYTES_MAX: usize = 256 << 20;
-/// A replica reads no more of a gateway's requests while this much of its responses is queued.
-/// What was asked before then can still be far more, and dropping it would only get it asked again.
+/// Backpressure: a replica reads no more of a gateway's requests while this much of its responses
+/// is queued. The responses to earlier requests can still be far larger. Such a link has a higher
+/// limit, since dropping it would only make the gateway ask again.
 const RESPONSE_BYTES_PAUSE: usize = 16 << 20;
 const RESPONSE_BYTES_MAX: usize = 2 << 30;
 
-/// A fresh attempt beats the kernel's growing pauses between SYNs.
+/// A dial is given up after this long, since a new one is quicker than the kernel's ever longer
+/// pauses between SYNs.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A link whose socket takes nothing for this long is dropped, with its queue.
@@ -31,7 +34,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Why a link ended.
 pub enum Fault {
-    /// The network, or the other process: routine while a peer is down.
+    /// The network or the other process failed. This is routine while a peer is down.
     Lost(String),
     /// The other end is not who or what it should be, and an operator must look.
     Refused(String),
@@ -55,13 +58,14 @@ impl From<io::Error> for Fault {
 enum Phase {
     AwaitingHello,
     AwaitingAnswer,
-    /// Answered. After a pause or a cut, hellos arrive from diallers that gave up long ago, so a
-    /// link replaces an older one only when its dialler has spoken again.
+    /// The hello has been answered, but the link is not up until its dialler sends another frame.
+    /// After a pause or a partition, hellos arrive from diallers that gave up long ago, and those
+    /// must not replace a working link.
     AwaitingFirstFrame,
     Up,
 }
 
-/// What a read turned up.
+/// What reading a link has produced.
 pub enum Arrival {
     Up,
     Frame(Bytes),
@@ -119,7 +123,8 @@ impl Link {
         self.phase == Phase::Up
     }
 
-    /// An admitted transfer link whose answer has gone out, and which now belongs to a thread.
+    /// Whether this is an accepted transfer link whose answer has been sent, and which can now be
+    /// handed to a thread.
     pub fn is_ready_for_thread(&self) -> bool {
         let is_transfer = self.channel.is_some_and(|channel| channel.kind == Kind::Transfer);
         is_transfer && self.phase == Phase::AwaitingFirstFrame && self.outbox.bytes() == 0
@@ -142,7 +147,8 @@ impl Link {
         self.outbox.bytes() > limit
     }
 
-    /// It was dialled by a gateway, whose requests it brings.
+    /// Whether a gateway dialled this link, so that it brings requests and carries their responses
+    /// back.
     pub fn carries_responses(&self) -> bool {
         !self.dialled && self.channel.is_some_and(|channel| channel.kind == Kind::Gateway)
     }
@@ -152,7 +158,7 @@ impl Link {
         self.socket.is_writable() && (has_frames || self.socket.has_unflushed())
     }
 
-    /// For adding a frame.
+    /// The queue to add a frame to. If it was empty, the stall timeout starts now.
     pub fn outbox(&mut self, now: Duration) -> &mut Outbox {
         if self.outbox.bytes() == 0 {
             self.last_progress = now;
@@ -282,8 +288,9 @@ impl Link {
         if self.outbox.bytes() > 0 && overdue(self.last_progress, STALL_TIMEOUT, 0) {
             return lost("the other end takes no bytes");
         }
-        // After a cut, TCP would resume only at its next retransmission, up to minutes later, and
-        // then deliver everything stale first. Gateways watch their own links.
+        // A silent link is dropped. After a partition, TCP would resume only at its next
+        // retransmission, up to minutes later, and then deliver everything stale first. Gateways
+        // watch their own links.
         let silence_max = match self.channel.map(|channel| channel.kind) {
             Some(Kind::Live) => Duration::from_secs(1),
             Some(Kind::Bulk) => Duration::from_secs(8),

@@ -19,8 +19,10 @@ use super::{End, LinkId};
 use crate::net::hello::{Channel, Identity, Kind};
 
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
-/// A region has many nodes. One that comes back dials the others itself.
+/// Clock links within a region are dialled less often, since a region has many nodes. One that
+/// comes back dials the others itself.
 const REDIAL_NEIGHBOUR_AFTER: Duration = Duration::from_secs(1);
+/// How long two links whose dials crossed are both kept.
 const SPARE_LIFETIME: Duration = Duration::from_millis(500);
 
 pub struct Mesh {
@@ -29,6 +31,7 @@ pub struct Mesh {
     pairs: FxHashMap<Channel, Pair>,
 }
 
+/// The links of one channel: the one that this node dials, and the one that it has accepted.
 #[derive(Default)]
 struct Pair {
     dialling: Option<LinkId>,
@@ -108,7 +111,8 @@ impl Mesh {
                 event = "link_down",
                 "link down"
             );
-            // The other links share the live one's fate, and are too quiet to notice as soon.
+            // The bulk and clock links to that node have probably failed too, but carry too little
+            // to notice as soon.
             for channel in
                 [Channel { kind: Kind::Bulk, ..end.channel }, Channel::clock(end.channel.node)]
             {

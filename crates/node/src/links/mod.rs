@@ -1,7 +1,7 @@
 //! Every connection between this node and others.
 //!
-//! A link is one TCP connection, and lives once: nothing is re-sent after it fails. The protocols
-//! above repair their own losses, so a sick link is simply dropped with whatever it had queued.
+//! A link is one TCP connection, and nothing is sent again after it fails. The protocols above
+//! repair their own losses, so a faulty link is simply dropped with whatever it had queued.
 //!
 //! The replica thread has [`Links`]. The gateway thread, which only dials, has a [`Table`] of its own.
 //!
@@ -42,7 +42,7 @@ pub enum Event {
     Frame(End, Bytes),
     /// Part of a large frame has come, on a link that this node's gateway has dialled.
     Progress(End),
-    /// Ends each dial and each link that was up, and says why.
+    /// A dial has failed, or a link that was up has ended, for this reason.
     Down(End, String),
     Transfer(Channel, Box<Stream>),
     /// A peer says that another machine has taken this node's place.

@@ -42,7 +42,7 @@ impl Links {
         })
     }
 
-    /// To a peer replica, if there is a link to it.
+    /// Sends a message to a peer, if there is a link to it.
     pub fn send_to_peer(&mut self, now: Duration, channel: Channel, body: Bytes) {
         for id in self.mesh.links(channel) {
             self.table.send(now, id, |outbox| outbox.push_shared(body.clone()));

@@ -17,10 +17,10 @@ use smallvec::SmallVec;
 const HEADER_BYTES: usize = 12;
 /// The largest frame on an established link: a reply can hold a whole list.
 pub const FRAME_BYTES_MAX: usize = 1 << 30;
-/// Memory is taken as bytes arrive, and only this far ahead of them on a header's word.
+/// The most memory that is reserved for a body in advance, whatever length its header claims.
 const RESERVE_BYTES_MAX: usize = 2 << 20;
 const CHUNK_BYTES: usize = 256 << 10;
-/// A smaller body is cheaper to copy than to keep track of.
+/// A body of this size is shared between links. A smaller one is cheaper to copy.
 const SHARED_BYTES_MIN: usize = 4 << 10;
 const SLICES_MAX: usize = 16;
 const IDLE_BYTES_MAX: usize = 8 << 10;

@@ -13,7 +13,7 @@ use super::tls;
 
 /// The version of the protocols between nodes that this build speaks.
 const VERSION: u32 = 3;
-/// All that a stranger can make us buffer.
+/// The largest hello, and so the most that an unknown dialler can make this node buffer.
 pub const HELLO_BYTES_MAX: usize = 1024;
 
 /// What a link carries. Each has connections of its own, so that none queues behind another.
@@ -53,7 +53,8 @@ pub struct Hello {
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Answer {
-    /// Never zero, so that an answer is not taken for a keep-alive.
+    /// The protocol version. It is never zero, so that an answer is never empty, which would make
+    /// it a keep-alive.
     #[prost(uint32, tag = "1")]
     pub version: u32,
     #[prost(message, optional, tag = "2")]
@@ -62,7 +63,7 @@ pub struct Answer {
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Refusal {
-    /// For the logs of both nodes.
+    /// The reason, for the logs of both nodes.
     #[prost(string, tag = "1")]
     pub why: String,
     /// Another machine has taken the dialler's place.
@@ -92,7 +93,7 @@ impl Answer {
     }
 }
 
-/// The other end of a link, and the link's purpose.
+/// What a link is for, and which node is at its other end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Channel {
     pub kind: Kind,
@@ -138,7 +139,7 @@ impl Identity {
         }
     }
 
-    /// Judges a hello that came over `session`.
+    /// Checks a hello that came over `session`, and returns the channel that it asks for.
     pub fn admit(
         &self,
         frame: &[u8],

@@ -11,7 +11,8 @@ use tracing::warn;
 pub struct Listener {
     socket: TcpListener,
     is_ready: bool,
-    /// Connections wait that could not be accepted, and they will raise no further event.
+    /// The last accept failed. The connections that still wait will raise no new event, so it must
+    /// be retried.
     is_failing: bool,
 }
 
@@ -41,7 +42,7 @@ impl Listener {
         self.is_ready = true;
     }
 
-    /// To be called now and then.
+    /// Makes the listener ready again if its last accept failed. Call it at each tick.
     pub fn retry(&mut self) {
         self.is_ready |= self.is_failing;
     }

@@ -22,7 +22,8 @@ struct Entry {
 }
 
 impl Resolver {
-    /// The last known address, at once. Starts a look-up if that is missing or old.
+    /// Returns the last known address without waiting. It starts a look-up if that is missing or
+    /// old.
     pub fn get(&mut self, name: &Address) -> Option<SocketAddr> {
         if let Some(address) = name.literal() {
             return Some(address);
@@ -32,7 +33,7 @@ impl Resolver {
         let is_running = Arc::strong_count(shared) > 1;
         if !is_running && entry.finished.is_none_or(|at| at.elapsed() > REFRESH_AFTER) {
             let (name, shared) = (name.clone(), shared.clone());
-            // If no thread can be had, the next call tries again.
+            // If the thread cannot be started, the next call tries again.
             let _ = thread::Builder::new().name("resolve".into()).spawn(move || {
                 let address = name.resolve().ok();
                 let mut entry = shared.lock().expect("no holder panics");

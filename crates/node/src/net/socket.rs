@@ -18,7 +18,7 @@ use super::Stream;
 
 const READ_BYTES: usize = 64 << 10;
 
-/// One for the whole loop, so that an idle connection holds no read buffer.
+/// The read buffer that all sockets of one loop share, so that an idle connection needs none.
 pub struct ReadBuffer {
     wire: Box<[u8]>,
     plain: Vec<u8>,
@@ -35,7 +35,8 @@ pub struct Socket {
     tls: Option<Box<Session>>,
     readable: bool,
     writable: bool,
-    /// A FIN or an error waits behind the data, and will raise no further edge.
+    /// A FIN or an error has been reported. It may be behind unread data, and will raise no further
+    /// event.
     hung_up: bool,
     ended: bool,
     failed: bool,
@@ -46,9 +47,10 @@ pub struct Socket {
 struct Session {
     connection: rustls::Connection,
     wire_written: u64,
-    /// The latest point at which the kernel had every record.
+    /// The latest point in the output at which every TLS record had been given to the kernel.
     flushed: Mark,
-    /// An earlier such point, kept until it is acknowledged, for a socket that never goes idle.
+    /// An earlier value of `flushed`, which is kept until it is acknowledged. On a socket that is
+    /// never idle, `flushed` itself would always be ahead of the acknowledgements.
     awaited: Mark,
     acknowledged: u64,
 }
@@ -100,7 +102,7 @@ impl Socket {
         self.readable && !self.ended
     }
 
-    /// Also tells that a dialled socket has connected.
+    /// Whether the socket takes output. A dialled socket first does once it has connected.
     pub fn is_writable(&self) -> bool {
         self.writable
     }
@@ -259,7 +261,8 @@ impl Socket {
 }
 
 impl Session {
-    /// Decrypts all that it can, so that no input hides from the poll. True at the end of input.
+    /// Decrypts all of `wire`, since the poll would not report input that was left inside the TLS
+    /// session. Returns true at the end of the input.
     fn open(&mut self, mut wire: &[u8], plain: &mut Vec<u8>) -> io::Result<bool> {
         while !wire.is_empty() {
             self.connection.read_tls(&mut wire)?;

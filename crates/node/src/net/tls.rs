@@ -49,7 +49,8 @@ impl PeerTls {
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain.clone(), key.clone_key())
             .with_context(|| format!("{name}.key does not fit {name}.pem"))?;
-        // No resumption: every link proves itself against the certificates of the moment.
+        // Sessions are never resumed, so that every link is checked against the current
+        // certificates.
         accepting.send_tls13_tickets = 0;
         let dialling = ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])?

@@ -25,12 +25,13 @@ const TICK: Duration = Duration::from_millis(50);
 pub trait Handler {
     fn handle_ready(&mut self, now: Duration, source: Source, event: &Event);
     fn read(&mut self, polled: Duration);
-    /// Breaks when the node has left, and fails when the node cannot go on.
+    /// Advances the state machines. Returns `Break` when the node has left, and an error when it
+    /// cannot go on.
     fn advance(&mut self, now: Duration) -> Result<ControlFlow<()>>;
     /// Called once in each [`TICK`], before the turn's writes.
     fn tick(&mut self, polled: Duration, now: Duration);
     fn write(&mut self, polled: Duration, now: Duration);
-    /// Zero if work is left over.
+    /// When the next turn is due, which is zero if work is left over.
     fn next_wake(&self) -> Duration;
 }
 
@@ -49,7 +50,8 @@ impl<H: Handler> EventLoop<H> {
         self.run_until(|_| false)
     }
 
-    /// Also returns once `is_done` says so. It is given the time of each turn.
+    /// As [`Self::run`], but also returns once `is_done` is true. That is called with the time of
+    /// each turn.
     pub fn run_until(&mut self, mut is_done: impl FnMut(Duration) -> bool) -> Result<()> {
         let mut next_tick = Duration::ZERO;
         let mut slowness = Slowness::default();

@@ -35,7 +35,7 @@ pub enum Command {
 pub struct GatewayThread {
     pub clock: Clock,
     pub identity: Arc<Identity>,
-    /// The same, for the threads that dial transfers and answer HTTP.
+    /// A copy of `identity` for the threads that dial transfers and answer HTTP.
     pub shared_identity: Arc<RwLock<Arc<Identity>>>,
     pub commands: mpsc::Receiver<Command>,
     pub side: GatewaySide,
@@ -60,7 +60,7 @@ impl Handler for GatewayThread {
                 self.clients.handle_ready(now, self.side.gateway_mut(), id, event)
             }
             Source::Link(id) => self.links.handle_ready(id, event),
-            // They share a token, so each is tried.
+            // All listeners share one poll token, so each is tried.
             Source::Listener => self.listeners.iter_mut().for_each(|(_, it)| it.handle_ready()),
             Source::Wake => {}
         }

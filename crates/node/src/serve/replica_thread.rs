@@ -129,7 +129,8 @@ impl ReplicaThread {
         }
     }
 
-    /// This comes first in a turn and writes at once, because any delay widens the clock's bounds.
+    /// Handles the clock's messages and writes its own at once. It comes first in a turn, because
+    /// any delay widens the clock's bounds.
     fn exchange_clock_messages(&mut self, polled: Duration) {
         let mut side = self.replicas.lock();
         if !self.clock_inputs.is_empty() {

@@ -32,7 +32,7 @@ impl SharedReplicas {
         SharedReplicas { shards, is_wanted: AtomicBool::new(false), side: Mutex::new(side) }
     }
 
-    /// For the replica thread. It waits for one read at most.
+    /// Takes the lock for the replica thread, which waits for at most one local read.
     pub fn lock(&self) -> MutexGuard<'_, ReplicaSide<Hosted>> {
         self.side.try_lock().unwrap_or_else(|_| {
             self.is_wanted.store(true, Relaxed);

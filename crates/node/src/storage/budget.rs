@@ -1,4 +1,5 @@
-//! How much more the log may take, if the disk is to stay within twice the data plus the log size.
+//! Decides how much more the log may take, so that the disk stays within twice the data plus the
+//! configured log size.
 //!
 //! At its fullest the disk holds the last checkpoint, the next one, and the log since the last. The
 //! last checkpoint lacks whatever the data has grown by since, so the log may use that room as well:
@@ -10,15 +11,16 @@
 
 use order::LogRoom;
 
-/// The part of a checkpoint's share that the log may use before any of it is written.
+/// The fraction of [`Draft::share`] that the log may use before any of the checkpoint is written.
 const ADVANCE: f64 = 0.25;
 
 #[derive(Clone, Copy)]
 struct Checkpoint {
     data_bytes: u64,
-    /// The most data that there has been since.
+    /// The largest that the data has been since the checkpoint was taken.
     peak_bytes: u64,
-    /// The writes that were in flight, which it holds as they were logged.
+    /// The size of the envelopes that were not yet applied, which the checkpoint stores as they
+    /// were logged.
     restated_bytes: u64,
 }
 
@@ -38,7 +40,7 @@ struct Draft {
     checkpoint: Checkpoint,
     /// The part of the log that it will replace.
     replaces: u64,
-    /// What the log may take until it is done.
+    /// How much the log may grow until the checkpoint is done.
     share: u64,
     progress: f64,
 }
@@ -53,7 +55,8 @@ pub(super) struct Budget {
     limit: u64,
     saved: Checkpoint,
     draft: Option<Draft>,
-    /// Of the log that the start found, what has yet to be applied and so to show as growth.
+    /// The part of the log found at the start that is not yet applied. It may yet turn out to be
+    /// growth of the data, so it is allowed for.
     unreplayed: u64,
 }
 
@@ -79,7 +82,7 @@ impl Budget {
         let checkpoint = Checkpoint::new(data_bytes, restated_bytes);
         let draft = Draft { checkpoint, replaces, share: 0, progress: 0.0 };
         self.draft = Some(draft);
-        // No more than half, so that as much is left for the checkpoint after it.
+        // The share is at most half of the limit, so that as much is left for the next checkpoint.
         let share = self.log_limit().saturating_sub(replaces).min(self.net_limit() / 2);
         self.draft = Some(Draft { share, ..draft });
     }
@@ -106,12 +109,13 @@ impl Budget {
         LogRoom { paced: left(paced), most: left(u64::MAX) }
     }
 
-    /// Whether the checkpoint under way must stop pacing itself, since the log is gaining on it.
+    /// Whether the checkpoint under way must ignore its rate limit, because the log has nearly used
+    /// up the room that its progress allows.
     pub fn is_urgent(&self, log_bytes: u64) -> bool {
         self.draft.as_ref().is_some_and(|it| log_bytes + it.share / 8 >= it.log_allowed())
     }
 
-    /// What the last checkpoint holds of data that has since gone.
+    /// How much smaller the data is now than in the last checkpoint.
     pub fn shrinkage(&self, data_bytes: u64) -> u64 {
         self.saved.data_bytes.saturating_sub(data_bytes)
     }
@@ -120,7 +124,8 @@ impl Budget {
         self.net_limit() + self.saved.growth() + self.unreplayed
     }
 
-    /// Writes in flight never take all the room, since they are applied only once more is logged.
+    /// The limit, less the unapplied envelopes that the checkpoints store. Those count for at most
+    /// a third of it, since they can be applied only if there is room to log more.
     fn net_limit(&self) -> u64 {
         let drafted = self.draft.map_or(0, |it| it.checkpoint.restated_bytes);
         self.limit - (self.saved.restated_bytes + drafted).min(self.limit / 3)

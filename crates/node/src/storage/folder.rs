@@ -14,7 +14,7 @@ use store::{Disk, Folder, Identity, Options};
 
 use crate::settings;
 
-/// Locked for as long as it lives.
+/// An open data folder. No other process can open it until this is dropped.
 pub struct DataFolder {
     pub(crate) files: Folder,
     config: Config,

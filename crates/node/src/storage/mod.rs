@@ -164,7 +164,8 @@ impl Storage {
         }
     }
 
-    /// With no room for a checkpoint, waiting for one would stop the deletes that could make room.
+    /// How much more the log may take. It is unlimited while the disk has no room for a checkpoint,
+    /// since waiting for one would block the deletes that could make room.
     fn log_room(&self) -> LogRoom {
         match self.status.is_full {
             true => LogRoom::default(),

@@ -1,8 +1,9 @@
-//! Holds a stream of bytes to a rate, by sleeping.
+//! Limits a stream of bytes to a rate, by sleeping.
 
 use std::time::{Duration, Instant};
 
-/// Sleeping for less costs more than it smooths, and no more than this is saved up while idle.
+/// The shortest sleep that is worth its cost. An idle stream also earns credit for no more than a
+/// few of these.
 const GRAIN: Duration = Duration::from_millis(5);
 
 pub(crate) struct Pacer {

@@ -1,4 +1,4 @@
-//! From the files in a folder to a replica's order and state, or to a fresh start if they lie.
+//! Loads a replica's order and state from its files, or starts it empty if they are damaged.
 
 use std::num::NonZero;
 use std::sync::Mutex;
@@ -25,8 +25,9 @@ pub(crate) struct Restarted {
     pub repaired: bool,
 }
 
-/// Damaged files are set aside whole. Using their sound part would be starting from an old disk,
-/// which is no safer than an empty one, and would rest on our guess of where the damage ends.
+/// Loads a replica. If any of its files is damaged, all are set aside. Using the undamaged part
+/// would be like starting from an old disk, which is no safer than an empty one, and would rely on
+/// a guess of where the damage ends.
 pub(super) fn restart(
     folder: &DataFolder,
     shard: ShardId,

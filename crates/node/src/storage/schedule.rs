@@ -15,7 +15,7 @@ const UNAPPLIED_BYTES_MAX: u64 = 64 << 20;
 const LEAST_GAP: Duration = Duration::from_secs(5);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
 
-/// What a checkpoint now would free, and what it would have to carry along.
+/// What a checkpoint taken now would free, and the unapplied envelopes that it would have to copy.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Usage {
     pub log_bytes: u64,

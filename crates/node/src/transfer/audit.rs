@@ -1,9 +1,9 @@
 //! Checks in the background that the replicas of a shard really hold the same state.
 //!
-//! They never stand at the same position at the same moment, so each digests its state as it passes
-//! the same multiples of an interval in order time. Each then asks one peer, a different one every
-//! round, for its recent digests. A difference means a bug or bad memory. It is reported, and left
-//! to the operator: two replicas cannot tell which of them is wrong.
+//! The replicas are never at the same position at the same moment, so each digests its state as it
+//! passes the same multiples of an interval in order time. Each then asks one peer, a different one
+//! every round, for its recent digests. A difference means a bug or bad memory. It is reported, and
+//! left to the operator: two replicas cannot tell which of them is wrong.
 
 use std::collections::VecDeque;
 use std::io;
@@ -69,12 +69,14 @@ fn await_round(host: &Host) -> anyhow::Result<Option<(Time, Snapshot)>> {
         let time = if time - interval > clock { time - interval } else { time };
         (time, turn.storage.loans.snapshot_at(turn.replica, time))
     })?;
-    // A start with a wrong wall clock can pick a time that is a day away.
+    // The wait is limited, because a node that started with a wrong wall clock can have picked a
+    // time that is a day away.
     let patience = 3 * Duration::from_nanos(interval);
     Ok(awaited.recv_timeout(patience).ok().map(|snapshot| (time, snapshot)))
 }
 
-/// Digests all runs of slots, or of a large shard this round's share.
+/// Digests the slots in groups of [`SLOTS_PER_DIGEST`]. A large shard digests only some of the
+/// groups each time, in rotation.
 fn digest(host: &Host, time: Time, snapshot: Snapshot) -> Digests {
     let work = snapshot.keyspace.used_bytes() + snapshot.keyspace.key_count() * BYTES_PER_KEY;
     let shares = (work / BYTES_PER_ROUND + 1).next_power_of_two();
@@ -100,7 +102,7 @@ fn compare(host: &Host, peer: Lane, ours: &[Digests]) -> anyhow::Result<()> {
     let Some((ours, theirs)) = pairs.find(|(ours, theirs)| ours.time == theirs.time) else {
         return Ok(());
     };
-    // A run that was not due is zero, and another version may take other shares.
+    // A group that was not digested is zero, and the peer may have digested other groups.
     let mut runs = ours.slots.iter().zip(&theirs.slots);
     let run = runs.position(|(&ours, &theirs)| ours != theirs && ours != 0 && theirs != 0);
     let differs = run.is_some() || ours.tables != theirs.tables;

@@ -19,7 +19,7 @@ const LOG_EVERY: Duration = Duration::from_secs(10);
 
 pub(crate) struct Fetcher {
     host: Host,
-    /// What a broken transfer left.
+    /// The slots that an interrupted transfer had already received.
     partial: Option<Receiver>,
 }
 
@@ -35,13 +35,15 @@ impl Fetcher {
         Fetcher { host, partial: None }
     }
 
-    /// For when the log has done the job instead. What was left would pin ever older data.
+    /// Drops what an interrupted transfer left. Call it once the replica has caught up from the
+    /// log, or that would keep ever older data in memory.
     pub fn forget_partial(&mut self) {
         self.partial = None;
     }
 
-    /// Copies a second time if the envelopes after the first copy are gone by its end. That brings
-    /// only what changed meanwhile, and the peer keeps more for it.
+    /// Copies the state of the replica of `lane`. If the envelopes that follow that state are gone
+    /// when the copy ends, it copies again. The second copy brings only what changed meanwhile, and
+    /// the peer keeps more envelopes during it.
     pub fn fetch(&mut self, lane: Lane) -> anyhow::Result<Fetched> {
         let from = self.host.names[lane].clone();
         let failure = || format!("cannot copy the state of {from}");

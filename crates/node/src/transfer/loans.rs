@@ -1,4 +1,4 @@
-//! What the loop keeps track of for threads that borrow the replica's state.
+//! Tracks the snapshots that transfer threads have taken of the replica, or are waiting for.
 
 use std::collections::BTreeMap;
 use std::sync::mpsc;
@@ -9,7 +9,7 @@ use replica::{Replica, Snapshot};
 /// A snapshot that a peer is loading. It will need the envelopes after the cut.
 struct Loan {
     cut: Cut,
-    /// How much more of them is kept than for any loan.
+    /// How many bytes of those envelopes are kept beyond the usual limit.
     extra_bytes: usize,
 }
 

@@ -10,7 +10,8 @@ use order::{Cut, Time};
 use prost::{Message, Oneof};
 use replica::transfer::Piece;
 
-/// Above Redis's largest value, since a chunk holds at least one.
+/// The largest frame. It exceeds Redis's largest value, since a chunk holds at least one whole
+/// value.
 const MOST_FRAME_BYTES: u32 = 1 << 30;
 
 #[derive(Clone, PartialEq, Message)]
@@ -64,19 +65,19 @@ pub struct Answer {
     pub digests: Vec<Digests>,
 }
 
-/// A replica's state at `time`, in brief.
+/// The digests of a replica's state at `time`.
 #[derive(Clone, PartialEq, Message)]
 pub struct Digests {
     #[prost(uint64, tag = "1")]
     pub time: Time,
-    /// One for each run of slots.
+    /// One digest for each group of slots.
     #[prost(fixed64, repeated, tag = "2")]
     pub slots: Vec<u64>,
     #[prost(fixed32, tag = "3")]
     pub tables: u32,
 }
 
-/// Returns the frame's size.
+/// Writes one frame, and returns its size.
 pub fn write(output: &mut impl Write, message: &impl Message) -> std::io::Result<usize> {
     let body = message.encode_to_vec();
     let header = [body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes);
@@ -91,7 +92,7 @@ pub fn read<M: Message + Default>(input: &mut impl Read) -> anyhow::Result<M> {
     let mut fields = &header[..];
     let (length, checksum) = (fields.get_u32_le(), fields.get_u32_le());
     ensure!(length <= MOST_FRAME_BYTES, "a frame claims {length} bytes");
-    // Memory is taken as bytes arrive, not on the word of a length.
+    // Memory is allocated as the bytes arrive, since the length may be wrong.
     let mut body = Vec::with_capacity(length.min(2 << 20) as usize);
     input.take(length.into()).read_to_end(&mut body).context("the stream broke off")?;
     ensure!(body.len() == length as usize, "the stream broke off");
@@ -111,7 +112,7 @@ pub fn read_answer(input: &mut impl Read) -> anyhow::Result<Answer> {
     }
 }
 
-/// Skips empty answers, which only show that the sender is still at work.
+/// Reads the next piece. It skips empty answers, which only show that the sender is still at work.
 pub fn read_piece(input: &mut impl Read) -> anyhow::Result<Piece> {
     loop {
         if let Some(piece) = read_answer(input)?.piece {

@@ -1,4 +1,5 @@
-//! Whole states on the move: catch-up from a peer, comparison with a peer, and backups.
+//! Sends and receives whole states: to catch up from a peer, to compare with a peer, and for
+//! backups.
 //!
 //! All of it runs on blocking threads and on connections of its own, so that bulk never queues
 //! ahead of a heartbeat. A connection carries one [`message::Request`] and its answer.

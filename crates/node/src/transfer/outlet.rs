@@ -19,7 +19,7 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// check at least this fast.
 const CHECKED_BYTES_PER_SECOND: u32 = 16 << 20;
 
-/// A link that is held to a rate, together with the other links that share its pacer.
+/// A link whose rate is limited. Links that share a pacer share the limit.
 pub struct Paced<'a, W> {
     link: &'a mut W,
     pacer: Arc<Mutex<Pacer>>,

@@ -17,7 +17,8 @@ use super::outlet::{Paced, is_timeout, with_heartbeats};
 use crate::storage::{Host, Pacer, Stream};
 
 const MOST_LINKS: usize = 16;
-/// How long a peer may take to save what we sent, and how long after to ask for what followed.
+/// How long a peer may take to save the state that it was sent. It then has [`LINGER`] to begin
+/// fetching the envelopes that follow.
 const MOST_SAVING_TIME: Duration = Duration::from_secs(300);
 const LINGER: Duration = Duration::from_secs(10);
 const MOST_WAIT_FOR_A_TIME: Duration = Duration::from_secs(30);
@@ -29,7 +30,7 @@ type Link = Box<dyn Stream>;
 pub struct Acceptor {
     host: Host,
     digests: RecentDigests,
-    /// Shared, so that the rate holds for all who copy this replica together.
+    /// All transfers from this replica share this, so that the rate limit applies to their sum.
     pacer: Arc<Mutex<Pacer>>,
     open_links: Arc<AtomicUsize>,
 }
@@ -44,7 +45,8 @@ impl Acceptor {
         self.digests.clone()
     }
 
-    /// Returns at once. With too many links open it hangs up, and the peer tries another.
+    /// Starts a thread that answers the link. If too many are open it hangs up instead, and the
+    /// peer tries another replica.
     pub fn serve(&self, mut link: Link) {
         if self.open_links.fetch_add(1, Relaxed) >= MOST_LINKS {
             self.open_links.fetch_sub(1, Relaxed);
@@ -86,8 +88,9 @@ impl Acceptor {
 
     /// Sends the present state, and keeps the envelopes after it until the peer can ask for them.
     ///
-    /// In a repeat, each byte sent earns room for a byte of them. So that copy is the last, as long
-    /// as the link is faster than the writes, and a peer that stalls costs nothing more.
+    /// During a repeated copy, one more byte of envelopes is kept for each byte sent. So no third
+    /// copy is needed as long as the link is faster than the writes, and a peer that stalls takes
+    /// no more memory.
     fn lend(&self, link: &mut Link, changes: Changes) -> anyhow::Result<()> {
         let remote = &self.host.remote;
         let (loan, snapshot) = remote.call(|turn| turn.storage.loans.begin(turn.replica))?;
@@ -100,7 +103,8 @@ impl Acceptor {
                     extend(sent);
                 }
             })?;
-            // The peer now writes a checkpoint, and writers are held to this much during one.
+            // The peer now writes a checkpoint. The log may grow by this much during one, so that
+            // much more is kept.
             extend(self.host.settings.log_size / 2);
             await_hang_up(link);
             std::thread::sleep(LINGER);
@@ -125,7 +129,7 @@ impl Acceptor {
         bail!("this replica does not reach that time")
     }
 
-    /// Tells `note_sent` of the bytes as they go out.
+    /// Sends a snapshot, and reports its bytes to `note_sent` as they go out.
     fn send_state(
         &self,
         link: &mut Link,

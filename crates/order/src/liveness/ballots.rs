@@ -7,7 +7,7 @@ use rand::{Rng, RngExt};
 
 use crate::order::Order;
 
-/// Retries slow down by up to this factor, until one ballot has time to finish.
+/// Each retry waits longer, up to this factor, so that some ballot eventually has time to finish.
 const RETRY_FACTOR_MAX: u32 = 8;
 
 #[derive(Default)]
@@ -22,7 +22,8 @@ struct Timer {
 pub(crate) struct BallotTimers(BTreeMap<(usize, u64), Timer>);
 
 impl BallotTimers {
-    /// When the ballot under way has had its time. `None` if none has been given any.
+    /// When to give up on the ballot that is under way. `None` if no timer has been started for
+    /// this term.
     pub fn retry_at(&self, lane: usize, term: u64) -> Option<Duration> {
         self.0.get(&(lane, term))?.retry_at
     }

@@ -6,12 +6,13 @@ use super::link_stats::LinkStats;
 use crate::order::Order;
 use crate::{MAX_REPLICAS, Now, Time, nanos, plausible};
 
-/// Peers' readings of the cluster's clock are only estimated, so ours may differ by this much before it is overruled.
+/// The peers' cluster times are only estimates, so mine may differ from them by this much before it
+/// is overruled.
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(5);
 
 impl Order {
-    /// The cluster's clock, held between the shard's second-lowest and second-highest, so that no
-    /// single clock can move order time.
+    /// This node's cluster time, clamped between the second-lowest and second-highest among the
+    /// shard's replicas, so that no single wrong clock can move order time.
     pub fn cluster_time(&self, now: Now) -> Time {
         let own = plausible(now.cluster_time);
         let mut times = [own; MAX_REPLICAS];

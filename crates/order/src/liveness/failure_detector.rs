@@ -1,8 +1,9 @@
-//! Deciding that a lane has gone quiet, and should be sealed.
+//! The failure detector decides that a lane has gone quiet, and should be sealed.
 //!
 //! A lane is judged against the majority, not against my own clock: if most replicas seem silent,
-//! the trouble is more likely mine. Patience stretches with whatever has lately made a healthy lane
-//! look dead, so that false suspicions do not feed on themselves.
+//! the trouble is more likely mine. The *patience* is the silence after which a lane is suspected.
+//! It grows after stalls of this process and gaps in the peers' heartbeats, so that an overloaded
+//! shard does not keep sealing healthy lanes.
 
 use std::time::Duration;
 
@@ -13,12 +14,15 @@ use crate::order::Order;
 use crate::status::Suspicion;
 use crate::{MAX_REPLICAS, Time, nanos, nth_highest};
 
+/// The patience is at least this many heartbeat intervals.
 const MISSED_HEARTBEATS: u32 = 4;
 const PATIENCE_MAX: Duration = Duration::from_secs(2);
-/// A longer stall of this process was a pause, and says nothing of how busy the machine is.
+/// If this process stalls for longer, it is taken to have been paused, which says nothing about how
+/// busy the machine is.
 const STALL_MAX: Duration = Duration::from_secs(1);
-/// A lane may take this long over a large envelope, plus the time that the bytes which have arrived
-/// would take at this rate. Everyone waits meanwhile, so a slower lane is better sealed.
+/// While a large envelope is arriving, its lane may stand still for this long, plus the time that
+/// the bytes received so far would take at the rate below. Every replica waits meanwhile, so a
+/// slower lane is better sealed.
 const TRANSFER_GRACE: Duration = Duration::from_secs(1);
 const TRANSFER_BYTES_PER_SECOND_MIN: u32 = 1 << 19;
 
@@ -48,7 +52,7 @@ struct LaneWatch {
 pub(crate) struct FailureDetector {
     lanes: [LaneWatch; MAX_REPLICAS],
     last_review: Option<Duration>,
-    /// How late this process has been woken.
+    /// The longest recent delay in waking this process.
     stalls: Peak,
     /// The shared patience at the last review.
     patience: Duration,
@@ -96,11 +100,13 @@ impl FailureDetector {
     /// The silence after which one lane is suspected.
     fn patience_for(&self, order: &Order, lane: usize) -> Duration {
         let link = &order.links[lane];
-        // A starved process keeps its links, so a peer whose link has ended is not just starved.
+        // A process that is only short of CPU keeps its links. This one did not, so it gets no
+        // extra patience.
         if link.is_gone(order.widest_rtt()) {
             return order.config.patience;
         }
-        // One peer's own stutter earns it only a little more, since everyone waits for it meanwhile.
+        // Gaps in this one peer's heartbeats earn it only a little more patience, since every
+        // replica waits for it meanwhile.
         let stutter = link.longest_gap(order.now.mono) * 2;
         self.patience.max(stutter.min(order.config.patience * 3))
     }
@@ -148,9 +154,10 @@ impl LaneWatch {
     ) -> Option<Suspicion> {
         let now = order.now.mono;
         let ticked = order.links[lane].last_tick();
-        // When one link stalls, promises need this long to come round by a third replica.
+        // If the direct link stalls, promises need this long to arrive through a third replica.
         let with_detour = patience.max(order.detour(lane) + order.heartbeat_interval() * 3);
-        // An owner that still ticks may be holding its promises back for overlapping reservations.
+        // An owner whose heartbeats still come may be limiting its promises because of overlapping
+        // reservations, so it gets up to twice as long.
         let quiet_since = ticked.clamp(self.promise_moved, self.promise_moved + with_detour);
         let mut silent_at = quiet_since + with_detour;
         if is_heard_by_none(order, lane) {
@@ -171,8 +178,8 @@ impl LaneWatch {
     }
 }
 
-/// Whether every third replica says that it does not hear a lane's owner. Nothing new can then come
-/// round by any of them, so there is no need to wait for a detour.
+/// Whether every other peer says that it does not hear the lane's owner. None of them can then
+/// relay anything new, so there is no need to wait for a detour.
 fn is_heard_by_none(order: &Order, lane: usize) -> bool {
     let is_deaf = |peer| order.is_present(peer) && order.peers[peer].is_deaf_to(lane);
     let deaf = order.config.others().filter(|&peer| peer != lane && is_deaf(peer)).count();
@@ -196,8 +203,8 @@ fn majority_ticked_within(order: &Order, span: Duration) -> bool {
 }
 
 impl Order {
-    /// The patience owed to every lane. It is much longer when this machine is starved, or when
-    /// several peers stutter at once.
+    /// The patience that applies to every lane. It is much longer when this machine is short of
+    /// CPU, or when several peers' heartbeats have had gaps.
     pub(crate) fn shared_patience(&self) -> Duration {
         self.failure_detector.shared_patience(self)
     }

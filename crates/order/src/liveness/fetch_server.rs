@@ -1,4 +1,4 @@
-//! Serving peers' fetches in small chunks, in turn and at a limited pace.
+//! Serves peers' fetches in small chunks, in turn and at a limited rate.
 
 use std::time::Duration;
 
@@ -13,8 +13,9 @@ use crate::{Config, Rule};
 
 /// The most that is sent of a lane unasked. The receiver fetches the rest.
 const UNASKED_BYTES: u64 = 16 << 20;
-/// The most that is sent at a time to a peer that does not hear me. It then goes by every path, and
-/// would fill every link. The peer can fetch the rest from a replica that it does hear.
+/// The most bytes served in one fetch to a peer that does not hear me directly. Messages to such a
+/// peer are relayed by all the others, and would fill every link. The peer can fetch the rest from
+/// a replica that it does hear.
 const DETOUR_BYTES: u64 = 256 << 10;
 /// Sending may run this far ahead of its pace, since timers are coarse.
 const PACE_BURST: Duration = Duration::from_millis(2);
@@ -28,7 +29,7 @@ pub(crate) struct Delivery {
 
 #[derive(Default)]
 pub(crate) struct FetchServer {
-    /// For whom each fetch is, and what is left of it.
+    /// The fetches being served: the peer that asked, and the part that remains to be sent.
     serving: Vec<(usize, Fetch)>,
     /// When everything sent so far would have left, at the configured pace.
     busy_until: Duration,

@@ -6,7 +6,7 @@
 //! does not wait for the horizon. A wrong head start costs time, and never safety.
 //!
 //! The head start follows from the RTTs, and each RTT is the least of the last second or two, so
-//! neither load nor a stutter inflates it.
+//! neither load nor a brief stall inflates it.
 
 use std::time::Duration;
 
@@ -16,10 +16,11 @@ use crate::{Config, MAX_REPLICAS, Now};
 /// Where saving an envelope takes less than this, the margin shrinks in proportion.
 const FULL_MARGIN_FROM: Duration = Duration::from_millis(50);
 
-/// How long a replica expects more contended reads after the last one.
+/// A *contended* read is one that had to wait for a write to its key. After one, a replica expects
+/// more for this long.
 const CONTENTION_LASTS: Duration = Duration::from_secs(60);
 
-/// The one-way delay between each pair of the replicas that count, where it is known.
+/// The one-way delay between each pair of replicas that are in service, where it is known.
 pub(crate) type Delays = [[Option<Duration>; MAX_REPLICAS]; MAX_REPLICAS];
 
 #[derive(Clone, Copy, Default)]
@@ -70,9 +71,10 @@ impl Order {
 
 /// How long it takes until every replica knows that one of my envelopes is saved.
 ///
-/// A far replica is the last to learn that of its own envelopes, and until then its reads of their
-/// keys wait. But any lead of one lane over another is added to the first lane's writes whenever the
-/// second fails or is late. So it allows for itself in full only while it has such reads.
+/// A far replica is the last to learn that its own envelopes are saved, and until then its reads of
+/// their keys wait. A longer head start would spare those reads. But if one lane's head start
+/// exceeds another's, the first lane's writes are slower by the difference whenever the second
+/// fails or is late. So a replica includes its own delay in full only while it has contended reads.
 fn time_to_save(config: &Config, delays: &Delays, has_contended_reads: bool) -> Option<Duration> {
     let replicas = || 0..config.replicas;
     let known_at = |author, observer| known_saved_at(config, delays, author, observer);

@@ -1,7 +1,8 @@
 //! When to send the next heartbeat.
 //!
-//! News goes out after a short gap, so that more can join it. Without news, heartbeats follow a
-//! timer, which is slower in an idle shard.
+//! *News* is anything that the peers should hear soon, such as an acknowledgement or a seal. It
+//! goes out after a short gap, so that one heartbeat can carry more of it. Without news, heartbeats
+//! follow a timer, which is slower in an idle shard.
 
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use crate::order::Order;
 
 /// How long after its last envelope a shard still uses the active interval.
 const ACTIVE_FOR: Duration = Duration::from_secs(1);
-/// From this RTT on, gaps have their full length.
+/// [`Order::gap`] shortens the configured gaps in proportion where the RTT is below this.
 const WIDE: Duration = Duration::from_millis(100);
 const GAP_MIN: Duration = Duration::from_micros(250);
 
@@ -21,7 +22,8 @@ pub(crate) struct HeartbeatTimer {
     has_news: bool,
     /// The next heartbeat should ask every peer to answer at once.
     hurries: bool,
-    /// The time in the last heartbeat that asked so. Its answers will get the horizon that far.
+    /// The order time in the last heartbeat that asked for answers at once. Those answers will
+    /// bring the horizon up to it.
     hurried_to: Time,
     /// The highest time that someone is waiting for the horizon to reach.
     awaited: Time,
@@ -75,7 +77,8 @@ impl HeartbeatTimer {
     }
 
     pub fn next_due(&self, order: &Order) -> Duration {
-        // With records queued, the heartbeat that acknowledges them will bring the time along.
+        // If records are queued for the log, their sync will cause a heartbeat anyway, and that
+        // will carry the time.
         let is_urgent = self.has_news || (self.owes_time(order) && !order.disk.has_records());
         let pause = if is_urgent {
             order.gap(order.config.heartbeat_gap)

@@ -1,5 +1,5 @@
 //! What this replica has measured of one peer: its RTT, its clock, and when it was last heard.
-//! Unlike what the peer has said, these outlast its boots.
+//! These measurements are kept when the peer restarts, whereas a `Peer` is reset.
 
 use std::time::Duration;
 
@@ -12,15 +12,16 @@ const RTT_UNKNOWN: Duration = Duration::from_millis(100);
 pub(crate) const RTT_MAX: Duration = Duration::from_secs(1);
 const RTT_WINDOW: Duration = Duration::from_secs(1);
 
-/// A longer silence is an outage, and says nothing of how bumpy the network is.
+/// A longer silence is an outage, and does not count as jitter.
 const OUTAGE: Duration = Duration::from_secs(1);
 
-/// A message that took this much longer than the last one has waited somewhere.
+/// A message that took this much longer to arrive than the one before was delayed in some queue.
 const LATE: Duration = Duration::from_millis(30);
-/// Lateness that lasts this long is a slower route, and no backlog.
+/// If messages stay late for this long, the path has become slower, and no backlog is to blame.
 const LATE_FOR_GOOD: Duration = Duration::from_secs(1);
 
-/// A peer's cluster time, with its monotonic clock then, and mine when that arrived.
+/// The peer's cluster time in one message, the peer's monotonic clock when it sent that, and my
+/// monotonic clock when it arrived.
 #[derive(Clone, Copy)]
 struct Reading {
     cluster_time: Time,
@@ -46,7 +47,8 @@ pub(crate) struct LinkStats {
     /// The shortest RTT of this window and of the one before.
     rtts: [Option<Duration>; 2],
     rtt_window: Duration,
-    /// A reading of the peer's cluster time, and my earliest instant at which it can have been taken.
+    /// A reading of the peer's cluster time, and the earliest instant on my monotonic clock at
+    /// which the peer can have taken it.
     cluster_time_bound: Option<(Time, Duration)>,
 }
 
@@ -65,7 +67,8 @@ impl LinkStats {
         self.lost = Some(now);
     }
 
-    /// Notes a tick. The gap before a boot's first one says nothing of the network.
+    /// Notes a tick. The gap before the first tick of a boot is not recorded, since it says nothing
+    /// about the network.
     pub fn note_tick(&mut self, now: Duration, is_first: bool) {
         let gap = self.since_tick(now);
         if !is_first && gap <= OUTAGE {
@@ -91,8 +94,8 @@ impl LinkStats {
         self.heard.map(|heard| now.saturating_sub(heard))
     }
 
-    /// Whether the peer's link has ended, and nothing has shown it alive since. What it sent last
-    /// may still come round by a third replica, which takes up to `detour`.
+    /// Whether the peer's link has ended, and nothing has shown it alive since. Its last messages
+    /// may still arrive through a third replica, which takes up to `detour`.
     pub fn is_gone(&self, detour: Duration) -> bool {
         self.lost.is_some_and(|lost| self.heard <= Some(lost + detour))
     }
@@ -115,8 +118,9 @@ impl LinkStats {
 
     /// Takes a reading of the peer's cluster time, unless the message was held up on its way.
     ///
-    /// After a cut or a pause all peers' backlogs arrive at once. Taken as news, they would outvote
-    /// this replica's cluster time, and set it back by the length of the outage.
+    /// After a partition or a pause, all peers' queued messages arrive at once. If their old
+    /// readings counted, they would outvote this replica's cluster time, and set it back by the
+    /// length of the outage.
     fn record_cluster_time(&mut self, now: Duration, cluster_time: Time, sent: u64) {
         // A peer that does not know the time yet must not set this replica's clock back.
         if cluster_time == 0 {
@@ -143,7 +147,8 @@ impl LinkStats {
         Some(self.cluster_time_at_least(now)? + nanos(self.measured_rtt().unwrap_or_default() / 2))
     }
 
-    /// The least that the peer's cluster time can read now, which is if its messages take no time.
+    /// A lower bound on the peer's cluster time now. It assumes that the peer's messages take no
+    /// time.
     pub fn cluster_time_at_least(&self, now: Duration) -> Option<Time> {
         self.cluster_time.map(|Reading { cluster_time, arrived, .. }| {
             cluster_time + nanos(now.saturating_sub(arrived))
@@ -157,7 +162,8 @@ impl LinkStats {
         }
     }
 
-    /// The most that the peer's cluster time can read now, which is if its messages take the whole RTT.
+    /// An upper bound on the peer's cluster time now. It assumes that the peer's messages take the
+    /// whole RTT.
     pub fn cluster_time_at_most(&self, now: Duration) -> Option<Time> {
         self.cluster_time_bound
             .map(|(cluster_time, since)| cluster_time + nanos(now.saturating_sub(since)))

@@ -10,7 +10,8 @@ use crate::{Config, MAX_REPLICAS, nth_highest};
 
 /// A peer that has been silent this long is not worth sending anything extra to.
 const PRESENCE: Duration = Duration::from_millis(500);
-/// Clients are turned away when the majority is lost, so it gets longer than a lane does.
+/// Losing the majority turns clients away, so that takes this much more silence than suspecting a
+/// lane does.
 const SILENCE_SLACK: Duration = Duration::from_millis(100);
 /// How much later than an RTT the majority's echoes may come before it counts as lost.
 const ECHO_SLACK: Duration = Duration::from_millis(400);
@@ -31,7 +32,8 @@ impl Order {
 
     /// Whether a peer's messages are coming over its own link.
     pub(crate) fn hears_directly(&self, peer: usize) -> bool {
-        // On a starved machine every link seems to stall, and relaying would only add to the load.
+        // On a machine that is short of CPU every link seems to stall, and relaying would only add
+        // to the load. So this grows with the patience.
         let stalled_after =
             (self.heartbeat_interval() * 3).max(self.failure_detector.patience() * 2 / 5);
         self.links[peer].heard_directly_within(self.now.mono, stalled_after)
@@ -75,7 +77,8 @@ impl Order {
         delays
     }
 
-    /// How much later than directly a lane's promises come by the quickest third replica.
+    /// How much longer a lane's promises take through the quickest third replica than over the
+    /// direct link.
     pub(crate) fn detour(&self, lane: usize) -> Duration {
         let me = self.config.me;
         let via = |third| Some(self.rtt_between(me, third)? + self.rtt_between(third, lane)?);

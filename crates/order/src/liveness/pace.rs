@@ -11,9 +11,11 @@ use crate::{nanos, nth_highest};
 
 /// How far the horizon may trail the majority's clocks, beyond an RTT, in a replica that is current.
 const HORIZON_LAG_MAX: Duration = Duration::from_millis(100);
-/// How far the applied time may trail them, beyond two RTTs. It also waits for the peers' disks.
+/// How far the applied time may trail the majority's clocks, beyond two RTTs. This is longer,
+/// because applying also waits for the peers' disks.
 const APPLY_LAG_MAX: Duration = Duration::from_secs(1);
-/// How late anything may be, beyond an RTT and two heartbeats, in a replica that keeps pace.
+/// How late applying and echoes may be, beyond an RTT and two heartbeat intervals, in a replica
+/// that keeps pace.
 const PACE_SLACK: Duration = Duration::from_millis(30);
 /// How far the horizon may trail because the log has no room, before a replica gives up its lane.
 const OUTRUN_BY: Duration = Duration::from_millis(500);
@@ -69,8 +71,8 @@ impl Order {
             && self.config.others().any(is_saved_without_me)
     }
 
-    /// How far the applied time trails the majority's clocks. Those run a head start ahead of what
-    /// may be applied yet, which is no lag.
+    /// How far the applied time trails the majority's clocks. The head start is subtracted, since
+    /// those clocks run that far ahead of what may be applied.
     fn apply_lag(&self) -> Duration {
         let Progress { vouched, applied_time, .. } = self.progress;
         Duration::from_nanos(vouched.saturating_sub(applied_time)).saturating_sub(self.head_start())

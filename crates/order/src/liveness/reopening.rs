@@ -14,9 +14,11 @@ const STEADY_AFTER: Duration = Duration::from_secs(10);
 const BACKOFF_MIN: Duration = Duration::from_millis(500);
 const BACKOFF_MAX: Duration = Duration::from_secs(8);
 const KEEP_PACE_RTTS: u32 = 4;
-/// Jitter makes a replica lose pace for less than this many RTTs, and a backlog for longer.
+/// A replica may lose pace for this many RTTs without starting the count again. Jitter causes
+/// shorter lapses, and a backlog longer ones.
 const LAPSE_RTTS: u32 = 2;
-/// On a rough network or a starved machine no one keeps pace. Being current for this long will do.
+/// On a jittery network or an overloaded machine no replica keeps pace. So one that has been
+/// current for this long may knock too.
 const AWAIT_PACE_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Default)]
@@ -27,7 +29,7 @@ pub(crate) struct Reopening {
     paced: Option<Paced>,
 }
 
-/// A stretch of time in which the replica kept pace, but for short lapses.
+/// A stretch of time in which the replica kept pace, apart from short lapses.
 #[derive(Clone, Copy)]
 struct Paced {
     from: Duration,
@@ -63,7 +65,8 @@ impl Reopening {
     pub fn should_knock(&self, order: &Order) -> bool {
         let now = order.now.mono;
         let is_rested = self.has_kept_pace(order) && !order.is_slow() && now >= self.not_before;
-        // Holding back spares the open lanes. If there are none, someone has to write.
+        // Waiting protects the open lanes from a slow one. If no lane is open there is nothing to
+        // protect, and some replica has to take writes.
         let may_try = is_rested || order.lanes.iter().all(|lane| lane.is_closed());
         let disk_works = order.sendable() > order.clock(order.now)
             && !order.is_log_full()

@@ -1,4 +1,5 @@
-//! Deciding what to fetch, and from whom: one lost message, or everything missed in an outage.
+//! Decides what to fetch, and from whom. That may be one lost envelope, or everything missed in an
+//! outage.
 //!
 //! Heartbeats say what each peer can serve, so the replica that is behind picks the nearest source
 //! and asks for one window at a time. If no peer still has the envelopes, the replica is *stranded*
@@ -21,7 +22,8 @@ const FETCH_SLACK: Duration = Duration::from_millis(150);
 const SLACK_DOUBLINGS_MAX: usize = 4;
 /// How long one peer is named as the source of a checkpoint before the next gets its turn.
 const CHECKPOINT_TURN: Duration = Duration::from_secs(3);
-/// A replica that comes back hears its nearest peer first, and waits this long for the rest.
+/// Before it picks the source of a checkpoint, a replica waits this long to hear from all its
+/// peers. Otherwise it would always pick the nearest, which it hears first.
 const HEAR_ALL_WITHIN: Duration = Duration::from_secs(1);
 
 /// How far a lane is held: its head, and the bytes that have arrived of the envelope after that.
@@ -32,7 +34,7 @@ struct Gap {
     /// A position known to exist, and since when it has been missing here.
     missing: Option<(Position, Duration)>,
     asked: Option<Asked>,
-    /// Fetches in a row that brought nothing. Each moves on to the next source.
+    /// How many fetches in a row have brought nothing. After each, the next source is tried.
     failures: usize,
 }
 
@@ -78,7 +80,7 @@ impl Repair {
         self.stranded_since.is_some()
     }
 
-    /// Sums up the lanes, once each has been reviewed.
+    /// Updates [`Repair::is_stranded`]. Call it after every lane has been reviewed.
     pub fn review_stranding(&mut self, now: Duration) {
         let is_stranded = self.lanes.iter().any(|lane| lane.is_stranded);
         self.stranded_since = is_stranded.then(|| self.stranded_since.unwrap_or(now));
@@ -191,7 +193,7 @@ impl LaneRepair {
         self.chunk_due = self.chunk_deadline(order, source);
     }
 
-    /// Notes a chunk that has been taken in. The lane's frontier was at `before` until then.
+    /// Notes a chunk whose envelopes have been stored. `before` is the lane's frontier before that.
     pub fn note_chunk(&mut self, order: &Order, source: usize, chunk: &Chunk, before: Frontier) {
         let frontier = order.lanes[chunk.lane as usize].frontier();
         let expires = self.chunk_deadline(order, source);
@@ -230,7 +232,8 @@ impl Order {
         sources.get(turn as usize % sources.len().max(1)).copied()
     }
 
-    /// How far a peer holds a lane. An owner holds what it has promised after, even unsynced.
+    /// How far a peer holds a lane. The lane's owner holds every envelope that its promise names,
+    /// even one that it has not yet synced.
     fn held_by(&self, peer: usize, lane: usize) -> Position {
         let said = &self.peers[peer];
         let written = said.promise.filter(|_| peer == lane).map(|promise| promise.last);

@@ -9,7 +9,8 @@ use crate::Config;
 use crate::envelope::Position;
 use crate::order::Order;
 
-/// Seals of applied terms that are kept for an absent peer, however empty those terms were.
+/// An absent peer can keep at most this many applied terms in memory here. The limit on bytes would
+/// not bound terms that are empty.
 const OLD_TERMS_MAX: u64 = 64;
 /// While a peer loads a checkpoint, at least this many times `Config::retained_bytes` is kept.
 const PINNED_FACTOR: usize = 4;
@@ -65,7 +66,7 @@ impl Retention {
         held.min().unwrap_or(cursor).max(ancient)
     }
 
-    /// Whether more is kept than the limit allows, unless a checkpoint is pinned.
+    /// Whether more is kept than the ordinary limit allows. A pinned checkpoint has a higher limit.
     pub fn is_over_limit(&self, order: &Order) -> bool {
         order.retained_bytes() > self.limit(&order.config)
     }

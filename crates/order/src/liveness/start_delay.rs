@@ -12,7 +12,7 @@ use crate::{Time, nanos};
 
 #[derive(Default)]
 pub(crate) struct StartDelay {
-    /// When the start first had nothing else to wait for.
+    /// When the start became ready in every other respect.
     since: Option<Duration>,
     /// The latest time that a running peer has vouched for.
     shard_time: Time,
@@ -23,7 +23,7 @@ impl StartDelay {
         self.shard_time = self.shard_time.max(time);
     }
 
-    /// Notes that the start has nothing else to wait for.
+    /// Notes that the start is ready in every other respect.
     pub fn begin(&mut self, now: Duration) {
         self.since.get_or_insert(now);
     }
@@ -31,7 +31,8 @@ impl StartDelay {
     /// When the start may go ahead, as far as can be told now.
     pub fn ends_at(&self, order: &Order) -> Duration {
         let now = order.now;
-        // A ceiling is furthest ahead after a slow fsync, or a pause that passed for one.
+        // This is the furthest that a ceiling can be ahead, which is after a slow fsync or a pause
+        // that looked like one.
         let longest = order.config.ceiling_lead * 2 + SYNC_TIME_MAX * 3;
         let at_latest = self.since.unwrap_or(now.mono) + longest;
         let ahead = order.clock.latest.saturating_sub(self.shard_time.max(order.cluster_time(now)));

@@ -1,7 +1,8 @@
-//! Finding out that this replica is the slow one.
+//! Detects that this replica is slower than its peers.
 //!
-//! A replica that stutters, is starved or has a slow disk never falls silent for long, so the
-//! failure detector lets it be. But each time its promises run out, reads wait in every region.
+//! A replica that stalls briefly, is short of CPU or has a slow disk never falls silent for long,
+//! so the failure detector does not suspect it. But each time its promises run out, reads wait in
+//! every region.
 //!
 //! Every replica therefore measures the *lateness* of each peer's heartbeats, and of its own fsyncs,
 //! and reports it in its heartbeats. A replica that is late while a majority of the others are not
@@ -19,14 +20,15 @@ use crate::{Config, MAX_REPLICAS, Time, nth_highest};
 const MEMORY: Duration = Duration::from_secs(1);
 /// One delay counts for no more than this, however long it was: it is over, and may not recur.
 const ONE_DELAY_MAX: Duration = Duration::from_millis(80);
-/// This bounds how long a replica that has recovered stays out.
+/// The cap on lateness. It bounds how long a replica that has recovered keeps its lane closed.
 const LATENESS_MAX: Duration = Duration::from_millis(400);
 /// The lateness at which a replica becomes a straggler, and below which it may reopen its lane.
 const STRAGGLES_FROM: Duration = Duration::from_millis(120);
 const RECOVERS_BELOW: Duration = Duration::from_millis(30);
 /// A promise that is overdue by less than this is put down to the network's jitter.
 const HEARTBEAT_TOLERANCE: Duration = Duration::from_millis(20);
-/// A shard loses about this much by doing without one disk, so a quicker fsync is not late.
+/// An fsync that is quicker than this is not late, because doing without one disk would slow
+/// commits by about as much.
 const FSYNC_TOLERANCE: Duration = Duration::from_millis(40);
 
 /// The sum of recent delays, fading exponentially.
@@ -50,20 +52,22 @@ impl Lateness {
     }
 }
 
-/// How late one replica finds each peer's heartbeats, and in its own place, its own disk.
+/// One replica's measurements, by lane: the lateness of each peer's heartbeats, and at its own lane
+/// the lateness of its fsyncs.
 pub(crate) type Report = [Duration; MAX_REPLICAS];
 
 #[derive(Default)]
 pub(crate) struct Straggler {
     heartbeats: [Lateness; MAX_REPLICAS],
     fsyncs: Lateness,
-    /// The worst that each replica has been lately, in the shard's view.
+    /// Each replica's highest recent lateness, as the reports agree on it.
     worst: [Peak; MAX_REPLICAS],
     is_me: bool,
 }
 
 impl Straggler {
-    /// Notes a heartbeat that came `gap` after the last one, whose time was by then `overdue`.
+    /// Notes a heartbeat that came `gap` after the peer's last one. The time in that last one had
+    /// by then fallen `overdue` behind the clock.
     pub fn note_heartbeat(&mut self, now: Duration, peer: usize, gap: Duration, overdue: Duration) {
         self.heartbeats[peer].add(now, overdue.saturating_sub(HEARTBEAT_TOLERANCE).min(gap));
     }
@@ -75,7 +79,8 @@ impl Straggler {
     /// What this replica tells its peers. `syncing_for` is the age of the fsync in flight.
     pub fn report(&self, now: Duration, me: usize, syncing_for: Duration) -> Report {
         let mut report = self.heartbeats.map(|lateness| lateness.get(now));
-        // A disk that hangs is thus given up in half a second, before the promises have to stop.
+        // A quarter of the unfinished fsync counts. A replica whose disk hangs thus gives up its
+        // lane within half a second, before its promises reach the ceiling and stop.
         let hanging = syncing_for.saturating_sub(FSYNC_TOLERANCE) / 4;
         report[me] = (self.fsyncs.get(now) + hanging).min(LATENESS_MAX);
         report
@@ -99,8 +104,8 @@ impl Straggler {
         }
         let mine = lateness[config.me].unwrap_or_default();
         let is_out = self.is_me || is_lane_closed;
-        // On a machine that starves everyone, each replica is the worst in turn. So a replica gives
-        // up its lane only if the others have been far better for several seconds.
+        // When all replicas share an overloaded machine, each is the worst in turn. So a replica
+        // gives up its lane only if the others have been far better for several seconds.
         let is_healthy = |&peer: &usize| match lateness[peer] {
             Some(theirs) if is_out => theirs <= mine / 2,
             Some(_) => self.worst[peer].get(now) <= mine / 3,
@@ -108,15 +113,16 @@ impl Straggler {
             None => self.is_me,
         };
         let is_late = mine >= if is_out { RECOVERS_BELOW } else { STRAGGLES_FROM };
-        // One peer's bad moment does not bring a straggler back.
+        // A straggler needs one healthy peer fewer to stay one, so that a single peer's brief delay
+        // does not reopen its lane.
         let needed = config.majority() - usize::from(self.is_me);
         self.is_me = is_late && config.others().filter(is_healthy).count() >= needed;
     }
 }
 
 impl Order {
-    /// Whether this replica is late while a majority of the others are not: it stutters, is starved
-    /// or has a slow disk. Its lane is then kept closed, and reads are better sent to a peer.
+    /// Whether this replica is late while a majority of the others are not: it stalls, is short of
+    /// CPU or has a slow disk. Its lane is then kept closed, and reads are better sent to a peer.
     pub fn is_slow(&self) -> bool {
         self.straggler.is_me
     }
@@ -128,7 +134,8 @@ impl Order {
         std::array::from_fn(|it| is_present(it).then(|| self.peers[it].lateness))
     }
 
-    /// How long a peer's last time had been behind the clock when `message` brought its next.
+    /// How far the time in a peer's previous heartbeat had fallen behind the clock when `message`
+    /// brought the new `time`.
     ///
     /// A wrong clock is no reason to close a lane. So this is at most what the gap and the RTT
     /// explain, given how far ahead of its own clock the peer sends its times.

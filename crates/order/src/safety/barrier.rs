@@ -1,11 +1,13 @@
 //! Barriers: a time that covers everything committed anywhere before a given instant.
 //!
-//! No horizon passes what a majority has vouched for. So if a majority echoes a heartbeat that I sent
-//! after some instant, one of them vouched for each horizon of that instant, and its clock is still
-//! at or above it. The heartbeats are flowing anyway, and no clock needs to be right.
+//! No horizon passes what a majority has vouched for. Suppose that a majority echoes a heartbeat
+//! which I sent after some instant. For each horizon that any replica had at that instant, one of
+//! that majority had vouched for it, and so has a clock at or above it. The highest of their times
+//! is the barrier. The heartbeats are flowing anyway, and no clock needs to be right.
 //!
-//! A barrier is also at or above the cluster's clock of that instant. With right clocks it thus covers what
-//! other shards had applied, even if this shard's disks have stalled and its times stand at the ceiling.
+//! A barrier is also at or above the cluster's clock of that instant. With right clocks it thus
+//! covers what other shards had applied, even if this shard's disks have stalled and its times have
+//! stopped at the ceiling.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,16 +15,17 @@ use std::time::Duration;
 use crate::order::Order;
 use crate::{Now, Time, nanos, nth_highest};
 
-/// A round is a heartbeat of mine that a majority has echoed. Rounds older than this are merged into
-/// one, once their times have been applied.
+/// Entries of [`Barriers::echoed`] that are older than this are dropped, but for the newest of
+/// them, once their times have been applied.
 const ECHOES_KEPT_FOR: Duration = Duration::from_secs(5);
 const ECHOES_MAX: usize = 8192;
 
 #[derive(Default)]
 pub(crate) struct Barriers {
-    /// When each echoed round was sent, and its barrier, oldest first.
+    /// My heartbeats that a majority has echoed, oldest first: when each was sent, and the barrier
+    /// that it gives.
     echoed: VecDeque<(Duration, Time)>,
-    /// The latest instant for which a round has been hurried.
+    /// When a heartbeat was last hurried for the sake of a barrier.
     hurried: Option<Duration>,
 }
 
@@ -44,7 +47,7 @@ impl Order {
     pub fn barrier(&mut self, now: Now, since: Duration) -> Option<Time> {
         self.set_now(now);
         let echoed = &self.barriers.echoed;
-        // An instant before all the rounds needs no search.
+        // An instant before the oldest entry needs no search.
         let oldest = echoed.front().filter(|echo| echo.0 >= since);
         let search = || echoed.get(echoed.partition_point(|echo| echo.0 < since));
         if let Some(&(_, time)) = oldest.or_else(search) {
@@ -92,7 +95,7 @@ impl Order {
 
         let echoed = &mut self.barriers.echoed;
         echoed.push_back((sent, time));
-        // Dropping a round is always safe, since the next one then answers for it.
+        // Dropping an entry is always safe, since the next entry's barrier is then used for it.
         while echoed.get(1).is_some_and(|&(next_sent, next_time)| {
             next_sent + ECHOES_KEPT_FOR < sent && next_time <= self.progress.applied_time
         }) {

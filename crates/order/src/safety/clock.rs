@@ -60,7 +60,7 @@ impl Order {
         }
     }
 
-    /// Moves the clock on, and returns as much of it as may be sent.
+    /// Advances the clock, and returns its time, or the ceiling on disk if that is lower.
     pub(crate) fn tick(&mut self) -> Time {
         self.clock.latest = (self.clock.latest + 1).max(self.clock(self.now));
         self.clock.latest.min(self.sendable())
@@ -71,7 +71,8 @@ impl Order {
         if self.config.keeps(Rule::ClockCeiling) { self.disk.durable.ceiling } else { Time::MAX }
     }
 
-    /// Keeps the ceiling ahead of the clock, riding on other writes when there are any.
+    /// Keeps the ceiling ahead of the clock. It is renewed earlier if other records are waiting,
+    /// since it can then share their fsync.
     pub(crate) fn renew_ceiling(&mut self) {
         let lead = nanos(self.config.ceiling_lead);
         let target = self.clock(self.now) + lead + 3 * nanos(self.disk.sync_time(self.now.mono));

@@ -1,5 +1,5 @@
-//! Reading the order off what has been heard: which envelopes are saved, and how far the horizon
-//! has come. Every replica works this out for itself, and no message announces a commit.
+//! Works out from the heartbeats which envelopes are saved, and how far the horizon has come. Every
+//! replica does this for itself, and no message announces a commit.
 
 use crate::envelope::{Envelope, Position};
 use crate::order::Order;
@@ -34,7 +34,8 @@ impl Order {
         self.next_commit().map(|(time, _)| time)
     }
 
-    /// Passes over fillers, and returns the time and lane of the final envelope behind them.
+    /// Returns the time and lane of the next envelope, if it is final. Any fillers before it are
+    /// applied here, since the caller never sees those.
     fn next_commit(&mut self) -> Option<(Time, usize)> {
         loop {
             let &Envelope { time, lane, filler, .. } =
@@ -96,8 +97,9 @@ impl Order {
         let times = self.peers.iter().map(|peer| peer.time);
         let vouched = nth_highest(times, self.config.majority());
         self.progress.vouched = self.progress.vouched.max(vouched);
-        // A closed lane promises for ever, but may already have reopened unknown to me. It would
-        // have knocked on a majority, and every majority of vouchers includes one of those.
+        // A closed lane does not limit the horizon, yet its owner may have opened a new term that I
+        // do not know of. It would have knocked on a majority first. Every majority of vouches
+        // includes one of those replicas, so up to the vouched time I know of every term.
         let limit = if self.config.keeps(Rule::Vouching) { vouched } else { self.clock.latest };
         let promised = (0..self.config.replicas).map(|lane| self.lane_promised(lane));
         self.progress.horizon = self.progress.horizon.max(promised.fold(limit, Time::min));

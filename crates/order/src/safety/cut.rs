@@ -1,7 +1,7 @@
-//! Forgetting the past.
+//! Cuts, which let a replica forget the envelopes that it has applied.
 //!
-//! Below the applied time the graph is just a sequence, and a checkpoint stands for all of it. What
-//! the order must remember of that prefix is a [`Cut`]: one position for each lane.
+//! The applied envelopes form one sequence, and a checkpoint replaces all of them. All that the
+//! order must remember of them is a [`Cut`]: one position for each lane.
 
 use bytes::Bytes;
 
@@ -90,8 +90,8 @@ pub fn founding_at(
     token: u64,
 ) -> Result<(Cut, Vec<Bytes>), Error> {
     ensure(time > 0, "time of a backup")?;
-    // The backup stands for a first term whose envelopes no one has, so that a replica with an empty
-    // disk has to copy the state.
+    // The backup is treated as a first term whose envelopes no replica has. So a replica with an
+    // empty disk cannot fetch them, and has to copy the state.
     let end = Position::new(1, time);
     let positions = vec![end; replicas];
     let cut = Cut { positions, applied_time: time, last_time: time, count: 0, founding: None };
@@ -112,8 +112,8 @@ impl Order {
         }
     }
 
-    /// Records that replace all earlier ones, together with a checkpoint at `cut` and every later
-    /// write. That is the present [`Order::cut`], or a peer's that is further along.
+    /// The records to store in a checkpoint at `cut`, so that the log written so far can be
+    /// deleted. `cut` is the present [`Order::cut`], or a peer's that is further along.
     ///
     /// Envelopes within the cut are left out. For a replica that restarted too far behind, and so
     /// has applied nothing, those are its whole log.
@@ -162,15 +162,17 @@ impl Order {
         })
     }
 
-    /// Keeps the envelopes past `cut` while a peer loads that checkpoint: up to a higher limit, and
-    /// `extra_bytes` above that, though never much more than the state's own size.
+    /// Keeps the envelopes past `cut` while a peer loads that checkpoint. The limit on kept
+    /// envelopes is raised meanwhile, and `extra_bytes` raises it further, though never much beyond
+    /// the state's own size.
     pub fn retain_from(&mut self, cut: &Cut, extra_bytes: usize) {
         if cut.lanes() == self.lanes.len() {
             self.retention.pin(cut.positions.clone(), extra_bytes);
         }
     }
 
-    /// The checkpoint is loaded or given up. What follows it stays while the peer is fetching that.
+    /// Reports that the peer has loaded its checkpoint or given up. The envelopes after it are
+    /// still kept while the peer is fetching them.
     pub fn end_retention(&mut self) {
         self.retention.release(self.now.mono);
     }

@@ -1,8 +1,8 @@
-//! Group commit, and the line between what a replica knows and what it may say.
+//! Group commit, and the rule that a replica says nothing before it is on disk.
 //!
-//! State changes in memory first and queues a record. One write is in flight at a time, and carries
-//! a summary of the state that it makes durable. Heartbeats are built from the last summary that came
-//! back, and a message that depends on newer state waits here for its write.
+//! State changes in memory first and queues a record. One write is in flight at a time, and has a
+//! summary of the state that it makes durable. Heartbeats are built from the summary of the last
+//! write that was synced, and a message that depends on newer state waits here for its write.
 
 use std::time::Duration;
 
@@ -51,7 +51,7 @@ impl Write {
 pub struct LogRoom {
     /// The room for other lanes' envelopes. Making those wait slows the shard only if most replicas do.
     pub paced: usize,
-    /// The room for this replica's own envelopes. Making those wait holds its promises back, and with
+    /// The room for this replica's own envelopes. Making those wait stops its promises, and with
     /// them the whole shard.
     pub most: usize,
 }
@@ -75,6 +75,7 @@ impl DurableLane {
     }
 }
 
+/// A summary of the state that is on disk.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Durable {
     pub lanes: [DurableLane; MAX_REPLICAS],
@@ -156,11 +157,11 @@ impl Disk {
 /// An fsync counts as no longer than this, so that one hang is not taken for the disk's usual speed.
 pub(crate) const SYNC_TIME_MAX: Duration = Duration::from_secs(1);
 
-/// A batch of this size waits only the [`hurried`] gap.
+/// Once this many bytes are queued, the write waits only for the [`hurried`] gap.
 const WORTH_A_SYNC_BYTES: usize = 16 << 10;
 
-/// The shorter gap that a large batch waits, since waiting for more would save little. A hot shard
-/// thus stays quick on a machine whose other shards batch for a long time.
+/// The shorter gap that a large write waits for, since gathering more would save little. A busy
+/// shard thus stays quick even on a machine that is set to batch for a long time.
 pub fn hurried(gap: Duration) -> Duration {
     (gap / 8).max(gap.min(Duration::from_millis(1)))
 }
@@ -181,7 +182,8 @@ impl Order {
         self.disk.unsynced_bytes() >= self.disk.room.most.min(self.config.unsynced_bytes)
     }
 
-    /// The next batch of records, unless one is still in flight or began a moment ago.
+    /// The next records to write, unless a write is still in flight or the gap since the last one
+    /// has not passed.
     pub fn poll_write(&mut self) -> Option<Write> {
         self.disk.next_write().filter(|&due| due <= self.now.mono)?;
         self.disk.last_began = self.now.mono;

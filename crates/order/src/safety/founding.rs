@@ -112,8 +112,9 @@ impl DiskState {
     }
 }
 
-/// Asks the outsiders to confirm their foundings. A state alone may have been on its way since before
-/// its disk was replaced.
+/// Asks the *outsiders*, the peers that are not in this disk's founding, to confirm their
+/// foundings. A message that does not answer a challenge may have been sent before its author's
+/// disk was replaced.
 #[derive(Default)]
 struct Challenge {
     nonce: u64,
@@ -174,7 +175,7 @@ impl Lineage {
         mine.is_same_as(theirs) || !config.keeps(Rule::FoundingIdentity)
     }
 
-    /// Whether this disk is in `founding`, or holds nothing that would keep it from joining.
+    /// Whether this disk is in `founding`, or has nothing on it that would keep it from joining.
     fn fits(&self, founding: &Founding, config: &Config) -> bool {
         let restored_from = self.mark.map(|mark| mark.origin).filter(|origin| origin.backup != 0);
         let fits = match &self.founding {
@@ -211,7 +212,7 @@ impl Lineage {
         states.filter(|(it, _)| it.as_ref().is_some_and(|it| it.is_in(founding))).count()
     }
 
-    /// The peers whose states are known to be fresh.
+    /// Which peers have answered the challenge, so that what they said is known to be recent.
     fn confirmed(&self) -> [bool; MAX_REPLICAS] {
         self.challenge.as_ref().map(|challenge| challenge.answered).unwrap_or_default()
     }
@@ -233,6 +234,7 @@ impl Lineage {
         existing.cloned().or_else(|| self.found(config))
     }
 
+    /// A new founding, if enough of the peers are marked for the same origin or are empty.
     fn found(&self, config: &Config) -> Option<Founding> {
         let Mark { origin, token } = self.mark?;
         let mut tokens = vec![0; config.replicas];

@@ -16,7 +16,7 @@ use crate::record::TermRecord;
 use crate::{Error, Rule, Time, nanos};
 
 impl Order {
-    /// Sends a heartbeat soon, and has every peer answer it at once.
+    /// Sends a heartbeat soon, and asks every peer to answer it at once.
     pub(crate) fn hurry_heartbeat(&mut self) {
         self.heartbeat_timer.hurry();
         self.wake_now();
@@ -40,7 +40,8 @@ impl Order {
         let own = &mut self.peers[me];
         if time > own.time {
             own.time = time;
-            // My own gaps are not the network's, so every tick counts as a first.
+            // Gaps between my own heartbeats say nothing about the network. Passing each tick as a
+            // first one keeps them from being recorded.
             self.links[me].note_tick(now, true);
         }
         own.promise = promise;
@@ -96,7 +97,8 @@ impl Order {
         heartbeat: &Heartbeat,
     ) -> Result<(), Error> {
         let (author, me) = (message.author as usize, self.config.me);
-        // Terms come first: the heartbeat's time vouches only together with them.
+        // The terms are learned first, because the heartbeat's vouch is valid only for a replica
+        // that knows them.
         for (lane, report) in heartbeat.lanes.iter().enumerate() {
             self.learn_term(lane, report.term);
             self.learn_term(lane, report.promise.map_or(0, |promise| promise.last.term));
@@ -136,7 +138,8 @@ impl Order {
             self.count_echo(author, echo, message.cluster_time);
         }
         if heartbeat.hurry {
-            // If my promises are held back now, another heartbeat follows once they are let go.
+            // If my promises are limited just now, another heartbeat will follow once the limit is
+            // lifted.
             self.heartbeat_timer.note_awaited(heartbeat.time);
             self.heartbeat_timer.note_news();
         }

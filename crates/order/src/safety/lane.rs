@@ -1,4 +1,4 @@
-//! One lane as a replica holds it: a gapless run of envelopes, and the ends of its terms.
+//! One lane as a replica holds it: a gapless sequence of envelopes, and the ends of its terms.
 //!
 //! ```text
 //!   dropped  |  applied, kept for peers  |  unapplied  |  missing  |  early
@@ -24,7 +24,8 @@ pub(crate) struct Lane {
     index: usize,
     /// The highest term known to exist.
     pub top: u64,
-    /// What is known of each term from `kept.term` on. A term with nothing to say is absent.
+    /// What is known of each term from `kept.term` on. A term that has no fence, accepted proposal
+    /// or seal is left out.
     terms: BTreeMap<u64, TermRecord>,
     /// Envelopes up to here have been dropped from memory.
     pub kept: Position,
@@ -64,7 +65,8 @@ impl Lane {
         }
     }
 
-    /// Checks the ends of each run only. Every envelope is at an end at some step.
+    /// Checks only the first and last envelopes of each queue, to stay cheap. Every envelope is
+    /// first or last at some step.
     pub fn check_invariants(&self) {
         assert!(self.kept <= self.cursor);
         assert!(self.cursor <= self.head);
@@ -114,7 +116,7 @@ impl Lane {
         (self.head.term..=self.top).find(|&term| self.seal(term).is_none())
     }
 
-    /// Whether nothing more can come: the highest term is held up to its seal.
+    /// Whether the lane is closed: its highest term is sealed, and held up to the seal.
     pub fn is_closed(&self) -> bool {
         self.seal(self.head.term) == Some(self.head.seq)
     }
@@ -171,7 +173,8 @@ impl Lane {
         Ok(true)
     }
 
-    /// Drops what a seal made void, and steps the head over finished terms.
+    /// Drops the envelopes that a seal made void, and moves the head past the terms that are
+    /// complete.
     fn settle(&mut self) {
         while let Some(seal) = self.seal(self.head.term) {
             let end = Position::new(self.head.term, seal);
@@ -231,8 +234,9 @@ impl Lane {
         }
         self.early_bytes += envelope.weight();
         self.early.insert(envelope.position(), envelope);
-        // The newest stay, so that a replica catching up eventually meets the live stream. So does
-        // the one that is needed next, which by itself may be above the limit.
+        // The oldest are dropped, so that a replica which is catching up eventually reaches the
+        // envelopes that arrive live. The one that is needed next is kept too, even if it alone
+        // exceeds the limit.
         let next = self.head.next();
         while self.early_bytes > EARLY_BYTES_MAX
             && let Some(&oldest) = self.early.keys().find(|&&position| position != next)
@@ -264,8 +268,9 @@ impl Lane {
         self.early.first_key_value().map(|(&position, _)| position)
     }
 
-    /// Where a fetch can stop and leave the rest to the early envelopes. Nowhere if those are piling
-    /// up: the oldest would be dropped before the fetch got to them, again and again.
+    /// The position at which a fetch can stop, because the early envelopes continue from there.
+    /// `None` if those are piling up: the oldest would then be dropped before the fetch reached
+    /// them, again and again.
     pub fn fetch_end(&self) -> Option<Position> {
         let first = self.first_early().filter(|&first| first > self.head)?;
         let is_piling_up = self.early_bytes >= EARLY_BYTES_MAX / 2;
@@ -312,7 +317,7 @@ impl Lane {
         }
     }
 
-    /// Takes everything up to `position` as applied, on the word of a checkpoint.
+    /// Counts everything up to `position` as applied, because a checkpoint includes it.
     pub fn skip_to(&mut self, position: Position) {
         if position <= self.cursor {
             return;

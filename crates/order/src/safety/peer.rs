@@ -16,7 +16,7 @@ pub(crate) struct Peer {
     pub seen: [Position; MAX_REPLICAS],
     /// The highest term of my lane on the peer's disk, which is its answer to my knock.
     pub my_term: u64,
-    /// The latest promise for the peer's lane. It may speak of envelopes that have not arrived.
+    /// The latest promise for the peer's lane. It may name envelopes that have not arrived.
     pub promise: Option<Promise>,
     /// The latest promise whose envelopes have all arrived.
     pub usable_promise: Option<Promise>,
@@ -32,7 +32,7 @@ pub(crate) struct Peer {
     pub ranges: [HeldRange; MAX_REPLICAS],
     /// The peer's RTT to each replica in microseconds, or zero if it has none.
     pub rtts: [u32; MAX_REPLICAS],
-    /// How late the peer finds each replica.
+    /// The lateness of each replica, as the peer measures it.
     pub lateness: Report,
     /// Whether the peer knows the seal of my lane's highest term.
     pub knows_my_seal: bool,

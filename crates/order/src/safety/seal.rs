@@ -65,7 +65,7 @@ impl Order {
         self.sealings.0.entry((lane, term)).or_default()
     }
 
-    /// Has the others seal my own lane.
+    /// Asks the other replicas to seal my own lane.
     pub(crate) fn ask_for_seal(&mut self) {
         let me = self.config.me;
         if let Some(term) = self.lanes[me].lowest_unsealed() {
@@ -175,7 +175,8 @@ impl Order {
     fn count_fence(&mut self, voter: usize, lane: usize, term: u64, report: FenceReport) {
         if is_first(report.ballot) {
             self.sealing(lane, term).first_reports[voter] = Some(report);
-            // One fence already dooms the term, so the sooner the rest follow the better.
+            // Once one replica has fenced, the term is certain to be sealed, so the others follow
+            // at once.
             self.join_first_ballot(lane, term);
             return self.complete_first_ballot(lane, term);
         }
@@ -246,7 +247,8 @@ impl Order {
         if accepted.iter().filter(|&&it| it == Some(proposal)).count() >= self.config.majority() {
             return self.learn(TermRecord::sealed(lane, Position::new(term, proposal.seq)));
         }
-        // Another's accept tells me the ballot's value as well as the proposer could.
+        // Another replica's accept tells me the ballot's value, so I need not wait for the
+        // proposer.
         if voter != self.config.me && self.lanes[lane].term(term).accepted < Some(proposal) {
             self.offer(lane, term, proposal);
         }
@@ -261,7 +263,8 @@ impl Order {
                 self.accept_if_held(lane, term);
             }
         }
-        // A fenced replica acknowledges nothing, so it must see the seal through.
+        // A replica that has fenced a term acknowledges none of it, so it must keep trying until
+        // the term is sealed.
         for lane in 0..self.config.replicas {
             if let Some(term) = self.lanes[lane].lowest_unsealed()
                 && let Some(fence) = self.lanes[lane].term(term).fence
@@ -271,6 +274,7 @@ impl Order {
         }
     }
 
+    /// Proposes a ballot of my own if the one under way has had its time, or cannot finish.
     fn press_on(&mut self, lane: usize, term: u64, fence: Ballot) {
         let Some(retry_at) = self.ballot_timers.retry_at(lane, term) else {
             if self.should_propose_at_once(lane) {

@@ -1,10 +1,13 @@
 //! Starting: every boot assumes that its disk may be old or empty.
 //!
-//! The starter has its peers record its new boot, which cancels its earlier votes wherever their
-//! messages go. It takes over what they know, from enough of them to meet every quorum that it was
-//! ever part of, and fetches what they hold. The same boots must answer twice, or a peer could lose
-//! its disk, and the record with it, between one answer and another's. Until all that is on disk
-//! the starter neither votes nor vouches, but it does answer other starters.
+//! A starting replica has its peers record its new boot. That cancels its earlier votes, since
+//! every message of those peers then names the new boot. It copies what they know, and fetches the
+//! envelopes that they hold. It asks enough peers to include one of every majority that it was ever
+//! part of.
+//!
+//! The same boots of those peers must answer twice. Otherwise one peer could lose its disk, and
+//! with it the record of the new boot, before another had answered. Until all this is on disk the
+//! replica neither votes nor vouches, but it does answer other starting replicas.
 //!
 //! A disk that is known not to be old has forgotten nothing. If an operator says so, its next start
 //! needs only the peers that make a majority with it.
@@ -89,7 +92,7 @@ impl Order {
         }
     }
 
-    /// Whether this disk has a past in the shard, and so may answer other starters.
+    /// Whether this disk has been part of the shard, and so may answer other starting replicas.
     fn is_member(&self) -> bool {
         self.member.is_some() || self.lineage.is_founder(self.config.me)
     }
@@ -143,8 +146,9 @@ impl Order {
         }
     }
 
-    /// Stops at this address: the disk is now an old one, and must not witness another's start.
-    /// Given a new address, it claims the lane again as any replacement would.
+    /// Stops this replica for good at this address. Its disk is now an old one, and must not answer
+    /// another replica's start. If it is given a new address, it claims the lane again as any
+    /// replacement would.
     pub(crate) fn retire(&mut self) {
         self.life = Life::Retired;
         self.tenure.abandon();
@@ -219,7 +223,8 @@ impl Order {
         let Life::Asking(asking) = &mut self.life else { return Ok(()) };
         let fresh = Witness { first_heard: asking.round, answered: 0, held };
         let witness = asking.witnesses[author].get_or_insert(fresh);
-        // Later answers do not move the goal, or a busy shard could never be caught.
+        // Only the first confirming answer sets how much I must hold. If later ones raised it, I
+        // could never catch up with a busy shard.
         if witness.answered <= witness.first_heard && answer.round > witness.answered {
             witness.held = held;
         }
@@ -270,7 +275,8 @@ impl Order {
         }
     }
 
-    /// Whether enough peers, whose lanes I now hold, answered both before and after one round.
+    /// Whether enough peers have answered both before and after one round of hellos. A peer counts
+    /// only once I hold all the envelopes that it reported.
     fn is_witnessed(&self, asking: &Asking) -> bool {
         let needed = self.witnesses_needed();
         if needed == 0 {

@@ -1,11 +1,14 @@
-//! Numbering boots, so that the machine that came to a lane last always has the highest.
+//! Numbers boots so that the machine that came to a lane last always has the highest.
 //!
-//! A machine retires for a higher boot at another address, and any boot that its predecessor ever
-//! announced may still turn up: from a peer that was away, or from the predecessor, restarted. So
-//! numbers come in *eras*, too long to restart through, and each machine has its own. A newcomer
-//! cannot tell which are taken until enough peers have answered, and they answer only the highest
-//! boot. So it first *claims*, in an odd era, in which nothing ever starts. An answered claim is above
-//! every era in which a machine has started, and only then does it enter the even era that follows.
+//! A machine retires when it hears of a higher boot at another address. Any boot that its
+//! predecessor ever announced may still turn up, from a peer that was away or from the restarted
+//! predecessor. So boot numbers are divided into *eras*, each longer than any machine's count of
+//! restarts, and each machine has an era of its own.
+//!
+//! A new machine cannot tell which eras are taken until enough peers have answered, and they answer
+//! only the highest boot. So it first takes a tentative boot in an odd era, in which no start ever
+//! finishes. Once that boot is answered, it is above every era in which a machine has started. The
+//! machine then enters the even era that follows.
 //!
 //! ```text
 //! 0        an empty disk that knows of no boot yet     era 2   the second machine
@@ -28,7 +31,8 @@ impl Boot {
         let nonce = rng.random();
         match self.number {
             0 if is_member => Boot { number: 1, nonce, address },
-            // Below every founder however often it restarts, so it hears of the boot it replaces.
+            // An empty disk stays at number 0, below every founder, however often it restarts. So
+            // it will hear of the boot that it replaces.
             0 => Boot { number: 0, nonce: self.nonce.saturating_add(1 + (nonce >> 24)), address },
             number if self.address == address => Boot { number: number + 1, nonce, address },
             number => Boot { number: ((number / ERA + 1) | 1) * ERA, nonce, address },
@@ -40,8 +44,8 @@ impl Boot {
         self.number == 0 || self.number / ERA % 2 == 1
     }
 
-    /// What follows a tentative boot that enough peers have answered. Even if they knew of no boot
-    /// at all, a founder may yet turn up.
+    /// The boot that follows a tentative one which enough peers have answered. It skips era 0 even
+    /// if they knew of no boot at all, since a founder may yet turn up.
     pub fn promoted(self, rng: &mut impl Rng) -> Boot {
         Boot { number: (self.number / ERA + 1) * ERA, nonce: rng.random(), ..self }
     }

@@ -15,10 +15,10 @@ use crate::record::EnvelopeRecord;
 use crate::status::Event;
 use crate::{Now, Rule, Time, plausible};
 
-/// Seals are dropped only behind an applied envelope, so a lane that has had this many terms with
-/// nothing to say writes an empty one.
+/// A lane that has had this many terms without an envelope writes an empty one, a *filler*. Old
+/// seals can be dropped from memory only once a later envelope is applied.
 const EMPTY_TERMS_MAX: u64 = 3;
-/// A replica that cannot leave politely in this time leaves anyway.
+/// A leaving replica that has not had its lane sealed in this time exits anyway.
 const LEAVE_WITHIN: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy)]
@@ -41,7 +41,7 @@ pub(crate) struct Tenure {
 }
 
 impl Tenure {
-    /// A new boot never resumes a term.
+    /// Forgets the running term. A new boot never resumes one.
     pub fn abandon(&mut self) {
         self.running = None;
     }
@@ -76,8 +76,9 @@ impl Order {
         self.tenure.promised
     }
 
-    /// Promises nothing above `limit` for now, so that the caller can still write just above it.
-    /// Every replica waits meanwhile: hold for a few milliseconds at most.
+    /// Keeps this lane from promising beyond `limit` until the next call, so that the caller can
+    /// still write just above it. Every replica waits meanwhile: keep a limit for a few
+    /// milliseconds at most.
     pub fn limit_promises(&mut self, limit: Option<Time>) {
         self.tenure.limit = limit;
         if self.heartbeat_timer.owes_time(self) {

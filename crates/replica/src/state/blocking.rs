@@ -1,7 +1,7 @@
 //! Parks blocking pops, wakes them when an item comes, and ends their waits.
 //!
-//! One push can wake any number of them. Those that an envelope has no time for stay parked, and
-//! their lists go on a backlog that the chores work off.
+//! One push can wake any number of them. Those that exceed the envelope's budget of work stay
+//! parked, and their lists go on a backlog that the chores work off.
 
 use bytes::Bytes;
 use resp::Reply;
@@ -13,7 +13,8 @@ use super::waiters::{self, Waiter};
 use super::{State, StepKind};
 
 impl State {
-    /// Runs a command that is not in a transaction, and so may block. Parking it is then paid for.
+    /// Runs a command that is not in a transaction, and so may block. If it does, the request is
+    /// charged for parking it.
     #[inline]
     pub(super) fn run_lone_command(&mut self, args: &[Bytes], op_bytes: usize) -> Reply {
         let reply = self.run_command(args);
@@ -43,7 +44,7 @@ impl State {
         let destination = destination.map(|key| Bytes::copy_from_slice(key));
         let id = out.next_op();
         let place = self.places.binary_search_by_key(&id.index, |place| place.index);
-        // Copied, or each waiter would keep a whole envelope alive.
+        // The strings are copied, or each waiter would keep a whole envelope in memory.
         self.tables.waiters.park(Waiter {
             ticket: 0,
             session,
@@ -70,7 +71,7 @@ impl State {
         self.effects.ready.clear();
     }
 
-    /// Goes on waking the pops that earlier envelopes had no time for.
+    /// Goes on waking the pops that earlier envelopes had no budget for.
     pub(super) fn serve_backlog(&mut self) {
         while self.budget.has_time_to_spare()
             && let Some(key) = self.tables.wake_backlog.pop_front()
@@ -107,7 +108,8 @@ impl State {
         let Some(waiter) = self.tables.waiters.get(session, cancel.op).cloned() else { return };
         self.remove_waiter(&waiter);
         let (op, protocol) = Op::decode(waiter.op.clone()).expect("it has run before");
-        // Its nil is an effect too: it says that the lists are empty at this place in the order.
+        // Answering nil says that the lists are empty at this point of the order. So it needs a
+        // lease, as a pop does, and must be true.
         let timed_out = cancel.timed_out && self.has_lease(&waiter) && !self.is_owed_item(&waiter);
         if let (Op::Once(once, _), true) = (&op, timed_out) {
             self.remember(identify(once), Some(&Reply::NilArray), None);
@@ -124,7 +126,7 @@ impl State {
         self.post(waiter.session, &mut out);
     }
 
-    /// Ends the waits of a gateway that has fallen silent, as far as there is time.
+    /// Ends the waits of a gateway that has fallen silent, as far as the budget allows.
     pub(super) fn dismiss_waiters(&mut self, session: u64) {
         while self.budget.has_time_to_spare()
             && let Some(op) = self.tables.waiters.first_of(session)

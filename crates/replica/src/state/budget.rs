@@ -14,8 +14,9 @@ const ENVELOPE_WORK_MAX: usize = WORK_MAX + WORK_MAX / 8;
 /// Past this much work, waking blocked pops and keeping the ledger wait for the next chores.
 const DEFERRABLE_WORK_MAX: usize = WORK_MAX / 2;
 
-/// An op may do this much without counting, and as much again for each of its bytes. The size of an
-/// envelope already bounds that, and a long run of ordinary commands is then never cut short.
+/// The work that an op may do without charge to the envelope: a fixed amount, and more for each of
+/// its bytes. The size of an envelope already bounds that work, and a long series of ordinary
+/// commands is thus never cut short.
 const FREE_WORK: usize = 1500;
 const FREE_WORK_PER_BYTE: usize = 4;
 
@@ -88,8 +89,10 @@ impl Budget {
         }
     }
 
-    /// `WB.ONCE` always has an eighth of the limit, so that workers can use it to drain a full
-    /// shard. Its large replies never get more than half, so that they cannot fill an empty one.
+    /// What `WB.ONCE` has no room for, given the bytes of the state, of its records and of its
+    /// large replies. It can always use an eighth of the memory limit, so that workers can still
+    /// drain a full shard. Its large replies never get more than half, so that they cannot fill an
+    /// empty one.
     pub fn once_shortage(&self, used: usize, once: usize, large: usize) -> Option<Shortage> {
         if self.is_full(used) && once > self.memory_limit / 8 {
             Some(Shortage::AllReplies)

@@ -1,4 +1,5 @@
-//! Runs one op against the state. Every request passes through here, and gets its meter here.
+//! Runs one op against the state. Every request passes through here, and gets the [`Meter`] that
+//! limits its work and memory.
 
 use bytes::Bytes;
 use cluster::slot_of;
@@ -39,7 +40,7 @@ fn command_grows(args: &[Bytes]) -> bool {
 }
 
 impl State {
-    /// `salt` varies the answers of commands that pick at random.
+    /// Runs a read as of `time`. `salt` varies the answers of commands that pick at random.
     pub fn read(&self, op: &Op, time: Time, salt: u64) -> Reading {
         let plain = |reply, stamp| Reading {
             reply,
@@ -87,7 +88,7 @@ impl State {
         Footprint::Keys(keys.iter().map(|key| fingerprint(key)).collect())
     }
 
-    /// Adds exactly one outcome.
+    /// Runs one op, and adds exactly one outcome to `out`.
     pub(super) fn run_op(
         &mut self,
         session: u64,
@@ -187,8 +188,9 @@ impl State {
         Reply::Integer(1)
     }
 
-    /// The gateway has checked all this. It is checked again because a mistake here would stop
-    /// every replica at once, and again at each restart. The keyspace checks its own commands.
+    /// Finds the code that runs a command, and checks a ledger command's arguments and slot. The
+    /// keyspace checks its own commands. The gateway has checked all this already, but a panic here
+    /// would stop every replica at once, and again at each restart.
     #[inline(always)]
     fn resolve<'a>(&self, args: &'a [Bytes]) -> Result<Target<'a>, Reply> {
         if let Some(command) = keyspace::lookup(&args[0]) {

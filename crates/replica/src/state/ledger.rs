@@ -10,7 +10,7 @@ use resp::Reply;
 use super::once::OnceId;
 use super::receipts::Receipt;
 
-/// An entry's share of the map, roughly.
+/// Roughly the memory that an entry takes, apart from its strings.
 const ENTRY_BYTES: usize = 256;
 
 /// A longer listing is cut off here. A client can ask for the entries after the last one.
@@ -21,7 +21,7 @@ const LISTING_KEYS: usize = 1000;
 /// The work of adding or removing an entry, in estimated nanoseconds.
 pub const ENTRY_COST: usize = 1200;
 
-/// [`ENTRY_COST`], with that of copying the strings.
+/// The work of making an entry from a receipt, which includes copying its strings.
 pub fn entry_cost(receipt: &Receipt) -> usize {
     ENTRY_COST + receipt.key.len() + receipt.item.len() / 2
 }
@@ -38,8 +38,8 @@ pub struct Unclaimed {
     pub popped_at: Time,
     #[prost(bytes = "bytes", tag = "5")]
     pub node: Bytes,
-    /// Its reply was certainly never sent. Never so under `WB.ONCE`, where a repeat may have sent
-    /// it, or yet may.
+    /// The reply was certainly never sent. This is always false under `WB.ONCE`, where a repeat may
+    /// have sent it or may yet do so.
     #[prost(bool, tag = "6")]
     pub undelivered: bool,
     #[prost(bytes = "bytes", tag = "7")]
@@ -47,7 +47,8 @@ pub struct Unclaimed {
 }
 
 impl Unclaimed {
-    /// Copies the strings, which would otherwise keep whole envelopes alive.
+    /// Makes an entry from a receipt. The strings are copied, or they would keep whole envelopes in
+    /// memory.
     pub fn new(receipt: &Receipt, popped_at: Time, node: &Bytes, undelivered: bool) -> Unclaimed {
         Unclaimed {
             id: 0,
@@ -87,7 +88,8 @@ pub struct UnclaimedList {
 #[derive(Clone, Default)]
 pub struct Ledger {
     entries: OrdMap<(Bytes, u64), Unclaimed>,
-    /// The entries that a repeated `WB.ONCE` would take back: their keys, by its id and theirs.
+    /// An index of the entries that a repeated `WB.ONCE` would take back. It maps the `WB.ONCE` id
+    /// and the entry's id to the entry's key.
     by_once: OrdMap<(Bytes, u64), Bytes>,
     /// How many entries each key has.
     counts: OrdMap<Bytes, usize>,

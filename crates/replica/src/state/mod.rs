@@ -45,10 +45,10 @@ pub use trail::{Step, StepKind};
 use crate::Stats;
 use crate::payload::Payload;
 
-/// In order time, how often leases, receipts and old ids are looked at.
+/// How often, in order time, the chores check leases, receipts and silent sessions.
 pub const CHORE_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Expired keys that one envelope frees.
+/// The most expired keys that one envelope frees.
 const SWEEP_BUDGET: usize = 512;
 
 pub struct State {
@@ -61,12 +61,13 @@ pub struct State {
     /// The ledger and the `WB.ONCE` records as they were, if the request in progress has changed
     /// them and may yet be rolled back.
     tables_before: Option<(Ledger, OnceTable)>,
-    /// Of the envelope being applied.
+    /// The limits and the work of the envelope that is being applied.
     budget: Budget,
-    /// Of the batch being applied.
+    /// The places in line and the deadline of the batch that is being applied. Parking a pop needs
+    /// them.
     places: Vec<Place>,
     batch_deadline: Time,
-    /// Sessions with new outcomes. Like the count below, it is not replicated.
+    /// The sessions that have new outcomes. Neither this nor the fields below are replicated.
     notified: Vec<u64>,
     pub ops_applied: u64,
     /// Kept only on request.
@@ -216,7 +217,7 @@ impl State {
         for cancel in batch.cancels {
             self.cancel_waiter(batch.session, cancel);
         }
-        // After the cancels, which it must not cover.
+        // The renewal comes after the cancels, so that it extends no pop that was cancelled.
         if let Some(until) = batch.renewal {
             self.session(batch.session).renew(batch.received, until);
         }
@@ -238,8 +239,9 @@ impl State {
             if op.is_empty() || is_stalled {
                 outcomes.push_silent(Outcome::Void);
             } else {
-                // The next steps may answer an op of this very batch again, or take its items over.
-                // The first answer must be in the outbox by then.
+                // A `WB.ONCE`, or a push that wakes waiters, may give an earlier op of this batch a
+                // second outcome or take its items over. That op's first outcome must be in the
+                // outbox by then.
                 if outcomes.must_post_early && Op::is_once(op) {
                     is_outbox_full = self.post(session, &mut outcomes);
                 }

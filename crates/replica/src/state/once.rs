@@ -22,7 +22,7 @@ pub const SMALL_REPLY_BYTES: usize = u8::MAX as usize;
 
 const CHUNK_BYTES: usize = 16 << 10;
 
-/// An entry's share of the index, and of the map of large replies.
+/// Roughly the memory that one entry takes in the index, and in the map of large replies.
 const INDEX_ENTRY_BYTES: usize = 16;
 const LARGE_ENTRY_BYTES: usize = 112;
 
@@ -33,7 +33,8 @@ const TICK_BYTES: usize = 5;
 const HAS_HANDOVER: u8 = 1;
 const HAS_LARGE_REPLY: u8 = 2;
 
-/// A hash of a client's id. It is cryptographic, so that no user can find one of another's.
+/// A hash of a client's id. It is cryptographic, so that no user can construct an id that collides
+/// with another user's.
 pub type OnceId = [u8; 16];
 
 /// Enough of a command's digest to notice an id that is used for another by mistake.
@@ -47,7 +48,8 @@ pub fn identify(once: &Once) -> (OnceId, ShortDigest) {
 #[derive(Clone, Debug, PartialEq)]
 pub struct OnceRecord {
     pub digest: ShortDigest,
-    /// In lossless form. Empty if the id is only claimed here.
+    /// The reply, in a form from which either protocol version can be made. It is empty if the id
+    /// is only claimed here.
     pub reply: Bytes,
     /// Present if the reply carries popped items.
     pub handover: Option<Handover>,
@@ -77,7 +79,7 @@ pub struct OnceTable {
 
 #[derive(Clone, Copy, Default)]
 struct Address {
-    /// Counts every chunk there has been, and wraps.
+    /// The chunk's number. Numbers are not reused when chunks are freed, and wrap around.
     chunk: u32,
     offset: u16,
 }
@@ -122,7 +124,8 @@ impl OnceTable {
 
     /// Remembers `record` for [`ONCE_WINDOW`] from `time`, in place of any other with this id.
     pub fn put(&mut self, id: &OnceId, record: OnceRecord, time: Time) {
-        // Forgetting keeps pace with remembering, however many records one envelope makes.
+        // Each new record frees up to two expired ones, so that freeing keeps up however many
+        // records one envelope makes.
         self.forget_expired(time, 2);
         self.forget_large_reply(id);
         let is_large = record.reply.len() > SMALL_REPLY_BYTES;
@@ -214,7 +217,7 @@ impl OnceTable {
         if is_whole { Ok(table) } else { Err(DAMAGED) }
     }
 
-    /// Takes constant time.
+    /// Checks only what can be checked in constant time.
     pub fn check_invariants(&self) {
         assert_eq!(self.chunks.is_empty(), self.log_bytes == 0);
         assert_eq!(self.chunks.is_empty(), self.index.is_empty(), "the newest record is indexed");

@@ -8,10 +8,12 @@ use wire::{OpId, Outcome, Outcomes};
 
 use super::receipts::{self, Receipts};
 
-/// Outcomes are cut about here, so that a frame never needs much more than one reply.
+/// A new `Outcomes` is begun after this many bytes of replies, so that a frame exceeds this by at
+/// most one reply.
 const OUTCOMES_BYTES: usize = 1 << 20;
 
-/// They are also cut here, since the receipts of one go to the ledger in one step if they must.
+/// A new one is also begun after this many bytes of receipts, since the receipts of one `Outcomes`
+/// go to the ledger in a single step.
 const RECEIPTS_BYTES: usize = 128 << 10;
 
 /// Outcomes that are still being written.
@@ -21,9 +23,10 @@ pub struct OutcomesBuilder {
     codes: Vec<u64>,
     pub replies: Vec<u8>,
     receipts: Vec<u8>,
-    /// Of the items that receipts find in `replies`.
+    /// The total size of the items that receipts refer to in `replies`, rather than copy.
     shared_bytes: usize,
-    /// One of its ops is parked, or popped under `WB.ONCE`.
+    /// One of its ops is parked, or has popped under `WB.ONCE`. A later op of the batch may affect
+    /// that op, and these outcomes must be posted before it does.
     pub must_post_early: bool,
 }
 
@@ -92,7 +95,8 @@ impl OutcomesBuilder {
         let receipts = (!packed.is_empty()).then(|| {
             let mut receipts = Receipts::new(number, time, packed.into(), replies.clone());
             if take(&mut self.shared_bytes) < replies.len() / 2 {
-                // Sharing would keep mostly other replies alive.
+                // The items are a small part of the replies, so the receipts get copies. Referring
+                // to the replies would keep all of those in memory.
                 receipts.retain(|_| true);
             }
             receipts
@@ -101,8 +105,8 @@ impl OutcomesBuilder {
     }
 }
 
-/// A copy with no room to spare, which leaves the buffer ready for the next batch: growing a new
-/// one each time costs more. A huge buffer is not worth keeping.
+/// Empties `buffer` into a vector of exactly the right size. The buffer keeps its capacity for the
+/// next batch, unless it is huge, since growing a new one each time costs more than the copy.
 fn drain<T: Copy>(buffer: &mut Vec<T>) -> Vec<T> {
     if buffer.capacity() > OUTCOMES_BYTES {
         return take(buffer);

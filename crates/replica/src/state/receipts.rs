@@ -12,7 +12,7 @@ use wire::put_varint;
 /// A popped item, kept until its client is known to have it.
 #[derive(Clone, Message)]
 pub struct Receipt {
-    /// Of the reply, in its outcomes.
+    /// The position of the pop's reply in its `Outcomes`.
     #[prost(uint32, tag = "1")]
     pub position: u32,
     #[prost(bytes = "bytes", tag = "2")]
@@ -22,7 +22,8 @@ pub struct Receipt {
     /// The hashed `WB.ONCE` id of the pop, or empty. A repeat of it takes the item over.
     #[prost(bytes = "bytes", tag = "4")]
     pub once: Bytes,
-    /// In a packed receipt, these may stand for the item: where it is in [`Receipts::replies`].
+    /// A packed receipt may leave `item` empty, and give the item's range in [`Receipts::replies`]
+    /// instead.
     #[prost(uint32, tag = "6")]
     pub item_start: u32,
     #[prost(uint32, tag = "7")]
@@ -36,11 +37,12 @@ pub struct Receipts {
     pub number: u64,
     #[prost(fixed64, tag = "2")]
     pub time: Time,
-    /// Encoded end to end. Nearly all are dropped unread, and one string is far cheaper to keep
-    /// and to free than two for each pop.
+    /// The receipts, encoded end to end. Nearly all are dropped unread, and one string is far
+    /// cheaper to keep and to free than two for each pop.
     #[prost(bytes = "bytes", tag = "3")]
     packed: Bytes,
-    /// Shared with the outcomes, if the items make up most of them. Otherwise empty.
+    /// The replies of the `Outcomes`, if the popped items make up most of them. Otherwise this is
+    /// empty.
     #[prost(bytes = "bytes", tag = "4")]
     replies: Bytes,
 }
@@ -66,7 +68,8 @@ impl Receipts {
         })
     }
 
-    /// Those that stay get their own copies of their items.
+    /// Drops the receipts that fail `keep`. The others get their own copies of their items, so that
+    /// the replies can be freed.
     pub fn retain(&mut self, keep: impl FnMut(&Receipt) -> bool) {
         let mut packed = Vec::new();
         for Receipt { position, key, item, once, .. } in self.iter().filter(keep) {

@@ -62,7 +62,7 @@ impl State {
         Reply::OK
     }
 
-    /// Remembers an id's reply, or with none, only that the id is taken.
+    /// Remembers an id's reply. Without a reply, it remembers only that the id is taken.
     pub(super) fn remember(
         &mut self,
         (id, digest): (OnceId, ShortDigest),
@@ -107,7 +107,8 @@ impl State {
         }
         let reply = match self.finish(attempt) {
             Ok(()) => reply,
-            // A lack of memory passes, so it is not remembered and a repeat may run.
+            // A lack of memory is temporary, so this error is not remembered, and a repeat may run
+            // the command.
             Err(_) if !has_room => return Reply::error(NO_ROOM),
             Err(Excess::Memory) => return Excess::Memory.reply(),
             Err(excess) => excess.reply(),

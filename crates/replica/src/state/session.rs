@@ -39,20 +39,23 @@ pub struct Overdue {
 pub struct Counters {
     #[prost(uint64, tag = "1")]
     next_seq: u64,
-    /// The `base` that last made the session skip a batch.
+    /// The [`Batch::base`] that last made the session skip batches which its gateway had given up.
     #[prost(uint64, tag = "2")]
     skipped_to: u64,
     #[prost(uint64, tag = "3")]
     attempt: u64,
     #[prost(uint64, tag = "4")]
     last_number: u64,
-    /// Ops were voided in outcomes up to this number, unasked.
+    /// The shard itself voided some ops in the outcomes up to this number. It takes no more ops
+    /// until the gateway has seen those outcomes.
     #[prost(uint64, tag = "5")]
     stalled_at: u64,
-    /// It has been silent for one [`wire::SESSION_LIFE`] already.
+    /// The session has been silent for one [`wire::SESSION_LIFE`] already. See
+    /// [`Session::grant_grace`].
     #[prost(bool, tag = "6")]
     has_had_grace: bool,
-    /// The pops that were parked in outcomes up to this number may take effect until that time.
+    /// The latest renewal. Pops that were parked in outcomes up to number `renewed_through` may
+    /// take effect until `renewed_until`.
     #[prost(uint64, tag = "7")]
     renewed_through: u64,
     #[prost(fixed64, tag = "8")]
@@ -69,13 +72,14 @@ pub struct Session {
     pub counters: Counters,
     pub outbox: VecDeque<Arc<Outcomes>>,
     pub outbox_bytes: usize,
-    /// Oldest first.
+    /// The receipts of the pops whose delivery is not yet confirmed, oldest first.
     pub receipts: VecDeque<Receipts>,
     pub overdue: Arc<Vec<Overdue>>,
     /// A settlement that concerns too many items for one envelope. The chores finish it.
     pub settling: Option<Settlement>,
 }
 
+/// What a session makes of one copy of a batch.
 pub enum Admission {
     /// Its ops are the ones to apply now.
     Next,
@@ -118,7 +122,8 @@ impl Session {
         self.counters.has_ended = true;
     }
 
-    /// Goes on after [`Session::end`], and tells the gateway, whose last outcomes were `received`.
+    /// Resumes the session after [`Session::end`], and posts a notice of that for the gateway.
+    /// `received` is the number of the last outcomes that the gateway has.
     pub fn restart(&mut self, received: u64, time: Time) {
         let Counters { next_seq, skipped_to, attempt, last_number, .. } = self.counters;
         let number = last_number.max(received).saturating_add(RESTART_LEAP);
@@ -166,13 +171,14 @@ impl Session {
         time <= waiter.deadline || waiter.parked_in <= renewed_through && time <= renewed_until
     }
 
-    /// Of the outcomes that will be posted next.
+    /// The number of the outcomes that will be posted next.
     pub fn next_number(&self) -> u64 {
         self.counters.last_number.saturating_add(1)
     }
 
-    /// Gives a silent session a second life, once. The silence may be a mere leap of the clocks,
-    /// and its gateway in the middle of a batch.
+    /// Gives a silent session a second [`wire::SESSION_LIFE`]. Returns false if it has had one
+    /// already. The first silence may only have been a jump of the clocks, with the gateway in the
+    /// middle of a batch.
     pub fn grant_grace(&mut self, time: Time) -> bool {
         self.last_heard = time;
         !std::mem::replace(&mut self.counters.has_had_grace, true)
@@ -183,7 +189,7 @@ impl Session {
         self.counters.stalled_at = self.counters.last_number;
     }
 
-    /// Takes the outcomes so far. The builder goes on with the next op.
+    /// Moves the outcomes built so far to the outbox. The builder goes on with the next op.
     pub fn post(&mut self, built: &mut OutcomesBuilder, time: Time) {
         let number = self.next_number();
         let Some((outcomes, receipts)) = built.finish(number, time) else { return };
@@ -201,7 +207,8 @@ impl Session {
     pub fn settle(&mut self, settlement: &Settlement, ledger: &mut Ledger, budget: &mut Budget) {
         let mut settlement = settlement.clone();
         if let Some(unfinished) = self.settling.take() {
-            // The gateway may not repeat the doubts that it has been told were heard.
+            // The unfinished settlement's doubts are kept. The gateway has been told that they were
+            // applied, and may not send them again.
             settlement.doubts.extend(unfinished.doubts);
             settlement.doubts.sort_by_key(|doubt| doubt.receipt);
             settlement.doubts.dedup();
@@ -214,7 +221,7 @@ impl Session {
         self.settling.is_some()
     }
 
-    /// Carries out the latest settlement, as far as there is time.
+    /// Carries out the latest settlement, as far as the budget allows.
     pub fn resume_settling(&mut self, ledger: &mut Ledger, budget: &mut Budget) {
         let Some(settlement) = self.settling.take() else { return };
         let undecided: BTreeSet<ReceiptId> = settlement.undecided.iter().copied().collect();

@@ -17,12 +17,13 @@ use super::waiters::{Waiter, Waiters};
 /// Cloning is cheap: the large parts are shared until they change.
 #[derive(Clone, Default)]
 pub struct Tables {
-    /// Of the last envelope applied.
+    /// The stamp that the last applied envelope gave to the keys that it wrote.
     pub(crate) stamp: Time,
     pub(super) next_chores: Time,
     pub(super) sessions: BTreeMap<u64, Session>,
     pub(super) waiters: Waiters,
-    /// Lists that may have items for blocked pops, which no envelope has had time to wake yet.
+    /// Lists that may have items for blocked pops, which no envelope has yet had the budget to
+    /// wake.
     pub(super) wake_backlog: VecDeque<Bytes>,
     pub(super) ledger: Ledger,
     pub(super) once: OnceTable,
@@ -71,7 +72,7 @@ struct SavedSession {
 }
 
 impl Tables {
-    /// Replicas at the same position give the same bytes.
+    /// Encodes the tables. Replicas at the same position produce the same bytes.
     pub fn encode(&self) -> Vec<u8> {
         let sessions = self.sessions.iter().map(|(&id, session)| SavedSession {
             id,
@@ -98,7 +99,7 @@ impl Tables {
     }
 
     pub fn decode(bytes: Bytes) -> Result<Tables, Malformed> {
-        // From a slice, so that each string is a copy and none keeps the whole input alive.
+        // Decoding from a slice copies each string, so that none keeps the whole input in memory.
         let saved = SavedTables::decode(&bytes[..])?;
         let mut tables =
             Tables { stamp: saved.stamp, next_chores: saved.next_chores, ..Tables::default() };
@@ -130,7 +131,7 @@ impl Tables {
         Ok(tables)
     }
 
-    /// Of the parts that clients can make grow.
+    /// The memory taken by the tables that clients can make grow.
     #[inline]
     pub fn bytes(&self) -> usize {
         self.ledger.bytes() + self.once.bytes() + self.waiters.bytes()

@@ -32,8 +32,9 @@ impl State {
         }
     }
 
-    /// Unless `is_undoable`, the request must be one command, which the meter can stop only before
-    /// its first change. That spares ordinary commands the undo log.
+    /// Begins a request. Unless `is_undoable`, no undo log is kept, which makes ordinary commands
+    /// cheaper. The request must then be a single command, since the meter stops one of those only
+    /// before its first change.
     #[inline]
     pub(super) fn begin(&mut self, is_undoable: bool) -> Attempt {
         if is_undoable {
@@ -92,7 +93,8 @@ impl State {
         }
     }
 
-    /// Also true once the meter is exhausted, when the answer no longer matters.
+    /// Whether a watched key has changed. This is also true once the meter is exhausted, when the
+    /// answer no longer matters.
     fn has_changed(&self, watch: &Watch) -> bool {
         !self.effects.meter.charge(cost::LOOKUP + 2 * watch.key.len())
             || !self.owns(&watch.key)

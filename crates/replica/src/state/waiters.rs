@@ -15,14 +15,14 @@ use wire::OpId;
 
 #[derive(Clone, Message)]
 pub struct Waiter {
-    /// Orders those that have waited equally long.
+    /// Breaks ties between waiters with the same `since`.
     #[prost(uint64, tag = "1")]
     pub ticket: u64,
     #[prost(fixed64, tag = "2")]
     pub session: u64,
     #[prost(message, required, tag = "3")]
     pub id: OpId,
-    /// Run again when one of `keys` has an item.
+    /// The encoded op. It is run again when one of `keys` has an item.
     #[prost(bytes = "bytes", tag = "4")]
     pub op: Bytes,
     #[prost(bytes = "bytes", repeated, tag = "5")]
@@ -36,7 +36,7 @@ pub struct Waiter {
     /// When it first parked. It may have been dismissed since, while its gateway was out of touch.
     #[prost(fixed64, tag = "8")]
     pub since: Time,
-    /// Of the copy that parked it. Only a renewal lets it take effect later.
+    /// The deadline of the copy that parked it. Only a renewal lets it take effect later.
     #[prost(fixed64, tag = "9")]
     pub deadline: Time,
     /// The number of the outcomes that say that it is parked.
@@ -55,7 +55,7 @@ pub struct Waiters {
     bytes: usize,
 }
 
-/// The work of parking or removing a waiter with so many keys, in estimated nanoseconds.
+/// The work of parking or removing a waiter with this many keys, in estimated nanoseconds.
 pub fn cost(keys: usize, op_bytes: usize) -> usize {
     1500 + 1000 * keys + 2 * op_bytes
 }

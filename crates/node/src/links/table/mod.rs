@@ -24,7 +24,8 @@ use crate::poller::Source;
 
 /// The most accepted links that may be waiting for their hello. One more closes the oldest.
 pub const STRANGERS_MAX: usize = 256;
-/// Requests taken from all gateways in one turn. However many they send, the heartbeats must go out.
+/// The most requests that one turn takes from all gateways together, so that a flood of them cannot
+/// delay the heartbeats.
 const REQUESTS_MAX: usize = 1024;
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 const COMPLAINTS_MAX: usize = 64;
@@ -139,7 +140,7 @@ impl Table {
         });
     }
 
-    /// Drops a link over which something senseless came, and logs why. Its last event is `Down`.
+    /// Drops a link whose other end broke the protocol, and logs why. Its last event is `Down`.
     pub fn reject(&mut self, now: Duration, id: LinkId, why: impl ToString) {
         let Some(&Link { channel: Some(channel), dialled, .. }) = self.links.get(&id) else {
             return;
@@ -290,7 +291,8 @@ impl Table {
             }
             Fault::Refused(why) => {
                 self.complain(now, &peer, &why);
-                // A reset could overtake the answer that says why.
+                // The socket is closed normally, since a reset could overtake the answer that
+                // explains the refusal.
                 link.socket.close();
                 why
             }
