@@ -365,7 +365,7 @@ impl Replica {
 
     /// The ops applied since the last call. None are recorded until the first.
     pub fn take_trail(&mut self) -> Vec<Step> {
-        self.state.trail.replace(Vec::new()).unwrap_or_default()
+        self.state.trail.take()
     }
 
     fn apply_commits(&mut self, now: Now) {

@@ -5,12 +5,31 @@
 
 use bytes::Bytes;
 use resp::Reply;
-use wire::{Cancel, Op, Outcome};
+use wire::{Batch, Cancel, Op, Outcome, Place, Time};
 
 use super::once::identify;
 use super::outcomes::OutcomesBuilder;
 use super::waiters::{self, Waiter};
 use super::{State, StepKind};
+
+/// What a batch says about any pops that it parks. The default gives no lease.
+#[derive(Default)]
+pub struct Parking<'a> {
+    places: &'a [Place],
+    deadline: Time,
+}
+
+impl Parking<'_> {
+    pub fn new(batch: &Batch) -> Parking<'_> {
+        Parking { places: &batch.places, deadline: batch.deadline }
+    }
+
+    /// When the op with this index first parked, if it is being sent again.
+    fn first_parked(&self, index: u32) -> Option<Time> {
+        let found = self.places.binary_search_by_key(&index, |place| place.index).ok()?;
+        Some(self.places[found].since)
+    }
+}
 
 impl State {
     /// Runs a command that is not in a transaction, and so may block. If it does, the request is
@@ -31,6 +50,7 @@ impl State {
         session: u64,
         encoded: &[u8],
         op: &Op,
+        parking: &Parking,
         out: &mut OutcomesBuilder,
     ) {
         let (once, args) = match op {
@@ -43,14 +63,13 @@ impl State {
         let destination = command.keys(args).get(self.effects.blocked_on.len()).copied();
         let destination = destination.map(|key| Bytes::copy_from_slice(key));
         let id = out.next_op();
-        let place = self.places.binary_search_by_key(&id.index, |place| place.index);
         // The strings are copied, or each waiter would keep a whole envelope in memory.
         self.tables.waiters.park(Waiter {
             ticket: 0,
             session,
             id,
-            since: place.map_or(self.tables.stamp, |found| self.places[found].since),
-            deadline: self.batch_deadline,
+            since: parking.first_parked(id.index).unwrap_or(self.tables.stamp),
+            deadline: parking.deadline,
             parked_in: self.tables.sessions[&session].next_number(),
             op: Bytes::copy_from_slice(encoded),
             keys: self.effects.blocked_on.drain(..).map(|k| Bytes::copy_from_slice(&k)).collect(),
@@ -92,13 +111,15 @@ impl State {
             if !self.has_lease(&waiter) || self.is_outbox_full(waiter.session) {
                 // Its gateway will send it again, and it will get its place back.
                 self.cancel_waiter(waiter.session, Cancel { op: waiter.id, timed_out: false });
-                self.note_before_push();
+                self.trail.put_lapse_before_push();
                 continue;
             }
             self.remove_waiter(&waiter);
             let mut out = OutcomesBuilder::new(waiter.id);
             self.effects.is_woken = true;
-            self.run_op(waiter.session, &waiter.op, &Op::decode(waiter.op.clone()), &mut out);
+            let decoded = Op::decode(waiter.op.clone());
+            // Its list has an item, so it does not park again.
+            self.run_op(waiter.session, &waiter.op, &decoded, &Parking::default(), &mut out);
             self.effects.is_woken = false;
             self.post(waiter.session, &mut out);
         }
@@ -115,7 +136,7 @@ impl State {
             self.remember(identify(once), Some(&Reply::NilArray), None);
         }
         let kind = if timed_out { StepKind::TimedOut } else { StepKind::Withdrawn };
-        self.note(&waiter.op, || kind);
+        self.trail.record(self.tables.stamp, &waiter.op, || kind);
         if !timed_out {
             return self.end_wait_silently(&waiter, Outcome::Void);
         }

@@ -9,6 +9,7 @@ use resp::{Protocol, Reply};
 use smallvec::SmallVec;
 use wire::{LedgerCommand, Malformed, Op, fingerprint};
 
+use super::blocking::Parking;
 use super::outcomes::OutcomesBuilder;
 use super::{State, ledger};
 
@@ -94,6 +95,7 @@ impl State {
         session: u64,
         encoded: &[u8],
         decoded: &Decoded,
+        parking: &Parking,
         out: &mut OutcomesBuilder,
     ) {
         let mark = out.mark();
@@ -132,7 +134,7 @@ impl State {
         };
         self.budget.charge_op(self.effects.meter.work(), encoded.len());
         if !self.effects.blocked_on.is_empty() {
-            self.park(session, encoded, op, out);
+            self.park(session, encoded, op, parking, out);
             return;
         }
         reply.encode(protocol, &mut out.replies);

@@ -28,10 +28,10 @@ use keyspace::{Effects, Keyspace};
 use order::Time;
 use prost::Message;
 use wire::{
-    Batch, Op, OpDecoder, OpId, Outcome, Place, Response, SESSION_LIFE, WAITER_LEASE, span,
-    split_ops,
+    Batch, Op, OpDecoder, OpId, Outcome, Response, SESSION_LIFE, WAITER_LEASE, span, split_ops,
 };
 
+use blocking::Parking;
 use budget::Budget;
 pub use execute::Footprint;
 use ledger::Ledger;
@@ -40,6 +40,7 @@ use once::OnceTable;
 use outcomes::OutcomesBuilder;
 use session::{Admission, Session};
 pub use tables::Tables;
+use trail::Trail;
 pub use trail::{Step, StepKind};
 
 use crate::Stats;
@@ -63,15 +64,10 @@ pub struct State {
     tables_before: Option<(Ledger, OnceTable)>,
     /// The limits and the work of the envelope that is being applied.
     budget: Budget,
-    /// The places in line and the deadline of the batch that is being applied. Parking a pop needs
-    /// them.
-    places: Vec<Place>,
-    batch_deadline: Time,
     /// The sessions that have new outcomes. Neither this nor the fields below are replicated.
     notified: Vec<u64>,
     pub ops_applied: u64,
-    /// Kept only on request.
-    pub trail: Option<Vec<Step>>,
+    pub trail: Trail,
     /// False only when the simulator takes the fix out.
     restarts_sessions: bool,
 }
@@ -86,13 +82,16 @@ impl State {
             outcomes: OutcomesBuilder::default(),
             tables_before: None,
             budget: Budget::new(&Payload::default()),
-            places: Vec::new(),
-            batch_deadline: 0,
             notified: Vec::new(),
             ops_applied: 0,
-            trail: None,
+            trail: Trail::default(),
             restarts_sessions: true,
         }
+    }
+
+    #[cfg(feature = "mutations")]
+    pub fn without_session_restarts(self, is_without: bool) -> State {
+        State { restarts_sessions: !is_without, ..self }
     }
 
     pub fn replace(&mut self, keyspace: Keyspace, tables: Tables) -> (Keyspace, Tables) {
@@ -186,7 +185,7 @@ impl State {
         }
     }
 
-    fn apply_batch(&mut self, mut batch: Batch) -> Option<Response> {
+    fn apply_batch(&mut self, batch: Batch) -> Option<Response> {
         let time = self.tables.stamp;
         let rejected = Some(Response::Rejected(batch.serial));
         if time > batch.deadline {
@@ -198,7 +197,9 @@ impl State {
             }
             unknown.insert(Session::new(&batch));
         }
-        self.restart_if_rolled_back(&batch);
+        if self.restarts_sessions && self.tables.restart_if_rolled_back(&batch) {
+            self.notified.push(batch.session);
+        }
         let session = self.tables.sessions.get_mut(&batch.session).expect("it was just made");
         let admission = session.admit(&batch, time);
         let mut response = None;
@@ -207,10 +208,8 @@ impl State {
             let is_awaited = batch.ops.is_empty() || !settlement.doubts.is_empty();
             response = is_awaited.then_some(Response::Settled(batch.serial));
         }
-        self.places = std::mem::take(&mut batch.places);
-        self.batch_deadline = batch.deadline;
         match admission {
-            Admission::Next => self.run_ops(batch.session, batch.seq, batch.whole_ops()),
+            Admission::Next => self.run_ops(&batch),
             Admission::Nothing => {}
             Admission::OutOfOrder => response = rejected,
         }
@@ -224,9 +223,12 @@ impl State {
         response
     }
 
-    fn run_ops(&mut self, session: u64, seq: u64, ops: Bytes) {
+    fn run_ops(&mut self, batch: &Batch) {
+        let session = batch.session;
+        let ops = batch.whole_ops();
+        let parking = Parking::new(batch);
         let mut outcomes = std::mem::take(&mut self.outcomes);
-        outcomes.first = OpId { seq, index: 0 };
+        outcomes.first = OpId { seq: batch.seq, index: 0 };
         let mut is_outbox_full = self.is_outbox_full(session);
         let mut is_stalled = false;
         let mut decoder = OpDecoder::new(&ops);
@@ -246,8 +248,13 @@ impl State {
                     is_outbox_full = self.post(session, &mut outcomes);
                 }
                 let (id, start) = (outcomes.next_op(), outcomes.replies.len());
-                self.run_op(session, op, decoded, &mut outcomes);
-                self.note_run(op, session, id, &outcomes.replies[start..]);
+                self.run_op(session, op, decoded, &parking, &mut outcomes);
+                self.trail.record(self.tables.stamp, op, || {
+                    match self.tables.waiters.get(session, id) {
+                        Some(waiter) => StepKind::Parked(waiter.since),
+                        None => StepKind::Ran(outcomes.replies[start..].to_vec().into()),
+                    }
+                });
                 if !self.effects.ready.is_empty() {
                     if outcomes.must_post_early {
                         is_outbox_full = self.post(session, &mut outcomes);

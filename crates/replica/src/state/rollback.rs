@@ -7,7 +7,7 @@
 
 use wire::Batch;
 
-use super::{State, Tables};
+use super::Tables;
 
 impl Tables {
     /// Ends every session, for a state on which a shard is to be founded. Parked pops are dropped,
@@ -25,21 +25,16 @@ impl Tables {
             session.end(&mut self.ledger);
         }
     }
-}
-
-impl State {
-    #[cfg(feature = "mutations")]
-    pub fn without_session_restarts(self, is_without: bool) -> State {
-        State { restarts_sessions: !is_without, ..self }
-    }
 
     /// Restarts the batch's session if its gateway remembers a past that this shard does not.
-    pub(super) fn restart_if_rolled_back(&mut self, batch: &Batch) {
-        if self.restarts_sessions && self.session(batch.session).is_rolled_back(batch) {
-            let time = self.tables.stamp;
-            self.tables.end_session(batch.session);
-            self.session(batch.session).restart(batch.received, time);
-            self.notified.push(batch.session);
+    /// Returns whether it did.
+    pub(super) fn restart_if_rolled_back(&mut self, batch: &Batch) -> bool {
+        if !self.sessions[&batch.session].is_rolled_back(batch) {
+            return false;
         }
+        self.end_session(batch.session);
+        let session = self.sessions.get_mut(&batch.session).expect("it was just found");
+        session.restart(batch.received, self.stamp);
+        true
     }
 }

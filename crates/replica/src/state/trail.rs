@@ -1,14 +1,13 @@
-//! A record of the ops that a replica ran, for a checker to hold against what clients saw.
+//! A record of the ops that a replica ran, for a checker to compare with what clients saw.
 
 use bytes::Bytes;
 use order::Time;
-use wire::OpId;
 
 /// One thing that an envelope did, on a client's behalf. Waking a waiter follows from a push, and
 /// is not listed.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Step {
-    /// Of the envelope.
+    /// The stamp of the envelope that did it.
     pub stamp: Time,
     /// An encoded [`wire::Op`].
     pub op: Bytes,
@@ -17,7 +16,7 @@ pub struct Step {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum StepKind {
-    /// With its reply.
+    /// It ran, and had this reply.
     Ran(Bytes),
     /// It took its place in line as one that has waited since this time.
     Parked(Time),
@@ -26,28 +25,31 @@ pub enum StepKind {
     Withdrawn,
 }
 
-impl super::State {
-    pub(super) fn note_run(&mut self, op: &[u8], session: u64, id: OpId, reply: &[u8]) {
-        if self.trail.is_some() {
-            let parked = self.tables.waiters.get(session, id).map(|it| StepKind::Parked(it.since));
-            self.note(op, || parked.unwrap_or_else(|| StepKind::Ran(reply.to_vec().into())));
+/// A list of steps. It records nothing until [`Trail::take`] is first called.
+#[derive(Default)]
+pub struct Trail {
+    steps: Option<Vec<Step>>,
+}
+
+impl Trail {
+    /// Returns the steps since the last call.
+    pub fn take(&mut self) -> Vec<Step> {
+        self.steps.replace(Vec::new()).unwrap_or_default()
+    }
+
+    /// Calls `kind` only if steps are being recorded.
+    #[inline]
+    pub fn record(&mut self, stamp: Time, op: &[u8], kind: impl FnOnce() -> StepKind) {
+        if let Some(steps) = &mut self.steps {
+            steps.push(Step { stamp, op: Bytes::copy_from_slice(op), kind: kind() });
         }
     }
 
-    /// A lease is found to have lapsed only when a push comes, but it lapsed before that.
-    pub(super) fn note_before_push(&mut self) {
-        if let Some([.., push, lapse]) = self.trail.as_deref_mut() {
+    /// Moves the last step, the lapse of a lease, ahead of the push before it. The lapse was found
+    /// only when that push came, but it happened earlier.
+    pub fn put_lapse_before_push(&mut self) {
+        if let Some([.., push, lapse]) = self.steps.as_deref_mut() {
             std::mem::swap(push, lapse);
-        }
-    }
-
-    pub(super) fn note(&mut self, op: &[u8], kind: impl FnOnce() -> StepKind) {
-        if let Some(trail) = &mut self.trail {
-            trail.push(Step {
-                stamp: self.tables.stamp,
-                op: Bytes::copy_from_slice(op),
-                kind: kind(),
-            });
         }
     }
 }
