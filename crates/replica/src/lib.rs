@@ -414,8 +414,9 @@ impl Replica {
     /// Raises the order's clock above every time that anyone can have seen, so that a write which
     /// arrives now is ordered after them all. False if the cluster's clock is not known.
     fn raise_clock_to_latest(&mut self, now: Now) -> bool {
-        let latest = self.clock.at(now.mono).latest;
-        latest.inspect(|&latest| self.order.observe(latest)).is_some()
+        let Some(latest) = self.clock.at(now.mono).latest else { return false };
+        self.order.observe(latest);
+        true
     }
 
     fn reads_with_view(&mut self, now: Now) -> (&mut Reads, View<'_>) {

@@ -109,7 +109,8 @@ impl Waiters {
         if self.must_renew(now) {
             let all = self.cancels.iter().map(|(&op, &timed_out)| Cancel { op, timed_out });
             let until = clock.saturating_add(span(WAITER_LEASE));
-            (cancels, batch.renewal) = (all.collect(), Some(until));
+            cancels = all.collect();
+            batch.renewal = Some(until);
             self.leases.add(now, until);
             self.next_renewal = now + RENEW_EVERY;
         }

@@ -67,9 +67,18 @@ struct Client {
 
 impl Clients {
     pub fn new(clock: Clock, registry: Registry, tls: Option<ClientTls>, limit: usize) -> Clients {
-        let (clients, reads, writes, looks) = Default::default();
-        let (polled, accepted) = Default::default();
-        Clients { clock, registry, tls, limit, clients, reads, writes, looks, polled, accepted }
+        Clients {
+            clock,
+            registry,
+            tls,
+            limit,
+            clients: FxHashMap::default(),
+            reads: VecDeque::new(),
+            writes: VecDeque::new(),
+            looks: BinaryHeap::new(),
+            polled: Duration::ZERO,
+            accepted: Duration::ZERO,
+        }
     }
 
     /// Notes that every event up to `polled` has been handled.
@@ -115,12 +124,16 @@ impl Clients {
             gateway.handle_closed(now, id);
             return Err(error);
         }
-        let (delivery, closing, in_reads, in_writes, in_looks) = Default::default();
-        let unread_since = Some(self.accepted);
-        self.clients.insert(
-            id,
-            Client { socket, delivery, closing, unread_since, in_reads, in_writes, in_looks },
-        );
+        let client = Client {
+            socket,
+            delivery: Delivery::default(),
+            closing: None,
+            unread_since: Some(self.accepted),
+            in_reads: false,
+            in_writes: false,
+            in_looks: false,
+        };
+        self.clients.insert(id, client);
         Ok(())
     }
 

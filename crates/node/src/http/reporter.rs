@@ -77,7 +77,8 @@ impl Reporter {
             let applied: u64 = report.replicas.iter().map(|it| it.data.ops_applied).sum();
             let work = Some(report.total.commands + applied);
             if work != last_work || self.clock.mono() >= next_measure {
-                (last_work, next_measure) = (work, self.clock.mono() + IDLE_MEASURE);
+                last_work = work;
+                next_measure = self.clock.mono() + IDLE_MEASURE;
                 report.process = measure_process();
                 self.past().process = report.process;
             }

@@ -56,7 +56,8 @@ impl Listener {
         if let Some(error) = failure.filter(|_| !self.is_failing) {
             warn!(%error, "cannot accept connections");
         }
-        (self.is_ready, self.is_failing) = (result.is_ok(), failure.is_some());
+        self.is_ready = result.is_ok();
+        self.is_failing = failure.is_some();
         result.ok()
     }
 }

@@ -72,8 +72,13 @@ impl Socket {
             .with_retries(9);
         SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
         let tls = tls.map(|connection| {
-            let (flushed, awaited) = Default::default();
-            Box::new(Session { connection, wire_written: 0, flushed, awaited, acknowledged: 0 })
+            Box::new(Session {
+                connection,
+                wire_written: 0,
+                flushed: Mark::default(),
+                awaited: Mark::default(),
+                acknowledged: 0,
+            })
         });
         Ok(Socket {
             stream,

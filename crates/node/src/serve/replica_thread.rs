@@ -57,7 +57,6 @@ impl ReplicaThread {
         inbox: Receiver<Mail>,
         outbox: Sender<(Link, ToGateway)>,
     ) -> ReplicaThread {
-        let (next_wake, mail, inputs, clock_inputs) = Default::default();
         ReplicaThread {
             clock,
             identity,
@@ -65,10 +64,10 @@ impl ReplicaThread {
             links,
             inbox,
             outbox,
-            next_wake,
-            mail,
-            inputs,
-            clock_inputs,
+            next_wake: Duration::ZERO,
+            mail: Vec::new(),
+            inputs: Vec::new(),
+            clock_inputs: Vec::new(),
         }
     }
 

@@ -95,7 +95,8 @@ impl Budget {
 
     pub fn finish_checkpoint(&mut self) {
         let draft = self.draft.take().expect("a checkpoint was begun");
-        (self.saved, self.unreplayed) = (draft.checkpoint, 0);
+        self.saved = draft.checkpoint;
+        self.unreplayed = 0;
     }
 
     pub fn abandon_checkpoint(&mut self) {

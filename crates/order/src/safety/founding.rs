@@ -301,7 +301,9 @@ impl Order {
             *next_hello = Duration::ZERO;
         }
         self.lineage.outsiders[peer] = state;
-        self.lineage.challenge.iter_mut().for_each(|challenge| challenge.answered[peer] = false);
+        if let Some(challenge) = &mut self.lineage.challenge {
+            challenge.answered[peer] = false;
+        }
         self.review_challenge();
     }
 

@@ -85,7 +85,8 @@ impl OutcomesBuilder {
     /// Takes the outcomes so far, if there are any, and goes on with the next op.
     pub fn finish(&mut self, number: u64, time: Time) -> Option<(Outcomes, Option<Receipts>)> {
         let first = self.first;
-        (self.first, self.must_post_early) = (self.next_op(), false);
+        self.first = self.next_op();
+        self.must_post_early = false;
         let codes = drain(&mut self.codes);
         let (replies, packed) = (drain(&mut self.replies), drain(&mut self.receipts));
         if codes.is_empty() {

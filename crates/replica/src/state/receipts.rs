@@ -75,7 +75,8 @@ impl Receipts {
         for Receipt { position, key, item, once, .. } in self.iter().filter(keep) {
             pack(position, [&key, &item, &once], 0..0, &mut packed);
         }
-        (self.packed, self.replies) = (packed.into(), Bytes::new());
+        self.packed = packed.into();
+        self.replies = Bytes::new();
     }
 }
 

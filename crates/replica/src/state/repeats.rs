@@ -70,7 +70,9 @@ impl State {
         handover: Option<Handover>,
     ) {
         let mut encoded = Vec::new();
-        reply.inspect(|reply| reply.encode_lossless(&mut encoded));
+        if let Some(reply) = reply {
+            reply.encode_lossless(&mut encoded);
+        }
         encoded.shrink_to_fit();
         self.budget.charge(encoded.len() / 2);
         let record = OnceRecord { digest, reply: encoded.into(), handover };

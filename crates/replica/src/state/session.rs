@@ -135,13 +135,15 @@ impl Session {
     }
 
     pub fn admit(&mut self, batch: &Batch, time: Time) -> Admission {
-        (self.last_heard, self.counters.has_had_grace) = (time, false);
+        self.last_heard = time;
+        self.counters.has_had_grace = false;
         while let Some(sent) = self.outbox.pop_front_if(|sent| sent.number <= batch.received) {
             self.outbox_bytes -= sent.replies.len();
         }
         let counters = &mut self.counters;
         if batch.base > counters.next_seq {
-            (counters.next_seq, counters.skipped_to) = (batch.base, batch.base);
+            counters.next_seq = batch.base;
+            counters.skipped_to = batch.base;
         }
         counters.attempt = counters.attempt.max(batch.attempt);
         if batch.seq < counters.next_seq {
