@@ -24,9 +24,7 @@ pub struct Recovery {
 /// Writes the new folder `to`. The survivor's own data stays as it is.
 pub fn recover(config: &Config, name: &str, shard: ShardId, to: &Path) -> Result<Recovery> {
     let folder = DataFolder::open(config, name)?;
-    let lane =
-        (shard.0 < config.shard_count()).then(|| config.lane_of(shard, config.node_id(name).ok()?));
-    let lane = lane.flatten().with_context(|| format!("{name} does not host shard {shard}"))?;
+    let lane = folder.lane(shard)?;
     let (hosts, slots) = (config.hosts(shard), folder.slots(shard));
     let wall = SystemTime::UNIX_EPOCH.elapsed()?.as_nanos() as Time;
     let now = || Now { mono: Duration::ZERO, cluster_time: wall };

@@ -37,7 +37,7 @@ pub fn restore(
     let shards = only.map_or(folder.shards().to_vec(), |shard| vec![shard]);
     let mut staged = Vec::new();
     for shard in shards {
-        ensure!(folder.shards().contains(&shard), "{name} does not host shard {shard}");
+        folder.lane(shard)?;
         let has_data = !folder.files.shard(shard.0)?.list()?.is_empty();
         ensure!(
             replace || !has_data,

@@ -1,11 +1,13 @@
 //! One connection to another node: its handshake, its frames and its deadlines.
 
+use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
 
+use super::{End, Event, LinkId};
 use crate::net::frame::{Decoder, FRAME_BYTES_MAX, Outbox};
 use crate::net::hello::{Answer, Channel, HELLO_BYTES_MAX, Identity, Kind};
 use crate::net::{ReadBuffer, Socket};
@@ -63,13 +65,6 @@ enum Phase {
     /// must not replace a working link.
     AwaitingFirstFrame,
     Up,
-}
-
-/// What reading a link has produced.
-pub enum Arrival {
-    Up,
-    Frame(Bytes),
-    Progress,
 }
 
 pub struct Link {
@@ -175,7 +170,8 @@ impl Link {
         now: Duration,
         identity: &Identity,
         buffer: &mut ReadBuffer,
-        mut arrive: impl FnMut(Channel, Arrival),
+        id: LinkId,
+        events: &mut VecDeque<Event>,
     ) -> Result<(), Fault> {
         let mut is_mid_frame = false;
         for _ in 0..if self.carries_responses() { READS_OF_REQUESTS_MAX } else { READS_MAX } {
@@ -194,7 +190,7 @@ impl Link {
                 let frame = frame.map_err(|error| Fault::Refused(error.to_string()))?;
                 is_mid_frame = frame.is_none();
                 if let Some(frame) = frame {
-                    self.handle_frame(now, identity, frame, &mut arrive)?;
+                    self.handle_frame(now, identity, frame, id, events)?;
                 }
             }
         }
@@ -204,7 +200,7 @@ impl Link {
             && is_mid_frame
             && self.is_up()
         {
-            arrive(channel, Arrival::Progress);
+            events.push_back(Event::Progress(End { id, channel, dialled: self.dialled }));
         }
         if self.socket.has_ended() {
             return Err(Fault::Lost("the other end closed it".into()));
@@ -217,27 +213,29 @@ impl Link {
         now: Duration,
         identity: &Identity,
         frame: Bytes,
-        arrive: &mut impl FnMut(Channel, Arrival),
+        id: LinkId,
+        events: &mut VecDeque<Event>,
     ) -> Result<(), Fault> {
         let Some(channel) = self.channel else { return self.handle_hello(now, identity, &frame) };
         if channel.kind == Kind::Transfer && !self.dialled {
             return Err(Fault::Refused("it did not wait for the answer to its hello".into()));
         }
+        let end = End { id, channel, dialled: self.dialled };
         if self.phase == Phase::AwaitingAnswer {
             Answer::check(&frame).map_err(|refusal| {
                 if refusal.is_replaced { Fault::Replaced } else { Fault::Refused(refusal.why) }
             })?;
             self.outbox(now).push(|_| {});
             self.phase = Phase::Up;
-            arrive(channel, Arrival::Up);
+            events.push_back(Event::Up(end));
             return Ok(());
         }
         if self.phase == Phase::AwaitingFirstFrame {
             self.phase = Phase::Up;
-            arrive(channel, Arrival::Up);
+            events.push_back(Event::Up(end));
         }
         if !frame.is_empty() {
-            arrive(channel, Arrival::Frame(frame));
+            events.push_back(Event::Frame(end, frame));
         }
         Ok(())
     }

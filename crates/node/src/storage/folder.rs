@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use cluster::{Config, NodeId, ShardId};
+use cluster::{Config, Lane, NodeId, ShardId};
 use order::{Now, Order};
 use replica::checkpoint::{self, Recovered};
 use store::{Disk, Folder, Identity, Options};
@@ -52,6 +52,13 @@ impl DataFolder {
 
     pub(crate) fn shards(&self) -> &[ShardId] {
         &self.config.nodes[self.node].shards
+    }
+
+    /// The node's lane in `shard`. It is an error if the node does not host that shard.
+    pub(crate) fn lane(&self, shard: ShardId) -> anyhow::Result<Lane> {
+        let name = &self.config.nodes[self.node].name;
+        ensure!(self.shards().contains(&shard), "{name} does not host shard {shard}");
+        Ok(self.config.lane_of(shard, self.node).expect("the node hosts it"))
     }
 
     pub(crate) fn slots(&self, shard: ShardId) -> Range<u16> {
@@ -111,8 +118,7 @@ pub fn trust_disk(
     let shards = only.map_or(folder.shards().to_vec(), |shard| vec![shard]);
     let mut pending = Vec::new();
     for &shard in &shards {
-        let lane = (shard.0 < config.shard_count()).then(|| config.lane_of(shard, folder.node));
-        let lane = lane.flatten().with_context(|| format!("{name} does not host shard {shard}"))?;
+        let lane = folder.lane(shard)?;
         let Recovered { log, cut, records, .. } =
             folder.read(shard, folder.files.shard(shard.0)?)?;
         let config = order::Config { shard: shard.0, ..settings::order(config, shard, lane) };

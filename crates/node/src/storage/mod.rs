@@ -49,8 +49,7 @@ pub type Dial = Arc<dyn Fn(ShardId, Lane) -> io::Result<Box<dyn Stream>> + Send 
 #[derive(Clone)]
 pub struct Hooks {
     pub now: Arc<dyn Fn() -> Now + Send + Sync>,
-    /// Makes the loop take a turn.
-    pub wake: Arc<dyn Fn() + Send + Sync>,
+    pub wake: crate::Wake,
     pub dial: Dial,
 }
 

@@ -1,12 +1,13 @@
 //! How a thread reaches the replica: by having the event loop run a closure for it.
 
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 
 use anyhow::Context;
 use order::Now;
 use replica::Replica;
 
 use super::Storage;
+use crate::Wake;
 
 /// What a closure may use. The loop serves no one meanwhile, so it must be quick.
 pub(crate) struct Turn<'a> {
@@ -20,11 +21,11 @@ pub(super) type Task = Box<dyn FnOnce(Turn) -> anyhow::Result<()> + Send>;
 #[derive(Clone)]
 pub(crate) struct Remote {
     tasks: mpsc::Sender<Task>,
-    wake: Arc<dyn Fn() + Send + Sync>,
+    wake: Wake,
 }
 
 impl Remote {
-    pub(super) fn new(wake: Arc<dyn Fn() + Send + Sync>) -> (Remote, mpsc::Receiver<Task>) {
+    pub(super) fn new(wake: Wake) -> (Remote, mpsc::Receiver<Task>) {
         let (tasks, receiver) = mpsc::channel();
         (Remote { tasks, wake }, receiver)
     }

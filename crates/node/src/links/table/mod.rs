@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use tracing::{debug, warn};
 
 use super::dismissals::Dismissals;
-use super::link::{Arrival, Fault, Link};
+use super::link::{Fault, Link};
 use super::{End, Event, LinkId};
 use crate::net::frame::Outbox;
 use crate::net::hello::{Channel, Identity, Kind};
@@ -42,8 +42,6 @@ pub struct Table {
     reads: Vec<LinkId>,
     writes: Vec<LinkId>,
     events: VecDeque<Event>,
-    /// Scratch space, empty between calls.
-    arrivals: Vec<(Channel, Arrival)>,
     /// When each complaint was last logged: a refused node dials several times a second.
     complaints: HashMap<String, Duration>,
     dismissals: Dismissals,
@@ -62,7 +60,6 @@ impl Table {
             reads: Vec::new(),
             writes: Vec::new(),
             events: VecDeque::new(),
-            arrivals: Vec::new(),
             complaints: HashMap::new(),
             dismissals: Dismissals::default(),
         }
@@ -186,30 +183,24 @@ impl Table {
     /// Reads a bounded amount from each ready link. Gateways that are put off go first in the next turn.
     pub fn read(&mut self, now: Duration, buffer: &mut ReadBuffer) {
         let (ready, mut put_off, mut requests) = (self.reads.len(), 0, 0);
-        let mut arrivals = mem::take(&mut self.arrivals);
         for index in 0..ready {
             let id = self.reads[index];
             let Some(link) = self.links.get_mut(&id) else { continue };
-            let (dialled, brings_requests) = (link.dialled, link.carries_responses());
+            let brings_requests = link.carries_responses();
             if brings_requests && requests >= REQUESTS_MAX {
                 self.reads[put_off] = id;
                 put_off += 1;
                 continue;
             }
             link.in_reads = false;
-            let result = link.read(now, &self.identity, buffer, |channel, arrival| {
-                arrivals.push((channel, arrival));
-            });
-            requests += if brings_requests { arrivals.len() } else { 0 };
-            self.events.extend(arrivals.drain(..).map(|(channel, arrival)| match arrival {
-                Arrival::Up => Event::Up(End { id, channel, dialled }),
-                Arrival::Progress => Event::Progress(End { id, channel, dialled }),
-                Arrival::Frame(frame) => Event::Frame(End { id, channel, dialled }, frame),
-            }));
+            let before = self.events.len();
+            let result = link.read(now, &self.identity, buffer, id, &mut self.events);
+            if brings_requests {
+                requests += self.events.len() - before;
+            }
             self.settle(now, id, result);
         }
         self.reads.drain(put_off..ready);
-        self.arrivals = arrivals;
     }
 
     /// Writes a bounded amount to each link that has output.
