@@ -427,3 +427,21 @@ fn the_guides_recipe_takes_under_300_bytes_a_job() {
     assert_eq!(rig.state.used_bytes(), rig.state.stats().once_bytes);
     assert!(rig.state.used_bytes() < 300 * 1000, "{}", rig.state.used_bytes());
 }
+
+#[test]
+fn a_watched_key_that_a_restore_has_taken_back_counts_as_changed() {
+    let mut rig = Rig::new();
+    rig.run("set balance 5");
+    let backup = rig.state.keyspace.clone();
+    rig.run("set balance 10");
+
+    let key = Bytes::from("balance");
+    let stamp = rig.state.read(&Op::Stamp(key.clone()), rig.time, 0).stamp;
+    let watches = vec![wire::Watch { key, stamp }];
+    let guarded = |line| Op::Transaction { watches: watches.clone(), commands: vec![words(line)] };
+    assert_eq!(rig.run_op(guarded("get balance")), Reply::Array(vec![Reply::bulk("10")]));
+
+    rig.state.keyspace = backup;
+    assert_eq!(rig.run_op(guarded("set balance 11")), Reply::NilArray);
+    assert_eq!(rig.read("get balance"), Reply::bulk("5"));
+}

@@ -95,9 +95,11 @@ impl State {
 
     /// Whether a watched key has changed. This is also true once the meter is exhausted, when the
     /// answer no longer matters.
+    ///
+    /// A stamp can also fall, if the shard has been restored from a backup since the `WATCH`.
     fn has_changed(&self, watch: &Watch) -> bool {
         !self.effects.meter.charge(cost::LOOKUP + 2 * watch.key.len())
             || !self.owns(&watch.key)
-            || self.keyspace.stamp(&watch.key, self.tables.stamp) > watch.stamp
+            || self.keyspace.stamp(&watch.key, self.tables.stamp) != watch.stamp
     }
 }
