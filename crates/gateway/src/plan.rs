@@ -228,6 +228,11 @@ impl DataCommand {
         }
     }
 
+    /// Copies the arguments, which otherwise keep alive all the input that was read with them.
+    pub fn detach_from_input(&mut self) {
+        self.args.iter_mut().for_each(|arg| *arg = Bytes::copy_from_slice(arg));
+    }
+
     pub fn into_args(self) -> Args {
         self.args
     }

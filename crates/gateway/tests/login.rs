@@ -132,3 +132,14 @@ fn a_user_that_is_removed_or_demoted_loses_its_connections() {
         assert_eq!(session.has_asked(Event::Close), is_closed);
     }
 }
+
+#[test]
+fn a_connection_cannot_hold_memory_in_its_name() {
+    let mut session = Session::of(Role::ReadOnly);
+    let name = "n".repeat(1024);
+    assert_eq!(session.send(&format!("CLIENT SETNAME {name}")), "+OK\r\n");
+    for command in ["CLIENT SETNAME", "HELLO 2 SETNAME"] {
+        let reply = session.send(&format!("{command} {name}n"));
+        assert_eq!(reply, "-ERR a client name has at most 1024 bytes\r\n");
+    }
+}

@@ -24,6 +24,9 @@ const VERBS: &[&str] = &[
     "UNBLOCK id [TIMEOUT | ERROR]",
 ];
 
+/// Each connection keeps its name for as long as it is open, and no other limit counts that memory.
+const MAX_NAME_BYTES: usize = 1024;
+
 /// A connection as `CLIENT LIST` sees it.
 pub struct Summary<'a> {
     pub profile: &'a Profile,
@@ -74,6 +77,9 @@ pub fn client(call: &mut Call, args: &[Bytes]) -> Handled {
 /// Names appear in `CLIENT LIST`, where a space or a line break would forge a field.
 pub fn check_name(name: &[u8]) -> Result<(), Reply> {
     const BAD: &str = "ERR Client names cannot contain spaces, newlines or special characters.";
+    if name.len() > MAX_NAME_BYTES {
+        return Err(Reply::error(format!("ERR a client name has at most {MAX_NAME_BYTES} bytes")));
+    }
     name.iter().all(u8::is_ascii_graphic).then_some(()).ok_or(Reply::error(BAD))
 }
 

@@ -13,9 +13,13 @@ const BACKLOG_BYTES: usize = 64 << 10;
 /// A buffer that grew beyond this is given back once it is empty.
 const IDLE_BUFFER_BYTES: usize = 16 << 10;
 
+/// A buffer that grew beyond this is given back once most of it has been parsed. It may never empty.
+const LARGE_BUFFER_BYTES: usize = 2 * BACKLOG_BYTES;
+
 pub struct Input {
     buffer: BytesMut,
-    has_grown: bool,
+    /// The most that the buffer has held, and so roughly the memory that it keeps.
+    peak_bytes: usize,
     parser: Parser,
     arrivals: Arrivals,
     /// A command that was parsed but cannot run yet, with the earliest time of its arrival.
@@ -33,7 +37,7 @@ impl Input {
     pub fn new(now: Duration) -> Input {
         Input {
             buffer: BytesMut::new(),
-            has_grown: false,
+            peak_bytes: 0,
             parser: Parser::default(),
             arrivals: Arrivals::default(),
             deferred: None,
@@ -88,7 +92,7 @@ impl Input {
     pub fn receive(&mut self, now: Duration, bytes: &[u8]) {
         self.buffer.extend_from_slice(bytes);
         self.arrivals.receive(now, bytes.len());
-        self.has_grown |= self.buffer.len() > IDLE_BUFFER_BYTES;
+        self.peak_bytes = self.peak_bytes.max(self.buffer.len());
         self.is_socket_paused |= !self.wants_more();
         self.last_heard = now;
     }
@@ -127,6 +131,9 @@ impl Input {
 
     /// Call this after parsing. Returns whether a socket that was left unread must be read again.
     pub fn end_turn(&mut self, now: Duration) -> bool {
+        if self.peak_bytes > LARGE_BUFFER_BYTES && self.buffer.len() < self.peak_bytes / 4 {
+            self.renew_buffer();
+        }
         let resumes = self.is_socket_paused && self.wants_more();
         if resumes {
             self.note_unwatched(now);
@@ -138,8 +145,36 @@ impl Input {
 
     /// Gives back the memory of a buffer that has emptied.
     pub fn shrink(&mut self) {
-        if self.buffer.is_empty() && std::mem::take(&mut self.has_grown) {
-            self.buffer = BytesMut::new();
+        if self.buffer.is_empty() && self.peak_bytes > IDLE_BUFFER_BYTES {
+            self.renew_buffer();
         }
+    }
+
+    fn renew_buffer(&mut self) {
+        self.buffer = BytesMut::from(&self.buffer[..]);
+        self.peak_bytes = self.buffer.len();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn input_behind_a_large_command_does_not_keep_its_buffer() {
+        let value = "x".repeat(1 << 20);
+        let request = format!("*2\r\n$4\r\nECHO\r\n${}\r\n{value}\r\nPI", value.len());
+        let mut input = Input::new(Duration::ZERO);
+        input.receive(Duration::ZERO, request.as_bytes());
+        let mut args = input.next(Limits::default()).unwrap().0.unwrap();
+        assert!(input.next(Limits::default()).is_none());
+        input.end_turn(Duration::ZERO);
+
+        let message = args.pop().unwrap();
+        drop(args);
+        assert!(message.is_unique(), "the connection still shares the command's memory");
+
+        input.receive(Duration::ZERO, b"NG\r\n");
+        assert_eq!(input.next(Limits::default()).unwrap().0.unwrap()[..], ["PING"]);
     }
 }

@@ -12,6 +12,9 @@ use wire::ReceiptId;
 /// A buffer that grew beyond this is given back once it is empty.
 const IDLE_BUFFER_BYTES: usize = 16 << 10;
 
+/// A buffer that grew beyond this shrinks once most of it has been written. It may never empty.
+const LARGE_BUFFER_BYTES: usize = 1 << 20;
+
 /// The popped items in one reply.
 pub struct Popped {
     pub shard: ShardId,
@@ -99,6 +102,8 @@ impl Output {
         }
         if self.buffer.is_empty() && self.buffer.capacity() > IDLE_BUFFER_BYTES {
             self.buffer = Vec::new();
+        } else if self.buffer.capacity() > LARGE_BUFFER_BYTES.max(8 * self.buffer.len()) {
+            self.buffer.shrink_to(2 * self.buffer.len());
         }
     }
 
@@ -127,5 +132,20 @@ impl Output {
         deliveries.into_iter().map(move |Delivery { start, popped, .. }| {
             (popped, if start < written { Fate::InDoubt } else { Fate::NeverSent })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_unread_bytes_do_not_keep_a_large_buffer() {
+        let mut output = Output::default();
+        output.push(&vec![b'x'; 8 << 20], None);
+        output.push(b"end", None);
+        output.consume(Duration::ZERO, 8 << 20);
+        assert_eq!(output.unwritten(), b"end");
+        assert!(output.buffer.capacity() < 1 << 20);
     }
 }

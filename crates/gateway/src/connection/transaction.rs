@@ -73,9 +73,12 @@ impl Transaction {
         self.queued = Some(Queued::default());
     }
 
-    pub fn queue(&mut self, command: DataCommand, max_bytes: usize) -> Reply {
+    pub fn queue(&mut self, mut command: DataCommand, max_bytes: usize) -> Reply {
         let bytes = command.args().iter().map(|arg| arg.len() + size_of::<Bytes>()).sum();
-        self.add(bytes, max_bytes, |queued| queued.commands.push(command))
+        self.add(bytes, max_bytes, |queued| {
+            command.detach_from_input();
+            queued.commands.push(command);
+        })
     }
 
     /// Keeps the reply to a command that needed no shard.
@@ -118,5 +121,22 @@ impl Transaction {
         queued.bytes += bytes;
         add(queued);
         Reply::simple("QUEUED")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::plan::Recognised;
+
+    #[test]
+    fn a_queued_command_does_not_keep_the_input_around_it() {
+        let input = Bytes::from(format!("GETk{}", "x".repeat(1 << 20)));
+        let args = [input.slice(..3), input.slice(3..4)].into_iter().collect();
+        let Recognised::Data(command) = DataCommand::recognise(args) else { panic!() };
+        let mut transaction = Transaction::default();
+        transaction.open();
+        assert_eq!(transaction.queue(command, usize::MAX), Reply::simple("QUEUED"));
+        assert!(input.is_unique(), "the transaction holds memory that it does not count");
     }
 }

@@ -8,6 +8,10 @@ use super::command::Command;
 /// A queue that grew beyond this gives its memory back once it is empty.
 const IDLE_CAPACITY: usize = 16;
 
+/// A queue that grew beyond this shrinks once most of it has been answered. It may never empty, since
+/// its last command may be a blocking pop.
+const LARGE_CAPACITY: usize = 4096;
+
 /// Commands are numbered from 0 in the order of their arrival.
 #[derive(Default)]
 pub struct Queue {
@@ -128,6 +132,9 @@ impl Queue {
         self.head += 1;
         self.request_bytes -= command.request_bytes();
         self.reply_bytes -= command.reply_bytes();
+        if self.commands.capacity() > LARGE_CAPACITY.max(16 * self.len()) {
+            self.commands.shrink_to(2 * self.len());
+        }
         command
     }
 
@@ -144,5 +151,27 @@ impl Queue {
         assert_eq!(self.request_bytes, self.commands.iter().map(Command::request_bytes).sum());
         assert_eq!(self.reply_bytes, self.commands.iter().map(Command::reply_bytes).sum());
         assert!(self.commands.iter().rev().skip(1).all(|command| !command.plan().is_barrier()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::super::Arrival;
+    use super::*;
+
+    #[test]
+    fn the_last_command_of_a_long_pipeline_does_not_keep_its_room() {
+        let now = Duration::ZERO;
+        let arrival = Arrival { now, waiting_since: now, found_connection_idle: false };
+        let mut queue = Queue::default();
+        for _ in 0..100_000 {
+            queue.push(Command::replied(resp::Reply::OK, arrival, now));
+        }
+        while queue.len() > 1 {
+            queue.pop();
+        }
+        assert!(queue.commands.capacity() < 10_000);
     }
 }
