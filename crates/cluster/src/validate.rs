@@ -6,6 +6,10 @@ use toml::de::DeTable;
 
 use crate::{Config, NODES_MAX, NodeId, REPLICAS_MAX, SLOTS, ShardId};
 
+/// The highest `max_request`. A transaction and its watched keys may each be this large, and together
+/// they must fit one frame between nodes, which holds 1 GiB.
+const REQUEST_BYTES_MAX: usize = 256 << 20;
+
 pub(crate) struct Mistake {
     /// The keys and array indexes that lead to the wrong value.
     path: Vec<String>,
@@ -138,6 +142,10 @@ fn check_settings(config: &Config) -> Result<(), Mistake> {
     let (limits, tuning) = (&config.limits, &config.tuning);
     if limits.max_clients == 0 {
         return Err(Mistake::new(&["limits", "max_clients"], "allow at least one client"));
+    }
+    if limits.max_request > REQUEST_BYTES_MAX {
+        let message = "nodes could not pass such a request on; write at most \"256 MiB\"";
+        return Err(Mistake::new(&["limits", "max_request"], message));
     }
     if limits.max_value > limits.max_request {
         let message = "max_value is above max_request; raise max_request too";

@@ -59,6 +59,7 @@ fn a_mistake_names_its_line_and_fix() {
         ("us = 80", "usa = 80", 25, "use one of us, ap, eu"),
         ("a = \"10", "z = \"10", 27, "no node named"),
         ("2 MiB", "0", 29, "64 MiB"),
+        ("max_memory = \"2 MiB\"", "max_request = \"1 GiB\"", 29, "at most \"256 MiB\""),
         ("3ms", "0s", 31, "5ms"),
     ] {
         let error = Config::parse(&FILE.replace(right, wrong)).unwrap_err().to_string();
