@@ -14,10 +14,10 @@
 //! # The clock is read after the input
 //!
 //! A read is linearizable only if it is answered as of an instant after it arrived, and a process
-//! can be paused between any two instructions. If it read the clock, paused, and then read a socket,
-//! it would date a new request in the past and answer from old state. So the methods that take input
-//! do not accept a time. They accept input that is already in memory, and a function that reads the
-//! clock, which they then call.
+//! can be paused between any two instructions. If it read the clock, paused, and then read a
+//! socket, it would date a new request in the past and answer from old state. So the methods that
+//! take input do not accept a time. They accept input that is already in memory, and a function
+//! that reads the clock, which they then call.
 
 mod gateway_side;
 mod replica_side;

@@ -1,7 +1,7 @@
 //! The replicas on one node, the links that lead to them, and the cluster's clock.
 //!
-//! Callers pass in the machine's own clocks. The replicas never see its wall clock: they are given the
-//! cluster's clock in its place.
+//! Callers pass in the machine's own clocks. The replicas never see its wall clock: they are given
+//! the cluster's clock in its place.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -190,17 +190,19 @@ impl<H: HostedReplica> ReplicaSide<H> {
         }
     }
 
-    /// Answers a read of this node's own gateway, if `shard` is hosted here and the read need not wait.
+    /// Answers a read of this node's own gateway, if `shard` is hosted here and the read need not
+    /// wait.
     ///
     /// The question says when the read arrived. The replica's timers stay at this side's last turn:
-    /// they may move only after the peers' sockets have been read, or a healthy peer would seem silent.
+    /// they may move only after the peers' sockets have been read, or a healthy peer would seem
+    /// silent.
     pub fn read_local(&mut self, shard: ShardId, question: Question) -> Option<Found> {
         let hosted = self.hosted.iter_mut().find(|hosted| hosted.shard() == shard)?;
         hosted.replica_mut().read_local(self.now, question)
     }
 
-    /// Renews the replicas' proofs. Call it before [`Self::advance`], and send the clock's messages in
-    /// between: any delay in sending them widens the bounds.
+    /// Renews the replicas' proofs. Call it before [`Self::advance`], and send the clock's messages
+    /// in between: any delay in sending them widens the bounds.
     pub fn advance_clock(&mut self, machine: MachineTime) {
         if machine.mono < self.clock.next_wake() {
             return;
@@ -303,7 +305,8 @@ impl<H: HostedReplica> ReplicaSide<H> {
     }
 
     fn open(&mut self, link: Link, shard: ShardId, from: NodeId) {
-        // A gateway has one link to a replica at a time, so an older one is dead even if no reset came.
+        // A gateway has one link to a replica at a time, so an older one is dead even if no reset
+        // came.
         let older = self.accepted.iter().find(|(_, it)| it.shard == shard && it.from == from);
         if let Some((&older, _)) = older {
             self.close(older);

@@ -1,8 +1,8 @@
 //! Ends a poll at a precise time.
 //!
-//! Reads of a hot key wait for commit waits to end, so a late wake-up adds to their latency. On Linux
-//! a poll's timeout is rounded up to whole milliseconds, so the poll watches a timerfd instead. Other
-//! systems' timeouts are precise already.
+//! Reads of a hot key wait for commit waits to end, so a late wake-up adds to their latency. On
+//! Linux a poll's timeout is rounded up to whole milliseconds, so the poll watches a timerfd
+//! instead. Other systems' timeouts are precise already.
 
 use std::io;
 use std::time::Duration;
@@ -24,12 +24,14 @@ impl Alarm {
         use rustix::time::{TimerfdClockId, TimerfdFlags, timerfd_create};
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         let fd = std::os::fd::AsRawFd::as_raw_fd(&timer);
-        // The poll is edge-triggered, so it reports each expiry once and nobody needs to read the timer.
+        // The poll is edge-triggered, so it reports each expiry once and nobody needs to read the
+        // timer.
         registry.register(&mut mio::unix::SourceFd(&fd), token, mio::Interest::READABLE)?;
         Ok(Alarm { timer, set_for: Duration::ZERO, pending_until: Duration::ZERO })
     }
 
-    /// Makes the next poll end by `due`, which must be after `now`. Returns the timeout for that poll.
+    /// Makes the next poll end by `due`, which must be after `now`. Returns the timeout for that
+    /// poll.
     pub fn set(&mut self, now: Duration, due: Duration) -> Option<Duration> {
         use rustix::time::{Itimerspec, TimerfdTimerFlags, timerfd_settime};
         if std::mem::replace(&mut self.set_for, due) != due || now >= self.pending_until {

@@ -5,8 +5,8 @@ use std::time::{Duration, SystemTime};
 use host::MachineTime;
 use rustix::time::{ClockId, clock_gettime};
 
-/// Time daemons change the rate of Linux's usual monotonic clock, chrony by up to 8%, when they correct
-/// the wall clock. The proof of the cluster's clock needs one that runs evenly.
+/// Time daemons change the rate of Linux's usual monotonic clock, chrony by up to 8%, when they
+/// correct the wall clock. The proof of the cluster's clock needs one that runs evenly.
 #[cfg(target_os = "linux")]
 const MONOTONIC: ClockId = ClockId::MonotonicRaw;
 #[cfg(not(target_os = "linux"))]

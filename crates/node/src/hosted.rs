@@ -6,15 +6,15 @@ use host::HostedReplica;
 use order::Now;
 use replica::Replica;
 
+use crate::event_log::EventLog;
 use crate::storage::Storage;
-use crate::story::Story;
 
 pub struct Hosted {
     pub shard: ShardId,
     pub lane: Lane,
     pub replica: Replica,
     pub storage: Storage,
-    pub story: Story,
+    pub event_log: EventLog,
 }
 
 impl Hosted {
@@ -27,7 +27,7 @@ impl Hosted {
     /// Hands the turn's writes to the disk, and logs the turn's events.
     pub fn submit(&mut self, now: Now) {
         self.storage.submit(now, &mut self.replica);
-        self.story.follow(now, self.replica.order_mut());
+        self.event_log.follow(now, self.replica.order_mut());
     }
 }
 

@@ -19,7 +19,7 @@
 //! backup       backups, restores, and recovery from one disk
 //! redis_client for subcommands that speak to a node as its clients do
 //! passwords    hashing them, off the loop
-//! story        a replica's seals and rejoins, as log lines
+//! event_log    a replica's seals and rejoins, as log lines
 //! http         reports, metrics, health and the live page
 //! net          sockets, TLS, frames and the hello
 //! ```
@@ -29,6 +29,7 @@ pub mod backup;
 pub mod certificates;
 mod clients;
 mod clock;
+mod event_log;
 mod hosted;
 pub mod http;
 pub mod init;
@@ -45,7 +46,6 @@ mod signals;
 mod slow;
 mod start;
 pub mod storage;
-mod story;
 mod transfer;
 
 pub use passwords::hash_password;

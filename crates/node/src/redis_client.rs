@@ -13,7 +13,8 @@ use crate::net::{Stream, tls};
 pub struct Credentials {
     /// A user and its password.
     pub login: Option<(String, String)>,
-    /// The authority to trust, if the nodes show clients a certificate that is not the cluster's own.
+    /// The authority to trust, if the nodes show clients a certificate that is not the cluster's
+    /// own.
     pub authority: Option<PathBuf>,
 }
 

@@ -11,8 +11,8 @@ use crate::net::hello::Identity;
 use crate::net::tls::ClientTls;
 use crate::pace::{Pace, Rest};
 
-/// The log that is kept for an absent peer, as a share of the shard's data. With 5 GB that is about a
-/// minute of a hot queue, and a restart takes 20 s.
+/// The log that is kept for an absent peer, as a share of the shard's data. With 5 GB that is about
+/// a minute of a hot queue, and a restart takes 20 s.
 const RETAINED_SHARE: f64 = 0.125;
 /// The default commit margin is this plus the batch interval.
 const UNBATCHED_MARGIN: Duration = Duration::from_millis(7);

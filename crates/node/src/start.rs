@@ -17,6 +17,7 @@ use tracing::{info, warn};
 use crate::Wake;
 use crate::clients::Clients;
 use crate::clock::Clock;
+use crate::event_log::EventLog;
 use crate::hosted::Hosted;
 use crate::http;
 use crate::links::{Links, STRANGERS_MAX, Table};
@@ -27,7 +28,6 @@ use crate::poller::{Poller, Source};
 use crate::replay::replay_long_logs;
 use crate::serve::{EventLoop, GatewayThread, ReplicaThread, SharedReplicas, mailbox};
 use crate::storage::{DataFolder, Hooks, Storage};
-use crate::story::Story;
 use crate::{settings, signals};
 
 /// Runs the node until it has left on SIGTERM, or cannot go on.
@@ -54,7 +54,8 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     let hooks = storage_hooks(clock, wake_replicas, shared_identity.clone());
     let replicas = recover_all(&identity, &folder, clock, hooks)?;
 
-    // The ports open only now. During a long recovery, a refused connection sends everyone elsewhere.
+    // The ports open only now. During a long recovery, a refused connection sends everyone
+    // elsewhere.
     let links = Links::new(clock, identity.clone(), peer_address, replica_poller.registry())
         .with_context(|| format!("cannot listen on {peer_address}"))?;
     let replica_thread = ReplicaThread::new(
@@ -190,7 +191,7 @@ fn recover_all(
         let (storage, order, saved) =
             Storage::open(folder, shard, settings::order(config, shard, lane), hooks.clone())?;
         let replica = Replica::new(settings::replica(config, shard, lane), order, saved);
-        Ok(Hosted { shard, lane, replica, storage, story: Story::new(config, shard, lane) })
+        Ok(Hosted { shard, lane, replica, storage, event_log: EventLog::new(config, shard, lane) })
     };
     let hosted = config.nodes[*me].shards.iter().map(recover).collect::<Result<_>>()?;
     let side = ReplicaSide::new(hosted, settings::clock(config, *me), clock.now());

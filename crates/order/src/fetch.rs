@@ -1,7 +1,7 @@
 //! Moves envelopes that did not come with a heartbeat.
 //!
-//! An envelope is valid whoever brings it, so no safety rule is involved. `liveness/repair.rs` decides
-//! what to ask for, and `liveness/fetch_server.rs` what to send.
+//! An envelope is valid whoever brings it, so no safety rule is involved. `liveness/repair.rs`
+//! decides what to ask for, and `liveness/fetch_server.rs` what to send.
 
 use bytes::Bytes;
 

@@ -77,8 +77,8 @@ pub type Time = u64;
 pub struct Now {
     /// The monotonic clock: the time since any fixed start. It never goes back.
     pub mono: Duration,
-    /// The cluster's clock, as this machine knows it, or zero if it does not know it yet. If it is wrong
-    /// or jumps, that costs only time.
+    /// The cluster's clock, as this machine knows it, or zero if it does not know it yet. If it is
+    /// wrong or jumps, that costs only time.
     pub cluster_time: Time,
 }
 

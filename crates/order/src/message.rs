@@ -73,7 +73,8 @@ pub(crate) struct Heartbeat {
     /// Asks for an echo at once.
     #[prost(bool, tag = "3")]
     pub hurry: bool,
-    /// The author's envelopes past this position did not fit in the heartbeat, and follow in chunks.
+    /// The author's envelopes past this position did not fit in the heartbeat, and follow in
+    /// chunks.
     #[prost(message, optional, tag = "4")]
     pub chunks_after: Option<Position>,
 }

@@ -1,7 +1,8 @@
 //! An envelope that is too large for one message travels in pieces.
 //!
 //! So no message takes long to cross a slow link, the receiver can tell a slow transfer from a lost
-//! one, and a transfer that breaks resumes where it stopped, from any replica that has the envelope.
+//! one, and a transfer that breaks resumes where it stopped, from any replica that has the
+//! envelope.
 
 use bytes::Bytes;
 

@@ -2,14 +2,14 @@
 //!
 //! A write's path runs through the files in this order:
 //!
-//! 1. [`intake`] gives a gateway's batch a time and appends it to this replica's lane.
+//! 1. `intake` gives a gateway's batch a time and appends it to this replica's lane.
 //! 2. The `order` crate agrees with the other replicas on one sequence of envelopes.
-//! 3. [`state`] applies each envelope once the cluster's clock has reached its time: the *commit
+//! 3. `state` applies each envelope once the cluster's clock has reached its time: the *commit
 //!    wait*. Everything in that folder is replicated. It depends on nothing but the envelopes, and
 //!    is the same on every replica at the same position.
-//! 4. [`links`] sends the outcomes to the gateway, if it is attached here.
+//! 4. `links` sends the outcomes to the gateway, if it is attached here.
 //!
-//! [`reads`] gives linearizable answers from the state, with no message to a peer.
+//! `reads` gives linearizable answers from the state, with no message to a peer.
 //! [`checkpoint`] and [`transfer`] carry a [`Snapshot`] to the disk and to a peer.
 //!
 //! The caller feeds input, calls [`Replica::advance`], and drains [`Replica::poll_response`] and
@@ -233,8 +233,8 @@ impl Replica {
         link: LinkId,
         request: Request,
     ) -> Result<(), Malformed> {
-        // While this lane has no open term, writes are dropped unanswered. The gateway has been sent
-        // a status that says so, and will send its batches again.
+        // While this lane has no open term, writes are dropped unanswered. The gateway has been
+        // sent a status that says so, and will send its batches again.
         let takes_writes = self.status.term.is_some();
         match request {
             Request::Read(read) if !self.status.serving => {
@@ -271,8 +271,8 @@ impl Replica {
         Ok(())
     }
 
-    /// Answers a read of this node's own gateway, if that needs no waiting. `now` is the time of the
-    /// last call to [`Replica::advance`], and the question says when the read arrived.
+    /// Answers a read of this node's own gateway, if that needs no waiting. `now` is the time of
+    /// the last call to [`Replica::advance`], and the question says when the read arrived.
     pub fn read_local(&mut self, now: Now, question: Question) -> Option<Found> {
         if !self.status.serving || !self.order.is_started() {
             return None;
@@ -383,8 +383,8 @@ impl Replica {
             reads.resume(&mut view);
             let Some(envelope) = self.order.poll_commit() else { break };
             bytes += envelope.ops.len();
-            // Only the lane's owner reports that a batch was rejected or a settlement applied, since
-            // the gateway sent the batch to that replica.
+            // Only the lane's owner reports that a batch was rejected or a settlement applied,
+            // since the gateway sent the batch to that replica.
             let is_mine = envelope.lane == self.config.lane;
             for (session, response) in self.state.apply(envelope.time, envelope.ops) {
                 if is_mine {
@@ -403,7 +403,8 @@ impl Replica {
         }
     }
 
-    /// When the cluster's clock will have reached the next time that an envelope or a read waits for.
+    /// When the cluster's clock will have reached the next time that an envelope or a read waits
+    /// for.
     fn end_of_commit_wait(&mut self, now: Now) -> Duration {
         let earliest = self.clock.at(now.mono).earliest;
         let times = [self.order.next_commit_time(), self.reads.next_due()];

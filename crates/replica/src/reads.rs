@@ -5,8 +5,8 @@
 //! is above every write that anyone has seen, and an answer that includes it is linearizable.
 //!
 //! The applied state is a little behind the floor, but it is usually right for one key. Once the
-//! horizon has passed the floor, this replica holds every write up to the floor, and can see whether
-//! an unapplied one names the key. Only then does the read wait.
+//! horizon has passed the floor, this replica holds every write up to the floor, and can see
+//! whether an unapplied one names the key. Only then does the read wait.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -365,8 +365,8 @@ impl Reads {
     }
 }
 
-/// Asks the peers for heartbeats that bring the horizon up to `floor`, but not beyond the present. A
-/// floor can be in the future, and promises that far ahead would delay every write.
+/// Asks the peers for heartbeats that bring the horizon up to `floor`, but not beyond the present.
+/// A floor can be in the future, and promises that far ahead would delay every write.
 fn hurry_horizon(floor: Time, bounds: Bounds, view: &mut View) {
     if let Some(latest) = bounds.latest {
         view.order.await_horizon(floor.min(latest));

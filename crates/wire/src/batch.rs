@@ -8,7 +8,8 @@ use crate::Time;
 /// Stands in [`Batch::keys`] for an op that may change any key.
 pub const ANY_KEY: u32 = u32::MAX;
 
-/// A key's fingerprint in [`Batch::keys`]. Two keys that share one only make a read wait needlessly.
+/// A key's fingerprint in [`Batch::keys`]. Two keys that share one only make a read wait
+/// needlessly.
 #[inline]
 pub fn fingerprint(key: &[u8]) -> u32 {
     xxhash_rust::xxh3::xxh3_64(key) as u32

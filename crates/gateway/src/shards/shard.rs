@@ -1,7 +1,7 @@
 //! A gateway's view of one shard: which replica to use, and what is outstanding there.
 //!
-//! Reads go to the nearest replica that keeps pace, and writes to the nearest whose lane is open. Only
-//! the nearest is kept connected. The others are dialled when it falters while there is work.
+//! Reads go to the nearest replica that keeps pace, and writes to the nearest whose lane is open.
+//! Only the nearest is kept connected. The others are dialled when it falters while there is work.
 
 use std::time::Duration;
 
@@ -354,8 +354,8 @@ impl Shard {
         }
     }
 
-    /// Dials what is needed and chooses the write link. If the session had to be attached anew, returns
-    /// the tickets of its unanswered ops, and the caller must then call [`Shard::resend`].
+    /// Dials what is needed and chooses the write link. If the session had to be attached anew,
+    /// returns the tickets of its unanswered ops, and the caller must then call [`Shard::resend`].
     pub fn steer(&mut self, now: Duration, outbox: &mut Outbox) -> Option<Vec<Ticket>> {
         self.dial(now, outbox);
         self.reads.retry(&mut self.links, outbox);

@@ -1,6 +1,6 @@
 //! Backups: taking one, making one from the only surviving disk, and founding a cluster on one.
 //!
-//! A backup is a folder with one file for each shard: a [`Header`], then the same frames that a
+//! A backup is a folder with one file for each shard: a `Header`, then the same frames that a
 //! peer would get in a transfer. The folder takes its name only once every file is synced.
 
 mod recover;

@@ -8,12 +8,12 @@
 //! probe        the loops' side: copies the counters
 //! reporter     completes that copy with rates and the allocator's figures
 //! server       the endpoints
-//! places       which connection gives way when there are too many
+//! connections  which connection gives way when there are too many
 //! survey       asks other nodes for their reports
 //! page/        the live page
 //! ```
 
-mod places;
+mod connections;
 mod probe;
 mod reporter;
 mod server;
@@ -36,7 +36,7 @@ pub use survey::{SURVEY_TIMEOUT, survey};
 
 /// The most files that this module holds open.
 pub(crate) fn files_needed(config: &Config) -> usize {
-    places::CONNECTIONS_MAX + 2 * config.nodes.len() + 8
+    connections::CONNECTIONS_MAX + 2 * config.nodes.len() + 8
 }
 
 /// Starts the thread. It runs even without an HTTP address, since `INFO` needs its reports.

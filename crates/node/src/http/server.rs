@@ -19,7 +19,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::places::Places;
+use super::connections::Connections;
 use super::reporter::Reporter;
 use super::survey::{SURVEY_TIMEOUT, ask_all};
 use crate::net::hello::Identity;
@@ -57,14 +57,16 @@ impl Server {
     }
 
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
-        let mut places = Places::default();
+        let mut connections = Connections::default();
         loop {
             let Ok((stream, _)) = listener.accept().await else {
                 sleep(Duration::from_millis(100)).await;
                 continue;
             };
             let server = self.clone();
-            places.admit(|has_asked| async move { server.serve(stream, &has_asked).await }).await;
+            connections
+                .admit(|has_asked| async move { server.serve(stream, &has_asked).await })
+                .await;
         }
     }
 

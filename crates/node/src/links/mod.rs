@@ -3,7 +3,8 @@
 //! A link is one TCP connection, and nothing is sent again after it fails. The protocols above
 //! repair their own losses, so a faulty link is simply dropped with whatever it had queued.
 //!
-//! The replica thread has [`Links`]. The gateway thread, which only dials, has a [`Table`] of its own.
+//! The replica thread has [`Links`]. The gateway thread, which only dials, has a [`Table`] of its
+//! own.
 //!
 //! ```text
 //! link      one connection: handshake, frames, deadlines

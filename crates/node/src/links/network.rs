@@ -75,8 +75,8 @@ impl Links {
         self.table.read(polled, &mut self.buffer);
     }
 
-    /// For a peer, `Up` comes only when its first live link opens, and `Down` when its last one ends.
-    /// For a clock link, only `Up` comes.
+    /// For a peer, `Up` comes only when its first live link opens, and `Down` when its last one
+    /// ends. For a clock link, only `Up` comes.
     pub fn poll_event(&mut self, now: Duration) -> Option<Event> {
         loop {
             let event = self.table.poll_event()?;

@@ -94,8 +94,8 @@ impl ClientTls {
     }
 }
 
-/// A session with the client address of `node`, if that speaks TLS. Given an `authority`, it expects
-/// a certificate for the address's host, and otherwise the node's own.
+/// A session with the client address of `node`, if that speaks TLS. Given an `authority`, it
+/// expects a certificate for the address's host, and otherwise the node's own.
 pub(crate) fn dial_as_client(
     config: &Config,
     node: NodeId,

@@ -20,8 +20,9 @@ const TICK: Duration = Duration::from_millis(50);
 
 /// What a loop drives.
 ///
-/// `polled` is the time up to which every event has been reported. A socket's deadlines are judged at
-/// that time and no later, or a pause of this process would look like silence from the other end.
+/// `polled` is the time up to which every event has been reported. A socket's deadlines are judged
+/// at that time and no later, or a pause of this process would look like silence from the other
+/// end.
 pub trait Handler {
     fn handle_ready(&mut self, now: Duration, source: Source, event: &Event);
     fn read(&mut self, polled: Duration);

@@ -16,7 +16,8 @@ use wire::{Found, Question};
 use crate::hosted::Hosted;
 
 /// How long a read waits for the lock. An ordinary turn of the replica thread is shorter. Giving up
-/// sooner is a vicious circle, since the reads that then use the link lengthen that thread's next turn.
+/// sooner is a vicious circle, since the reads that then use the link lengthen that thread's next
+/// turn.
 const LOCK_WAIT: Duration = Duration::from_micros(150);
 
 pub struct SharedReplicas {

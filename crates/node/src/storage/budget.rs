@@ -2,12 +2,12 @@
 //! configured log size.
 //!
 //! At its fullest the disk holds the last checkpoint, the next one, and the log since the last. The
-//! last checkpoint lacks whatever the data has grown by since, so the log may use that room as well:
-//! a bulk load is never slowed, and only writes that replace data count against the limit.
+//! last checkpoint lacks whatever the data has grown by since, so the log may use that room as
+//! well: a bulk load is never slowed, and only writes that replace data count against the limit.
 //!
-//! Stopping at the limit would stall every write until the checkpoint is done. So while one is being
-//! written, the room that is left is handed out in step with its progress. Commits then take longer,
-//! and the gateways' windows shrink to what the disks can sustain.
+//! Stopping at the limit would stall every write until the checkpoint is done. So while one is
+//! being written, the room that is left is handed out in step with its progress. Commits then take
+//! longer, and the gateways' windows shrink to what the disks can sustain.
 
 use order::LogRoom;
 

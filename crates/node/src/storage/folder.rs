@@ -1,4 +1,5 @@
-//! A node's data folder, as the cluster file describes it, and the marks that an operator puts in it.
+//! A node's data folder, as the cluster file describes it, and the marks that an operator puts in
+//! it.
 
 use std::fmt;
 use std::hash::{BuildHasher, RandomState};

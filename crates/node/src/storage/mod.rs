@@ -1,16 +1,16 @@
 //! One replica's disk, and the threads that keep all waiting for it away from the event loop.
 //!
 //! - The **log thread** appends what the order asks for, and reports each sync.
-//! - The **keeper** writes checkpoints, and fetches a peer's state when the replica is too far
-//!   behind. One thread does both, so the two can never race for the manifest.
-//! - The **auditor**, and a thread for each peer that we serve, are in [`crate::transfer`].
+//! - The **checkpoint thread** writes checkpoints, and fetches a peer's state when the replica is
+//!   too far behind. One thread does both, so the two can never race for the manifest.
+//! - The **auditor**, and a thread for each peer that we serve, are in `crate::transfer`.
 //!
 //! None of them touches the replica. One that needs it sends a closure through its
-//! [`Remote`], and [`Storage::collect`] runs that in the next turn.
+//! `Remote`, and [`Storage::collect`] runs that in the next turn.
 
 mod budget;
+mod checkpoint_thread;
 mod folder;
-mod keeper;
 mod log_thread;
 mod pacer;
 mod remote;
@@ -31,8 +31,8 @@ use replica::{Replica, Tables};
 use crate::replay::{lower_priority, yielding};
 use crate::transfer::{self, Acceptor};
 use budget::Budget;
+use checkpoint_thread::CheckpointThread;
 pub use folder::{DataFolder, form, trust_disk};
-use keeper::Keeper;
 use log_thread::LogThread;
 pub(crate) use pacer::Pacer;
 pub(crate) use remote::{Remote, Turn};
@@ -69,7 +69,7 @@ pub(crate) struct Host {
 pub struct Storage {
     tasks: mpsc::Receiver<remote::Task>,
     log: LogThread,
-    keeper: Keeper,
+    checkpoint_thread: CheckpointThread,
     schedule: Schedule,
     budget: Budget,
     acceptor: Acceptor,
@@ -119,7 +119,7 @@ impl Storage {
             schedule: Schedule::new(log_limit, status.checkpoint_bytes),
             budget: Budget::new(log_limit, saved, status.log_bytes),
             log: LogThread::spawn(restarted.log, &host)?,
-            keeper: Keeper::spawn(restarted.checkpointer, &host)?,
+            checkpoint_thread: CheckpointThread::spawn(restarted.checkpointer, &host)?,
             acceptor: Acceptor::new(host.clone()),
             loans: transfer::Loans::default(),
             status,
@@ -136,7 +136,7 @@ impl Storage {
         }
         let unapplied_bytes = replica.order().unapplied_bytes() as u64;
         self.budget.note_state(replica.used_bytes() as u64, unapplied_bytes);
-        self.budget.note_progress(self.keeper.progress());
+        self.budget.note_progress(self.checkpoint_thread.progress());
         replica.order_mut().limit_log(self.log_room());
         Ok(())
     }
@@ -154,12 +154,13 @@ impl Storage {
             unapplied_bytes: replica.order().unapplied_bytes() as u64,
             is_log_full: self.log_room().most == 0,
         };
-        if self.keeper.is_busy() {
-            self.keeper.hurry(source.is_some() || self.budget.is_urgent(usage.log_bytes));
+        if self.checkpoint_thread.is_busy() {
+            self.checkpoint_thread
+                .hurry(source.is_some() || self.budget.is_urgent(usage.log_bytes));
         } else if let Some(lane) = source.filter(|_| self.schedule.may_fetch(now.mono)) {
-            self.keeper.start(keeper::Job::CatchUp { lane: Lane(lane) });
+            self.checkpoint_thread.start(checkpoint_thread::Job::CatchUp { lane: Lane(lane) });
         } else if self.schedule.is_due(now.mono, usage) {
-            self.keeper.start(keeper::Job::Checkpoint);
+            self.checkpoint_thread.start(checkpoint_thread::Job::Checkpoint);
         }
     }
 

@@ -6,7 +6,8 @@
 //! the other half is room for what arrives while it is being written.
 //!
 //! A checkpoint must restate every envelope that is not yet applied, so none is taken while much of
-//! the log is still being replayed: it would copy that log, on disk and in memory, and free nothing.
+//! the log is still being replayed: it would copy that log, on disk and in memory, and free
+//! nothing.
 
 use std::time::Duration;
 
@@ -22,7 +23,8 @@ pub(super) struct Usage {
     /// Data that is in the last checkpoint, and has since been deleted.
     pub shrinkage: u64,
     pub unapplied_bytes: u64,
-    /// Nothing more can be logged, and so perhaps nothing more applied, until there is a checkpoint.
+    /// Nothing more can be logged, and so perhaps nothing more applied, until there is a
+    /// checkpoint.
     pub is_log_full: bool,
 }
 

@@ -39,7 +39,8 @@ struct LaneWatch {
     /// The lane's highest term and latest promise, by any path, and when either last rose.
     promise: (u64, Time),
     promise_moved: Duration,
-    /// How far the lane is held here and how far that lets the horizon go, and when either last moved.
+    /// How far the lane is held here and how far that lets the horizon go, and when either last
+    /// moved.
     usable: (Position, Time),
     usable_moved: Duration,
     /// When the lane's promises were last seen not to trail the majority's clocks.

@@ -1,8 +1,8 @@
 //! How far ahead of the cluster's clock a replica stamps, promises and vouches.
 //!
 //! An envelope's time is the time at which it becomes visible, on every replica at once. So its
-//! author stamps it ahead by as long as it takes for every replica to learn that it is saved, plus a
-//! margin. The author's promises then also reach every replica before the clock does, and a read
+//! author stamps it ahead by as long as it takes for every replica to learn that it is saved, plus
+//! a margin. The author's promises then also reach every replica before the clock does, and a read
 //! does not wait for the horizon. A wrong head start costs time, and never safety.
 //!
 //! The head start follows from the RTTs, and each RTT is the least of the last second or two, so

@@ -9,7 +9,8 @@ use crate::order::Order;
 use crate::safety::commit::Progress;
 use crate::{nanos, nth_highest};
 
-/// How far the horizon may trail the majority's clocks, beyond an RTT, in a replica that is current.
+/// How far the horizon may trail the majority's clocks, beyond an RTT, in a replica that is
+/// current.
 const HORIZON_LAG_MAX: Duration = Duration::from_millis(100);
 /// How far the applied time may trail the majority's clocks, beyond two RTTs. This is longer,
 /// because applying also waits for the peers' disks.

@@ -45,8 +45,8 @@ impl StartDelay {
         } else if ahead == 0 {
             now.mono
         } else {
-            // Only the cluster's clock moves by itself. A peer's time may stay a nanosecond short until
-            // its next message, and waking for that nanosecond would spin.
+            // Only the cluster's clock moves by itself. A peer's time may stay a nanosecond short
+            // until its next message, and waking for that nanosecond would spin.
             let short_by = order.clock.latest - order.cluster_time(now);
             at_latest.min(now.mono + Duration::from_nanos(short_by))
         }

@@ -4,10 +4,10 @@
 //! so the failure detector does not suspect it. But each time its promises run out, reads wait in
 //! every region.
 //!
-//! Every replica therefore measures the *lateness* of each peer's heartbeats, and of its own fsyncs,
-//! and reports it in its heartbeats. A replica that is late while a majority of the others are not
-//! is a *straggler*: it has its lane sealed, and does not reopen it. If the others are late too,
-//! the shard cannot do better without it, and nothing is sealed.
+//! Every replica therefore measures the *lateness* of each peer's heartbeats, and of its own
+//! fsyncs, and reports it in its heartbeats. A replica that is late while a majority of the others
+//! are not is a *straggler*: it has its lane sealed, and does not reopen it. If the others are late
+//! too, the shard cannot do better without it, and nothing is sealed.
 
 use std::time::Duration;
 

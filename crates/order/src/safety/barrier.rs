@@ -68,7 +68,8 @@ impl Order {
         None
     }
 
-    /// The cluster's clock at a monotonic instant. For a caller on another thread, that can be after `now`.
+    /// The cluster's clock at a monotonic instant. For a caller on another thread, that can be
+    /// after `now`.
     fn cluster_time_at(&self, instant: Duration) -> Time {
         (self.cluster_time(self.now) + nanos(instant)).saturating_sub(nanos(self.now.mono))
     }

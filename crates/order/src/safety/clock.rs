@@ -1,8 +1,9 @@
 //! The hybrid clock, and the ceiling that carries it over a restart.
 //!
 //! Safety needs only that a replica's times never go back, even across a crash. So it sends no time
-//! above a *ceiling* that it has on disk, and restarts above that. Following the cluster's clock is for
-//! speed: when clocks agree, a peer's promise is already on its way before an envelope reaches it.
+//! above a *ceiling* that it has on disk, and restarts above that. Following the cluster's clock is
+//! for speed: when clocks agree, a peer's promise is already on its way before an envelope reaches
+//! it.
 
 use crate::order::Order;
 use crate::record::Record;
@@ -23,8 +24,8 @@ impl Clock {
 }
 
 impl Order {
-    /// The time for a new envelope: the cluster's clock plus the head start, and at least every time
-    /// sent, received or observed.
+    /// The time for a new envelope: the cluster's clock plus the head start, and at least every
+    /// time sent, received or observed.
     pub fn clock(&self, now: Now) -> Time {
         self.clock.latest.max(self.cluster_time(now) + nanos(self.head_start()))
     }

@@ -25,8 +25,8 @@ pub struct Write {
     pub records: Vec<Bytes>,
 }
 
-/// Proof that a [`Write`] is on disk. [`Order::handle_synced`] needs it and only persisting the write
-/// makes it, so a write cannot be acknowledged ahead of its sync by mistake.
+/// Proof that a [`Write`] is on disk. [`Order::handle_synced`] needs it and only persisting the
+/// write makes it, so a write cannot be acknowledged ahead of its sync by mistake.
 #[derive(Debug)]
 pub struct Synced(u64);
 
@@ -49,7 +49,8 @@ impl Write {
 /// Envelopes wait while there is no room. Votes and other small records never do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LogRoom {
-    /// The room for other lanes' envelopes. Making those wait slows the shard only if most replicas do.
+    /// The room for other lanes' envelopes. Making those wait slows the shard only if most replicas
+    /// do.
     pub paced: usize,
     /// The room for this replica's own envelopes. Making those wait stops its promises, and with
     /// them the whole shard.
@@ -154,7 +155,8 @@ impl Disk {
     }
 }
 
-/// An fsync counts as no longer than this, so that one hang is not taken for the disk's usual speed.
+/// An fsync counts as no longer than this, so that one hang is not taken for the disk's usual
+/// speed.
 pub(crate) const SYNC_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// Once this many bytes are queued, the write waits only for the [`hurried`] gap.

@@ -5,9 +5,9 @@
 //! every message and checkpoint of another.
 //!
 //! The operator marks each disk separately, so no command can hand out a common name. Each mark has
-//! a random token instead, and a founding is named by the tokens of the marked disks that first met.
-//! They need not agree on who took part: any two such meetings overlap, so two lists of tokens name the
-//! same founding if they share a token and contradict each other in no lane.
+//! a random token instead, and a founding is named by the tokens of the marked disks that first
+//! met. They need not agree on who took part: any two such meetings overlap, so two lists of tokens
+//! name the same founding if they share a token and contradict each other in no lane.
 //!
 //! A disk that has no founding yet takes one, once and for good, in one of three ways:
 //!
@@ -217,8 +217,8 @@ impl Lineage {
         self.challenge.as_ref().map(|challenge| challenge.answered).unwrap_or_default()
     }
 
-    /// Whether a majority of the replicas, counting only `peers`, are in one founding that this disk
-    /// can never join.
+    /// Whether a majority of the replicas, counting only `peers`, are in one founding that this
+    /// disk can never join.
     fn is_outvoted_by(&self, peers: [bool; MAX_REPLICAS], config: &Config) -> bool {
         let has_majority = |it: &Founding| self.count_in(it, peers) >= config.majority();
         self.foreign().any(|it| !self.fits(it, config) && has_majority(it))

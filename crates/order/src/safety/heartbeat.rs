@@ -1,6 +1,7 @@
 //! Heartbeats: the one message that carries acknowledgements, clocks and promises.
 //!
-//! This module says what goes into one, and what may be counted of one. All peers get the same bytes.
+//! This module says what goes into one, and what may be counted of one. All peers get the same
+//! bytes.
 //!
 //! Heartbeats also feed the failure detector, so they must stay small. Envelopes that do not fit in
 //! one go by the bulk link instead, where they hold up no later heartbeat.

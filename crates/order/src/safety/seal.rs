@@ -120,8 +120,8 @@ impl Order {
             return Ok(());
         }
         if self.lanes[lane].is_decided(term) {
-            // A decided term is never fenced again: a proposer is told its seal instead. If that has
-            // been dropped, the proposer will find that it needs a checkpoint.
+            // A decided term is never fenced again: a proposer is told its seal instead. If that
+            // has been dropped, the proposer will find that it needs a checkpoint.
             if let (Step::Prepare(_) | Step::Accept(_), Some(seq)) =
                 (step, self.lanes[lane].seal(term))
             {

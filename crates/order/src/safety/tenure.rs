@@ -178,11 +178,13 @@ impl Order {
                 }
             }
             Some(running) if !running.open => self.count_answers(running),
-            // Once this lane is sealed, no one waits for it, and its gateways write through another.
+            // Once this lane is sealed, no one waits for it, and its gateways write through
+            // another.
             Some(_) if self.is_outrun() || self.is_slow() => self.ask_for_seal(),
             Some(_) => {}
             None if self.lanes[me].is_closed() => self.knock_if_fit(),
-            // An earlier boot left this term unsealed. Asking spares the others the wait for silence.
+            // An earlier boot left this term unsealed. Asking spares the others the wait for
+            // silence.
             None => self.ask_for_seal(),
         }
     }

@@ -80,8 +80,8 @@ impl State {
             },
             _ => return Footprint::Everything,
         };
-        // A push to another key can wake a parked move, which then changes its destination. And while
-        // pops wait to be woken, any envelope can wake them.
+        // A push to another key can wake a parked move, which then changes its destination. And
+        // while pops wait to be woken, any envelope can wake them.
         let is_destination = |key: &&Bytes| self.tables.waiters.is_destination(key);
         if keys.iter().any(is_destination) || self.has_wake_backlog() {
             return Footprint::Everything;

@@ -30,7 +30,7 @@ pub struct Receipt {
     pub item_end: u32,
 }
 
-/// The receipts of one [`Outcomes`].
+/// The receipts of one [`wire::Outcomes`].
 #[derive(Clone, Message)]
 pub struct Receipts {
     #[prost(uint64, tag = "1")]

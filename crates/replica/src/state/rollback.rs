@@ -1,9 +1,9 @@
 //! What becomes of the gateways' sessions when a shard goes back to an earlier state.
 //!
-//! A gateway may keep running while a shard is restored, recovered or formed again. It has then seen
-//! outcomes that the shard no longer has, and would take new ones with the same numbers for repeats.
-//! So the shard restarts such a session, and says so in [`wire::Outcomes::is_restart`]. It keeps only
-//! the number of the next batch, so that no batch is applied twice.
+//! A gateway may keep running while a shard is restored, recovered or formed again. It has then
+//! seen outcomes that the shard no longer has, and would take new ones with the same numbers for
+//! repeats. So the shard restarts such a session, and says so in [`wire::Outcomes::is_restart`]. It
+//! keeps only the number of the next batch, so that no batch is applied twice.
 
 use wire::Batch;
 

@@ -1,9 +1,9 @@
 //! Blocked pops, waiting their turn. They are replicated so that a push finds the longest-waiting
 //! worker of any region within its own commit.
 //!
-//! A waiter takes effect only under a *lease*. That is its batch's deadline at first, and is renewed
-//! only by a gateway that knows of it and still wants it. So the gateway can always name a time after
-//! which a pop that it has given up does nothing, whatever has become of the cancel.
+//! A waiter takes effect only under a *lease*. That is its batch's deadline at first, and is
+//! renewed only by a gateway that knows of it and still wants it. So the gateway can always name a
+//! time after which a pop that it has given up does nothing, whatever has become of the cancel.
 
 use std::sync::Arc;
 
@@ -185,7 +185,8 @@ mod tests {
         Batch { received, renewal: Some(until), ..empty() }
     }
 
-    /// What becomes of a pop that parked at time 1. The tables go through a checkpoint at each step.
+    /// What becomes of a pop that parked at time 1. The tables go through a checkpoint at each
+    /// step.
     fn fate(later: impl IntoIterator<Item = (Time, Batch)>) -> Outcome {
         let pop = Batch { deadline: DEADLINE, ..command(1, &["blpop", "q", "0"]) };
         let mut state = State::new(0..16384, Keyspace::new(0..16384), Tables::default());

@@ -180,7 +180,8 @@ impl Table {
         !(self.reads.is_empty() && self.writes.is_empty() && self.events.is_empty())
     }
 
-    /// Reads a bounded amount from each ready link. Gateways that are put off go first in the next turn.
+    /// Reads a bounded amount from each ready link. Gateways that are put off go first in the next
+    /// turn.
     pub fn read(&mut self, now: Duration, buffer: &mut ReadBuffer) {
         let (ready, mut put_off, mut requests) = (self.reads.len(), 0, 0);
         for index in 0..ready {

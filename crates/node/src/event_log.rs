@@ -10,7 +10,7 @@ use tracing::{info, warn};
 /// How often to check for the changes that `order` raises no event for.
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 
-pub struct Story {
+pub struct EventLog {
     shard: ShardId,
     lane: Lane,
     /// The shard's nodes, by lane.
@@ -25,10 +25,10 @@ pub struct Story {
     next_look: Duration,
 }
 
-impl Story {
-    pub fn new(config: &Config, shard: ShardId, lane: Lane) -> Story {
+impl EventLog {
+    pub fn new(config: &Config, shard: ShardId, lane: Lane) -> EventLog {
         let hosts = config.hosts(shard);
-        Story {
+        EventLog {
             shard,
             lane,
             names: hosts.iter().map(|&node| config.nodes[node].name.clone()).collect(),

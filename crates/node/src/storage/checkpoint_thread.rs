@@ -31,20 +31,20 @@ struct Signals {
 }
 
 /// The loop's handle on the thread.
-pub(super) struct Keeper {
+pub(super) struct CheckpointThread {
     jobs: mpsc::Sender<Job>,
     busy: bool,
     signals: Arc<Signals>,
 }
 
-impl Keeper {
-    pub fn spawn(checkpointer: Checkpointer, host: &Host) -> io::Result<Keeper> {
+impl CheckpointThread {
+    pub fn spawn(checkpointer: Checkpointer, host: &Host) -> io::Result<CheckpointThread> {
         let (jobs, queue) = mpsc::channel();
         let signals = Arc::<Signals>::default();
         let fetcher = Fetcher::new(host.clone());
         let worker = Worker { host: host.clone(), checkpointer, fetcher, signals: signals.clone() };
-        host.spawn_background("keeper", move || worker.run(queue))?;
-        Ok(Keeper { jobs, busy: false, signals })
+        host.spawn_background("checkpoint", move || worker.run(queue))?;
+        Ok(CheckpointThread { jobs, busy: false, signals })
     }
 
     pub fn is_busy(&self) -> bool {
@@ -100,7 +100,7 @@ impl Worker {
                 }
             }
             self.host.remote.post(|turn| {
-                turn.storage.keeper.busy = false;
+                turn.storage.checkpoint_thread.busy = false;
                 turn.storage.budget.abandon_checkpoint();
                 turn.storage.status.transfer = None;
             });
