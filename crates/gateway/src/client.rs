@@ -31,6 +31,10 @@ const REPLY_BYTES_PER_COMMAND: usize = 64;
 const LOGIN_WITHIN: Duration = Duration::from_secs(10);
 const STRANGER_OUTPUT_BYTES: usize = 64 << 10;
 
+/// How long a node that is leaving goes on taking commands of a pipeline that it has begun.
+const FINISH_PIPELINE_WITHIN: Duration = Duration::from_millis(500);
+const LEAVING: &str = "TRYAGAIN not applied: this node is stopping";
+
 /// Once all clients together have this many times one client's limit unread, that limit drops.
 const SHARED_OUTPUT_FACTOR: usize = 4;
 const CROWDED_OUTPUT_BYTES: usize = 1 << 20;
@@ -72,6 +76,8 @@ pub struct Client {
     pub output: Output,
     pub pipeline: Pipeline,
     life: Life,
+    /// Once the node is leaving, the time at which it stops taking commands in any case.
+    leave_by: Option<Duration>,
     wait: Wait,
     /// Its share of the node's totals, as last counted.
     usage: Usage,
@@ -87,6 +93,7 @@ impl Client {
             input: Input::new(now),
             output: Output::default(),
             life: Life::Open,
+            leave_by: None,
             wait: Wait::default(),
             usage: Usage::default(),
         }
@@ -136,6 +143,9 @@ impl Client {
         self.write_replies(now, shared);
         loop {
             survey = survey.or_else(|| self.take_commands(now, &mut budget, shared, local));
+            if self.is_time_to_leave(now) {
+                self.dismiss(now, true);
+            }
             self.wait = self.pipeline.dispatch(now, &mut shared.shards, &mut shared.pacer);
             if !self.write_replies(now, shared) {
                 break;
@@ -153,6 +163,7 @@ impl Client {
         }
         self.review_abort(now);
         let mut timeout = self.pipeline.next_timeout(now).min(self.login_deadline());
+        timeout = timeout.min(self.pending_leave().unwrap_or(timeout));
         if self.must_be_dropped(now, &shared.server) {
             shared.events.push_back(Event::Abort(id));
             self.stop_parsing();
@@ -205,6 +216,26 @@ impl Client {
         self.output.close().for_each(|settled| settle(settled, shards));
         self.pipeline.withdraw_reads(shards);
         self.end_input(now, shards);
+    }
+
+    /// Closes the connection at the end of its pipeline. If that were cut in the middle, some clients
+    /// would send all of it again, with the writes that have been applied.
+    pub fn leave(&mut self, now: Duration) {
+        self.leave_by = Some(now + FINISH_PIPELINE_WITHIN);
+        if self.pipeline.holds_writes() {
+            self.dismiss(now, true);
+        }
+    }
+
+    fn pending_leave(&self) -> Option<Duration> {
+        self.leave_by.filter(|_| self.life < Life::Draining)
+    }
+
+    fn is_time_to_leave(&self, now: Duration) -> bool {
+        self.pending_leave().is_some_and(|deadline| {
+            let is_idle = self.pipeline.is_empty() && self.input.is_empty();
+            is_idle || self.pipeline.is_blocked() || now >= deadline
+        })
     }
 
     /// Closes the connection once the commands in flight are answered.
@@ -403,6 +434,10 @@ impl Client {
                     self.record_latency(now, &command, shared);
                 }
                 Stage::Replied(reply) => self.output.push_reply(reply, protocol),
+                // Without a reply its pipeline would look broken, and might be sent again.
+                Stage::Withdrawn if self.leave_by.is_some() && !command.begins_pipeline() => {
+                    self.output.push_reply(&Reply::error(LEAVING), protocol);
+                }
                 Stage::Failed { failure: Failure::Moved, .. } => self.write_moved(&command, shared),
                 &Stage::Failed { failure, .. } => {
                     self.write_failure(&command, failure, &traffic, &mut shared.server);

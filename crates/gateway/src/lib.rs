@@ -284,11 +284,11 @@ impl Gateway {
         self.shared.server.config.directory = directory;
     }
 
-    /// Takes no more commands, answers those in flight, and closes each connection.
+    /// Answers the pipelines that have begun, takes no new ones, and closes each connection.
     pub fn leave(&mut self, now: Duration) {
         self.is_leaving = true;
         for (&id, client) in &mut self.clients {
-            client.dismiss(now, true);
+            client.leave(now);
             self.scheduler.wake(id);
         }
     }

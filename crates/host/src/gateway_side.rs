@@ -108,7 +108,7 @@ impl GatewaySide {
         }
     }
 
-    /// Takes no more commands, and answers those in flight. [`GatewayOutput::Left`] follows.
+    /// Answers the pipelines that have begun, and takes no more. [`GatewayOutput::Left`] follows.
     pub fn leave(&mut self, now: Duration) {
         if self.phase == Phase::Serving {
             self.gateway.leave(now);

@@ -2,6 +2,7 @@
 
 mod cuts;
 mod hot_reads;
+mod leaving;
 mod long_gaps;
 mod rig;
 mod runs;

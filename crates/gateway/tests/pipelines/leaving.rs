@@ -1,0 +1,62 @@
+//! A node that stops answers each pipeline to its end, since clients send a broken one again whole.
+
+use waybill_gateway::Event;
+use wire::Outcome;
+
+use crate::rig::{NEAR, Rig};
+
+fn has_closed(rig: &mut Rig) -> bool {
+    std::iter::from_fn(|| rig.gateway.poll_event()).any(|event| matches!(event, Event::Close(_)))
+}
+
+#[test]
+fn the_rest_of_a_pipeline_is_taken_but_no_new_one() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    rig.increment(client, "bar");
+    rig.wait(client, 5);
+    rig.gateway.leave(rig.now);
+    rig.wait(client, 5);
+    rig.send(client, "PING\r\n");
+    rig.wait(client, 5);
+    rig.count(NEAR[0], 1);
+    assert_eq!(rig.wait(client, 1), [":1", "+PONG"]);
+    assert!(has_closed(&mut rig));
+}
+
+#[test]
+fn a_pipeline_that_never_ends_is_cut() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    rig.send(client, "INCR");
+    rig.gateway.leave(rig.now);
+    rig.wait(client, 400);
+    assert!(!has_closed(&mut rig));
+    rig.wait(client, 200);
+    assert!(has_closed(&mut rig));
+}
+
+#[test]
+fn a_blocking_pop_behind_a_write_is_refused_and_a_lone_one_is_dropped() {
+    for follows_write in [true, false] {
+        let mut rig = Rig::new();
+        let client = rig.client();
+        if follows_write {
+            rig.increment(client, "bar");
+            rig.wait(client, 1);
+        }
+        let seq = 1 + u64::from(follows_write);
+        rig.send(client, "BLPOP bar 0\r\n");
+        rig.wait(client, 5);
+        if follows_write {
+            rig.count(NEAR[0], 1);
+        }
+        rig.tell(NEAR[0], seq, seq, Outcome::Parked);
+        rig.gateway.leave(rig.now);
+        let mut replies = rig.wait(client, 5);
+        rig.tell(NEAR[0], seq + 1, seq, Outcome::Void);
+        replies.extend(rig.wait(client, 5));
+        assert_eq!(replies, if follows_write { &[":1", "-TRYAGAIN"][..] } else { &[] });
+        assert!(has_closed(&mut rig));
+    }
+}
