@@ -41,6 +41,7 @@ stands, the entry's first line says what replaced it.
 - [delivery.md](delivery.md): knowing that a pop's reply arrived
 - [late-replies.md](late-replies.md): a client that times out, keeps its socket and discards the reply
 - [pipeline-retries.md](pipeline-retries.md): an error that made go-redis repeat applied writes
+- [cluster-client-retries.md](cluster-client-retries.md): when cluster clients re-send, and a restart that gave them cause
 
 **Speed**
 

@@ -24,7 +24,7 @@ pub struct Init {
     /// The round trip between two regions, from which nodes know their nearest neighbours
     #[arg(long, value_name = "A,B=MS", value_parser = round_trip)]
     rtt: Vec<(String, String, u32)>,
-    /// The client port. The next two are for other nodes and for HTTP
+    /// The client port. The next three are for other nodes, for HTTP and for cluster clients
     #[arg(long, default_value_t = 6379)]
     port: u16,
     /// Each node keeps its data in a folder of its own name under this one
