@@ -56,7 +56,9 @@ read's `MOVED` would send its `EXEC` to a node that watched nothing. Now nothing
 
 **A scan for one tag could find nothing.** Jedis sends `SCAN MATCH {tag}*` only to the node of the tag's slot. While
 stand-ins shared a shard, only the first of them counted its keys. Now the node that advertises the slot answers such a
-pattern, and the others do not, so the clients that ask every node still get each key once.
+pattern, and the others do not, so the clients that ask every node still get each key once. Scans have since been
+[refused during an outage](cluster-address.md#commands-that-name-no-key), so this matters only for a shard whose home has no cluster address, or
+is still advertised for another shard.
 
 After these fixes, default clients of all four kinds ran for 45 s while nodes were restarted, their region was cut off,
 and shards lost their majority. None of the 20,119 commands, pipelines and transactions that returned had applied a write twice.

@@ -93,3 +93,21 @@ pub fn tag_cursor(reply: &Bytes, tag: u64) -> Option<Reply> {
 fn parse_cursor(text: &[u8]) -> Option<u64> {
     str::from_utf8(text).ok()?.parse().ok()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pattern_has_a_slot_only_if_no_wildcard_comes_before_the_end_of_its_tag() {
+        let slot = |command: &'static str| {
+            slot_of_pattern(&Vec::from_iter(command.split(' ').map(Bytes::from)))
+        };
+        for command in ["KEYS {a}*", "KEYS x{a}?{b}", "SCAN 0 MATCH * COUNT 5 match {a}*"] {
+            assert_eq!(slot(command), Some(slot_of(b"a")), "{command}");
+        }
+        for command in ["KEYS *{a}", "KEYS {a*}", "KEYS {}{a}", "KEYS {[a]}", "SCAN 0 TYPE {a}"] {
+            assert_eq!(slot(command), None, "{command}");
+        }
+    }
+}
