@@ -114,8 +114,12 @@ impl Cluster {
         self.change(|state| process::end(&self.running(state, target)?, GRACE))
     }
 
+    /// Returns once every thread has stopped, which on a busy machine is well after the signal.
     pub fn pause(&self, target: &str) -> Result<()> {
-        self.signal(target, Signal::STOP)
+        self.change(|state| {
+            process::pause(&self.running(state, target)?);
+            Ok(())
+        })
     }
 
     pub fn resume(&self, target: &str) -> Result<()> {

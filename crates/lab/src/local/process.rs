@@ -122,6 +122,24 @@ pub(super) fn end(processes: &[Process], grace: Duration) -> Result<()> {
     Ok(())
 }
 
+/// Gives up waiting after a second, since a thread that is inside the kernel may take any time.
+pub(super) fn pause(processes: &[Process]) {
+    processes.iter().for_each(|process| process.signal(Signal::STOP));
+    let deadline = Instant::now() + Duration::from_secs(1);
+    for process in processes {
+        while has_runnable_thread(process.pid) && Instant::now() < deadline {
+            thread::sleep(Duration::from_micros(200));
+        }
+    }
+}
+
+fn has_runnable_thread(pid: u32) -> bool {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let mut stats =
+        threads.filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok());
+    stats.any(|stat| stat.rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with(['R', 'S'])))
+}
+
 fn wait_for_end(processes: &[Process], timeout: Duration) -> bool {
     let deadline = Instant::now() + timeout;
     processes.iter().all(|process| {

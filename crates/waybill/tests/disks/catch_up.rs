@@ -167,8 +167,12 @@ fn a_replacement_takes_over_and_the_replaced_process_retires() {
     let (path, port) = (cluster.config_path(), free_ports(1).unwrap());
     let mut text = fs::read_to_string(&path).unwrap().replace("data/eu-0", "data/new");
     let peers = REGIONS.map(|region| (cluster.peer_addr(region, "eu").unwrap(), port + 1));
-    let others =
-        [(cluster.addr("eu").unwrap(), port), (cluster.http_addr("eu").unwrap(), port + 2)];
+    let old = cluster.nodes().unwrap().into_iter().find(|node| node.region == "eu").unwrap();
+    let others = [
+        (old.addr, port),
+        (cluster.http_addr("eu").unwrap(), port + 2),
+        (old.cluster_addr.unwrap(), port + 3),
+    ];
     for (old, new) in peers.into_iter().chain(others) {
         text = text.replace(&old.to_string(), &format!("127.0.0.1:{new}"));
     }

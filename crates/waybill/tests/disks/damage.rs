@@ -181,7 +181,7 @@ fn a_folder_that_is_in_use_or_someone_elses_or_newer_is_refused() {
     is_refused(waybill("form", &config, "eu-0", ""), "has been used");
 
     let (text, other) = (fs::read_to_string(&config).unwrap(), cluster.dir().join("other.toml"));
-    fs::write(&other, text.replace("cluster = \"", "cluster = \"other-")).unwrap();
+    fs::write(&other, text.replacen("cluster = \"", "cluster = \"other-", 1)).unwrap();
     is_refused(waybill("node", &other, "eu-0", ""), "belongs to cluster");
     copy_folder(&cluster.data_dir("eu-0"), &cluster.data_dir("ap-0"));
     is_refused(waybill("node", &config, "ap-0", ""), "belongs to node \"eu-0\"");
