@@ -42,7 +42,8 @@ A cluster client sends `DBSIZE` or `SCAN` to every master and adds up. At first 
 was wrong: [the audit](audit.md#linearizable-reads-and-the-cluster-address) saw 3 of 652 scans leave out a shard with no error, and `FLUSHALL` could
 answer `OK` and leave a third of the keys. The client's list of masters was from the outage, and the neighbour had given the shard back.
 
-A node cannot see a client's list, so these commands are now refused while a home is away and for 30 s after it returns. A list that is
+A node cannot see a client's list, so these commands are now refused for 5 s after a home fails, until all nodes have noticed, and for 30 s after it
+returns. The first fix refused them throughout an outage, but with 60 nodes in a region one is often away. A list that is
 older still gives a short answer. Refusing always would be exact, but would break every cluster client's `SCAN`. Flushing all shards from
 any node would delete more than the same command does in Redis.
 

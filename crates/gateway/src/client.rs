@@ -461,7 +461,7 @@ impl Client {
             return self.output.push_reply(&merge.merge(replies.collect(), salt), protocol);
         }
         let (shard, answer) = parts.answers().next().expect("it has one part");
-        if self.profile.entrance.is_cluster() && !shared.shards.get(shard).is_hosted_here() {
+        if self.profile.entrance.is_cluster() && !shared.shards.get(shard).home().is_hosted_here() {
             shared.server.stats.forwarded += 1;
         }
         let cursor_tag = plan.special.as_ref().and_then(|special| special.cursor_tag);

@@ -5,7 +5,6 @@
 //! divided among several neighbours, who then share the detour to another region.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use cluster::{Directory, SLOTS, ShardId, slots_of};
 
@@ -13,9 +12,6 @@ use crate::shards::{Health, Shards};
 
 /// How many neighbours stand in for one home.
 const STAND_INS: usize = 4;
-
-/// How long a client is expected to keep a list of masters that lacks a home which has come back.
-const OLD_LISTS_LAST: Duration = Duration::from_secs(30);
 
 /// Slots, and the position in the directory of the node that is advertised for them.
 #[derive(Clone, Debug, PartialEq)]
@@ -28,22 +24,12 @@ pub struct Topology<'a> {
     pub directory: &'a Directory,
     /// In the order of their slots.
     assignments: Vec<Assignment>,
-    last_recovery: Option<Duration>,
 }
 
 impl<'a> Topology<'a> {
     pub fn new(directory: &'a Directory, shards: &Shards) -> Topology<'a> {
-        let health = Vec::from_iter(shards.iter().map(|shard| shard.home_health()));
-        let last_recovery = shards.iter().filter_map(|shard| shard.home_recovered()).max();
-        Topology { directory, assignments: assign(directory, &health), last_recovery }
-    }
-
-    /// Whether clients' lists of masters can be expected to name every home. Nodes need not agree on
-    /// who stands in, so the answers of the masters in a shorter list may leave out a whole shard.
-    pub fn is_settled(&self, now: Duration) -> bool {
-        let mut homes = self.directory.homes.iter().flatten();
-        homes.all(|home| self.slots_at(home.node).next().is_some())
-            && self.last_recovery.is_none_or(|recovered| now >= recovered + OLD_LISTS_LAST)
+        let health = Vec::from_iter(shards.iter().map(|shard| shard.home().health()));
+        Topology { directory, assignments: assign(directory, &health) }
     }
 
     pub fn assignments(&self) -> &[Assignment] {

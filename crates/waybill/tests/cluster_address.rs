@@ -9,6 +9,8 @@ use common::{TestCluster, call, eventually, text};
 use lab::Client;
 use resp::Reply;
 
+const NAMES: [&str; 3] = ["eu-0", "eu-1", "eu-2"];
+
 /// In shards 0, 1 and 2 of three.
 const KEYS: [&str; 3] = ["b", "c", "a"];
 
@@ -55,8 +57,8 @@ fn await_slots(client: &mut Client, expected: &[(i64, u16)]) {
 }
 
 /// A lane may have opened only after the first cluster client came.
-fn await_settled(cluster: &TestCluster) {
-    for name in ["eu-0", "eu-1", "eu-2"] {
+fn await_settled(cluster: &TestCluster, names: &[&str]) {
+    for name in names {
         let mut client = connect(cluster, name);
         eventually("a count", || client.call(&["DBSIZE"]).ok().filter(|it| !it.is_error()));
     }
@@ -139,7 +141,7 @@ fn a_tagged_pattern_is_answered_by_the_one_node_that_has_its_slot() {
     let key = "{1}:job";
     assert_eq!(call(&mut cluster.client("us-east"), &format!("SET {key} 1")), Reply::OK);
     let mut other = connect(&cluster, "eu-1");
-    await_settled(&cluster);
+    await_settled(&cluster, &NAMES);
     let found = |client: &mut Client, pattern: &str| {
         let listed = items(call(client, &format!("KEYS {pattern}"))).len();
         let scanned = scan(client, pattern).len();
@@ -168,24 +170,36 @@ fn neighbours_share_the_slots_of_a_paused_node_and_give_them_back() {
 }
 
 #[test]
-fn the_nodes_answers_about_all_keys_add_up() {
-    let (cluster, mut client, _) = start();
+fn the_nodes_answers_about_all_keys_add_up_with_or_without_a_dead_node() {
+    let (cluster, mut client, homes) = start();
     let mut plain = cluster.client("us-east");
     let all = BTreeSet::from_iter((0..100).map(|number| format!("key:{number}")));
     all.iter().for_each(|key| plain.queue(&["SET", key, "1"]));
     plain.flush().unwrap();
     all.iter().for_each(|_| assert_eq!(plain.receive().unwrap(), Reply::OK));
-    await_settled(&cluster);
-    let (mut scanned, mut listed, mut counted) = (Vec::new(), Vec::new(), 0);
-    for name in ["eu-0", "eu-1", "eu-2"] {
-        let client = &mut connect(&cluster, name);
-        scanned.extend(scan(client, "*"));
-        listed.extend(items(call(client, "KEYS *")).iter().map(text));
-        let Reply::Integer(count) = call(client, "DBSIZE") else { panic!("no count") };
-        counted += count;
-    }
-    assert_eq!([scanned.len(), listed.len(), counted as usize], [all.len(); 3]);
-    assert_eq!([scanned, listed].map(BTreeSet::from_iter), [all.clone(), all.clone()]);
+    let assert_add_up = |names: &[&str]| {
+        await_settled(&cluster, names);
+        let (mut scanned, mut listed, mut counted) = (Vec::new(), Vec::new(), 0);
+        for name in names {
+            let client = &mut connect(&cluster, name);
+            scanned.extend(scan(client, "*"));
+            listed.extend(items(call(client, "KEYS *")).iter().map(text));
+            let Reply::Integer(count) = call(client, "DBSIZE") else { panic!("no count") };
+            counted += count;
+        }
+        assert_eq!([scanned.len(), listed.len(), counted as usize], [all.len(); 3]);
+        assert_eq!([scanned, listed].map(BTreeSet::from_iter), [all.clone(), all.clone()]);
+    };
+    assert_add_up(&NAMES);
+
+    let mut stand_in = connect(&cluster, "eu-2");
+    let cursor = scan_once(&mut stand_in, "0", "*", &mut Vec::new());
+    cluster.kill("eu-1").unwrap();
+    let shared = [(0, homes[0].1), (5462, homes[2].1), (8193, homes[0].1), homes[2]];
+    await_slots(&mut client, &shared);
+    await_slots(&mut stand_in, &shared);
+    assert_add_up(&["eu-0", "eu-2"]);
+    assert!(call(&mut stand_in, &format!("SCAN {cursor}")).is_error());
 
     let Reply::Integer(own) = call(&mut client, "DBSIZE") else { panic!("no count") };
     assert_eq!(call(&mut client, "FLUSHALL"), Reply::OK);
@@ -194,9 +208,9 @@ fn the_nodes_answers_about_all_keys_add_up() {
 
 /// A client that learnt of the masters during the outage would leave out the shard of eu-1.
 #[test]
-fn commands_about_all_keys_are_refused_while_a_node_is_away_and_just_after() {
+fn commands_about_all_keys_are_refused_just_after_a_node_fails_or_returns() {
     let (cluster, mut client, homes) = start();
-    await_settled(&cluster);
+    await_settled(&cluster, &NAMES);
     let mut plain = cluster.client("us-east");
     assert_eq!(call(&mut plain, &format!("SET {} 1", KEYS[0])), Reply::OK);
     let assert_refused = |client: &mut Client| {

@@ -14,7 +14,7 @@ use crate::shards::Shards;
 use crate::share::{Share, slot_of_pattern};
 use crate::topology::Topology;
 
-const UNSETTLED: &str = "ERR a node of this region is away or has just come back, so the masters' \
+const UNSETTLED: &str = "ERR a node of this region has just failed or come back, so the masters' \
     answers may not add up; try again later, or send this to any node's plain address";
 
 pub struct Call<'a> {
@@ -38,7 +38,8 @@ impl Call<'_> {
     /// Absent on the plain address.
     pub fn share(&self, command: &DataCommand) -> Result<Option<Share<'_>>, Reply> {
         let Some(topology) = self.topology() else { return Ok(None) };
-        if !topology.is_settled(self.now) {
+        // While nodes and clients disagree on who stands in, the sum could leave out a whole shard.
+        if !self.shards.iter().all(|shard| shard.home().is_settled(self.now)) {
             return Err(Reply::error(UNSETTLED));
         }
         let shards = match slot_of_pattern(command.args()) {

@@ -173,7 +173,7 @@ impl Pipeline {
         // A pop that has parked would lose its place in line.
         let may_go = command.plan().may_be_redirected() && command.parked_at().is_none();
         let is_behind_one = self.redirects.is_behind_one(shard, command.waiting_since());
-        if may_go && shards.get(shard).has_better_home() {
+        if may_go && shards.get(shard).home().is_better() {
             // An earlier write may yet fail, and this command must then be refused with it.
             if !is_behind_one && !self.writes.is_idle() {
                 return Err(Wait::Results);

@@ -6,6 +6,7 @@
 //! ```text
 //! shard       chooses one shard's replica, and moves to another when that fails
 //! link        one connection to a replica, with its failure detector
+//! home        the replica to which cluster clients are sent, and its health
 //! reads       the reads that are on their way
 //! session     numbered batches of ops, each of which the shard applies exactly once
 //!   window      backpressure: how much may be in flight
@@ -18,6 +19,7 @@
 
 mod deliveries;
 mod grants;
+mod home;
 mod link;
 mod reads;
 mod round;
@@ -38,11 +40,12 @@ use wire::{Read, Request, Response, Time};
 use crate::config::Config;
 use crate::event::{Event, ReplicaId};
 pub use grants::COPY_LIFE;
+pub use home::Health;
 use link::Outbox;
 use round::Rounds;
 use session::Session;
 pub use session::Write;
-pub use shard::{Health, Shard};
+pub use shard::Shard;
 pub use ticket::{Answer, Completion, Handle, ShardResult, Ticket};
 
 pub struct Shards {
@@ -83,7 +86,7 @@ impl Shards {
         }
     }
 
-    /// From now on, keeps each shard's [`Shard::home_health`] fresh, at the cost of some pings.
+    /// From now on, keeps the health of each shard's home fresh, at the cost of some pings.
     pub fn watch_homes(&mut self) {
         self.shards.iter_mut().for_each(Shard::watch_home);
     }

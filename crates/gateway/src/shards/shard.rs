@@ -9,6 +9,7 @@ use bytes::Bytes;
 use cluster::{Lane, ShardId};
 use wire::{OpId, Read, ReceiptId, Request, Reserve, Response, Time};
 
+use super::home::Home;
 use super::link::{Link, Outbox};
 use super::reads::Reads;
 use super::session::{Session, Write};
@@ -41,25 +42,6 @@ enum Reservation {
     Spoilt(usize),
     /// The run is being gathered, and will be ordered at this time.
     Running(usize, Time),
-}
-
-/// What a replica is good for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Health {
-    Absent,
-    Readable,
-    Writable,
-}
-
-/// The replica to which this region's cluster clients are sent.
-#[derive(Default)]
-struct Home {
-    link: Option<usize>,
-    /// This node has a replica too, so a client gains nothing by going there.
-    is_hosted_here: bool,
-    is_watched: bool,
-    /// When its health last rose while it was watched.
-    recovered: Option<Duration>,
 }
 
 pub struct Shard {
@@ -106,35 +88,17 @@ impl Shard {
     }
 
     pub fn set_home(&mut self, lane: Option<Lane>, is_hosted_here: bool) {
-        self.home = Home { link: lane.map(|lane| self.link_of(lane)), is_hosted_here, ..self.home };
+        self.home.place(lane.map(|lane| self.link_of(lane)), is_hosted_here);
     }
 
     pub fn watch_home(&mut self) {
-        self.home.is_watched = true;
+        self.home.watch();
     }
 
     // What a pipeline may ask.
 
-    pub fn home_health(&self) -> Health {
-        match self.home.link.map(|link| &self.links[link]) {
-            Some(link) if link.status().leaving => Health::Absent,
-            Some(link) if link.takes_writes() => Health::Writable,
-            Some(link) if link.takes_reads() => Health::Readable,
-            _ => Health::Absent,
-        }
-    }
-
-    pub fn is_hosted_here(&self) -> bool {
-        self.home.is_hosted_here
-    }
-
-    pub fn home_recovered(&self) -> Option<Duration> {
-        self.home.recovered
-    }
-
-    /// Whether a cluster client would be served better by another node.
-    pub fn has_better_home(&self) -> bool {
-        !self.home.is_hosted_here && self.home_health() == Health::Writable
+    pub fn home(&self) -> &Home {
+        &self.home
     }
 
     /// Whether some replica takes this gateway's writes.
@@ -299,11 +263,7 @@ impl Shard {
             return;
         }
         let term = self.links[link].status().term;
-        let health = self.home.is_watched.then(|| self.home_health());
         self.links[link].hear(now, &response);
-        if health.is_some_and(|before| self.home_health() > before) {
-            self.home.recovered = Some(now);
-        }
         self.must_resend |= self.write_link == Some(link) && self.links[link].status().term != term;
         match response {
             Response::Answer(wire::Answer { id, stamp, valid_until, reply }) => {
@@ -357,6 +317,7 @@ impl Shard {
     /// Dials what is needed and chooses the write link. If the session had to be attached anew,
     /// returns the tickets of its unanswered ops, and the caller must then call [`Shard::resend`].
     pub fn steer(&mut self, now: Duration, outbox: &mut Outbox) -> Option<Vec<Ticket>> {
+        self.home.review(now, &self.links);
         self.dial(now, outbox);
         self.reads.retry(&mut self.links, outbox);
         let open = (0..self.links.len()).filter(|&link| self.links[link].takes_writes());
@@ -435,7 +396,7 @@ impl Shard {
             // Its next status is awaited, and will never come if its machine has lost power.
             Some(QUIET_FOR_STATUS)
         } else {
-            (self.home.is_watched && self.home.link == Some(link)).then_some(QUIET_FOR_HOME)
+            self.home.is_watched_at(link).then_some(QUIET_FOR_HOME)
         }
     }
 
@@ -449,7 +410,7 @@ impl Shard {
 
     /// Whether the link is connected even when it has nothing to do.
     fn is_kept(&self, link: usize) -> bool {
-        link == 0 || self.home.link == Some(link)
+        link == 0 || self.home.is_at(link)
     }
 
     fn attach(&mut self, link: usize, outbox: &mut Outbox) {
