@@ -66,3 +66,19 @@ not covered, except by raising `commit_margin`.
 
 A far replica now costs everyone: the last row was 111 / 142 / 142 / 337 with the [earlier head start](slow-lanes.md), which
 only a far replica had. That is the price of local reads in the far region.
+
+## Covering jitter
+
+On 16 VMs, 15% of Zipf reads waited, for 3.7 ms on average, and a fixed margin that suits a quiet machine cannot suit those. So while a
+replica has contended reads, its margin grows whenever one of its envelopes is overdue. A feedback loop must beat doing without it. These are
+from the ordering simulator, over 20 s, with contended reads in every region:
+
+| Jitter each way, up to | Share of the time in which a hot key's read waits: fixed; growing | That wait's p99, ms | Write p99 in us-east, ms |
+|---|---|---|---|
+| 0 or 3 ms | 0; 0 | 0; 0 | 118; 118 |
+| 10 ms | 66%; 1.9% | 8.1; 0.9 | 129; 134 |
+| 20 ms | 85%; 2.6% | 23; 11 | 148; 154 |
+| 50 ms | 88%; 30% | 69; 67 | 206; 214 |
+
+Our first idea was for a replica to react to any late envelope. But us-east's envelopes are late only as seen from ap, and only us-east can
+stamp them further ahead. So each replica watches how long its own take to be saved, which crosses two links and a disk just the same.

@@ -70,6 +70,14 @@ fn far_replicas_keep_contended_reads_from_waiting() {
 }
 
 #[test]
+fn the_margin_grows_until_jitter_seldom_delays_a_contended_read() {
+    let outcome =
+        Experiment { length: ms(8000), ..contended(Trouble::Jitter(ms(10))) }.run().unwrap();
+    assert_eq!(percentile(&outcome.final_lags, 90.0), Some(ms(0)));
+    assert!(percentile(&outcome.replies[0], 99.0).unwrap() < ms(140));
+}
+
+#[test]
 fn their_longer_head_start_keeps_a_failover_under_350_ms() {
     for trouble in (0..4).flat_map(|region| [Trouble::Kill(region), Trouble::Cut(region)]) {
         let slowest = contended(trouble).run().unwrap().slowest();

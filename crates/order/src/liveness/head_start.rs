@@ -6,12 +6,13 @@
 //! does not wait for the horizon. A wrong head start costs time, and never safety.
 //!
 //! The head start follows from the RTTs, and each RTT is the least of the last second or two, so
-//! neither load nor a brief stall inflates it.
+//! neither load nor a brief stall inflates it. Only while reads meet writes does it cover jitter.
 
 use std::time::Duration;
 
+use super::jitter_margin::JitterMargin;
 use crate::order::Order;
-use crate::{Config, MAX_REPLICAS, Now};
+use crate::{Config, MAX_REPLICAS, Now, nanos};
 
 /// Where saving an envelope takes less than this, the margin shrinks in proportion.
 const FULL_MARGIN_FROM: Duration = Duration::from_millis(50);
@@ -28,6 +29,7 @@ pub(crate) struct HeadStart {
     length: Duration,
     outlasts_heartbeat: bool,
     contended_until: Duration,
+    jitter_margin: JitterMargin,
 }
 
 impl HeadStart {
@@ -52,7 +54,9 @@ impl HeadStart {
             false => Duration::ZERO,
         };
         let share = saved.min(FULL_MARGIN_FROM).div_duration_f64(FULL_MARGIN_FROM);
-        let margin = config.commit_margin.mul_f64(share);
+        let overdue = has_contended_reads.then(|| overdue(order, delays, saved)).flatten();
+        let jitter = self.jitter_margin.review(order.now.mono, overdue.unwrap_or_default());
+        let margin = (config.commit_margin + jitter).mul_f64(share);
         self.length = (saved.max(promise_life) + margin).min(config.max_head_start);
     }
 }
@@ -67,6 +71,15 @@ impl Order {
     pub fn head_start(&self) -> Duration {
         self.head_start.length
     }
+}
+
+/// By how much my oldest unsaved envelope is too late for every replica to learn of it in time.
+/// That takes `saved` in all, and I may be among the first to learn.
+fn overdue(order: &Order, delays: &Delays, saved: Duration) -> Option<Duration> {
+    let me = order.config.me;
+    let my_lead = saved.saturating_sub(known_saved_at(&order.config, delays, me, me)?);
+    let last_learns_at = order.cluster_time(order.now) + nanos(my_lead);
+    last_learns_at.checked_sub(order.oldest_unsaved_time()?).map(Duration::from_nanos)
 }
 
 /// How long it takes until every replica knows that one of my envelopes is saved.

@@ -13,6 +13,7 @@ pub mod failure_detector;
 pub mod fetch_server;
 pub mod head_start;
 pub mod heartbeat_timer;
+pub mod jitter_margin;
 pub mod link_stats;
 mod network;
 pub mod pace;

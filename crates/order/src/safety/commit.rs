@@ -75,6 +75,12 @@ impl Order {
         self.lanes.iter().map(|lane| lane.unapplied_bytes).sum()
     }
 
+    /// The time of my first envelope that I do not know to be saved.
+    pub(crate) fn oldest_unsaved_time(&self) -> Option<Time> {
+        let (lane, saved) = (&self.lanes[self.config.me], self.progress.saved[self.config.me]);
+        lane.after(saved.max(lane.cursor)).next().map(|envelope| envelope.time)
+    }
+
     fn next_unapplied(&self) -> Option<&Envelope> {
         let fronts = self.lanes.iter().filter_map(|lane| lane.next_unapplied());
         fronts.min_by_key(|envelope| (envelope.time, envelope.lane))
