@@ -9,6 +9,7 @@ use wire::{Found, Question, Watch};
 
 use crate::commands::clients::Summary;
 use crate::commands::{self, Action, Attempt, Call, STRANGER_LIMITS};
+use crate::config::Config;
 use crate::connection::{Fate, Input, Login, Output, PasswordCheck, Popped, Profile, late_after};
 use crate::event::Event;
 use crate::latency::Kind;
@@ -84,11 +85,11 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(now: Duration, profile: Profile, max_output_bytes: usize) -> Client {
+    pub fn new(now: Duration, profile: Profile, config: &Config) -> Client {
         let policy =
             Policy { follows_redirects: profile.entrance.is_cluster(), ..Policy::default() };
         Client {
-            pipeline: Pipeline::new(profile.id, policy, max_output_bytes),
+            pipeline: Pipeline::new(profile.id, policy, config),
             profile,
             input: Input::new(now),
             output: Output::default(),
@@ -162,6 +163,7 @@ impl Client {
             shared.events.push_back(Event::Resume(id));
         }
         self.review_abort(now);
+        self.review_redirects(now);
         let mut timeout = self.pipeline.next_timeout(now).min(self.login_deadline());
         timeout = timeout.min(self.pending_leave().unwrap_or(timeout));
         if self.must_be_dropped(now, &shared.server) {
@@ -192,6 +194,7 @@ impl Client {
             self.input.note_unwatched(now);
         }
         self.review_abort(looked);
+        self.review_redirects(now);
     }
 
     pub fn confirm_delivery(&mut self, position: u64, shards: &mut Shards) {
@@ -566,6 +569,12 @@ impl Client {
     fn review_abort(&mut self, now: Duration) {
         if self.pipeline.is_aborting() {
             self.pipeline.review_abort(now, &self.traffic(now));
+        }
+    }
+
+    fn review_redirects(&mut self, now: Duration) {
+        if self.pipeline.has_untold_redirects() {
+            self.pipeline.review_redirects(now, &self.traffic(now));
         }
     }
 

@@ -35,6 +35,33 @@ pub struct Config {
     /// Limits that the node and the replicas enforce. They are here for `CONFIG GET`.
     pub max_clients: usize,
     pub max_memory: usize,
+    pub rules: Rules,
+}
+
+/// The rules that the simulator takes out, one at a time, to show that it would notice.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Rule {
+    /// Nothing of its shard is served behind a redirected command.
+    RedirectsStick,
+    /// A redirect becomes a refusal if an earlier write to its slot fails before the reply is due.
+    FailuresStopRedirects,
+}
+
+/// The rules in force. Without the feature `mutations`, that is all of them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Rules {
+    without: Option<Rule>,
+}
+
+impl Rules {
+    #[cfg(feature = "mutations")]
+    pub fn without(rule: Option<Rule>) -> Rules {
+        Rules { without: rule }
+    }
+
+    pub(crate) fn keeps(self, rule: Rule) -> bool {
+        !cfg!(feature = "mutations") || self.without != Some(rule)
+    }
 }
 
 impl Config {
@@ -56,6 +83,7 @@ impl Config {
             busy_tick: Duration::from_millis(10),
             max_clients: 0,
             max_memory: 0,
+            rules: Rules::default(),
         }
     }
 

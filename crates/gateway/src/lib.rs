@@ -45,7 +45,7 @@ pub use client::ReadLocal;
 use client::{Client, Served, Shared};
 use commands::clients::{self, Intervention};
 pub use commands::{Attempt, Description, catalog};
-pub use config::Config;
+pub use config::{Config, Rule, Rules};
 pub use connection::Verdict;
 use connection::{PasswordCheck, Profile};
 pub use event::{ClientId, Entrance, Event, ReplicaId};
@@ -109,7 +109,7 @@ impl Gateway {
         stats.clients += 1;
         let id = stats.connections;
         let profile = Profile::new(now, id, peer, entrance, config.requires_login);
-        let mut client = Box::new(Client::new(now, profile, config.max_output_bytes));
+        let mut client = Box::new(Client::new(now, profile, config));
         if self.is_leaving {
             client.dismiss(now, true);
         }
@@ -278,10 +278,11 @@ impl Gateway {
 
     // The node.
 
-    /// Replaces the nodes to which cluster clients are sent.
-    pub fn set_directory(&mut self, directory: Option<cluster::Directory>) {
-        self.shared.shards.set_homes(directory.as_ref());
-        self.shared.server.config.directory = directory;
+    /// Replaces the nodes to which cluster clients are sent. A directory cannot be taken away, since
+    /// the cluster address stays open until the node restarts.
+    pub fn set_directory(&mut self, directory: cluster::Directory) {
+        self.shared.shards.set_homes(Some(&directory));
+        self.shared.server.config.directory = Some(directory);
     }
 
     /// Answers the pipelines that have begun, takes no new ones, and closes each connection.

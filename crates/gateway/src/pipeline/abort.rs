@@ -10,6 +10,7 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 
 use super::failure::Failure;
+use super::report::{Report, Traffic};
 use crate::plan::Change;
 
 /// Silence that counts as the end of a pipeline.
@@ -19,21 +20,6 @@ pub const PAUSE: Duration = Duration::from_millis(20);
 pub const HOLD_ERROR_FOR: Duration = Duration::from_millis(40);
 const OUTLAST_ERROR_BY: Duration = Duration::from_secs(1);
 
-/// What the connection's byte streams show about where a pipeline ends.
-#[derive(Clone, Copy)]
-pub struct Traffic {
-    /// Nothing has come for a [`PAUSE`], and everything before that has been parsed.
-    pub has_paused: bool,
-    /// Some input has been received but not parsed.
-    pub has_unparsed: bool,
-    /// Input may have been waiting, in the node or in the socket, because the node was not taking it.
-    pub has_backlog: bool,
-    pub is_in_transaction: bool,
-    /// Bytes of output so far, and bytes that wait to be written.
-    pub written: u64,
-    pub unwritten: u64,
-}
-
 /// A set of hash slots, in which `None` stands for all of them.
 #[derive(Default)]
 struct Slots(FxHashSet<Option<u16>>);
@@ -42,17 +28,6 @@ impl Slots {
     fn overlaps(&self, slot: Option<u16>) -> bool {
         self.0.contains(&slot) || self.0.contains(&None) || slot.is_none() && !self.0.is_empty()
     }
-}
-
-/// How far the error that caused the abort has got.
-#[derive(Clone, Copy)]
-enum Report {
-    Queued,
-    /// It is in the output, before this position.
-    InOutput(u64),
-    Written {
-        at: Duration,
-    },
 }
 
 pub struct Abort {
@@ -65,6 +40,7 @@ pub struct Abort {
     last: u64,
     /// The last command that failed for a reason of its own, and not because of this abort.
     cause: u64,
+    /// How far the error of that command has got.
     report: Report,
     /// Once the pipeline has ended, the number of the first command that is not affected.
     end: Option<u64>,
@@ -126,14 +102,8 @@ impl Abort {
 
     /// Looks for the end of the pipeline. Returns whether no queued command is affected any more.
     pub fn review(&mut self, now: Duration, traffic: &Traffic, head: u64, tail: u64) -> bool {
-        if matches!(self.report, Report::Queued) && self.cause < head {
-            self.report = Report::InOutput(traffic.written + traffic.unwritten);
-        }
-        // An error that is still in the output has not left, since the node may be about to freeze.
-        if matches!(self.report, Report::InOutput(end) if traffic.written >= end) {
-            self.report = Report::Written { at: now };
-        }
-        if self.is_strict || !matches!(self.report, Report::Written { .. }) {
+        self.report.advance(now, traffic, self.cause < head);
+        if self.is_strict || self.report.written_at().is_none() {
             return false;
         }
         // A client that is in the middle of a command, or is not taking its replies, may be sending

@@ -19,6 +19,7 @@ use super::command::{ANSWER_WITHIN, CLAIM, Command, Parts, Stage};
 use super::failure::Failure;
 use super::pacing::Pacer;
 use super::write_order::Need;
+use crate::config::Rule;
 use crate::plan::Work;
 use crate::shards::{Handle, Shards, Ticket, Write};
 
@@ -151,7 +152,7 @@ impl Pipeline {
     ) -> Result<(), Wait> {
         let number = self.queue.cursor();
         let failure = self.reason_to_refuse(now, shards);
-        match failure.map_or_else(|| self.reason_to_redirect(now, shards), |it| Ok(Some(it)))? {
+        match failure.or_else(|| self.reason_to_redirect(shards)) {
             Some(failure) => self.fail(now, number, failure, shards),
             None if self.queue.at(number).plan().is_write() || !self.writes.is_idle() => {
                 self.send_logged(now, shards, pacer)?;
@@ -162,30 +163,27 @@ impl Pipeline {
     }
 
     /// Decides whether a cluster client must take its next command to another node.
-    fn reason_to_redirect(
-        &mut self,
-        now: Duration,
-        shards: &Shards,
-    ) -> Result<Option<Failure>, Wait> {
-        let command = self.queue.at(self.queue.cursor());
-        let shard = command.plan().work.only_shard(shards.map());
-        let Some(shard) = shard.filter(|_| self.policy.follows_redirects) else { return Ok(None) };
+    fn reason_to_redirect(&mut self, shards: &Shards) -> Option<Failure> {
+        if !self.policy.follows_redirects {
+            return None;
+        }
+        let number = self.queue.cursor();
+        let command = self.queue.at(number);
+        let work = &command.plan().work;
         // A pop that has parked would lose its place in line.
         let may_go = command.plan().may_be_redirected() && command.parked_at().is_none();
-        let is_behind_one = self.redirects.is_behind_one(shard, command.waiting_since());
-        if may_go && shards.get(shard).home().is_better() {
-            // An earlier write may yet fail, and this command must then be refused with it.
-            if !is_behind_one && !self.writes.is_idle() {
-                return Err(Wait::Results);
-            }
-            self.redirects.note(now, shard);
-            return Ok(Some(Failure::Moved));
+        if let Some(shard) = work.only_shard(shards.map())
+            && may_go
+            && shards.get(shard).home().is_better()
+        {
+            self.redirects.note(shard, number);
+            return Some(Failure::Moved);
         }
-        Ok(match is_behind_one {
-            true if may_go => Some(Failure::Moved),
-            true if command.plan().is_write() => Some(Failure::BehindFailedWrite),
-            _ => None,
-        })
+        let is_behind =
+            |shard| self.redirects.has_one_ahead(shard, number, command.waiting_since());
+        let must_stop =
+            work.shards(shards.map()).any(is_behind) && self.rules.keeps(Rule::RedirectsStick);
+        must_stop.then_some(Failure::BehindRedirect)
     }
 
     fn read_template(&self, floor: Time, wants_validity: bool) -> Read {

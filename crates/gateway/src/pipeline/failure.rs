@@ -13,6 +13,8 @@ pub enum Failure {
     BehindFailedWrite,
     /// An earlier write of a strict pipeline failed.
     BehindStrictWrite,
+    /// An earlier command of the pipeline to the same shard was redirected, and this one cannot be.
+    BehindRedirect,
     /// A strict pipeline did not get as far as this command in time.
     OutOfTime,
     /// A `WB.ONCE` has waited for as long as ids are remembered.
@@ -73,6 +75,9 @@ impl Failure {
             }
             Failure::BehindStrictWrite => {
                 "not applied: an earlier write failed; send WB.WRITES STRICT to go on"
+            }
+            Failure::BehindRedirect => {
+                "not applied: it would have passed a command to the same shard that got MOVED"
             }
             Failure::OutOfTime => {
                 "not applied: this strict pipeline ran out of time; each change of shard takes a \

@@ -11,6 +11,7 @@
 //! write_order  writes that span shards
 //! abort        what follows a failed write
 //! redirects    what follows a `MOVED`
+//! report       when such an error has left for its client
 //! pacing       writes that were held through an outage
 //! failure      the errors
 //! ```
@@ -23,6 +24,7 @@ mod pacing;
 mod queue;
 mod read_order;
 mod redirects;
+mod report;
 mod write_order;
 
 use std::collections::VecDeque;
@@ -33,11 +35,12 @@ use keyspace::limits::REPLY_BYTES_MAX;
 use resp::Reply;
 use wire::Time;
 
+use crate::config::{Config, Rule, Rules};
 use crate::event::ClientId;
 use crate::plan::{Plan, Work};
 use crate::shards::{Handle, ShardResult, Shards, Ticket};
+pub use abort::PAUSE;
 use abort::{Abort, HOLD_ERROR_FOR};
-pub use abort::{PAUSE, Traffic};
 use command::{ANSWER_WITHIN, CLAIM};
 pub use command::{Arrival, Command, Interruption, Parts, Stage};
 pub use dispatch::Wait;
@@ -47,6 +50,7 @@ use pacing::Quota;
 use queue::Queue;
 use read_order::{Positions, ReadOrder};
 use redirects::Redirects;
+pub use report::Traffic;
 use write_order::WriteOrder;
 
 /// No more is parsed while this much is unanswered.
@@ -72,6 +76,7 @@ pub struct Policy {
 pub struct Pipeline {
     client: ClientId,
     policy: Policy,
+    rules: Rules,
     /// The most memory that replies may hold while they wait for an earlier one.
     max_reply_bytes: usize,
     queue: Queue,
@@ -96,11 +101,12 @@ pub struct Pipeline {
 }
 
 impl Pipeline {
-    pub fn new(client: ClientId, policy: Policy, max_reply_bytes: usize) -> Pipeline {
+    pub fn new(client: ClientId, policy: Policy, config: &Config) -> Pipeline {
         Pipeline {
             client,
             policy,
-            max_reply_bytes,
+            rules: config.rules,
+            max_reply_bytes: config.max_output_bytes,
             queue: Queue::default(),
             reads: ReadOrder::default(),
             writes: WriteOrder::default(),
@@ -278,6 +284,10 @@ impl Pipeline {
         let Some(command) = self.queue.get(head) else { return false };
         match command.stage() {
             Stage::Read(_) => !self.repeat_if_outdated(now, shards),
+            Stage::Failed { failure: Failure::Moved, .. } => {
+                self.reconsider_redirect(now, shards);
+                !self.holds_error_back(now, traffic)
+            }
             Stage::Failed { .. } => !self.holds_error_back(now, traffic),
             Stage::Void => {
                 self.resolve_void(now, shards);
@@ -321,6 +331,15 @@ impl Pipeline {
     pub fn review_abort(&mut self, now: Duration, traffic: &Traffic) {
         let Positions { head, tail, .. } = self.positions();
         self.abort.take_if(|abort| abort.review(now, traffic, head, tail));
+    }
+
+    /// Notes which `MOVED` replies have left.
+    pub fn review_redirects(&mut self, now: Duration, traffic: &Traffic) {
+        self.redirects.review(now, traffic, self.queue.head());
+    }
+
+    pub fn has_untold_redirects(&self) -> bool {
+        self.redirects.has_untold()
     }
 
     pub fn is_aborting(&self) -> bool {
@@ -454,6 +473,19 @@ impl Pipeline {
                 Some(abort) => abort.note_failure(now, number, change, failure),
                 None => self.abort = Some(Box::new(Abort::new(number, change, failure, is_strict))),
             }
+        }
+    }
+
+    /// Refuses the redirected write at the head after all, if one before it has failed since. Its
+    /// repeat at the other node would leave a hole in the pipeline.
+    fn reconsider_redirect(&mut self, now: Duration, shards: &mut Shards) {
+        let head = self.queue.head();
+        if let Some(abort) = &self.abort
+            && let Some(change) = &self.queue.at(head).plan().change
+            && let Some(failure) = abort.stops(head, change)
+            && self.rules.keeps(Rule::FailuresStopRedirects)
+        {
+            self.fail(now, head, failure, shards);
         }
     }
 

@@ -2,29 +2,59 @@
 //!
 //! A client repeats a command that got `MOVED` at the other node. If this node served a later command
 //! of the same pipeline itself, that one would take effect first. So once a shard's command is
-//! redirected, those behind it are too, even if the other node has failed in between.
+//! redirected, those behind it are redirected too, or refused if they cannot be.
 
 use std::time::Duration;
 
 use cluster::ShardId;
 use rustc_hash::FxHashMap;
 
-/// Commands that arrive this soon after a redirected one count as part of its pipeline.
+use super::report::{Report, Traffic};
+
+/// Commands that arrive before a `MOVED` has left, or this soon after, count as part of its pipeline.
 const PIPELINE_LASTS: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Redirects {
-    /// When each shard's home was last found fit to redirect to.
-    last: FxHashMap<ShardId, Duration>,
+    untold: FxHashMap<ShardId, Untold>,
+    /// By shard, when the last `MOVED` left.
+    told: FxHashMap<ShardId, Duration>,
+}
+
+/// The numbers of a shard's first and last redirected command, while the last one's reply has not left.
+struct Untold {
+    first: u64,
+    last: u64,
+    report: Report,
 }
 
 impl Redirects {
-    pub fn note(&mut self, now: Duration, shard: ShardId) {
-        self.last.insert(shard, now);
+    /// The command with this number has been redirected. One that came back void can be redirected
+    /// after a later one.
+    pub fn note(&mut self, shard: ShardId, number: u64) {
+        let known = self.untold.get(&shard);
+        let first = known.map_or(number, |known| known.first.min(number));
+        let last = known.map_or(number, |known| known.last.max(number));
+        self.untold.insert(shard, Untold { first, last, report: Report::Queued });
     }
 
-    /// Whether a command that may have arrived as early as this is behind a redirected one.
-    pub fn is_behind_one(&self, shard: ShardId, arrived: Duration) -> bool {
-        self.last.get(&shard).is_some_and(|&last| arrived < last + PIPELINE_LASTS)
+    pub fn has_untold(&self) -> bool {
+        !self.untold.is_empty()
+    }
+
+    /// Notes which replies have left. The commands below `head` have theirs in the output.
+    pub fn review(&mut self, now: Duration, traffic: &Traffic, head: u64) {
+        self.untold.retain(|&shard, Untold { last, report, .. }| {
+            report.advance(now, traffic, *last < head);
+            self.told.extend(report.written_at().map(|at| (shard, at)));
+            report.written_at().is_none()
+        });
+    }
+
+    /// Whether a redirect for the shard is ahead of this command in its pipeline. `waiting_since` is
+    /// the earliest time at which the command may have arrived.
+    pub fn has_one_ahead(&self, shard: ShardId, number: u64, waiting_since: Duration) -> bool {
+        self.untold.get(&shard).is_some_and(|untold| untold.first < number)
+            || self.told.get(&shard).is_some_and(|&at| waiting_since < at + PIPELINE_LASTS)
     }
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use cluster::{Lane, NodeId, ShardId};
-use waybill_gateway::{ClientId, Config, Gateway, ReplicaId};
+use cluster::{Directory, Home, Lane, Listing, NodeId, ShardId};
+use waybill_gateway::{ClientId, Config, Entrance, Gateway, ReplicaId};
 use wire::{OpId, Outcome, Outcomes, Request, Response, Status, Submit};
 
 /// In shards 0 and 1 of two.
@@ -34,7 +34,27 @@ impl Rig {
 
     pub fn on_machine(index: usize, generation: u32, start: u8) -> Rig {
         let config = Config::new(NodeId(index), "node".into(), vec![vec![Lane(0), Lane(1)]; 2]);
-        let gateway = Gateway::new(Config { generation, start, ..config }, 1);
+        Rig::with(Config { generation, start, ..config })
+    }
+
+    /// It has a cluster address. It hosts shard 1, and shard 0's home is at `home:6380`.
+    pub fn in_cluster() -> Rig {
+        let listing = |name: &str| Listing {
+            name: name.into(),
+            address: format!("{name}:6380").try_into().unwrap(),
+        };
+        let directory = Directory {
+            nodes: vec![listing("home"), listing("node")],
+            me: 1,
+            homes: [0, 1].map(|node| Some(Home { node, lane: Lane(0) })).into(),
+            hosted: vec![ShardId(1)],
+        };
+        let config = Config::new(NodeId(0), "node".into(), vec![vec![Lane(0), Lane(1)]; 2]);
+        Rig::with(Config { directory: Some(directory), ..config })
+    }
+
+    fn with(config: Config) -> Rig {
+        let gateway = Gateway::new(config, 1);
         let mut rig = Rig { gateway, now: Duration::ZERO, submits: Vec::new() };
         NEAR.into_iter().for_each(|replica| rig.open(replica, Duration::ZERO));
         rig.requests();
@@ -54,11 +74,11 @@ impl Rig {
     }
 
     pub fn client(&mut self) -> ClientId {
-        self.gateway.handle_connect(
-            self.now,
-            ([127, 0, 0, 1], 1).into(),
-            waybill_gateway::Entrance::Plain,
-        )
+        self.client_at(Entrance::Plain)
+    }
+
+    pub fn client_at(&mut self, entrance: Entrance) -> ClientId {
+        self.gateway.handle_connect(self.now, ([127, 0, 0, 1], 1).into(), entrance)
     }
 
     pub fn increment(&mut self, client: ClientId, key: &str) {

@@ -2,13 +2,15 @@
 //!
 //! The key `bar` is in shard 0 and `foo` in shard 1. `s0` and `s1` are their nearest replicas, and `far`
 //! is shard 0's next nearest. After a deliberate change, run with `UPDATE_GOLDENFILES=1` and read the diff.
+//!
+//! A script that begins with `cluster` has a client of the cluster address, and `s0` is on another node.
 
 use std::error::Error;
 use std::fmt::Write;
 use std::time::Duration;
 
 use goldenscript::{Command, Context, Runner};
-use waybill_gateway::{ClientId, ReplicaId};
+use waybill_gateway::{ClientId, Entrance, ReplicaId};
 use wire::{
     Answer, Op, OpId, Outcome, Outcomes, Request, Reservation, Response, Submit, TimeBound,
     split_ops,
@@ -160,6 +162,10 @@ impl Runner for Story {
         };
         match (&command.name[..], &words[..]) {
             ("client", lines) => self.rig.send(self.client, &(lines.join("\r\n") + "\r\n")),
+            ("cluster", []) => {
+                self.rig = Rig::in_cluster();
+                self.client = self.rig.client_at(Entrance::Cluster);
+            }
             ("admin", [line]) => {
                 let admin = self.rig.client();
                 self.rig.send(admin, &format!("{line}\r\n"));

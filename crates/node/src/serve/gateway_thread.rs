@@ -222,7 +222,9 @@ impl GatewayThread {
                 let gateway = self.side.gateway_mut();
                 gateway.review_users(now, &unchanged);
                 gateway.set_stale_readers(settings::stale_readers(&identity.config));
-                gateway.set_directory(identity.config.directory(identity.me));
+                if let Some(directory) = identity.config.directory(identity.me) {
+                    gateway.set_directory(directory);
+                }
                 self.identity = Arc::from(identity);
                 *self.shared_identity.write().expect("no holder panics") = self.identity.clone();
                 self.links.set_identity(self.identity.clone());
