@@ -24,17 +24,34 @@ A client repeats a redirected command elsewhere, without telling its caller. Tha
 1. **The home fails between two commands.** The first is redirected and the second is served here, so the second runs first.
 2. **The home returns between two commands.** The first is served here and fails. The second is redirected and succeeds, which leaves a hole.
 
-For the second, a redirect waits until the connection's earlier writes are answered. For the first we considered:
+For the second, a redirect becomes a refusal if an earlier write to its slot has failed by the time its reply is due. Replies go in order, so
+nothing has to wait for that. For the first we considered:
 
 | | Why not |
 |---|---|
 | Redirect that shard for the rest of the connection's life | A client loops between a dead home and a neighbour that stands in for it. |
 | Close the connection | go-redis then repeats the whole pipeline, with the writes that were applied. |
 | Until the input pauses, as after a failed write | ioredis shares one connection, which never pauses. It also needs a timer. |
-| **For commands that arrive within 500 ms** | A client may be sent to a dead node for that long. |
+| For commands that arrive within 500 ms of the decision to redirect | We did this first. The `MOVED` can take longer than that to leave. |
+| **For commands that arrive until 500 ms after the `MOVED` has left** | Its shard's commands may be refused for that long. |
+
+Such a command is redirected if it can be and the home is well. Otherwise it gets `TRYAGAIN`. It used to get `MOVED` even towards a dead home.
+But each `MOVED` must start the 500 ms again, or a pipeline could straddle their end, and a busy client would then never be served. A refusal
+does not start them again, and a refused write already cuts its own pipeline short.
 
 Three kinds of command are never redirected. The other node would know nothing of a `WATCH`, so a redirected `EXEC` would run
 unguarded. Not every client knows where `WB.ONCE` has its key. And a strict pipeline's order holds only on one connection.
+
+## What the simulator found
+
+| How | What was wrong | The fix |
+|---|---|---|
+| 85 of the first 400 seeds | An `MGET` of several slots was served behind a redirected write to one of them, and missed it. Only commands for one slot were held back. | Every shard that a command touches counts. |
+| 1 of those 400 | A `MOVED` towards a failed home did not start the 500 ms again. They ran out in mid-pipeline, and a later command was served first. | Such a command is refused. |
+| A script | A `MOVED` that could not leave, because the client's socket was full, outlived the 500 ms. | The time runs from when the reply leaves. |
+| 1 seed, in a rolling restart | A redirect used to wait for all earlier writes, which held up everything behind it for a commit. Two or three such waits ran a pipeline out of time, and writes to a healthy shard got `TRYAGAIN`. | The redirect is reconsidered when its reply is due. |
+| 2 of those 400 | `READONLY` allowed stale reads on the cluster address. | It does nothing there. |
+| The garbage test | A reload that removed the node's cluster address stopped the node, if a `MOVED` was waiting to be written. | The node keeps its last directory, as it keeps the address open. |
 
 ## Commands that name no key
 

@@ -101,3 +101,34 @@ fn clients_notice_if_the_clock_is_read_before_the_request_arrives() {
 fn clients_notice_if_wall_clocks_are_trusted() {
     assert_clients_notice(|plan| plan.trusts_wall_clocks = true);
 }
+
+/// Demands a stormy seed that breaks the promise without the gateways' rule, and only then.
+fn assert_cluster_clients_notice(rule: gateway::Rule, promise: &str) {
+    let play = |seed, without| {
+        let alter = |plan: &mut Plan| {
+            plan.favour_redirects();
+            plan.gateway_without = without;
+        };
+        judge(&play_altered(seed, Some(Weather::Stormy), false, alter)?).map(drop)
+    };
+    let run = |seed| match play(seed, Some(rule)) {
+        Err(violation) if violation.promise == promise => Err(violation),
+        _ => Ok(()),
+    };
+    let (seed, violation) = sweep(0..2000, 2, run, drop).expect_err("no seed notices");
+    println!("seed {seed} breaks {violation}");
+    assert_eq!(play(seed, None), Ok(()), "seed {seed} fails regardless");
+}
+
+#[test]
+fn cluster_clients_notice_if_a_command_is_served_behind_a_redirect() {
+    assert_cluster_clients_notice(gateway::Rule::RedirectsStick, "redirects in order");
+}
+
+#[test]
+fn cluster_clients_notice_if_a_write_is_redirected_behind_one_that_fails() {
+    assert_cluster_clients_notice(
+        gateway::Rule::FailuresStopRedirects,
+        "redirects behind failures",
+    );
+}

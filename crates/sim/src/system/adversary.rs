@@ -159,6 +159,7 @@ pub fn play_altered(
         }
     }
     plan.reads_need_quorum = Dice::new(seed.rotate_left(32)).chance(0.1);
+    plan.routers = Dice::new(seed.rotate_left(16) ^ 1 << 63).pick(&[0, 0, 2, 4]);
     alter(&mut plan);
     let mut world = World::new(plan, dice.bits());
     if is_traced {
@@ -198,7 +199,17 @@ pub fn play_altered(
 }
 
 pub fn run(seed: u64, weather: Option<Weather>, is_traced: bool) -> Verdict<Tally> {
-    let verdict = std::panic::catch_unwind(|| judge::judge(&play(seed, weather, is_traced)?));
+    run_altered(seed, weather, is_traced, |_| {})
+}
+
+pub fn run_altered(
+    seed: u64,
+    weather: Option<Weather>,
+    is_traced: bool,
+    alter: fn(&mut Plan),
+) -> Verdict<Tally> {
+    let play = || play_altered(seed, weather, is_traced, alter);
+    let verdict = std::panic::catch_unwind(|| judge::judge(&play()?));
     verdict.unwrap_or_else(|_| Err(Violation { promise: "no panics", detail: "see above".into() }))
 }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use gateway::Entrance;
 use resp::Reply;
 
 use super::World;
@@ -36,11 +37,27 @@ pub struct ClientEnd {
 
 impl World {
     pub fn connect(&mut self, node: usize, reads: Reads, hold: Duration) -> ConnectionId {
+        self.open(node, Entrance::Plain, reads, hold)
+    }
+
+    pub fn connect_to_cluster(&mut self, node: usize, hold: Duration) -> ConnectionId {
+        self.open(node, Entrance::Cluster, Reads::Linearizable, hold)
+    }
+
+    fn open(
+        &mut self,
+        node: usize,
+        entrance: Entrance,
+        reads: Reads,
+        hold: Duration,
+    ) -> ConnectionId {
         let (id, boot) = (self.clients.len(), self.net.boots[node]);
-        self.net.trace(|| format!("c{id} connects to n{node}"));
+        self.net.trace(|| format!("c{id} connects to n{node}, {entrance:?}"));
         let connection = Connection {
             node,
             boot,
+            is_cluster: entrance == Entrance::Cluster,
+            opened: self.net.now,
             reads,
             hold,
             stopped_sending: None,
@@ -57,7 +74,7 @@ impl World {
             is_reading: true,
         });
         let address = SocketAddr::from(((id as u32).to_be_bytes(), 1));
-        self.send_up(id, Up::Connect(address), Duration::ZERO);
+        self.send_up(id, Up::Connect(address, entrance), Duration::ZERO);
         let settings = [
             self.net.dice.chance(0.3).then(|| "HELLO 3".into()),
             (reads == Reads::ReadOnly).then(|| "READONLY".into()),

@@ -7,6 +7,7 @@ use std::time::Instant;
 use anstream::println;
 use clap::Args;
 
+use super::Plan;
 use super::adversary::{self, Weather};
 use super::judge::Tally;
 use super::operator::{self, Deed};
@@ -27,6 +28,9 @@ pub struct Faults {
     /// [default: each seed chooses]
     #[arg(long, value_enum)]
     weather: Option<Weather>,
+    /// Give every seed cluster clients, and several nodes in each region
+    #[arg(long)]
+    redirects: bool,
     /// Go on after a seed fails, and list them all
     #[arg(long)]
     keep_going: bool,
@@ -40,7 +44,9 @@ impl Faults {
         let seeds = self.replay.map_or(self.from..self.from + self.seeds, |seed| seed..seed + 1);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let (began, mut total, mut broken) = (Instant::now(), Tally::default(), BTreeMap::new());
-        let run = |seed| match adversary::run(seed, self.weather, self.replay.is_some()) {
+        let alter: fn(&mut Plan) = if self.redirects { Plan::favour_redirects } else { |_| {} };
+        let is_traced = self.replay.is_some();
+        let run = |seed| match adversary::run_altered(seed, self.weather, is_traced, alter) {
             Err(violation) if self.keep_going => {
                 println!("seed {seed} breaks {violation}");
                 Ok(Err(violation.promise))

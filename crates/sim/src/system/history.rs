@@ -27,6 +27,15 @@ impl Call {
         self.answer.as_ref().filter(|(_, it)| it.code().is_none()).map(|(at, it)| (*at, it))
     }
 
+    /// When it got its answer, if ever.
+    pub fn answered(&self) -> Duration {
+        self.answer.as_ref().map_or(Duration::MAX, |(at, _)| *at)
+    }
+
+    pub fn is_redirected(&self) -> bool {
+        self.error_code() == Some("MOVED")
+    }
+
     pub fn error_code(&self) -> Option<&str> {
         self.answer.as_ref()?.1.code()
     }
@@ -44,6 +53,9 @@ pub struct Connection {
     pub node: usize,
     /// Which run of the node's program it reached.
     pub boot: u64,
+    /// It is to the node's cluster address.
+    pub is_cluster: bool,
+    pub opened: Duration,
     pub reads: Reads,
     pub hold: Duration,
     /// When it sent a FIN but went on reading.
@@ -76,7 +88,7 @@ pub struct History {
     pub pauses: Vec<(usize, Duration, Duration)>,
     /// Each node that was asked to leave, and when.
     pub leaves: Vec<(usize, Duration)>,
-    /// By shard and node, from when to when a replica was leaving or had no open lane.
+    /// By shard and node, from when to when a replica was down, was leaving or had no open lane.
     pub closures: BTreeMap<(usize, usize), Vec<(Duration, Duration)>>,
     /// Something went wrong on purpose, so errors are allowed.
     pub has_faults: bool,

@@ -11,6 +11,7 @@
 pub mod adversary;
 mod clients;
 pub mod command;
+mod directory;
 pub mod history;
 pub mod judge;
 mod network;

@@ -150,6 +150,9 @@ impl Node {
         let config = gateway::Config {
             generation: self.address as u32,
             start: net.boots[node] as u8,
+            #[cfg(feature = "mutations")]
+            rules: gateway::Rules::without(net.plan.gateway_without),
+            directory: Some(super::directory::of_node(&net.plan, node)),
             max_queued_bytes: net.plan.max_queued_bytes,
             ..gateway::Config::new(NodeId(node), format!("n{node}"), routes)
         };
@@ -373,7 +376,7 @@ impl Process {
                     net.send(index, End::Replica, Frame::Close);
                     self.hear_replica(now, index, Frame::Close, net);
                 }
-                Input::Socket(connection, Up::Connect(_)) if !self.gateway_side.is_serving() => {
+                Input::Socket(connection, Up::Connect(..)) if !self.gateway_side.is_serving() => {
                     sockets::send(connection, Down::Closed, net);
                 }
                 Input::Socket(connection, up) => {

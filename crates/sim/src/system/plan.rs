@@ -38,6 +38,8 @@ pub struct Plan {
     pub skews: Vec<(usize, i64)>,
     /// Every read also waits for a round of heartbeats.
     pub reads_need_quorum: bool,
+    /// How many Redis Cluster clients the seeded workload has, beside its plain ones.
+    pub routers: usize,
     pub max_memory: usize,
     pub max_outbox_bytes: usize,
     pub max_queued_bytes: usize,
@@ -50,6 +52,9 @@ pub struct Plan {
     /// A rule of the replicas to break.
     #[cfg(feature = "mutations")]
     pub replica_without: Option<replica::Rule>,
+    /// A rule of the gateways to break.
+    #[cfg(feature = "mutations")]
+    pub gateway_without: Option<gateway::Rule>,
     /// Breaks a safety rule: a node dates its input by a clock reading from before it arrived.
     #[cfg(feature = "mutations")]
     pub stamps_early: bool,
@@ -74,6 +79,7 @@ impl Plan {
             drifts: Vec::new(),
             skews: Vec::new(),
             reads_need_quorum: false,
+            routers: 0,
             max_memory: usize::MAX,
             max_outbox_bytes: usize::MAX,
             max_queued_bytes: usize::MAX,
@@ -83,6 +89,8 @@ impl Plan {
             without: None,
             #[cfg(feature = "mutations")]
             replica_without: None,
+            #[cfg(feature = "mutations")]
+            gateway_without: None,
             #[cfg(feature = "mutations")]
             stamps_early: false,
             #[cfg(feature = "mutations")]
@@ -108,6 +116,13 @@ impl Plan {
         let (most, pattern, sides) = (self.tolerated_skew(), dice.below(3), dice.bits());
         let group = |node| [node / self.regions, self.region(node), node][pattern];
         self.drifts = (0..self.nodes()).map(|it| most * (sides >> group(it) & 1) as u32).collect();
+    }
+
+    /// Makes sure of cluster clients, and of nodes that have reason to redirect them.
+    pub fn favour_redirects(&mut self) {
+        self.routers = 4;
+        self.is_packed = false;
+        self.shards = self.shards.max(2);
     }
 
     pub fn drift(&self, node: usize) -> Duration {

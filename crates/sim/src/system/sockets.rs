@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use gateway::{ClientId, Gateway};
+use gateway::{ClientId, Entrance, Gateway};
 
 use super::clients::Down;
 use super::network::{Event, Network};
@@ -14,7 +14,7 @@ const LINGER: Duration = Duration::from_millis(250);
 
 /// From a client to its node.
 pub enum Up {
-    Connect(SocketAddr),
+    Connect(SocketAddr, Entrance),
     Bytes(Vec<u8>),
     Fin,
     Reset,
@@ -40,15 +40,15 @@ impl Sockets {
     }
 
     pub fn handle(&mut self, now: Duration, connection: usize, up: Up, gateway: &mut Gateway) {
-        if let Up::Connect(address) = up {
-            let client = gateway.handle_connect(now, address, gateway::Entrance::Plain);
+        if let Up::Connect(address, entrance) = up {
+            let client = gateway.handle_connect(now, address, entrance);
             let unread = VecDeque::new();
             self.0
                 .insert(connection, Socket { client, unread, closes_at: None, is_closing: false });
         }
         let Some(socket) = self.0.get_mut(&connection) else { return };
         match up {
-            Up::Connect(_) => {}
+            Up::Connect(..) => {}
             Up::Bytes(bytes) => socket.unread.push_back(Some(bytes)),
             Up::Fin => socket.unread.push_back(None),
             Up::Delivered(total) => gateway.handle_delivered(socket.client, total),

@@ -1,10 +1,11 @@
 //! The end of every run: heal, demand progress, look at all the data, and see everything drain.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::history::{Ask, ConnectionId, Reads};
 use super::workload::{LISTS, SLOTS_PER_SHARD, STRINGS};
-use super::{Verdict, World, promise};
+use super::{Verdict, World, directory, promise};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -42,6 +43,9 @@ impl World {
         self.finish_calls()?;
         self.expect_drained()?;
         self.audit()?;
+        if self.history.connections.iter().any(|connection| connection.is_cluster) {
+            self.expect_homes_advertised()?;
+        }
         self.compare_states()?;
         self.expect_drained()
     }
@@ -121,6 +125,26 @@ impl World {
             promise!("progress", is_served, "after the heal, {}", self.history.describe(id));
         }
         connections.into_iter().for_each(|connection| self.hang_up(connection, false));
+        Ok(())
+    }
+
+    /// Cluster clients can return to the direct route, whichever node they ask.
+    fn expect_homes_advertised(&mut self) -> Verdict {
+        let plan = self.plan().clone();
+        for node in 0..plan.nodes() {
+            let connection = self.connect_to_cluster(node, Duration::ZERO);
+            let ask = Ask::Setting(directory::CLUSTER_SLOTS.into());
+            let id = self.send(connection, vec![ask]).start;
+            self.run_until(10 * SECOND, |it| it.unanswered(connection) == 0)?;
+            self.hang_up(connection, false);
+            let is_home = |(slots, advertised): &(Range<u16>, usize)| {
+                let mut shards = slots.clone().map(|slot| cluster::shard_of(slot, plan.shards));
+                shards.all(|shard| plan.host(shard.0, plan.region(node)) == *advertised)
+            };
+            let ranges = directory::ranges_of(&self.history.calls[id]);
+            let is_fine = ranges.is_some_and(|ranges| ranges.iter().all(is_home));
+            promise!("slot maps", is_fine, "after the heal, {}", self.history.describe(id));
+        }
         Ok(())
     }
 

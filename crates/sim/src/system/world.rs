@@ -159,6 +159,9 @@ impl World {
         self.fault(|| format!("n{node} crashes: {crash:?}"));
         self.nodes[node].crash(crash, &mut self.net);
         self.net.drop_connections(node);
+        for shard in self.plan().shards_on(node) {
+            self.history.note_lane(shard, node, self.net.now, false);
+        }
     }
 
     /// The node stops by itself once it has handed everything over.

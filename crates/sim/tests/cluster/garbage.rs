@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::{Lane, NodeId, ShardId};
-use gateway::{Event, Gateway, ReplicaId};
+use cluster::{Directory, Home, Lane, Listing, NodeId, ShardId};
+use gateway::{Entrance, Event, Gateway, ReplicaId};
 use order::{Now, Order};
 use replica::{Replica, Tables};
 use waybill_sim::dice::Dice;
@@ -30,6 +30,31 @@ const COMMANDS: &[&str] = &[
     "CLIENT KILL ID 3", "CLIENT LIST",
 ];
 
+/// Cluster clients send these too. The cursors have a slot, a position or a share out of range.
+#[rustfmt::skip]
+const CLUSTER_COMMANDS: &[&str] = &[
+    "CLUSTER SLOTS", "CLUSTER SHARDS", "CLUSTER NODES", "CLUSTER INFO", "CLUSTER MYID", "CLUSTER HELP",
+    "CLUSTER KEYSLOT {0}q", "CLUSTER KEYSLOT", "CLUSTER", "CLUSTER SLOTS 1", "CLUSTER RESET HARD",
+    "ASKING", "INFO", "COMMAND INFO CLUSTER", "RANDOMKEY", "FLUSHDB", "DEL {0}r {2}n", "GET {0}r",
+    "SCAN", "SCAN x", "SCAN -1", "SCAN 4294967295 COUNT 1", "SCAN 35184372088832", "SCAN 0 COUNT 1",
+    "SCAN 70368744177663", "SCAN 70368744177664", "SCAN 18446744073709551615", "SCAN +0",
+];
+
+/// Two nodes, with homes that need have nothing to do with what they host.
+fn any_directory(shards: usize, dice: &mut Dice) -> Directory {
+    let listing = |name: &str| Listing {
+        name: name.into(),
+        address: format!("{name}:1").try_into().unwrap(),
+    };
+    let home = |_| dice.chance(0.8).then(|| Home { node: dice.below(2), lane: Lane(0) });
+    Directory {
+        nodes: vec![listing("a"), listing("b")],
+        homes: (0..shards).map(home).collect(),
+        me: dice.below(2),
+        hosted: ShardId::all(shards).filter(|_| dice.chance(0.3)).collect(),
+    }
+}
+
 struct Rig {
     dice: Dice,
     now: Now,
@@ -39,10 +64,12 @@ struct Rig {
     clients: [u64; 4],
     /// The chance that a request, a response, or a client's input is bent.
     odds: [f64; 3],
+    /// The gateway has a cluster address, which most clients use.
+    is_cluster: bool,
 }
 
 impl Rig {
-    fn new(seed: u64) -> Rig {
+    fn new(seed: u64, is_cluster: bool) -> Rig {
         let mut dice = Dice::new(seed);
         let now = Now { mono: Duration::ZERO, cluster_time: 1_800_000_000_000_000_000 };
         let shards = dice.pick(&[1, 2]);
@@ -55,10 +82,12 @@ impl Rig {
             (replica, 0)
         };
         let config = gateway::Config::new(NodeId(0), "n".into(), vec![vec![Lane(0)]; shards]);
+        let directory = is_cluster.then(|| any_directory(shards, &mut dice));
+        let config = gateway::Config { directory, ..config };
         let (gateway, replicas) =
             (Gateway::new(config, seed), ShardId::all(shards).map(replica).collect());
         let odds = [(); 3].map(|()| dice.pick(&[0.0, 0.02, 0.2]));
-        Rig { dice, now, gateway, replicas, clients: [0; 4], odds }
+        Rig { dice, now, gateway, replicas, clients: [0; 4], odds, is_cluster }
     }
 
     fn step(&mut self) {
@@ -68,6 +97,10 @@ impl Rig {
             cluster_time: self.now.cluster_time + wire::span(time),
         };
         self.move_a_client();
+        if self.is_cluster && self.dice.chance(0.01) {
+            let directory = any_directory(self.replicas.len(), &mut self.dice);
+            self.gateway.set_directory(directory);
+        }
         self.gateway.advance(self.now.mono, &mut |_, _| None);
         self.gateway.check_invariants();
         while let Some(event) = self.gateway.poll_event() {
@@ -104,17 +137,17 @@ impl Rig {
             0 => self.gateway.handle_eof(now, *client),
             1 | 2 => {
                 self.gateway.handle_closed(now, *client);
-                *client = self.gateway.handle_connect(
-                    now,
-                    "10.0.0.1:1".parse().unwrap(),
-                    gateway::Entrance::Plain,
-                );
+                let is_cluster = self.is_cluster && self.dice.chance(0.8);
+                let entrance = if is_cluster { Entrance::Cluster } else { Entrance::Plain };
+                *client = self.gateway.handle_connect(now, "10.0.0.1:1".parse().unwrap(), entrance);
             }
             3..8 => self.gateway.handle_delivered(*client, self.dice.below(300) as u64),
             _ => {
                 let mut bytes = Vec::new();
                 for _ in 0..self.dice.pick(&[1, 2, 6]) {
-                    let words: Vec<&str> = self.dice.pick(COMMANDS).split(' ').collect();
+                    let is_special = self.is_cluster && self.dice.chance(0.25);
+                    let commands = if is_special { CLUSTER_COMMANDS } else { COMMANDS };
+                    let words: Vec<&str> = self.dice.pick(commands).split(' ').collect();
                     resp::encode_command(&words, &mut bytes);
                 }
                 if self.dice.chance(self.odds[2]) {
@@ -238,9 +271,18 @@ impl Message for Response {
 
 #[test]
 fn bent_messages_stop_nobody() {
+    bend_messages(false);
+}
+
+#[test]
+fn nor_do_they_on_the_cluster_address() {
+    bend_messages(true);
+}
+
+fn bend_messages(is_cluster: bool) {
     let seeds = std::env::var("GARBAGE_SEEDS").map_or(400, |seeds| seeds.parse().unwrap());
     let run = |seed| {
-        let mut rig = Rig::new(seed);
+        let mut rig = Rig::new(seed, is_cluster);
         (0..1000).for_each(|_| rig.step());
         // Whatever was committed, a checkpoint of it must load.
         let tables = rig.replicas[0].0.snapshot().tables.encode();

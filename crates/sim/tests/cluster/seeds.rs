@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use waybill_sim::seeds::sweep;
+use waybill_sim::system::Plan;
 use waybill_sim::system::adversary::{self, Weather};
 use waybill_sim::system::judge::Tally;
 
@@ -49,6 +50,16 @@ fn storms_break_no_promise() {
         rescheduled,
     ];
     assert!(!reached.contains(&0), "these seeds no longer reach everything: {reached:?}");
+}
+
+#[test]
+fn cluster_clients_are_redirected_by_the_rules_in_any_weather() {
+    let mut redirected = 0;
+    let run = |seed| adversary::run_altered(seed, None, false, Plan::favour_redirects);
+    if let Err((seed, violation)) = sweep(0..20, 2, run, |tally| redirected += tally.redirected) {
+        panic!("with --redirects, seed {seed} breaks {violation}");
+    }
+    assert!(redirected > 1000, "only {redirected} redirects");
 }
 
 #[test]

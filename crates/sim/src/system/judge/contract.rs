@@ -6,6 +6,7 @@ use std::time::Duration;
 use replica::StepKind;
 
 use super::model::Model;
+use super::redirects;
 use crate::system::history::{Answer, Ask, Call, CallId};
 use crate::system::workload::SLOTS_PER_SHARD;
 use crate::system::{History, Plan, Verdict, promise};
@@ -58,10 +59,10 @@ fn check_errors(history: &History, model: &Model, plan: &Plan) -> Verdict {
             }
         }
         let is_allowed = match call.error_code() {
-            None => true,
+            None | Some("MOVED") => true,
             Some("ERR") if model.is_revoked(id) => matches!(call.ask, Ask::Once(..)),
             Some("OOM") => plan.max_memory < usize::MAX,
-            Some("TRYAGAIN") => history.has_faults,
+            Some("TRYAGAIN") => history.has_faults || redirects::may_be_refused(history, plan, id),
             Some("UNKNOWN") => history.has_faults && !call.ask.writes().is_empty(),
             Some(_) => false,
         };
@@ -182,19 +183,25 @@ fn check_passing(history: &History, earlier_id: CallId, id: CallId) -> Verdict {
     let (earlier, call) = (&history.calls[earlier_id], &history.calls[id]);
     let grows =
         call.ask.writes().iter().any(|it| it.starts_with("APPEND") || it.starts_with("RPUSH"));
-    let told = earlier.answer.as_ref().map_or(Duration::MAX, |(at, _)| *at);
-    let is_pipelined = earlier.pipeline == call.pipeline || call.sent + CROSSING < told;
     // An error that was never read may have been an OOM, or have left long before.
     let is_unsure = earlier.answer.is_none() && earlier.pipeline != call.pipeline;
     let may_pass = !grows && matches!(earlier.error_code(), Some("OOM") | None);
     let (first, second) = (|| history.describe(earlier_id), || history.describe(id));
-    let is_fine = !is_pipelined || is_unsure || may_pass || has_lapsed(history, earlier_id, call);
+    let is_fine = !is_pipelined(earlier, call)
+        || is_unsure
+        || may_pass
+        || has_lapsed(history, earlier_id, call);
     promise!("no holes", is_fine, "{} was skipped, but not {}", first(), second());
     Ok(())
 }
 
+/// Whether `later` reached the node before the answer to `earlier` can have left it.
+pub fn is_pipelined(earlier: &Call, later: &Call) -> bool {
+    earlier.pipeline == later.pipeline || later.sent + CROSSING < earlier.answered()
+}
+
 /// A connection that never pauses is not refused for ever: a cut ends a second after its cause.
-fn has_lapsed(history: &History, refused: CallId, later: &Call) -> bool {
+pub fn has_lapsed(history: &History, refused: CallId, later: &Call) -> bool {
     let error = |call: &Call| match &call.answer {
         Some((at, Answer::Error(text))) if call.connection == later.connection => {
             Some((*at, text.contains("an earlier write") || text.starts_with("OOM")))

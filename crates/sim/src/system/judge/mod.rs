@@ -5,12 +5,13 @@
 //! claim is trusted for nothing: [`model`] runs the clients' own commands in that order on a few
 //! lines of Redis semantics, and every answer that a client got must come out. What remains is to
 //! fit the shards' orders and the reads into one that respects real time ([`serial`]), to find every item ([`jobs`]), and
-//! to check the errors and the waits ([`contract`]).
+//! to check the errors and the waits ([`contract`]) and the [`redirects`].
 
 mod contract;
 mod jobs;
 mod model;
 mod real_time;
+mod redirects;
 mod serial;
 mod sightings;
 
@@ -27,6 +28,7 @@ pub struct Tally {
     pub writes: u64,
     pub refused: u64,
     pub unknown: u64,
+    pub redirected: u64,
     pub woken: u64,
     pub repeats: u64,
     pub unclaimed: u64,
@@ -45,6 +47,7 @@ impl AddAssign for Tally {
         self.writes += other.writes;
         self.refused += other.refused;
         self.unknown += other.unknown;
+        self.redirected += other.redirected;
         self.woken += other.woken;
         self.repeats += other.repeats;
         self.unclaimed += other.unclaimed;
@@ -63,6 +66,7 @@ pub fn judge(world: &World) -> Verdict<Tally> {
 
 pub fn judge_history(history: &History, plan: &Plan) -> Verdict<Tally> {
     let model = Model::replay(history)?;
+    redirects::check(history, &model, plan)?;
     contract::check(history, &model, plan)?;
     serial::check(history, &model, plan)?;
     let count = |code| history.calls.iter().filter(|it| it.error_code() == Some(code)).count();
@@ -72,6 +76,7 @@ pub fn judge_history(history: &History, plan: &Plan) -> Verdict<Tally> {
         writes: model.effects.len() as u64,
         refused: (count("TRYAGAIN") + count("OOM")) as u64,
         unknown: count("UNKNOWN") as u64,
+        redirected: count("MOVED") as u64,
         woken: model.woken,
         repeats: model.repeats,
         unclaimed: jobs::check(history, &model)?,

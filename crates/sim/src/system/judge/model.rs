@@ -60,10 +60,15 @@ pub struct Model {
 impl Model {
     pub fn replay(history: &History) -> Verdict<Model> {
         let (mut model, mut by_text) = (Model::default(), HashMap::new());
+        let mut redirected: HashMap<Text, CallId> = HashMap::new();
         for (id, call) in history.calls.iter().enumerate() {
-            if !call.ask.writes().is_empty() {
-                let once = if let Ask::Once(id, _) = &call.ask { id.as_str() } else { "" };
-                let first = *by_text.entry((once.into(), call.ask.writes().to_vec())).or_insert(id);
+            let once = if let Ask::Once(id, _) = &call.ask { id.as_str() } else { "" };
+            let text = (once.into(), call.ask.writes().to_vec());
+            // A redirected call is no attempt. If both it and its repeat run, the repeat "ran twice".
+            if !call.ask.writes().is_empty() && call.is_redirected() {
+                redirected.insert(text, id);
+            } else if !call.ask.writes().is_empty() {
+                let first = *by_text.entry(text).or_insert(id);
                 let write = if matches!(call.ask, Ask::Flush { .. }) { id } else { first };
                 model.attempts.entry(write).or_default().push(id);
                 model.write_of.insert(id, write);
@@ -76,8 +81,11 @@ impl Model {
             for (envelope, step) in steps.flat_map(|(n, all)| all.iter().map(move |it| (n, it))) {
                 model.envelope = envelope;
                 // Whatever else is in the log changes no key.
-                if let Some(&write) = by_text.get(&text(&step.op)) {
+                let text = text(&step.op);
+                if let Some(&write) = by_text.get(&text) {
                     model.step(*parts.get(&(write, shard)).unwrap_or(&write), step, history)?;
+                } else if let Some(&id) = redirected.get(&text) {
+                    promise!("redirects", false, "it was in the log: {}", history.describe(id));
                 }
             }
             model.keys.advance_to(Time::MAX);

@@ -4,9 +4,12 @@
 //! are set once and expire. A value therefore says exactly which writes its reader saw. In some runs
 //! keys are also deleted, flushed and given other expiries, so that their absence recurs.
 
+mod routers;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use self::routers::Router;
 use super::World;
 use super::history::{Ask, CallId, ConnectionId, Reads};
 use crate::dice::Dice;
@@ -59,6 +62,7 @@ pub struct Workload {
     dice: Dice,
     apps: Vec<App>,
     hoppers: Vec<Hopper>,
+    routers: Vec<Router>,
     tags: Vec<String>,
     /// Clients hang up in the middle of their calls.
     is_rude: bool,
@@ -90,6 +94,7 @@ impl Workload {
             dice,
             apps,
             hoppers,
+            routers: (0..plan.routers).map(|_| Router::default()).collect(),
             tags,
             is_rude,
             deletes: 0.0,
@@ -123,6 +128,9 @@ impl Workload {
         let mut hoppers = std::mem::take(&mut self.hoppers);
         hoppers.iter_mut().for_each(|hopper| self.hop(hopper, world));
         self.hoppers = hoppers;
+        let mut routers = std::mem::take(&mut self.routers);
+        routers.iter_mut().for_each(|router| self.route(router, world));
+        self.routers = routers;
     }
 
     fn hop(&mut self, hopper: &mut Hopper, world: &mut World) {

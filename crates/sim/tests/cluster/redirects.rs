@@ -1,0 +1,132 @@
+//! The cluster address: scripts for the rules of `MOVED`, and flaws planted to try their judge.
+//!
+//! `{0}` is in shard 1, whose home in region 0 is node 3. Node 0 hosts shard 0, which has `{2}`.
+
+use std::time::Duration;
+
+use waybill_sim::system::history::{Answer, Ask, CallId, ConnectionId};
+use waybill_sim::system::judge::judge_history;
+use waybill_sim::system::{Crash, History, Plan};
+
+use crate::script::{Script, millis, read, write};
+
+const HOME: usize = 3;
+
+fn start() -> (Script, ConnectionId) {
+    let mut script = Script::new(Plan::new(2, 3));
+    let client = script.connect_to_cluster(0, Duration::ZERO);
+    script.wait(4000);
+    (script, client)
+}
+
+fn code(script: &Script, call: CallId) -> Option<&str> {
+    script.history.calls[call].error_code()
+}
+
+#[test]
+fn a_read_of_several_slots_does_not_pass_a_redirected_write() {
+    let (mut script, client) = start();
+    let calls = script.send(client, vec![write("APPEND {0}a 1,"), read("MGET {2}a {0}a")]);
+    script.finish(calls.clone());
+    assert_eq!(Vec::from_iter(calls.map(|it| code(&script, it))), ["MOVED", "TRYAGAIN"].map(Some));
+    script.end();
+}
+
+#[test]
+fn nothing_passes_a_redirect_that_has_not_left_the_node() {
+    let (mut script, client) = start();
+    script.stall_clients(0, millis(2000));
+    let first = script.send(client, vec![write("APPEND {0}a 1,")]).start;
+    script.wait(10);
+    script.crash(HOME, Crash::Kill);
+    script.wait(1500);
+    let second = script.send(client, vec![write("APPEND {0}a 2,")]);
+    script.finish(second.clone());
+    assert_eq!([first, second.start].map(|it| code(&script, it)), ["MOVED", "TRYAGAIN"].map(Some));
+    script.end();
+}
+
+#[test]
+fn redirects_do_not_use_up_the_time_of_the_writes_between_them() {
+    let mut script = Script::new(Plan::new(8, 4));
+    let client = script.connect_to_cluster(3, Duration::ZERO);
+    script.wait(1000);
+    let own = script.tag(0);
+    let pair =
+        |shard| [&own, &script.tag(shard)].map(|tag| write(format!("APPEND {tag}a {shard},")));
+    let asks = (1..8).flat_map(pair).collect();
+    let calls = script.send(client, asks);
+    script.finish(calls.clone());
+    assert_eq!(Vec::from_iter(calls.map(|it| code(&script, it))), [None, Some("MOVED")].repeat(7));
+    script.end();
+}
+
+/// Commands follow each other so closely that some redirect or refusal is always on its way back.
+#[test]
+fn a_client_that_never_pauses_is_served_in_order_once_the_home_has_failed() {
+    let (mut script, client) = start();
+    let mut last = 0;
+    for number in 0..1000 {
+        if number == 10 {
+            script.crash(HOME, Crash::Kill);
+        }
+        let appends = (0..2).map(|half| write(format!("APPEND {{0}}a {number}.{half},")));
+        last = script.send(client, appends.collect()).start;
+        script.wait(3);
+    }
+    script.finish(last..last + 1);
+    assert_eq!(code(&script, last), None);
+    assert!(script.end().redirected >= 20);
+}
+
+#[test]
+fn a_home_that_has_lost_power_is_stood_in_for_and_then_advertised_again() {
+    let (mut script, client) = start();
+    script.crash(HOME, Crash::PowerLoss);
+    script.wait(3000);
+    assert_eq!(script.ask(client, write("APPEND {0}a 1,")), "2");
+    let map = script.ask(client, Ask::Setting("CLUSTER SLOTS".into()));
+    assert!(map.starts_with("[[0 16383 [n0 "), "{map}");
+    script.end();
+}
+
+fn set_error(history: &mut History, call: CallId, text: &str) {
+    history.calls[call].answer.as_mut().unwrap().1 = Answer::Error(text.into());
+}
+
+#[test]
+fn each_flaw_of_a_redirect_or_a_map_is_named() {
+    let (mut script, client) = start();
+    let once = Ask::Once("{2}1".into(), "APPEND {2}a 3,".into());
+    let map = Ask::Setting("CLUSTER SLOTS".into());
+    let appends = ["{0}a 1,", "{0}a 2,", "{2}a 4,"].map(|it| write(format!("APPEND {it}")));
+    let calls = script.send(client, [&appends[..], &[once, map]].concat());
+    script.finish(calls.clone());
+    script.wind_down().unwrap();
+    let verdict = |plant: &dyn Fn(&mut History)| {
+        let mut history = script.history.clone();
+        plant(&mut history);
+        let violation = judge_history(&history, script.plan()).err();
+        violation.map_or("sound".into(), |it| format!("{}: {}", it.promise, it.detail))
+    };
+    let expect = |start: &str, plant: &dyn Fn(&mut History)| {
+        assert!(verdict(plant).starts_with(start), "not {start}, but {}", verdict(plant));
+    };
+    let [first, second, applied, _, map] = std::array::from_fn(|it| calls.start + it);
+    expect("sound", &|_| {});
+    expect("redirects: not its home", &|it| set_error(it, first, "MOVED 13907 n4:6380"));
+    expect("redirects: it was in the log", &|it| set_error(it, applied, "MOVED 5649 n3:6380"));
+    expect("redirects: it must stay", &|it| it.connections[client].is_cluster = false);
+    expect("redirects: its home has long", &|it| {
+        it.closures.insert((1, HOME), vec![(Duration::ZERO, Duration::MAX)]);
+    });
+    expect("redirects behind failures", &|it| set_error(it, first, "TRYAGAIN not applied"));
+    expect("redirects in order", &|it| {
+        it.calls[second].ask = read("GET {0}a");
+        it.calls[second].answer.as_mut().unwrap().1 = Answer::Nil;
+    });
+    expect("slot maps", &|it| {
+        let Some((_, Answer::List(ranges))) = &mut it.calls[map].answer else { unreachable!() };
+        ranges.pop();
+    });
+}
