@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 
 use super::failure::Failure;
 use super::report::{Report, Traffic};
@@ -20,13 +20,23 @@ pub const PAUSE: Duration = Duration::from_millis(20);
 pub const HOLD_ERROR_FOR: Duration = Duration::from_millis(40);
 const OUTLAST_ERROR_BY: Duration = Duration::from_secs(1);
 
-/// A set of hash slots, in which `None` stands for all of them.
+/// Hash slots, each with the number of its first failed write. `None` stands for all slots.
 #[derive(Default)]
-struct Slots(FxHashSet<Option<u16>>);
+struct Slots(FxHashMap<Option<u16>, u64>);
 
 impl Slots {
-    fn overlaps(&self, slot: Option<u16>) -> bool {
-        self.0.contains(&slot) || self.0.contains(&None) || slot.is_none() && !self.0.is_empty()
+    fn add(&mut self, slot: Option<u16>, number: u64) {
+        let first = self.0.entry(slot).or_insert(number);
+        *first = number.min(*first);
+    }
+
+    /// Whether a write to this slot has failed, at or before the command with this number.
+    fn has_failed_by(&self, slot: Option<u16>, number: u64) -> bool {
+        let is_earlier = |first: &u64| *first <= number;
+        match slot {
+            Some(_) => [slot, None].iter().filter_map(|it| self.0.get(it)).any(is_earlier),
+            None => self.0.values().any(is_earlier),
+        }
     }
 }
 
@@ -59,7 +69,7 @@ impl Abort {
             report: Report::Queued,
             end: None,
         };
-        abort.add_slot(change, failure);
+        abort.add_slot(number, change, failure);
         abort
     }
 
@@ -78,10 +88,10 @@ impl Abort {
             None
         } else if self.is_strict {
             Some(Failure::BehindStrictWrite)
-        } else if self.failed.overlaps(change.slot) {
+        } else if self.failed.has_failed_by(change.slot, number) {
             Some(Failure::BehindFailedWrite)
         } else {
-            (change.grows && self.full.overlaps(change.slot)).then_some(Failure::Full)
+            (change.grows && self.full.has_failed_by(change.slot, number)).then_some(Failure::Full)
         }
     }
 
@@ -97,7 +107,7 @@ impl Abort {
         }
         self.first = self.first.min(number);
         self.last = self.last.max(number);
-        self.add_slot(change, failure);
+        self.add_slot(number, change, failure);
     }
 
     /// Looks for the end of the pipeline. Returns whether no queued command is affected any more.
@@ -117,9 +127,9 @@ impl Abort {
         self.end.is_some_and(|end| end <= head)
     }
 
-    fn add_slot(&mut self, change: &Change, failure: Failure) {
+    fn add_slot(&mut self, number: u64, change: &Change, failure: Failure) {
         let slots = if failure == Failure::Full { &mut self.full } else { &mut self.failed };
-        slots.0.insert(change.slot);
+        slots.add(change.slot, number);
     }
 
     fn has_outlasted_error(&self, now: Duration) -> bool {
