@@ -233,6 +233,7 @@ class Machine:
             time.sleep(max(start + second + 1 - time.monotonic(), 0))
         busy, stolen, server = ((new - old) / seconds for new, old in zip(cpu(), before))
         names = ["clock_error_seconds", "clock_wall_ahead_seconds", "lane_open", "seals_total", "resident_bytes", "data_bytes"]
+        names += ["lane_head_start_seconds", "replica_reads_total", "replica_reads_waited_total", "replica_read_wait_seconds_total"]
         return {"busy": busy, "stolen": stolen, "server": server} | {name: [it.get(name) for it in samples] for name in names}
 
     def summarise(self, name):
@@ -260,6 +261,11 @@ class Machine:
         start = int(self.collect(self.nodes[0], f"{self.options.name}.start"))
         slot = binascii.crc_hqx(f"bench:{start:x}:jobs".encode(), 0) % 16384
         print(start + WARMUP, slot * len(self.neighbours) // 16384)
+
+    def show(self):
+        """Prints the results of a `run` again, on the first machine."""
+        for path in sorted(self.results.glob(f"{self.options.name}.*.report"), key=os.path.getmtime):
+            print(describe(path.stem, json.loads(path.read_text())))
 
     def phases(self):
         """Prints what clients saw in stretches of a run, on the first machine."""
@@ -296,7 +302,11 @@ def describe(name, report):
     if errors := sorted(1000 * value for values in series("clock_error_seconds") for value in values):
         walls = [1000 * values[-1] for values in series("clock_wall_ahead_seconds")]
         words.append(f"clock error {statistics.median(errors):.1f}/{errors[-1]:.1f} wall skew {max(walls) - min(walls):.0f}")
-    words.append(f"seals {sum(max(values) - values[0] for values in series('seals_total')):.0f}")
+    growth = lambda key: sum(max(values) - values[0] for values in series(key))
+    if waited := growth("replica_reads_waited_total"):
+        share, mean = waited / growth("replica_reads_total"), growth("replica_read_wait_seconds_total") / waited
+        words.append(f"{100 * share:.1f}% of reads waited, {1000 * mean:.1f} on average")
+    words.append(f"seals {growth('seals_total'):.0f}")
     words.append(f"generator lag p99 {report['generator']['lag_p99_ms']:.1f}")
     if report["failed"] or not report["jobs"]:
         words.append(f"FAILED {report['jobs']} {report['wrong_examples'][:2]}")
@@ -329,6 +339,7 @@ def main():
     step.add_argument("--lead", type=int, default=GAP, help="seconds for all machines to get ready")
     step.add_argument("--bench", default="--hot-queue", help="more for `waybill bench` (default: %(default)s)")
     steps.add_parser("hot-shard", help=Machine.hot_shard.__doc__).add_argument("name")
+    steps.add_parser("show", help=Machine.show.__doc__).add_argument("name")
     step = steps.add_parser("phases", help=Machine.phases.__doc__)
     step.add_argument("name", help="as `run` printed it")
     step.add_argument("phases", nargs="+", metavar="FROM-TO[:REGION]", help="seconds, and a region to leave out")
