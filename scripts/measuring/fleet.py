@@ -308,7 +308,7 @@ def describe(name, report):
         words.append(f"{100 * share:.1f}% of reads waited, {1000 * mean:.1f} on average")
     words.append(f"seals {growth('seals_total'):.0f}")
     words.append(f"generator lag p99 {report['generator']['lag_p99_ms']:.1f}")
-    if report["failed"] or not report["jobs"]:
+    if report["failed"]:
         words.append(f"FAILED {report['jobs']} {report['wrong_examples'][:2]}")
     words += [it for it in report["warnings"] if "fell behind" not in it]
     return f"{name} {machines[0]['label']}: " + "; ".join(words)

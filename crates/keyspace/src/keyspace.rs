@@ -200,6 +200,11 @@ impl Keyspace {
         self.slot(slot).digest()
     }
 
+    /// Shares the slot's contents, as a clone of the keyspace does.
+    pub fn clone_slot(&self, slot: u16) -> Slot {
+        self.slot(slot).clone()
+    }
+
     pub fn set_slot(&mut self, slot: u16, built: Slot) {
         let old = self.change_slot(slot, |slot| std::mem::replace(slot, built));
         let weight = old.weight;

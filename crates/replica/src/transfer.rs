@@ -89,6 +89,13 @@ pub fn send<E>(
     last_pieces(&snapshot.tables).into_iter().try_for_each(emit)
 }
 
+/// Some of a snapshot's slots, without its tables, for [`Receiver::add_stripe`].
+pub fn stripe(snapshot: Snapshot, slots: Range<u16>) -> Snapshot {
+    let mut keyspace = Keyspace::new(slots.clone());
+    slots.for_each(|slot| keyspace.set_slot(slot, snapshot.keyspace.clone_slot(slot)));
+    Snapshot { cut: snapshot.cut, keyspace, tables: Tables::default() }
+}
+
 fn slot_pieces(
     keyspace: &Keyspace,
     slots: Range<u16>,
@@ -154,6 +161,14 @@ impl Receiver {
     /// For each slot, the time up to which this has all changes.
     pub fn since(&self) -> &[Time] {
         &self.since
+    }
+
+    /// Takes slots that came in a stream of their own. A later stream brings only their changes.
+    pub fn add_stripe(&mut self, stripe: Snapshot) {
+        for slot in stripe.keyspace.slots() {
+            self.keyspace.set_slot(slot, stripe.keyspace.clone_slot(slot));
+            self.since[usize::from(slot - self.keyspace.slots().start)] = stripe.cut.time();
+        }
     }
 
     /// Takes the next piece, and returns the snapshot after the last. `Begin` starts a new stream.

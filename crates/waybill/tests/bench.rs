@@ -59,6 +59,18 @@ fn the_partitioned_route_gives_each_server_its_slots_and_each_region_all_keys() 
     }
 }
 
+#[test]
+fn the_direct_route_goes_round_a_dead_node_and_back() {
+    let cluster = TestCluster::start(2);
+    let load = "mixed --route direct --rate 1000 --keys 500 --connections 16 --hot-queue 100 \
+        --workers 16 --warmup 0 --duration 8";
+    let report = cluster.bench_with_faults(load, &["1:kill eu-0", "4:start eu-0"]);
+    assert!(!report.failed && report.jobs.unwrap().popped > 0, "{report}");
+    // With no new map, half of eu's reads would be unsent for three seconds of the eight.
+    let eu = &report.latency[&Class::Read]["eu"];
+    assert!(eu.misses.unsent < eu.ok / 8, "{report}");
+}
+
 fn hot_list(client: &mut Client) -> String {
     eventually("the run's list", || match call(client, "KEYS bench:*:jobs") {
         Reply::Array(keys) => keys.first().map(common::text),

@@ -11,6 +11,7 @@ use replica::transfer::{Piece, Receiver};
 use tracing::{error, info};
 
 use super::message::{self, Ask, Changes};
+use super::stripes;
 use crate::storage::{Host, Remote, Stream};
 
 const REPORT_EVERY: Duration = Duration::from_millis(100);
@@ -52,6 +53,7 @@ impl Fetcher {
             resumed = self.partial.is_some(),
             "too far behind for the log: copying a peer's state"
         );
+        let striped_bytes = self.fill_if_empty(lane).with_context(failure)?;
         let mut fetched = self.receive(lane, false).with_context(failure)?;
         let cut = fetched.snapshot.cut.clone();
         if !self.host.remote.call(move |turn| turn.replica.order().can_follow(&cut))? {
@@ -61,8 +63,31 @@ impl Fetcher {
             fetched = self.receive(lane, true).with_context(failure)?;
             fetched.progress.bytes += bytes;
         }
+        fetched.progress.bytes += striped_bytes;
         self.partial = None;
         Ok(fetched)
+    }
+
+    /// Gives an empty replica most of a large state, in [`stripes`]. Returns the bytes that came.
+    fn fill_if_empty(&mut self, lane: Lane) -> anyhow::Result<u64> {
+        let Host { slots, remote, .. } = &self.host;
+        let own = remote.call(|turn| turn.replica.snapshot())?;
+        let is_empty = self.partial.is_none() && own.keyspace.key_count() == 0;
+        if !(is_empty && stripes::are_worthwhile(&self.host, lane)?) {
+            return Ok(0);
+        }
+        let receiver = self.partial.insert(Receiver::on_top_of(own));
+        let (from, slots_total) = ("all peers".to_owned(), slots.len() as u32);
+        let mut progress = Transfer { from, slots_total, ..Transfer::default() };
+        let mut reporter = Reporter::new();
+        stripes::fetch(&self.host, |stripe, bytes| {
+            progress.slots_done += stripe.keyspace.slots().len() as u32;
+            progress.bytes += bytes;
+            receiver.add_stripe(stripe);
+            reporter.report(remote, &progress);
+        });
+        info!(bytes = progress.bytes, "copied stripes from all peers: copying what has changed");
+        Ok(progress.bytes)
     }
 
     fn receive(&mut self, lane: Lane, is_repeat: bool) -> anyhow::Result<Fetched> {

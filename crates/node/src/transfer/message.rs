@@ -16,7 +16,7 @@ const MOST_FRAME_BYTES: u32 = 1 << 30;
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Request {
-    #[prost(oneof = "Ask", tags = "1, 2, 3, 4")]
+    #[prost(oneof = "Ask", tags = "1, 2, 3, 4, 5, 6")]
     pub ask: Option<Ask>,
 }
 
@@ -32,6 +32,20 @@ pub enum Ask {
     Clock(()),
     #[prost(message, tag = "4")]
     Digests(()),
+    #[prost(message, tag = "5")]
+    Size(()),
+    /// Some slots of the present state, as pieces. The same link may then ask for another stripe.
+    #[prost(message, tag = "6")]
+    Stripe(Stripe),
+}
+
+/// A range of slots.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Stripe {
+    #[prost(uint32, tag = "1")]
+    pub start: u32,
+    #[prost(uint32, tag = "2")]
+    pub end: u32,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -63,6 +77,8 @@ pub struct Answer {
     pub clock: Time,
     #[prost(message, repeated, tag = "18")]
     pub digests: Vec<Digests>,
+    #[prost(uint64, tag = "19")]
+    pub state_bytes: u64,
 }
 
 /// The digests of a replica's state at `time`.

@@ -10,6 +10,7 @@ mod loans;
 pub(crate) mod message;
 mod outlet;
 mod serve;
+mod stripes;
 
 pub(crate) use audit::spawn_auditor;
 pub(crate) use fetch::Fetcher;

@@ -12,7 +12,7 @@ use replica::Snapshot;
 use tracing::{info, warn};
 
 use super::audit::RecentDigests;
-use super::message::{self, Answer, Ask, Changes, Request};
+use super::message::{self, Answer, Ask, Changes, Request, Stripe};
 use super::outlet::{Paced, is_timeout, with_heartbeats};
 use crate::storage::{Host, Pacer, Stream};
 
@@ -82,7 +82,29 @@ impl Acceptor {
             Some(Ask::Digests(())) => {
                 send(link, Answer { digests: self.digests.all(), ..Answer::default() })
             }
+            Some(Ask::Size(())) => {
+                let state_bytes = self.host.remote.call(|turn| turn.replica.used_bytes() as u64)?;
+                send(link, Answer { state_bytes, ..Answer::default() })
+            }
+            Some(Ask::Stripe(first)) => self.send_stripes(link, first),
             None => bail!("this release does not know that request"),
+        }
+    }
+
+    /// Sends each stripe from a fresh snapshot, until the peer asks for no more.
+    fn send_stripes(&self, link: &mut Link, mut stripe: Stripe) -> anyhow::Result<()> {
+        loop {
+            let slots = u16::try_from(stripe.start)?..u16::try_from(stripe.end)?;
+            let own = &self.host.slots;
+            let is_own =
+                own.start <= slots.start && slots.start < slots.end && slots.end <= own.end;
+            ensure!(is_own, "slots {slots:?} are not this shard's");
+            let snapshot = self.host.remote.call(|turn| turn.replica.snapshot())?;
+            self.send_pieces(link, replica::transfer::stripe(snapshot, slots), &[], drop)?;
+            match message::read::<Request>(link) {
+                Ok(Request { ask: Some(Ask::Stripe(next)) }) => stripe = next,
+                _ => return Ok(()),
+            }
         }
     }
 
@@ -137,7 +159,21 @@ impl Acceptor {
         since: &[Time],
         note_sent: impl Fn(usize),
     ) -> anyhow::Result<()> {
-        let (began, mut bytes, mut unnoted) = (Instant::now(), 0, 0);
+        let began = Instant::now();
+        let bytes = self.send_pieces(link, state, since, note_sent)?;
+        info!(bytes, took = ?began.elapsed(), "sent this replica's state");
+        Ok(())
+    }
+
+    /// The same, but returns the bytes and logs nothing.
+    fn send_pieces(
+        &self,
+        link: &mut Link,
+        state: Snapshot,
+        since: &[Time],
+        note_sent: impl Fn(usize),
+    ) -> anyhow::Result<usize> {
+        let (mut bytes, mut unnoted) = (0, 0);
         let link = Paced::new(link, self.pacer.clone(), state.keyspace.used_bytes());
         with_heartbeats(link, |send| {
             replica::transfer::send(state, since, |piece| {
@@ -151,8 +187,7 @@ impl Acceptor {
             })
         })?;
         note_sent(unnoted);
-        info!(bytes, took = ?began.elapsed(), "sent this replica's state");
-        Ok(())
+        Ok(bytes)
     }
 }
 

@@ -71,6 +71,27 @@ fn catching_up_costs_by_the_data_changed() {
     assert_holds_alone(&cluster, "ap", 0..5100);
 }
 
+#[test]
+fn a_large_state_comes_in_stripes_while_it_changes_and_a_peer_dies() {
+    let cluster = start(1, &format!("{SMALL}storage.transfer_rate = '8 MiB'"));
+    let (mut client, value) = (cluster.client("us-east"), "v".repeat(500_000));
+    (0..160).for_each(|key| drop(call(&mut client, &format!("SET large:{key} {value}"))));
+    cluster.kill("eu").unwrap();
+    cluster.wipe("eu").unwrap();
+    start_again(&cluster, "eu");
+    await_log(&cluster, "eu-0", "still copying from=\"all peers\"");
+    fill(&cluster, "us-east", 0..500);
+    (0..20).for_each(|key| drop(call(&mut client, &format!("DEL large:{key}"))));
+    cluster.kill("ap").unwrap();
+    start_again(&cluster, "ap");
+    await_log(&cluster, "eu-0", INSTALLED);
+    assert!(last_transfer(&cluster, "eu-0", "bytes") < 100_000_000, "80 MB came twice");
+    let mut client = cluster.client("eu");
+    assert_eq!(call(&mut client, "DBSIZE"), Reply::Integer(640));
+    assert_holds_alone(&cluster, "eu", 0..500);
+    cluster.assert_replicas_agree();
+}
+
 /// Wipes eu, and returns the node that it is copying from, part-way through 4 slow MB.
 fn begin_slow_transfer() -> (TestCluster, String) {
     let cluster = start(1, &format!("{SMALL}storage.transfer_rate = '1 MiB'"));
