@@ -75,6 +75,10 @@ counters stand still within a few seconds.
 `scripts/examples` runs both recipes with all four cluster clients through seven faults. It took 81 s on two cores that
 other work shared. It fails without the periodic refresh, and Python's producer never finished without `WB.ONCE`.
 
-It passed with the clients' re-sends left on, since `WB.ONCE` makes a repeat harmless and the ledger lists the job of a
+It found a fault in our Jedis example. When a refresh drops a node, Jedis closes its pool and interrupts the threads that
+wait for one of its eight connections, and the example took that error for a lasting one. With a node paused while the
+producer was busy, 2 of 4 runs failed. With an unlimited pool, and a repeat after that error, none of 4 did.
+
+The test passed with the clients' re-sends left on, since `WB.ONCE` makes a repeat harmless and the ledger lists the job of a
 repeated pop. It also passed with ioredis's `commandTimeout`. So the evidence for those settings is the proxy's counts,
 which CI does not repeat. They matter for any write that is not under `WB.ONCE`.

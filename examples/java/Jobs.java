@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import redis.clients.jedis.CommandArguments;
+import redis.clients.jedis.ConnectionPoolConfig;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.RedisClient;
@@ -27,6 +28,8 @@ public class Jobs {
   // The {tag} keeps the lists in one slot, so that a job can move between them atomically.
   static final String TAG = "{jobs-java}";
   static final String READY = TAG + ":ready";
+  // The last comes from a pool that has just been closed.
+  static final String PASSING_ERRORS = "(TRYAGAIN|UNKNOWN|Could not get a resource).*";
 
   static volatile boolean stop;
 
@@ -42,8 +45,13 @@ public class Jobs {
     for (String node : address.substring("cluster:".length()).split(",")) {
       nodes.add(HostAndPort.from(node));
     }
+    // Jedis closes the pool of a node that has failed, and interrupts any thread that waits for it.
+    var pool = new ConnectionPoolConfig();
+    pool.setMaxTotal(-1);
+    pool.setMaxIdle(JOBS);
     return RedisClusterClient.builder()
         .nodes(nodes)
+        .poolConfig(pool)
         .clientConfig(config)
         // By default it sends a command again after a timeout or a dropped connection, which would
         // push a job twice. After a MOVED it now only updates its slots, and retry does the rest.
@@ -75,7 +83,7 @@ public class Jobs {
       } catch (JedisException error) {
         boolean passing = error instanceof JedisConnectionException
             || error instanceof JedisClusterOperationException
-            || String.valueOf(error.getMessage()).matches("(TRYAGAIN|UNKNOWN).*");
+            || String.valueOf(error.getMessage()).matches(PASSING_ERRORS);
         if (!passing || System.currentTimeMillis() > deadline) throw error;
         Thread.sleep(200);
       }
@@ -164,6 +172,7 @@ public class Jobs {
       for (var job : jobs) expect("1", retry(producer, "HGET", job, "runs"));
       System.out.println("Jedis: " + jobs.size() + " jobs done, each once");
     } finally {
+      stop = true;
       threads.shutdownNow();
     }
   }
