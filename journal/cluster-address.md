@@ -51,6 +51,7 @@ unguarded. Not every client knows where `WB.ONCE` has its key. And a strict pipe
 | A script | A `MOVED` that could not leave, because the client's socket was full, outlived the 500 ms. | The time runs from when the reply leaves. |
 | 1 seed, in a rolling restart | A redirect used to wait for all earlier writes, which held up everything behind it for a commit. Two or three such waits ran a pipeline out of time, and writes to a healthy shard got `TRYAGAIN`. | The redirect is reconsidered when its reply is due. |
 | 2 seeds, with that fix | A redirect became a refusal because a *later* write to its slot had failed. | Each slot remembers which write failed first. |
+| 1 seed | The rest of a pipeline waited in the socket, behind a blocking pop and a large value, while the 500 ms ran out. A real node would have known how long those bytes had waited, but not any that were still in the client's own buffer. | The time stands still while the socket is not read. |
 | 2 of those 400 | `READONLY` allowed stale reads on the cluster address. | It does nothing there. |
 | The garbage test | A reload that removed the node's cluster address stopped the node, if a `MOVED` was waiting to be written. | The node keeps its last directory, as it keeps the address open. |
 

@@ -159,7 +159,8 @@ impl Client {
         if self.output.deliveries() > deliveries {
             shared.events.push_back(Event::AwaitDelivery(id));
         }
-        if self.input.end_turn(now) {
+        if let Some(paused) = self.input.end_turn(now) {
+            self.pipeline.note_input_paused(paused..now);
             shared.events.push_back(Event::Resume(id));
         }
         self.review_abort(now);

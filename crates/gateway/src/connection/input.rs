@@ -26,8 +26,8 @@ pub struct Input {
     deferred: Option<(Args, Duration)>,
     /// Parsing has stopped for another reason than a lack of input.
     is_stalled: bool,
-    /// [`Input::wants_more`] has been false, so the socket may have been left unread.
-    is_socket_paused: bool,
+    /// [`Input::wants_more`] has been false since then, so the socket may have been left unread.
+    socket_paused: Option<Duration>,
     /// The end of the last silence that was the client's own.
     last_heard: Duration,
     resumed: Duration,
@@ -42,7 +42,7 @@ impl Input {
             arrivals: Arrivals::default(),
             deferred: None,
             is_stalled: false,
-            is_socket_paused: false,
+            socket_paused: None,
             last_heard: now,
             resumed: Duration::ZERO,
         }
@@ -93,7 +93,7 @@ impl Input {
         self.buffer.extend_from_slice(bytes);
         self.arrivals.receive(now, bytes.len());
         self.peak_bytes = self.peak_bytes.max(self.buffer.len());
-        self.is_socket_paused |= !self.wants_more();
+        self.note_if_paused(now);
         self.last_heard = now;
     }
 
@@ -125,22 +125,30 @@ impl Input {
 
     /// Drops all that is unparsed.
     pub fn discard(&mut self) {
-        let Input { is_socket_paused, last_heard, .. } = *self;
-        *self = Input { is_socket_paused, ..Input::new(last_heard) };
+        let Input { socket_paused, last_heard, .. } = *self;
+        *self = Input { socket_paused, ..Input::new(last_heard) };
     }
 
-    /// Call this after parsing. Returns whether a socket that was left unread must be read again.
-    pub fn end_turn(&mut self, now: Duration) -> bool {
+    /// Call this after parsing. If a socket that was left unread must be read again, returns since when
+    /// it was left.
+    pub fn end_turn(&mut self, now: Duration) -> Option<Duration> {
         if self.peak_bytes > LARGE_BUFFER_BYTES && self.buffer.len() < self.peak_bytes / 4 {
             self.renew_buffer();
         }
-        let resumes = self.is_socket_paused && self.wants_more();
-        if resumes {
-            self.note_unwatched(now);
-            self.resumed = now;
+        self.note_if_paused(now);
+        if !self.wants_more() {
+            return None;
         }
-        self.is_socket_paused = !self.wants_more();
-        resumes
+        let paused = self.socket_paused.take()?;
+        self.note_unwatched(now);
+        self.resumed = now;
+        Some(paused)
+    }
+
+    fn note_if_paused(&mut self, now: Duration) {
+        if !self.wants_more() {
+            self.socket_paused.get_or_insert(now);
+        }
     }
 
     /// Gives back the memory of a buffer that has emptied.

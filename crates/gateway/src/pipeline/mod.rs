@@ -28,6 +28,7 @@ mod report;
 mod write_order;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -336,6 +337,11 @@ impl Pipeline {
     /// Notes which `MOVED` replies have left.
     pub fn review_redirects(&mut self, now: Duration, traffic: &Traffic) {
         self.redirects.review(now, traffic, self.queue.head());
+    }
+
+    /// The socket was left unread for this time, so the client could not finish its pipeline.
+    pub fn note_input_paused(&mut self, pause: Range<Duration>) {
+        self.redirects.discount(pause);
     }
 
     pub fn has_untold_redirects(&self) -> bool {

@@ -4,6 +4,7 @@
 //! of the same pipeline itself, that one would take effect first. So once a shard's command is
 //! redirected, those behind it are redirected too, or refused if they cannot be.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use cluster::ShardId;
@@ -17,7 +18,7 @@ const PIPELINE_LASTS: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub struct Redirects {
     untold: FxHashMap<ShardId, Untold>,
-    /// By shard, when the last `MOVED` left.
+    /// By shard, when the last `MOVED` left, plus any time since for which the socket was not read.
     told: FxHashMap<ShardId, Duration>,
 }
 
@@ -49,6 +50,13 @@ impl Redirects {
             self.told.extend(report.written_at().map(|at| (shard, at)));
             report.written_at().is_none()
         });
+    }
+
+    /// Leaves out of each unfinished pipeline's time a pause in which its socket was not read.
+    pub fn discount(&mut self, pause: Range<Duration>) {
+        for at in self.told.values_mut().filter(|at| pause.start < **at + PIPELINE_LASTS) {
+            *at += pause.end.saturating_sub(pause.start.max(*at));
+        }
     }
 
     /// Whether a redirect for the shard is ahead of this command in its pipeline. `waiting_since` is

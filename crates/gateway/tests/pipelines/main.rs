@@ -4,6 +4,7 @@ mod cuts;
 mod hot_reads;
 mod leaving;
 mod long_gaps;
+mod redirects;
 mod rig;
 mod runs;
 mod scripts;
