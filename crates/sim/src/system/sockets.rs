@@ -26,6 +26,8 @@ struct Socket {
     client: ClientId,
     /// `None` stands for the end of the input.
     unread: VecDeque<Option<Vec<u8>>>,
+    /// Since when input has been waiting. As in a real node, this holds until all of it is read.
+    unread_since: Option<Duration>,
     closes_at: Option<Duration>,
     is_closing: bool,
 }
@@ -43,8 +45,10 @@ impl Sockets {
         if let Up::Connect(address, entrance) = up {
             let client = gateway.handle_connect(now, address, entrance);
             let unread = VecDeque::new();
-            self.0
-                .insert(connection, Socket { client, unread, closes_at: None, is_closing: false });
+            self.0.insert(
+                connection,
+                Socket { client, unread, unread_since: None, closes_at: None, is_closing: false },
+            );
         }
         let Some(socket) = self.0.get_mut(&connection) else { return };
         match up {
@@ -62,6 +66,7 @@ impl Sockets {
     /// The sockets were last read at `last_read`.
     pub fn read(&mut self, now: Duration, last_read: Duration, gateway: &mut Gateway) {
         for socket in self.0.values_mut() {
+            let since = socket.unread_since.unwrap_or(last_read);
             let has_hung_up = socket.unread.back() == Some(&None);
             if has_hung_up
                 && !gateway.wants_input(socket.client)
@@ -75,12 +80,13 @@ impl Sockets {
             {
                 match bytes {
                     Some(bytes) => {
-                        gateway.handle_unread_since(socket.client, last_read);
+                        gateway.handle_unread_since(socket.client, since);
                         gateway.handle_input(now, socket.client, &bytes);
                     }
                     None => gateway.handle_eof(now, socket.client),
                 }
             }
+            socket.unread_since = (!socket.unread.is_empty()).then_some(since);
         }
     }
 
