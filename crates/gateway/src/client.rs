@@ -439,7 +439,7 @@ impl Client {
                 }
                 Stage::Replied(reply) => self.output.push_reply(reply, protocol),
                 // Without a reply its pipeline would look broken, and might be sent again.
-                Stage::Withdrawn if self.leave_by.is_some() && !command.begins_pipeline() => {
+                Stage::Cancelled if self.leave_by.is_some() && !command.begins_pipeline() => {
                     self.output.push_reply(&Reply::error(LEAVING), protocol);
                 }
                 Stage::Failed { failure: Failure::Moved, .. } => self.write_moved(&command, shared),

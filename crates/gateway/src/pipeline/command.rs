@@ -15,7 +15,8 @@
 //! ```
 //!
 //! `Read` and `Applied` have the shards' replies. A command can also end as `Failed` from any stage,
-//! as `Replied` if the gateway itself has its reply, or as `Withdrawn` if it is to have none.
+//! as `Replied` if the gateway itself has its reply, or as `Withdrawn` or `Cancelled` if its
+//! connection is ending.
 
 use std::time::Duration;
 
@@ -61,7 +62,10 @@ pub enum Stage {
         failure: Failure,
         at: Duration,
     },
+    /// Nobody waits for its reply. It may still take effect.
     Withdrawn,
+    /// A blocking pop that came back unapplied while its connection was being closed.
+    Cancelled,
 }
 
 #[derive(Debug)]
@@ -247,8 +251,11 @@ impl Command {
 
     /// Whether it has a reply, though a read's may yet prove outdated.
     pub fn is_answered(&self) -> bool {
-        use Stage::{Applied, Failed, Read, Replied, Withdrawn};
-        matches!(self.stage, Read(_) | Applied(_) | Replied(_) | Failed { .. } | Withdrawn)
+        use Stage::{Applied, Cancelled, Failed, Read, Replied, Withdrawn};
+        matches!(
+            self.stage,
+            Read(_) | Applied(_) | Replied(_) | Failed { .. } | Withdrawn | Cancelled
+        )
     }
 
     pub fn is_blocked(&self) -> bool {
@@ -455,7 +462,7 @@ impl Command {
         self.stage = match (&self.stage, interruption) {
             (Stage::Reading(_), _) => Stage::Read(parts),
             _ if is_whole => Stage::Applied(parts),
-            (_, Some(Interruption::Close)) => Stage::Withdrawn,
+            (_, Some(Interruption::Close)) => Stage::Cancelled,
             (_, Some(Interruption::Error)) => Stage::Replied(Reply::error(UNBLOCKED)),
             _ => {
                 // A `FLUSHALL` must not run again in the shards that have run it.

@@ -60,3 +60,18 @@ fn a_blocking_pop_behind_a_write_is_refused_and_a_lone_one_is_dropped() {
         assert!(has_closed(&mut rig));
     }
 }
+
+/// Its shard may yet apply it, so a refusal could be false.
+#[test]
+fn a_blocking_pop_whose_client_has_stopped_sending_is_not_refused() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    rig.increment(client, "bar");
+    rig.wait(client, 1);
+    rig.send(client, "BLPOP bar 0\r\n");
+    rig.wait(client, 5);
+    rig.gateway.leave(rig.now);
+    rig.gateway.handle_eof(rig.now, client);
+    rig.count(NEAR[0], 1);
+    assert_eq!(rig.wait(client, 5), [":1"]);
+}
