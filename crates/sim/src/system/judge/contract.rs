@@ -62,6 +62,7 @@ fn check_errors(history: &History, model: &Model, plan: &Plan) -> Verdict {
             None | Some("MOVED") => true,
             Some("ERR") if model.is_revoked(id) => matches!(call.ask, Ask::Once(..)),
             Some("OOM") => plan.max_memory < usize::MAX,
+            Some("TRYAGAIN") if is_dismissed_pop(history, call) => true,
             Some("TRYAGAIN") => history.has_faults || redirects::may_be_refused(history, plan, id),
             Some("UNKNOWN") => history.has_faults && !call.ask.writes().is_empty(),
             Some(_) => false,
@@ -73,6 +74,16 @@ fn check_errors(history: &History, model: &Model, plan: &Plan) -> Verdict {
         promise!("refusals", !is_refused, "applied {}", history.describe(*write));
     }
     Ok(())
+}
+
+/// A node that is stopping ends its blocked pops, and answers those in a pipeline with an error.
+fn is_dismissed_pop(history: &History, call: &Call) -> bool {
+    let Some((at, Answer::Error(text))) = &call.answer else { return false };
+    let is_stopping =
+        |&(node, since): &(usize, Duration)| node == history.node_of(call) && since <= *at;
+    call.ask.timeout().is_some()
+        && text.ends_with("this node is stopping")
+        && history.leaves.iter().any(is_stopping)
 }
 
 /// go-redis sends a pipeline on an idle connection, and sends all of it again if the first reply is
