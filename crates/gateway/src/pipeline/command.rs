@@ -432,6 +432,10 @@ impl Command {
         self.deadline = self.deadline.min(least.max(self.began + ANSWER_WITHIN));
     }
 
+    pub fn extend_deadline(&mut self, deadline: Duration) {
+        self.deadline = self.deadline.max(deadline);
+    }
+
     fn take_claim_result(&mut self, result: ShardResult) {
         self.stage = match result {
             ShardResult::Answered(answer) => match Reply::decode(&answer.reply) {

@@ -92,6 +92,8 @@ pub struct Pipeline {
     /// Only commands below this number may join the coming run, since they came before its round.
     run_end: u64,
     last_logged: Duration,
+    /// When a read was last ready to be answered.
+    last_read: Duration,
     /// The next command's shard takes writes, but has no room for it yet.
     waits_for_window: bool,
     /// The highest order time that this connection has been shown. A stale read must still include
@@ -117,6 +119,7 @@ impl Pipeline {
             claims: VecDeque::new(),
             run_end: 0,
             last_logged: Duration::ZERO,
+            last_read: Duration::ZERO,
             waits_for_window: false,
             floor: 0,
             doubt_floor: 0,
@@ -257,6 +260,7 @@ impl Pipeline {
     /// Fails the commands whose deadline has passed, and cancels a blocking pop whose time is up.
     pub fn expire(&mut self, now: Duration, shards: &mut Shards) {
         self.cancel_if_due(now, shards);
+        self.extend_reads(now);
         for number in self.queue.head()..self.queue.tail() {
             let command = self.queue.at(number);
             if now < command.deadline() {
@@ -284,7 +288,13 @@ impl Pipeline {
         let head = self.queue.head();
         let Some(command) = self.queue.get(head) else { return false };
         match command.stage() {
-            Stage::Read(_) => !self.repeat_if_outdated(now, shards),
+            Stage::Read(_) => {
+                let is_ready = !self.repeat_if_outdated(now, shards);
+                if is_ready {
+                    self.last_read = now;
+                }
+                is_ready
+            }
             Stage::Failed { failure: Failure::Moved, .. } => {
                 self.reconsider_redirect(now, shards);
                 !self.holds_error_back(now, traffic)
@@ -422,6 +432,19 @@ impl Pipeline {
     }
 
     /// How long a command may go unanswered.
+    /// Reads wait for each other in a window, so a long pipeline of them gets more time for as long as
+    /// it makes progress. That must not delay the answer to a write behind them.
+    fn extend_reads(&mut self, now: Duration) {
+        let deadline = self.last_read + ANSWER_WITHIN;
+        let is_due = self.queue.get(self.queue.head()).is_some_and(|head| now >= head.deadline());
+        if is_due && now < deadline && !self.queue.range(0..u64::MAX).any(|it| it.plan().is_write())
+        {
+            for number in self.queue.head()..self.queue.tail() {
+                self.queue.update(number, |command| command.extend_deadline(deadline));
+            }
+        }
+    }
+
     fn patience(&self) -> Duration {
         ANSWER_WITHIN.max(self.policy.hold)
     }

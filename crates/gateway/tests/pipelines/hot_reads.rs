@@ -1,10 +1,11 @@
-//! Reads across shards, of keys that are written all the time.
+//! Pipelines of reads: of keys that are written all the time, and of keys that are far away.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use wire::{Answer, Request, Response, Time, span};
 
-use crate::rig::{FIRST, Rig, SECOND};
+use crate::rig::{FIRST, Rig, SECOND, open};
 
 const ROUND_TRIP: Duration = Duration::from_millis(5);
 
@@ -43,4 +44,42 @@ fn an_mget_of_hot_keys_finds_one_time_for_them() {
 fn a_long_pipeline_of_hot_keys_is_asked_little_more_than_once() {
     let asked = reads_for(&format!("GET {FIRST}\r\nGET {SECOND}\r\n").repeat(1000), 2000);
     assert!(asked < 3000, "{asked}");
+}
+
+/// With quorum reads, or on a detour, one window of reads takes a wide-area round trip.
+#[test]
+fn a_long_pipeline_does_not_time_out_while_its_reads_are_being_answered() {
+    let reads = format!("GET {FIRST}\r\n").repeat(5000);
+    let (replies, took) = answer_from_afar(&reads, 5000);
+    assert_eq!(replies, "$-1\r\n".repeat(5000));
+    assert!(took > Duration::from_secs(3));
+
+    let (_, took) = answer_from_afar(&format!("{reads}INCR {FIRST}\r\n"), 5001);
+    assert!(took <= Duration::from_millis(1500), "a write behind them is still answered in time");
+}
+
+/// Returns the first `lines` of replies, and how long they took.
+fn answer_from_afar(input: &str, lines: usize) -> (String, Duration) {
+    let mut rig = Rig::new();
+    let (client, began) = (rig.client(), rig.now);
+    rig.send(client, input);
+    let mut under_way: VecDeque<(Duration, _, _)> = VecDeque::new();
+    while rig.gateway.output(client).iter().filter(|&&byte| byte == b'\n').count() < lines {
+        rig.now += Duration::from_millis(10);
+        while let Some((_, replica, id)) = under_way.pop_front_if(|(due, ..)| *due <= rig.now) {
+            let answer = Answer { id, stamp: 0, valid_until: Time::MAX, reply: "$-1\r\n".into() };
+            rig.respond(replica, Response::Answer(answer));
+        }
+        rig.advance();
+        while let Some((replica, request)) = rig.gateway.poll_request() {
+            match request {
+                Request::Ping(()) => rig.respond(replica, Response::Pong(open())),
+                Request::Read(read) => {
+                    under_way.push_back((rig.now + Duration::from_millis(150), replica, read.id));
+                }
+                _ => {}
+            }
+        }
+    }
+    (String::from_utf8(rig.gateway.output(client).to_vec()).unwrap(), rig.now - began)
 }
