@@ -103,7 +103,7 @@ impl Gateway {
     ) -> ClientId {
         let Server { config, stats, .. } = &mut self.shared.server;
         if entrance.is_cluster() {
-            self.shared.shards.watch_homes();
+            self.shared.shards.note_homes_advertised();
         }
         stats.connections += 1;
         stats.clients += 1;

@@ -26,7 +26,7 @@ pub struct Home {
     /// This node has a replica too, so a client gains nothing by going there.
     is_hosted_here: bool,
     /// This node has had a cluster client.
-    is_watched: bool,
+    is_advertised: bool,
     health: Health,
     settles_at: Duration,
 }
@@ -36,9 +36,9 @@ impl Home {
         (self.link, self.is_hosted_here) = (link, is_hosted_here);
     }
 
-    /// From now on it is pinged even when idle, so that its health is known.
-    pub fn watch(&mut self) {
-        self.is_watched = true;
+    /// From now on a client may hold a list of masters that this node gave it.
+    pub fn note_advertised(&mut self) {
+        self.is_advertised = true;
     }
 
     /// Call this whenever the shard's links may have changed.
@@ -49,7 +49,7 @@ impl Home {
             Some(link) if link.takes_reads() => Health::Readable,
             _ => Health::Absent,
         };
-        if self.is_watched && health != self.health {
+        if self.is_advertised && health != self.health {
             let unsettled_for = if health > self.health { OLD_LISTS_LAST } else { NOTICED_WITHIN };
             self.settles_at = self.settles_at.max(now + unsettled_for);
         }
@@ -58,10 +58,6 @@ impl Home {
 
     pub fn is_at(&self, link: usize) -> bool {
         self.link == Some(link)
-    }
-
-    pub fn is_watched_at(&self, link: usize) -> bool {
-        self.is_watched && self.is_at(link)
     }
 
     pub fn is_hosted_here(&self) -> bool {

@@ -86,9 +86,9 @@ impl Shards {
         }
     }
 
-    /// From now on, keeps the health of each shard's home fresh, at the cost of some pings.
-    pub fn watch_homes(&mut self) {
-        self.shards.iter_mut().for_each(Shard::watch_home);
+    /// This node has a cluster client.
+    pub fn note_homes_advertised(&mut self) {
+        self.shards.iter_mut().for_each(Shard::note_home_advertised);
     }
 
     pub fn map(&self) -> &SlotMap {

@@ -91,8 +91,8 @@ impl Shard {
         self.home.place(lane.map(|lane| self.link_of(lane)), is_hosted_here);
     }
 
-    pub fn watch_home(&mut self) {
-        self.home.watch();
+    pub fn note_home_advertised(&mut self) {
+        self.home.note_advertised();
     }
 
     // What a pipeline may ask.
@@ -396,7 +396,7 @@ impl Shard {
             // Its next status is awaited, and will never come if its machine has lost power.
             Some(QUIET_FOR_STATUS)
         } else {
-            self.home.is_watched_at(link).then_some(QUIET_FOR_HOME)
+            self.home.is_at(link).then_some(QUIET_FOR_HOME)
         }
     }
 
