@@ -53,6 +53,11 @@ The cluster simulator then found three more.
   sound wall clocks. A node now starts from its own wall clock if that fits what it can prove, and the
   cluster's clock is moved forward once it is 5 ms behind.
 
+An independent audit found one more, which lost data. A shard that restarted before the others took the median of its own three wall
+clocks. Two of them were a day ahead, every other shard then followed, and all keys with a TTL of an hour were gone. Starting from the disks'
+time instead is no cure, since the leap comes later and takes fresh keys with it. Such a shard now waits to hear most of the cluster's wall clocks.
+That costs availability only while half of the nodes or more are down.
+
 ## Numbers
 
 The clock error on one machine, with four regions behind the delay proxy. Each row is every sampled node's

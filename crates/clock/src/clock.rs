@@ -32,6 +32,9 @@ const DISK_LEAD: Nanos = 1500 * MILLISECOND;
 /// Order time that is further ahead than this cannot have come from a sound clock.
 const ORDER_LEAD_MAX: Nanos = 5 * SECOND;
 
+/// How far a starting clock may leap on the word of a minority of the wall clocks.
+const UNCONFIRMED_LEAP_MAX: Nanos = 10 * SECOND;
+
 /// A clock that is certainly further than this from where it should be is moved, not trimmed.
 const MOVE_BEYOND: Nanos = 500 * MICROSECOND;
 /// Nodes know each other's clocks late, so without this rest two groups could swap places for ever.
@@ -376,6 +379,10 @@ impl Clock {
         let guess =
             clearest.min_by_key(|span| span.width()).unwrap_or(span).cautious_guess(self.wall);
         let start = Some((span.nearest(guess), others));
+        let (saved, is_past) = replicas.last_saved().max(region.last_saved());
+        if others.is_none() && saved > 0 && !is_confirmed(span.low, saved, &replicas) {
+            return None;
+        }
         if shards.iter().all(Group::meets_every_majority) {
             return start;
         }
@@ -388,7 +395,6 @@ impl Clock {
             return None;
         }
         // Every time that was ever applied is on most of the disks, so the clock starts above those.
-        let (saved, is_past) = replicas.last_saved().max(region.last_saved());
         if span.high >= saved || !Rule::StartAboveDisks.is_kept() {
             return start;
         }
@@ -438,6 +444,15 @@ impl Clock {
             shard.is_proved_across_shards = has_region && has_regions;
         }
     }
+}
+
+/// Whether a clock that has no voter to follow may start at `wall`, given the time on the disks.
+///
+/// A few wall clocks that are far ahead look just like a long stop. All other shards would follow
+/// them, and keys would expire early. So a long stop is believed only on most of the cluster's word.
+fn is_confirmed(wall: Nanos, saved: Nanos, replicas: &Group) -> bool {
+    let known = replicas.wall_of_majority().map_or(saved, |reached| reached.high.max(saved));
+    wall <= known + UNCONFIRMED_LEAP_MAX
 }
 
 fn plausible(time: Time) -> Nanos {

@@ -105,7 +105,8 @@ impl Kind {
             Kind::MemoryNearlyFull => ("Memory is nearly full in",
                 "Nothing is evicted: at the limit, writes that add data get OOM."),
             Kind::NoClockProof => ("No proof of the time on",
-                "Other replicas serve in their place. Each needs direct links to a majority of its shard."),
+                "Other replicas serve in their place. Each needs direct links to a majority of its shard. \
+                 After the whole cluster has been down, most of its nodes must run."),
             Kind::ClockError => ("The clock error is large on",
                 "Reads wait up to this long. It passes soon after a start or a correction; if not, look at the network."),
             Kind::WallClock => ("The wall clock is off on",

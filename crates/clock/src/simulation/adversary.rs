@@ -142,12 +142,27 @@ impl Adversary {
         for (index, node) in running() {
             let in_touch =
                 running().filter(|(_, it)| it.shard == node.shard && it.side == node.side);
-            if in_touch.count() > self.world.shape.regions / 2 && self.world.width(index).is_none()
-            {
+            let hears_most = in_touch.count() > self.world.shape.regions / 2;
+            if hears_most && self.world.width(index).is_none() && !self.must_await_walls(index) {
                 return Err(format!("node {index} hears most of its shard, but has no proof"));
             }
         }
         Ok(())
+    }
+
+    /// Whether the node cannot tell a long stop from wrong wall clocks: nobody in touch knows the
+    /// time, and no more than half of the cluster is in touch.
+    fn must_await_walls(&self, index: usize) -> bool {
+        let nodes = &self.world.nodes;
+        let is_in_touch =
+            |&it: &usize| nodes[it].clock.is_some() && nodes[it].side == nodes[index].side;
+        // It hears of each region through its shard's replica there.
+        let relay = |it: usize| nodes[it].region * self.world.shape.shards + nodes[index].shard;
+        let is_heard_of = |it: &usize| is_in_touch(it) && is_in_touch(&relay(*it));
+        let in_touch = Vec::from_iter((0..nodes.len()).filter(is_heard_of));
+        in_touch.iter().all(|&it| self.world.ahead(it).is_none())
+            && 2 * in_touch.len() <= nodes.len()
+            && self.world.wall_past_disk(index) > 10 * SECOND
     }
 
     fn heal(&mut self) -> Verdict {

@@ -123,6 +123,36 @@ fn a_shard_keeps_its_proof_when_every_other_node_is_dead() -> Verdict {
     Ok(())
 }
 
+/// Those three nodes cannot tell their wrong clocks from a stop that lasted a day.
+#[test]
+fn a_shard_that_restarts_alone_does_not_leap_on_the_word_of_its_own_wall_clocks() -> Verdict {
+    let mut world = machines(4, 3);
+    world.start_all()?;
+    world.run(6 * SECOND)?;
+    world.nodes.iter_mut().for_each(|node| node.clock = None);
+    world.run(60 * SECOND)?;
+    [0, 3].into_iter().for_each(|node| world.nodes[node].wall_error = 86_400 * SECOND);
+    [0, 3, 6].into_iter().for_each(|node| world.start(node));
+    world.run(20 * SECOND)?;
+    (0..12).filter(|node| ![0, 3, 6].contains(node)).for_each(|node| world.start(node));
+    world.run(10 * SECOND)?;
+    assert!((0..12).all(|node| world.ahead(node).unwrap().abs() < 50 * MILLISECOND));
+    Ok(())
+}
+
+#[test]
+fn three_regions_of_four_restart_after_a_long_stop() -> Verdict {
+    let mut world = machines(4, 3);
+    world.start_all()?;
+    world.run(6 * SECOND)?;
+    world.nodes.iter_mut().for_each(|node| node.clock = None);
+    world.run(3600 * SECOND)?;
+    (0..9).for_each(|node| world.start(node));
+    world.run(10 * SECOND)?;
+    assert!(widest(&mut world, 0..9)? < 10 * MILLISECOND);
+    Ok(())
+}
+
 #[test]
 fn a_slow_or_stuttering_node_does_not_widen_the_others() -> Verdict {
     let mut world = machines(4, 3);

@@ -172,6 +172,10 @@ impl World {
         Some(node.clock.as_ref()?.time(node.mono(self.now))? as Nanos - EPOCH - self.now)
     }
 
+    pub fn wall_past_disk(&self, node: usize) -> Nanos {
+        self.nodes[node].wall(self.now) as Nanos - self.nodes[node].disk as Nanos
+    }
+
     pub fn run(&mut self, span: Nanos) -> Verdict {
         let end = self.now + span;
         while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) {
