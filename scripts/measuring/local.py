@@ -44,6 +44,7 @@ RUNS = {
     "overload": ("", PEAK + " --rate 1500000 --backlog 500000"),
     "pickup": ("", "dispatch"),
     "mixed": (SIXTEEN, "mixed"),
+    "mixed-direct": (SIXTEEN, "mixed --route direct"),
     "mixed-hot": (SIXTEEN, "mixed --hot-queue"),
     "mixed-hot-key": (SIXTEEN, "mixed"),
     "mixed-large": (SIXTEEN, "mixed"),
@@ -223,7 +224,7 @@ def figure(ms):
 
 
 def describe(name, rows, regions, columns=("p50", "p99", "p999", "max")):
-    regions = regions if name in ("pop", "pickup") else ["all"]
+    regions = regions if name in ("pop", "pickup", "read") else ["all"]
     words = [f"{name} {rows['all']['per_second']:.0f}/s"]
     for column in columns:
         words.append(column + " " + "/".join(figure(rows[it][f"{column}_ms"]) for it in regions))
