@@ -16,14 +16,20 @@ import os
 import re
 import shlex
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
+import urllib.request
 from collections import Counter
 from pathlib import Path
 
 PEAK = "hot-queue --workers 400 --pipeline 50"
+# A hot queue, and a little of `mixed` on the same shard to show what reads see meanwhile.
+WITH_READS = "mixed --small-keys --rate 10000 --connections 400 --hot-queue"
+PEAK_WITH_READS = WITH_READS + " 500000 --workers 400 --pipeline 50"
 SIXTEEN = "--shards 4"
 DOUBLED = "--rtt 120,160,300,280,200,300"
 FLEET_KEYS = "mixed --keys 40000000 --small-keys"
@@ -48,7 +54,12 @@ RUNS = {
     "mixed-hot": (SIXTEEN, "mixed --hot-queue"),
     "mixed-hot-key": (SIXTEEN, "mixed"),
     "mixed-large": (SIXTEEN, "mixed"),
-    "open-large": ("", "hot-queue"),
+    "reads": ("", WITH_READS),
+    "reads-large": ("", WITH_READS),
+    "peak-reads": ("", PEAK_WITH_READS),
+    "stutter": ("", WITH_READS),
+    "dead": ("", WITH_READS),
+    "heal": ("", WITH_READS + " --hold 60 --hold-in ap --duration 20 --fault '4:cut ap' --fault '14:heal'"),
     "mixed-stress": (SIXTEEN, "mixed --writes 30"),
     "small-keys": ("", "mixed --small-keys --keys 4000000 --rate 20000"),
     "idle-240": ("--shards 60", None),
@@ -58,16 +69,19 @@ RUNS = {
 for region in ["us-east", "us-west", "eu", "ap"]:
     for fault, undo in [("kill", f"start {region}"), ("pause", f"resume {region}"), ("cut", "heal")]:
         faults = f"--duration 14 --fault '2:{fault} {region}' --fault '8:{undo}'"
-        RUNS[f"{fault}-{region}"] = ("", f"hot-queue {faults}")
-        RUNS[f"peak-{fault}-{region}"] = ("", f"{PEAK} --rate 500000 {faults}")
+        RUNS[f"{fault}-{region}"] = ("", f"{WITH_READS} {faults}")
+        RUNS[f"peak-{fault}-{region}"] = ("", f"{PEAK_WITH_READS} {faults}")
 
 # What else goes on during a run: for each node named, a `redis-benchmark` that goes as fast as it can.
 LARGE = [("us-east-0", "-c 4 -r 16 -d 1000000 -t set"), ("eu-0", "-c 4 -r 16 -d 1000000 -t set"), ("us-east-0", "-c 1 -r 16 -t get")]
 NEIGHBOURS = {
     "mixed-hot-key": [(f"us-east-{node}", "-c 10 HMGET wb:hash:00000000 body version") for node in range(4)],
     "mixed-large": LARGE,
-    "open-large": LARGE,
+    "reads-large": LARGE,
 }
+
+# A node that is stopped again and again from the start of the warm-up: for how many seconds, and how long it runs between.
+STOPS = {"stutter": ("eu-0", 0.15, 0.05), "dead": ("eu-0", 3600, 0)}
 
 # One process may hold only so many connections.
 CONNECTIONS_PER_GENERATOR = 10_000
@@ -96,9 +110,17 @@ class Cluster:
     def nodes(self):
         return [node["pid"] for node in json.loads((self.dir / "nodes.json").read_text())]
 
+    def node(self, name):
+        return next(node for node in json.loads((self.dir / "nodes.json").read_text()) if node["name"] == name)
+
     def port(self, name):
-        nodes = json.loads((self.dir / "nodes.json").read_text())
-        return next(node["addr"].rpartition(":")[2] for node in nodes if node["name"] == name)
+        return self.node(name)["addr"].rpartition(":")[2]
+
+    def metrics(self):
+        """Those of the first node, by name."""
+        address = re.search(r'^http = "(.*)"', next(self.dir.glob("*.toml")).read_text(), re.M)[1]
+        text = urllib.request.urlopen(f"http://{address}/metrics", timeout=5).read().decode()
+        return {name: float(value) for name, value in re.findall(r"^waybill_(\w+)\S* (\S+)$", text, re.M)}
 
     def proxies(self):
         helpers = json.loads((self.dir / "local.json").read_text())["helpers"]
@@ -168,6 +190,16 @@ def troubles(lines):
     return found
 
 
+def read_waits(cluster):
+    """How many of the first node's reads have waited, and its clock error now."""
+    with contextlib.suppress(OSError, KeyError, ZeroDivisionError):
+        metrics = cluster.metrics()
+        waited, seconds = metrics["replica_reads_waited_total"], metrics["replica_read_wait_seconds_total"]
+        share, error = waited / metrics["replica_reads_total"], metrics["clock_error_seconds"]
+        return f"; {share:.1%} of reads waited, mean {1000 * seconds / waited:.2f}, clock error {1000 * error:.2f}"
+    return ""
+
+
 def last_value(args, option, default):
     values = [value for name, value in zip(args, args[1:]) if name == option]
     return int(values[-1]) if values else default
@@ -190,7 +222,26 @@ def beside(cluster, neighbours):
             rates.append("FAILED" if has_failed or not found else found[-1])
 
 
-def bench(cluster, args, neighbours):
+@contextlib.contextmanager
+def stopping(cluster, name, stopped_for, runs_for):
+    pid, is_over = cluster.node(name)["pid"], threading.Event()
+
+    def repeat():
+        while not is_over.wait(runs_for):
+            os.kill(pid, signal.SIGSTOP)
+            is_over.wait(stopped_for)
+            os.kill(pid, signal.SIGCONT)
+
+    thread = threading.Thread(target=repeat)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_over.set()
+        thread.join()
+
+
+def bench(cluster, args, neighbours, stops):
     """Returns the report, and what the run cost."""
     command = [cluster.waybill, "bench", *args, "--nodes", cluster.dir / "nodes.json", "--quiet"]
     if "--tls" in cluster.up:
@@ -209,9 +260,10 @@ def bench(cluster, args, neighbours):
         for part, record in enumerate(records)
     ]
     time.sleep(max(start - time.time(), 0))
-    with beside(cluster, neighbours) as rates:
+    with beside(cluster, neighbours) as rates, stopping(cluster, *stops) if stops else contextlib.nullcontext():
         time.sleep(start + WARMUP - time.time())
         cost = watch(cluster, generators, last_value(args, "--duration", 30))
+    cost += read_waits(cluster)
     cost += f"; neighbours {'/'.join(rates)} a second" if rates else ""
     for generator in generators:
         generator.wait()
@@ -240,8 +292,10 @@ def summarise(report, by_second):
         if name in (main, "read") or name == "push" and rows["all"]["refused"] and not report["phases"]
     ]
     lines += [describe(name, rows, regions, ["p99"]) for name, rows in report["latency"].items() if name in ("write", "queue")]
-    for phase in report["phases"][1:]:
-        lines.append(f"after {phase['after']}: " + describe(main, phase["latency"][main], regions, ["max"]))
+    for phase in report["phases"]:
+        classes = [(name, rows) for name, rows in phase["latency"].items() if name in (main, "read")]
+        figures = ", ".join(describe(name, rows, regions, ["p99", "max"]) for name, rows in classes)
+        lines.append(f"after {phase['after']}: {figures}")
     if report["phases"]:
         # From two seconds after the first fault, until the second.
         gone = report["timeline"][report["faults"][0]["second"] + 2 : report["phases"][-1]["seconds"]["start"]]
@@ -270,7 +324,7 @@ def main():
         with Cluster(options, up) as cluster:
             if load:
                 args = overridden(shlex.split(load), shlex.split(options.bench))
-                report, cost = bench(cluster, args, NEIGHBOURS.get(name, []))
+                report, cost = bench(cluster, args, NEIGHBOURS.get(name, []), STOPS.get(name))
                 result = summarise(report, options.by_second)
             else:
                 time.sleep(WARMUP)
