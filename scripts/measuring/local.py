@@ -31,6 +31,8 @@ PEAK = "hot-queue --workers 400 --pipeline 50"
 WITH_READS = "mixed --small-keys --rate 10000 --connections 400 --hot-queue"
 PEAK_WITH_READS = WITH_READS + " 500000 --workers 400 --pipeline 50"
 SIXTEEN = "--shards 4"
+# The generator's default of five threads leaves each up to 70% busy, and its lag then adds to the reads' tail.
+MIXED = "mixed --threads 8"
 DOUBLED = "--rtt 120,160,300,280,200,300"
 FLEET_KEYS = "mixed --keys 40000000 --small-keys"
 FLEET_LOAD = FLEET_KEYS + " --rate 150000 --hot-queue --connections 31000 --threads 2 --gather 1000"
@@ -49,18 +51,18 @@ RUNS = {
     "capacity": ("", "hot-queue --workers 3000 --pipeline 50 --closed --backlog 500000"),
     "overload": ("", PEAK + " --rate 1500000 --backlog 500000"),
     "pickup": ("", "dispatch"),
-    "mixed": (SIXTEEN, "mixed"),
-    "mixed-direct": (SIXTEEN, "mixed --route direct"),
-    "mixed-hot": (SIXTEEN, "mixed --hot-queue"),
-    "mixed-hot-key": (SIXTEEN, "mixed"),
-    "mixed-large": (SIXTEEN, "mixed"),
+    "mixed": (SIXTEEN, MIXED),
+    "mixed-direct": (SIXTEEN, MIXED + " --route direct"),
+    "mixed-hot": (SIXTEEN, MIXED + " --hot-queue"),
+    "mixed-hot-key": (SIXTEEN, MIXED),
+    "mixed-large": (SIXTEEN, MIXED),
     "reads": ("", WITH_READS),
     "reads-large": ("", WITH_READS),
     "peak-reads": ("", PEAK_WITH_READS),
     "stutter": ("", WITH_READS),
     "dead": ("", WITH_READS),
     "heal": ("", WITH_READS + " --hold 60 --hold-in ap --duration 20 --fault '4:cut ap' --fault '14:heal'"),
-    "mixed-stress": (SIXTEEN, "mixed --writes 30"),
+    "mixed-stress": (SIXTEEN, MIXED + " --writes 30"),
     "small-keys": ("", "mixed --small-keys --keys 4000000 --rate 20000"),
     "idle-240": ("--shards 60", None),
     "load-240": ("--shards 60", FLEET_LOAD),
@@ -70,7 +72,8 @@ for region in ["us-east", "us-west", "eu", "ap"]:
     for fault, undo in [("kill", f"start {region}"), ("pause", f"resume {region}"), ("cut", "heal")]:
         faults = f"--duration 14 --fault '2:{fault} {region}' --fault '8:{undo}'"
         RUNS[f"{fault}-{region}"] = ("", f"{WITH_READS} {faults}")
-        RUNS[f"peak-{fault}-{region}"] = ("", f"{PEAK_WITH_READS} {faults}")
+        RUNS[f"peak-{fault}-{region}"] = ("", f"{PEAK} --rate 500000 {faults}")
+        RUNS[f"peak-reads-{fault}-{region}"] = ("", f"{PEAK_WITH_READS} {faults}")
 
 # What else goes on during a run: for each node named, a `redis-benchmark` that goes as fast as it can.
 LARGE = [("us-east-0", "-c 4 -r 16 -d 1000000 -t set"), ("eu-0", "-c 4 -r 16 -d 1000000 -t set"), ("us-east-0", "-c 1 -r 16 -t get")]
