@@ -85,8 +85,8 @@ pub struct Tuning {
     /// short of cores, and adds about as much to each hop of a command.
     #[serde(with = "humantime_serde")]
     pub turn_interval: Option<Duration>,
-    /// How long the gateway polls for more work before it sleeps. "0s" saves that CPU, and makes
-    /// forwarded reads slower and less steady.
+    /// How long a gateway that forwards reads polls for more work before it sleeps. "0s" saves that
+    /// CPU, and makes forwarded reads slower and less steady.
     #[serde(with = "humantime_serde")]
     pub spin: Option<Duration>,
     /// What proves that a read has missed no write.

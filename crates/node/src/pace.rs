@@ -11,8 +11,8 @@ const FULL_TURN: u32 = 16;
 pub enum Pace {
     /// It sleeps until the next event.
     Sleep,
-    /// It polls for this long before it sleeps. A forwarded read wakes three threads, and on a
-    /// virtual machine a wake-up can take milliseconds.
+    /// While it forwards reads, it polls for this long before it sleeps. Such a read wakes three
+    /// threads, and on a virtual machine a wake-up can take milliseconds.
     Spin(Duration),
     /// It lets input gather, because waking for a message costs more than handling it.
     Rest(Rest),

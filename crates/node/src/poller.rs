@@ -46,15 +46,16 @@ impl Poller {
     pub fn wait(
         &mut self,
         mut due: Duration,
+        may_spin: bool,
         mut handle: impl FnMut(Duration, Source, &Event),
     ) -> Duration {
         let began = self.clock.mono();
         let has_work = due.is_zero();
         let mut spin_until = began;
         match self.pace {
-            Pace::Spin(time) => spin_until += time,
+            Pace::Spin(time) if may_spin => spin_until += time,
             Pace::Rest(rest) if !has_work => thread::sleep(rest.ends_at().saturating_sub(began)),
-            Pace::Rest(_) | Pace::Sleep => {}
+            Pace::Spin(_) | Pace::Rest(_) | Pace::Sleep => {}
         }
         loop {
             let before = self.clock.mono();

@@ -60,10 +60,9 @@ fn batch_interval(config: &Config) -> Duration {
     config.tuning.batch_interval.unwrap_or(fitting)
 }
 
-/// The gateway thread also spins, if it forwards reads and the node has a second core.
-pub fn gateway_pace(config: &Config, me: NodeId) -> Pace {
-    let forwards = config.nodes[me].shards.len() < config.shard_count();
-    let usual_spin = if forwards && cores() >= 2.0 { SPIN } else { Duration::ZERO };
+/// The gateway thread also spins while it forwards reads, if the node has a second core.
+pub fn gateway_pace(config: &Config) -> Pace {
+    let usual_spin = if cores() >= 2.0 { SPIN } else { Duration::ZERO };
     let spin = config.tuning.spin.unwrap_or(usual_spin);
     match replica_pace(config) {
         Pace::Sleep if !spin.is_zero() => Pace::Spin(spin),

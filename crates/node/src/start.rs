@@ -44,7 +44,7 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
 
     let clock = Clock::start();
     let (replica_poller, wake_replicas) = Poller::new(clock, settings::replica_pace(config))?;
-    let (gateway_poller, wake_gateway) = Poller::new(clock, settings::gateway_pace(config, *me))?;
+    let (gateway_poller, wake_gateway) = Poller::new(clock, settings::gateway_pace(config))?;
     let (to_replicas, from_gateway) = mailbox(wake_replicas.clone());
     let (to_gateway, from_replicas) = mailbox(wake_gateway.clone());
     let passwords = Passwords::new(&config.users, wake_gateway.clone())?;
@@ -89,6 +89,7 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
         inbox: from_replicas,
         outbox: to_replicas,
         buffer: Default::default(),
+        has_forwarded: false,
         messages: Vec::new(),
         clock,
         listeners,

@@ -34,6 +34,10 @@ pub trait Handler {
     fn write(&mut self, polled: Duration, now: Duration);
     /// When the next turn is due, which is zero if work is left over.
     fn next_wake(&self) -> Duration;
+    /// Whether it has lately forwarded a read to another node. Only such reads repay a spin.
+    fn is_forwarding(&self) -> bool {
+        false
+    }
 }
 
 pub struct EventLoop<H> {
@@ -83,8 +87,10 @@ impl<H: Handler> EventLoop<H> {
     /// Waits for input until `due`, and reads it. Returns the time of the poll.
     fn read(&mut self, due: Duration) -> Duration {
         let handler = &mut self.handler;
-        let polled =
-            self.poller.wait(due, |now, from, event| handler.handle_ready(now, from, event));
+        let may_spin = handler.is_forwarding();
+        let polled = self
+            .poller
+            .wait(due, may_spin, |now, from, event| handler.handle_ready(now, from, event));
         handler.read(polled);
         polled
     }

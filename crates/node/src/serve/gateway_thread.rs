@@ -8,7 +8,7 @@ use anyhow::Result;
 use gateway::{Attempt, Entrance};
 use host::{GatewayOutput, GatewaySide, Link, ReplicaInput, ToGateway, ToReplica};
 use tracing::{debug, error, info, warn};
-use wire::Response;
+use wire::{Request, Response};
 
 use super::SharedReplicas;
 use super::event_loop::Handler;
@@ -49,6 +49,8 @@ pub struct GatewayThread {
     pub outbox: Sender<Mail>,
     pub probe: Probe,
     pub buffer: ReadBuffer,
+    /// A read has gone to another node since the last tick.
+    pub has_forwarded: bool,
     /// Scratch space, empty between turns.
     pub messages: Vec<(Link, ToGateway)>,
 }
@@ -91,6 +93,7 @@ impl Handler for GatewayThread {
     fn tick(&mut self, polled: Duration, now: Duration) {
         self.listeners.iter_mut().for_each(|(_, it)| it.retry());
         self.links.tick(polled);
+        self.has_forwarded = false;
         if let Some(sample) = self.probe.tick(now, &self.identity.config, &mut self.side) {
             self.outbox.push(Mail::Sample(Box::new(sample)));
         }
@@ -108,6 +111,10 @@ impl Handler for GatewayThread {
         let may_accept = self.listeners.iter().any(|(_, it)| it.is_ready());
         let has_work = may_accept || self.clients.has_work() || self.links.has_work();
         if has_work { Duration::ZERO } else { self.side.next_wake() }
+    }
+
+    fn is_forwarding(&self) -> bool {
+        self.has_forwarded
     }
 }
 
@@ -200,6 +207,7 @@ impl GatewayThread {
                 );
             }
             ToReplica::Request(request) => {
+                self.has_forwarded |= matches!(request, Request::Read(_));
                 self.links.send(now, id, |outbox| outbox.push(|out| request.encode(out)));
             }
             ToReplica::Close => self.links.close(id),
