@@ -9,14 +9,17 @@ use cluster::{SLOTS, slot_of};
 
 use super::contract::{has_lapsed, is_pipelined};
 use super::model::Model;
-use crate::system::history::{Ask, Call, CallId};
+use crate::system::history::{Answer, Ask, Call, CallId};
 use crate::system::{History, Plan, Verdict, directory, promise};
 
 /// A node that has cluster clients learns this soon that a home is down or takes no writes.
 const NOTICE_WITHIN: Duration = Duration::from_secs(3);
 
-/// A refusal can follow a redirect by half a second, and then cuts its pipeline for a second.
-const REFUSALS_LAST: Duration = Duration::from_secs(2);
+/// A redirect causes refusals for half a second, and a node knows only roughly when a command came.
+const REDIRECT_LASTS: Duration = Duration::from_millis(750);
+
+/// A refused write cuts its pipeline for a second.
+const CUT_LASTS: Duration = Duration::from_millis(1250);
 
 pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     let mut strict_connections = BTreeSet::new();
@@ -57,17 +60,31 @@ pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     Ok(())
 }
 
-/// Whether a recent redirect on the call's connection explains its refusal, with no fault.
+/// Whether a redirect on the call's connection explains its refusal, with no fault. Either the call
+/// closely followed the redirect, or it is in the cut behind a write that did.
 pub fn may_be_refused(history: &History, plan: &Plan, id: CallId) -> bool {
     let call = &history.calls[id];
-    let is_recent = |earlier: &&Call| {
-        earlier.connection == call.connection
-            && earlier.is_redirected()
-            && earlier.answer.as_ref().is_some_and(|(at, _)| call.sent < *at + REFUSALS_LAST)
+    let earlier = || history.calls[..id].iter().rev().filter(|it| it.connection == call.connection);
+    if is_behind_redirect(call) {
+        let shards = shards_of(call, plan);
+        let is_in_shard = |key| shards.contains(&plan.shard_of(key));
+        let redirect =
+            earlier().find(|it| it.is_redirected() && it.ask.first_key().is_some_and(is_in_shard));
+        return redirect.is_some_and(|it| call.sent.saturating_sub(it.answered()) < REDIRECT_LASTS);
+    }
+    let slot = |call: &Call| call.ask.key().map(|key| slot_of(key.as_bytes()));
+    let cause = earlier().find(|it| is_behind_redirect(it) && slot(it) == slot(call));
+    let Some(since) = cause.filter(|_| slot(call).is_some()).map(Call::answered) else {
+        return false;
     };
-    let recent = history.calls[..id].iter().rev().filter(is_recent);
-    let shards = shards_of(call, plan);
-    recent.filter_map(|it| it.ask.first_key()).any(|key| shards.contains(&plan.shard_of(key)))
+    // A cut cannot end while input waits behind a blocking pop.
+    let pops = earlier().filter(|it| it.ask.timeout().is_some());
+    let blocked = pops.map(|it| it.answered().min(call.sent).saturating_sub(it.sent.max(since)));
+    call.sent.saturating_sub(since) < CUT_LASTS + blocked.sum()
+}
+
+fn is_behind_redirect(call: &Call) -> bool {
+    matches!(&call.answer, Some((_, Answer::Error(text))) if text.contains("that got MOVED"))
 }
 
 /// The shards of the keys that it names. The id of a `WB.ONCE` is no key.
