@@ -26,7 +26,7 @@ pub struct Command {
     /// Seconds to leave the cluster running afterwards, to try it out [default: 60 at a terminal]
     #[arg(long, value_name = "S")]
     stay: Option<u64>,
-    /// The first of the 30 ports to use [default: any that are free]
+    /// The first of the 34 ports to use [default: any that are free]
     #[arg(long, value_name = "P")]
     port: Option<u16>,
 }
