@@ -56,7 +56,7 @@ The cluster simulator then found three more.
 An independent audit found one more, which lost data. A shard that restarted before the others took the median of its own three wall
 clocks. Two of them were a day ahead, every other shard then followed, and all keys with a TTL of an hour were gone. Starting from the disks'
 time instead is no cure, since the leap comes later and takes fresh keys with it. Such a shard now waits to hear most of the cluster's wall clocks.
-That costs availability only while half of the nodes or more are down.
+That costs availability only while half of the nodes or more are down, or have wall clocks that are far behind.
 
 ## Numbers
 
