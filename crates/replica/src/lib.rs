@@ -463,10 +463,11 @@ impl Replica {
         let order = &self.order;
         // A replica that has caught up once keeps taking reads if it falls behind. Each read waits
         // for its floor, or is refused.
-        let serving = order.is_started() && (self.status.serving || order.is_caught_up());
-        let has_clock = self.clock.at(now.mono).latest.is_some();
-        let takes_writes =
-            serving && has_clock && order.hears_majority() && self.phase != Phase::Leaving;
+        // It does not begin before it is in touch, or it would give stale answers for no reason.
+        let is_in_touch = order.hears_majority() && self.clock.at(now.mono).latest.is_some();
+        let serving =
+            order.is_started() && (self.status.serving || order.is_caught_up() && is_in_touch);
+        let takes_writes = serving && is_in_touch && self.phase != Phase::Leaving;
         let status = Status {
             serving,
             term: order.open_term().filter(|_| takes_writes),
