@@ -34,9 +34,10 @@ a sentence that says what it is for. `node` lost the grid and its copy of the gl
 
 Jedis's cluster client sends a command again after 2 s, so the bound on a write's answer fell from 2.5 s to 1.5.
 
-A write that gets `UNKNOWN` must not take effect after its client's next write. So a copy of a batch is valid for 700 ms, and none is sent
-later than 700 ms before the deadline. That has a price: a write which has waited 700 ms behind its own pipeline is refused unsent. The
-simulator sees it in about one rolling restart in 100, with five regions and a node that has just started.
+A write that gets `UNKNOWN` must not take effect after its client's next write. So a copy of a batch is valid for 700 ms, and at first
+none was sent later than 700 ms before the deadline. A write that had waited 700 ms behind its own pipeline was refused unsent, which broke
+"no errors" in 5 of 4,000 seeds, all rolling restarts. Now a write that has waited that long goes in a copy that is valid for 400 ms. That
+cured those five, but one of 1,000 fresh rolling seeds still failed (200984). Any fixed bound refuses some pipeline that is long enough.
 
 A bulk load hit the same limit, because a deadline runs from when a command is parsed, and the gateway parsed 32 MiB ahead.
 

@@ -47,6 +47,9 @@ every read: `FLUSHALL`, a push that may wake a `BLMOVE` (for the destinations of
   each shard. Seeds 430 and 503 showed it. A repeat needs no second quorum.
 - **Quorum reads do not free everything from clocks.** With bounds made wrong by 100 ms, no single read was stale. But in 9 of 60 seeds an
   `MGET` saw a later write in one shard and missed an earlier one in another.
+- **We blamed the clock for a bug that was not in it.** In seed 101798, with jittery links, a read in eu missed a write that ap had
+  acknowledged 1 ms before. We widened the bounds, the seed passed, and two more failed. All three were `READONLY` reads at a node that had
+  restarted a second earlier. It had not yet had an echo from a majority, and took itself for cut off. The wider bounds were dropped again.
 
 ## What went
 
