@@ -85,4 +85,6 @@ stands, the entry's first line says what replaced it.
 - [audit.md](audit.md): an audit from the documents alone, and what it found
 - [judging-real-time.md](judging-real-time.md): strict serializability in all three checkers, and what wrong clocks excuse
 - [delay-proxy.md](delay-proxy.md): the wide-area network of a local cluster
+- [timing-reads.md](timing-reads.md): what linearizable reads cost, and spinning only for forwarded ones
+- [earlier-results.md](earlier-results.md): the results on one machine before that
 - [load-generator.md](load-generator.md): a load generator that cannot flatter

@@ -16,7 +16,7 @@ Latencies are in ms, for us-east / us-west / eu / ap, and the worst of the three
 | Slowest pop | 186 | 165 |
 | `mixed` on 16 nodes: read p99, each run | 26, 21, 21 | 33, 56, 5.4 |
 | Resident MB a node, for 190 MB of data | 234 | 219 |
-| Offered 500,000 pops/s, one run | 473,275/s at p99 715 / 965 / 1753 / 1731, over 8 s | [at `95d5f4b`, 495,135/s at p99 488 / 1057 / 924 / 471, over 60 s](../docs/performance.md) |
+| Offered 500,000 pops/s, one run | 473,275/s at p99 715 / 965 / 1753 / 1731, over 8 s | [at `95d5f4b`, 495,135/s at p99 488 / 1057 / 924 / 471, over 60 s](earlier-results.md) |
 
 The baseline already sat on the network's floor, so the main job's p99 has hardly moved. What came later
 is a shorter tail, some CPU and memory, and 240 nodes on one machine. The `mixed` rows say more about the

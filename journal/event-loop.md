@@ -10,6 +10,8 @@ chosen once, from the node's share of the cores (`node/src/pace.rs`):
 | Two or more, if the node forwards to other shards | The gateway thread polls for 200 µs before it sleeps |
 | Otherwise | Both threads sleep until the next event |
 
+The spin has since been [limited to the times when reads are forwarded](timing-reads.md).
+
 **It has a price.** With two cores for a node, forwarded reads are slower than they were on one spinning loop, and cost more CPU.
 
 ## The problem

@@ -35,7 +35,7 @@ mostly worse with the pulse.
 We suspected checkpoints in step, and queues of syncs. The logs showed neither: no checkpoint was written under the load in
 most runs. With the machine's memory touched beforehand, the run right after loading was as good as any, so the
 854 ms that we had seen there was probably the host providing fresh pages. What is left follows the cores that the host withholds:
-see [performance.md](../docs/performance.md).
+see [earlier-results.md](earlier-results.md).
 
 **A killed region** had cost 1,448 ms. We put that down to patience, which stretches on a starved machine. But a starved
 process keeps its connections, so a lane whose link has ended now gets only the least patience. On a quiet host

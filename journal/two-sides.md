@@ -111,7 +111,7 @@ For that 8% every forwarded read would cross two more threads, so `5b99b22` remo
 
 ## What is left
 Three runs of the full 60 s at `5b99b22` had a worst region's p99 of 167, 167 and 174, against the target of 250.
-On a machine shared with builds and tests, four of five missed it: see [performance.md](../docs/performance.md).
+On a machine shared with builds and tests, four of five missed it: see [earlier-results.md](earlier-results.md).
 
 At the ceiling the replica side is full, and the gateway's at 0.7 to 0.8. Applying is one sequence by design, so
 more than about 900,000 pops a second takes cheaper ops or a second list on another shard.
