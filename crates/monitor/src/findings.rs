@@ -287,7 +287,7 @@ impl Examiner<'_> {
     fn clock(&mut self, node: NodeId, report: &Report) {
         let (Some(clock), subject) = (report.clock, Subject::Node(node)) else { return };
         // A node that is starting or cut off has no proof either, and has a finding already.
-        let is_in_touch = |it: &Replica| it.phase == Phase::Running && it.hears_majority;
+        let is_in_touch = |it: &Replica| it.phase != Phase::Starting && it.hears_majority;
         match clock.error_ms {
             None if report.replicas.iter().all(is_in_touch) => {
                 self.note(Kind::NoClockProof, subject, 0.0, "too few peers answer its pings");

@@ -181,6 +181,15 @@ fn a_stalled_loop_is_a_node_down_although_its_port_answers() {
     assert_eq!(fleet.overview().findings[0].details, ["us-west-0: the process is stalled"]);
 }
 
+/// After a cold start it waits for most of the wall clocks, and cannot catch up until then.
+#[test]
+fn a_node_that_waits_for_the_time_says_so() {
+    let mut fleet = Fleet::new();
+    fleet.clock(0, 1).error_ms = None;
+    fleet.replica(0, 1).phase = Phase::CatchingUp;
+    assert!(fleet.overview().findings.iter().any(|it| it.kind == Kind::NoClockProof));
+}
+
 #[test]
 fn each_trouble_with_a_clock_has_its_own_finding() {
     let mut fleet = Fleet::new();
