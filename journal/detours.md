@@ -37,7 +37,7 @@ first version, which left a detour after one slow answer.
 
 A third pair was spoilt when a VM of that shard vanished. Until then its slowest pops had fallen from about 1,600 ms to between 700 and 1,100.
 So it helps, and is no cure: with two cores, all three survivors of that shard are too busy. The full drill afterwards, with the grid and on worse hosts, was the
-worst of [our three](../docs/scale.md), and slow in us-west too. Leaving a crowded detour may spread the overload as much as it relieves it.
+worst of our three, and slow in us-west too. Leaving a crowded detour may spread the overload as much as it relieves it.
 
 ## What a second reader found
 

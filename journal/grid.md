@@ -99,7 +99,7 @@ With [stamps](stamps.md) and those mends, 60 VMs at 8,333 had reads of 41 / 140 
 packets a second in place of 11,300. At 14,000 and 20,000 both failed alike, so the grid **does not raise the most that these VMs
 carry**. On 64 VMs in four regions with the hot queue, three runs each in turn, it halved the packets and saved 0.2 cores a node, and the
 latencies overlapped: pop p99 324, 622 and 245 directly, against 269, 446 and 650. With 5 GB a node it won all three
-pairs at the median, and two at p99 ([the table](../docs/scale.md)), so it stays the default.
+pairs at the median, and two at p99, so it stays the default.
 
 The first limit was eight shards, where the packets break even on paper. But `load-240` sits just there, and paid for the extra hop while
 saving nothing. It is now eleven. Three runs each in turn, with a million keys:
