@@ -25,8 +25,26 @@ func newRouters(nodes []cluster.Node) map[string]*redis.ClusterClient {
 			ReadTimeout: patience, WriteTimeout: patience, ContextTimeoutEnabled: true,
 			MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
 		})
+		routers[region].OnNewNode(func(node *redis.Client) { node.AddHook(freshErrors{}) })
 	}
 	return routers
+}
+
+// freshErrors makes each command show the outcome of its last attempt. If a connection breaks after
+// a redirect, go-redis otherwise leaves the earlier MOVED on commands that it has since sent again.
+type freshErrors struct{}
+
+func (freshErrors) DialHook(next redis.DialHook) redis.DialHook { return next }
+
+func (freshErrors) ProcessHook(next redis.ProcessHook) redis.ProcessHook { return next }
+
+func (freshErrors) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
+	return func(ctx context.Context, commands []redis.Cmder) error {
+		for _, command := range commands {
+			command.SetErr(nil)
+		}
+		return next(ctx, commands)
+	}
 }
 
 // unrepeated follows redirects, but is not sent again after an error or a broken connection.
