@@ -1,12 +1,12 @@
 # An audit from the documents alone
 
-> **These audits judged an earlier contract.** [Linearizable reads](visible-time.md) have since replaced tokens, pools and connection ages; see [judging-real-time.md](judging-real-time.md).
+> **All but [the last section](#linearizable-reads-and-the-cluster-address) judged an earlier contract.** [Linearizable reads](visible-time.md) have since replaced tokens, pools and connection ages; see [judging-real-time.md](judging-real-time.md).
 
 The simulators and `waybill check` were written beside the system, and could share its authors' blind
 spots. So [the audit](../audit/README.md) was written in another language, with a stock client, by
 someone who had read only the documents. The code was opened only to explain a finding.
 
-The latest evidence for each promise is in [the last section](#the-audit-of-stamps-leases-and-the-grid).
+The latest evidence for each promise is in [the last section](#linearizable-reads-and-the-cluster-address).
 
 ## How to judge it all
 
@@ -432,3 +432,80 @@ checker looked, 200 ms later. A second reader agreed that the test was wrong, an
 
 A second hour, at `24afaba` and with that seed among its six, passed: 31.6 million operations and 939 faults. Fresh clones on two cores
 passed `scripts/test` in 32 minutes and the demo in 6, at `1b5d80f`.
+
+## Linearizable reads and the cluster address
+
+This check was made by someone who had written none of the code since `5a3a151`. The promises were taken from the README,
+`promises.md`, `edge-cases.md`, `consistency.md`, `clocks.md` and `cluster-clients.md`. The audit gained go-redis's cluster client,
+connections that send any key to any cluster address, a strand of wrong wall clocks, and the checks `revoked` and `resends`.
+
+### Each promise, and its evidence
+
+These are three runs at `b1e6a9d`, on fresh seeds 9201 to 9203, with 3, 2 and 4 shards: 156 faults and 4.8 million commands. Of those,
+429,110 went through the cluster client, and 574,071 more to any cluster address. Nothing broke.
+
+| Promise | Evidence |
+|---|---|
+| 1. Acknowledged means saved; nothing is evicted; a bad disk catches up first | 1,501,653 writes found at the end; 1,695,891 reads fit the final histories; all regions agree |
+| 2. No item is popped twice, and every push is accounted for | 514,651 items returned; 505,337 traced; 15,816 ledger entries |
+| Reads and writes are linearizable through any node, also with a minority of wall clocks wrong | 2,804,598 against real time; 603,627 items and nils; 805 histories by porcupine |
+| 3, 4. One serial order, causality, pipelines in order, and the same for a `READONLY` connection | No cycle in 18,556,720 dependencies |
+| 5. A minority never writes, and a cut-off node refuses reads | 322,486 writes and 37,124 reads sent to one |
+| No hole in a slot or a strict pipeline, also behind `MOVED` | 677,593 writes behind a failed one |
+| A write in doubt never follows a later one of its connection | 1,608 blocking pops in doubt, and the serial order |
+| Nothing is half applied; `WATCH` misses no change | 247,425 transactions and pushes of several items; 1,890 watched |
+| `TRYAGAIN`, `OOM` and `MOVED` mean not applied; there are no other errors | 629,680 refused writes looked for; 1,178,387 errors |
+| A pipeline that begins with `TRYAGAIN` is safe to send again | 21,780 pipelines |
+| `WB.ONCE` runs once, and is refused after a requeue | 9,677 repeats answered; 784 refused |
+| `WB.HOLD` waits through an outage | 15,544 writes |
+| Keys expire on time | 53,895 reads, none early or late |
+| `SCAN` returns each lasting key once | 882 scans. Faults come so often that the cluster client's scans are mostly refused |
+| An answer within 1.5 s | 1 of 305,924 took over 1.6 s: a pipeline of 16 KiB values |
+
+A few commits earlier, at `6320208`, seeds 9101 to 9106 ran too, among them quorum reads and `FLUSHALL`. **Seeds 9102 and 9103 broke `refusals`**:
+87 writes that ended in `MOVED` had been applied. In the pipeline that was traced in each, go-redis had followed the redirect, that node was killed, and the client
+left the old error on all commands but the first. The recorder now clears errors before each attempt, and the judge is unchanged. Both seeds then passed,
+though a seed does not repeat its timing. The guide's setting for go-redis avoids this, and now says so.
+
+Not judged by the audit: power loss, monotonic clocks that stop, wrong clocks on most nodes, and a partition inside a region.
+The bound of 1.5 s is measured and not judged, since the machine was shared. That no request can stop a shard was tried by hand.
+
+### Can the checks fail?
+
+Each has a planted history. These faults were also planted in real runs.
+
+| Planted | Checks that failed |
+|---|---|
+| The server at `5a3a151`, whose reads were not linearizable | `real-time` (21,659 times), `porcupine`, `serial-order`, `cut-off-reads`, `expiry`, `revoked` (190) and `resends` (554) |
+| All disks of a shard go back in time | `saved` (1,058), `accounted`, `values`, `real-time`, `porcupine`, `serial-order`, `late-pops` and `hold` |
+| All wall clocks jump ahead by a minute | None at first, because no key lived longer than the 3.5 s that a leap takes. With keys that live 8 to 16 s, `expiry` |
+
+An acknowledgement before the sync, and a checkpoint that keeps a spoilt slot, were planted in the node again. Each failed its test.
+
+### Bugs in the system
+
+| What went wrong | How it was found | Now |
+|---|---|---|
+| A cluster client's `SCAN` left out a shard, and `FLUSHALL` answered `OK` and left a third of the keys | Seed 9003: 3 of 652 scans | [Refused around a change](cluster-address.md#commands-that-name-no-key). A list of masters that is over 30 s out of date can still do it |
+| A stand-in that had never had a cluster client did not know that a home was paused, with the same result | By hand, in a second version of that fix | Every home is always pinged |
+| A long pipeline of reads was refused after 1.4 s on every attempt, with quorum reads or on a detour: 8,208 of 10,000 | Seed 9014, whose final reads never succeeded | Reads get more time while those ahead of them are being answered. That seed passes |
+| A shard that started out of touch with the others, on clocks that were a day ahead, moved the whole cluster's clock. Keys expired in every shard. Two wrong clocks of twelve were enough | By hand: 3 of 11 orders of starting | Such a shard waits for most of the cluster's wall clocks, and those three orders pass. A cold start with one region down and another's clocks far behind now waits too |
+| A push of 63 MiB gets its lane sealed and holds up other writes for a second. A `SET` of 16 MiB holds them up by about 0.2 s | By hand | Open, and in [the limits](../docs/limits.md) |
+
+These found nothing: 1.5 million random commands on both addresses while nodes were paused, garbage on the peer and HTTP ports, tools run against a
+running node, a peer's folder copied to another node, files deleted from a folder, and `form` on one or two nodes of four.
+
+### Tests that had been changed
+
+| Change | Verdict |
+|---|---|
+| The ledger's rule for late replies | **Too loose.** It demanded an entry only in runs with no fault, and a paused node is the case that it is for. It now always does, and 600 seeds pass |
+| The simulated operator, narrowed after three seeds failed | **Too loose, though only availability was lost.** With the old cases back, 118 of 7,000 seeds retired the one node that had an outdated disk, and 1 stopped three replicas until a stray disk was emptied. No safety check failed. Both are deeds again, which demand safety and the documented cure. 20,000 seeds pass |
+| The same operator drops messages that were in flight to a stopped process, and replaces no machine | The first is reasonable, since connections end with their process. Without it, 19 of 7,000 seeds failed, all in progress or retirement. Without the second, 789 failed, and 12 of those in a safety check. The simulated operator knows of only one machine for each lane, so these may all be its own mistakes, but that was not shown. **A new founding or a wrong disk during a replacement is untested** |
+| A strict pipeline's excuse for running out of time, and the scripts' timings | As strict for the new bound. The system got weaker: four changes of shard could be too many, where it took seven. A later fix won some of that back |
+| A node that starts behind a lagging link may be slow by that lag | Looser, and true to `clocks.md`. The allowance outlasts the lag. Real-time order is still judged without it |
+| The clock's simulator counts `earliest` only up to the time on most disks, and the order across shards only where it is claimed | Narrower, and both are in `clocks.md`. Its wrong clocks were all in one region, so it could not find the clock bug above |
+| The cluster simulator waits for a leap to end before its last reads | It excuses refusals during the leap, which `clocks.md` describes |
+| The test of unfinished commands | Slightly weaker: its honest large command is only queued, and no longer run |
+| `detours.rs`, `tokens.rs`, and the tests of the grid and the faster commit rules | They went with their features. One case of `timeouts.rs`, a read behind a strict write, went with no replacement |
+| The judges of retries, holds, repeated pops and real time; the mutation sweep; the `rejoin` script; the replica's reads; oversized requests; `heal.rs`; the passwords' tests | As strict or stricter |
