@@ -27,7 +27,7 @@ use wire::{ONCE_WINDOW, OpId, Time, WAITER_LEASE};
 
 use super::failure::Failure;
 use crate::plan::{Plan, Work};
-use crate::shards::{Answer, COPY_LIFE, Handle, SHORT_COPY_LIFE, ShardResult};
+use crate::shards::{Answer, COPY_LIFE, Handle, ShardResult};
 
 /// How long a command may go unanswered. Stock clients send a command again after two seconds of
 /// silence, so 1.5 s is promised. The rest is for an error to wait for the end of its pipeline.
@@ -273,12 +273,7 @@ impl Command {
     /// The last moment at which a copy of it may be sent. A later copy could still be valid when its
     /// client is told `UNKNOWN`, and so take effect after that client's next write.
     pub fn send_by(&self) -> Duration {
-        self.deadline.saturating_sub(SHORT_COPY_LIFE)
-    }
-
-    /// Whether only a copy with a short life may still be sent.
-    pub fn is_urgent(&self, now: Duration) -> bool {
-        now + COPY_LIFE > self.deadline
+        self.deadline.saturating_sub(COPY_LIFE)
     }
 
     /// Whether a copy sent now could be applied when a repeat through another node has been forgotten.

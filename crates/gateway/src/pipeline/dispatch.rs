@@ -285,14 +285,12 @@ impl Pipeline {
         let command = self.queue.at(number);
         let keys = command.plan().change.as_ref().map_or(&[][..], |change| &change.keys);
         let (floor, parked_at) = (self.write_floor(shards), command.parked_at());
-        let is_urgent = command.is_urgent(now);
         let (mut parts, mut seq) = (Parts::default(), 0);
         let work = &command.plan().work;
         for (part, shard) in (0..).zip(work.shard_list(shards.map())) {
             let op = op_of(work, part);
             let ticket = Ticket { client: self.client, command: number, part };
-            let id =
-                shards.write(now, shard, Write { ticket, op, keys, floor, parked_at, is_urgent });
+            let id = shards.write(now, shard, Write { ticket, op, keys, floor, parked_at });
             parts.push(shard, Handle::Op(id));
             seq = id.seq;
         }
@@ -392,14 +390,7 @@ impl Pipeline {
                 return self.claims.push_front(number);
             }
             let ticket = Ticket { client: self.client, command: number, part: CLAIM };
-            let write = Write {
-                ticket,
-                op: &claim.op,
-                keys: &[],
-                floor: 0,
-                parked_at: None,
-                is_urgent: false,
-            };
+            let write = Write { ticket, op: &claim.op, keys: &[], floor: 0, parked_at: None };
             let op = shards.write(now, shard, write);
             self.queue.update(number, |command| command.start_claiming(shard, op));
         }

@@ -252,7 +252,7 @@ impl Pipeline {
         if ticket.part == CLAIM {
             return command.plan().claim().map(|claim| claim.op.clone());
         }
-        let is_in_time = !command.is_urgent(now) && !command.may_outlive_its_id(now);
+        let is_in_time = now <= command.send_by() && !command.may_outlive_its_id(now);
         let op = command.plan().work.op(ticket.part as usize).cloned();
         op.filter(|_| self.writes.allow_resend(ticket.command, is_in_time))
     }

@@ -14,26 +14,26 @@ use wire::Time;
 /// be told `UNKNOWN`, so it cannot take effect after that client's next write.
 pub const COPY_LIFE: Duration = Duration::from_millis(700);
 
-/// The same for the first copy of a batch with an op that has waited too long for a full life.
-pub const SHORT_COPY_LIFE: Duration = Duration::from_millis(400);
-
-#[derive(Default)]
 pub struct Grants {
-    /// When each runs out, soonest first, and up to what time it is.
+    life: Duration,
+    /// When each was sent, and up to what time.
     running: VecDeque<(Duration, Time)>,
     lapsed_by: Time,
 }
 
 impl Grants {
-    pub fn add(&mut self, now: Duration, life: Duration, until: Time) {
+    pub fn new(life: Duration) -> Grants {
+        Grants { life, running: VecDeque::new(), lapsed_by: 0 }
+    }
+
+    pub fn add(&mut self, now: Duration, until: Time) {
         self.lapsed_by(now);
-        let position = self.running.partition_point(|&(ends, _)| ends <= now + life);
-        self.running.insert(position, (now + life, until));
+        self.running.push_back((now, until));
     }
 
     /// The latest time in any grant that has run out.
     pub fn lapsed_by(&mut self, now: Duration) -> Time {
-        while let Some((_, until)) = self.running.pop_front_if(|it| now >= it.0) {
+        while let Some((_, until)) = self.running.pop_front_if(|it| now >= it.0 + self.life) {
             self.lapsed_by = self.lapsed_by.max(until);
         }
         self.lapsed_by

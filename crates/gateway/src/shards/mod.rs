@@ -39,7 +39,7 @@ use wire::{Read, Request, Response, Time};
 
 use crate::config::Config;
 use crate::event::{Event, ReplicaId};
-pub use grants::{COPY_LIFE, SHORT_COPY_LIFE};
+pub use grants::COPY_LIFE;
 pub use home::Health;
 use link::Outbox;
 use round::Rounds;

@@ -13,7 +13,7 @@ use wire::{
 };
 
 use super::deliveries::Deliveries;
-use super::grants::{COPY_LIFE, Grants, SHORT_COPY_LIFE};
+use super::grants::{COPY_LIFE, Grants};
 use super::ticket::{Answer, Completion, ShardResult, Ticket};
 use super::waiters::Waiters;
 use super::window::Window;
@@ -40,8 +40,6 @@ pub struct Write<'a> {
     pub floor: Time,
     /// For a blocking pop that was parked before, the time at which it first parked.
     pub parked_at: Option<Time>,
-    /// Its client must be answered within less than [`COPY_LIFE`].
-    pub is_urgent: bool,
 }
 
 #[derive(Default)]
@@ -50,8 +48,6 @@ struct OpenBatch {
     /// Each op's ticket, and whether its sender still waits for its first outcome.
     ops: Vec<(Ticket, bool)>,
     has_outcomes: bool,
-    /// Its next copy is its first, and has an urgent op.
-    is_urgent: bool,
     keys: Vec<u32>,
     places: Vec<Place>,
     floor: Time,
@@ -104,7 +100,7 @@ impl Session {
             next_ops: OpsWriter::default(),
             open: VecDeque::new(),
             window: Window::default(),
-            deadlines: Grants::default(),
+            deadlines: Grants::new(COPY_LIFE),
             waiters: Waiters::new(),
             deliveries: Deliveries::default(),
             attempt: 0,
@@ -173,7 +169,6 @@ impl Session {
         if !next.keys.ends_with(write.keys) {
             next.keys.extend_from_slice(write.keys);
         }
-        next.is_urgent |= write.is_urgent;
         next.floor = next.floor.max(write.floor);
         next.bytes += write.op.len() + OP_BYTES;
         self.next_ops.push(write.op);
@@ -402,13 +397,11 @@ impl Session {
         (ops, repeats): (Bytes, Bytes),
     ) -> Submit {
         let header = self.header(now, clock, self.may_settle(now));
-        let is_urgent = std::mem::take(&mut self.open[position].is_urgent);
-        let life = if is_urgent { SHORT_COPY_LIFE } else { COPY_LIFE };
         let OpenBatch { seq, born, floor, ref keys, ref places, .. } = self.open[position];
         let (keys, places) = (keys.clone(), places.clone());
-        let deadline = clock.max(floor).saturating_add(span(life));
+        let deadline = header.deadline.max(floor.saturating_add(span(COPY_LIFE)));
         let batch = Batch { seq, born, deadline, ops, repeats, keys, places, ..header };
-        self.deadlines.add(now, life, deadline);
+        self.deadlines.add(now, deadline);
         Submit { batch, floor, at: None }
     }
 

@@ -38,7 +38,7 @@ impl Waiters {
             forgotten: BTreeSet::new(),
             forgotten_from: 0,
             next_renewal: Duration::ZERO,
-            leases: Grants::default(),
+            leases: Grants::new(WAITER_LEASE),
         }
     }
 
@@ -111,7 +111,7 @@ impl Waiters {
             let until = clock.saturating_add(span(WAITER_LEASE));
             cancels = all.collect();
             batch.renewal = Some(until);
-            self.leases.add(now, WAITER_LEASE, until);
+            self.leases.add(now, until);
             self.next_renewal = now + RENEW_EVERY;
         }
         batch.cancels.append(&mut cancels);

@@ -69,7 +69,7 @@ fn a_strict_pipeline_that_runs_out_of_time_blames_a_majority_only_if_one_is_miss
         if is_cut_off {
             rig.gateway.handle_link_down(rig.now, NEAR[1]);
         }
-        assert_eq!(rig.wait(client, 1100), ["+OK"]);
+        assert_eq!(rig.wait(client, 800), ["+OK"]);
         rig.count(NEAR[0], 1);
         rig.advance();
         let replies = String::from_utf8_lossy(rig.gateway.output(client));
@@ -121,17 +121,4 @@ fn a_pop_that_is_heard_to_be_parked_after_its_batch_was_given_up_is_cancelled() 
     rig.tell(NEAR[0], 1, 1, Outcome::Parked);
     rig.wait(client, 10);
     assert!(rig.submits.iter().any(|(_, submit)| !submit.batch.cancels.is_empty()));
-}
-
-#[test]
-fn a_write_that_has_waited_long_is_sent_in_a_copy_that_runs_out_before_its_answer() {
-    let mut rig = Rig::new();
-    let client = rig.client();
-    rig.send(client, "WB.WRITES STRICT\r\nINCR bar\r\nINCR foo\r\n");
-    assert_eq!(rig.wait(client, 900), ["+OK"]);
-    rig.count(NEAR[0], 1);
-    assert_eq!(rig.wait(client, 450), [":1"]);
-    let lives = rig.submits.iter().map(|(_, it)| (it.batch.deadline - it.batch.born) / 1_000_000);
-    assert_eq!(Vec::from_iter(lives), [700, 400]);
-    assert_eq!(rig.wait(client, 150), ["-UNKNOWN"]);
 }
