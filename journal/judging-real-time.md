@@ -74,3 +74,10 @@ model were written twice before. It did not make the code shorter: the two check
 Each judge keeps its own index of the calls. The simulator checks an order that the replicas claim, so it can run any command
 on the model. `check` sees no such order, and relies on the shape of its data to handle millions of operations.
 The audit still shares nothing, on purpose.
+
+## A seed that still fails
+
+In cluster seed 403679 every node restarts while all traffic to one region is 80 ms late. No node then knows that link's usual RTT, so that
+region's clock is 40 ms behind. A read there misses a write that another region acknowledged 18 ms before. That client changed region faster
+than the link, which [the clock assumes](../docs/clocks.md#what-is-still-assumed) that none does. The judge allows a client's trip only when a wall
+clock is wrong, and so is stricter than the promise here. We have not changed it.
