@@ -266,7 +266,11 @@ impl Command {
     pub fn may_have_effect(&self) -> bool {
         let has_answers = self.parts().is_some_and(|parts| parts.answers().next().is_some());
         let has_run_somewhere = matches!(&self.plan.work, Work::Everywhere { has_run: true, .. });
-        let is_unknown = matches!(self.stage, Stage::Failed { failure: Failure::Unknown, .. });
+        // A blocking pop whose client has left may have been served before its shard heard of that.
+        let is_unknown = matches!(
+            self.stage,
+            Stage::Failed { failure: Failure::Unknown, .. } | Stage::Withdrawn
+        );
         self.plan.is_write() && (has_answers || has_run_somewhere || is_unknown)
     }
 

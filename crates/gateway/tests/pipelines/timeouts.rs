@@ -122,3 +122,14 @@ fn a_pop_that_is_heard_to_be_parked_after_its_batch_was_given_up_is_cancelled() 
     rig.wait(client, 10);
     assert!(rig.submits.iter().any(|(_, submit)| !submit.batch.cancels.is_empty()));
 }
+
+#[test]
+fn a_void_write_is_not_sent_again_behind_a_pop_that_its_client_has_left() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    rig.send(client, "INCR bar\r\nBLMOVE {bar}a {bar}b LEFT LEFT 0\r\n");
+    rig.wait(client, 1);
+    rig.gateway.handle_eof(rig.now, client);
+    rig.tell(NEAR[0], 1, 1, Outcome::Void);
+    assert_eq!(rig.wait(client, 100), ["-UNKNOWN"]);
+}
