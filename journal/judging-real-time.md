@@ -77,9 +77,8 @@ The audit still shares nothing, on purpose.
 
 ## Two seeds that still fail
 
-In cluster seed 500073 a write on the cluster address is applied behind a refused write to its slot. It was sent 1.26 s after the error that
-began the refusals, and they end after a second on a connection that never pauses. The judge may have taken a refused `MGET` for a newer cause.
-We have not confirmed that.
+In cluster seed 500073 a write on the cluster address is applied behind a refused write to its slot. It was sent 1.26 s after the last `UNKNOWN` on its
+connection, and refusals end after a second on a connection that never pauses. But the judge allows for that limit and still objects. It is not traced.
 
 In cluster seed 403679 every node restarts while all traffic to one region is 80 ms late. No node then knows that link's usual RTT, so that
 region's clock is 40 ms behind. A read there misses a write that another region acknowledged 18 ms before. That client changed region faster
