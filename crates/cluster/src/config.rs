@@ -50,6 +50,8 @@ pub struct Config {
     #[serde(rename = "node")]
     pub nodes: Vec<Node>,
     #[serde(default)]
+    pub clients: crate::Clients,
+    #[serde(default)]
     pub limits: Limits,
     #[serde(default)]
     pub storage: Storage,

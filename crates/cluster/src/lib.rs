@@ -6,6 +6,7 @@
 mod address;
 mod config;
 mod directory;
+mod holds;
 mod ids;
 mod resilience;
 mod security;
@@ -16,6 +17,7 @@ mod validate;
 pub use address::Address;
 pub use config::{Config, Error, Node};
 pub use directory::{Directory, Home, Listing};
+pub use holds::{Clients, Holds, MAX_HOLD};
 pub use ids::{Lane, NodeId, ShardId};
 pub use resilience::Resilience;
 pub use security::{Role, Security, User};

@@ -31,6 +31,9 @@ pub struct User {
     /// Lets this user read on while a node is cut off, as if each connection had sent `READONLY`.
     #[serde(default)]
     pub stale_reads: bool,
+    /// How long this user's commands wait out an outage. `clients.hold` applies if it is absent.
+    #[serde(default, with = "humantime_serde")]
+    pub hold: Option<std::time::Duration>,
 }
 
 /// Each role may do all that the ones before it may.

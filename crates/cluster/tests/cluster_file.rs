@@ -49,6 +49,18 @@ fn placement_follows_the_file() {
 }
 
 #[test]
+fn a_user_has_the_clusters_hold_or_their_own() {
+    let user = |name, hold| {
+        format!("[[user]]\nname = '{name}'\nrole = 'admin'\npassword_hash = '$argon2id$'\n{hold}\n")
+    };
+    let users = user("a", "") + &user("b", "hold = '0s'");
+    let holds = Config::parse(&format!("{FILE}[clients]\nhold = '1m'\n{users}")).unwrap().holds();
+    assert_eq!([&b""[..], b"a", b"b"].map(|name| holds.of(name).as_secs()), [60, 60, 0]);
+    let error = Config::parse(&(FILE.to_owned() + &user("c", "hold = '31m'"))).unwrap_err();
+    assert!(error.to_string().contains("line 36: a hold lasts at most"), "{error}");
+}
+
+#[test]
 fn a_mistake_names_its_line_and_fix() {
     for (right, wrong, line, advice) in [
         ("data = \"b\"", "dta = \"b\"", 14, "expected one of"),

@@ -86,10 +86,8 @@ pub struct Client {
 
 impl Client {
     pub fn new(now: Duration, profile: Profile, config: &Config) -> Client {
-        let policy =
-            Policy { follows_redirects: profile.entrance.is_cluster(), ..Policy::default() };
-        Client {
-            pipeline: Pipeline::new(profile.id, policy, config),
+        let mut client = Client {
+            pipeline: Pipeline::new(profile.id, Policy::default(), config),
             profile,
             input: Input::new(now),
             output: Output::default(),
@@ -97,7 +95,9 @@ impl Client {
             leave_by: None,
             wait: Wait::default(),
             usage: Usage::default(),
-        }
+        };
+        client.apply_profile(config);
+        client
     }
 
     pub fn is_open(&self) -> bool {
@@ -207,7 +207,7 @@ impl Client {
         if self.is_open() {
             self.life = Life::InputEnded;
         }
-        self.profile.hold = Duration::ZERO;
+        self.profile.hold = Some(Duration::ZERO);
         self.pipeline.end_hold(now, false);
         // As in Redis, nothing behind the blocking pop runs.
         if self.pipeline.withdraw_blocking_pop(shards) {
@@ -266,14 +266,24 @@ impl Client {
     }
 
     /// Passes on to the pipeline what the client and its user have chosen.
-    fn apply_profile(&mut self, server: &Server) {
+    fn apply_profile(&mut self, config: &Config) {
         let Profile { hold, is_strict, allows_stale_reads, ref user, .. } = self.profile;
-        let is_stale_reader = server.config.stale_readers.iter().any(|name| name == user);
-        let hold = if self.is_open() { hold } else { Duration::ZERO };
+        let is_stale_reader = config.stale_readers.iter().any(|name| name == user);
+        // A client that cannot send `WB.HOLD` may not survive a refused read either.
+        let holds_reads = hold.is_none();
+        let hold = hold.unwrap_or_else(|| config.holds.of(user));
+        let may_hold = self.is_open() && self.profile.role().is_some();
+        let hold = if may_hold { hold } else { Duration::ZERO };
         let allows_stale_reads = allows_stale_reads || is_stale_reader;
         // A strict pipeline's order holds only on one connection.
         let follows_redirects = self.profile.entrance.is_cluster() && !is_strict;
-        self.pipeline.set_policy(Policy { hold, is_strict, allows_stale_reads, follows_redirects });
+        self.pipeline.set_policy(Policy {
+            hold,
+            holds_reads,
+            is_strict,
+            allows_stale_reads,
+            follows_redirects,
+        });
     }
 
     pub fn count_usage(&mut self, server: &mut Server) {
@@ -373,7 +383,7 @@ impl Client {
         let reply_bytes = reply.weight() + kept_bytes;
         if self.pipeline.is_empty() {
             // Only a command that finds the pipeline empty can change the profile.
-            self.apply_profile(&shared.server);
+            self.apply_profile(&shared.server.config);
             self.output.push_reply(&reply, self.profile.protocol);
         } else {
             self.pipeline.push_reply(reply, arrival);
@@ -476,8 +486,9 @@ impl Client {
             // A blocking pop is the last command parsed, so any input came after it.
             let followed = (!self.input.is_empty()).then(|| self.input.last_heard());
             let blocks_for = plan.blocks_for().unwrap_or_default();
-            let late_after =
-                late_after(command.waiting_since(), self.profile.hold, blocks_for, followed);
+            // A user's hold is the operator's choice, and says nothing of the client's patience.
+            let hold = self.profile.hold.unwrap_or_default();
+            let late_after = late_after(command.waiting_since(), hold, blocks_for, followed);
             Popped { shard, receipt, late_after }
         });
         let spliced = plan.special.as_ref().and_then(|it| it.splice.apply(&answer.reply, protocol));
@@ -547,7 +558,7 @@ impl Client {
     fn record_if_slow(&self, now: Duration, command: &Command, shared: &mut Shared) {
         let took = now.saturating_sub(command.began());
         if took >= shared.server.config.slow_after
-            && self.profile.hold.is_zero()
+            && self.profile.hold.is_none_or(|hold| hold.is_zero())
             && command.plan().blocks_for().is_none()
             && let Some(op) = command.plan().work.op(0)
         {

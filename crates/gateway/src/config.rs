@@ -22,6 +22,8 @@ pub struct Config {
     pub requires_login: bool,
     /// The users who read on while this node is cut off.
     pub stale_readers: Vec<String>,
+    /// How long each user's commands wait out an outage, on a connection without `WB.HOLD`.
+    pub holds: cluster::Holds,
     /// Bytes of unanswered commands above which new writes are refused.
     pub max_queued_bytes: usize,
     /// Bytes of commands under `WB.HOLD` above which their connections are not read.
@@ -76,6 +78,7 @@ impl Config {
             limits: resp::Limits::default(),
             requires_login: false,
             stale_readers: Vec::new(),
+            holds: cluster::Holds::default(),
             max_queued_bytes: 256 << 20,
             max_held_bytes: 2 << 30,
             max_output_bytes: 256 << 20,

@@ -276,6 +276,11 @@ impl Gateway {
         self.shared.server.config.stale_readers = users;
     }
 
+    /// Applies to connections that are opened or log in from now on.
+    pub fn set_holds(&mut self, holds: cluster::Holds) {
+        self.shared.server.config.holds = holds;
+    }
+
     // The node.
 
     /// Replaces the nodes to which cluster clients are sent. A directory cannot be taken away, since

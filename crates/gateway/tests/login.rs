@@ -125,8 +125,13 @@ fn a_user_that_is_removed_or_demoted_loses_its_connections() {
         [("app", Role::Admin, false), ("app", Role::ReadOnly, true), ("other", Role::Admin, true)]
     {
         let mut session = Session::of(Role::Admin);
-        let user =
-            User { name: name.into(), role, password_hash: String::new(), stale_reads: false };
+        let user = User {
+            name: name.into(),
+            role,
+            password_hash: String::new(),
+            stale_reads: false,
+            hold: None,
+        };
         session.gateway.review_users(START, &[user]);
         session.replies(START);
         assert_eq!(session.has_asked(Event::Close), is_closed);

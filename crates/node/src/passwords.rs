@@ -217,7 +217,13 @@ mod tests {
 
     fn app(password: &[u8]) -> [User; 1] {
         let password_hash = hash_password(password).unwrap();
-        [User { name: "app".into(), role: Role::ReadWrite, password_hash, stale_reads: false }]
+        [User {
+            name: "app".into(),
+            role: Role::ReadWrite,
+            password_hash,
+            stale_reads: false,
+            hold: None,
+        }]
     }
 
     fn start() -> (Passwords, mpsc::Receiver<()>) {

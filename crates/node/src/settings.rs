@@ -37,6 +37,7 @@ pub fn gateway(config: &Config, me: NodeId) -> gateway::Config {
     gateway.busy_tick = gateway.busy_tick.max(turn_interval(config) * 3);
     gateway.directory = config.directory(me);
     gateway.stale_readers = stale_readers(config);
+    gateway.holds = config.holds();
     gateway.requires_login = !config.users.is_empty();
     gateway
 }

@@ -71,7 +71,7 @@ pub struct Up {
     /// Use TLS between nodes and for clients, under a new authority in DIR/certs
     #[arg(long, conflicts_with = "redis")]
     tls: bool,
-    /// A line to add to the cluster file, such as 'limits.max_memory = "1 GiB"'; may be repeated
+    /// A line to add to the cluster file, such as 'clients.hold = "10m"'; may be repeated
     #[arg(long, value_name = "LINE")]
     set: Vec<String>,
     /// A file of such lines

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use cluster::MAX_HOLD;
 use resp::Reply;
 use wire::SESSION_LIFE;
 
 use super::call::{Action, Call, Handled};
 use crate::words::is;
 
-/// A held write must be answered while its shard still remembers the session.
-const MAX_HOLD: Duration = SESSION_LIFE.checked_div(2).unwrap();
+const _: () = assert!(2 * MAX_HOLD.as_secs() <= SESSION_LIFE.as_secs());
 
 /// Cluster clients send this by themselves, to be allowed to read from a replica. So on the cluster
 /// address it is no sign that the application accepts stale reads.
@@ -37,7 +37,7 @@ pub fn hold(call: &mut Call, args: &[Bytes]) -> Handled {
     let millis = resp::parse_integer(&args[1]).and_then(|millis| millis.try_into().ok());
     let hold = millis.map(Duration::from_millis).filter(|hold| *hold <= MAX_HOLD);
     let range = || format!("ERR WB.HOLD takes 0 to {} milliseconds", MAX_HOLD.as_millis());
-    call.profile.hold = hold.ok_or_else(|| Reply::error(range()))?;
+    call.profile.hold = Some(hold.ok_or_else(|| Reply::error(range()))?);
     Ok(Reply::OK.into())
 }
 

@@ -49,8 +49,8 @@ pub struct Profile {
     pub library_version: String,
     /// Set by `READONLY`.
     pub allows_stale_reads: bool,
-    /// Set by `WB.HOLD`.
-    pub hold: Duration,
+    /// Set by `WB.HOLD`. Until then the user's hold applies.
+    pub hold: Option<Duration>,
     /// Set by `WB.WRITES STRICT`.
     pub is_strict: bool,
     pub transaction: Transaction,
@@ -78,7 +78,7 @@ impl Profile {
             library: String::new(),
             library_version: String::new(),
             allows_stale_reads: false,
-            hold: Duration::ZERO,
+            hold: None,
             is_strict: false,
             transaction: Transaction::default(),
         }

@@ -132,12 +132,12 @@ impl Pipeline {
         let sent = self.queue.range(positions.head..positions.cursor);
         let answered = sent.take_while(|command| command.is_answered()).count() as u64;
         for number in positions.head..positions.head + answered {
-            let client = self.client;
+            let (client, is_held) = (self.client, self.holds_reads());
             self.queue.update(number, |command| {
                 command.read_again(floor, |shard, part, work| {
                     let op = op_of(work, part).clone();
                     let ticket = Ticket { client, command: number, part };
-                    shards.read(now, shard, ticket, Read { op, ..template.clone() })
+                    shards.read(now, shard, ticket, Read { op, ..template.clone() }, is_held)
                 });
             });
         }
@@ -186,6 +186,10 @@ impl Pipeline {
         must_stop.then_some(Failure::BehindRedirect)
     }
 
+    fn holds_reads(&self) -> bool {
+        self.policy.holds_reads && self.holds_writes()
+    }
+
     fn read_template(&self, floor: Time, wants_validity: bool) -> Read {
         let stale_floor = self.policy.allows_stale_reads.then_some(self.floor);
         Read { floor, stale_floor, wants_validity, ..Read::default() }
@@ -204,7 +208,7 @@ impl Pipeline {
         for (part, shard) in (0..).zip(work.shard_list(shards.map())) {
             let ticket = Ticket { client: self.client, command: number, part };
             let read = Read { op: op_of(work, part).clone(), ..template.clone() };
-            parts.push(shard, shards.read(now, shard, ticket, read));
+            parts.push(shard, shards.read(now, shard, ticket, read, self.holds_reads()));
         }
         self.queue.update(number, |command| command.start_reading(parts));
         Ok(())

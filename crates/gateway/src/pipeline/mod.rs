@@ -66,6 +66,8 @@ const BACKPRESSURE_BYTES: usize = 2 << 20;
 pub struct Policy {
     /// How long its writes may wait out an outage.
     pub hold: Duration,
+    /// Its reads wait as long as its writes.
+    pub holds_reads: bool,
     /// `WB.WRITES STRICT`: once a write has failed, no later one takes effect, in any shard.
     pub is_strict: bool,
     /// It reads on while its node is cut off.

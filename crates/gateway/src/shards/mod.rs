@@ -123,9 +123,17 @@ impl Shards {
         self.iter().find_map(|shard| shard.nearest().time_of_day(now))
     }
 
-    pub fn read(&mut self, now: Duration, id: ShardId, ticket: Ticket, read: Read) -> Handle {
+    /// A read that `is_held` goes on until it is answered or abandoned.
+    pub fn read(
+        &mut self,
+        now: Duration,
+        id: ShardId,
+        ticket: Ticket,
+        read: Read,
+        is_held: bool,
+    ) -> Handle {
         let (shard, outbox) = self.change(id);
-        Handle::Read(shard.read(now, ticket, read, outbox))
+        Handle::Read(shard.read(now, ticket, read, is_held, outbox))
     }
 
     pub fn write(&mut self, now: Duration, id: ShardId, write: Write) -> wire::OpId {

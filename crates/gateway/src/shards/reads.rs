@@ -20,6 +20,7 @@ struct OpenRead {
     read: Read,
     /// A bit for each link whose replica could not answer.
     refused_by: u8,
+    is_held: bool,
 }
 
 /// Links are named by their positions among the shard's links, nearest first.
@@ -52,11 +53,13 @@ impl Reads {
         now: Duration,
         ticket: Ticket,
         read: Read,
+        is_held: bool,
         links: &mut [Link],
         outbox: &mut Outbox,
     ) -> u64 {
         self.last_id += 1;
-        let open = OpenRead { ticket, read: Read { id: self.last_id, ..read }, refused_by: 0 };
+        let read = Read { id: self.last_id, ..read };
+        let open = OpenRead { ticket, read, refused_by: 0, is_held };
         self.send(now, open, links, outbox);
         self.last_id
     }
@@ -92,11 +95,16 @@ impl Reads {
         }
     }
 
-    /// Gives up stranded reads. During an outage no other replica is worth waiting for.
+    /// Gives up stranded reads. During an outage no other replica is worth waiting for. A held read
+    /// instead becomes free to ask again the replicas that have refused it.
     pub fn expire(&mut self, now: Duration, is_out: bool, completions: &mut Vec<Completion>) {
         let expired = self.stranded.extract_if(.., |_, (since, open)| {
             let wait = if open.refused_by == 0 { WAIT_FOR_ANY } else { WAIT_FOR_ANOTHER };
-            is_out || now >= *since + wait
+            let is_over = now >= *since + wait;
+            if open.is_held && is_over {
+                open.refused_by = 0;
+            }
+            !open.is_held && (is_out || is_over)
         });
         for (_, (_, open)) in expired {
             completions.push(Completion { ticket: open.ticket, result: ShardResult::Unanswerable });

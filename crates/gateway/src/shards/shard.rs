@@ -155,8 +155,15 @@ impl Shard {
         self.last_demand = Some(now);
     }
 
-    pub fn read(&mut self, now: Duration, ticket: Ticket, read: Read, outbox: &mut Outbox) -> u64 {
-        self.reads.begin(now, ticket, read, &mut self.links, outbox)
+    pub fn read(
+        &mut self,
+        now: Duration,
+        ticket: Ticket,
+        read: Read,
+        is_held: bool,
+        outbox: &mut Outbox,
+    ) -> u64 {
+        self.reads.begin(now, ticket, read, is_held, &mut self.links, outbox)
     }
 
     /// The shard must be ready, or in a run.

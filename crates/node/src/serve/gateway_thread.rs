@@ -230,6 +230,7 @@ impl GatewayThread {
                 let gateway = self.side.gateway_mut();
                 gateway.review_users(now, &unchanged);
                 gateway.set_stale_readers(settings::stale_readers(&identity.config));
+                gateway.set_holds(identity.config.holds());
                 if let Some(directory) = identity.config.directory(identity.me) {
                     gateway.set_directory(directory);
                 }

@@ -1,0 +1,56 @@
+//! How long clients' commands wait out an outage, if the clients do not say so themselves.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::Deserialize;
+
+use crate::Config;
+use crate::validate::Mistake;
+
+/// A held write must be answered while its shard still remembers the session.
+pub const MAX_HOLD: Duration = Duration::from_secs(30 * 60);
+
+/// The cluster file's `[clients]` table.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Clients {
+    /// The hold of every user who has none of their own, and of a cluster without users.
+    #[serde(with = "humantime_serde")]
+    pub hold: Duration,
+}
+
+/// Each user's hold. The default gives nobody one.
+#[derive(Clone, Debug, Default)]
+pub struct Holds {
+    usual: Duration,
+    by_user: BTreeMap<Vec<u8>, Duration>,
+}
+
+impl Holds {
+    pub fn for_everyone(hold: Duration) -> Holds {
+        Holds { usual: hold, by_user: BTreeMap::new() }
+    }
+
+    pub fn of(&self, user: &[u8]) -> Duration {
+        self.by_user.get(user).copied().unwrap_or(self.usual)
+    }
+}
+
+impl Config {
+    pub fn holds(&self) -> Holds {
+        let own = self.users.iter().filter_map(|user| Some((user.name.clone().into(), user.hold?)));
+        Holds { usual: self.clients.hold, by_user: own.collect() }
+    }
+}
+
+pub(crate) fn check(config: &Config) -> Result<(), Mistake> {
+    let message = "a hold lasts at most 30 minutes";
+    if config.clients.hold > MAX_HOLD {
+        return Err(Mistake::new(&["clients", "hold"], message));
+    }
+    match config.users.iter().position(|user| user.hold > Some(MAX_HOLD)) {
+        Some(index) => Err(Mistake::new(&["user", &index.to_string(), "hold"], message)),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,68 @@
+//! A hold that comes from the cluster file, and not from `WB.HOLD`.
+
+use std::time::Duration;
+
+use cluster::Holds;
+use wire::{Answer, Request, Response};
+
+use crate::rig::{NEAR, Rig, open};
+
+fn holding_rig() -> Rig {
+    let mut rig = Rig::new();
+    rig.gateway.set_holds(Holds::for_everyone(Duration::from_secs(10)));
+    rig
+}
+
+/// Refuses every read for so long, and returns their ids.
+fn refuse_reads(rig: &mut Rig, millis: u64) -> Vec<u64> {
+    let mut ids = Vec::new();
+    for _ in 0..millis {
+        rig.advance();
+        while let Some((replica, request)) = rig.gateway.poll_request() {
+            match request {
+                Request::Ping(()) => rig.respond(replica, Response::Pong(open())),
+                Request::Read(read) => {
+                    ids.push(read.id);
+                    rig.respond(replica, Response::Unanswerable(read.id));
+                }
+                _ => {}
+            }
+        }
+        rig.now += Duration::from_millis(1);
+    }
+    ids
+}
+
+#[test]
+fn the_first_write_of_a_connection_is_held_unless_it_opts_out() {
+    for (greeting, early) in [("", &[][..]), ("WB.HOLD 0\r\n", &["+OK", "-UNKNOWN"])] {
+        let mut rig = holding_rig();
+        let client = rig.client();
+        rig.send(client, &format!("{greeting}INCR bar\r\n"));
+        assert_eq!(rig.wait(client, 9000), early);
+        assert_eq!(rig.wait(client, 1500).len(), usize::from(early.is_empty()));
+    }
+}
+
+#[test]
+fn a_refused_read_is_asked_again_now_and_then_until_it_is_answered() {
+    let mut rig = holding_rig();
+    let client = rig.client();
+    rig.send(client, "EXISTS bar\r\n");
+    let ids = refuse_reads(&mut rig, 5000);
+    assert!((5..=11).contains(&ids.len()), "{ids:?}");
+    assert!(rig.gateway.output(client).is_empty());
+    let answer = Answer { id: ids[0], reply: ":1\r\n".into(), ..Answer::default() };
+    rig.respond(NEAR[0], Response::Answer(answer));
+    assert_eq!(rig.wait(client, 5), [":1"]);
+}
+
+#[test]
+fn a_held_read_is_refused_and_forgotten_when_the_hold_ends() {
+    let mut rig = holding_rig();
+    let client = rig.client();
+    rig.send(client, "EXISTS bar\r\n");
+    refuse_reads(&mut rig, 10_200);
+    assert_eq!(rig.wait(client, 5), ["-TRYAGAIN"]);
+    assert_eq!(refuse_reads(&mut rig, 2000), []);
+}
