@@ -23,13 +23,13 @@ pub struct Effects {
     /// it back. Without one, it can stop a request only before its first change.
     pub undo: Option<UndoLog>,
     /// The request is a blocking pop that has waited. As in Redis, it passes over a key that has
-    /// become something other than a list in the meantime.
+    /// become something other than what it waits for in the meantime.
     pub is_woken: bool,
     /// Items that a pop, rather than a move, handed to the client.
     pub taken: Taken,
-    /// Keys that became a list.
+    /// Keys that became something that a command can wait for.
     pub ready: Vec<Bytes>,
-    /// The lists that a blocking command found empty.
+    /// The keys that a blocking command found empty.
     pub blocked_on: Vec<Bytes>,
     /// The position of the string that was last edited in place, which is known not to be shared.
     /// The caller must clear this whenever a snapshot may have been taken.

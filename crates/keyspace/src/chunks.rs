@@ -38,8 +38,19 @@ pub enum ChunkError {
     MissingFromBase,
 }
 
-/// A list's item, or a hash's name and value.
-type Element<'a> = (&'a [u8], Option<&'a [u8]>);
+/// What is left of a value. Each call writes one element, or returns false if there are no more.
+type Pieces<'a> = Box<dyn FnMut(&mut Vec<u8>) -> bool + Send + 'a>;
+
+fn pieces<'a, T>(
+    mut elements: impl Iterator<Item = T> + Send + 'a,
+    put: impl Fn(T, &mut Vec<u8>) + Send + 'a,
+) -> Pieces<'a> {
+    Box::new(move |out| elements.next().map(|element| put(element, out)).is_some())
+}
+
+fn no_pieces<'a>() -> Pieces<'a> {
+    Box::new(|_| false)
+}
 
 pub(crate) fn encode(number: u16, slot: &Slot, since: u64) -> impl Iterator<Item = Vec<u8>> + Send {
     let mut header = vec![VERSION];
@@ -48,17 +59,13 @@ pub(crate) fn encode(number: u16, slot: &Slot, since: u64) -> impl Iterator<Item
         &mut header,
     );
     let mut entries = slot.entries.iter();
-    let mut elements: Box<dyn Iterator<Item = Element> + Send> = Box::new(std::iter::empty());
+    let mut put_element = no_pieces();
     std::iter::from_fn(move || {
         let mut chunk = std::mem::take(&mut header);
         while chunk.len() < CHUNK_BYTES {
-            if let Some((first, second)) = elements.next() {
-                put_string(first, &mut chunk);
-                second.inspect(|second| put_string(second, &mut chunk));
-            } else if let Some((_, entry)) = entries.next() {
-                elements = put_key(entry, since, &mut chunk);
-            } else {
-                break;
+            if !put_element(&mut chunk) {
+                let Some((_, entry)) = entries.next() else { break };
+                put_element = put_key(entry, since, &mut chunk);
             }
         }
         (!chunk.is_empty()).then_some(chunk)
@@ -66,11 +73,7 @@ pub(crate) fn encode(number: u16, slot: &Slot, since: u64) -> impl Iterator<Item
 }
 
 /// Writes a key's own piece, and returns the elements that must follow it.
-fn put_key<'a>(
-    entry: &'a Entry,
-    since: u64,
-    out: &mut Vec<u8>,
-) -> Box<dyn Iterator<Item = Element<'a>> + Send + 'a> {
+fn put_key<'a>(entry: &'a Entry, since: u64, out: &mut Vec<u8>) -> Pieces<'a> {
     let label = entry.label();
     let kind = match entry.value() {
         // Strictly before: the base may hold only some of the writes that share the time `since`.
@@ -84,21 +87,24 @@ fn put_key<'a>(
     put_string(label.key, out);
     put_numbers(&[label.stamp], out);
     if kind == UNCHANGED {
-        return Box::new(std::iter::empty());
+        return no_pieces();
     }
     put_numbers(&[label.expiry.unwrap_or(NO_EXPIRY)], out);
     match entry.value() {
         Value::String(string) => {
             put_string(string.as_slice(), out);
-            Box::new(std::iter::empty())
+            no_pieces()
         }
         Value::List(list) => {
             put_numbers(&[list.len() as u64], out);
-            Box::new(list.unmetered().map(|item| (item, None)))
+            pieces(list.unmetered(), put_string)
         }
         Value::Hash(hash) => {
             put_numbers(&[hash.len() as u64], out);
-            Box::new(hash.unmetered().map(|(name, value)| (name, Some(value.as_slice()))))
+            pieces(hash.unmetered(), |(name, value), out| {
+                put_string(name, out);
+                put_string(value.as_slice(), out);
+            })
         }
     }
 }

@@ -5,6 +5,7 @@ use crate::collections::position_of;
 use crate::commands::TABLE;
 use crate::errors;
 use crate::limits::{ARGUMENTS_MAX, KEY_BYTES_MAX, KEYS_MAX, POP_KEYS_MAX, REPLY_BYTES_MAX};
+use crate::value::Kind;
 use bytes::Bytes;
 use resp::Reply;
 use smallvec::SmallVec;
@@ -56,6 +57,8 @@ pub enum Group {
     String,
     List,
     Hash,
+    Set,
+    SortedSet,
     Key,
 }
 
@@ -189,6 +192,14 @@ impl Command {
         self.key_spec.keys(args)
     }
 
+    /// What a blocking command waits for its keys to become.
+    pub fn awaits(&self) -> Kind {
+        match self.group {
+            Group::SortedSet => Kind::SortedSet,
+            _ => Kind::List,
+        }
+    }
+
     /// How long a blocking command waits, or the error that it gets instead. `None` is for ever.
     /// When the time is up, every blocking command answers [`Reply::NilArray`].
     pub fn timeout(&self, args: &[Bytes]) -> Result<Option<Duration>, Reply> {
@@ -217,16 +228,16 @@ pub fn lookup(name: &[u8]) -> Option<&'static Command> {
 const BUCKETS: usize = 1024;
 
 /// Row numbers by open addressing, built at compile time.
-static INDEX: [u8; BUCKETS] = {
-    assert!(TABLE.len() < u8::MAX as usize);
-    let mut index = [u8::MAX; BUCKETS];
+static INDEX: [u16; BUCKETS] = {
+    assert!(TABLE.len() < BUCKETS / 2);
+    let mut index = [u16::MAX; BUCKETS];
     let mut row = 0;
     while row < TABLE.len() {
         let mut bucket = bucket_of(TABLE[row].name.as_bytes());
-        while index[bucket] != u8::MAX {
+        while index[bucket] != u16::MAX {
             bucket = (bucket + 1) % BUCKETS;
         }
-        index[bucket] = row as u8;
+        index[bucket] = row as u16;
         row += 1;
     }
     index

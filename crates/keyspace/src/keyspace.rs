@@ -6,6 +6,7 @@ use crate::command::{Command, Handler};
 use crate::limits::{KEY_BYTES_MAX, cost};
 use crate::meter::Meter;
 use crate::slot::Slot;
+use crate::value::{Entry, Kind};
 use crate::{chunks, reaper};
 use bytes::Bytes;
 use ecow::EcoVec;
@@ -132,10 +133,10 @@ impl Keyspace {
         reader.finish(Reply::Nil).stamp
     }
 
-    pub fn has_list(&self, key: &[u8], time: u64) -> bool {
+    /// What `key` holds at `time`, if anything.
+    pub fn kind_of(&self, key: &[u8], time: u64) -> Option<Kind> {
         let meter = Meter::default();
-        let found = Reader::new(self, time, 0, &meter).get(key);
-        matches!(found, Ok(Some(entry)) if entry.list().is_ok())
+        Reader::new(self, time, 0, &meter).get(key).ok()?.map(Entry::kind)
     }
 
     /// Frees up to `budget` keys that have expired by `time`, earliest first, and counts them.

@@ -39,6 +39,7 @@ pub use keyspace::{Keyspace, Lineage};
 pub use meter::{Excess, Meter};
 pub use slot::Slot;
 pub use undo::UndoLog;
+pub use value::Kind;
 
 /// All the causal metadata that a key has: the order time of its last change.
 pub const STAMP_BYTES: usize = size_of::<u64>();

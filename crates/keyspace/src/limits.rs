@@ -66,7 +66,9 @@ pub mod cost {
     #[inline(always)]
     pub fn reply(reply: &Reply) -> usize {
         match reply {
-            Reply::Bulk(bytes) | Reply::Verbatim(bytes) => 40 + counted(bytes.len()) * 3 / 4,
+            Reply::Bulk(bytes) | Reply::Verbatim(bytes) | Reply::Double(bytes) => {
+                40 + counted(bytes.len()) * 3 / 4
+            }
             Reply::Array(items) | Reply::Set(items) => 40 + of_items(items),
             Reply::Map(pairs) | Reply::Pairs(pairs) => 40 + of_pairs(pairs),
             _ => 40,

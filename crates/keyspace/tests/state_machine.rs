@@ -152,7 +152,7 @@ fn only_named_keys_change_and_every_change_is_stamped() {
             let named = command.keys(&args).iter().any(|named| *named == key);
             assert!(named || command.name.starts_with("flush"), "{args:?} changed {key}");
             let was_list = matches!(&before.0[1], Reply::Array(items) if !items.is_empty());
-            if !was_list && keyspace.has_list(key.as_bytes(), time) {
+            if !was_list && keyspace.kind_of(key.as_bytes(), time) == Some(keyspace::Kind::List) {
                 assert!(effects.ready.iter().any(|ready| ready == key), "{args:?} woke nobody");
             }
         }

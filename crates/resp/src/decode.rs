@@ -49,8 +49,9 @@ impl<'a> Reader<'a> {
                 let body = self.body(length(line)?)?.get(4..);
                 Reply::Verbatim(Bytes::copy_from_slice(body.ok_or(Stop::Invalid("bad text"))?))
             }
-            // We never send doubles, big numbers or booleans. Others' read as they would in RESP2.
-            (b',' | b'(', _) => Reply::bulk(line),
+            (b',', _) => Reply::Double(Bytes::copy_from_slice(line)),
+            // We never send big numbers or booleans. Others' read as they would in RESP2.
+            (b'(', _) => Reply::bulk(line),
             (b'#', b"t" | b"f") => Reply::Integer((line == b"t").into()),
             (b'*' | b'>', _) => Reply::Array(self.items(length(line)?, depth)?),
             (b'~', _) => Reply::Set(self.items(length(line)?, depth)?),

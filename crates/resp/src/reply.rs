@@ -31,6 +31,8 @@ pub enum Reply {
     Pairs(Vec<(Reply, Reply)>),
     /// Text for people to read. A bulk string in RESP2.
     Verbatim(Bytes),
+    /// A floating-point number, as its text. A bulk string in RESP2.
+    Double(Bytes),
 }
 
 /// Marks [`Reply::Pairs`] in the lossless form. No version of RESP uses this byte.
@@ -80,7 +82,7 @@ impl Reply {
         FRAMING
             + match self {
                 Reply::Simple(text) | Reply::Error(text) => text.len(),
-                Reply::Bulk(bytes) | Reply::Verbatim(bytes) => bytes.len(),
+                Reply::Bulk(bytes) | Reply::Verbatim(bytes) | Reply::Double(bytes) => bytes.len(),
                 Reply::Integer(_) | Reply::Nil | Reply::NilArray => 0,
                 Reply::Array(items) | Reply::Set(items) => items.iter().map(Reply::weight).sum(),
                 Reply::Map(pairs) | Reply::Pairs(pairs) => {
@@ -119,7 +121,14 @@ impl Reply {
                     value.write(form, out);
                 }
             }
-            Reply::Verbatim(text) if form == Form::Resp2 => write_bulk(text, out),
+            Reply::Verbatim(text) | Reply::Double(text) if form == Form::Resp2 => {
+                write_bulk(text, out)
+            }
+            Reply::Double(text) => {
+                out.push(b',');
+                out.extend_from_slice(text);
+                out.extend_from_slice(b"\r\n");
+            }
             Reply::Verbatim(text) => {
                 write_header(b'=', text.len() + 4, out);
                 out.extend_from_slice(b"txt:");

@@ -80,6 +80,8 @@ pub fn data_commands() -> impl Iterator<Item = Description> {
             Group::String => "string",
             Group::List => "list",
             Group::Hash => "hash",
+            Group::Set => "set",
+            Group::SortedSet => "sorted-set",
             Group::Key => "generic",
         },
         syntax: command.syntax,

@@ -5,7 +5,6 @@ use super::{count, flag};
 use crate::access::{Place, Reader, Writer};
 use crate::command::Outcome;
 use crate::errors::{self, NO_SUCH_KEY, SYNTAX, error};
-use crate::value::Entry;
 use bytes::Bytes;
 use resp::Reply;
 use smallvec::SmallVec;
@@ -22,7 +21,7 @@ pub fn exists(db: &mut Reader, args: &[Bytes]) -> Outcome {
 }
 
 pub fn type_of(db: &mut Reader, args: &[Bytes]) -> Outcome {
-    Ok(Reply::simple(db.get(&args[1])?.map_or("none", Entry::type_name)))
+    Ok(Reply::simple(db.get(&args[1])?.map_or("none", |entry| entry.kind().name())))
 }
 
 pub fn rename(db: &mut Writer, args: &[Bytes]) -> Outcome {
@@ -82,6 +81,8 @@ fn transfer(
     let entry = entry.relabelled(db.label(place, entry.label().expiry));
     if let Ok(list) = entry.list() {
         db.charge_request(list.size() >> 16);
+    }
+    if entry.kind().may_be_awaited() {
         db.effects.ready.push(target.clone());
     }
     if !keep_source {

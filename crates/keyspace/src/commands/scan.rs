@@ -103,7 +103,7 @@ pub fn scan(db: &mut Reader, args: &[Bytes]) -> Outcome {
         entries.map(|(slot, position, entry)| (u64::from(slot) << 32 | position >> 32, entry));
     let next_shard = (u64::from(keyspace.slots().end) % SLOTS as u64) << 32;
     Ok(page(entries, count, next_shard, db.meter, |entry, found| {
-        if type_name.is_none_or(|name| is(name, entry.type_name())) {
+        if type_name.is_none_or(|name| is(name, entry.kind().name())) {
             found.extend(matching_key(db, entry, pattern));
         }
     }))

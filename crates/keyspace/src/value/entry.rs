@@ -1,6 +1,6 @@
 //! A key with its stamp, its expiry and its value.
 
-use super::{Blob, Hash, SHARED_BYTES_MIN, Table};
+use super::{Blob, Hash, Kind, SHARED_BYTES_MIN, Table};
 use crate::collections::{List, Named, framing};
 use crate::errors::WRONG_TYPE;
 use bytes::{Bytes, BytesMut};
@@ -124,11 +124,11 @@ impl Entry {
         }
     }
 
-    pub fn type_name(&self) -> &'static str {
+    pub fn kind(&self) -> Kind {
         match self.value() {
-            Value::String(_) => "string",
-            Value::List(_) => "list",
-            Value::Hash(_) => "hash",
+            Value::String(_) => Kind::String,
+            Value::List(_) => Kind::List,
+            Value::Hash(_) => Kind::Hash,
         }
     }
 

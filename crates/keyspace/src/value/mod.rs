@@ -2,9 +2,11 @@
 
 mod entry;
 mod hash;
+mod kind;
 
 pub use entry::{Entry, Label, Value};
 pub use hash::{Hash, Table};
+pub use kind::Kind;
 
 use bytes::Bytes;
 

@@ -129,7 +129,7 @@ impl Generator {
             Group::String => 0..3,
             Group::List => 3..6,
             Group::Hash => 6..9,
-            Group::Key => 0..9,
+            Group::Set | Group::SortedSet | Group::Key => 0..9,
         };
         self.keys().swap_remove(self.rng.random_range(range))
     }

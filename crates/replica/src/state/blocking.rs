@@ -75,6 +75,7 @@ impl State {
             keys: self.effects.blocked_on.drain(..).map(|k| Bytes::copy_from_slice(&k)).collect(),
             once: Bytes::copy_from_slice(once),
             destination,
+            awaits: command.awaits() as u32,
         });
         out.push_silent(Outcome::Parked);
         out.must_post_early = true;
@@ -102,8 +103,9 @@ impl State {
     }
 
     fn serve_line(&mut self, key: &Bytes) {
-        while let Some(waiter) = self.tables.waiters.first_for(key)
-            && self.keyspace.has_list(key, self.tables.stamp)
+        while self.tables.waiters.is_awaited(key)
+            && let Some(kind) = self.keyspace.kind_of(key, self.tables.stamp)
+            && let Some(waiter) = self.tables.waiters.first_for(key, kind)
         {
             if !self.budget.has_time_to_spare() {
                 return self.tables.wake_backlog.push_back(Bytes::copy_from_slice(key));
@@ -118,7 +120,7 @@ impl State {
             let mut out = OutcomesBuilder::new(waiter.id);
             self.effects.is_woken = true;
             let decoded = Op::decode(waiter.op.clone());
-            // Its list has an item, so it does not park again.
+            // Its key has an item, so it does not park again.
             self.run_op(waiter.session, &waiter.op, &decoded, &Parking::default(), &mut out);
             self.effects.is_woken = false;
             self.post(waiter.session, &mut out);
@@ -172,9 +174,12 @@ impl State {
         self.tables.sessions[&waiter.session].has_lease(waiter, self.tables.stamp)
     }
 
-    /// Whether one of its lists has an item, and it is parked only because of the backlog.
+    /// Whether one of its keys has an item, and it is parked only because of the backlog.
     fn is_owed_item(&self, waiter: &Waiter) -> bool {
         self.has_wake_backlog()
-            && waiter.keys.iter().any(|key| self.keyspace.has_list(key, self.tables.stamp))
+            && waiter
+                .keys
+                .iter()
+                .any(|key| waiter.is_served_by(self.keyspace.kind_of(key, self.tables.stamp)))
     }
 }

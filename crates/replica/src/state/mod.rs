@@ -134,9 +134,11 @@ impl State {
         assert!(self.effects.blocked_on.is_empty());
         assert!(self.effects.undo.is_none() && self.tables_before.is_none());
         self.tables.check_invariants();
-        for key in self.tables.waiters.iter().flat_map(|waiter| &waiter.keys) {
-            let has_item = self.keyspace.has_list(key, self.tables.stamp);
-            assert!(!has_item || self.tables.wake_backlog.contains(key), "a pop waits in vain");
+        for waiter in self.tables.waiters.iter() {
+            for key in &waiter.keys {
+                let has_item = waiter.is_served_by(self.keyspace.kind_of(key, self.tables.stamp));
+                assert!(!has_item || self.tables.wake_backlog.contains(key), "a pop waits in vain");
+            }
         }
     }
 

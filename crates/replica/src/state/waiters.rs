@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use imbl::OrdMap;
+use keyspace::Kind;
 use order::Time;
 use prost::Message;
 use wire::OpId;
@@ -42,12 +43,30 @@ pub struct Waiter {
     /// The number of the outcomes that say that it is parked.
     #[prost(uint64, tag = "10")]
     pub parked_in: u64,
+    /// The number of the [`Kind`] that it waits for one of its keys to become.
+    #[prost(uint32, tag = "11")]
+    pub awaits: u32,
 }
+
+impl Waiter {
+    /// Whether a key that holds this would end the wait.
+    pub fn is_served_by(&self, kind: Option<Kind>) -> bool {
+        kind.is_some_and(|kind| kind as u32 == self.awaits)
+    }
+
+    fn place_in_line(&self, key: &Bytes) -> PlaceInLine {
+        (key.clone(), self.awaits, self.since, self.ticket)
+    }
+}
+
+/// A key has a line for each kind of value that is awaited, so that a pop from a list never stands
+/// in the way of one from a sorted set.
+type PlaceInLine = (Bytes, u32, Time, u64);
 
 #[derive(Clone, Default)]
 pub struct Waiters {
     by_op: OrdMap<(u64, OpId), Arc<Waiter>>,
-    lines: OrdMap<(Bytes, Time, u64), Arc<Waiter>>,
+    lines: OrdMap<PlaceInLine, Arc<Waiter>>,
     by_once: OrdMap<Bytes, Arc<Waiter>>,
     pub last_ticket: u64,
     /// How many parked moves will push to each list.
@@ -75,7 +94,7 @@ impl Waiters {
     pub fn restore(&mut self, waiter: Waiter) {
         let waiter = Arc::new(waiter);
         for key in &waiter.keys {
-            self.lines.insert((key.clone(), waiter.since, waiter.ticket), waiter.clone());
+            self.lines.insert(waiter.place_in_line(key), waiter.clone());
         }
         if !waiter.once.is_empty() {
             self.by_once.insert(waiter.once.clone(), waiter.clone());
@@ -90,7 +109,7 @@ impl Waiters {
     pub fn remove(&mut self, session: u64, id: OpId) {
         let waiter = self.by_op.remove(&(session, id)).expect("the caller found it");
         for key in &waiter.keys {
-            self.lines.remove(&(key.clone(), waiter.since, waiter.ticket));
+            self.lines.remove(&waiter.place_in_line(key));
         }
         self.by_once.remove(&waiter.once);
         if let Some(key) = &waiter.destination
@@ -105,9 +124,13 @@ impl Waiters {
         self.by_op.get(&(session, id))
     }
 
-    pub fn first_for(&self, key: &Bytes) -> Option<Arc<Waiter>> {
-        let (found, waiter) = self.lines.get_next(&(key.clone(), 0, 0))?;
-        (found.0 == key).then(|| waiter.clone())
+    pub fn first_for(&self, key: &Bytes, kind: Kind) -> Option<Arc<Waiter>> {
+        let (found, waiter) = self.lines.get_next(&(key.clone(), kind as u32, 0, 0))?;
+        (found.0 == key && found.1 == kind as u32).then(|| waiter.clone())
+    }
+
+    pub fn is_awaited(&self, key: &Bytes) -> bool {
+        self.lines.get_next(&(key.clone(), 0, 0, 0)).is_some_and(|(found, _)| found.0 == key)
     }
 
     pub fn first_of(&self, session: u64) -> Option<OpId> {
@@ -141,11 +164,11 @@ impl Waiters {
     }
 
     pub fn check_invariants(&self) {
-        for ((key, _, _), waiter) in &self.lines {
+        for ((key, ..), waiter) in &self.lines {
             assert!(waiter.keys.contains(key) && self.get(waiter.session, waiter.id).is_some());
         }
         for waiter in self.iter() {
-            let place = |key: &Bytes| (key.clone(), waiter.since, waiter.ticket);
+            let place = |key| waiter.place_in_line(key);
             assert!(waiter.keys.iter().all(|key| self.lines.contains_key(&place(key))));
         }
         assert_eq!(self.by_once.len(), self.iter().filter(|it| !it.once.is_empty()).count());
