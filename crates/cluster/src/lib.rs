@@ -5,6 +5,7 @@
 
 mod address;
 mod config;
+mod database;
 mod directory;
 mod holds;
 mod ids;
@@ -16,6 +17,7 @@ mod validate;
 
 pub use address::Address;
 pub use config::{Config, Error, Node};
+pub use database::{DATABASES, Database, slot_of_qualified};
 pub use directory::{Directory, Home, Listing};
 pub use holds::{Clients, Holds, MAX_HOLD};
 pub use ids::{Lane, NodeId, ShardId};

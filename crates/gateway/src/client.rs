@@ -401,10 +401,12 @@ impl Client {
         local: ReadLocal,
     ) -> usize {
         let Shared { server, shards, .. } = shared;
+        let database = self.profile.database;
         let mut plan = match planned {
             Planned::Other(plan) => plan,
             Planned::Read { slot, op } => {
-                let question = Question { op: &op, floor: shards.floor(), arrived: arrival.now };
+                let question =
+                    Question { op: &op, database, floor: shards.floor(), arrived: arrival.now };
                 if self.pipeline.is_empty()
                     && let Some(found) = local(shards.map().owner(slot), question)
                     && found.valid_until >= found.stamp
@@ -415,9 +417,10 @@ impl Client {
                     server.latencies.record(Kind::Read, Duration::ZERO);
                     return found.reply.weight();
                 }
-                Plan::read(slot, op.encode(self.profile.protocol))
+                Plan::read(slot, op.encode_in(database, self.profile.protocol))
             }
         };
+        plan.locate_keys(database);
         // A client that followed a `MOVED` now would send its `EXEC` to a node that watches nothing.
         if self.profile.entrance.is_cluster() && self.profile.transaction.is_watching() {
             plan.mark_guarded();

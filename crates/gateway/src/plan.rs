@@ -6,12 +6,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::{Role, ShardId, SlotMap, slot_of};
+use cluster::{Database, Role, ShardId, SlotMap, slot_of};
 use keyspace::{Command, Merge, Scope};
 use resp::{Args, Protocol, Reply};
 use sha2::{Digest, Sha256};
 use smallvec::{SmallVec, smallvec};
-use wire::{ANY_KEY, LedgerCommand, Once, Op, Watch, fingerprint};
+use wire::{ANY_KEY, LedgerCommand, Once, Op, Watch, fingerprint, fingerprint_in};
 
 use crate::splice::Splice;
 
@@ -163,6 +163,12 @@ impl Plan {
         !self.special.as_deref().is_some_and(stays)
     }
 
+    /// Turns the fingerprints of the keys that it writes into those of their database.
+    pub fn locate_keys(&mut self, database: Database) {
+        let keys = self.change.iter_mut().flat_map(|change| &mut change.keys);
+        keys.for_each(|key| *key = fingerprint_in(database, *key));
+    }
+
     pub fn mark_guarded(&mut self) {
         self.special_mut().is_guarded = true;
     }
@@ -273,6 +279,7 @@ pub enum Planned {
 
 pub struct Planner<'a> {
     pub map: &'a SlotMap,
+    pub database: Database,
     pub protocol: Protocol,
 }
 
@@ -284,6 +291,7 @@ impl Planner<'_> {
             _ if command.is_write => {
                 return self.write(command, None).map(Planned::Other);
             }
+            _ if self.database.is_undivided() => self.first_slot(),
             Scope::Cursor => keyspace::cursor_slot(&command.args)?,
             Scope::Keys => self.confine(&command.keys())?.unwrap_or(0),
             Scope::EachKey(merge) => match self.slot_in_one_shard(&command.keys()) {
@@ -294,7 +302,7 @@ impl Planner<'_> {
         Ok(Planned::Read { slot, op: Op::Command(command.args) })
     }
 
-    /// `WB.ONCE id command...`. Ids are kept apart by user.
+    /// `WB.ONCE id command...`. Ids are kept apart by user and by database.
     pub fn once(&self, user: &[u8], id: &[u8], args: Args) -> Result<Plan, Reply> {
         if id.is_empty() || id.len() > MAX_ONCE_ID_BYTES {
             return Err(Reply::error("ERR a WB.ONCE id has 1 to 256 bytes"));
@@ -304,10 +312,11 @@ impl Planner<'_> {
             Recognised::Malformed(reply) => return Err(reply),
             _ => return Err(Reply::error("ERR WB.ONCE takes a command that writes to named keys")),
         };
-        let once = Once { id: [user, b"\0", id].concat().into(), digest: digest(&command.args) };
+        let full_id = self.database.qualify(&[user, b"\0", id].concat()).into_owned();
+        let once = Once { id: full_id.into(), digest: digest(&command.args) };
         let mut plan = self.write(command, Some(once.clone()))?;
         // Only the id's own shard sees every use of it, whatever the keys.
-        let home = slot_of(id);
+        let home = self.slot(id);
         let is_home = plan.work.only_shard(self.map) == Some(self.map.owner(home));
         let special = plan.special_mut();
         special.is_once = true;
@@ -345,7 +354,7 @@ impl Planner<'_> {
 
     /// `WATCH`: reads the stamp of each key.
     pub fn watch(&self, keys: Vec<Bytes>) -> Plan {
-        let pieces = keys.iter().map(|key| self.piece(slot_of(key), Op::Stamp(key.clone())));
+        let pieces = keys.iter().map(|key| self.piece(self.slot(key), Op::Stamp(key.clone())));
         let mut plan = Plan { work: Work::Split(pieces.collect(), Merge::Ok), ..Plan::default() };
         plan.special_mut().watched = keys;
         plan
@@ -397,9 +406,9 @@ impl Planner<'_> {
     /// shard allows several, and then there is none to return.
     #[inline]
     fn confine(&self, keys: &[&Bytes]) -> Result<Option<u16>, Reply> {
-        let mut slots = keys.iter().map(|key| slot_of(key));
+        let mut slots = keys.iter().map(|key| self.slot(key));
         // A malformed command may name no key. Any shard can say what is wrong with it.
-        let first = slots.next().unwrap_or(0);
+        let first = slots.next().unwrap_or(self.first_slot());
         if slots.all(|slot| slot == first) {
             Ok(Some(first))
         } else if self.map.shard_count() == 1 {
@@ -416,9 +425,21 @@ impl Planner<'_> {
         slots.all(|slot| self.map.owner(slot) == self.map.owner(first)).then_some(first)
     }
 
+    /// The slot by which a key is routed. The first slot of an undivided database stands for them
+    /// all, so any of its keys may be used together, and a fault cuts a pipeline in all at once.
+    #[inline]
+    fn slot(&self, key: &[u8]) -> u16 {
+        if self.database.is_undivided() { self.first_slot() } else { slot_of(key) }
+    }
+
+    #[inline]
+    fn first_slot(&self) -> u16 {
+        self.database.slots().start
+    }
+
     #[inline]
     fn piece(&self, slot: u16, op: Op) -> Piece {
-        Piece { slot, op: op.encode(self.protocol) }
+        Piece { slot, op: op.encode_in(self.database, self.protocol) }
     }
 }
 

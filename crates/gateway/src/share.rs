@@ -3,7 +3,7 @@
 //! A cluster client sends `SCAN`, `KEYS`, `DBSIZE` and `FLUSHALL` to every node, and adds up the answers.
 
 use bytes::Bytes;
-use cluster::{ShardId, SlotMap, slot_of, slots_of};
+use cluster::{Database, ShardId, SlotMap, slot_of, slots_of};
 use keyspace::Merge;
 use resp::{Protocol, Reply};
 use wire::Op;
@@ -32,8 +32,8 @@ impl Share<'_> {
         if self.shards.is_empty() {
             return Err(merge.merge(Vec::new(), 0));
         }
-        let mut plan =
-            Planner { map: self.map, protocol: self.protocol }.everywhere(command, merge);
+        let mut plan = Planner { map: self.map, database: Database::ZERO, protocol: self.protocol }
+            .everywhere(command, merge);
         if let Work::Everywhere { skipped, .. } = &mut plan.work {
             *skipped = self.map.shards().filter(|it| !self.shards.contains(it)).collect();
         }

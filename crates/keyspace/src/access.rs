@@ -10,6 +10,7 @@ use crate::meter::{Excess, Meter};
 use crate::undo::UndoLog;
 use crate::value::{Entry, Label};
 use bytes::Bytes;
+use cluster::Database;
 use resp::Reply;
 
 /// What goes with one request through its commands: its budget, and what they did beyond replying.
@@ -19,6 +20,8 @@ use resp::Reply;
 #[derive(Default)]
 pub struct Effects {
     pub meter: Meter,
+    /// The database of the request, and so of all the keys here.
+    pub database: Database,
     /// With an undo log, the meter can stop a request at any point, and the caller must then roll
     /// it back. Without one, it can stop a request only before its first change.
     pub undo: Option<UndoLog>,
@@ -107,8 +110,8 @@ pub(crate) struct Place<'a> {
 
 impl<'a> Place<'a> {
     #[inline]
-    fn new(keyspace: &Keyspace, key: &'a [u8]) -> Result<Self, Reply> {
-        let slot = cluster::slot_of(key);
+    fn new(keyspace: &Keyspace, database: Database, key: &'a [u8]) -> Result<Self, Reply> {
+        let slot = database.slot_of(key);
         if !keyspace.slots().contains(&slot) {
             return Err(OTHER_SHARD);
         }
@@ -133,6 +136,7 @@ fn unix_millis(time: u64) -> i64 {
 
 pub(crate) struct Reader<'a> {
     keyspace: &'a Keyspace,
+    pub database: Database,
     pub time: u64,
     pub meter: &'a Meter,
     random: u64,
@@ -142,9 +146,16 @@ pub(crate) struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
-    pub fn new(keyspace: &'a Keyspace, time: u64, salt: u64, meter: &'a Meter) -> Self {
+    pub fn new(
+        keyspace: &'a Keyspace,
+        database: Database,
+        time: u64,
+        salt: u64,
+        meter: &'a Meter,
+    ) -> Self {
         Reader {
             keyspace,
+            database,
             time,
             meter,
             random: time ^ salt.rotate_left(32),
@@ -168,7 +179,7 @@ impl<'a> Reader<'a> {
     pub fn get(&mut self, key: &[u8]) -> Result<Option<&'a Entry>, Reply> {
         self.meter.charge(lookup_cost(key));
         self.meter.check().map_err(Excess::reply)?;
-        let place = Place::new(self.keyspace, key)?;
+        let place = Place::new(self.keyspace, self.database, key)?;
         let slot = self.keyspace.slot(place.slot);
         let Some(entry) = slot.entries.get(place.position, key) else {
             self.stamp = self.stamp.max(slot.removed);
@@ -260,7 +271,7 @@ impl<'a> Writer<'a> {
     pub fn place<'k>(&self, key: &'k [u8]) -> Result<Place<'k>, Reply> {
         self.charge_request(lookup_cost(key));
         self.meter().check().map_err(Excess::reply)?;
-        Place::new(self.keyspace, key)
+        Place::new(self.keyspace, self.effects.database, key)
     }
 
     /// The label for a new entry at `place`.

@@ -240,7 +240,8 @@ impl SlotBuilder {
 
     fn put(&mut self, entry: Entry) -> Result<(), ChunkError> {
         let key = smallvec::SmallVec::<[u8; 64]>::from_slice(entry.name());
-        if entry.is_hollow() || cluster::slot_of(&key) != self.number {
+        if entry.is_hollow() || cluster::Database::of_slot(self.number).slot_of(&key) != self.number
+        {
             return Err(ChunkError::Damaged("a key is empty or in the wrong slot"));
         }
         self.slot.put(position_of(&key), &key, entry);

@@ -9,6 +9,7 @@ use crate::slot::Slot;
 use crate::value::{Entry, Kind};
 use crate::{chunks, reaper};
 use bytes::Bytes;
+use cluster::Database;
 use ecow::EcoVec;
 use resp::Reply;
 use std::ops::Range;
@@ -81,7 +82,9 @@ impl Keyspace {
         effects: &mut Effects,
     ) -> Reply {
         let Handler::Write(write) = command.handler else {
-            return self.read_metered(command, args, time, 0, &effects.meter).reply;
+            return self
+                .read_metered(effects.database, command, args, time, 0, &effects.meter)
+                .reply;
         };
         let mut writer = Writer::new(self, time, effects);
         writer.charge_request(args.len() * cost::ARGUMENT);
@@ -93,27 +96,35 @@ impl Keyspace {
         reply
     }
 
-    /// Runs a read, judging expiry at `time`.
+    /// Runs a read in database 0, judging expiry at `time`.
     pub fn read(&self, command: &Command, args: &[Bytes], time: u64) -> Reading {
-        self.read_salted(command, args, time, 0)
+        self.read_salted(Database::ZERO, command, args, time, 0)
     }
 
     /// As [`Keyspace::read`], with `salt` varying the draws of `RANDOMKEY` and `HRANDFIELD`, which
     /// otherwise depend on `time` alone. Only for reads that no other replica repeats.
-    pub fn read_salted(&self, command: &Command, args: &[Bytes], time: u64, salt: u64) -> Reading {
-        self.read_metered(command, args, time, salt, &Meter::default())
+    pub fn read_salted(
+        &self,
+        database: Database,
+        command: &Command,
+        args: &[Bytes],
+        time: u64,
+        salt: u64,
+    ) -> Reading {
+        self.read_metered(database, command, args, time, salt, &Meter::default())
     }
 
     #[inline]
     fn read_metered(
         &self,
+        database: Database,
         command: &Command,
         args: &[Bytes],
         time: u64,
         salt: u64,
         meter: &Meter,
     ) -> Reading {
-        let mut reader = Reader::new(self, time, salt, meter);
+        let mut reader = Reader::new(self, database, time, salt, meter);
         meter.charge(args.len() * cost::ARGUMENT);
         let (Ok(mut reply) | Err(mut reply)) = match command.handler {
             Handler::Read(read) => command.check_arity(args).and_then(|()| read(&mut reader, args)),
@@ -123,20 +134,22 @@ impl Keyspace {
         reader.finish(reply)
     }
 
-    /// When `key` last changed: its stamp, its ending if it has expired by `time`, or for an absent
-    /// key the last removal from its slot. Zero for a key of another shard.
-    pub fn stamp(&self, key: &[u8], time: u64) -> u64 {
+    /// When a qualified key last changed: its stamp, its ending if it has expired by `time`, or for an
+    /// absent key the last removal from its slot. Zero for a key of another shard.
+    pub fn stamp(&self, qualified: &[u8], time: u64) -> u64 {
+        let (database, key) = Database::of_qualified(qualified);
         let meter = Meter::default();
         meter.commit();
-        let mut reader = Reader::new(self, time, 0, &meter);
+        let mut reader = Reader::new(self, database, time, 0, &meter);
         let _ = reader.get(key);
         reader.finish(Reply::Nil).stamp
     }
 
-    /// What `key` holds at `time`, if anything.
-    pub fn kind_of(&self, key: &[u8], time: u64) -> Option<Kind> {
+    /// What a qualified key holds at `time`, if anything.
+    pub fn kind_of(&self, qualified: &[u8], time: u64) -> Option<Kind> {
+        let (database, key) = Database::of_qualified(qualified);
         let meter = Meter::default();
-        Reader::new(self, time, 0, &meter).get(key).ok()?.map(Entry::kind)
+        Reader::new(self, database, time, 0, &meter).get(key).ok()?.map(Entry::kind)
     }
 
     /// Frees up to `budget` keys that have expired by `time`, earliest first, and counts them.

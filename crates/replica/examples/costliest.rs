@@ -168,7 +168,7 @@ fn time(keyspace: &Keyspace, line: &str, form: Form) -> (Duration, usize) {
     let ops = match form {
         Form::Alone if is_read => {
             let (op, start) = (Op::Command(first), Instant::now());
-            let reading = shard.state.read(&op, 0, 0);
+            let reading = shard.state.read(cluster::Database::ZERO, &op, 0, 0);
             reading.reply.encode(Protocol::Resp2, &mut Vec::new());
             drop(reading.reply);
             return (start.elapsed(), reading.work);
@@ -279,7 +279,9 @@ fn ordinary(rounds: u64) -> ExitCode {
     for _ in 0..rounds {
         batches.iter().zip(&mut times).for_each(|(ops, times)| times.push(shard.apply(ops)));
         let start = Instant::now();
-        reads.iter().for_each(|op| _ = std::hint::black_box(shard.state.read(op, 0, 0)));
+        reads.iter().for_each(|op| {
+            _ = std::hint::black_box(shard.state.read(cluster::Database::ZERO, op, 0, 0))
+        });
         times[4].push(start.elapsed());
     }
     for (line, mut times) in lines.into_iter().chain(["get key#"]).zip(times) {

@@ -12,9 +12,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use clock::{Bounds, Proof};
+use cluster::Database;
 use order::{Now, Order, Time};
 use resp::Protocol;
-use wire::{ANY_KEY, Found, Malformed, Op, Question, Read, Response, span};
+use wire::{ANY_KEY, Found, Malformed, Op, Question, Read, Response, fingerprint_in, span};
 
 use crate::state::{Footprint, State};
 use crate::unapplied::UnappliedWrites;
@@ -66,6 +67,7 @@ struct Pending {
     link: LinkId,
     id: u64,
     op: Op,
+    database: Database,
     protocol: Protocol,
     /// The read's floor. It is absent if the clock had no proof when the read arrived.
     floor: Option<Time>,
@@ -146,16 +148,18 @@ impl Reads {
         }
         let bounds = view.clock.at(question.arrived);
         let floor = self.floor(question.floor, bounds)?;
-        self.evaluate(question.op, floor, false, bounds, view).ok()
+        self.evaluate(question.database, question.op, floor, false, bounds, view).ok()
     }
 
     /// Takes a gateway's read. The time in `view` must have been read after the request arrived.
     pub fn begin(&mut self, link: LinkId, read: Read, view: &mut View) -> Result<(), Malformed> {
+        let database = Op::database_of(&read.op);
         let (op, protocol) = Op::decode(read.op)?;
         let pending = Pending {
             link,
             id: read.id,
             op,
+            database,
             protocol,
             floor: self.floor(read.floor, view.bounds()),
             stale_floor: read.stale_floor,
@@ -268,7 +272,7 @@ impl Reads {
         let result = if read.needs_quorum {
             Err(Obstacle::Quorum)
         } else {
-            self.evaluate(&read.op, floor, read.wants_validity, view.bounds(), view)
+            self.evaluate(read.database, &read.op, floor, read.wants_validity, view.bounds(), view)
         };
         match result {
             Ok(found) => self.answer(&read, found, view),
@@ -287,7 +291,15 @@ impl Reads {
         let bounds = view.bounds();
         let in_effect = view.order.applied_time().min(bounds.earliest);
         let found = read.stale_floor.and_then(|floor| {
-            self.evaluate(&read.op, floor.max(in_effect), read.wants_validity, bounds, view).ok()
+            self.evaluate(
+                read.database,
+                &read.op,
+                floor.max(in_effect),
+                read.wants_validity,
+                bounds,
+                view,
+            )
+            .ok()
         });
         match found {
             Some(found) => self.answer(read, found, view),
@@ -298,6 +310,7 @@ impl Reads {
     /// Runs the read, if the applied state has every write up to `floor` that it depends on.
     fn evaluate(
         &mut self,
+        database: Database,
         op: &Op,
         floor: Time,
         wants_validity: bool,
@@ -311,8 +324,8 @@ impl Reads {
             }
         }
         let wanted = if wants_validity { view.order.horizon() } else { floor };
-        let unchanged_through = self.unchanged_through(op, floor, wanted, view)?;
-        let reading = view.state.read(op, floor, self.waits.answered);
+        let unchanged_through = self.unchanged_through(database, op, floor, wanted, view)?;
+        let reading = view.state.read(database, op, floor, self.waits.answered);
         self.spent += reading.work;
         // An expiry is a write at its time, so it has a commit wait too. Every other stamp had its
         // wait before it was applied.
@@ -330,6 +343,7 @@ impl Reads {
     /// The time up to which no unapplied write changes what `op` reads, looking as far as `wanted`.
     fn unchanged_through(
         &mut self,
+        database: Database,
         op: &Op,
         floor: Time,
         wanted: Time,
@@ -339,10 +353,11 @@ impl Reads {
         if applied >= wanted {
             return Ok(applied);
         }
-        let Footprint::Keys(mut keys) = view.state.footprint(op) else {
+        let Footprint::Keys(mut keys) = view.state.footprint(database, op) else {
             return if applied >= floor { Ok(applied) } else { Err(Obstacle::Write(floor)) };
         };
         keys.push(ANY_KEY);
+        keys.iter_mut().for_each(|key| *key = fingerprint_in(database, *key));
         self.unapplied.extend_to(wanted, view.order);
         let conflicts = keys.iter().filter_map(|&key| self.unapplied.last_write_by(key, floor));
         if let Some(last) = conflicts.max() {

@@ -82,7 +82,12 @@ impl Shard {
     }
 
     fn try_read(&mut self, text: &'static str, floor: Time) -> Option<Found> {
-        let question = Question { op: &command(text), floor, arrived: self.now.mono };
+        let question = Question {
+            database: cluster::Database::ZERO,
+            op: &command(text),
+            floor,
+            arrived: self.now.mono,
+        };
         self.replicas[0].read_local(self.now, question)
     }
 

@@ -1,11 +1,12 @@
 //! A gateway's writes to one shard, and what became of them.
 
 use bytes::Bytes;
+use cluster::Database;
 use prost::Message;
 
 use crate::Time;
 
-/// Stands in [`Batch::keys`] for an op that may change any key.
+/// Stands in [`Batch::keys`] for an op that may change any key of its database.
 pub const ANY_KEY: u32 = u32::MAX;
 
 /// A key's fingerprint in [`Batch::keys`]. Two keys that share one only make a read wait
@@ -13,6 +14,13 @@ pub const ANY_KEY: u32 = u32::MAX;
 #[inline]
 pub fn fingerprint(key: &[u8]) -> u32 {
     xxhash_rust::xxh3::xxh3_64(key) as u32
+}
+
+/// What [`Batch::keys`] has for a fingerprint, or for [`ANY_KEY`], in this database. A write in one
+/// database thus makes no read of another wait.
+#[inline]
+pub fn fingerprint_in(database: Database, fingerprint: u32) -> u32 {
+    fingerprint ^ u32::from(database.number())
 }
 
 #[derive(Clone, PartialEq, Message)]

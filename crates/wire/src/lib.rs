@@ -18,7 +18,7 @@ mod ops;
 
 pub use batch::{
     ANY_KEY, Batch, Cancel, Doubt, OpId, Outcome, Outcomes, Place, ReceiptId, Settlement,
-    fingerprint,
+    fingerprint, fingerprint_in,
 };
 pub use ledger::LedgerCommand;
 pub use local::{Found, Question};

@@ -10,6 +10,7 @@ use crate::{Answer, Op, Time};
 #[derive(Clone, Copy)]
 pub struct Question<'a> {
     pub op: &'a Op,
+    pub database: cluster::Database,
     pub floor: Time,
     /// A reading of the node's monotonic clock that was taken after the request had arrived.
     pub arrived: Duration,

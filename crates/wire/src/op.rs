@@ -2,8 +2,10 @@
 //!
 //! Every replica decodes every op, a million a second on a hot list, so the form is a tag byte
 //! and length-prefixed strings that decode without allocating. A new kind of op takes a new tag.
+//! An op for any database but 0 has that database's number in a byte behind the tag.
 
 use bytes::{Buf, Bytes};
+use cluster::Database;
 use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
 use resp::{Args, Protocol};
 
@@ -47,11 +49,18 @@ const TRANSACTION: u8 = 1;
 const ONCE: u8 = 2;
 const CLAIM: u8 = 3;
 const STAMP: u8 = 4;
+const HAS_DATABASE: u8 = 0x40;
 const RESP3: u8 = 0x80;
+const FLAGS: u8 = HAS_DATABASE | RESP3;
 
 impl Op {
-    /// Encodes the op with the protocol version that its reply must have.
+    /// As [`Op::encode_in`], for database 0.
     pub fn encode(&self, protocol: Protocol) -> Bytes {
+        self.encode_in(Database::ZERO, protocol)
+    }
+
+    /// Encodes the op with its database, and the protocol version that its reply must have.
+    pub fn encode_in(&self, database: Database, protocol: Protocol) -> Bytes {
         let version = if protocol == Protocol::Resp3 { RESP3 } else { 0 };
         let mut out = Vec::new();
         match self {
@@ -85,12 +94,28 @@ impl Op {
                 put_string(key, &mut out);
             }
         }
+        if database != Database::ZERO {
+            out[0] |= HAS_DATABASE;
+            out.reserve_exact(1);
+            out.insert(1, database.number());
+        }
         out.into()
+    }
+
+    /// The database of an op that [`Op::decode`] accepts.
+    #[inline]
+    pub fn database_of(encoded: &[u8]) -> Database {
+        match *encoded {
+            [tag, number, ..] if tag & HAS_DATABASE != 0 => {
+                Database::new(number).unwrap_or_default()
+            }
+            _ => Database::ZERO,
+        }
     }
 
     /// Whether these bytes hold an [`Op::Once`], without decoding them.
     pub fn is_once(encoded: &[u8]) -> bool {
-        encoded.first().is_some_and(|tag| tag & !RESP3 == ONCE)
+        encoded.first().is_some_and(|tag| tag & !FLAGS == ONCE)
     }
 
     /// The strings in the result are slices of `input`.
@@ -98,7 +123,10 @@ impl Op {
     pub fn decode(mut input: Bytes) -> Result<(Op, Protocol), Malformed> {
         let input = &mut input;
         let tag = input.try_get_u8().map_err(|_| Malformed::Content("an empty op"))?;
-        let op = match tag & !RESP3 {
+        if tag & HAS_DATABASE != 0 && input.try_get_u8().ok().and_then(Database::new).is_none() {
+            return Err(Malformed::Content("an unknown database"));
+        }
+        let op = match tag & !FLAGS {
             COMMAND => Op::Command(get_args(input)?),
             TRANSACTION => {
                 let watches = get_list(input, |input| {
@@ -146,7 +174,9 @@ impl<'a> OpDecoder<'a> {
     #[inline]
     fn amend(&mut self, mut op: &'a [u8]) -> Option<()> {
         let Ok((Op::Command(args), _)) = &mut self.decoded else { return None };
-        if op.split_off_first() != self.previous.first() || get_length(&mut op).ok()? != args.len()
+        let header = ..1 + usize::from(op.first()? & HAS_DATABASE != 0);
+        if op.split_off(header)? != self.previous.get(header)?
+            || get_length(&mut op).ok()? != args.len()
         {
             return None;
         }
@@ -267,6 +297,12 @@ mod tests {
         for op in samples() {
             for protocol in [Protocol::Resp2, Protocol::Resp3] {
                 assert_eq!(Op::decode(op.encode(protocol)).unwrap(), (op.clone(), protocol));
+                for database in Database::all() {
+                    let encoded = op.encode_in(database, protocol);
+                    assert_eq!(Op::database_of(&encoded), database);
+                    assert_eq!(Op::is_once(&encoded), matches!(op, Op::Once(..)));
+                    assert_eq!(Op::decode(encoded).unwrap(), (op.clone(), protocol));
+                }
             }
         }
     }
@@ -281,6 +317,8 @@ mod tests {
             let whole = op.encode(Protocol::Resp2);
             encoded.extend((0..=whole.len()).map(|length| whole[..length].to_vec()));
             encoded.extend([op.encode(Protocol::Resp3).to_vec(), [&whole[..], b"!"].concat()]);
+            let selected = op.encode_in(Database::new(3).unwrap(), Protocol::Resp2);
+            encoded.extend([3, 4, 16].map(|it| [&[selected[0], it], &selected[2..]].concat()));
         }
         for (first, second) in encoded.iter().flat_map(|a| encoded.iter().map(move |b| (a, b))) {
             let both = Bytes::from([&first[..], second].concat());

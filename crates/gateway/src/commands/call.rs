@@ -26,7 +26,8 @@ pub struct Call<'a> {
 
 impl Call<'_> {
     pub fn planner(&self) -> Planner<'_> {
-        Planner { map: self.shards.map(), protocol: self.profile.protocol }
+        let Profile { database, protocol, .. } = *self.profile;
+        Planner { map: self.shards.map(), database, protocol }
     }
 
     /// Absent on the plain address.

@@ -206,7 +206,7 @@ fn describe(now: Duration, client: &Summary) -> String {
         ("age", &now.saturating_sub(profile.opened).as_secs()),
         ("idle", &now.saturating_sub(client.last_input).as_secs()),
         ("flags", &flags),
-        ("db", &0),
+        ("db", &profile.database),
         ("sub", &0),
         ("psub", &0),
         ("multi", &queued.map_or(-1, |count| count as i64)),

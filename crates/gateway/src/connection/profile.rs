@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::Role;
+use cluster::{Database, Role};
 use resp::Protocol;
 
 use super::transaction::Transaction;
@@ -44,6 +44,7 @@ pub struct Profile {
     pub password_check: PasswordCheck,
     pub user: Bytes,
     pub protocol: Protocol,
+    pub database: Database,
     pub name: Bytes,
     pub library: String,
     pub library_version: String,
@@ -74,6 +75,7 @@ impl Profile {
             password_check: PasswordCheck::None,
             user: Bytes::new(),
             protocol: Protocol::default(),
+            database: Database::ZERO,
             name: Bytes::new(),
             library: String::new(),
             library_version: String::new(),

@@ -4,13 +4,14 @@
 //! parked, and their lists go on a backlog that the chores work off.
 
 use bytes::Bytes;
+use cluster::Database;
 use resp::Reply;
 use wire::{Batch, Cancel, Op, Outcome, Place, Time};
 
 use super::once::identify;
 use super::outcomes::OutcomesBuilder;
 use super::waiters::{self, Waiter};
-use super::{State, StepKind};
+use super::{State, StepKind, qualified};
 
 /// What a batch says about any pops that it parks. The default gives no lease.
 #[derive(Default)]
@@ -61,7 +62,8 @@ impl State {
         let command = keyspace::lookup(&args[0]).expect("it has just run");
         // A move waits for one key and names another.
         let destination = command.keys(args).get(self.effects.blocked_on.len()).copied();
-        let destination = destination.map(|key| Bytes::copy_from_slice(key));
+        let database = self.effects.database;
+        let destination = destination.map(|key| qualified(database, key));
         let id = out.next_op();
         // The strings are copied, or each waiter would keep a whole envelope in memory.
         self.tables.waiters.park(Waiter {
@@ -72,7 +74,7 @@ impl State {
             deadline: parking.deadline,
             parked_in: self.tables.sessions[&session].next_number(),
             op: Bytes::copy_from_slice(encoded),
-            keys: self.effects.blocked_on.drain(..).map(|k| Bytes::copy_from_slice(&k)).collect(),
+            keys: self.effects.blocked_on.drain(..).map(|key| qualified(database, &key)).collect(),
             once: Bytes::copy_from_slice(once),
             destination,
             awaits: command.awaits() as u32,
@@ -81,11 +83,13 @@ impl State {
         out.must_post_early = true;
     }
 
-    /// Hands newly pushed items to whoever has waited longest. A woken move can wake others.
+    /// Hands newly pushed items to whoever has waited longest. A woken move can wake others,
+    /// which are all in the database of the push.
     pub(super) fn serve_waiters(&mut self) {
+        let database = self.effects.database;
         let mut served = 0;
         while let Some(key) = self.effects.ready.get(served).cloned() {
-            self.serve_line(&key);
+            self.serve_line(&qualified(database, &key));
             served += 1;
         }
         self.effects.ready.clear();
@@ -97,7 +101,9 @@ impl State {
             && let Some(key) = self.tables.wake_backlog.pop_front()
         {
             self.budget.charge(waiters::cost(1, key.len()));
-            self.effects.ready.push(key);
+            let (database, plain) = Database::of_qualified(&key);
+            self.effects.database = database;
+            self.effects.ready.push(key.slice_ref(plain));
             self.serve_waiters();
         }
     }
@@ -108,7 +114,7 @@ impl State {
             && let Some(waiter) = self.tables.waiters.first_for(key, kind)
         {
             if !self.budget.has_time_to_spare() {
-                return self.tables.wake_backlog.push_back(Bytes::copy_from_slice(key));
+                return self.tables.wake_backlog.push_back(key.clone());
             }
             if !self.has_lease(&waiter) || self.is_outbox_full(waiter.session) {
                 // Its gateway will send it again, and it will get its place back.

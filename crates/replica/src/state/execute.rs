@@ -2,7 +2,7 @@
 //! limits its work and memory.
 
 use bytes::Bytes;
-use cluster::slot_of;
+use cluster::Database;
 use keyspace::{Access, Command, Excess, Meter, Reading};
 use order::Time;
 use resp::{Protocol, Reply};
@@ -11,7 +11,7 @@ use wire::{LedgerCommand, Malformed, Op, fingerprint};
 
 use super::blocking::Parking;
 use super::outcomes::OutcomesBuilder;
-use super::{State, ledger};
+use super::{State, ledger, qualified};
 
 /// What a read depends on.
 pub enum Footprint {
@@ -42,7 +42,7 @@ fn command_grows(args: &[Bytes]) -> bool {
 
 impl State {
     /// Runs a read as of `time`. `salt` varies the answers of commands that pick at random.
-    pub fn read(&self, op: &Op, time: Time, salt: u64) -> Reading {
+    pub fn read(&self, database: Database, op: &Op, time: Time, salt: u64) -> Reading {
         let plain = |reply, stamp| Reading {
             reply,
             stamp,
@@ -52,18 +52,18 @@ impl State {
         };
         let args = match op {
             Op::Command(args) => args,
-            Op::Stamp(key) if self.owns(key) => {
-                return plain(Reply::OK, self.keyspace.stamp(key, time));
+            Op::Stamp(key) if self.owns(database, key) => {
+                return plain(Reply::OK, self.keyspace.stamp(&database.qualify(key), time));
             }
             _ => return plain(Reply::error("ERR not a read"), 0),
         };
-        match self.resolve(args) {
-            Ok(Target::Keyspace(command)) if command.access == Access::Read => {
-                self.keyspace.read_salted(command, args, time.max(self.tables.stamp), salt)
-            }
+        match self.resolve(database, args) {
+            Ok(Target::Keyspace(command)) if command.access == Access::Read => self
+                .keyspace
+                .read_salted(database, command, args, time.max(self.tables.stamp), salt),
             Ok(Target::Ledger(command)) if !command.is_write() => {
                 let meter = Meter::default();
-                let reply = self.read_ledger(command, &meter);
+                let reply = self.read_ledger(database, command, &meter);
                 Reading { work: meter.work(), ..plain(reply, self.tables.stamp) }
             }
             Ok(_) => plain(Reply::error("ERR not a read"), 0),
@@ -71,7 +71,7 @@ impl State {
         }
     }
 
-    pub fn footprint(&self, op: &Op) -> Footprint {
+    pub fn footprint(&self, database: Database, op: &Op) -> Footprint {
         let keys = match op {
             Op::Stamp(key) => [key].into_iter().collect(),
             Op::Command(args) => match keyspace::lookup(&args[0]) {
@@ -82,7 +82,8 @@ impl State {
         };
         // A push to another key can wake a parked move, which then changes its destination. And
         // while pops wait to be woken, any envelope can wake them.
-        let is_destination = |key: &&Bytes| self.tables.waiters.is_destination(key);
+        let is_destination =
+            |key: &&Bytes| self.tables.waiters.is_destination(&database.qualify(key));
         if keys.iter().any(is_destination) || self.has_wake_backlog() {
             return Footprint::Everything;
         }
@@ -106,6 +107,8 @@ impl State {
                 return out.push_reply(mark);
             }
         };
+        let database = Op::database_of(encoded);
+        self.effects.database = database;
         let used_bytes = self.used_bytes();
         let room = self.budget.room(used_bytes, encoded.len());
         self.effects.meter = match op {
@@ -139,7 +142,7 @@ impl State {
         }
         reply.encode(protocol, &mut out.replies);
         for (key, item) in self.effects.taken.iter() {
-            out.add_receipt(key, item, once_id.as_ref().map_or(&[], |id| id));
+            out.add_receipt(&database.qualify(key), item, once_id.as_ref().map_or(&[], |id| id));
         }
         self.effects.taken.clear();
         out.push_reply(mark);
@@ -148,7 +151,8 @@ impl State {
 
     #[inline]
     pub(super) fn run_command(&mut self, args: &[Bytes]) -> Reply {
-        match self.resolve(args) {
+        let database = self.effects.database;
+        match self.resolve(database, args) {
             Ok(Target::Keyspace(command)) => {
                 self.keyspace.execute(command, args, self.tables.stamp, &mut self.effects)
             }
@@ -156,15 +160,17 @@ impl State {
             Ok(Target::Ledger(LedgerCommand::Requeue { key, id, left })) => {
                 self.settle_entry(key, id, Some(if left { "lpush" } else { "rpush" }))
             }
-            Ok(Target::Ledger(command)) => self.read_ledger(command, &self.effects.meter),
+            Ok(Target::Ledger(command)) => self.read_ledger(database, command, &self.effects.meter),
             Err(reply) => reply,
         }
     }
 
-    fn read_ledger(&self, command: LedgerCommand, meter: &Meter) -> Reply {
+    fn read_ledger(&self, database: Database, command: LedgerCommand, meter: &Meter) -> Reply {
         let reply = match command {
-            LedgerCommand::List { key, count, after } => self.tables.ledger.list(key, count, after),
-            LedgerCommand::Keys => self.tables.ledger.list_keys(),
+            LedgerCommand::List { key, count, after } => {
+                self.tables.ledger.list(&qualified(database, key), count, after)
+            }
+            LedgerCommand::Keys => self.tables.ledger.list_keys(database),
             _ => unreachable!("the caller runs the writes"),
         };
         meter.charge_reply(&reply);
@@ -173,7 +179,8 @@ impl State {
 
     /// Takes an entry off the ledger. With a `push` command, its item goes back on its list.
     fn settle_entry(&mut self, key: &Bytes, id: u64, push: Option<&'static str>) -> Reply {
-        let Some(entry) = self.tables.ledger.get(key, id).cloned() else {
+        let listed = &qualified(self.effects.database, key);
+        let Some(entry) = self.tables.ledger.get(listed, id).cloned() else {
             return Reply::Integer(0);
         };
         self.effects.meter.charge_request(2 * ledger::ENTRY_COST + key.len());
@@ -185,7 +192,7 @@ impl State {
             }
         }
         self.prepare_ledger_change();
-        self.tables.ledger.remove(key, id);
+        self.tables.ledger.remove(listed, id);
         self.revoke_reply(&entry);
         Reply::Integer(1)
     }
@@ -194,23 +201,27 @@ impl State {
     /// keyspace checks its own commands. The gateway has checked all this already, but a panic here
     /// would stop every replica at once, and again at each restart.
     #[inline(always)]
-    fn resolve<'a>(&self, args: &'a [Bytes]) -> Result<Target<'a>, Reply> {
+    fn resolve<'a>(&self, database: Database, args: &'a [Bytes]) -> Result<Target<'a>, Reply> {
         if let Some(command) = keyspace::lookup(&args[0]) {
             return Ok(Target::Keyspace(command));
         }
-        self.resolve_ledger(args)
+        self.resolve_ledger(database, args)
     }
 
-    fn resolve_ledger<'a>(&self, args: &'a [Bytes]) -> Result<Target<'a>, Reply> {
+    fn resolve_ledger<'a>(
+        &self,
+        database: Database,
+        args: &'a [Bytes],
+    ) -> Result<Target<'a>, Reply> {
         let command = LedgerCommand::parse(args).ok_or(Reply::error("ERR unknown command"))??;
-        if command.key().is_none_or(|key| self.owns(key)) {
+        if command.key().is_none_or(|key| self.owns(database, key)) {
             Ok(Target::Ledger(command))
         } else {
             Err(keyspace::errors::OTHER_SHARD)
         }
     }
 
-    pub(super) fn owns(&self, key: &[u8]) -> bool {
-        self.slots.contains(&slot_of(key))
+    pub(super) fn owns(&self, database: Database, key: &[u8]) -> bool {
+        self.slots.contains(&database.slot_of(key))
     }
 }

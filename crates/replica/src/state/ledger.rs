@@ -2,6 +2,7 @@
 //! them, or their gateway confirms the delivery after all.
 
 use bytes::Bytes;
+use cluster::Database;
 use imbl::OrdMap;
 use order::Time;
 use prost::Message;
@@ -79,6 +80,7 @@ impl Unclaimed {
 /// One list's part of the ledger, without its key or its items.
 #[derive(Clone, Debug)]
 pub struct UnclaimedList {
+    pub database: Database,
     pub entries: usize,
     /// When the first entry was popped, and through which node.
     pub first_popped_at: Time,
@@ -162,15 +164,19 @@ impl Ledger {
     }
 
     /// The reply to `WB.UNCLAIMED` with no key: pairs of a key and its number of entries.
-    pub fn list_keys(&self) -> Reply {
+    pub fn list_keys(&self, database: Database) -> Reply {
         let mut bytes = 0;
-        let fitting = self.counts.iter().take(LISTING_KEYS).take_while(|(key, _)| {
+        // A database's qualified keys are neighbours, and database 0's come first.
+        let from_first = self.counts.range(super::qualified(database, b"")..);
+        let own = from_first.take_while(|(key, _)| Database::of_qualified(key).0 == database);
+        let fitting = own.take(LISTING_KEYS).take_while(|(key, _)| {
             let fits = bytes < LISTING_BYTES;
             bytes += key.len();
             fits
         });
         let pair = |(key, &count): (&Bytes, &usize)| {
-            Reply::Array(vec![Reply::Bulk(key.clone()), Reply::Integer(count as i64)])
+            let plain = key.slice_ref(Database::of_qualified(key).1);
+            Reply::Array(vec![Reply::Bulk(plain), Reply::Integer(count as i64)])
         };
         Reply::Array(fitting.map(pair).collect())
     }
@@ -179,6 +185,7 @@ impl Ledger {
         self.counts.iter().map(|(key, &entries)| {
             let (_, first) = self.entries.get_next(&(key.clone(), 0)).expect("the key has entries");
             UnclaimedList {
+                database: Database::of_qualified(key).0,
                 entries,
                 first_popped_at: first.popped_at,
                 first_node: first.node.clone(),

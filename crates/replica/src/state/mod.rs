@@ -1,6 +1,8 @@
 //! The replicated state of a shard, and how an envelope changes it.
 //!
 //! Nothing here may depend on which replica runs it, on a clock, or on a hash map's order.
+//!
+//! Commands name plain keys, in the database of their op. The tables hold [`qualified`] ones.
 
 mod blocking;
 mod budget;
@@ -24,6 +26,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cluster::Database;
 use keyspace::{Effects, Keyspace};
 use order::Time;
 use prost::Message;
@@ -51,6 +54,11 @@ pub const CHORE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The most expired keys that one envelope frees.
 const SWEEP_BUDGET: usize = 512;
+
+/// The key as the tables hold it. It is a copy, so that it keeps no envelope in memory.
+fn qualified(database: Database, key: &[u8]) -> Bytes {
+    database.qualify(key).into_owned().into()
+}
 
 pub struct State {
     slots: Range<u16>,

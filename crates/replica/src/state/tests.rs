@@ -109,7 +109,7 @@ impl Rig {
     }
 
     fn read(&self, line: &str) -> Reply {
-        self.state.read(&command(line), self.time, 0).reply
+        self.state.read(Database::ZERO, &command(line), self.time, 0).reply
     }
 
     /// Lets time pass, and has the session send a batch with no ops.
@@ -323,7 +323,10 @@ fn one_push_wakes_many_moves_in_steps() {
     rig.run("rpush q x:1000000");
     let waiting = rig.state.stats().waiters;
     assert!((30..60).contains(&waiting), "{waiting}");
-    assert!(matches!(rig.state.footprint(&command("llen other")), Footprint::Everything));
+    assert!(matches!(
+        rig.state.footprint(Database::ZERO, &command("llen other")),
+        Footprint::Everything
+    ));
     assert!(rig.state.next_chore() <= rig.time + span(CHORE_INTERVAL));
 
     // The list is not empty, so a timeout must not say that it is.
@@ -436,7 +439,7 @@ fn a_watched_key_that_a_restore_has_taken_back_counts_as_changed() {
     rig.run("set balance 10");
 
     let key = Bytes::from("balance");
-    let stamp = rig.state.read(&Op::Stamp(key.clone()), rig.time, 0).stamp;
+    let stamp = rig.state.read(Database::ZERO, &Op::Stamp(key.clone()), rig.time, 0).stamp;
     let watches = vec![wire::Watch { key, stamp }];
     let guarded = |line| Op::Transaction { watches: watches.clone(), commands: vec![words(line)] };
     assert_eq!(rig.run_op(guarded("get balance")), Reply::Array(vec![Reply::bulk("10")]));

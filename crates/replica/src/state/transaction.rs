@@ -98,8 +98,9 @@ impl State {
     ///
     /// A stamp can also fall, if the shard has been restored from a backup since the `WATCH`.
     fn has_changed(&self, watch: &Watch) -> bool {
+        let database = self.effects.database;
         !self.effects.meter.charge(cost::LOOKUP + 2 * watch.key.len())
-            || !self.owns(&watch.key)
-            || self.keyspace.stamp(&watch.key, self.tables.stamp) != watch.stamp
+            || !self.owns(database, &watch.key)
+            || self.keyspace.stamp(&database.qualify(&watch.key), self.tables.stamp) != watch.stamp
     }
 }

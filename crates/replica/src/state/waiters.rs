@@ -146,7 +146,7 @@ impl Waiters {
         self.first_of(session).is_some()
     }
 
-    pub fn is_destination(&self, key: &Bytes) -> bool {
+    pub fn is_destination(&self, key: &[u8]) -> bool {
         self.destinations.contains_key(key)
     }
 
