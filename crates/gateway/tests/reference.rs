@@ -12,6 +12,7 @@ const GROUPS: &[(&str, &str)] = &[
     ("list", "Lists"),
     ("hash", "Hashes"),
     ("string", "Strings and counters"),
+    ("bitmap", "Bits"),
     ("generic", "Keys and expiry"),
     ("transactions", "Transactions"),
     ("waybill", "Waybill's own"),

@@ -78,6 +78,7 @@ pub fn data_commands() -> impl Iterator<Item = Description> {
         arity: command.arity,
         group: match command.group {
             Group::String => "string",
+            Group::Bitmap => "bitmap",
             Group::List => "list",
             Group::Hash => "hash",
             Group::Set => "set",

@@ -8,6 +8,8 @@
 //! to charge it only for computation of its own, as `LCS` does, and must do so before that starts.
 
 mod args;
+mod bitfield;
+mod bits;
 mod counters;
 mod expiry;
 mod float;

@@ -12,15 +12,15 @@ use bytes::Bytes;
 use resp::Reply;
 
 #[inline]
-fn read<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Option<Blob<'a>>, Reply> {
+pub(super) fn read<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Option<Blob<'a>>, Reply> {
     db.get(key)?.map(Entry::string).transpose()
 }
 
-fn current<'a>(db: &'a Writer, place: Place) -> Result<Option<Blob<'a>>, Reply> {
+pub(super) fn current<'a>(db: &'a Writer, place: Place) -> Result<Option<Blob<'a>>, Reply> {
     db.get(place).map(Entry::string).transpose()
 }
 
-fn store(db: &mut Writer, place: Place, value: &[u8], expiry: Option<u64>) {
+pub(super) fn store(db: &mut Writer, place: Place, value: &[u8], expiry: Option<u64>) {
     db.put(place, Entry::of_string(db.label(place, expiry), value));
 }
 

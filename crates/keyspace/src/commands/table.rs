@@ -1,8 +1,10 @@
 //! The command table. A row has its key as its first argument unless it says otherwise.
 
 use super::expiry::Unit::{Millis, Seconds, UnixMillis, UnixSeconds};
+use super::{bitfield, bits};
 use super::{counters, expiry, hashes, keys, lcs, lists, pops, scan, strings};
 use crate::collections::End::{Left, Right};
+use crate::command::Group::Bitmap;
 use crate::command::Group::{Hash, Key, List, String};
 use crate::command::Merge::{Any, Concat, Sum};
 use crate::command::Scope::AllShards;
@@ -58,6 +60,23 @@ pub static TABLE: &[Command] = &[
         .doc("key", "Returns a string's length."),
     read(String, "substr", 4, strings::getrange)
         .doc("key start end", "The old name of GETRANGE."),
+
+    read(Bitmap, "bitcount", -2, bits::bitcount)
+        .doc("key [start end [BYTE | BIT]]", "Counts the bits that are set in a string."),
+    write(Bitmap, "bitfield", -2, bitfield::bitfield).grows()
+        .doc("key [<GET encoding place | SET encoding place number | INCRBY encoding place increment \
+              | OVERFLOW <WRAP | SAT | FAIL>> ...]",
+             "Reads and changes integers of any width in a string."),
+    read(Bitmap, "bitfield_ro", -2, bitfield::bitfield_ro)
+        .doc("key [GET encoding place ...]", "Reads integers of any width in a string."),
+    write(Bitmap, "bitop", -4, bits::bitop).grows().at(KeySpec::Range { first: 2, last: -1, step: 1 })
+        .doc("<AND | OR | XOR | NOT> destination key [key ...]", "Combines strings bit by bit."),
+    read(Bitmap, "bitpos", -3, bits::bitpos)
+        .doc("key bit [start [end [BYTE | BIT]]]", "Finds the first bit that is set, or clear."),
+    read(Bitmap, "getbit", 3, bits::getbit)
+        .doc("key offset", "Returns one bit of a string."),
+    write(Bitmap, "setbit", 4, bits::setbit).grows()
+        .doc("key offset bit", "Sets or clears one bit of a string."),
 
     write(List, "blmove", 6, pops::blmove).at(TWO).blocks(pops::blmove_timeout)
         .doc("source destination <LEFT | RIGHT> <LEFT | RIGHT> timeout",

@@ -15,6 +15,11 @@ const WORDS: &str = "nx XX gt LT get keepttl persist left RIGHT before count ran
     withvalues replace db idx len minmatchlen async samples";
 const PATTERNS: &str = r"* *1 *[0-2] *[^1] ?? f* f?* *\1 *[2-0] *[ *[] *[1\] \ **s** *s*1 *[a-]";
 
+/// How a token changes the depth of brackets.
+fn nesting(token: &str) -> i32 {
+    i32::from(matches!(token, "[" | "<")) - i32::from(matches!(token, "]" | ">"))
+}
+
 pub struct Generator {
     pub rng: ChaCha8Rng,
     /// Starts every key. A `{tag}` keeps them in one slot.
@@ -72,8 +77,7 @@ impl Generator {
             }
             let mut depth = 1;
             let close = rest.iter().position(|token| {
-                depth +=
-                    i32::from(matches!(*token, "[" | "<")) - i32::from(matches!(*token, "]" | ">"));
+                depth += nesting(token);
                 depth == 0
             });
             let inner = &rest[..close.expect("balanced syntax")];
@@ -84,7 +88,12 @@ impl Generator {
                 (_, [.., "..."]) => self.rng.random_range(0..4),
                 _ => self.rng.random_range(0..2),
             };
-            let choices: Vec<_> = inner.split(|token| *token == "|").collect();
+            let mut depth = 0;
+            let is_divider = |token: &&str| {
+                depth += nesting(token);
+                depth == 0 && *token == "|"
+            };
+            let choices: Vec<_> = inner.split(is_divider).collect();
             for _ in 0..times {
                 let choice = *choices.choose(&mut self.rng).unwrap();
                 self.expand(command, choice, args);
@@ -107,6 +116,11 @@ impl Generator {
             "timeout" => self.pick("0 1 0.01 0.01 2.5 -1 -0.5 x 1e30 inf"),
             "pattern" => self.pick(PATTERNS),
             "type" => self.pick("string LIST hash zset"),
+            "bit" => self.pick("0 1 0 1 0 1 0 1 2 x"),
+            "encoding" => self.pick("u1 i1 u4 i5 u8 i8 i16 u31 u63 i63 i64 i64 u64 i0 x"),
+            "place" if self.rng.random() => self.pick("0 0 3 7 60 #0 #1 #2 #200 #-1 #"),
+            "place" => self.rng.random_range(0..24).to_string(),
+            "number" => self.integer(),
             "cursor" => "0".into(),
             "0" => self.pick("0 0 0 -1 99 x 4294967296"),
             "increment" | "decrement" | "start" | "end" | "stop" | "offset" | "index" | "count"
@@ -126,7 +140,7 @@ impl Generator {
     pub fn key(&mut self, group: Group) -> String {
         let range = match group {
             _ if self.rng.random_ratio(1, 12) => 0..9,
-            Group::String => 0..3,
+            Group::String | Group::Bitmap => 0..3,
             Group::List => 3..6,
             Group::Hash => 6..9,
             Group::Set | Group::SortedSet | Group::Key => 0..9,

@@ -102,8 +102,11 @@ pub fn name_of(args: &[Bytes]) -> String {
 }
 
 /// Whether Redis can be asked this. It would build a reply of any size for `HRANDFIELD`, and it
-/// overflows when it negates the lowest `RANK` of `LPOS`.
+/// overflows when it negates the lowest `RANK` of `LPOS`, or saturates a `BITFIELD` value near -2^63.
 pub fn is_safe_for_redis(args: &[Bytes]) -> bool {
+    if name_of(args) == "bitfield" && args.contains(&"SAT".into()) {
+        return !args.iter().any(|arg| arg.starts_with(b"-92233"));
+    }
     if name_of(args) == "lpos" {
         return !args.contains(&i64::MIN.to_string().into());
     }
