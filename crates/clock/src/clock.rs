@@ -11,7 +11,7 @@ use crate::proof::{PROOF_LIFE, Proof};
 use crate::span::Span;
 use crate::steady::Steady;
 use crate::view::{Group, Member};
-use crate::{MICROSECOND, MILLISECOND, Nanos, Rule, SECOND, Time, nanos};
+use crate::{MICROSECOND, MILLISECOND, Nanos, Rule, SECOND, Time, nanos, to_nanos, to_time};
 
 /// Between two pings to one peer.
 const PING_INTERVAL: Nanos = 250 * MILLISECOND;
@@ -246,18 +246,19 @@ impl Clock {
     pub fn time(&self, mono: Duration) -> Option<Time> {
         let mut time = self.steady.as_ref()?.time();
         for bounds in self.shards.values().map(|shard| shard.proof.at(self.mono())) {
-            time = time.max(bounds.earliest as Nanos);
-            time = bounds.latest.map_or(time, |latest| time.min(latest as Nanos));
+            time = time.max(to_nanos(bounds.earliest));
+            time = bounds.latest.map_or(time, |latest| time.min(to_nanos(latest)));
         }
-        Some((time + nanos(mono) - self.now).max(0) as Time)
+        Some(to_time(time + nanos(mono) - self.now))
     }
 
     /// As of the last call that was given the time.
     pub fn status(&self) -> Status {
         let mut bounds = self.shards.values().map(|shard| shard.proof.at(self.mono()));
-        let widest = bounds.try_fold(0, |widest, it| Some(widest.max(it.latest? - it.earliest)));
+        let widest = bounds
+            .try_fold(Duration::ZERO, |widest, it| Some(widest.max(it.latest?.since(it.earliest))));
         Status {
-            error: widest.map(Duration::from_nanos),
+            error: widest,
             has_region: self.has_region,
             is_proved_across_shards: self.shards.values().all(|it| it.is_proved_across_shards),
             ahead_of_wall: self.steady.as_ref().map(|steady| steady.time() - self.wall),
@@ -456,5 +457,5 @@ fn is_confirmed(wall: Nanos, saved: Nanos, replicas: &Group) -> bool {
 }
 
 fn plausible(time: Time) -> Nanos {
-    time.min(TIME_MAX as Time) as Nanos
+    to_nanos(time.min(to_time(TIME_MAX)))
 }

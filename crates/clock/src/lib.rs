@@ -38,9 +38,7 @@ use std::time::Duration;
 pub use clock::{Clock, Config, Status};
 pub use message::Error;
 pub use proof::{Bounds, Proof};
-
-/// Nanoseconds since the Unix epoch.
-pub type Time = u64;
+pub use timestamp::Time;
 
 /// A time, an instant of a monotonic clock, or a difference between two of them.
 type Nanos = i64;
@@ -56,6 +54,14 @@ const TRIM_PPM: i64 = 200;
 
 fn nanos(duration: Duration) -> Nanos {
     duration.as_nanos() as Nanos
+}
+
+fn to_nanos(time: Time) -> Nanos {
+    time.nanos() as Nanos
+}
+
+fn to_time(nanos: Nanos) -> Time {
+    Time::from_nanos(nanos.max(0) as u64)
 }
 
 fn parts_per_million(of: Nanos, parts: i64) -> Nanos {

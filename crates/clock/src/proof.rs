@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::span::Span;
-use crate::{MILLISECOND, Nanos, Time, nanos};
+use crate::{MILLISECOND, Nanos, Time, nanos, to_nanos, to_time};
 
 /// A proof gives a `latest` for this long after it was made.
 pub(crate) const PROOF_LIFE: Nanos = 500 * MILLISECOND;
@@ -34,22 +34,21 @@ enum Evidence {
 impl Proof {
     /// Takes a wall clock at its word.
     pub fn trusting(mono: Duration, wall: Time) -> Proof {
-        Proof(Evidence::Trust(wall as Nanos - nanos(mono)))
+        Proof(Evidence::Trust(to_nanos(wall) - nanos(mono)))
     }
 
     /// The proof that follows this one, if votes give `span` now.
     pub(crate) fn renewed(&self, now: Nanos, span: Span) -> Proof {
-        let reached = self.at(Duration::from_nanos(now as u64)).earliest as Nanos;
+        let reached = to_nanos(self.at(Duration::from_nanos(now as u64)).earliest);
         Proof(Evidence::Votes { made: now, span, reached })
     }
 
     /// The bounds at this instant of the monotonic clock, or when the proof was made if that is later.
     pub fn at(&self, mono: Duration) -> Bounds {
-        let time = |time: Nanos| time.max(0) as Time;
         match self.0 {
             Evidence::None => Bounds::default(),
             Evidence::Trust(offset) => {
-                let now = time(nanos(mono) + offset);
+                let now = to_time(nanos(mono) + offset);
                 Bounds { earliest: now, latest: Some(now) }
             }
             Evidence::Votes { made, span, reached } => {
@@ -57,8 +56,8 @@ impl Proof {
                 let covered = age.min(PROOF_LIFE);
                 let span = span.plus(Span::point(covered)).aged(covered);
                 let earliest = (span.low + at_least(age - covered)).max(reached + at_least(age));
-                let latest = (age == covered).then(|| time(span.high.max(earliest)));
-                Bounds { earliest: time(earliest), latest }
+                let latest = (age == covered).then(|| to_time(span.high.max(earliest)));
+                Bounds { earliest: to_time(earliest), latest }
             }
         }
     }

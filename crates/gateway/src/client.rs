@@ -565,7 +565,7 @@ impl Client {
             && command.plan().blocks_for().is_none()
             && let Some(op) = command.plan().work.op(0)
         {
-            let time_of_day = shared.shards.time_of_day(now).unwrap_or(0);
+            let time_of_day = shared.shards.time_of_day(now).unwrap_or_default();
             shared.server.slow_log.record(now, time_of_day, took, op, &self.profile);
         }
     }

@@ -54,7 +54,7 @@ impl SlowLog {
             let more = args.len() - MAX_WORDS + 1;
             words[MAX_WORDS - 1] = Reply::bulk(format!("... ({more} more arguments)"));
         }
-        let seconds = time_of_day / 1_000_000_000;
+        let seconds = time_of_day.nanos() / 1_000_000_000;
         self.records.truncate(MAX_RECORDS - 1);
         self.records.push_front(Reply::Array(vec![
             Reply::Integer(self.next_id),

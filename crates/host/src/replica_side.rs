@@ -100,7 +100,7 @@ pub struct ReplicaSide<H> {
 
 impl<H: HostedReplica> ReplicaSide<H> {
     pub fn new(hosted: Vec<H>, clock: clock::Config, machine: MachineTime) -> Self {
-        let unknown = Now { mono: machine.mono, cluster_time: 0 };
+        let unknown = Now { mono: machine.mono, cluster_time: order::Time::ZERO };
         let on_disk = |hosted: &H| hosted.replica().order().clock(unknown);
         let saved = hosted.iter().map(on_disk).max().unwrap_or_default();
         let clock = Clock::new(clock, machine.mono, machine.wall, saved);
@@ -345,5 +345,5 @@ impl<H: HostedReplica> ReplicaSide<H> {
 }
 
 fn cluster_time(clock: &Clock, mono: Duration) -> Now {
-    Now { mono, cluster_time: clock.time(mono).unwrap_or(0) }
+    Now { mono, cluster_time: clock.time(mono).unwrap_or_default() }
 }

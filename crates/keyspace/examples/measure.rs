@@ -11,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use std::hint::black_box;
 use std::io::Write;
 use std::time::{Duration, Instant};
+use timestamp::Time;
 use waybill_keyspace::{Effects, Keyspace, Meter, SlotBuilder, lookup};
 
 #[global_allocator]
@@ -56,7 +57,12 @@ struct Driver {
 impl Driver {
     fn run(&mut self, keyspace: &mut Keyspace, args: &[Bytes]) {
         self.time += 1;
-        let reply = keyspace.execute(lookup(&args[0]).unwrap(), args, self.time, &mut self.effects);
+        let reply = keyspace.execute(
+            lookup(&args[0]).unwrap(),
+            args,
+            Time::from_nanos(self.time),
+            &mut self.effects,
+        );
         assert!(!black_box(reply).is_error());
         self.effects.taken.clear();
         self.effects.ready.clear();
@@ -126,7 +132,7 @@ fn fill(load: &str, count: usize) {
     let copying = timed(|| {
         for slot in keyspace.slots() {
             let mut builder = SlotBuilder::new(&keyspace, slot);
-            keyspace.slot_chunks(slot, 0).for_each(|chunk| builder.add(&chunk).unwrap());
+            keyspace.slot_chunks(slot, Time::ZERO).for_each(|chunk| builder.add(&chunk).unwrap());
             builder.finish().unwrap();
         }
     });

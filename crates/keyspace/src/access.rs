@@ -12,6 +12,7 @@ use crate::value::{Entry, Label};
 use bytes::Bytes;
 use cluster::Database;
 use resp::Reply;
+use timestamp::Time;
 
 /// What goes with one request through its commands: its budget, and what they did beyond replying.
 /// Commands only add to the lists; the caller drains them, and renews the meter for each request.
@@ -91,9 +92,9 @@ impl Taken {
 pub struct Reading {
     pub reply: Reply,
     /// The highest stamp that the answer depends on.
-    pub stamp: u64,
+    pub stamp: Time,
     /// The first expiry that would change the answer, or `u64::MAX`.
-    pub expires: u64,
+    pub expires: Time,
     /// False if the reply would differ within that stretch: a draw, or the time left to live.
     pub is_repeatable: bool,
     /// What the read cost, as a [`Meter`] counts it.
@@ -167,6 +168,7 @@ impl<'a> Reader<'a> {
 
     pub fn finish(self, reply: Reply) -> Reading {
         let Reader { stamp, expires, is_repeatable, .. } = self;
+        let [stamp, expires] = [stamp, expires].map(Time::from_nanos);
         Reading { reply, stamp, expires, is_repeatable, work: self.meter.work() }
     }
 

@@ -14,6 +14,7 @@ use ecow::EcoVec;
 use resp::Reply;
 use std::ops::Range;
 use std::sync::Arc;
+use timestamp::Time;
 
 const ROW_SLOTS: usize = 128;
 
@@ -30,8 +31,8 @@ impl PartialEq for Lineage {
 
 /// One shard's keys. A clone is a snapshot, and costs a few reference counts.
 ///
-/// Times are order times: nanoseconds since the Unix epoch. Methods that take a slot number panic
-/// if it is outside the shard.
+/// Inside this crate a time is its bare nanoseconds, since it also serves as a position in trees.
+/// Methods that take a slot number panic if it is outside the shard.
 #[derive(Clone)]
 pub struct Keyspace {
     slots: Range<u16>,
@@ -78,7 +79,7 @@ impl Keyspace {
         &mut self,
         command: &Command,
         args: &[Bytes],
-        time: u64,
+        time: Time,
         effects: &mut Effects,
     ) -> Reply {
         let Handler::Write(write) = command.handler else {
@@ -86,7 +87,7 @@ impl Keyspace {
                 .read_metered(effects.database, command, args, time, 0, &effects.meter)
                 .reply;
         };
-        let mut writer = Writer::new(self, time, effects);
+        let mut writer = Writer::new(self, time.nanos(), effects);
         writer.charge_request(args.len() * cost::ARGUMENT);
         if let Err(reply) = command.check_arity(args) {
             return reply;
@@ -97,7 +98,7 @@ impl Keyspace {
     }
 
     /// Runs a read in database 0, judging expiry at `time`.
-    pub fn read(&self, command: &Command, args: &[Bytes], time: u64) -> Reading {
+    pub fn read(&self, command: &Command, args: &[Bytes], time: Time) -> Reading {
         self.read_salted(Database::ZERO, command, args, time, 0)
     }
 
@@ -108,7 +109,7 @@ impl Keyspace {
         database: Database,
         command: &Command,
         args: &[Bytes],
-        time: u64,
+        time: Time,
         salt: u64,
     ) -> Reading {
         self.read_metered(database, command, args, time, salt, &Meter::default())
@@ -120,11 +121,11 @@ impl Keyspace {
         database: Database,
         command: &Command,
         args: &[Bytes],
-        time: u64,
+        time: Time,
         salt: u64,
         meter: &Meter,
     ) -> Reading {
-        let mut reader = Reader::new(self, database, time, salt, meter);
+        let mut reader = Reader::new(self, database, time.nanos(), salt, meter);
         meter.charge(args.len() * cost::ARGUMENT);
         let (Ok(mut reply) | Err(mut reply)) = match command.handler {
             Handler::Read(read) => command.check_arity(args).and_then(|()| read(&mut reader, args)),
@@ -136,27 +137,27 @@ impl Keyspace {
 
     /// When a qualified key last changed: its stamp, its ending if it has expired by `time`, or for an
     /// absent key the last removal from its slot. Zero for a key of another shard.
-    pub fn stamp(&self, qualified: &[u8], time: u64) -> u64 {
+    pub fn stamp(&self, qualified: &[u8], time: Time) -> Time {
         let (database, key) = Database::of_qualified(qualified);
         let meter = Meter::default();
         meter.commit();
-        let mut reader = Reader::new(self, database, time, 0, &meter);
+        let mut reader = Reader::new(self, database, time.nanos(), 0, &meter);
         let _ = reader.get(key);
         reader.finish(Reply::Nil).stamp
     }
 
     /// What a qualified key holds at `time`, if anything.
-    pub fn kind_of(&self, qualified: &[u8], time: u64) -> Option<Kind> {
+    pub fn kind_of(&self, qualified: &[u8], time: Time) -> Option<Kind> {
         let (database, key) = Database::of_qualified(qualified);
         let meter = Meter::default();
-        Reader::new(self, database, time, 0, &meter).get(key).ok()?.map(Entry::kind)
+        Reader::new(self, database, time.nanos(), 0, &meter).get(key).ok()?.map(Entry::kind)
     }
 
     /// Frees up to `budget` keys that have expired by `time`, earliest first, and counts them.
     /// They already read as absent, but this can raise the stamps of their slots' absent keys, so
     /// all replicas must sweep at the same places in the order.
-    pub fn sweep(&mut self, time: u64, budget: usize) -> usize {
-        let mut key_bytes = 0;
+    pub fn sweep(&mut self, time: Time, budget: usize) -> usize {
+        let (time, mut key_bytes) = (time.nanos(), 0);
         for swept in 0..budget {
             let next = self.slots_ending_by(time).next().filter(|_| key_bytes < KEY_BYTES_MAX);
             let Some((number, _)) = next else { return swept };
@@ -171,8 +172,8 @@ impl Keyspace {
     }
 
     /// The first time at which [`Keyspace::sweep`] has something to do.
-    pub fn next_expiry(&self) -> Option<u64> {
-        self.endings.nth(0).map(|(end, _)| end)
+    pub fn next_expiry(&self) -> Option<Time> {
+        self.endings.nth(0).map(|(end, _)| Time::from_nanos(end))
     }
 
     pub fn slots(&self) -> Range<u16> {
@@ -199,14 +200,14 @@ impl Keyspace {
     }
 
     /// The time of the slot's last change of any kind, sweeps included.
-    pub fn slot_changed(&self, slot: u16) -> u64 {
-        self.slot(slot).changed
+    pub fn slot_changed(&self, slot: u16) -> Time {
+        Time::from_nanos(self.slot(slot).changed)
     }
 
     /// The slot as chunks of about 1 MiB, at least one, for a [`crate::SlotBuilder`]. Keys last
     /// changed before `since` go by name only, and the builder takes them from its base.
-    pub fn slot_chunks(&self, slot: u16, since: u64) -> impl Iterator<Item = Vec<u8>> + Send {
-        chunks::encode(slot, self.slot(slot), since)
+    pub fn slot_chunks(&self, slot: u16, since: Time) -> impl Iterator<Item = Vec<u8>> + Send {
+        chunks::encode(slot, self.slot(slot), since.nanos())
     }
 
     /// Equal for equal contents and stamps, whatever the history. Reads the whole slot.

@@ -42,4 +42,4 @@ pub use undo::UndoLog;
 pub use value::Kind;
 
 /// All the causal metadata that a key has: the order time of its last change.
-pub const STAMP_BYTES: usize = size_of::<u64>();
+pub const STAMP_BYTES: usize = size_of::<timestamp::Time>();

@@ -12,6 +12,7 @@ use redis::{Redis, Server};
 use resp::{Protocol, Reply};
 use std::collections::BTreeSet;
 use std::time::{SystemTime, UNIX_EPOCH};
+use timestamp::Time;
 use waybill_keyspace as keyspace;
 
 struct Ours {
@@ -25,7 +26,12 @@ impl Server for Ours {
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_nanos() as u64;
         self.time = self.time.max(now);
         let command = keyspace::lookup(&args[0]).unwrap();
-        let reply = self.keyspace.execute(command, args, self.time, &mut Effects::default());
+        let reply = self.keyspace.execute(
+            command,
+            args,
+            Time::from_nanos(self.time),
+            &mut Effects::default(),
+        );
         let mut bytes = Vec::new();
         reply.encode(self.protocol, &mut bytes);
         Reply::decode(&bytes).unwrap().unwrap().0

@@ -12,6 +12,7 @@ use keyspace::{Access, ChunkError, Effects, Keyspace, SlotBuilder, UndoLog, comm
 use rand::RngExt;
 use resp::Reply;
 use std::collections::BTreeSet;
+use timestamp::Time;
 use waybill_keyspace as keyspace;
 
 const MS: u64 = 1_000_000;
@@ -23,7 +24,10 @@ fn words(line: &str) -> Vec<Bytes> {
 
 fn execute(keyspace: &mut Keyspace, args: &[Bytes], time: u64) -> (Reply, Effects) {
     let mut effects = Effects::default();
-    (keyspace.execute(lookup(&args[0]).unwrap(), args, time, &mut effects), effects)
+    (
+        keyspace.execute(lookup(&args[0]).unwrap(), args, Time::from_nanos(time), &mut effects),
+        effects,
+    )
 }
 
 fn run(keyspace: &mut Keyspace, line: &str, time: u64) -> Reply {
@@ -36,7 +40,7 @@ fn whole() -> Keyspace {
 
 fn copy_slot(from: &Keyspace, to: &mut Keyspace, slot: u16, since: u64) -> Result<(), ChunkError> {
     let mut builder = SlotBuilder::new(to, slot);
-    from.slot_chunks(slot, since).try_for_each(|chunk| builder.add(&chunk))?;
+    from.slot_chunks(slot, Time::from_nanos(since)).try_for_each(|chunk| builder.add(&chunk))?;
     to.set_slot(slot, builder.finish()?);
     Ok(())
 }
@@ -62,7 +66,10 @@ fn a_replica_that_loads_chunks_agrees_with_one_that_ran_the_history() {
         });
         assert_eq!(ours, theirs, "{args:?}");
         if step % 37 == 0 {
-            assert_eq!(ran.sweep(time, 1), loaded.sweep(time, 1));
+            assert_eq!(
+                ran.sweep(Time::from_nanos(time), 1),
+                loaded.sweep(Time::from_nanos(time), 1)
+            );
         }
         if step % 50 == 0 {
             assert_eq!(summary(&ran, slot), summary(&loaded, slot));
@@ -74,7 +81,7 @@ fn a_replica_that_loads_chunks_agrees_with_one_that_ran_the_history() {
         }
     }
     run(&mut ran, &format!("del {}", generator.keys().join(" ")), time);
-    ran.sweep(time, usize::MAX);
+    ran.sweep(Time::from_nanos(time), usize::MAX);
     assert_eq!((ran.used_bytes(), ran.key_count(), ran.next_expiry()), (0, 0, None));
 }
 
@@ -90,7 +97,12 @@ fn a_rollback_restores_contents_and_stamps() {
         let mut effects = Effects { undo: Some(UndoLog::default()), ..Effects::default() };
         for step in 0..8 {
             let args = if round % 10 == step { words("flushall") } else { generator.command().1 };
-            keyspace.execute(lookup(&args[0]).unwrap(), &args, time + 1, &mut effects);
+            keyspace.execute(
+                lookup(&args[0]).unwrap(),
+                &args,
+                Time::from_nanos(time + 1),
+                &mut effects,
+            );
         }
         effects.undo.unwrap().roll_back(&mut keyspace);
         assert_eq!(summary(&keyspace, slot), before);
@@ -110,7 +122,7 @@ fn a_command_that_the_meter_stops_has_changed_nothing() {
         let before = summary(&keyspace, slot);
         let mut effects = Effects::default();
         effects.meter.charge(keyspace::limits::WORK_MAX - generator.rng.random_range(0..1000));
-        let reply = keyspace.execute(command, &args, time, &mut effects);
+        let reply = keyspace.execute(command, &args, Time::from_nanos(time), &mut effects);
         if let Err(excess) = effects.meter.check() {
             assert_eq!((reply, summary(&keyspace, slot)), (excess.reply(), before), "{args:?}");
             stopped += 1;
@@ -134,25 +146,30 @@ fn only_named_keys_change_and_every_change_is_stamped() {
         });
         (contents, keyspace.stamp(key.as_bytes(), time))
     };
-    let mut seen: Vec<_> = keys.iter().map(|key| observe(&keyspace, key, time)).collect();
+    let mut seen: Vec<_> =
+        keys.iter().map(|key| observe(&keyspace, key, Time::from_nanos(time))).collect();
     for step in 0..20_000 {
         time += MS / 3;
-        keyspace.sweep(time, usize::from(step % 20 == 0));
-        let before: Vec<_> = keys.iter().map(|key| observe(&keyspace, key, time)).collect();
+        keyspace.sweep(Time::from_nanos(time), usize::from(step % 20 == 0));
+        let before: Vec<_> =
+            keys.iter().map(|key| observe(&keyspace, key, Time::from_nanos(time))).collect();
         let (command, args) = generator.command();
         let (reply, effects) = execute(&mut keyspace, &args, time);
         for ((key, seen), before) in keys.iter().zip(&mut seen).zip(before) {
             assert!(before.1 > seen.1 || before == *seen, "{key} expired without a new stamp");
-            *seen = observe(&keyspace, key, time);
+            *seen = observe(&keyspace, key, Time::from_nanos(time));
             if *seen == before {
                 continue;
             }
-            assert_eq!(seen.1, time, "{args:?} did not stamp {key}");
+            assert_eq!(seen.1, Time::from_nanos(time), "{args:?} did not stamp {key}");
             assert!(command.access == Access::Write && !reply.is_error(), "{args:?}");
             let named = command.keys(&args).iter().any(|named| *named == key);
             assert!(named || command.name.starts_with("flush"), "{args:?} changed {key}");
             let was_list = matches!(&before.0[1], Reply::Array(items) if !items.is_empty());
-            if !was_list && keyspace.kind_of(key.as_bytes(), time) == Some(keyspace::Kind::List) {
+            if !was_list
+                && keyspace.kind_of(key.as_bytes(), Time::from_nanos(time))
+                    == Some(keyspace::Kind::List)
+            {
                 assert!(effects.ready.iter().any(|ready| ready == key), "{args:?} woke nobody");
             }
         }
@@ -184,7 +201,7 @@ fn no_arguments_make_a_command_panic() {
             time = time.saturating_add(MS);
             let _ = (command.keys(&args), command.timeout(&args), keyspace::cursor_slot(&args));
             execute(&mut keyspace, &args, time);
-            keyspace.sweep(time, 1);
+            keyspace.sweep(Time::from_nanos(time), 1);
         }
         Ok(())
     })
@@ -199,7 +216,7 @@ fn damaged_chunks_give_an_error_or_a_usable_slot() {
     for line in ["set {t}s v px 9", "rpush {t}l a b c", "hset {t}h a 1 b 2"] {
         run(&mut source, line, START);
     }
-    let chunk = source.slot_chunks(slot, 0).next().unwrap();
+    let chunk = source.slot_chunks(slot, Time::ZERO).next().unwrap();
     let load = |bytes: &[u8]| {
         let mut builder = SlotBuilder::new(&source, slot);
         builder.add(bytes).and_then(|()| builder.finish())
@@ -212,7 +229,7 @@ fn damaged_chunks_give_an_error_or_a_usable_slot() {
             };
             let mut target = whole();
             target.set_slot(slot, built);
-            target.sweep(u64::MAX, 9);
+            target.sweep(Time::MAX, 9);
             run(&mut target, "del {t}s {t}l {t}h", START);
         }
     }
@@ -228,11 +245,12 @@ fn huge_values_span_bounded_chunks_and_go_by_name_if_unchanged() {
             run(&mut source, &line.replace('N', &format!("{n:050}")), START);
         }
     }
-    let sizes: Vec<_> = source.slot_chunks(slot, 0).map(|chunk| chunk.len()).collect();
+    let sizes: Vec<_> = source.slot_chunks(slot, Time::ZERO).map(|chunk| chunk.len()).collect();
     assert!(sizes.len() > 10 && sizes.iter().all(|size| *size < (1 << 20) + 200), "{sizes:?}");
     copy_slot(&source, &mut target, slot, 0).unwrap();
     run(&mut source, "set {t}new 1", START + 2);
-    let again: usize = source.slot_chunks(slot, START + 1).map(|chunk| chunk.len()).sum();
+    let again: usize =
+        source.slot_chunks(slot, Time::from_nanos(START + 1)).map(|chunk| chunk.len()).sum();
     assert!(again < sizes.iter().sum::<usize>() / 4);
     copy_slot(&source, &mut target, slot, START + 1).unwrap();
     assert_eq!(summary(&source, slot), summary(&target, slot));
@@ -271,17 +289,21 @@ fn expiry_follows_order_time_and_needs_no_read() {
     assert_eq!(run(&mut keyspace, "ttl a", START + MS), Reply::Integer(1));
     assert_eq!(run(&mut keyspace, "pttl a", end - 1), Reply::Integer(0));
     let read = |line: &str, time| {
-        let reading = keyspace.read(lookup(&words(line)[0]).unwrap(), &words(line), time);
-        (reading.reply, reading.stamp, reading.expires)
+        let reading =
+            keyspace.read(lookup(&words(line)[0]).unwrap(), &words(line), Time::from_nanos(time));
+        (reading.reply, reading.stamp.nanos(), reading.expires.nanos())
     };
     assert_eq!(read("get a", end - 1), (Reply::bulk("1"), START, end));
     assert_eq!(read("get a", end), (Reply::Nil, end, u64::MAX));
     assert_eq!(read("dbsize", end - 1), (Reply::Integer(2), START, end));
     assert_eq!(read("dbsize", end), (Reply::Integer(1), end, START + 9001 * MS));
     assert_eq!(read("keys *", end).0, Reply::Array(vec![Reply::bulk("b")]));
-    assert_eq!((keyspace.next_expiry(), keyspace.sweep(end - 1, 9)), (Some(end), 0));
-    assert_eq!((keyspace.sweep(end + 5, 9), keyspace.key_count()), (1, 1));
-    assert_eq!(keyspace.stamp(b"a", end + 5), end);
+    assert_eq!(
+        (keyspace.next_expiry(), keyspace.sweep(Time::from_nanos(end - 1), 9)),
+        (Some(Time::from_nanos(end)), 0)
+    );
+    assert_eq!((keyspace.sweep(Time::from_nanos(end + 5), 9), keyspace.key_count()), (1, 1));
+    assert_eq!(keyspace.stamp(b"a", Time::from_nanos(end + 5)), Time::from_nanos(end));
 }
 
 #[test]

@@ -28,7 +28,7 @@ impl Clock {
 
     pub fn now(self) -> MachineTime {
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        MachineTime { mono: self.mono(), wall: wall.as_nanos() as u64 }
+        MachineTime { mono: self.mono(), wall: order::Time::ZERO + wall }
     }
 }
 

@@ -59,7 +59,7 @@ pub fn replay_long_logs(
         let side = replicas.lock();
         let orders = side.hosted().iter().map(|hosted| hosted.replica.order());
         let long = orders.filter(|order| order.unapplied_bytes() > LONG_LOG_BYTES);
-        long.map(|order| order.applied_time()).reduce(u64::wrapping_add)
+        long.map(|order| order.applied_time().nanos()).reduce(u64::wrapping_add)
     };
     let Some(mut last) = progress().filter(|_| is_crowded()) else { return Ok(()) };
     let began = clock.mono();

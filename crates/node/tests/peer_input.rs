@@ -12,7 +12,7 @@ use arbtest::arbitrary::{Result, Unstructured};
 use bytes::Bytes;
 use cluster::{Lane, NodeId, ShardId};
 use gateway::{Event, Gateway, ReplicaId};
-use order::{Now, Order};
+use order::{Now, Order, Time};
 use replica::Replica;
 use wire::{Request, Response};
 
@@ -50,7 +50,8 @@ type Tamper<'a> = &'a mut dyn FnMut(Traffic, Vec<u8>) -> Bytes;
 
 impl World {
     fn new() -> World {
-        let now = Now { mono: Duration::ZERO, cluster_time: 1_800_000_000_000_000_000 };
+        let now =
+            Now { mono: Duration::ZERO, cluster_time: Time::from_nanos(1_800_000_000_000_000_000) };
         let replica = |lane| {
             let config = order::Config::new(lane, REPLICAS, lane as u64);
             let order = Order::recover(config, None, [order::founding_record(0, 1)], now).unwrap();
@@ -66,7 +67,7 @@ impl World {
 
     fn step(&mut self, silent: Option<usize>, tamper: Tamper) {
         self.now.mono += Duration::from_millis(5);
-        self.now.cluster_time += 5_000_000;
+        self.now.cluster_time += Duration::from_millis(5);
         self.step_gateway(tamper);
         for lane in (0..REPLICAS).filter(|&lane| Some(lane) != silent) {
             self.step_replica(lane, silent, tamper);

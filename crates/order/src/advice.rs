@@ -35,7 +35,7 @@ impl Order {
     /// Notes a heartbeat that vouches for a later `time` than its author had before.
     pub(crate) fn note_tick(&mut self, message: &Message, time: Time) {
         let (now, author) = (self.now.mono, message.author as usize);
-        let is_first = self.peers[author].time == 0;
+        let is_first = self.peers[author].time == Time::ZERO;
         if !is_first {
             let (gap, overdue) = (self.links[author].since_tick(now), self.overdue(message, time));
             self.straggler.note_heartbeat(now, author, gap, overdue);

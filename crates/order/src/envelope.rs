@@ -5,7 +5,7 @@ use std::fmt;
 use bytes::Bytes;
 
 use crate::record::{EnvelopeRecord, Record};
-use crate::{Error, MAX_NUMBER, Time, ensure};
+use crate::{Error, MAX_NUMBER, MAX_TIME, Time, ensure};
 
 /// A place in a lane: just after envelope `seq` of `term`. Seq 0 is the start of the term.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, prost::Message)]
@@ -77,7 +77,7 @@ impl Envelope {
         replicas: usize,
     ) -> Result<Envelope, Error> {
         let EnvelopeRecord { lane, position, time, ops, filler, .. } = fields;
-        ensure((lane as usize) < replicas && time < MAX_NUMBER, "envelope")?;
+        ensure((lane as usize) < replicas && time < MAX_TIME, "envelope")?;
         ensure(position.is_sane() && position.seq > 0, "envelope position")?;
         let Position { term, seq } = position;
         Ok(Envelope { lane: lane as usize, term, seq, time, ops, record, filler })

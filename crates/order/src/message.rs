@@ -9,7 +9,7 @@ use crate::envelope::Position;
 use crate::pieces::{Offset, Piece};
 use crate::record::{self, Ballot, Boot, Proposal, TermRecord};
 use crate::safety::founding::{Founding, Mark};
-use crate::{Error, MAX_NUMBER, Time, ensure};
+use crate::{Error, MAX_NUMBER, MAX_TIME, Time, ensure};
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub(crate) struct Message {
@@ -25,7 +25,7 @@ pub(crate) struct Message {
     #[prost(uint64, tag = "4")]
     pub sent: u64,
     /// The author's cluster time, uncorrected.
-    #[prost(fixed64, tag = "5")]
+    #[prost(message, required, tag = "5")]
     pub cluster_time: Time,
     /// One bit for each replica that the author does not hear directly.
     #[prost(uint32, tag = "6")]
@@ -66,7 +66,7 @@ pub(crate) enum Body {
 pub(crate) struct Heartbeat {
     /// The author's vouch: when its clock reached this time, it knew of no later terms than those
     /// in `lanes`.
-    #[prost(fixed64, tag = "1")]
+    #[prost(message, required, tag = "1")]
     pub time: Time,
     #[prost(message, repeated, tag = "2")]
     pub lanes: Vec<LaneReport>,
@@ -135,7 +135,7 @@ pub(crate) struct HeldRange {
 pub(crate) struct Promise {
     #[prost(message, required, tag = "1")]
     pub last: Position,
-    #[prost(fixed64, tag = "2")]
+    #[prost(message, required, tag = "2")]
     pub time: Time,
 }
 
@@ -144,7 +144,7 @@ pub(crate) struct Promise {
 pub(crate) struct Echo {
     #[prost(uint64, tag = "1")]
     pub sent: u64,
-    #[prost(fixed64, tag = "2")]
+    #[prost(message, required, tag = "2")]
     pub time: Time,
     /// How long ago it arrived, in nanoseconds.
     #[prost(uint64, tag = "3")]
@@ -208,7 +208,7 @@ pub(crate) struct Answer {
     /// When the hello was sent, on the starter's clock.
     #[prost(uint64, tag = "2")]
     pub asked: u64,
-    #[prost(fixed64, tag = "3")]
+    #[prost(message, required, tag = "3")]
     pub clock: Time,
     #[prost(message, repeated, tag = "4")]
     pub ranges: Vec<HeldRange>,
@@ -269,7 +269,7 @@ impl Body {
         match self {
             Body::Heartbeat(heartbeat) => {
                 ensure(
-                    heartbeat.time < MAX_NUMBER && heartbeat.lanes.len() == replicas,
+                    heartbeat.time < MAX_TIME && heartbeat.lanes.len() == replicas,
                     "heartbeat",
                 )?;
                 ensure(heartbeat.lanes.iter().all(LaneReport::is_sane), "lane report")
@@ -277,7 +277,7 @@ impl Body {
             Body::Vote(vote) => ensure(is_lane(vote.lane) && vote.is_sane(), "vote"),
             Body::Hello(_) | Body::Confirm(_) => Ok(()),
             Body::Answer(answer) => {
-                ensure(answer.clock < MAX_NUMBER && answer.ranges.len() == replicas, "answer")?;
+                ensure(answer.clock < MAX_TIME && answer.ranges.len() == replicas, "answer")?;
                 ensure(answer.ranges.iter().all(HeldRange::is_sane), "answer")?;
                 answer.terms.iter().try_for_each(|term| term.check(replicas))
             }
@@ -301,8 +301,8 @@ impl LaneReport {
         self.term < MAX_NUMBER
             && self.range.is_sane()
             && self.seal.is_none_or(Position::is_sane)
-            && self.promise.is_none_or(|p| p.last.is_sane() && p.time < MAX_NUMBER)
-            && self.echo.is_none_or(|echo| echo.time < MAX_NUMBER)
+            && self.promise.is_none_or(|p| p.last.is_sane() && p.time < MAX_TIME)
+            && self.echo.is_none_or(|echo| echo.time < MAX_TIME)
     }
 }
 

@@ -36,7 +36,7 @@ use crate::safety::start::Life;
 use crate::safety::tenure::Tenure;
 use crate::status::{Counters, Event};
 use crate::transport::Outgoing;
-use crate::{Config, Error, MAX_NUMBER, MAX_REPLICAS, Now, Rule, ensure};
+use crate::{Config, Error, MAX_REPLICAS, MAX_TIME, Now, Rule, ensure};
 
 /// Events that nobody polls are dropped, oldest first.
 const EVENTS_MAX: usize = 1024;
@@ -130,7 +130,7 @@ impl Order {
     fn empty(config: Config, now: Now) -> Order {
         let replicas = config.replicas;
         Order {
-            rng: ChaCha8Rng::seed_from_u64(config.seed ^ now.cluster_time.rotate_left(32)),
+            rng: ChaCha8Rng::seed_from_u64(config.seed ^ now.cluster_time.nanos().rotate_left(32)),
             check_ops: |_| Ok(()),
             config,
             now,
@@ -188,7 +188,7 @@ impl Order {
                 }
             }
             Record::Ceiling(ceiling) => {
-                ensure(ceiling < MAX_NUMBER, "ceiling")?;
+                ensure(ceiling < MAX_TIME, "ceiling")?;
                 self.clock.ceiling = self.clock.ceiling.max(ceiling);
             }
             Record::Member(member) => self.member = Some(member),

@@ -110,7 +110,7 @@ pub(crate) struct EnvelopeRecord {
     pub lane: u32,
     #[prost(message, required, tag = "2")]
     pub position: Position,
-    #[prost(fixed64, tag = "3")]
+    #[prost(message, required, tag = "3")]
     pub time: Time,
     #[prost(message, repeated, tag = "4")]
     pub seen: Vec<Position>,
@@ -150,7 +150,7 @@ pub(crate) enum Record {
     Term(TermRecord),
     #[prost(message, tag = "3")]
     Boots(Boots),
-    #[prost(fixed64, tag = "4")]
+    #[prost(message, tag = "4")]
     Ceiling(Time),
     #[prost(message, tag = "5")]
     Member(Member),

@@ -194,9 +194,7 @@ impl Order {
             horizon: self.progress.horizon,
             applied_time: self.progress.applied_time,
             applied_count: self.progress.applied_count,
-            lag: Duration::from_nanos(
-                self.cluster_time(now).saturating_sub(self.progress.applied_time),
-            ),
+            lag: self.cluster_time(now).since(self.progress.applied_time),
             head_start: self.head_start(),
             patience: self.shared_patience(),
             retained_bytes: self.retained_bytes(),
@@ -229,7 +227,7 @@ impl Order {
             LaneState::Open
         };
         let promised = self.lane_promised(index).max(self.progress.horizon);
-        let lag = Duration::from_nanos(clock.saturating_sub(promised));
+        let lag = clock.since(promised);
         LaneStatus { term: lane.top, state, held: lane.head, applied: lane.cursor, lag }
     }
 
@@ -240,9 +238,9 @@ impl Order {
             rtt: peer.measured_rtt(),
             silence: peer.silence(now.mono),
             direct: self.hears_directly(lane),
-            clock_offset: peer
-                .cluster_time(now.mono)
-                .map(|cluster_time| cluster_time.wrapping_sub(now.cluster_time) as i64),
+            clock_offset: peer.cluster_time(now.mono).map(|cluster_time| {
+                cluster_time.nanos().wrapping_sub(now.cluster_time.nanos()) as i64
+            }),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use waybill_order::{Config, Cut, Envelope, Now, Order, founding_record};
+use waybill_order::{Config, Cut, Envelope, Now, Order, Time, founding_record};
 
 struct Shard {
     now: Now,
@@ -18,7 +18,8 @@ struct Shard {
 
 impl Shard {
     fn new(size: usize, log: &[Bytes]) -> Shard {
-        let now = Now { mono: Duration::ZERO, cluster_time: 1_800_000_000_000_000_000 };
+        let now =
+            Now { mono: Duration::ZERO, cluster_time: Time::from_nanos(1_800_000_000_000_000_000) };
         let start = |me| Order::recover(Config::new(me, size, me as u64), None, log.to_vec(), now);
         let replicas = (0..size).map(|me| start(me).unwrap()).collect();
         Shard { now, replicas, applied: vec![vec![]; size], messages: vec![], records: vec![] }
@@ -27,7 +28,7 @@ impl Shard {
     fn run(&mut self, millis: u64) {
         for _ in 0..millis {
             self.now.mono += Duration::from_millis(1);
-            self.now.cluster_time += 1_000_000;
+            self.now.cluster_time += Duration::from_millis(1);
             for me in 0..self.replicas.len() {
                 self.step(me);
             }
@@ -49,7 +50,7 @@ impl Shard {
 
     fn write_everywhere(&mut self) {
         for order in &mut self.replicas {
-            let time = order.clock(self.now).max(order.promised() + 1);
+            let time = order.clock(self.now).max(order.promised().next());
             assert!(order.append(self.now, time, Bytes::from_static(b"pop")));
         }
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use waybill_order::{Config, LogRoom, Now, Order, founding_record};
+use waybill_order::{Config, LogRoom, Now, Order, Time, founding_record};
 
 const DELAY_MS: u64 = 40;
 const SLOW: usize = 3;
@@ -47,7 +47,10 @@ impl Shard {
 
     fn now(&self) -> Now {
         let mono = Duration::from_millis(self.millis);
-        Now { mono, cluster_time: 1_800_000_000_000_000_000 + mono.as_nanos() as u64 }
+        Now {
+            mono,
+            cluster_time: Time::from_nanos(1_800_000_000_000_000_000 + mono.as_nanos() as u64),
+        }
     }
 
     fn run(&mut self, millis: u64) {
@@ -70,7 +73,7 @@ impl Shard {
         }
         for (me, order) in self.replicas.iter_mut().enumerate() {
             if me == 0 && order.open_term().is_some() {
-                order.append(now, order.clock(now).max(order.promised() + 1), self.op.clone());
+                order.append(now, order.clock(now).max(order.promised().next()), self.op.clone());
             }
             order.advance(now);
             let applies = if me == SLOW { self.slow_applies } else { usize::MAX };

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keyspace::{Access, Command, Keyspace};
+use order::Time;
 use prost::Message;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -139,11 +140,11 @@ impl Shard {
         ops.iter().for_each(|op| push_op(&mut encoded, &op.encode(Protocol::Resp2)));
         self.seq += 1;
         let (seq, ops) = (self.seq, encoded.into());
-        let batch = Batch { seq, ops, received: seq - 1, deadline: u64::MAX, ..Batch::default() };
+        let batch = Batch { seq, ops, received: seq - 1, deadline: Time::MAX, ..Batch::default() };
         let payload = Payload { batches: vec![batch], ..Payload::default() }.encode_to_vec();
         let payload = Bytes::from(payload);
         let start = Instant::now();
-        self.state.apply(seq, payload.clone());
+        self.state.apply(Time::from_nanos(seq), payload.clone());
         start.elapsed()
     }
 }
@@ -168,7 +169,7 @@ fn time(keyspace: &Keyspace, line: &str, form: Form) -> (Duration, usize) {
     let ops = match form {
         Form::Alone if is_read => {
             let (op, start) = (Op::Command(first), Instant::now());
-            let reading = shard.state.read(cluster::Database::ZERO, &op, 0, 0);
+            let reading = shard.state.read(cluster::Database::ZERO, &op, Time::ZERO, 0);
             reading.reply.encode(Protocol::Resp2, &mut Vec::new());
             drop(reading.reply);
             return (start.elapsed(), reading.work);
@@ -280,7 +281,7 @@ fn ordinary(rounds: u64) -> ExitCode {
         batches.iter().zip(&mut times).for_each(|(ops, times)| times.push(shard.apply(ops)));
         let start = Instant::now();
         reads.iter().for_each(|op| {
-            _ = std::hint::black_box(shard.state.read(cluster::Database::ZERO, op, 0, 0))
+            _ = std::hint::black_box(shard.state.read(cluster::Database::ZERO, op, Time::ZERO, 0))
         });
         times[4].push(start.elapsed());
     }

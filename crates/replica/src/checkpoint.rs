@@ -59,7 +59,7 @@ pub fn open(disk: Arc<dyn Disk>, options: Options, slots: Range<u16>) -> Result<
     let store::Opened { log, checkpoints, head, records, torn_tail } = store::open(disk, options)?;
     let mut head = head.into_iter().flatten();
     let cut = head.next().map(Cut::decode).transpose().map_err(unintelligible)?;
-    let saved_time = cut.as_ref().map_or(0, Cut::time);
+    let saved_time = cut.as_ref().map_or(Time::ZERO, Cut::time);
     let checkpointer = Checkpointer { checkpoints, slots, saved_time, lineage: Lineage::default() };
     Ok(Recovered { log, checkpointer, cut, records: head.chain(records).collect(), torn_tail })
 }
@@ -127,13 +127,15 @@ impl Checkpointer {
 
     fn write(&mut self, capture: Capture, mut pace: impl FnMut(Written)) -> Result<u64> {
         let Snapshot { cut, keyspace, tables } = capture.snapshot;
-        let since = if keyspace.lineage() == self.lineage { self.saved_time } else { 0 };
-        let changed =
-            self.slots.clone().filter(|&slot| since == 0 || keyspace.slot_changed(slot) > since);
+        let since = if keyspace.lineage() == self.lineage { self.saved_time } else { Time::ZERO };
+        let changed = self
+            .slots
+            .clone()
+            .filter(|&slot| since == Time::ZERO || keyspace.slot_changed(slot) > since);
         let (mut draft, wanted) =
             self.checkpoints.begin(changed.map(PartId::from).chain([TABLES_PART]))?;
         let slots = wanted.into_iter().filter_map(|part| u16::try_from(part).ok());
-        let slots = Vec::from_iter(slots.filter(|&slot| keyspace.slot_changed(slot) > 0));
+        let slots = Vec::from_iter(slots.filter(|&slot| keyspace.slot_changed(slot) > Time::ZERO));
         let tables = tables.encode();
         // A slot's size on disk is not known in advance, so progress is measured by its size in
         // memory.
@@ -144,7 +146,7 @@ impl Checkpointer {
             |bytes, done| pace(Written { bytes, progress: done as f64 / total as f64 });
         for slot in slots {
             let end = done + weight(slot);
-            for chunk in keyspace.slot_chunks(slot, 0) {
+            for chunk in keyspace.slot_chunks(slot, Time::ZERO) {
                 draft.write(slot.into(), &chunk)?;
                 done = end.min(done + chunk.len());
                 report(chunk.len(), done);

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use order::{Now, Order, Time};
 use prost::Message;
-use wire::{Batch, Malformed, RESERVATION_LIFE, Reserve, Submit, span};
+use wire::{Batch, Malformed, RESERVATION_LIFE, Reserve, Submit};
 
 use crate::payload::{Payload, check_batch};
 use crate::{Config, LinkId};
@@ -62,7 +62,7 @@ pub struct Intake {
 /// Raises the order's clock to a time that a gateway sent, unless that is absurdly far ahead.
 fn observe(now: Now, time: Time, order: &mut Order) -> Result<(), Malformed> {
     let clock = order.clock(now);
-    if time > clock.saturating_add(span(MAX_CLOCK_JUMP)) {
+    if time > clock + MAX_CLOCK_JUMP {
         return Err(Malformed::Content("a time that is years ahead"));
     }
     // Record it even if the clock is above it now, since the head start that put it there can
@@ -120,7 +120,7 @@ impl Intake {
         self.stamp(now, order);
         let [lead, trip] =
             [reserve.lead, reserve.trip].map(|it| Duration::from_nanos(it).min(MAX_LEAD));
-        let time = order.clock(now) + span(lead);
+        let time = order.clock(now) + lead;
         let expires = now.mono + trip + RESERVATION_LIFE;
         self.reservations.insert(link, Reservation { time, expires });
         self.limit_promises(order);
@@ -205,7 +205,7 @@ impl Intake {
 
     fn stamp(&mut self, now: Now, order: &mut Order) {
         if let Some(payload) = self.unstamped.take() {
-            let time = order.clock(now) + 1;
+            let time = order.clock(now).next();
             order.observe(time);
             self.unstamped_bytes = 0;
             let previous = self.stamped.insert(time, payload);
@@ -220,7 +220,7 @@ impl Intake {
 
     /// Keeps this lane from promising a time at which it may still have to append.
     fn limit_promises(&self, order: &mut Order) {
-        let before_first = self.stamped.keys().next().map_or(Time::MAX, |time| time - 1);
+        let before_first = self.stamped.keys().next().map_or(Time::MAX, |time| time.previous());
         let limit = before_first.min(self.reserved_from());
         order.limit_promises((limit < Time::MAX).then_some(limit));
     }

@@ -32,7 +32,7 @@ use std::time::Duration;
 use clock::Proof;
 use keyspace::Keyspace;
 use order::{Cut, Now, Order, Time};
-use wire::{Found, Malformed, Question, Request, Reservation, Response, Status, TimeBound, span};
+use wire::{Found, Malformed, Question, Request, Reservation, Response, Status, TimeBound};
 
 use intake::Intake;
 use links::Links;
@@ -163,8 +163,8 @@ pub struct Replica {
     timed_snapshots: TimedSnapshots,
     /// What the gateways have been told.
     status: Status,
-    /// How far the order's clock was ahead of the monotonic one when that status was sent.
-    clock_lead: u64,
+    /// The order's clock less the monotonic one, as of when that status was sent.
+    clock_origin: Time,
     phase: Phase,
     /// `advance` stopped with committed envelopes left to apply.
     has_backlog: bool,
@@ -191,7 +191,7 @@ impl Replica {
             links: Links::default(),
             timed_snapshots: TimedSnapshots::default(),
             status: Status::default(),
-            clock_lead: 0,
+            clock_origin: Time::ZERO,
             phase: Phase::Running,
             has_backlog: false,
             commit_wait_ends: Duration::MAX,
@@ -409,7 +409,7 @@ impl Replica {
         let earliest = self.clock.at(now.mono).earliest;
         let times = [self.order.next_commit_time(), self.reads.next_due()];
         let next = times.into_iter().flatten().filter(|&time| time > earliest).min();
-        next.map_or(Duration::MAX, |time| now.mono + Duration::from_nanos(time - earliest))
+        next.map_or(Duration::MAX, |time| now.mono + time.since(earliest))
     }
 
     /// Raises the order's clock above every time that anyone can have seen, so that a write which
@@ -440,11 +440,10 @@ impl Replica {
             return;
         }
         let applied = self.order.applied_time();
-        let overdue = applied.saturating_sub(self.state.next_chore());
-        let is_behind = overdue > span(BACKLOG);
-        let is_quiet =
-            applied.saturating_sub(self.state.tables.stamp) > span(state::CHORE_INTERVAL);
-        if overdue > 0 && (is_quiet || is_behind) {
+        let overdue = applied.since(self.state.next_chore());
+        let is_behind = overdue > BACKLOG;
+        let is_quiet = applied.since(self.state.tables.stamp) > state::CHORE_INTERVAL;
+        if !overdue.is_zero() && (is_quiet || is_behind) {
             self.intake.request_envelope();
         }
         self.next_chore_check = now.mono + state::CHORE_INTERVAL / if is_behind { 10 } else { 1 };
@@ -478,11 +477,11 @@ impl Replica {
         };
         // Gateways compute their deadlines from the clock in the last status, so they must hear
         // when it jumps.
-        let clock_lead = order.clock(now).saturating_sub(span(now.mono));
-        if status == self.status && clock_lead.abs_diff(self.clock_lead) < span(CLOCK_SURPRISE) {
+        let clock_origin = order.clock(now) - now.mono;
+        if status == self.status && clock_origin.abs_diff(self.clock_origin) < CLOCK_SURPRISE {
             return;
         }
-        self.clock_lead = clock_lead;
+        self.clock_origin = clock_origin;
         if status.term != self.status.term {
             self.intake.clear(&mut self.order);
         }

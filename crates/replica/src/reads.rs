@@ -15,7 +15,7 @@ use clock::{Bounds, Proof};
 use cluster::Database;
 use order::{Now, Order, Time};
 use resp::Protocol;
-use wire::{ANY_KEY, Found, Malformed, Op, Question, Read, Response, fingerprint_in, span};
+use wire::{ANY_KEY, Found, Malformed, Op, Question, Read, Response, fingerprint_in};
 
 use crate::state::{Footprint, State};
 use crate::unapplied::UnappliedWrites;
@@ -81,22 +81,30 @@ struct Pending {
 
 /// Reads that wait for some quantity to reach a threshold, lowest threshold first.
 #[derive(Default)]
-struct WaitList {
-    reads: BTreeMap<(u64, u64), Pending>,
+struct WaitList<T> {
+    reads: BTreeMap<(T, u64), Pending>,
     added: u64,
 }
 
-impl WaitList {
-    fn add(&mut self, threshold: u64, read: Pending) {
+impl<T: Ord + Copy> WaitList<T> {
+    fn add(&mut self, threshold: T, read: Pending) {
         self.added += 1;
         self.reads.insert((threshold, self.added), read);
     }
 
-    fn lowest(&self) -> Option<u64> {
+    fn len(&self) -> usize {
+        self.reads.len()
+    }
+
+    fn extract_if(&mut self, test: impl Fn(&Pending) -> bool) -> impl Iterator<Item = Pending> {
+        self.reads.extract_if(.., move |_, read| test(read)).map(|(_, read)| read)
+    }
+
+    fn lowest(&self) -> Option<T> {
         self.reads.keys().next().map(|&(threshold, _)| threshold)
     }
 
-    fn pop_if(&mut self, is_reached: impl FnOnce(u64) -> bool) -> Option<Pending> {
+    fn pop_if(&mut self, is_reached: impl FnOnce(T) -> bool) -> Option<Pending> {
         let first = self.reads.first_entry()?;
         is_reached(first.key().0).then(|| first.remove())
     }
@@ -118,9 +126,9 @@ pub struct Reads {
     unapplied: UnappliedWrites,
     /// One wait list for each [`Obstacle`]. Their thresholds are the read's arrival, its floor, and
     /// the time of the write that it waits for.
-    for_quorum: WaitList,
-    for_horizon: WaitList,
-    for_write: WaitList,
+    for_quorum: WaitList<Duration>,
+    for_horizon: WaitList<Time>,
+    for_write: WaitList<Time>,
     /// The reads that were put off because [`TURN_BUDGET`] was spent.
     for_budget: VecDeque<Pending>,
     spent: usize,
@@ -192,9 +200,8 @@ impl Reads {
     /// Does what remains after the turn's envelopes have been applied, and renews the budget.
     pub fn end_turn(&mut self, view: &mut View) {
         let now = view.now;
-        while let Some(read) = self
-            .for_quorum
-            .pop_if(|arrived| view.order.barrier(now, Duration::from_nanos(arrived)).is_some())
+        while let Some(read) =
+            self.for_quorum.pop_if(|arrived| view.order.barrier(now, arrived).is_some())
         {
             self.attempt(read, view);
         }
@@ -226,8 +233,10 @@ impl Reads {
     }
 
     pub fn waiting(&self) -> usize {
-        let lists = [&self.for_quorum, &self.for_horizon, &self.for_write];
-        lists.iter().map(|list| list.reads.len()).sum::<usize>() + self.for_budget.len()
+        self.for_quorum.len()
+            + self.for_horizon.len()
+            + self.for_write.len()
+            + self.for_budget.len()
     }
 
     pub fn waits(&self) -> ReadWaits {
@@ -243,12 +252,11 @@ impl Reads {
     fn review(&mut self, view: &mut View) {
         let is_in_touch = view.is_in_touch();
         let now = view.now.mono;
-        let mut hopeless = Vec::new();
-        for list in [&mut self.for_quorum, &mut self.for_horizon, &mut self.for_write] {
-            let is_hopeless = |read: &Pending| !is_in_touch || now >= read.arrived + PATIENCE;
-            hopeless.extend(list.reads.extract_if(.., |_, read| is_hopeless(read)));
-        }
-        for (_, read) in hopeless {
+        let is_hopeless = |read: &Pending| !is_in_touch || now >= read.arrived + PATIENCE;
+        let mut hopeless = Vec::from_iter(self.for_quorum.extract_if(is_hopeless));
+        hopeless.extend(self.for_horizon.extract_if(is_hopeless));
+        hopeless.extend(self.for_write.extract_if(is_hopeless));
+        for read in hopeless {
             self.attempt(read, view);
         }
     }
@@ -277,7 +285,7 @@ impl Reads {
         match result {
             Ok(found) => self.answer(&read, found, view),
             Err(_) if !view.is_in_touch() => self.answer_stale(&read, view),
-            Err(Obstacle::Quorum) => self.for_quorum.add(span(read.arrived), read),
+            Err(Obstacle::Quorum) => self.for_quorum.add(read.arrived, read),
             Err(Obstacle::Horizon) => self.for_horizon.add(floor, read),
             Err(Obstacle::Write(time)) => {
                 view.order.note_contended_read(view.now);
@@ -336,7 +344,7 @@ impl Reads {
         // If two lanes have envelopes with one time and only the first is applied, `valid_until` is
         // below the stamp. The gateway then asks again, because the second envelope may belong to a
         // run whose writes in another shard its client has already seen.
-        let valid_until = unchanged_through.min(reading.expires.saturating_sub(1));
+        let valid_until = unchanged_through.min(reading.expires.previous());
         Ok(Found { reply: reading.reply, stamp: reading.stamp, valid_until })
     }
 

@@ -18,7 +18,7 @@ impl Replica {
     /// have been acknowledged, and no one is left to ask.
     pub fn salvage(mut self, replicas: usize) -> Salvaged {
         let mut last_heard = vec![self.order.applied_time(); replicas];
-        let mut held: Vec<&Envelope> = self.order.unapplied(0, Time::MAX).collect();
+        let mut held: Vec<&Envelope> = self.order.unapplied(Time::ZERO, Time::MAX).collect();
         held.sort_by_key(|envelope| (envelope.time, envelope.lane));
         for envelope in held {
             self.state.apply(envelope.time, envelope.ops.clone());

@@ -119,9 +119,9 @@ fn last_pieces(tables: &Tables) -> Vec<Piece> {
 fn plan(snapshot: &Snapshot, since: &[Time]) -> Vec<(Range<u16>, Option<Time>)> {
     let mut plan: Vec<(Range<u16>, Option<Time>)> = Vec::new();
     for (index, slot) in snapshot.keyspace.slots().enumerate() {
-        let since = match since.get(index).copied().unwrap_or(0) {
+        let since = match since.get(index).copied().unwrap_or(Time::ZERO) {
             // The receiver has this slot from a peer that was further along, and must go back.
-            since if since > 0 && since >= snapshot.cut.time() => Some(0),
+            since if since > Time::ZERO && since >= snapshot.cut.time() => Some(Time::ZERO),
             since => (snapshot.keyspace.slot_changed(slot) > since).then_some(since),
         };
         match (plan.last_mut(), since) {
@@ -149,7 +149,11 @@ struct Stream {
 impl Receiver {
     /// A receiver that has nothing.
     pub fn empty(slots: Range<u16>) -> Receiver {
-        Receiver { since: vec![0; slots.len()], keyspace: Keyspace::new(slots), stream: None }
+        Receiver {
+            since: vec![Time::ZERO; slots.len()],
+            keyspace: Keyspace::new(slots),
+            stream: None,
+        }
     }
 
     /// A receiver that has the replica's own state.

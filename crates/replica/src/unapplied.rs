@@ -54,7 +54,7 @@ impl UnappliedWrites {
 
     /// The time up to which the key is known to keep its applied value.
     pub fn unchanged_through(&self, key: u32) -> Time {
-        self.times_by_key.get(&key).map_or(self.complete_through, |times| times[0] - 1)
+        self.times_by_key.get(&key).map_or(self.complete_through, |times| times[0].previous())
     }
 
     /// The time of the key's last unapplied write at or below `time`.

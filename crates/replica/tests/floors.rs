@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use order::{Now, Order};
+use order::{Now, Order, Time};
 use waybill_replica::{Config, Replica};
-use wire::{Attach, Batch, Op, Request, Response, Submit, push_op, span};
+use wire::{Attach, Batch, Op, Request, Response, Submit, push_op};
 
 /// Runs the replica for a while on a disk that syncs at once, and returns what it says.
 fn run(replica: &mut Replica, now: &mut Now, millis: u32) -> Vec<Response> {
@@ -14,14 +14,14 @@ fn run(replica: &mut Replica, now: &mut Now, millis: u32) -> Vec<Response> {
         while let Some(write) = replica.order_mut().poll_write() {
             replica.order_mut().handle_synced(*now, write.persist_in(&mut Vec::new()));
         }
-        *now = Now { mono: now.mono + step, cluster_time: now.cluster_time + span(step) };
+        *now = Now { mono: now.mono + step, cluster_time: now.cluster_time + step };
     }
     std::iter::from_fn(|| replica.poll_response()).map(|(_, response)| response).collect()
 }
 
 #[test]
 fn a_write_is_ordered_above_its_floor_even_if_the_clock_falls_back_before_it_is_stamped() {
-    let mut now = Now { mono: Duration::ZERO, cluster_time: 1 << 60 };
+    let mut now = Now { mono: Duration::ZERO, cluster_time: Time::from_nanos(1 << 60) };
     let order =
         Order::recover(order::Config::new(0, 1, 1), None, [order::founding_record(0, 1)], now);
     let mut replica = Replica::new(Config::new(0, 0..16384), order.unwrap(), None);
@@ -29,12 +29,12 @@ fn a_write_is_ordered_above_its_floor_even_if_the_clock_falls_back_before_it_is_
     replica.handle_link_opened(now, 1);
     run(&mut replica, &mut now, 3000);
 
-    let ahead = Now { cluster_time: now.cluster_time + span(Duration::from_millis(50)), ..now };
-    let floor = ahead.cluster_time - 1;
+    let ahead = Now { cluster_time: now.cluster_time + Duration::from_millis(50), ..now };
+    let floor = ahead.cluster_time.previous();
     let mut ops = Vec::new();
     let increment = Op::Command(["incr", "a"].into_iter().map(Into::into).collect());
     push_op(&mut ops, &increment.encode(resp::Protocol::Resp2));
-    let batch = Batch { seq: 1, base: 1, born: floor, deadline: u64::MAX, ..Batch::default() };
+    let batch = Batch { seq: 1, base: 1, born: floor, deadline: Time::MAX, ..Batch::default() };
     let submit = Submit { batch: Batch { ops: ops.into(), ..batch }, floor, at: None };
     for request in [Request::Attach(Attach::default()), Request::Submit(submit)] {
         replica.handle_request(ahead, 1, request).unwrap();

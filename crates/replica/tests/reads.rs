@@ -12,7 +12,7 @@ use wire::{
 };
 
 const LINK: u64 = 1;
-const MILLISECOND: Time = 1_000_000;
+const MILLISECOND: Duration = Duration::from_millis(1);
 
 /// Replicas on perfect links, driven by hand.
 struct Shard {
@@ -27,7 +27,7 @@ fn command(text: &'static str) -> Op {
 
 impl Shard {
     fn new(lanes: usize) -> Shard {
-        let now = Now { mono: Duration::ZERO, cluster_time: 1 << 60 };
+        let now = Now { mono: Duration::ZERO, cluster_time: Time::from_nanos(1 << 60) };
         let start = |lane| {
             let config = order::Config::new(lane, lanes, lane as u64);
             let order = Order::recover(config, None, [order::founding_record(0, 1)], now).unwrap();
@@ -75,7 +75,7 @@ impl Shard {
         let (born, deadline, ops) = (self.now.cluster_time, Time::MAX, ops.into());
         let batch =
             Batch { session, seq: 1, base: 1, born, deadline, ops, keys, ..Batch::default() };
-        let submit = Request::Submit(Submit { batch, floor: 0, at });
+        let submit = Request::Submit(Submit { batch, floor: Time::ZERO, at });
         for request in [Request::Reserve(Reserve::default()), submit, Request::Release(())] {
             self.replicas[lane].handle_request(self.now, LINK, request).unwrap();
         }
@@ -113,14 +113,19 @@ impl Shard {
     fn write_ahead(&mut self) -> Time {
         let first = self.now.cluster_time + 50 * MILLISECOND;
         for session in 0..3 {
-            self.write(0, session + 1, &["incr a"], Some(first + session * 10 * MILLISECOND));
+            self.write(
+                0,
+                session + 1,
+                &["incr a"],
+                Some(first + session as u32 * 10 * MILLISECOND),
+            );
             self.run(2);
         }
         first
     }
 
     fn run_until(&mut self, time: Time) {
-        self.run(((time - self.now.cluster_time) / MILLISECOND) as u32);
+        self.run(time.since(self.now.cluster_time).as_millis() as u32);
     }
 }
 
@@ -130,9 +135,9 @@ fn a_saved_write_is_not_shown_before_the_clock_has_reached_its_time() {
     let time = shard.write_ahead();
     shard.run_until(time - MILLISECOND);
     assert!(shard.replicas[0].order().horizon() > time);
-    assert_eq!(shard.read("get a", 0).reply, Reply::Nil);
+    assert_eq!(shard.read("get a", Time::ZERO).reply, Reply::Nil);
     shard.run(2);
-    assert_eq!(shard.read("get a", 0).reply, Reply::bulk("1"));
+    assert_eq!(shard.read("get a", Time::ZERO).reply, Reply::bulk("1"));
 }
 
 /// Another replica may have shown the write already, since its clock has passed that time.
@@ -141,10 +146,10 @@ fn a_read_waits_for_an_unapplied_write_to_its_own_key_and_for_no_other() {
     let mut shard = Shard::new(1);
     let time = shard.write_ahead();
     shard.run_until(time);
-    assert!(shard.try_read("get a", 0).is_none());
-    assert!(shard.try_read("dbsize", 0).is_none());
-    assert_eq!(shard.read("get {a}b", 0).reply, Reply::Nil);
-    shard.ask("get a", 0, None);
+    assert!(shard.try_read("get a", Time::ZERO).is_none());
+    assert!(shard.try_read("dbsize", Time::ZERO).is_none());
+    assert_eq!(shard.read("get {a}b", Time::ZERO).reply, Reply::Nil);
+    shard.ask("get a", Time::ZERO, None);
     assert_eq!(shard.answer(), None);
     shard.run(1);
     assert_eq!(shard.answer().unwrap().reply, "$1\r\n1\r\n");
@@ -163,9 +168,9 @@ fn a_read_waits_for_a_push_that_may_wake_a_move_into_its_key() {
     let time = shard.now.cluster_time + 5 * MILLISECOND;
     shard.write(0, 2, &["rpush from job"], Some(time));
     shard.run_until(time);
-    assert!(shard.try_read("llen to", 0).is_none());
+    assert!(shard.try_read("llen to", Time::ZERO).is_none());
     shard.run(1);
-    assert_eq!(shard.read("llen to", 0).reply, Reply::Integer(1));
+    assert_eq!(shard.read("llen to", Time::ZERO).reply, Reply::Integer(1));
 }
 
 #[test]
@@ -177,9 +182,9 @@ fn no_read_is_answered_from_between_two_envelopes_of_one_time() {
     shard.write(1, 2, &["incr a"], Some(time));
     shard.run_until(time + MILLISECOND);
     assert_eq!(shard.replicas[0].stats().ops_applied, 5000);
-    assert!(shard.try_read("get a", 0).is_none());
+    assert!(shard.try_read("get a", Time::ZERO).is_none());
     shard.run(1);
-    shard.ask("get a", 0, None);
+    shard.ask("get a", Time::ZERO, None);
     shard.run(5);
     assert_eq!(shard.answer().unwrap().reply, "$4\r\n5001\r\n");
 }
@@ -192,10 +197,10 @@ fn an_expiry_ends_an_answer_and_has_a_commit_wait_of_its_own() {
     // This moves the horizon past the expiry.
     shard.write(0, 2, &["incr b"], Some(shard.now.cluster_time + 100 * MILLISECOND));
     shard.run(5);
-    shard.ask("get a", 0, None);
+    shard.ask("get a", Time::ZERO, None);
     shard.run(1);
-    let expiry = shard.answer().unwrap().valid_until + 1;
-    assert_eq!(shard.read("get a", expiry - 1).reply, Reply::bulk("alive"));
+    let expiry = shard.answer().unwrap().valid_until.next();
+    assert_eq!(shard.read("get a", expiry.previous()).reply, Reply::bulk("alive"));
     shard.ask("get a", expiry, None);
     shard.run_until(expiry + MILLISECOND);
     assert_eq!(shard.answer(), None);
@@ -221,10 +226,10 @@ fn a_read_with_a_floor_in_the_future_is_answered_as_that_time_is_passed() {
 fn a_read_in_company_holds_until_the_next_write_to_its_key() {
     let mut shard = Shard::new(1);
     let time = shard.write_ahead();
-    shard.ask("get b", 0, None);
+    shard.ask("get b", Time::ZERO, None);
     assert!(shard.answer().unwrap().valid_until > time);
-    shard.ask("get a", 0, None);
-    assert_eq!(shard.answer().unwrap().valid_until, time - 1);
+    shard.ask("get a", Time::ZERO, None);
+    assert_eq!(shard.answer().unwrap().valid_until, time.previous());
 }
 
 #[test]
@@ -251,11 +256,11 @@ fn a_replica_that_is_cut_off_or_has_no_clock_answers_only_stale_reads() {
             shard.replicas[0].set_clock(Proof::default());
         }
         shard.run(1000);
-        assert!(shard.try_read("get a", 0).is_none());
-        shard.ask("get a", 0, None);
-        shard.ask("get a", 0, Some(shard.now.cluster_time + 1000 * MILLISECOND));
+        assert!(shard.try_read("get a", Time::ZERO).is_none());
+        shard.ask("get a", Time::ZERO, None);
+        shard.ask("get a", Time::ZERO, Some(shard.now.cluster_time + 1000 * MILLISECOND));
         assert_eq!(shard.answer(), None);
-        shard.ask("get a", 0, Some(0));
+        shard.ask("get a", Time::ZERO, Some(Time::ZERO));
         assert_eq!(shard.answer().unwrap().reply, "$1\r\n1\r\n");
     }
 }
@@ -271,7 +276,7 @@ fn swelling_batch() -> Batch {
 #[test]
 fn a_batch_that_would_expand_a_hundredfold_is_kept_out_of_the_log() {
     let mut shard = Shard::new(1);
-    let submit = Request::Submit(Submit { batch: swelling_batch(), floor: 0, at: None });
+    let submit = Request::Submit(Submit { batch: swelling_batch(), floor: Time::ZERO, at: None });
     assert!(shard.replicas[0].handle_request(shard.now, LINK, submit).is_err());
 }
 
@@ -283,7 +288,7 @@ fn so_is_a_peers_envelope_that_holds_one_or_holds_garbage() {
         let Shard { mut replicas, now, .. } = Shard::new(2);
         let [liar, honest] = &mut replicas[..] else { unreachable!() };
         let (liar, honest) = (liar.order_mut(), honest.order_mut());
-        assert!(liar.append(now, liar.clock(now) + 1, ops.into()));
+        assert!(liar.append(now, liar.clock(now).next(), ops.into()));
         // A large envelope comes in paced pieces, and is checked once it is whole.
         let mut messages = (0..20).flat_map(|millis| {
             liar.advance(Now { mono: now.mono + Duration::from_millis(millis), ..now });
@@ -291,7 +296,7 @@ fn so_is_a_peers_envelope_that_holds_one_or_holds_garbage() {
         });
         let error = messages.find_map(|it| honest.handle_message(now, 0, it.bytes).err()).unwrap();
         assert!(error.to_string().ends_with(complaint), "{error}");
-        assert_eq!(honest.unapplied(0, Time::MAX).count(), 0);
+        assert_eq!(honest.unapplied(Time::ZERO, Time::MAX).count(), 0);
     }
 }
 
@@ -308,7 +313,7 @@ fn a_stamp_is_not_below_a_write_that_still_waited_for_its_envelope() {
         let batch =
             Batch { session, seq: 1, base: 1, born, deadline, ops, keys, ..Batch::default() };
         for request in
-            [Request::Submit(Submit { batch, floor: 0, at: None }), Request::TimeBound(2)]
+            [Request::Submit(Submit { batch, floor: Time::ZERO, at: None }), Request::TimeBound(2)]
         {
             replica.handle_request(now, LINK, request).unwrap();
         }
@@ -320,7 +325,7 @@ fn a_stamp_is_not_below_a_write_that_still_waited_for_its_envelope() {
             stamps.push(stamp.time);
         }
     }
-    let found = shard.read("GET a", 0);
+    let found = shard.read("GET a", Time::ZERO);
     assert_eq!((found.reply, stamps.len()), (Reply::Bulk("2".into()), 2));
     assert!(stamps[1] >= found.stamp);
 }

@@ -25,7 +25,7 @@ impl History {
     fn new(seed: u64) -> History {
         History {
             keyspace: Keyspace::new(SLOTS),
-            time: 1 << 40,
+            time: Time::from_nanos(1 << 40),
             random: SeedableRng::seed_from_u64(seed),
         }
     }
@@ -33,7 +33,7 @@ impl History {
     fn run(&mut self, command: &str) {
         let args: Vec<Bytes> = command.split(' ').map(|word| word.to_owned().into()).collect();
         let command = keyspace::lookup(&args[0]).unwrap();
-        self.time += self.random.random_range(1..1_000_000);
+        self.time += std::time::Duration::from_nanos(self.random.random_range(1..1_000_000));
         self.keyspace.sweep(self.time, 2);
         self.keyspace.execute(command, &args, self.time, &mut Effects::default());
     }

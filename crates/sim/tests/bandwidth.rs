@@ -37,7 +37,11 @@ fn run_until(world: &mut World, is_so: impl Fn(&World) -> bool) -> f64 {
 
 fn total(world: &World, counter: fn(Counters) -> u64) -> u64 {
     let orders = (0..4).filter_map(|machine| world.order(machine));
-    orders.map(|order| counter(order.status(Now { mono: STEP, cluster_time: 0 }).counters)).sum()
+    orders
+        .map(|order| {
+            counter(order.status(Now { mono: STEP, cluster_time: order::Time::ZERO }).counters)
+        })
+        .sum()
 }
 
 fn all_have_applied(world: &World, count: u64) -> bool {

@@ -137,7 +137,12 @@ fn reads_that_wait_on_a_wide_network_send_nothing() {
             }
             world.run_for(ms(1)).unwrap();
         }
-        world.order(0).unwrap().status(Now { mono: ms(0), cluster_time: 0 }).counters.messages_sent
+        world
+            .order(0)
+            .unwrap()
+            .status(Now { mono: ms(0), cluster_time: order::Time::ZERO })
+            .counters
+            .messages_sent
     };
     assert_eq!(messages_with(true), messages_with(false));
 }
@@ -151,7 +156,7 @@ fn a_restart_neither_drags_the_clock_ahead_nor_waits_for_the_head_start_to_pass(
         world.write(0).unwrap().expect("its lane is open");
         world.run_for(ms(10)).unwrap();
         let (floor, order) = (world.await_horizon(0), world.order(0).unwrap());
-        assert!(order.promised() <= floor + 160_000_000);
+        assert!(order.promised() <= floor + ms(160));
     }
     assert!(world.order(3).unwrap().is_started());
 }

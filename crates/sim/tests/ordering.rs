@@ -103,7 +103,7 @@ fn a_lane_that_comes_and_goes_leaves_no_growing_trace() {
         world.run_for(ms(50)).unwrap();
     }
     let order = world.order(0).unwrap();
-    assert!(order.status(Now { mono: ms(0), cluster_time: 0 }).lanes[3].term >= 100);
+    assert!(order.status(Now { mono: ms(0), cluster_time: Time::ZERO }).lanes[3].term >= 100);
     let records = order.restate(&order.cut()).len();
     assert!(records < 20, "{records} records");
 }
@@ -124,13 +124,13 @@ fn a_peers_checkpoint_carries_only_the_envelopes_that_it_does_not_cover() {
     world.crash(3);
     world.power_on(3).unwrap();
     let restarted = world.order(3).unwrap();
-    assert_eq!(restarted.unapplied(0, Time::MAX).count(), 200);
+    assert_eq!(restarted.unapplied(Time::ZERO, Time::MAX).count(), 200);
 
     let records = restarted.restate(&halfway);
     assert!(records.len() < 120, "{} records", records.len());
-    let now = Now { mono: ms(0), cluster_time: 0 };
+    let now = Now { mono: ms(0), cluster_time: Time::ZERO };
     let recovered = Order::recover(Config::new(3, 4, 1), Some(halfway), records, now).unwrap();
-    assert_eq!(recovered.unapplied(0, Time::MAX).count(), 100);
+    assert_eq!(recovered.unapplied(Time::ZERO, Time::MAX).count(), 100);
 }
 
 #[test]

@@ -95,7 +95,7 @@ impl Command {
                     backup::take(&Config::load(&config)?, &name, &to)?;
                 println!(
                     "Saved the cluster as of {} in {} ({bytes} bytes).",
-                    date(time),
+                    date(time.nanos()),
                     to.display()
                 );
             }
@@ -129,7 +129,7 @@ impl Command {
 
 fn print_restored(restored: &backup::Restored) {
     let backup::Restored { shard, time, keys, set_aside } = restored;
-    println!("Restored shard {shard}: {keys} keys, going on from {}.", date(*time));
+    println!("Restored shard {shard}: {keys} keys, going on from {}.", date(time.nanos()));
     if let Some(path) = set_aside {
         println!("Its earlier files are in {}.", path.display());
     }
@@ -138,7 +138,7 @@ fn print_restored(restored: &backup::Restored) {
 fn print_losses(name: &str, shard: ShardId, recovery: &backup::Recovery) {
     println!("WHAT MAY BE LOST: acknowledged writes that never reached {name}. Those were taken");
     for (node, time) in &recovery.last_heard {
-        println!("  by {node} after {}", date(*time));
+        println!("  by {node} after {}", date(time.nanos()));
     }
     println!(
         "

@@ -46,11 +46,11 @@ pub struct Batch {
     pub serial: u64,
     /// No copy of this batch was applied before this time. A shard that does not know the session
     /// can tell from this whether the session is new, or so old that it may have been forgotten.
-    #[prost(fixed64, tag = "7")]
+    #[prost(message, required, tag = "7")]
     pub born: Time,
     /// This copy is void if it is ordered after this time. This is also the first lease of any pops
     /// that it parks.
-    #[prost(fixed64, tag = "8")]
+    #[prost(message, required, tag = "8")]
     pub deadline: Time,
     /// The gateway has every [`Outcomes`] up to this number.
     #[prost(uint64, tag = "9")]
@@ -76,7 +76,7 @@ pub struct Batch {
     /// Extends to this time the lease of the pops that were parked in outcomes up to `received`. A
     /// batch with a renewal repeats all the session's `cancels`, so that it renews no pop that its
     /// client has given up.
-    #[prost(fixed64, optional, tag = "17")]
+    #[prost(message, optional, tag = "17")]
     pub renewal: Option<Time>,
 }
 
@@ -106,7 +106,7 @@ pub struct Place {
     #[prost(uint32, tag = "1")]
     pub index: u32,
     /// When it first parked.
-    #[prost(fixed64, tag = "2")]
+    #[prost(message, required, tag = "2")]
     pub since: Time,
 }
 
@@ -150,7 +150,7 @@ pub struct Outcomes {
     pub number: u64,
     #[prost(message, required, tag = "2")]
     pub first: OpId,
-    #[prost(fixed64, tag = "3")]
+    #[prost(message, required, tag = "3")]
     pub time: Time,
     /// One [`Outcome::code`] for each op.
     #[prost(uint64, repeated, tag = "4")]

@@ -27,11 +27,9 @@ pub use message::{
 };
 pub use op::{Once, Op, OpDecoder, Watch, put_varint};
 pub use ops::{OpsWriter, push_op, split_ops};
+pub use timestamp::Time;
 
 use std::time::Duration;
-
-/// Order time: nanoseconds since the Unix epoch, on a shard's hybrid logical clock.
-pub type Time = u64;
 
 /// How long a session's parked pops can be served after their last renewal.
 pub const WAITER_LEASE: Duration = Duration::from_millis(1300);
@@ -44,12 +42,6 @@ pub const ONCE_WINDOW: Duration = Duration::from_secs(300);
 
 /// How long a replica keeps a reservation after the run was expected to arrive.
 pub const RESERVATION_LIFE: Duration = Duration::from_millis(60);
-
-/// A duration in the unit of [`Time`].
-pub const fn span(duration: Duration) -> Time {
-    let nanos = duration.as_nanos();
-    if nanos > u64::MAX as u128 { u64::MAX } else { nanos as u64 }
-}
 
 /// Bytes that no gateway or replica of this version would have sent.
 #[derive(Debug, thiserror::Error)]

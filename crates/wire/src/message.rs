@@ -69,11 +69,11 @@ pub struct Read {
     #[prost(uint64, tag = "1")]
     pub id: u64,
     /// The answer must include every write up to this time, and up to the replica's `latest` bound.
-    #[prost(fixed64, tag = "2")]
+    #[prost(message, required, tag = "2")]
     pub floor: Time,
     /// Present if the connection allows stale reads. A replica that is out of touch with its shard
     /// may then answer with only the writes up to this time.
-    #[prost(fixed64, optional, tag = "3")]
+    #[prost(message, optional, tag = "3")]
     pub stale_floor: Option<Time>,
     /// An encoded [`crate::Op`].
     #[prost(bytes = "bytes", tag = "4")]
@@ -94,9 +94,9 @@ pub struct Answer {
     pub id: u64,
     /// The reply is right at every order time from `stamp` to `valid_until`. That range is empty if
     /// `valid_until` is the lower.
-    #[prost(fixed64, tag = "2")]
+    #[prost(message, required, tag = "2")]
     pub stamp: Time,
-    #[prost(fixed64, tag = "3")]
+    #[prost(message, required, tag = "3")]
     pub valid_until: Time,
     /// The reply, encoded in the protocol version that the op asked for.
     #[prost(bytes = "bytes", tag = "4")]
@@ -108,11 +108,11 @@ pub struct Submit {
     #[prost(message, required, tag = "1")]
     pub batch: Batch,
     /// The batch must be ordered above this time.
-    #[prost(fixed64, tag = "2")]
+    #[prost(message, required, tag = "2")]
     pub floor: Time,
     /// Present if the batch is part of a run. It is then ordered at exactly this time, under the
     /// link's reservation.
-    #[prost(fixed64, optional, tag = "3")]
+    #[prost(message, optional, tag = "3")]
     pub at: Option<Time>,
 }
 
@@ -131,7 +131,7 @@ pub struct TimeBound {
     #[prost(uint64, tag = "1")]
     pub below: u64,
     /// A time at or above that of every batch that came before the request on this link.
-    #[prost(fixed64, tag = "2")]
+    #[prost(message, required, tag = "2")]
     pub time: Time,
 }
 
@@ -156,7 +156,7 @@ pub struct Reservation {
     pub round: u64,
     /// Every time above this is kept free. It is also at or above the time of every batch that came
     /// earlier on this link.
-    #[prost(fixed64, tag = "2")]
+    #[prost(message, required, tag = "2")]
     pub time: Time,
 }
 
@@ -178,10 +178,10 @@ pub struct Status {
     #[prost(bool, tag = "7")]
     pub slow: bool,
     /// The order time that it would give a batch now.
-    #[prost(fixed64, tag = "5")]
+    #[prost(message, required, tag = "5")]
     pub clock: Time,
     /// The time of day on the cluster's clock.
-    #[prost(fixed64, tag = "6")]
+    #[prost(message, required, tag = "6")]
     pub cluster_time: Time,
 }
 

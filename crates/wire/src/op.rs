@@ -75,7 +75,7 @@ impl Op {
                 encode_varint(watches.len() as u64, &mut out);
                 for watch in watches {
                     put_string(&watch.key, &mut out);
-                    encode_varint(watch.stamp, &mut out);
+                    encode_varint(watch.stamp.nanos(), &mut out);
                 }
                 encode_varint(commands.len() as u64, &mut out);
                 commands.iter().for_each(|args| put_args(args, &mut out));
@@ -130,7 +130,10 @@ impl Op {
             COMMAND => Op::Command(get_args(input)?),
             TRANSACTION => {
                 let watches = get_list(input, |input| {
-                    Ok(Watch { key: get_string(input)?, stamp: decode_varint(input)? })
+                    Ok(Watch {
+                        key: get_string(input)?,
+                        stamp: Time::from_nanos(decode_varint(input)?),
+                    })
                 })?;
                 Op::Transaction { watches, commands: get_commands(input)? }
             }
@@ -282,7 +285,7 @@ mod tests {
     fn samples() -> Vec<Op> {
         let args: Args = ["rpush", "jobs", ""].into_iter().map(Bytes::from).collect();
         let once = Once { id: "id".into(), digest: "digest".into() };
-        let watches = vec![Watch { key: "key".into(), stamp: u64::MAX }];
+        let watches = vec![Watch { key: "key".into(), stamp: Time::MAX }];
         vec![
             Op::Command(args.clone()),
             Op::Transaction { watches, commands: vec![args.clone(), args.clone()] },

@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::world::{EPOCH, Shape, Verdict, World};
-use crate::{Clock, Config, MICROSECOND, MILLISECOND, Nanos, Rule, SECOND};
+use crate::{Clock, Config, MICROSECOND, MILLISECOND, Nanos, Rule, SECOND, Time};
 
 const SEEDS: u64 = 100;
 
@@ -202,7 +202,7 @@ fn the_clock_follows_order_time_that_is_far_ahead() -> Verdict {
     world.ahead_max = 3601 * SECOND;
     world.start_all()?;
     world.run(5 * SECOND)?;
-    let order_time = (EPOCH + 3600 * SECOND) as u64;
+    let order_time = crate::to_time(EPOCH + 3600 * SECOND);
     world.nodes[0].clock.as_mut().unwrap().handle_order_time(order_time);
     world.run(6 * SECOND)?;
     assert!((0..6).all(|node| world.bounds(node).earliest > order_time));
@@ -214,18 +214,21 @@ fn senseless_messages_are_refused_or_harmless() {
     let config = |me| Config { me, regions: vec![0, 1, 2], shards: vec![vec![0, 1]], life: 1 };
     let mut dice = ChaCha8Rng::seed_from_u64(0);
     for _ in 0..2000 {
-        let mut clocks = [0, 1].map(|me| Clock::new(config(me), Duration::ZERO, EPOCH as u64, 0));
-        assert!(clocks[0].handle_message(Duration::ZERO, 0, 2, &[]).is_err());
+        let mut clocks = [0, 1].map(|me| {
+            Clock::new(config(me), Duration::ZERO, Time::from_nanos(EPOCH as u64), Time::ZERO)
+        });
+        assert!(clocks[0].handle_message(Duration::ZERO, Time::ZERO, 2, &[]).is_err());
         for step in 0..40 {
             let (mono, from) = (Duration::from_millis(step as u64 * 25), step % 2);
-            clocks[from].advance(mono, EPOCH as u64);
+            clocks[from].advance(mono, Time::from_nanos(EPOCH as u64));
             clocks[from].status();
             while let Some((to, mut bytes)) = clocks[from].poll_message() {
                 if dice.random_bool(0.2) {
                     let place = dice.random_range(0..bytes.len());
                     bytes[place] = dice.random();
                 }
-                let _ = clocks[to].handle_message(mono, EPOCH as u64, from, &bytes);
+                let _ =
+                    clocks[to].handle_message(mono, Time::from_nanos(EPOCH as u64), from, &bytes);
             }
         }
     }

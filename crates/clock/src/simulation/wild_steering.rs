@@ -11,7 +11,7 @@ use super::world::{EPOCH, Verdict};
 use crate::proof::PROOF_LIFE;
 use crate::span::{Span, Tally};
 use crate::steady::Steady;
-use crate::{MILLISECOND, Nanos, Proof, SECOND};
+use crate::{MILLISECOND, Nanos, Proof, SECOND, Time};
 
 const NOTICE: Nanos = 3 * SECOND;
 
@@ -27,7 +27,7 @@ pub fn run(seed: u64) -> Verdict {
     let new_voter = |_| Voter { steady: Steady::new(0, EPOCH, None, NOTICE), votes: vec![] };
     let mut voters: Vec<_> = (0..count).map(new_voter).collect();
     let mut proofs = [Proof::default(); 4];
-    let (mut now, mut reached) = (0, 0);
+    let (mut now, mut reached) = (0, Time::ZERO);
     for _ in 0..2000 {
         now += dice.random_range(0..100 * MILLISECOND);
         for Voter { steady, votes } in &mut voters {
@@ -58,7 +58,7 @@ pub fn run(seed: u64) -> Verdict {
         *proof = proof.renewed(now, votes.majority(count).unwrap());
 
         let bounds = proofs.map(|proof| proof.at(Duration::from_nanos(now as u64)));
-        reached = bounds.iter().map(|it| it.earliest).fold(reached, u64::max);
+        reached = bounds.iter().map(|it| it.earliest).fold(reached, Time::max);
         if bounds.iter().any(|it| it.latest.is_some_and(|latest| latest < reached)) {
             return Err(format!("seed {seed}: wild steering gave a `latest` below an `earliest`"));
         }

@@ -6,7 +6,10 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Bounds, Clock, Config, MICROSECOND, MILLISECOND, Nanos, Proof, SECOND, Status, Time};
+use crate::{
+    Bounds, Clock, Config, MICROSECOND, MILLISECOND, Nanos, Proof, SECOND, Status, Time, to_nanos,
+    to_time,
+};
 use crate::{nanos, parts_per_million};
 
 /// What a right wall clock reads when a run begins.
@@ -102,8 +105,8 @@ impl World {
             clock: None,
             started: 0,
             wake: 0,
-            disk: 0,
-            earliest: 0,
+            disk: Time::ZERO,
+            earliest: Time::ZERO,
             claims: Default::default(),
         };
         let mut trip = |ms: Nanos| match ms {
@@ -123,10 +126,10 @@ impl World {
             ahead_max: 100 * MILLISECOND,
             events: BTreeMap::new(),
             last_event: 0,
-            reached_in_shard: vec![0; shape.shards],
-            reached_in_region: vec![0; shape.regions],
-            reached: 0,
-            saved: vec![0; shape.shards],
+            reached_in_shard: vec![Time::ZERO; shape.shards],
+            reached_in_region: vec![Time::ZERO; shape.regions],
+            reached: Time::ZERO,
+            saved: vec![Time::ZERO; shape.shards],
         }
     }
 
@@ -142,7 +145,7 @@ impl World {
         };
         let node = &mut self.nodes[me];
         node.started = self.now;
-        node.earliest = 0;
+        node.earliest = Time::ZERO;
         node.claims = Default::default();
         node.paused_until = 0;
         node.clock = Some(Clock::new(config, Duration::ZERO, node.wall(self.now), node.disk));
@@ -163,17 +166,17 @@ impl World {
 
     pub fn width(&self, node: usize) -> Option<Nanos> {
         let Bounds { earliest, latest } = self.bounds(node);
-        Some((latest? - earliest) as Nanos)
+        Some(to_nanos(latest?) - to_nanos(earliest))
     }
 
     /// The cluster's clock on this node, minus the right time.
     pub fn ahead(&self, node: usize) -> Option<Nanos> {
         let node = &self.nodes[node];
-        Some(node.clock.as_ref()?.time(node.mono(self.now))? as Nanos - EPOCH - self.now)
+        Some(to_nanos(node.clock.as_ref()?.time(node.mono(self.now))?) - EPOCH - self.now)
     }
 
     pub fn wall_past_disk(&self, node: usize) -> Nanos {
-        self.nodes[node].wall(self.now) as Nanos - self.nodes[node].disk as Nanos
+        to_nanos(self.nodes[node].wall(self.now)) - to_nanos(self.nodes[node].disk)
     }
 
     pub fn run(&mut self, span: Nanos) -> Verdict {
@@ -213,7 +216,7 @@ impl World {
         let clock = node.clock.as_mut().expect("it runs");
         clock.advance(mono, wall);
         if let Some(time) = clock.time(mono) {
-            node.disk = node.disk.max(time + CEILING_LEAD as Time);
+            node.disk = node.disk.max(to_time(to_nanos(time) + CEILING_LEAD));
         }
         let wake = self.now + nanos(clock.next_wake() - mono) + 30 * MICROSECOND;
         let messages: Vec<_> = std::iter::from_fn(|| clock.poll_message()).collect();
@@ -268,7 +271,9 @@ impl World {
             let raise = |reached: &mut Time| *reached = usable.max(*reached);
             raise(&mut self.reached_in_shard[node.shard]);
             let counts = |it: Claim| {
-                it.is_made && earliest > it.unclaimed.at(node.mono(now)).earliest + 1000
+                it.is_made
+                    && earliest
+                        > it.unclaimed.at(node.mono(now)).earliest + Duration::from_micros(1)
             };
             if counts(node.claims[0]) {
                 raise(&mut self.reached_in_region[node.region]);
@@ -286,7 +291,10 @@ impl World {
             return Err(format!("node {index} is {ahead} ns ahead of the right time"));
         }
         let Some(latest) = self.bounds(index).latest else { return Ok(()) };
-        let covers = |reached: Time, slack: Nanos, place: &str| match reached.checked_sub(latest) {
+        let covers = |reached: Time, slack: Nanos, place: &str| match reached
+            .nanos()
+            .checked_sub(latest.nanos())
+        {
             Some(by) if by as Nanos > slack => Err(format!(
                 "node {index} has a `latest` {by} ns below an `earliest` in its {place}"
             )),
@@ -312,7 +320,7 @@ impl Node {
     }
 
     fn wall(&self, now: Nanos) -> Time {
-        (EPOCH + now + parts_per_million(now, self.drift_ppm) + self.wall_error).max(0) as Time
+        to_time(EPOCH + now + parts_per_million(now, self.drift_ppm) + self.wall_error)
     }
 
     fn bounds(&self, now: Nanos) -> Bounds {

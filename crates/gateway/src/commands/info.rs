@@ -133,7 +133,7 @@ fn settings(call: &Call) -> Vec<(&'static str, String)> {
 pub fn time(call: &mut Call, _: &[Bytes]) -> Handled {
     // Not `TRYAGAIN`, on which some clients would repeat the writes of a pipeline or transaction.
     let unknown = Reply::error("ERR this node has not yet learnt the time from a replica");
-    let micros = call.shards.time_of_day(call.now).ok_or(unknown)? / 1000;
+    let micros = call.shards.time_of_day(call.now).ok_or(unknown)?.nanos() / 1000;
     let parts = [micros / 1_000_000, micros % 1_000_000];
     Ok(Reply::Array(parts.map(|part| Reply::bulk(part.to_string())).into()).into())
 }

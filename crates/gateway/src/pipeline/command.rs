@@ -99,7 +99,7 @@ impl Parts {
 
     /// The latest order time that the answers show.
     pub fn time(&self) -> Time {
-        self.answers().map(|(_, answer)| answer.time).max().unwrap_or(0)
+        self.answers().map(|(_, answer)| answer.time).max().unwrap_or(Time::ZERO)
     }
 
     fn handles(&self) -> impl Iterator<Item = (ShardId, Handle)> {

@@ -394,7 +394,8 @@ impl Pipeline {
                 return self.claims.push_front(number);
             }
             let ticket = Ticket { client: self.client, command: number, part: CLAIM };
-            let write = Write { ticket, op: &claim.op, keys: &[], floor: 0, parked_at: None };
+            let write =
+                Write { ticket, op: &claim.op, keys: &[], floor: Time::ZERO, parked_at: None };
             let op = shards.write(now, shard, write);
             self.queue.update(number, |command| command.start_claiming(shard, op));
         }

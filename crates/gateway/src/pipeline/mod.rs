@@ -123,8 +123,8 @@ impl Pipeline {
             last_logged: Duration::ZERO,
             last_read: Duration::ZERO,
             waits_for_window: false,
-            floor: 0,
-            doubt_floor: 0,
+            floor: Time::ZERO,
+            doubt_floor: Time::ZERO,
         }
     }
 

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use wire::{Time, span};
+use wire::Time;
 
 /// The window of reads in flight starts small, and grows by one for each reply.
 const FIRST_WINDOW: usize = 16;
@@ -81,7 +81,7 @@ impl ReadOrder {
             Box::new(Repeating {
                 lead: rtt.clamp(MIN_LEAD, MAX_LEAD),
                 repeat_floor: None,
-                highest_floor: 0,
+                highest_floor: Time::ZERO,
                 unsettled_below: 0,
                 end: queue.tail,
             })
@@ -112,7 +112,7 @@ impl ReadOrder {
 
 impl Repeating {
     fn next_floor(&mut self, newest: Time) -> Time {
-        self.highest_floor = self.highest_floor.max(newest.saturating_add(span(self.lead)));
+        self.highest_floor = self.highest_floor.max(newest + self.lead);
         self.highest_floor
     }
 }

@@ -151,8 +151,11 @@ mod tests {
         order.note_logged(0, ShardId(0), 7);
         assert_eq!(order.need(Some(ShardId(0))), Need::Nothing);
         assert_eq!(order.need(Some(ShardId(1))), Need::TimeBound { shard: ShardId(0), seq: 7 });
-        order.note_time_bound(100);
-        assert_eq!((order.need(Some(ShardId(1))), order.floor()), (Need::Nothing, 100));
+        order.note_time_bound(Time::from_nanos(100));
+        assert_eq!(
+            (order.need(Some(ShardId(1))), order.floor()),
+            (Need::Nothing, Time::from_nanos(100))
+        );
         order.note_logged(1, ShardId(1), 3);
         assert!(order.allow_resend(1, true));
         assert!(!order.allow_resend(0, true));

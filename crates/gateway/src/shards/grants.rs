@@ -23,7 +23,7 @@ pub struct Grants {
 
 impl Grants {
     pub fn new(life: Duration) -> Grants {
-        Grants { life, running: VecDeque::new(), lapsed_by: 0 }
+        Grants { life, running: VecDeque::new(), lapsed_by: Time::ZERO }
     }
 
     pub fn add(&mut self, now: Duration, until: Time) {

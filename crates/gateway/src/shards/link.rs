@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use wire::{Request, Reserve, Response, Status, Time, span};
+use wire::{Request, Reserve, Response, Status, Time};
 
 use crate::event::{Event, ReplicaId};
 
@@ -111,13 +111,13 @@ impl Link {
 
     /// An estimate of the order time that the replica would give a batch now.
     pub fn order_time(&self, now: Duration) -> Time {
-        self.status.clock.saturating_add(span(now.saturating_sub(self.status_heard)))
+        self.status.clock + now.saturating_sub(self.status_heard)
     }
 
     /// The time of day on the cluster's clock, if the replica has told it.
     pub fn time_of_day(&self, now: Duration) -> Option<Time> {
-        let elapsed = span(now.saturating_sub(self.status_heard));
-        self.status.serving.then(|| self.status.cluster_time.saturating_add(elapsed))
+        let elapsed = now.saturating_sub(self.status_heard);
+        self.status.serving.then(|| self.status.cluster_time + elapsed)
     }
 
     /// An estimate of the RTT that one slow answer does not raise for long.

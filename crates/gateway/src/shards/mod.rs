@@ -73,7 +73,7 @@ impl Shards {
             outbox: Outbox::default(),
             changed: Vec::new(),
             is_changed: vec![false; config.nearest_lanes.len()],
-            floor: 0,
+            floor: Time::ZERO,
         };
         shards.set_homes(config.directory.as_ref());
         shards

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cluster::ShardId;
-use wire::{RESERVATION_LIFE, Reservation, Reserve, Time, span};
+use wire::{RESERVATION_LIFE, Reservation, Reserve, Time};
 
 use super::link::Outbox;
 use super::shard::Shard;
@@ -30,13 +30,13 @@ const FAR_RTT: Duration = Duration::from_millis(25);
 
 /// Two runs with one time could be applied in opposite orders by two shards. So each gateway has a
 /// mark of its own, which is the remainder of its runs' times by this number.
-const MARKS: Time = cluster::NODES_MAX as Time * GENERATIONS * STARTS;
+const MARKS: u64 = cluster::NODES_MAX as u64 * GENERATIONS * STARTS;
 
 /// A machine that has been replaced serves on until it hears of that, so its successor's mark differs.
-const GENERATIONS: Time = 4;
+const GENERATIONS: u64 = 4;
 
 /// A run can outlive its process, unknown to the replicas that the next process asks.
-const STARTS: Time = 8;
+const STARTS: u64 = 8;
 
 struct Round {
     /// Each shard's answer, once it has come.
@@ -58,7 +58,7 @@ impl Round {
 }
 
 pub struct Rounds {
-    mark: Time,
+    mark: u64,
     number: u64,
     current: Option<Round>,
     last_time: Time,
@@ -66,10 +66,10 @@ pub struct Rounds {
 
 impl Rounds {
     pub fn new(config: &Config) -> Rounds {
-        let generation = Time::from(config.generation) % GENERATIONS;
-        let machine = config.node.0 as Time * GENERATIONS + generation;
-        let mark = (machine * STARTS + Time::from(config.start) % STARTS) % MARKS;
-        Rounds { mark, number: 0, current: None, last_time: 0 }
+        let generation = u64::from(config.generation) % GENERATIONS;
+        let machine = config.node.0 as u64 * GENERATIONS + generation;
+        let mark = (machine * STARTS + u64::from(config.start) % STARTS) % MARKS;
+        Rounds { mark, number: 0, current: None, last_time: Time::ZERO }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -113,7 +113,8 @@ impl Rounds {
         // a lead of a whole trip would put the run's time in their future, and delay them instead.
         let lead = if round.unasked.is_empty() { trip } else { trip / 2 };
         for id in asked {
-            let reserve = Reserve { round: self.number, lead: span(lead), trip: span(trip) };
+            let [lead, trip] = [lead, trip].map(|it| it.as_nanos() as u64);
+            let reserve = Reserve { round: self.number, lead, trip };
             shards[id].reserve(now, reserve, outbox);
             round.reserved.insert(id, None);
         }
@@ -140,7 +141,8 @@ impl Rounds {
             }
             let answers = round.reserved.values().flatten().copied();
             let highest = answers.fold(self.last_time.max(round.floor), Time::max);
-            self.last_time = (highest / MARKS + 1).saturating_mul(MARKS) | self.mark;
+            self.last_time =
+                Time::from_nanos((highest.nanos() / MARKS + 1).saturating_mul(MARKS) | self.mark);
             for &id in round.reserved.keys() {
                 shards[id].begin_run(self.last_time);
             }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use wire::{
-    Batch, OpId, OpsWriter, Outcome, Outcomes, Place, ReceiptId, SESSION_LIFE, Submit, Time, span,
+    Batch, OpId, OpsWriter, Outcome, Outcomes, Place, ReceiptId, SESSION_LIFE, Submit, Time,
 };
 
 use super::deliveries::Deliveries;
@@ -213,7 +213,7 @@ impl Session {
         batch.keys.sort_unstable();
         batch.keys.dedup();
         // A later copy takes whatever time it gets, but must not fall below what came before it.
-        batch.floor = batch.floor.max(run.unwrap_or(0));
+        batch.floor = batch.floor.max(run.unwrap_or(Time::ZERO));
         // `clock` can be far behind if the link died unnoticed and the cluster's clock then jumped.
         // No copy is applied below the floor, so the batch is no older than that.
         batch.born = clock.max(batch.floor);
@@ -264,7 +264,7 @@ impl Session {
         }
         let mut batch = self.header(now, clock, must_settle);
         self.waiters.fill(now, clock, &mut batch);
-        Some(Submit { batch, floor: 0, at: None })
+        Some(Submit { batch, floor: Time::ZERO, at: None })
     }
 
     pub fn receive(
@@ -299,9 +299,7 @@ impl Session {
                     ShardResult::Answered(Answer { reply, time, valid_until: time, receipt })
                 }
                 Outcome::Parked => ShardResult::Parked { op, time },
-                Outcome::Void => {
-                    ShardResult::Void { age: Duration::from_nanos(clock.saturating_sub(time)) }
-                }
+                Outcome::Void => ShardResult::Void { age: clock.since(time) },
                 Outcome::Superseded => ShardResult::Unknown { lapses_at: time },
             };
             match (ticket, outcome) {
@@ -324,8 +322,7 @@ impl Session {
             let is_abandoned = now >= oldest.sent + COPY_LIFE && oldest.awaited().next().is_none();
             // After a leap of the clocks, a shard that does not know the session refuses old batches,
             // since it may have applied and forgotten them.
-            let is_ancient =
-                clock.is_some_and(|it| it.saturating_sub(oldest.born) >= span(SESSION_LIFE));
+            let is_ancient = clock.is_some_and(|it| it.since(oldest.born) >= SESSION_LIFE);
             if !is_abandoned && !is_ancient {
                 break;
             }
@@ -399,7 +396,7 @@ impl Session {
         let header = self.header(now, clock, self.may_settle(now));
         let OpenBatch { seq, born, floor, ref keys, ref places, .. } = self.open[position];
         let (keys, places) = (keys.clone(), places.clone());
-        let deadline = header.deadline.max(floor.saturating_add(span(COPY_LIFE)));
+        let deadline = header.deadline.max(floor + COPY_LIFE);
         let batch = Batch { seq, born, deadline, ops, repeats, keys, places, ..header };
         self.deadlines.add(now, deadline);
         Submit { batch, floor, at: None }
@@ -420,7 +417,7 @@ impl Session {
             attempt: self.attempt,
             serial: self.serial,
             born: clock,
-            deadline: clock.saturating_add(span(COPY_LIFE)),
+            deadline: clock + COPY_LIFE,
             received: self.received,
             settlement,
             cancels: self.waiters.forgotten(),

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use wire::{Batch, Cancel, OpId, Time, WAITER_LEASE, span};
+use wire::{Batch, Cancel, OpId, Time, WAITER_LEASE};
 
 use super::grants::{COPY_LIFE, Grants};
 use super::ticket::Ticket;
@@ -108,7 +108,7 @@ impl Waiters {
         let mut cancels = std::mem::take(&mut self.unsent_cancels);
         if self.must_renew(now) {
             let all = self.cancels.iter().map(|(&op, &timed_out)| Cancel { op, timed_out });
-            let until = clock.saturating_add(span(WAITER_LEASE));
+            let until = clock + WAITER_LEASE;
             cancels = all.collect();
             batch.renewal = Some(until);
             self.leases.add(now, until);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use wire::{Answer, Request, Response, Time, span};
+use wire::{Answer, Request, Response, Time};
 
 use crate::rig::{FIRST, Rig, SECOND, open};
 
@@ -22,10 +22,10 @@ fn reads_for(input: &str, lines: usize) -> usize {
         rig.now += ROUND_TRIP;
         for (replica, request) in requests {
             let Request::Read(read) = request else { continue };
-            let applied = span(rig.now) + replica.shard.0 as Time * 10_000;
+            let applied = Time::from_nanos(replica.shard.0 as u64 * 10_000) + rig.now;
             let stamp = applied.max(read.floor);
             let reply = if input.starts_with("MGET") { "*1\r\n$-1\r\n" } else { "$-1\r\n" }.into();
-            let (id, valid_until) = (read.id, stamp + 999);
+            let (id, valid_until) = (read.id, stamp + Duration::from_nanos(999));
             let answer = Answer { id, stamp, valid_until, reply };
             rig.respond(replica, Response::Answer(answer));
             asked += 1;
@@ -67,7 +67,8 @@ fn answer_from_afar(input: &str, lines: usize) -> (String, Duration) {
     while rig.gateway.output(client).iter().filter(|&&byte| byte == b'\n').count() < lines {
         rig.now += Duration::from_millis(10);
         while let Some((_, replica, id)) = under_way.pop_front_if(|(due, ..)| *due <= rig.now) {
-            let answer = Answer { id, stamp: 0, valid_until: Time::MAX, reply: "$-1\r\n".into() };
+            let answer =
+                Answer { id, stamp: Time::ZERO, valid_until: Time::MAX, reply: "$-1\r\n".into() };
             rig.respond(replica, Response::Answer(answer));
         }
         rig.advance();

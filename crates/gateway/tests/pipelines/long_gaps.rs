@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wire::{ONCE_WINDOW, OpId, Outcome, Response, SESSION_LIFE, Status, span};
+use wire::{ONCE_WINDOW, OpId, Outcome, Response, SESSION_LIFE, Status, Time};
 
 use crate::rig::{FIRST, NEAR, Rig, SECOND};
 
@@ -82,7 +82,7 @@ fn a_forgotten_pop_is_cancelled_before_any_renewal_could_cover_it() {
 fn a_write_that_follows_a_leap_survives_a_link_that_died_before_it() {
     let mut rig = Rig::new();
     let client = rig.client();
-    let leapt = 2 * span(SESSION_LIFE);
+    let leapt = Time::ZERO + 2 * SESSION_LIFE;
     rig.increment(client, FIRST);
     rig.increment(client, SECOND);
     rig.requests();

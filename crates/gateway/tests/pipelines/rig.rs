@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cluster::{Directory, Home, Lane, Listing, NodeId, ShardId};
 use waybill_gateway::{ClientId, Config, Entrance, Gateway, ReplicaId};
-use wire::{OpId, Outcome, Outcomes, Request, Response, Status, Submit};
+use wire::{OpId, Outcome, Outcomes, Request, Response, Status, Submit, Time};
 
 /// In shards 0 and 1 of two.
 pub const FIRST: &str = "bar";
@@ -119,7 +119,8 @@ impl Rig {
     /// Tells the outcome of the first op of batch `seq`, which has no reply.
     pub fn tell(&mut self, replica: ReplicaId, number: u64, seq: u64, outcome: Outcome) {
         let (first, codes) = (OpId { seq, index: 0 }, vec![outcome.code(0)]);
-        let outcomes = Outcomes { number, first, time: 1, codes, ..Outcomes::default() };
+        let outcomes =
+            Outcomes { number, first, time: Time::from_nanos(1), codes, ..Outcomes::default() };
         self.respond(replica, Response::Outcomes(outcomes));
     }
 
@@ -129,7 +130,7 @@ impl Rig {
         let outcomes = Outcomes {
             number: seq,
             first,
-            time: 1,
+            time: Time::from_nanos(1),
             codes,
             replies: ":1\r\n".into(),
             ..Outcomes::default()

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cluster::ShardId;
 use waybill_gateway::{ClientId, Event, ReplicaId};
-use wire::{OpId, Outcome, Outcomes, Request, Reservation, Response, Status, TimeBound, span};
+use wire::{OpId, Outcome, Outcomes, Request, Reservation, Response, Status, Time, TimeBound};
 
 use crate::rig::{FAR, FIRST, NEAR, Rig, SECOND};
 
@@ -24,12 +24,12 @@ fn a_short_pipeline_follows_a_stamp_and_reserves_nothing() {
     assert_eq!(rig.requests(), [(NEAR[0], "write")]);
 
     // An answer to a question that was never asked bounds nothing.
-    rig.respond(NEAR[0], Response::TimeBound(TimeBound { below: 9, time: 1 }));
+    rig.respond(NEAR[0], Response::TimeBound(TimeBound { below: 9, time: Time::from_nanos(1) }));
     assert_eq!(rig.requests(), []);
-    rig.respond(NEAR[0], Response::TimeBound(TimeBound { below: 2, time: 77 }));
+    rig.respond(NEAR[0], Response::TimeBound(TimeBound { below: 2, time: Time::from_nanos(77) }));
     rig.wait(spanning, 1);
     let floors = rig.submits.iter().map(|(replica, submit)| (*replica, submit.floor));
-    assert_eq!(Vec::from_iter(floors), [(NEAR[1], 77)]);
+    assert_eq!(Vec::from_iter(floors), [(NEAR[1], Time::from_nanos(77))]);
 }
 
 #[test]
@@ -38,7 +38,7 @@ fn a_long_pipeline_moves_by_stamps_while_its_rounds_go_unanswered() {
     let client = rig.client();
     send_long_pipeline(&mut rig, client);
     rig.wait(client, 5);
-    rig.respond(NEAR[0], Response::TimeBound(TimeBound { below: 2, time: 77 }));
+    rig.respond(NEAR[0], Response::TimeBound(TimeBound { below: 2, time: Time::from_nanos(77) }));
     rig.wait(client, 50);
     assert_eq!(Vec::from_iter(rig.submits.iter().map(|(replica, _)| *replica)), NEAR);
 }
@@ -54,14 +54,14 @@ fn a_write_that_was_sent_twice_commits_before_the_pipeline_enters_another_shard(
     assert_eq!(rig.requests(), [(FAR, "write")]);
     rig.increment(client, SECOND);
     assert_eq!(rig.requests(), []);
-    rig.respond(FAR, Response::TimeBound(TimeBound { below: 2, time: 1 }));
+    rig.respond(FAR, Response::TimeBound(TimeBound { below: 2, time: Time::from_nanos(1) }));
     assert_eq!(rig.requests(), []);
 
     let (first, codes) = (OpId { seq: 1, index: 0 }, vec![Outcome::Replied.code(4)]);
     let outcomes = Outcomes {
         number: 1,
         first,
-        time: 1,
+        time: Time::from_nanos(1),
         codes,
         replies: ":1\r\n".into(),
         ..Outcomes::default()
@@ -81,9 +81,9 @@ fn a_healthy_shard_takes_writes_while_a_far_one_is_being_reserved() {
     assert_eq!(rig.requests(), [(NEAR[1], "write")]);
 
     rig.now += Duration::from_millis(60);
-    rig.respond(FAR, Response::Reserved(Reservation { round: 1, time: 10 }));
+    rig.respond(FAR, Response::Reserved(Reservation { round: 1, time: Time::from_nanos(10) }));
     assert_eq!(rig.requests(), [(NEAR[1], "reserve")]);
-    rig.respond(NEAR[1], Response::Reserved(Reservation { round: 1, time: 20 }));
+    rig.respond(NEAR[1], Response::Reserved(Reservation { round: 1, time: Time::from_nanos(20) }));
     assert_eq!(rig.requests(), [(FAR, "run"), (NEAR[1], "run")]);
 }
 
@@ -103,7 +103,7 @@ fn a_region_with_no_near_shard_reserves_a_whole_trip_ahead() {
     };
     let [mut one_far, mut both_far] = [Rig::new(), Rig::new()];
     one_far.fail_over();
-    assert_eq!(leads(one_far), [span(trip / 2)]);
+    assert_eq!(leads(one_far), [trip.as_nanos() as u64 / 2]);
 
     both_far.fail_over();
     both_far.gateway.handle_link_down(both_far.now, NEAR[1]);
@@ -112,7 +112,7 @@ fn a_region_with_no_near_shard_reserves_a_whole_trip_ahead() {
     assert_eq!(both_far.requests(), []);
     both_far.open(far, trip);
     assert_eq!(both_far.requests(), [(far, "write")]);
-    assert_eq!(leads(both_far), [span(trip); 2]);
+    assert_eq!(leads(both_far), [trip.as_nanos() as u64; 2]);
 }
 
 /// A replica that is leaving waits only so long, and a run that it is given last would be cut short.
@@ -133,7 +133,10 @@ fn flushing() -> (Rig, ClientId) {
     rig.send(client, "FLUSHALL\r\n");
     assert_eq!(rig.requests(), NEAR.map(|replica| (replica, "reserve")));
     for replica in NEAR {
-        rig.respond(replica, Response::Reserved(Reservation { round: 1, time: 10 }));
+        rig.respond(
+            replica,
+            Response::Reserved(Reservation { round: 1, time: Time::from_nanos(10) }),
+        );
     }
     assert_eq!(rig.requests(), NEAR.map(|replica| (replica, "run")));
     (rig, client)
@@ -154,7 +157,7 @@ fn a_flush_that_one_shard_has_run_is_not_called_refused() {
     let outcomes = Outcomes {
         number: 1,
         first,
-        time: 11,
+        time: Time::from_nanos(11),
         codes,
         replies: "+OK\r\n".into(),
         ..Outcomes::default()
@@ -176,7 +179,10 @@ fn no_two_processes_give_their_runs_one_time_though_one_has_replaced_the_other()
         rig.send(client, "FLUSHALL\r\n");
         rig.requests();
         for replica in NEAR {
-            rig.respond(replica, Response::Reserved(Reservation { round: 1, time: 10 }));
+            rig.respond(
+                replica,
+                Response::Reserved(Reservation { round: 1, time: Time::from_nanos(10) }),
+            );
         }
         rig.wait(client, 1);
         rig.submits[0].1.at.unwrap()

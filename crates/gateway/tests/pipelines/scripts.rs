@@ -12,7 +12,7 @@ use std::time::Duration;
 use goldenscript::{Command, Context, Runner};
 use waybill_gateway::{ClientId, Entrance, ReplicaId};
 use wire::{
-    Answer, Op, OpId, Outcome, Outcomes, Request, Reservation, Response, Submit, TimeBound,
+    Answer, Op, OpId, Outcome, Outcomes, Request, Reservation, Response, Submit, Time, TimeBound,
     split_ops,
 };
 
@@ -50,17 +50,19 @@ impl Story {
             }
             ["slow"] => Response::Status(wire::Status { term: None, slow: true, ..open() }),
             ["recovered"] => Response::Status(open()),
-            ["bound"] => {
-                Response::TimeBound(TimeBound { below: number("below"), time: number("time") })
-            }
-            ["reserved"] => {
-                Response::Reserved(Reservation { round: number("round"), time: number("time") })
-            }
+            ["bound"] => Response::TimeBound(TimeBound {
+                below: number("below"),
+                time: Time::from_nanos(number("time")),
+            }),
+            ["reserved"] => Response::Reserved(Reservation {
+                round: number("round"),
+                time: Time::from_nanos(number("time")),
+            }),
             ["refuse"] => Response::Unanswerable(number("read")),
             ["answer", text] => Response::Answer(Answer {
                 id: number("read"),
-                stamp: number("from"),
-                valid_until: number("until"),
+                stamp: Time::from_nanos(number("from")),
+                valid_until: Time::from_nanos(number("until")),
                 reply: reply(text).into(),
             }),
             ref outcomes => {
@@ -79,7 +81,7 @@ impl Story {
                 Response::Outcomes(Outcomes {
                     number: self.outcomes[replica.shard],
                     first: OpId { seq: number("batch"), index: 0 },
-                    time: number("time"),
+                    time: Time::from_nanos(number("time")),
                     codes,
                     replies: replies.into(),
                     ..Outcomes::default()
@@ -97,7 +99,7 @@ impl Story {
         while let Some((replica, request)) = self.rig.gateway.poll_request() {
             let name = REPLICAS.iter().find(|known| known.1 == replica).ok_or("unknown replica")?.0;
             if request == Request::Ping(()) {
-                let clock = wire::span(self.rig.now);
+                let clock = Time::ZERO + self.rig.now;
                 self.rig.respond(replica, Response::Pong(wire::Status { clock, ..open() }));
             } else if let Some(text) = describe(&request) {
                 writeln!(self.told, "{millis:>4} ms  {name} <- {text}")?;

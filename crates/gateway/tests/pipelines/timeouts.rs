@@ -1,6 +1,6 @@
 //! What becomes of writes, held writes and blocking pops whose time runs out.
 
-use wire::{Outcome, Response, Status};
+use wire::{Outcome, Response, Status, Time};
 
 use crate::rig::{NEAR, Rig};
 
@@ -102,7 +102,12 @@ fn a_write_from_before_a_leap_of_the_clocks_stays_before_the_next_one() {
     let client = rig.client();
     rig.increment(client, "bar");
     assert!(rig.wait(client, 5).is_empty());
-    let leapt = Status { serving: true, term: Some(2), clock: 1 << 50, ..Status::default() };
+    let leapt = Status {
+        serving: true,
+        term: Some(2),
+        clock: Time::from_nanos(1 << 50),
+        ..Status::default()
+    };
     rig.respond(NEAR[0], Response::Status(leapt));
     assert_eq!(rig.wait(client, 100), ["-UNKNOWN"]);
     rig.increment(client, "foo");

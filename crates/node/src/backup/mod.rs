@@ -34,7 +34,7 @@ struct Header {
     #[prost(uint64, tag = "3")]
     shards: u64,
     /// The order time from which a cluster founded on this state goes on.
-    #[prost(uint64, tag = "4")]
+    #[prost(message, required, tag = "4")]
     time: Time,
 }
 

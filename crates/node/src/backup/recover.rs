@@ -26,7 +26,7 @@ pub fn recover(config: &Config, name: &str, shard: ShardId, to: &Path) -> Result
     let folder = DataFolder::open(config, name)?;
     let lane = folder.lane(shard)?;
     let (hosts, slots) = (config.hosts(shard), folder.slots(shard));
-    let wall = SystemTime::UNIX_EPOCH.elapsed()?.as_nanos() as Time;
+    let wall = Time::ZERO + SystemTime::UNIX_EPOCH.elapsed()?;
     let now = || Now { mono: Duration::ZERO, cluster_time: wall };
     let restarted =
         restart::read(&folder, shard, order::Config::new(lane.0, hosts.len(), 0), &now)?;
@@ -34,7 +34,10 @@ pub fn recover(config: &Config, name: &str, shard: ShardId, to: &Path) -> Result
         Replica::new(replica::Config::new(lane.0, slots), restarted.order, restarted.state);
     let time = replica.order().clock(now());
     let Salvaged { snapshot, last_heard } = replica.salvage(hosts.len());
-    ensure!(last_heard.iter().any(|&time| time > 0), "{folder} holds nothing of shard {shard}");
+    ensure!(
+        last_heard.iter().any(|&time| time > Time::ZERO),
+        "{folder} holds nothing of shard {shard}"
+    );
 
     let shards = config.shard_count() as u64;
     let header = Header { format: FORMAT, shard: shard.0 as u64, shards, time };

@@ -39,7 +39,7 @@ pub fn take(config: &Config, name: &str, to: &Path) -> Result<Backup> {
         })?;
         // Reaching a source may have taken seconds, so the first clocks may be stale by now.
         let clocks = for_each_shard(config, |shard| ask_clock(dial(sources[shard], shard)?))?;
-        let time = clocks.into_iter().max().unwrap_or(0) + NOTICE.as_nanos() as Time;
+        let time = clocks.into_iter().max().unwrap_or(Time::ZERO) + NOTICE;
         let sizes = for_each_shard(config, |shard| {
             let mut link = dial(sources[shard], shard)?;
             message::ask(&mut link, Ask::StateAt(time))?;

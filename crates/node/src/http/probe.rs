@@ -132,7 +132,7 @@ impl Parts<'_> {
             },
             boot: status.boot,
             hears_majority: status.hears_majority,
-            lag_ms: (status.applied_time > 0).then(|| millis(status.lag)),
+            lag_ms: (status.applied_time > order::Time::ZERO).then(|| millis(status.lag)),
             peak_lag_ms: 0.0,
             head_start_ms: millis(status.head_start),
             lanes: status.lanes.iter().map(lane).collect(),
@@ -191,7 +191,7 @@ fn unclaimed_lists(now: Now, hosted: &Hosted) -> Vec<report::UnclaimedList> {
     let describe = |list: replica::UnclaimedList| report::UnclaimedList {
         shard: hosted.shard,
         jobs: list.entries as u64,
-        age_ms: millis(Duration::from_nanos(now.cluster_time.saturating_sub(list.first_popped_at))),
+        age_ms: millis(now.cluster_time.since(list.first_popped_at)),
         node: String::from_utf8_lossy(&list.first_node).into(),
     };
     hosted.replica.unclaimed_lists().take(UNCLAIMED_LISTS_MAX).map(describe).collect()

@@ -123,8 +123,12 @@ pub fn trust_disk(
         let Recovered { log, cut, records, .. } =
             folder.read(shard, folder.files.shard(shard.0)?)?;
         let config = order::Config { shard: shard.0, ..settings::order(config, shard, lane) };
-        let order =
-            Order::recover(config, cut, records, Now { mono: Duration::ZERO, cluster_time: 0 })?;
+        let order = Order::recover(
+            config,
+            cut,
+            records,
+            Now { mono: Duration::ZERO, cluster_time: order::Time::ZERO },
+        )?;
         let record = order.trusting_record().with_context(|| {
             format!(
                 "shard {shard} in {folder} is empty, retired or from another machine, so it cannot \

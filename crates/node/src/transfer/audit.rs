@@ -62,11 +62,11 @@ pub(crate) fn spawn_auditor(host: Host, recent: RecentDigests) -> io::Result<()>
 fn await_round(host: &Host) -> anyhow::Result<Option<(Time, Snapshot)>> {
     let interval = interval(host);
     // Shards take their turns at different moments, in case they share a machine.
-    let phase = interval / cluster::SLOTS as Time * Time::from(host.slots.start);
+    let phase = interval / cluster::SLOTS as u64 * u64::from(host.slots.start);
     let (time, awaited) = host.remote.call(move |turn| {
-        let clock = turn.replica.order().clock(turn.now);
+        let clock = turn.replica.order().clock(turn.now).nanos();
         let time = (clock / interval + 1) * interval + phase;
-        let time = if time - interval > clock { time - interval } else { time };
+        let time = Time::from_nanos(if time - interval > clock { time - interval } else { time });
         (time, turn.storage.loans.snapshot_at(turn.replica, time))
     })?;
     // The wait is limited, because a node that started with a wrong wall clock can have picked a
@@ -80,7 +80,7 @@ fn await_round(host: &Host) -> anyhow::Result<Option<(Time, Snapshot)>> {
 fn digest(host: &Host, time: Time, snapshot: Snapshot) -> Digests {
     let work = snapshot.keyspace.used_bytes() + snapshot.keyspace.key_count() * BYTES_PER_KEY;
     let shares = (work / BYTES_PER_ROUND + 1).next_power_of_two();
-    let round = (time / interval(host)) as usize;
+    let round = (time.nanos() / interval(host)) as usize;
     let digest_run = |(run, first): (usize, u16)| {
         let slots = first..host.slots.end.min(first + SLOTS_PER_DIGEST as u16);
         let is_due = run % shares == round % shares;
@@ -90,8 +90,8 @@ fn digest(host: &Host, time: Time, snapshot: Snapshot) -> Digests {
     Digests { time, slots, tables: crc32fast::hash(&snapshot.tables.encode()) }
 }
 
-fn interval(host: &Host) -> Time {
-    (host.settings.digest_interval.as_nanos() as Time).max(1_000_000)
+fn interval(host: &Host) -> u64 {
+    (host.settings.digest_interval.as_nanos() as u64).max(1_000_000)
 }
 
 fn compare(host: &Host, peer: Lane, ours: &[Digests]) -> anyhow::Result<()> {
@@ -109,7 +109,7 @@ fn compare(host: &Host, peer: Lane, ours: &[Digests]) -> anyhow::Result<()> {
     if differs {
         error!(
             peer = host.names[peer],
-            time = ours.time,
+            time = %ours.time,
             near_slot = run.map(|run| usize::from(host.slots.start) + run * SLOTS_PER_DIGEST),
             tables_differ = ours.tables != theirs.tables,
             "REPLICAS DIFFER: this replica and its peer hold different data at the same position. \

@@ -26,7 +26,7 @@ pub enum Ask {
     #[prost(message, tag = "1")]
     Changes(Changes),
     /// The state at exactly this time, which must still lie ahead, as pieces.
-    #[prost(uint64, tag = "2")]
+    #[prost(message, tag = "2")]
     StateAt(Time),
     #[prost(message, tag = "3")]
     Clock(()),
@@ -53,7 +53,7 @@ pub struct Changes {
     /// How far the asker has applied.
     #[prost(message, optional, tag = "4")]
     pub cut: Option<Cut>,
-    #[prost(fixed64, repeated, tag = "2")]
+    #[prost(message, repeated, tag = "2")]
     pub since: Vec<Time>,
     /// The asker has just copied a state, and the envelopes after it were gone by the end.
     #[prost(bool, tag = "3")]
@@ -73,7 +73,7 @@ pub struct Answer {
     pub piece: Option<Piece>,
     #[prost(string, optional, tag = "16")]
     pub refusal: Option<String>,
-    #[prost(uint64, tag = "17")]
+    #[prost(message, required, tag = "17")]
     pub clock: Time,
     #[prost(message, repeated, tag = "18")]
     pub digests: Vec<Digests>,
@@ -84,7 +84,7 @@ pub struct Answer {
 /// The digests of a replica's state at `time`.
 #[derive(Clone, PartialEq, Message)]
 pub struct Digests {
-    #[prost(uint64, tag = "1")]
+    #[prost(message, required, tag = "1")]
     pub time: Time,
     /// One digest for each group of slots.
     #[prost(fixed64, repeated, tag = "2")]
@@ -161,11 +161,11 @@ mod tests {
     /// The shard may be unable to move its applied time until the asker is back.
     #[test]
     fn a_state_with_more_envelopes_is_of_use_even_at_the_same_applied_time() {
-        const TIME: Time = 5_000_000;
-        let [own, mut further] =
-            [TIME, 2 * TIME].map(|it| order::founding_at(it, 0, 2, 1).unwrap().0);
+        const TIME: Time = Time::from_nanos(5_000_000);
+        let [own, mut further] = [TIME, Time::from_nanos(2 * TIME.nanos())]
+            .map(|it| order::founding_at(it, 0, 2, 1).unwrap().0);
         let mut same_time = Vec::new();
-        prost::encoding::fixed64::encode(2, &TIME, &mut same_time);
+        prost::encoding::message::encode(2, &TIME, &mut same_time);
         further.merge(&same_time[..]).unwrap();
         assert_eq!(further.time(), own.time());
 

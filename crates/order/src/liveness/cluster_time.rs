@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::link_stats::LinkStats;
 use crate::order::Order;
-use crate::{MAX_REPLICAS, Now, Time, nanos, plausible};
+use crate::{MAX_REPLICAS, Now, Time, plausible};
 
 /// The peers' cluster times are only estimates, so mine may differ from them by this much before it
 /// is overruled.
@@ -23,11 +23,10 @@ impl Order {
         }
         let times = &mut times[..count];
         times.sort_unstable();
-        let tolerance = nanos(CLOCK_TOLERANCE);
         let held = match count {
             1 => own,
-            2 => own.min(times[0] + tolerance),
-            _ => own.clamp(times[1].saturating_sub(tolerance), times[count - 2] + tolerance),
+            2 => own.min(times[0] + CLOCK_TOLERANCE),
+            _ => own.clamp(times[1] - CLOCK_TOLERANCE, times[count - 2] + CLOCK_TOLERANCE),
         };
         // A link that is slower one way makes a peer's clock seem wrong. So ours is overruled only
         // when no delay can explain the difference.

@@ -12,7 +12,7 @@ use crate::alarm::Alarm;
 use crate::envelope::Position;
 use crate::order::Order;
 use crate::status::Suspicion;
-use crate::{MAX_REPLICAS, Time, nanos, nth_highest};
+use crate::{MAX_REPLICAS, Time, nth_highest};
 
 /// The patience is at least this many heartbeat intervals.
 const MISSED_HEARTBEATS: u32 = 4;
@@ -126,7 +126,7 @@ impl LaneWatch {
     fn observe(&mut self, order: &Order, index: usize) {
         let (now, lane) = (order.now.mono, &order.lanes[index]);
         let heard = order.peers[index].promise.filter(|it| it.last.term == lane.top);
-        let promised = heard.map_or(0, |promise| promise.time).max(lane.head_time);
+        let promised = heard.map_or(Time::ZERO, |promise| promise.time).max(lane.head_time);
         let is_sealed = lane.lowest_unsealed().is_none();
         if is_sealed {
             self.forgive(now);
@@ -141,7 +141,7 @@ impl LaneWatch {
             self.usable_moved = now;
         }
         let may_trail_by = order.widest_rtt() / 2 + order.config.trail_limit;
-        if promised + nanos(may_trail_by) >= order.progress.vouched {
+        if promised + may_trail_by >= order.progress.vouched {
             self.kept_up = now;
         }
     }

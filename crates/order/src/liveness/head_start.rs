@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use super::jitter_margin::JitterMargin;
 use crate::order::Order;
-use crate::{Config, MAX_REPLICAS, Now, nanos};
+use crate::{Config, MAX_REPLICAS, Now};
 
 /// Where saving an envelope takes less than this, the margin shrinks in proportion.
 const FULL_MARGIN_FROM: Duration = Duration::from_millis(50);
@@ -78,8 +78,9 @@ impl Order {
 fn overdue(order: &Order, delays: &Delays, saved: Duration) -> Option<Duration> {
     let me = order.config.me;
     let my_lead = saved.saturating_sub(known_saved_at(&order.config, delays, me, me)?);
-    let last_learns_at = order.cluster_time(order.now) + nanos(my_lead);
-    last_learns_at.checked_sub(order.oldest_unsaved_time()?).map(Duration::from_nanos)
+    let last_learns_at = order.cluster_time(order.now) + my_lead;
+    let oldest = order.oldest_unsaved_time()?;
+    (last_learns_at >= oldest).then(|| last_learns_at.since(oldest))
 }
 
 /// How long it takes until every replica knows that one of my envelopes is saved.

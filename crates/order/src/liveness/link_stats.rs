@@ -123,14 +123,14 @@ impl LinkStats {
     /// length of the outage.
     fn record_cluster_time(&mut self, now: Duration, cluster_time: Time, sent: u64) {
         // A peer that does not know the time yet must not set this replica's clock back.
-        if cluster_time == 0 {
+        if cluster_time == Time::ZERO {
             return;
         }
         let cluster_time = plausible(cluster_time);
         let is_late = self.cluster_time.is_some_and(|last| {
             let passed = sent.wrapping_sub(last.sent);
-            let has_stepped =
-                cluster_time.wrapping_sub(last.cluster_time).abs_diff(passed) > nanos(LATE);
+            let clock_passed = cluster_time.nanos().wrapping_sub(last.cluster_time.nanos());
+            let has_stepped = clock_passed.abs_diff(passed) > nanos(LATE);
             !has_stepped && nanos(now.saturating_sub(last.arrived + LATE)) > passed
         });
         if !self.heard_within(now, LATE_FOR_GOOD / 2) {
@@ -144,20 +144,19 @@ impl LinkStats {
 
     /// The best estimate of what the peer's cluster time reads now.
     pub fn cluster_time(&self, now: Duration) -> Option<Time> {
-        Some(self.cluster_time_at_least(now)? + nanos(self.measured_rtt().unwrap_or_default() / 2))
+        Some(self.cluster_time_at_least(now)? + self.measured_rtt().unwrap_or_default() / 2)
     }
 
     /// A lower bound on the peer's cluster time now. It assumes that the peer's messages take no
     /// time.
     pub fn cluster_time_at_least(&self, now: Duration) -> Option<Time> {
-        self.cluster_time.map(|Reading { cluster_time, arrived, .. }| {
-            cluster_time + nanos(now.saturating_sub(arrived))
-        })
+        self.cluster_time
+            .map(|Reading { cluster_time, arrived, .. }| cluster_time + now.saturating_sub(arrived))
     }
 
     /// Takes the cluster's clock from a message that completed a round trip.
     pub fn bound_cluster_time(&mut self, now: Duration, cluster_time: Time, rtt: Duration) {
-        if rtt <= RTT_MAX && cluster_time > 0 {
+        if rtt <= RTT_MAX && cluster_time > Time::ZERO {
             self.cluster_time_bound = Some((plausible(cluster_time), now.saturating_sub(rtt)));
         }
     }
@@ -166,7 +165,7 @@ impl LinkStats {
     /// whole RTT.
     pub fn cluster_time_at_most(&self, now: Duration) -> Option<Time> {
         self.cluster_time_bound
-            .map(|(cluster_time, since)| cluster_time + nanos(now.saturating_sub(since)))
+            .map(|(cluster_time, since)| cluster_time + now.saturating_sub(since))
     }
 
     pub fn heard_within(&self, now: Duration, span: Duration) -> bool {
@@ -189,8 +188,8 @@ mod tests {
     /// Takes times in ms, and returns what the peer's cluster time is then thought to read.
     fn hear(peer: &mut LinkStats, now: u64, cluster_time: u64, sent: u64) -> u64 {
         let now = Duration::from_millis(now);
-        peer.note_message(now, cluster_time * 1_000_000, sent * 1_000_000);
-        peer.cluster_time(now).unwrap() / 1_000_000
+        peer.note_message(now, Time::from_nanos(cluster_time * 1_000_000), sent * 1_000_000);
+        peer.cluster_time(now).unwrap().nanos() / 1_000_000
     }
 
     #[test]

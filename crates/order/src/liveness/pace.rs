@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::order::Order;
 use crate::safety::commit::Progress;
-use crate::{nanos, nth_highest};
+use crate::{Time, nth_highest};
 
 /// How far the horizon may trail the majority's clocks, beyond an RTT, in a replica that is
 /// current.
@@ -45,8 +45,8 @@ impl Order {
     pub(crate) fn is_current(&self) -> bool {
         let Progress { vouched, horizon, .. } = self.progress;
         let rtt = self.widest_rtt();
-        vouched > 0
-            && horizon + nanos(rtt + HORIZON_LAG_MAX) >= vouched
+        vouched > Time::ZERO
+            && horizon + rtt + HORIZON_LAG_MAX >= vouched
             && self.apply_lag() <= rtt * 2 + APPLY_LAG_MAX
             && !self.repair.is_stranded()
     }
@@ -68,7 +68,7 @@ impl Order {
             !self.lanes[lane].holds(nth_highest(seen, self.config.majority()))
         };
         self.is_disk_behind()
-            && horizon + nanos(self.widest_rtt() + OUTRUN_BY) < vouched
+            && horizon + self.widest_rtt() + OUTRUN_BY < vouched
             && self.config.others().any(is_saved_without_me)
     }
 
@@ -76,6 +76,6 @@ impl Order {
     /// those clocks run that far ahead of what may be applied.
     fn apply_lag(&self) -> Duration {
         let Progress { vouched, applied_time, .. } = self.progress;
-        Duration::from_nanos(vouched.saturating_sub(applied_time)).saturating_sub(self.head_start())
+        vouched.since(applied_time).saturating_sub(self.head_start())
     }
 }

@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
+use crate::Time;
 use crate::order::Order;
 use crate::safety::disk::SYNC_TIME_MAX;
-use crate::{Time, nanos};
 
 #[derive(Default)]
 pub(crate) struct StartDelay {
@@ -35,20 +35,20 @@ impl StartDelay {
         // that looked like one.
         let longest = order.config.ceiling_lead * 2 + SYNC_TIME_MAX * 3;
         let at_latest = self.since.unwrap_or(now.mono) + longest;
-        let ahead = order.clock.latest.saturating_sub(self.shard_time.max(order.cluster_time(now)));
-        if now.cluster_time == 0 {
+        let ahead = order.clock.latest.since(self.shard_time.max(order.cluster_time(now)));
+        if now.cluster_time == Time::ZERO {
             // The node does not know the time yet.
             at_latest
-        } else if ahead > nanos(longest) {
+        } else if ahead > longest {
             // Some clock is or was wrong, and waiting will not help.
             now.mono
-        } else if ahead == 0 {
+        } else if ahead.is_zero() {
             now.mono
         } else {
             // Only the cluster's clock moves by itself. A peer's time may stay a nanosecond short
             // until its next message, and waking for that nanosecond would spin.
-            let short_by = order.clock.latest - order.cluster_time(now);
-            at_latest.min(now.mono + Duration::from_nanos(short_by))
+            let short_by = order.clock.latest.since(order.cluster_time(now));
+            at_latest.min(now.mono + short_by)
         }
     }
 }

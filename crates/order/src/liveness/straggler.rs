@@ -142,11 +142,10 @@ impl Order {
     pub(crate) fn overdue(&self, message: &Message, time: Time) -> Duration {
         let author = message.author as usize;
         let link = &self.links[author];
-        let behind = self.cluster_time(self.now).saturating_sub(self.peers[author].time);
-        let lead = Duration::from_nanos(time.saturating_sub(message.cluster_time));
+        let behind = self.cluster_time(self.now).since(self.peers[author].time);
+        let lead = time.since(message.cluster_time);
         let in_transit = link.since_tick(self.now.mono) + link.rtt();
-        Duration::from_nanos(behind)
-            .min(in_transit.saturating_sub(lead + self.config.idle_heartbeat))
+        behind.min(in_transit.saturating_sub(lead + self.config.idle_heartbeat))
     }
 }
 

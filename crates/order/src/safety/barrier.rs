@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::order::Order;
-use crate::{Now, Time, nanos, nth_highest};
+use crate::{Now, Time, nth_highest};
 
 /// Entries of [`Barriers::echoed`] that are older than this are dropped, but for the newest of
 /// them, once their times have been applied.
@@ -71,7 +71,7 @@ impl Order {
     /// The cluster's clock at a monotonic instant. For a caller on another thread, that can be
     /// after `now`.
     fn cluster_time_at(&self, instant: Duration) -> Time {
-        (self.cluster_time(self.now) + nanos(instant)).saturating_sub(nanos(self.now.mono))
+        self.cluster_time(self.now) + instant - self.now.mono
     }
 
     pub(crate) fn advance_barriers(&mut self) {

@@ -7,7 +7,7 @@
 
 use crate::order::Order;
 use crate::record::Record;
-use crate::{Now, Rule, Time, nanos, plausible};
+use crate::{Now, Rule, Time, plausible};
 
 #[derive(Default)]
 pub(crate) struct Clock {
@@ -27,7 +27,7 @@ impl Order {
     /// The time for a new envelope: the cluster's clock plus the head start, and at least every
     /// time sent, received or observed.
     pub fn clock(&self, now: Now) -> Time {
-        self.clock.latest.max(self.cluster_time(now) + nanos(self.head_start()))
+        self.clock.latest.max(self.cluster_time(now) + self.head_start())
     }
 
     /// Raises the clock to `time`, and tells the peers soon so that the horizon gets there.
@@ -63,7 +63,7 @@ impl Order {
 
     /// Advances the clock, and returns its time, or the ceiling on disk if that is lower.
     pub(crate) fn tick(&mut self) -> Time {
-        self.clock.latest = (self.clock.latest + 1).max(self.clock(self.now));
+        self.clock.latest = self.clock.latest.next().max(self.clock(self.now));
         self.clock.latest.min(self.sendable())
     }
 
@@ -75,8 +75,8 @@ impl Order {
     /// Keeps the ceiling ahead of the clock. It is renewed earlier if other records are waiting,
     /// since it can then share their fsync.
     pub(crate) fn renew_ceiling(&mut self) {
-        let lead = nanos(self.config.ceiling_lead);
-        let target = self.clock(self.now) + lead + 3 * nanos(self.disk.sync_time(self.now.mono));
+        let lead = self.config.ceiling_lead;
+        let target = self.clock(self.now) + lead + 3 * self.disk.sync_time(self.now.mono);
         let step = if self.disk.has_records() { lead / 8 } else { lead * 2 / 5 };
         if target > self.clock.ceiling + step {
             self.clock.ceiling = target;

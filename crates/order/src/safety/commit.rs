@@ -125,7 +125,7 @@ impl Order {
     pub(crate) fn lane_promised(&self, index: usize) -> Time {
         let (lane, owner) = (&self.lanes[index], &self.peers[index]);
         if lane.head.term < lane.top {
-            return 0;
+            return Time::ZERO;
         }
         if lane.is_closed() {
             return Time::MAX;
@@ -136,7 +136,7 @@ impl Order {
     }
 
     pub(crate) fn raise_applied_time(&mut self) {
-        let before_next = self.next_unapplied().map_or(Time::MAX, |it| it.time.saturating_sub(1));
+        let before_next = self.next_unapplied().map_or(Time::MAX, |it| it.time.previous());
         let progress = &mut self.progress;
         progress.applied_time = progress.applied_time.max(progress.horizon.min(before_next));
     }

@@ -10,7 +10,7 @@ use crate::order::Order;
 use crate::record::{self, Boots, Record, TermRecord};
 use crate::safety::founding::{Founding, Mark};
 use crate::status::Event;
-use crate::{Error, MAX_NUMBER, MAX_REPLICAS, Now, Rule, Time, ensure};
+use crate::{Error, MAX_NUMBER, MAX_REPLICAS, MAX_TIME, Now, Rule, Time, ensure};
 
 /// An applied position in the order.
 #[derive(Clone, PartialEq, prost::Message)]
@@ -18,10 +18,10 @@ pub struct Cut {
     /// The last envelope applied in each lane.
     #[prost(message, repeated, tag = "1")]
     positions: Vec<Position>,
-    #[prost(fixed64, tag = "2")]
+    #[prost(message, required, tag = "2")]
     applied_time: Time,
     /// The time of the last envelope. Above `applied_time` if another lane shares it.
-    #[prost(fixed64, tag = "3")]
+    #[prost(message, required, tag = "3")]
     last_time: Time,
     #[prost(uint64, tag = "4")]
     count: u64,
@@ -67,7 +67,7 @@ impl Cut {
         let cut: Cut = record::decode(bytes)?;
         ensure((1..=MAX_REPLICAS).contains(&cut.lanes()), "cut")?;
         ensure(cut.positions.iter().all(|position| position.is_sane()), "cut")?;
-        ensure(cut.applied_time.max(cut.last_time).max(cut.count) < MAX_NUMBER, "cut")?;
+        ensure(cut.applied_time.max(cut.last_time) < MAX_TIME && cut.count < MAX_NUMBER, "cut")?;
         cut.founding().map_or(Ok(()), |founding| founding.check(cut.lanes()))?;
         Ok(cut)
     }
@@ -89,10 +89,10 @@ pub fn founding_at(
     replicas: usize,
     token: u64,
 ) -> Result<(Cut, Vec<Bytes>), Error> {
-    ensure(time > 0, "time of a backup")?;
+    ensure(time > Time::ZERO, "time of a backup")?;
     // The backup is treated as a first term whose envelopes no replica has. So a replica with an
     // empty disk cannot fetch them, and has to copy the state.
-    let end = Position::new(1, time);
+    let end = Position::new(1, time.nanos());
     let positions = vec![end; replicas];
     let cut = Cut { positions, applied_time: time, last_time: time, count: 0, founding: None };
     let seals = (0..replicas).map(|lane| Record::Term(TermRecord::sealed(lane, end)));

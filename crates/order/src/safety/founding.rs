@@ -37,7 +37,7 @@ pub(crate) struct Origin {
     #[prost(uint64, tag = "1")]
     pub shard: u64,
     /// The time of the backup, or zero if the shard begins empty.
-    #[prost(fixed64, tag = "2")]
+    #[prost(message, required, tag = "2")]
     pub backup: Time,
 }
 
@@ -89,12 +89,12 @@ impl Founding {
 ///
 /// Empty disks never found a shard by themselves, since they may have lost their data.
 pub fn founding_record(shard: usize, token: u64) -> Bytes {
-    Record::Mark(Mark::new(shard, 0, token)).to_bytes()
+    Record::Mark(Mark::new(shard, Time::ZERO, token)).to_bytes()
 }
 
 /// Whether this is a record that [`founding_record`] made for `shard`.
 pub fn is_founding_record(shard: usize, record: Bytes) -> bool {
-    let origin = Origin { shard: shard as u64, backup: 0 };
+    let origin = Origin { shard: shard as u64, backup: Time::ZERO };
     matches!(Record::from_bytes(record), Ok(Record::Mark(mark)) if mark.origin == origin)
 }
 
@@ -177,7 +177,8 @@ impl Lineage {
 
     /// Whether this disk is in `founding`, or has nothing on it that would keep it from joining.
     fn fits(&self, founding: &Founding, config: &Config) -> bool {
-        let restored_from = self.mark.map(|mark| mark.origin).filter(|origin| origin.backup != 0);
+        let restored_from =
+            self.mark.map(|mark| mark.origin).filter(|origin| origin.backup != Time::ZERO);
         let fits = match &self.founding {
             Some(mine) => mine.is_same_as(founding),
             None => restored_from.is_none_or(|origin| origin == founding.origin),
@@ -193,7 +194,7 @@ impl Lineage {
             DiskState::Marked(Mark { origin, .. }) => {
                 let mine = self.founding.as_ref().map(|founding| founding.origin);
                 let mine = mine.or(self.mark.map(|mark| mark.origin));
-                origin.backup != 0 && mine.is_some_and(|mine| mine != *origin)
+                origin.backup != Time::ZERO && mine.is_some_and(|mine| mine != *origin)
             }
         }
     }

@@ -1,5 +1,6 @@
 //! What holds of a replica's state between any two calls.
 
+use crate::Time;
 use crate::order::Order;
 
 impl Order {
@@ -48,7 +49,9 @@ impl Order {
             assert!(lane.holds(durable.held));
         }
         if !self.is_started() && !self.is_retired() {
-            assert!(self.peers.iter().all(|peer| peer.time == 0 && peer.promise.is_none()));
+            assert!(
+                self.peers.iter().all(|peer| peer.time == Time::ZERO && peer.promise.is_none())
+            );
         }
     }
 

@@ -58,7 +58,7 @@ impl Lane {
             unapplied: VecDeque::new(),
             early: BTreeMap::new(),
             assembly: Assembly::default(),
-            head_time: 0,
+            head_time: Time::ZERO,
             applied_bytes: 0,
             unapplied_bytes: 0,
             early_bytes: 0,
@@ -186,7 +186,7 @@ impl Lane {
                 break;
             }
             self.head = Position::new(end.term + 1, 0);
-            self.head_time = 0;
+            self.head_time = Time::ZERO;
         }
         let is_needless = self.partial().is_some_and(|it| self.has_arrived(it.position));
         if is_needless {
@@ -327,7 +327,7 @@ impl Lane {
         }
         if position > self.head {
             self.head = position;
-            self.head_time = 0;
+            self.head_time = Time::ZERO;
         }
         self.top = self.top.max(position.term);
         self.cursor = position;

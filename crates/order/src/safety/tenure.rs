@@ -153,7 +153,7 @@ impl Order {
     }
 
     pub(crate) fn can_promise(&self, time: Time) -> bool {
-        let told = self.peers[self.config.me].promise.map_or(0, |promise| promise.time);
+        let told = self.peers[self.config.me].promise.map_or(Time::ZERO, |promise| promise.time);
         self.running().is_some() && told < time.min(self.promise_limit())
     }
 
@@ -212,7 +212,7 @@ impl Order {
             self.tenure.promised = self.tenure.promised.max(self.clock.latest);
             self.emit(Event::Opened { term: running.term });
             if running.term > self.lanes[me].cursor.term + EMPTY_TERMS_MAX {
-                self.write(self.tenure.promised + 1, Bytes::new(), true);
+                self.write(self.tenure.promised.next(), Bytes::new(), true);
             }
         }
     }

@@ -55,7 +55,7 @@ impl State {
             Op::Stamp(key) if self.owns(database, key) => {
                 return plain(Reply::OK, self.keyspace.stamp(&database.qualify(key), time));
             }
-            _ => return plain(Reply::error("ERR not a read"), 0),
+            _ => return plain(Reply::error("ERR not a read"), Time::ZERO),
         };
         match self.resolve(database, args) {
             Ok(Target::Keyspace(command)) if command.access == Access::Read => self
@@ -66,8 +66,8 @@ impl State {
                 let reply = self.read_ledger(database, command, &meter);
                 Reading { work: meter.work(), ..plain(reply, self.tables.stamp) }
             }
-            Ok(_) => plain(Reply::error("ERR not a read"), 0),
-            Err(reply) => plain(reply, 0),
+            Ok(_) => plain(Reply::error("ERR not a read"), Time::ZERO),
+            Err(reply) => plain(reply, Time::ZERO),
         }
     }
 

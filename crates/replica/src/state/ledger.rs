@@ -35,7 +35,7 @@ pub struct Unclaimed {
     pub key: Bytes,
     #[prost(bytes = "bytes", tag = "3")]
     pub item: Bytes,
-    #[prost(fixed64, tag = "4")]
+    #[prost(message, required, tag = "4")]
     pub popped_at: Time,
     #[prost(bytes = "bytes", tag = "5")]
     pub node: Bytes,
@@ -70,7 +70,7 @@ impl Unclaimed {
         Reply::Array(vec![
             Reply::Integer(self.id as i64),
             Reply::Bulk(self.item.clone()),
-            Reply::Integer((self.popped_at / 1_000_000) as i64),
+            Reply::Integer((self.popped_at.nanos() / 1_000_000) as i64),
             Reply::Bulk(self.node.clone()),
             Reply::bulk(if self.undelivered { "undelivered" } else { "in-doubt" }),
         ])

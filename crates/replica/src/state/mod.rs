@@ -30,9 +30,7 @@ use cluster::Database;
 use keyspace::{Effects, Keyspace};
 use order::Time;
 use prost::Message;
-use wire::{
-    Batch, Op, OpDecoder, OpId, Outcome, Response, SESSION_LIFE, WAITER_LEASE, span, split_ops,
-};
+use wire::{Batch, Op, OpDecoder, OpId, Outcome, Response, SESSION_LIFE, WAITER_LEASE, split_ops};
 
 use blocking::Parking;
 use budget::Budget;
@@ -110,7 +108,7 @@ impl State {
     /// Applies the next envelope. Returns what its batches' gateways should hear besides outcomes.
     pub fn apply(&mut self, time: Time, payload: Bytes) -> Vec<(u64, Response)> {
         // Two lanes can share a time, and `WATCH` must still tell their writes apart.
-        self.tables.stamp = time.max(self.tables.stamp + 1);
+        self.tables.stamp = time.max(self.tables.stamp.next());
         // Skipping what cannot be read would let replicas of different versions drift apart.
         let payload = Payload::decode(payload).expect("a committed envelope holds batches");
         self.budget = Budget::new(&payload);
@@ -160,7 +158,7 @@ impl State {
     pub fn next_chore(&self) -> Time {
         let sessions = self.tables.sessions.iter().map(|(&id, session)| {
             let life = if self.tables.waiters.has_any(id) { WAITER_LEASE } else { SESSION_LIFE };
-            session.next_overdue().min(session.last_heard + span(life))
+            session.next_overdue().min(session.last_heard + life)
         });
         let has_backlog =
             self.has_wake_backlog() || self.tables.sessions.values().any(Session::is_settling);
@@ -202,7 +200,7 @@ impl State {
             return rejected;
         }
         if let Entry::Vacant(unknown) = self.tables.sessions.entry(batch.session) {
-            if time.saturating_sub(batch.born) >= span(SESSION_LIFE) {
+            if time.since(batch.born) >= SESSION_LIFE {
                 return rejected;
             }
             unknown.insert(Session::new(&batch));
@@ -308,17 +306,17 @@ impl State {
         if time < self.tables.next_chores {
             return;
         }
-        self.tables.next_chores = time + span(CHORE_INTERVAL);
+        self.tables.next_chores = time + CHORE_INTERVAL;
         let mut silent = Vec::new();
         self.tables.sessions.retain(|&id, session| {
             session.resume_settling(&mut self.tables.ledger, &mut self.budget);
             session.move_overdue(time, &mut self.tables.ledger, &mut self.budget);
-            let silence = time - session.last_heard;
-            if silence >= span(WAITER_LEASE) && self.tables.waiters.has_any(id) {
+            let silence = time.since(session.last_heard);
+            if silence >= WAITER_LEASE && self.tables.waiters.has_any(id) {
                 silent.push(id);
                 return true;
             }
-            silence < span(SESSION_LIFE) || session.has_receipts() || session.grant_grace(time)
+            silence < SESSION_LIFE || session.has_receipts() || session.grant_grace(time)
         });
         silent.into_iter().for_each(|session| self.dismiss_waiters(session));
         self.serve_backlog();

@@ -15,7 +15,7 @@ use imbl::{OrdMap, OrdSet, Vector};
 use order::Time;
 use prost::Message;
 use sha2::{Digest, Sha256};
-use wire::{Malformed, ONCE_WINDOW, Once, span};
+use wire::{Malformed, ONCE_WINDOW, Once};
 
 /// A longer reply is kept outside the log, so that renewing its record does not copy it.
 pub const SMALL_REPLY_BYTES: usize = u8::MAX as usize;
@@ -130,7 +130,7 @@ impl OnceTable {
         self.forget_large_reply(id);
         let is_large = record.reply.len() > SMALL_REPLY_BYTES;
         let small_reply = if is_large { &[] } else { &record.reply[..] };
-        let expiry = time.saturating_add(span(ONCE_WINDOW)).saturating_add((1 << TICK_BITS) - 1);
+        let expiry = (time + ONCE_WINDOW).nanos().saturating_add((1 << TICK_BITS) - 1);
         let handover_flag = if record.handover.is_some() { HAS_HANDOVER } else { 0 };
         let mut packed = Vec::with_capacity(64 + small_reply.len());
         packed.put_slice(id);
@@ -139,7 +139,7 @@ impl OnceTable {
         packed.put_u8(handover_flag | if is_large { HAS_LARGE_REPLY } else { 0 });
         packed.put_u8(small_reply.len() as u8);
         if let Some(Handover { session, number, time }) = record.handover {
-            [session, number, time].into_iter().for_each(|field| packed.put_u64(field));
+            [session, number, time.nanos()].into_iter().for_each(|field| packed.put_u64(field));
         }
         packed.put_slice(small_reply);
         self.append(id, &packed);
@@ -269,13 +269,17 @@ impl<'a> Packed<'a> {
     fn parse(bytes: &'a [u8]) -> Option<Packed<'a>> {
         let (&id, rest) = bytes.split_first_chunk()?;
         let (&digest, mut rest) = rest.split_first_chunk()?;
-        let expiry = rest.try_get_uint(TICK_BYTES).ok()? << TICK_BITS;
+        let expiry = Time::from_nanos(rest.try_get_uint(TICK_BYTES).ok()? << TICK_BITS);
         let flags = rest.try_get_u8().ok()?;
         let length = rest.try_get_u8().ok()?;
         let mut handover = None;
         if flags & HAS_HANDOVER != 0 {
             let mut field = || rest.try_get_u64().ok();
-            handover = Some(Handover { session: field()?, number: field()?, time: field()? });
+            handover = Some(Handover {
+                session: field()?,
+                number: field()?,
+                time: Time::from_nanos(field()?),
+            });
         }
         let small_reply = rest.split_off(..usize::from(length))?;
         let whole = &bytes[..bytes.len() - rest.len()];
@@ -307,17 +311,18 @@ mod tests {
 
     #[test]
     fn matches_a_map_through_collisions_expiry_and_checkpoints() {
-        const STEP: Time = 4 << TICK_BITS;
+        const STEP: u64 = 4 << TICK_BITS;
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         // The chunk numbers wrap in the course of the test.
         let head = Address { chunk: u32::MAX - 3, offset: 0 };
         let (mut table, mut model) = (OnceTable { head, ..OnceTable::default() }, BTreeMap::new());
-        for time in (1..30_000).map(|step| step * STEP) {
+        for step in 1..30_000 {
+            let time = Time::from_nanos(step * STEP);
             // Many ids share the bytes that the index holds.
             let mut id = [0; 16];
             id[0] = rng.random();
             id[15] = rng.random_range(0..16);
-            let alive = model.get(&id).filter(|(since, _)| time < since + span(ONCE_WINDOW));
+            let alive = model.get(&id).filter(|(since, _)| time < *since + ONCE_WINDOW);
             assert_eq!(table.get(&id, time).as_ref(), alive.map(|(_, record)| record));
             let reply = vec![rng.random(); [0, 4, 255, 256][rng.random_range(0..4)]].into();
             let handover = rng.random_bool(0.3).then_some(Handover { session: 1, number: 2, time });
@@ -325,7 +330,7 @@ mod tests {
             table.put(&id, record.clone(), time);
             model.insert(id, (time, record));
             table.check_invariants();
-            if time % (7000 * STEP) == 0 {
+            if step % 7000 == 0 {
                 let loaded = OnceTable::load(table.save()).unwrap();
                 assert_eq!(loaded.bytes(), table.bytes());
                 assert_eq!(loaded.save().encode_to_vec(), table.save().encode_to_vec());

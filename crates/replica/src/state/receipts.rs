@@ -35,7 +35,7 @@ pub struct Receipt {
 pub struct Receipts {
     #[prost(uint64, tag = "1")]
     pub number: u64,
-    #[prost(fixed64, tag = "2")]
+    #[prost(message, required, tag = "2")]
     pub time: Time,
     /// The receipts, encoded end to end. Nearly all are dropped unread, and one string is far
     /// cheaper to keep and to free than two for each pop.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use order::Time;
 use prost::Message;
-use wire::{Batch, OpId, Outcomes, ReceiptId, Settlement, span};
+use wire::{Batch, OpId, Outcomes, ReceiptId, Settlement};
 
 use super::budget::Budget;
 use super::ledger::{self, Ledger, Unclaimed};
@@ -58,7 +58,7 @@ pub struct Counters {
     /// take effect until `renewed_until`.
     #[prost(uint64, tag = "7")]
     renewed_through: u64,
-    #[prost(fixed64, tag = "8")]
+    #[prost(message, required, tag = "8")]
     renewed_until: Time,
     /// The shard was founded anew since the session's last batch.
     #[prost(bool, tag = "15")]
@@ -93,7 +93,7 @@ impl Session {
     pub fn new(batch: &Batch) -> Session {
         Session {
             node: Bytes::copy_from_slice(&batch.node),
-            last_heard: 0,
+            last_heard: Time::ZERO,
             counters: Counters { next_seq: 1, ..Counters::default() },
             outbox: VecDeque::new(),
             outbox_bytes: 0,
@@ -276,7 +276,7 @@ impl Session {
     }
 
     pub fn next_overdue(&self) -> Time {
-        self.receipts.front().map_or(Time::MAX, |oldest| oldest.time + span(CONFIRM_WITHIN))
+        self.receipts.front().map_or(Time::MAX, |oldest| oldest.time + CONFIRM_WITHIN)
     }
 
     pub fn move_overdue(&mut self, time: Time, ledger: &mut Ledger, budget: &mut Budget) {
@@ -327,7 +327,7 @@ mod tests {
     }
 
     fn admits(session: &mut Session, batch: Batch) -> bool {
-        matches!(session.admit(&batch, 1), Admission::Next)
+        matches!(session.admit(&batch, Time::from_nanos(1)), Admission::Next)
     }
 
     /// The second copy of batch 1 may have had an op blanked out, which the first copy of batch 2

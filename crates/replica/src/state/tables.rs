@@ -31,9 +31,9 @@ pub struct Tables {
 
 #[derive(Message)]
 struct SavedTables {
-    #[prost(fixed64, tag = "1")]
+    #[prost(message, required, tag = "1")]
     stamp: Time,
-    #[prost(fixed64, tag = "2")]
+    #[prost(message, required, tag = "2")]
     next_chores: Time,
     #[prost(message, repeated, tag = "3")]
     sessions: Vec<SavedSession>,
@@ -57,7 +57,7 @@ struct SavedSession {
     id: u64,
     #[prost(bytes = "bytes", tag = "2")]
     node: Bytes,
-    #[prost(fixed64, tag = "3")]
+    #[prost(message, required, tag = "3")]
     last_heard: Time,
     #[prost(message, required, tag = "4")]
     counters: Counters,

@@ -55,7 +55,7 @@ fn assert_error(reply: Reply, start: &str) {
 impl Rig {
     fn new() -> Rig {
         let state = State::new(0..16384, Keyspace::new(0..16384), Tables::default());
-        Rig { state, time: span(SECOND), memory_limit: None, next_seqs: BTreeMap::new() }
+        Rig { state, time: Time::ZERO + SECOND, memory_limit: None, next_seqs: BTreeMap::new() }
     }
 
     fn limited_to(bytes: usize) -> Rig {
@@ -84,7 +84,7 @@ impl Rig {
     fn apply(&mut self, session: u64, batches: Vec<Batch>) -> Vec<(Outcome, Reply)> {
         let received = self.received(session);
         let payload = Payload { batches, memory_limit: self.memory_limit, outbox_limit: None };
-        self.time += 1000;
+        self.time += Duration::from_micros(1);
         self.state.apply(self.time, payload.encode_to_vec().into());
         self.state.check_invariants();
         assert!(self.state.last_work() < 3 * WORK_MAX);
@@ -114,7 +114,7 @@ impl Rig {
 
     /// Lets time pass, and has the session send a batch with no ops.
     fn wait(&mut self, session: u64, time: Duration) -> Vec<(Outcome, Reply)> {
-        self.time += span(time);
+        self.time += time;
         self.send(session, &[])
     }
 
@@ -327,7 +327,7 @@ fn one_push_wakes_many_moves_in_steps() {
         rig.state.footprint(Database::ZERO, &command("llen other")),
         Footprint::Everything
     ));
-    assert!(rig.state.next_chore() <= rig.time + span(CHORE_INTERVAL));
+    assert!(rig.state.next_chore() <= rig.time + CHORE_INTERVAL);
 
     // The list is not empty, so a timeout must not say that it is.
     let cancels = vec![Cancel { op: OpId { seq: 1, index: 59 }, timed_out: true }];

@@ -35,10 +35,10 @@ pub struct Waiter {
     #[prost(bytes = "bytes", optional, tag = "7")]
     pub destination: Option<Bytes>,
     /// When it first parked. It may have been dismissed since, while its gateway was out of touch.
-    #[prost(fixed64, tag = "8")]
+    #[prost(message, required, tag = "8")]
     pub since: Time,
     /// The deadline of the copy that parked it. Only a renewal lets it take effect later.
-    #[prost(fixed64, tag = "9")]
+    #[prost(message, required, tag = "9")]
     pub deadline: Time,
     /// The number of the outcomes that say that it is parked.
     #[prost(uint64, tag = "10")]
@@ -125,12 +125,14 @@ impl Waiters {
     }
 
     pub fn first_for(&self, key: &Bytes, kind: Kind) -> Option<Arc<Waiter>> {
-        let (found, waiter) = self.lines.get_next(&(key.clone(), kind as u32, 0, 0))?;
+        let (found, waiter) = self.lines.get_next(&(key.clone(), kind as u32, Time::ZERO, 0))?;
         (found.0 == key && found.1 == kind as u32).then(|| waiter.clone())
     }
 
     pub fn is_awaited(&self, key: &Bytes) -> bool {
-        self.lines.get_next(&(key.clone(), 0, 0, 0)).is_some_and(|(found, _)| found.0 == key)
+        self.lines
+            .get_next(&(key.clone(), 0, Time::ZERO, 0))
+            .is_some_and(|(found, _)| found.0 == key)
     }
 
     pub fn first_of(&self, session: u64) -> Option<OpId> {
@@ -186,7 +188,7 @@ mod tests {
     use super::super::{Payload, State, Tables};
     use super::*;
 
-    const DEADLINE: Time = 1000;
+    const DEADLINE: u64 = 1000;
     const POP: OpId = OpId { seq: 1, index: 0 };
 
     fn command(session: u64, words: &[&'static str]) -> Batch {
@@ -204,18 +206,19 @@ mod tests {
         command(2, &["rpush", "q", "job"])
     }
 
-    fn renewal(received: u64, until: Time) -> Batch {
-        Batch { received, renewal: Some(until), ..empty() }
+    fn renewal(received: u64, until: u64) -> Batch {
+        Batch { received, renewal: Some(Time::from_nanos(until)), ..empty() }
     }
 
     /// What becomes of a pop that parked at time 1. The tables go through a checkpoint at each
     /// step.
-    fn fate(later: impl IntoIterator<Item = (Time, Batch)>) -> Outcome {
-        let pop = Batch { deadline: DEADLINE, ..command(1, &["blpop", "q", "0"]) };
+    fn fate(later: impl IntoIterator<Item = (u64, Batch)>) -> Outcome {
+        let pop =
+            Batch { deadline: Time::from_nanos(DEADLINE), ..command(1, &["blpop", "q", "0"]) };
         let mut state = State::new(0..16384, Keyspace::new(0..16384), Tables::default());
         for (time, batch) in [(1, pop)].into_iter().chain(later) {
             let payload = Payload { batches: vec![batch], ..Payload::default() };
-            state.apply(time, payload.encode_to_vec().into());
+            state.apply(Time::from_nanos(time), payload.encode_to_vec().into());
             state.tables = Tables::decode(state.tables.encode().into()).unwrap();
         }
         state.tables.outcomes_after(1, 0).last().unwrap().iter().next().unwrap().1

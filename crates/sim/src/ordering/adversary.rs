@@ -321,9 +321,9 @@ impl Adversary {
             // As low as is allowed, at the clock, or at a round time that other lanes may share.
             let style = self.dice.below(3);
             self.world.write_at(machine, |order, now| match style {
-                0 => 0,
+                0 => order::Time::ZERO,
                 1 => order.clock(now),
-                _ => order.clock(now).next_multiple_of(20_000_000),
+                _ => order::Time::from_nanos(order.clock(now).nanos().next_multiple_of(20_000_000)),
             })?;
         }
         if self.dice.chance(0.1) {
@@ -334,7 +334,7 @@ impl Adversary {
             self.world.limit_promises(machine, self.dice.chance(0.3));
         }
         if self.climate.clocks == Clocks::Wild && self.dice.chance(0.03) {
-            let ahead = self.dice.up_to(Duration::from_secs(5)).as_nanos() as u64;
+            let ahead = self.dice.up_to(Duration::from_secs(5));
             self.world.call(machine, |order, now| order.observe(order.clock(now) + ahead));
         }
         if self.dice.chance(self.climate.checkpoint) {
@@ -486,7 +486,7 @@ impl Adversary {
     fn check_lasting_promises(&self) -> Result<(), Violation> {
         self.check_durability()?;
         let World { judge, machines, now, .. } = &self.world;
-        let a_minute_ahead = EPOCH + (*now + Duration::from_secs(60)).as_nanos() as u64;
+        let a_minute_ahead = EPOCH + *now + Duration::from_secs(60);
         let excused =
             self.climate.clocks == Clocks::Wild || self.lanes == 1 || machines.len() > self.lanes;
         require(excused || judge.highest_horizon < a_minute_ahead, "clock", || {

@@ -137,7 +137,7 @@ impl World {
 
     /// Has the replica wait for its horizon to reach the clock, as a read does. Returns that time.
     pub fn await_horizon(&mut self, index: usize) -> Time {
-        let mut floor = 0;
+        let mut floor = Time::ZERO;
         self.call(index, |order, now| {
             floor = order.cluster_time(now);
             order.await_horizon(floor);
@@ -177,10 +177,10 @@ impl World {
         let (op, lane, mut written) = (self.judge.ops.len(), self.machines[index].lane, None);
         let padding = self.op_paddings.get(&op).copied().unwrap_or(0);
         self.call(index, |order, now| {
-            let time = choose(order, now).max(order.promised() + 1);
+            let time = choose(order, now).max(order.promised().next());
             let is_open = order.open_term().is_some() && order.hears_majority();
             if is_open && order.append(now, time, encode_op(op, padding)) {
-                let mine = order.unapplied(time - 1, time).filter(|it| it.lane == lane);
+                let mine = order.unapplied(time.previous(), time).filter(|it| it.lane == lane);
                 written = mine.last().cloned();
             }
         });

@@ -96,8 +96,8 @@ impl Judge {
     pub fn horizon(&mut self, process: &mut Process) -> Result<(), Violation> {
         let (order, horizon) = (&process.order, process.order.horizon());
         require(horizon >= process.horizon, "horizon", || "it went back".into())?;
-        for &(time, op) in self.by_time.range((process.horizon + 1, 0)..(horizon + 1, 0)) {
-            let mut unapplied = order.unapplied(time - 1, time);
+        for &(time, op) in self.by_time.range((process.horizon.next(), 0)..(horizon.next(), 0)) {
+            let mut unapplied = order.unapplied(time.previous(), time);
             let held = self.ops[op].place.is_some_and(|place| place < process.applied)
                 || unapplied.any(|envelope| decode_op(&envelope.ops) == Some(op));
             self.ops[op].missed |= !held;
@@ -125,5 +125,5 @@ pub fn letter(lane: usize) -> char {
 
 /// An order time in milliseconds since the run began.
 pub fn millis(time: Time) -> String {
-    format!("{:.1}", time.wrapping_sub(EPOCH) as i64 as f64 / 1e6)
+    format!("{:.1}", time.nanos().wrapping_sub(EPOCH.nanos()) as i64 as f64 / 1e6)
 }

@@ -213,7 +213,7 @@ impl Experiment {
             self.sample_lags(&world, &mut outcome);
             for (op, replied) in world.replies.drain(..) {
                 let region = world.judge.ops[op].lane;
-                let due = Duration::from_nanos(world.judge.ops[op].time.saturating_sub(EPOCH));
+                let due = world.judge.ops[op].time.since(EPOCH);
                 let arrivals = clients[region].in_flight.remove(&op).unwrap_or_default();
                 outcome.latencies[region].extend(arrivals.iter().map(|&arrived| replied - arrived));
                 outcome.replies[region].extend(arrivals.iter().map(|&it| replied.max(due) - it));
@@ -234,8 +234,8 @@ impl Experiment {
     }
 
     fn sample_lags(&self, world: &World, outcome: &mut Outcome) {
-        let clock = EPOCH + world.now.as_nanos() as u64;
-        let lag = |time| Duration::from_nanos(clock.saturating_sub(time));
+        let clock = EPOCH + world.now;
+        let lag = |time| clock.since(time);
         let regions = (0..self.config.replicas).filter(|&it| Some(it) != self.trouble.victim());
         let others = regions.filter_map(|region| Some((region, world.order(region)?)));
         if let Some(victim) = self.trouble.victim() {
@@ -352,7 +352,8 @@ impl Experiment {
 
 impl Clients {
     fn submit(&mut self, world: &mut World, region: usize) -> Result<(), Violation> {
-        let applied_time = world.order(region).map_or(0, |order| order.applied_time());
+        let applied_time =
+            world.order(region).map(|order| order.applied_time()).unwrap_or_default();
         while let Some(oldest) = self.in_flight.first_entry()
             && world.judge.ops[*oldest.key()].time <= applied_time
         {

@@ -9,7 +9,7 @@ use super::disk::Disk;
 use crate::bandwidth::{Connections, Ticket};
 
 /// The true wall clock when a run begins.
-pub const EPOCH: Time = 1_800_000_000_000_000_000;
+pub const EPOCH: Time = Time::from_nanos(1_800_000_000_000_000_000);
 
 pub struct Machine {
     pub lane: usize,
@@ -93,7 +93,7 @@ impl Machine {
     /// Its clocks at the true time `now`. The monotonic one starts afresh with each process.
     pub fn clocks(&self, now: Duration) -> Now {
         let launched = self.process.as_ref().map_or(now, |process| process.launched);
-        let wall = (EPOCH + now.as_nanos() as u64).saturating_add_signed(self.skew);
+        let wall = Time::from_nanos((EPOCH + now).nanos().saturating_add_signed(self.skew));
         Now { mono: now - launched, cluster_time: wall }
     }
 

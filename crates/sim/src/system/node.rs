@@ -20,7 +20,7 @@ use super::sockets::{self, Sockets, Up};
 use super::storage::{Done, Hosted, founding_disk};
 
 /// The true wall clock when a run begins.
-const EPOCH: Time = 1_800_000_000_000_000_000;
+const EPOCH: Time = Time::from_nanos(1_800_000_000_000_000_000);
 
 const MILLION: u128 = 1_000_000;
 
@@ -219,7 +219,7 @@ fn mono_rate(node: usize) -> u128 {
 }
 
 pub fn wall(now: Duration, skew: i64) -> Time {
-    (EPOCH + now.as_nanos() as u64).saturating_add_signed(skew)
+    Time::from_nanos((EPOCH + now).nanos().saturating_add_signed(skew))
 }
 
 impl Process {

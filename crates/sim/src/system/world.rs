@@ -423,7 +423,7 @@ impl World {
             let is_open = is_staying && order.open_term().is_some();
             self.history.note_lane(hosted.shard, id.node, now, is_open);
             if order.open_term().is_some() && has_true_time {
-                let behind = Duration::from_nanos(wall(now, 0).saturating_sub(order.clock(clocks)));
+                let behind = wall(now, 0).since(order.clock(clocks));
                 promise!(
                     "clocks",
                     behind < MOST_LEAD + self.starting_lags[&id.node],
@@ -435,8 +435,7 @@ impl World {
                 let known = self.history.trails[hosted.shard].entry(steps[0].stamp);
                 let known = known.or_insert_with(|| steps.to_vec());
                 // This is the commit wait.
-                let lead =
-                    Duration::from_nanos(steps[0].stamp.saturating_sub(wall(now, node.skew)));
+                let lead = steps[0].stamp.since(wall(now, node.skew));
                 let is_timely = !has_true_time || lead < most_lead;
                 promise!(
                     "clocks",

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cluster::{Directory, Home, Lane, Listing, NodeId, ShardId};
 use gateway::{Entrance, Event, Gateway, ReplicaId};
-use order::{Now, Order};
+use order::{Now, Order, Time};
 use replica::{Replica, Tables};
 use waybill_sim::dice::Dice;
 use waybill_sim::seeds::sweep;
@@ -71,7 +71,8 @@ struct Rig {
 impl Rig {
     fn new(seed: u64, is_cluster: bool) -> Rig {
         let mut dice = Dice::new(seed);
-        let now = Now { mono: Duration::ZERO, cluster_time: 1_800_000_000_000_000_000 };
+        let now =
+            Now { mono: Duration::ZERO, cluster_time: Time::from_nanos(1_800_000_000_000_000_000) };
         let shards = dice.pick(&[1, 2]);
         let replica = |shard| {
             let config = order::Config::new(0, 1, seed);
@@ -92,10 +93,7 @@ impl Rig {
 
     fn step(&mut self) {
         let time = self.dice.millis(&[0, 1, 1, 1, 5, 20, 200]);
-        self.now = Now {
-            mono: self.now.mono + time,
-            cluster_time: self.now.cluster_time + wire::span(time),
-        };
+        self.now = Now { mono: self.now.mono + time, cluster_time: self.now.cluster_time + time };
         self.move_a_client();
         if self.is_cluster && self.dice.chance(0.01) {
             let directory = any_directory(self.replicas.len(), &mut self.dice);
@@ -216,7 +214,11 @@ impl Message for Request {
     fn numbers(&mut self, dice: &mut Dice) -> Vec<&mut u64> {
         match self {
             Request::Read(read) => {
-                vec![&mut read.id, &mut read.floor, read.stale_floor.get_or_insert(0)]
+                vec![
+                    &mut read.id,
+                    read.floor.as_mut(),
+                    read.stale_floor.get_or_insert_default().as_mut(),
+                ]
             }
             Request::Attach(attach) => vec![&mut attach.session, &mut attach.received],
             Request::TimeBound(below) => vec![below],
@@ -228,9 +230,13 @@ impl Message for Request {
                 settlement.doubts.push(Doubt { receipt, undelivered: true });
                 batch.cancels.push(Cancel { op: OpId { seq: number, index: 0 }, timed_out: true });
                 let mut numbers = vec![&mut batch.session, &mut batch.seq, &mut batch.base];
-                numbers.extend([&mut batch.attempt, &mut batch.serial, &mut batch.born]);
-                numbers.extend([&mut batch.deadline, &mut batch.received, &mut settlement.through]);
-                numbers.extend(submit.at.iter_mut().chain([&mut submit.floor]));
+                numbers.extend([&mut batch.attempt, &mut batch.serial, batch.born.as_mut()]);
+                numbers.extend([
+                    batch.deadline.as_mut(),
+                    &mut batch.received,
+                    &mut settlement.through,
+                ]);
+                numbers.extend(submit.at.iter_mut().chain([&mut submit.floor]).map(Time::as_mut));
                 numbers
             }
             _ => Vec::new(),
@@ -247,16 +253,16 @@ impl Message for Request {
 impl Message for Response {
     fn numbers(&mut self, _: &mut Dice) -> Vec<&mut u64> {
         match self {
-            Response::Answer(it) => vec![&mut it.id, &mut it.stamp, &mut it.valid_until],
+            Response::Answer(it) => vec![&mut it.id, it.stamp.as_mut(), it.valid_until.as_mut()],
             Response::Unanswerable(it) | Response::Rejected(it) | Response::Settled(it) => vec![it],
-            Response::TimeBound(it) => vec![&mut it.below, &mut it.time],
-            Response::Reserved(it) => vec![&mut it.round, &mut it.time],
+            Response::TimeBound(it) => vec![&mut it.below, it.time.as_mut()],
+            Response::Reserved(it) => vec![&mut it.round, it.time.as_mut()],
             Response::Progress(()) => Vec::new(),
             Response::Status(it) | Response::Pong(it) => {
-                vec![&mut it.clock, &mut it.cluster_time, it.term.get_or_insert(0)]
+                vec![it.clock.as_mut(), it.cluster_time.as_mut(), it.term.get_or_insert(0)]
             }
             Response::Outcomes(it) => {
-                let header = [&mut it.number, &mut it.first.seq, &mut it.time];
+                let header = [&mut it.number, &mut it.first.seq, it.time.as_mut()];
                 it.codes.iter_mut().chain(header).collect()
             }
         }

@@ -90,7 +90,7 @@ const FLAWS: &[(&str, Flaw)] = &[
     ("answers", |it| answer(it, "MGET {0}b", Answer::List(vec![text("9,")]))),
     ("exactly once", |it| {
         let first = it.trails[0].values().next().unwrap().clone();
-        it.trails[0].insert(u64::MAX, first);
+        it.trails[0].insert(order::Time::MAX, first);
     }),
     // It sees the second write of a pipeline without the first.
     ("serial order", |it| {
@@ -122,7 +122,9 @@ const FLAWS: &[(&str, Flaw)] = &[
         answer(it, "MGET {0}a {0}a", Answer::List(vec![Answer::Nil; 2]));
     }),
     ("linearizable writes", |it| swap(it, 0, ["{2}4", "{2}5"])),
-    ("order times", |it| steps(it, 0).into_iter().for_each(|step| step.stamp += 1_000_000)),
+    ("order times", |it| {
+        steps(it, 0).into_iter().for_each(|step| step.stamp += std::time::Duration::from_millis(1))
+    }),
     ("no errors", |it| answer(it, "APPEND {0}a", Answer::Error("UNKNOWN".into()))),
     ("refusals", |it| {
         it.has_faults = true;
@@ -146,7 +148,7 @@ const FLAWS: &[(&str, Flaw)] = &[
     // The later waiter claims to have waited longest.
     ("waiters", |it| {
         let step = steps(it, 1).into_iter().find(|step| holds(step, "{0}2"));
-        step.unwrap().kind = StepKind::Parked(0);
+        step.unwrap().kind = StepKind::Parked(order::Time::ZERO);
     }),
     ("strict pipelines", |it| {
         let strict = find(it, "APPEND {0}b");

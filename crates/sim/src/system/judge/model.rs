@@ -88,7 +88,7 @@ impl Model {
                     promise!("redirects", false, "it was in the log: {}", history.describe(id));
                 }
             }
-            model.keys.advance_to(Time::MAX);
+            model.keys.advance_to(u64::MAX);
         }
         model.compare_answers(history)?;
         Ok(model)
@@ -143,7 +143,7 @@ impl Model {
     fn step(&mut self, write: WriteId, step: &Step, history: &History) -> Verdict {
         let (ask, described) = (&history.calls[write].ask, || history.describe(write));
         self.stamp = step.stamp;
-        self.keys.advance_to(step.stamp);
+        self.keys.advance_to(step.stamp.nanos());
         let was_waiting = self.waiters.iter().any(|&(_, waiter)| waiter == write);
         self.waiters.retain(|&(_, waiter)| waiter != write);
         let (reply, since) = match &step.kind {

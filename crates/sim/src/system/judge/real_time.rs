@@ -58,9 +58,9 @@ pub fn timeline(history: &History, model: &Model, plan: &Plan) -> Timeline<Audie
 /// Takes the order time that each call's answer has shown. Returns, for each call, the highest
 /// one that it must follow, and the call that showed it.
 pub fn floors(timeline: &Timeline<Audience>, shown: &[Time]) -> Vec<(Time, CallId)> {
-    let mut floors = vec![(0, 0); shown.len()];
+    let mut floors = vec![(Time::ZERO, 0); shown.len()];
     for moments in timeline.audiences() {
-        let mut highest = (0, 0);
+        let mut highest = (Time::ZERO, 0);
         for moment in moments {
             match moment {
                 Moment::Answered(id) => highest = highest.max((shown[id], id)),

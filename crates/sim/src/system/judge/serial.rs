@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use history::graph::{Constraints, Reason, Timeline};
 use history::model::Cause;
+use order::Time;
 
 use super::model::{Model, WriteId};
 use super::real_time::{self, Audience};
@@ -17,7 +18,7 @@ use crate::system::history::{CallId, Clocks};
 use crate::system::{History, Plan, Verdict, promise};
 
 /// Lanes that share a time get stamps a few ticks apart.
-const DRIFT: u64 = 100;
+const DRIFT: Duration = Duration::from_nanos(100);
 
 /// Expiries are in whole milliseconds.
 const ROUNDING: Duration = Duration::from_millis(1);
@@ -56,7 +57,7 @@ fn check_expiry(history: &History, model: &Model, sighting: &Sighting) -> Verdic
 /// Two writes in the wrong order make a cycle only if some reader happens to look between them.
 /// Their order times give them away without one.
 fn check_times(history: &History, model: &Model) -> Verdict {
-    let mut lasts: HashMap<usize, (CallId, u64)> = HashMap::new();
+    let mut lasts: HashMap<usize, (CallId, Time)> = HashMap::new();
     for (id, call) in history.calls.iter().enumerate().filter(|&(id, _)| model.is_sole(id)) {
         let Some((_, effect)) = model.effect_of(id) else { continue };
         if let Some((last, stamp)) = lasts.insert(call.connection, (id, effect.stamp)) {
@@ -77,9 +78,11 @@ fn check_floors(
     timeline: &Timeline<Audience>,
 ) -> Verdict {
     let stamp = |id| model.effect_of(id).filter(|_| model.is_sole(id)).map(|(_, it)| it.stamp);
-    let mut shown: Vec<_> = (0..history.calls.len()).map(|id| stamp(id).unwrap_or(0)).collect();
+    let mut shown: Vec<_> =
+        (0..history.calls.len()).map(|id| stamp(id).unwrap_or(Time::ZERO)).collect();
     for sighting in sightings {
-        shown[sighting.call] = shown[sighting.call].max(sighting.first_with_its_value(model).since);
+        shown[sighting.call] =
+            shown[sighting.call].max(Time::from_nanos(sighting.first_with_its_value(model).since));
     }
     let floors = real_time::floors(timeline, &shown);
     for (id, &(floor, earlier)) in floors.iter().enumerate() {
@@ -93,7 +96,7 @@ fn check_floors(
     for &Sighting { call, key, last, .. } in sightings {
         let (floor, earlier) = floors[call];
         let missed = model.keys.versions[key].get(last + 1);
-        let is_fine = missed.is_none_or(|missed| missed.since + DRIFT > floor);
+        let is_fine = missed.is_none_or(|missed| Time::from_nanos(missed.since) + DRIFT > floor);
         let (call, earlier) = (|| history.describe(call), || history.describe(earlier));
         promise!("order times", is_fine, "{key} in {} is older than {}", call(), earlier());
     }
