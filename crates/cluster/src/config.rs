@@ -156,6 +156,11 @@ impl Config {
         self.hosts.len()
     }
 
+    /// What `shard` owns before its first envelope. This must never change while the shard exists.
+    pub fn founding_slots(&self, shard: ShardId) -> crate::SlotSet {
+        crate::founding_slots(shard, self.shard_count())
+    }
+
     /// The nodes that host `shard`, by lane.
     pub fn hosts(&self, shard: ShardId) -> &[NodeId] {
         &self.hosts[shard]

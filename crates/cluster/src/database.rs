@@ -12,7 +12,7 @@ use crate::{SLOTS, slot_of};
 
 pub const DATABASES: usize = 16;
 
-const SLOTS_EACH: u16 = 1024;
+pub(crate) const SLOTS_EACH: u16 = 1024;
 
 /// Begins a qualified key that names its database. UTF-8 never has this byte.
 const QUALIFIER: u8 = 0xFF;

@@ -12,6 +12,7 @@ mod ids;
 mod resilience;
 mod security;
 mod settings;
+mod slot_set;
 mod slots;
 mod validate;
 
@@ -24,7 +25,8 @@ pub use ids::{Lane, NodeId, ShardId};
 pub use resilience::Resilience;
 pub use security::{Role, Security, User};
 pub use settings::{Limits, ReadProof, Storage, Tuning};
-pub use slots::{SLOTS, SlotMap, shard_of, slot_of, slots_of};
+pub use slot_set::{BadSlots, SlotSet};
+pub use slots::{ALL_SLOTS, SLOTS, SlotMap, founding_slots, shard_of, slot_of, slots_of};
 
 /// The most replicas that one shard may have.
 pub const REPLICAS_MAX: usize = 5;

@@ -4,9 +4,14 @@ use std::ops::Range;
 
 use crc::{CRC_16_XMODEM, Crc, Table};
 
-use crate::ShardId;
+use crate::database::SLOTS_EACH;
+use crate::{DATABASES, Database, ShardId, SlotSet};
 
+/// The hash slots of database 0.
 pub const SLOTS: usize = 16384;
+
+/// The slots of all databases.
+pub const ALL_SLOTS: usize = SLOTS + (DATABASES - 1) * SLOTS_EACH as usize;
 
 static CRC16: Crc<u16, Table<16>> = Crc::<u16, Table<16>>::new(&CRC_16_XMODEM);
 
@@ -32,15 +37,24 @@ fn hash_tag(key: &[u8]) -> Option<&[u8]> {
     (!tag.is_empty()).then_some(tag)
 }
 
-/// The shard that owns `slot` in a cluster of `shards` shards.
+/// The shard that first owns a slot of database 0, in a cluster that is founded with `shards` shards.
 pub fn shard_of(slot: u16, shards: usize) -> ShardId {
     ShardId(usize::from(slot) * shards / SLOTS)
 }
 
-/// The contiguous slots that `shard` owns.
+/// The slots of database 0 that `shard` is founded with.
 pub fn slots_of(shard: ShardId, shards: usize) -> Range<u16> {
     let first = |number: usize| (number * SLOTS).div_ceil(shards) as u16;
     first(shard.0)..first(shard.0 + 1)
+}
+
+/// What `shard` owns when a cluster is founded with `shards` shards. A later shard owns nothing.
+pub fn founding_slots(shard: ShardId, shards: usize) -> SlotSet {
+    if shard.0 >= shards {
+        return SlotSet::default();
+    }
+    let databases = Database::all().skip(1 + shard.0).step_by(shards);
+    databases.map(Database::slots).chain([slots_of(shard, shards)]).collect()
 }
 
 /// Says which shard owns each slot.
@@ -51,10 +65,14 @@ pub struct SlotMap {
 }
 
 impl SlotMap {
-    /// Divides the slots among `shards` shards as [`slots_of`] does.
+    /// Divides the slots among `shards` shards as [`founding_slots`] does.
     pub fn even(shards: usize) -> SlotMap {
-        let owners = (0..SLOTS as u16).map(|slot| shard_of(slot, shards).0 as u16);
-        SlotMap { owners: owners.collect(), shards }
+        let mut owners = vec![0; ALL_SLOTS];
+        for shard in ShardId::all(shards) {
+            let slots = founding_slots(shard, shards);
+            slots.iter().for_each(|slot| owners[usize::from(slot)] = shard.0 as u16);
+        }
+        SlotMap { owners: owners.into(), shards }
     }
 
     pub fn shard_count(&self) -> usize {

@@ -130,7 +130,7 @@ fn fill(load: &str, count: usize) {
     drop(snapshot);
 
     let copying = timed(|| {
-        for slot in keyspace.slots() {
+        for slot in keyspace.owned().iter() {
             let mut builder = SlotBuilder::new(&keyspace, slot);
             keyspace.slot_chunks(slot, Time::ZERO).for_each(|chunk| builder.add(&chunk).unwrap());
             builder.finish().unwrap();

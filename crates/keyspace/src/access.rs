@@ -113,7 +113,7 @@ impl<'a> Place<'a> {
     #[inline]
     fn new(keyspace: &Keyspace, database: Database, key: &'a [u8]) -> Result<Self, Reply> {
         let slot = database.slot_of(key);
-        if !keyspace.slots().contains(&slot) {
+        if !keyspace.owns(slot) {
             return Err(OTHER_SHARD);
         }
         Ok(Place { key, slot, position: position_of(key) })
@@ -201,7 +201,7 @@ impl<'a> Reader<'a> {
     /// For an answer that depends on every key: the keyspace, and the number of keys that are alive.
     pub fn everything(&mut self) -> (&'a Keyspace, usize) {
         let mut alive = self.keyspace.key_count();
-        self.meter.charge(4 * self.keyspace.slots().len());
+        self.meter.charge(4 * self.keyspace.owned().len());
         self.stamp = self.stamp.max(self.keyspace.changed());
         for (_, slot) in self.keyspace.slots_ending_by(self.time) {
             self.meter.charge(2 * cost::LOOKUP);
@@ -216,16 +216,16 @@ impl<'a> Reader<'a> {
         (self.keyspace, alive)
     }
 
-    /// Every entry, expired or not, from the one of rank `rank` in slot `first`, with its slot and
-    /// its position. The caller must also call [`Reader::everything`].
-    pub fn entries_from(
+    /// Every entry, expired or not, from the one of rank `rank` in the first of `slots`, with its
+    /// slot and its position. The caller must also call [`Reader::everything`].
+    pub fn entries_from<S: Iterator<Item = u16>>(
         &self,
-        first: u16,
-        rank: usize,
-    ) -> impl Iterator<Item = (u16, u64, &'a Entry)> + use<'a> {
+        slots: S,
+        mut rank: usize,
+    ) -> impl Iterator<Item = (u16, u64, &'a Entry)> + use<'a, S> {
         let Reader { keyspace, meter, .. } = *self;
-        let entries = (first..keyspace.slots().end).flat_map(move |slot| {
-            let rank = if slot == first { rank } else { 0 };
+        let entries = slots.flat_map(move |slot| {
+            let rank = std::mem::take(&mut rank);
             let entries = keyspace.slot(slot).entries.iter_from(rank).reading_ahead();
             entries.map(move |(position, entry)| (slot, position, entry))
         });
@@ -420,13 +420,14 @@ impl<'a> Writer<'a> {
     }
 
     pub fn clear(&mut self) {
-        self.charge_request(50 * cost::CHANGE);
+        let slots = self.keyspace.owned().clone();
+        self.charge_request(50 * cost::CHANGE + 4 * slots.len());
         if self.keyspace.key_count() == 0 || self.meter().check().is_err() {
             return;
         }
         let before = self.keyspace.used_bytes();
         self.effects.undo.iter_mut().for_each(|undo| undo.save_everything(self.keyspace));
-        self.keyspace.clear(self.time);
+        self.keyspace.clear(&slots, self.time);
         self.record_change(before);
     }
 }

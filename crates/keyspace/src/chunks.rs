@@ -147,8 +147,7 @@ const CUT_SHORT: ChunkError = ChunkError::Damaged("it stops short");
 impl SlotBuilder {
     /// `base` supplies the keys that were sent by name only.
     pub fn new(base: &Keyspace, slot: u16) -> Self {
-        let base =
-            if base.slots().contains(&slot) { base.slot(slot).clone() } else { Slot::default() };
+        let base = base.clone_slot(slot);
         SlotBuilder { number: slot, base, slot: Slot::default(), keys: None, open: None }
     }
 

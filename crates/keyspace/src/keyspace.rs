@@ -1,4 +1,8 @@
-//! A range of slots, with running totals and the order in which they have keys to expire.
+//! A shard's slots, with running totals and the order in which they have keys to expire.
+//!
+//! A keyspace has a place for every slot, but commands see only those that it *owns*. The others are
+//! empty, unless they are being moved in or out. They are then saved and transferred like any
+//! other, but their keys are neither counted nor swept.
 
 use crate::access::{Effects, Reader, Reading, Writer};
 use crate::collections::{Tree, position_of};
@@ -10,13 +14,14 @@ use crate::value::{Entry, Kind};
 use crate::{chunks, reaper};
 use bytes::Bytes;
 use cluster::Database;
+use cluster::{ALL_SLOTS, SlotSet};
 use ecow::EcoVec;
 use resp::Reply;
-use std::ops::Range;
 use std::sync::Arc;
 use timestamp::Time;
 
 const ROW_SLOTS: usize = 128;
+const _: () = assert!(ALL_SLOTS.is_multiple_of(ROW_SLOTS));
 
 /// Shared by a keyspace and all its clones, however they have changed since. Only within one
 /// lineage does "this slot has not changed" mean that its contents are the same. No command sees it.
@@ -32,13 +37,12 @@ impl PartialEq for Lineage {
 /// One shard's keys. A clone is a snapshot, and costs a few reference counts.
 ///
 /// Inside this crate a time is its bare nanoseconds, since it also serves as a position in trees.
-/// Methods that take a slot number panic if it is outside the shard.
 #[derive(Clone)]
 pub struct Keyspace {
-    slots: Range<u16>,
+    owned: Arc<SlotSet>,
     /// In rows, so that the first write after a snapshot copies one row and not every slot.
     rows: EcoVec<EcoVec<Slot>>,
-    /// The numbers of the slots that have expiring keys, by their first ending.
+    /// The numbers of the owned slots that have expiring keys, by their first ending.
     endings: Tree<[u8; 2]>,
     keys: usize,
     expiring: usize,
@@ -48,25 +52,20 @@ pub struct Keyspace {
 }
 
 impl Keyspace {
-    pub fn new(slots: Range<u16>) -> Self {
-        Keyspace::in_lineage(slots, Lineage::default())
+    pub fn new(owned: impl Into<SlotSet>) -> Self {
+        Keyspace { owned: Arc::new(owned.into()), ..Keyspace::in_lineage(Lineage::default()) }
     }
 
-    /// An empty keyspace, into which to load a saved member of `lineage`.
-    pub fn in_lineage(slots: Range<u16>, lineage: Lineage) -> Self {
-        Keyspace::empty_since(slots, 0, lineage)
+    /// An empty keyspace that owns every slot, into which to load a saved member of `lineage`.
+    pub fn in_lineage(lineage: Lineage) -> Self {
+        let row = EcoVec::from_elem(Slot::default(), ROW_SLOTS);
+        let rows = EcoVec::from_elem(row, ALL_SLOTS / ROW_SLOTS);
+        let (owned, endings) = (Arc::new(SlotSet::all()), Tree::default());
+        Keyspace { owned, rows, endings, keys: 0, expiring: 0, weight: 0, changed: 0, lineage }
     }
 
     pub fn lineage(&self) -> Lineage {
         self.lineage.clone()
-    }
-
-    fn empty_since(slots: Range<u16>, time: u64, lineage: Lineage) -> Self {
-        let slot = Slot { changed: time, removed: time, ..Slot::default() };
-        let row = EcoVec::from_elem(slot, ROW_SLOTS);
-        let rows = EcoVec::from_elem(row, slots.len().div_ceil(ROW_SLOTS));
-        let endings = Tree::default();
-        Keyspace { slots, rows, endings, keys: 0, expiring: 0, weight: 0, changed: time, lineage }
     }
 
     /// Runs any command at `time`, which becomes the stamp of what it changes, and must never
@@ -176,11 +175,28 @@ impl Keyspace {
         self.endings.nth(0).map(|(end, _)| Time::from_nanos(end))
     }
 
-    pub fn slots(&self) -> Range<u16> {
-        self.slots.clone()
+    pub fn owned(&self) -> &SlotSet {
+        &self.owned
     }
 
-    /// Includes expired keys that have not been swept.
+    #[inline]
+    pub fn owns(&self, slot: u16) -> bool {
+        self.owned.contains(slot)
+    }
+
+    /// Shows commands these slots and no others, from `time` on.
+    pub fn set_owned(&mut self, owned: SlotSet, time: Time) {
+        for slot in self.owned.difference(&owned).iter() {
+            self.recount(slot, Tally::of(self.slot(slot)), Tally::default());
+        }
+        for slot in owned.difference(&self.owned).iter() {
+            self.recount(slot, Tally::default(), Tally::of(self.slot(slot)));
+        }
+        self.owned = Arc::new(owned);
+        self.changed = self.changed.max(time.nanos());
+    }
+
+    /// The keys in owned slots, with those that have expired but have not been swept.
     pub fn key_count(&self) -> usize {
         self.keys
     }
@@ -226,11 +242,36 @@ impl Keyspace {
         reaper::discard(old, weight);
     }
 
-    pub(crate) fn clear(&mut self, time: u64) {
-        let old =
-            std::mem::replace(self, Keyspace::empty_since(self.slots(), time, self.lineage()));
-        let weight = old.weight;
-        reaper::discard(old, weight);
+    /// Frees the contents of slots that it does not own.
+    pub fn forget_slots(&mut self, slots: &SlotSet, time: Time) {
+        assert!(slots.is_disjoint(&self.owned));
+        self.fill(slots, Slot { changed: time.nanos(), ..Slot::default() });
+    }
+
+    /// Removes every key of some slots.
+    pub(crate) fn clear(&mut self, slots: &SlotSet, time: u64) {
+        self.fill(slots, Slot { changed: time, removed: time, ..Slot::default() });
+    }
+
+    /// Makes each of `slots` a copy of an empty one. Whole rows share their copies.
+    fn fill(&mut self, slots: &SlotSet, empty: Slot) {
+        let (old, old_weight) = (self.rows.clone(), self.weight);
+        let empty_row = EcoVec::from_elem(empty.clone(), ROW_SLOTS);
+        for range in slots.ranges() {
+            for slot in range.clone() {
+                let (row, column) = Keyspace::address(slot);
+                self.weight -= old[row][column].weight;
+                self.recount_if_owned(slot, Tally::of(&old[row][column]), Tally::default());
+                let start = slot - column as u16;
+                if start < range.start || start + ROW_SLOTS as u16 > range.end {
+                    self.rows.make_mut()[row].make_mut()[column] = empty.clone();
+                } else if column == 0 {
+                    self.rows.make_mut()[row] = empty_row.clone();
+                }
+            }
+        }
+        self.changed = self.changed.max(empty.changed);
+        reaper::discard(old, old_weight - self.weight);
     }
 
     pub(crate) fn changed(&self) -> u64 {
@@ -255,38 +296,64 @@ impl Keyspace {
     }
 
     #[inline]
-    fn address(&self, slot: u16) -> (usize, usize) {
-        assert!(self.slots.contains(&slot), "slot {slot} is outside {:?}", self.slots);
-        let index = usize::from(slot - self.slots.start);
+    fn address(slot: u16) -> (usize, usize) {
+        let index = usize::from(slot);
         (index / ROW_SLOTS, index % ROW_SLOTS)
     }
 
     #[inline]
     pub(crate) fn slot(&self, slot: u16) -> &Slot {
-        let (row, column) = self.address(slot);
+        let (row, column) = Keyspace::address(slot);
         &self.rows[row][column]
     }
 
     /// The only way to change a slot, so that the totals stay true.
     #[inline]
     pub(crate) fn change_slot<R>(&mut self, number: u16, change: impl FnOnce(&mut Slot) -> R) -> R {
-        let (row, column) = self.address(number);
+        let (row, column) = Keyspace::address(number);
         let slot = &mut self.rows.make_mut()[row].make_mut()[column];
-        let first = slot.endings.first;
-        self.keys -= slot.entries.len();
-        self.expiring -= slot.endings.keys.len();
+        let before = Tally::of(slot);
         self.weight -= slot.weight;
         let result = change(slot);
-        self.keys += slot.entries.len();
-        self.expiring += slot.endings.keys.len();
         self.weight += slot.weight;
         self.changed = self.changed.max(slot.changed);
-        if slot.endings.first != first {
-            let name = number.to_be_bytes();
-            first.and_then(|end| self.endings.remove(end, &name));
-            slot.endings.first.and_then(|end| self.endings.insert(end, &name, name));
-        }
+        let after = Tally::of(slot);
+        self.recount_if_owned(number, before, after);
         result
+    }
+
+    #[inline]
+    fn recount_if_owned(&mut self, slot: u16, before: Tally, after: Tally) {
+        if before != after && self.owns(slot) {
+            self.recount(slot, before, after);
+        }
+    }
+
+    #[inline]
+    fn recount(&mut self, slot: u16, before: Tally, after: Tally) {
+        self.keys = self.keys + after.keys - before.keys;
+        self.expiring = self.expiring + after.expiring - before.expiring;
+        if before.first_ending != after.first_ending {
+            let name = slot.to_be_bytes();
+            before.first_ending.and_then(|end| self.endings.remove(end, &name));
+            after.first_ending.and_then(|end| self.endings.insert(end, &name, name));
+        }
+    }
+}
+
+/// What an owned slot adds to its keyspace's totals.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Tally {
+    keys: usize,
+    expiring: usize,
+    first_ending: Option<u64>,
+}
+
+impl Tally {
+    #[inline]
+    fn of(slot: &Slot) -> Tally {
+        let (keys, expiring) = (slot.entries.len(), slot.endings.keys.len());
+        Tally { keys, expiring, first_ending: slot.endings.first }
     }
 }
 
@@ -301,6 +368,6 @@ fn charge_reply(reply: &mut Reply, meter: &Meter) {
 
 impl std::fmt::Debug for Keyspace {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        write!(formatter, "Keyspace({:?}, {} keys, {} bytes)", self.slots, self.keys, self.weight)
+        write!(formatter, "Keyspace({:?}, {} keys, {} bytes)", self.owned, self.keys, self.weight)
     }
 }

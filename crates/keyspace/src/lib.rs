@@ -13,7 +13,7 @@
 //!   [`Keyspace`] takes constant time, and so does the next write, whatever the size of the value.
 //!
 //! From the top: `commands` has the table and one file for each type. Commands reach keys through
-//! `access`, which handles expiry, stamps, the `meter` and the `undo` log. A `keyspace` is a range
+//! `access`, which handles expiry, stamps, the `meter` and the `undo` log. A `keyspace` is a set
 //! of `slot`s, each a tree of `value`s, built from `collections`. `chunks` turns a slot into bytes
 //! and back.
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{env, thread};
 
 use anyhow::Result;
-use cluster::{Config, Lane, NodeId, ReadProof, ShardId, slots_of};
+use cluster::{Config, Lane, NodeId, ReadProof, ShardId};
 
 use crate::net::hello::Identity;
 use crate::net::tls::ClientTls;
@@ -99,7 +99,7 @@ pub fn clock(config: &Config, me: NodeId) -> ::clock::Config {
 }
 
 pub fn replica(config: &Config, shard: ShardId, lane: Lane) -> replica::Config {
-    let mut replica = replica::Config::new(lane.0, slots_of(shard, config.shard_count()));
+    let mut replica = replica::Config::new(lane.0, config.founding_slots(shard));
     replica.max_memory = config.limits.max_memory;
     replica.batch_interval = batch_interval(config);
     replica.reads_need_quorum = config.tuning.reads == ReadProof::Quorum;

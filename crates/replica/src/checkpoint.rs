@@ -5,10 +5,10 @@
 //! needs.
 
 use std::convert::Infallible;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cluster::ALL_SLOTS;
 use keyspace::{Keyspace, Lineage, Slot, SlotBuilder};
 use order::{Cut, Time};
 use store::{Checkpoints, Disk, Error, Log, Options, PartId, Position, Result};
@@ -46,7 +46,6 @@ pub struct Written {
 
 pub struct Checkpointer {
     checkpoints: Checkpoints,
-    slots: Range<u16>,
     /// The checkpoint on disk has every change up to this time.
     saved_time: Time,
     /// Identifies the keyspace that the checkpoint was taken from. Only the changed slots of that
@@ -54,13 +53,13 @@ pub struct Checkpointer {
     lineage: Lineage,
 }
 
-/// Opens the disk, which may be empty, of a replica that owns `slots`.
-pub fn open(disk: Arc<dyn Disk>, options: Options, slots: Range<u16>) -> Result<Recovered> {
+/// Opens a replica's disk, which may be empty.
+pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Recovered> {
     let store::Opened { log, checkpoints, head, records, torn_tail } = store::open(disk, options)?;
     let mut head = head.into_iter().flatten();
     let cut = head.next().map(Cut::decode).transpose().map_err(unintelligible)?;
     let saved_time = cut.as_ref().map_or(Time::ZERO, Cut::time);
-    let checkpointer = Checkpointer { checkpoints, slots, saved_time, lineage: Lineage::default() };
+    let checkpointer = Checkpointer { checkpoints, saved_time, lineage: Lineage::default() };
     Ok(Recovered { log, checkpointer, cut, records: head.chain(records).collect(), torn_tail })
 }
 
@@ -75,12 +74,12 @@ impl Checkpointer {
     }
 
     pub fn empty_keyspace(&self) -> Keyspace {
-        Keyspace::in_lineage(self.slots.clone(), self.lineage.clone())
+        Keyspace::in_lineage(self.lineage.clone())
     }
 
     pub fn saved_slots(&self) -> impl Iterator<Item = u16> {
         let slots = self.checkpoints.parts().filter_map(|part| u16::try_from(part).ok());
-        slots.filter(|slot| self.slots.contains(slot))
+        slots.filter(|&slot| usize::from(slot) < ALL_SLOTS)
     }
 
     pub fn load_slot(&self, keyspace: &Keyspace, slot: u16) -> Result<Slot> {
@@ -128,9 +127,7 @@ impl Checkpointer {
     fn write(&mut self, capture: Capture, mut pace: impl FnMut(Written)) -> Result<u64> {
         let Snapshot { cut, keyspace, tables } = capture.snapshot;
         let since = if keyspace.lineage() == self.lineage { self.saved_time } else { Time::ZERO };
-        let changed = self
-            .slots
-            .clone()
+        let changed = (0..ALL_SLOTS as u16)
             .filter(|&slot| since == Time::ZERO || keyspace.slot_changed(slot) > since);
         let (mut draft, wanted) =
             self.checkpoints.begin(changed.map(PartId::from).chain([TABLES_PART]))?;

@@ -26,10 +26,10 @@ mod timed_snapshots;
 pub mod transfer;
 mod unapplied;
 
-use std::ops::Range;
 use std::time::Duration;
 
 use clock::Proof;
+use cluster::SlotSet;
 use keyspace::Keyspace;
 use order::{Cut, Now, Order, Time};
 use wire::{Found, Malformed, Question, Request, Reservation, Response, Status, TimeBound};
@@ -63,7 +63,8 @@ const CLOCK_SURPRISE: Duration = Duration::from_millis(200);
 pub struct Config {
     /// This replica's lane.
     pub lane: usize,
-    pub slots: Range<u16>,
+    /// What the shard owns before its first envelope.
+    pub founding_slots: SlotSet,
     /// Bytes of state above which gateways refuse writes that add data.
     pub max_memory: usize,
     /// The bytes of replies that a gateway may leave uncollected. Beyond that its ops are void. A
@@ -90,10 +91,10 @@ pub enum Rule {
 }
 
 impl Config {
-    pub fn new(lane: usize, slots: Range<u16>) -> Config {
+    pub fn new(lane: usize, founding_slots: impl Into<SlotSet>) -> Config {
         Config {
             lane,
-            slots,
+            founding_slots: founding_slots.into(),
             max_memory: usize::MAX,
             max_outbox_bytes: 256 << 20,
             batch_interval: Duration::from_millis(1),
@@ -179,8 +180,8 @@ impl Replica {
     pub fn new(config: Config, mut order: Order, saved: Option<(Keyspace, Tables)>) -> Replica {
         order.check_ops_with(payload::check);
         let (keyspace, tables) =
-            saved.unwrap_or_else(|| (Keyspace::new(config.slots.clone()), Tables::default()));
-        let state = State::new(config.slots.clone(), keyspace, tables);
+            saved.unwrap_or_else(|| (Keyspace::new(SlotSet::default()), Tables::default()));
+        let state = State::new(config.founding_slots.clone(), keyspace, tables);
         #[cfg(feature = "mutations")]
         let state = state.without_session_restarts(config.without_session_restarts);
         Replica {
@@ -342,6 +343,11 @@ impl Replica {
 
     pub fn has_left(&self) -> bool {
         self.phase == Phase::Leaving && self.order.has_left()
+    }
+
+    /// The slots that the shard owns, as of the last applied envelope.
+    pub fn owned_slots(&self) -> &SlotSet {
+        self.state.keyspace.owned()
     }
 
     pub fn used_bytes(&self) -> usize {

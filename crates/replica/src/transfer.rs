@@ -7,10 +7,11 @@
 //! A slot counts once its digest matches. A [`Receiver`] that outlives a broken stream keeps those
 //! slots, so the next stream, from any peer, continues where that one stopped.
 
-use std::iter::{once, once_with};
+use std::iter::{StepBy, once, once_with};
 use std::ops::Range;
 
 use bytes::Bytes;
+use cluster::{ALL_SLOTS, SlotSet};
 use keyspace::{Keyspace, Slot, SlotBuilder};
 use order::{Cut, Time};
 use prost::{Message, Oneof};
@@ -19,8 +20,36 @@ use crate::checkpoint::TABLES_CHUNK_BYTES;
 use crate::{Snapshot, Tables};
 
 /// The most unchanged slots that one digest covers. Hashing more could take so long that the
-/// receiver would think the sender dead.
+/// receiver would think the sender dead. Other shards' empty slots do not count.
 const RUN_SLOTS: usize = 64;
+
+/// The slots that a stream covers: every `step`th from `first` on. Whichever slots a shard owns, the
+/// stripes of one step share them evenly.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Stripe {
+    #[prost(uint32, tag = "1")]
+    pub first: u32,
+    #[prost(uint32, tag = "2")]
+    pub step: u32,
+}
+
+impl Stripe {
+    pub const WHOLE: Stripe = Stripe { first: 0, step: 1 };
+
+    pub fn slots(self) -> Slots {
+        (self.first.min(ALL_SLOTS as u32) as u16..ALL_SLOTS as u16)
+            .step_by(self.step.max(1) as usize)
+    }
+}
+
+pub type Slots = StepBy<Range<u16>>;
+
+/// Slots that one digest covers. A changed slot is a run of its own, with the time after which its
+/// changes must be sent. A run of unchanged slots has no time.
+struct Run {
+    slots: Vec<u16>,
+    since: Option<Time>,
+}
 
 /// A stream is `Begin`, then `Chunk* Digest` until all slots are covered, then `Tables* End`.
 #[derive(Clone, PartialEq, Oneof)]
@@ -60,51 +89,48 @@ pub enum Error {
 }
 
 /// A digest of the contents of `slots`. It reads all their data.
-pub fn digest(keyspace: &Keyspace, slots: Range<u16>) -> u64 {
+pub fn digest(keyspace: &Keyspace, slots: impl Iterator<Item = u16>) -> u64 {
     slots.fold(0, |all: u64, slot| all.rotate_left(7).wrapping_add(keyspace.slot_digest(slot)))
 }
 
 /// The stream for a receiver whose [`Receiver::since`] is `since`. An empty `since` asks for all.
 pub fn pieces<'a>(snapshot: &'a Snapshot, since: &[Time]) -> impl Iterator<Item = Piece> + use<'a> {
     let Snapshot { cut, keyspace, tables } = snapshot;
-    let runs = plan(snapshot, since).into_iter();
+    let runs = plan(snapshot, Stripe::WHOLE, since).into_iter();
     once(Piece::Begin(cut.encode()))
-        .chain(runs.flat_map(|(slots, since)| slot_pieces(keyspace, slots, since)))
+        .chain(runs.flat_map(|run| slot_pieces(keyspace, run)))
         .chain(once(tables).flat_map(last_pieces))
 }
 
 /// Emits the same stream as [`pieces`], but drops each slot from the snapshot once it is sent. Data
 /// that the replica then overwrites is not in memory twice, which leaves more room for the
-/// envelopes that the receiver will need.
+/// envelopes that the receiver will need. Only the whole has the tables.
 pub fn send<E>(
     mut snapshot: Snapshot,
+    stripe: Stripe,
     since: &[Time],
     mut emit: impl FnMut(Piece) -> Result<(), E>,
 ) -> Result<(), E> {
     emit(Piece::Begin(snapshot.cut.encode()))?;
-    for (slots, since) in plan(&snapshot, since) {
-        slot_pieces(&snapshot.keyspace, slots.clone(), since).try_for_each(&mut emit)?;
-        slots.for_each(|slot| snapshot.keyspace.set_slot(slot, Slot::default()));
+    for run in plan(&snapshot, stripe, since) {
+        let has_keys = |slot: &u16| snapshot.keyspace.slot_bytes(*slot) > 0;
+        let filled = Vec::from_iter(run.slots.iter().copied().filter(has_keys));
+        slot_pieces(&snapshot.keyspace, run).try_for_each(&mut emit)?;
+        filled.into_iter().for_each(|slot| snapshot.keyspace.set_slot(slot, Slot::default()));
+    }
+    if stripe != Stripe::WHOLE {
+        snapshot.tables = Tables::default();
     }
     last_pieces(&snapshot.tables).into_iter().try_for_each(emit)
 }
 
-/// Some of a snapshot's slots, without its tables, for [`Receiver::add_stripe`].
-pub fn stripe(snapshot: Snapshot, slots: Range<u16>) -> Snapshot {
-    let mut keyspace = Keyspace::new(slots.clone());
-    slots.for_each(|slot| keyspace.set_slot(slot, snapshot.keyspace.clone_slot(slot)));
-    Snapshot { cut: snapshot.cut, keyspace, tables: Tables::default() }
-}
-
-fn slot_pieces(
-    keyspace: &Keyspace,
-    slots: Range<u16>,
-    since: Option<Time>,
-) -> impl Iterator<Item = Piece> {
-    let first = slots.start;
+fn slot_pieces(keyspace: &Keyspace, Run { slots, since }: Run) -> impl Iterator<Item = Piece> {
+    let first = slots[0];
     let chunks = since.into_iter().flat_map(move |since| keyspace.slot_chunks(first, since));
-    let covered =
-        move || SlotsDigest { slots: slots.len() as u32, digest: digest(keyspace, slots) };
+    let covered = move || SlotsDigest {
+        slots: slots.len() as u32,
+        digest: digest(keyspace, slots.into_iter()),
+    };
     chunks.map(|chunk| Piece::Chunk(chunk.into())).chain(once_with(covered).map(Piece::Digest))
 }
 
@@ -114,20 +140,23 @@ fn last_pieces(tables: &Tables) -> Vec<Piece> {
     chunks.chain([Piece::End(())]).collect()
 }
 
-/// Divides the slots into ranges. A changed slot is a range of its own, with the time after which
-/// its changes must be sent. A range of unchanged slots has no time.
-fn plan(snapshot: &Snapshot, since: &[Time]) -> Vec<(Range<u16>, Option<Time>)> {
-    let mut plan: Vec<(Range<u16>, Option<Time>)> = Vec::new();
-    for (index, slot) in snapshot.keyspace.slots().enumerate() {
-        let since = match since.get(index).copied().unwrap_or(Time::ZERO) {
+fn plan(snapshot: &Snapshot, stripe: Stripe, since: &[Time]) -> Vec<Run> {
+    let Snapshot { cut, keyspace, .. } = snapshot;
+    let (mut plan, mut counted) = (Vec::<Run>::new(), 0);
+    for slot in stripe.slots() {
+        let since = match since.get(usize::from(slot)).copied().unwrap_or(Time::ZERO) {
             // The receiver has this slot from a peer that was further along, and must go back.
-            since if since > Time::ZERO && since >= snapshot.cut.time() => Some(Time::ZERO),
-            since => (snapshot.keyspace.slot_changed(slot) > since).then_some(since),
+            since if since > Time::ZERO && since >= cut.time() => Some(Time::ZERO),
+            since => (keyspace.slot_changed(slot) > since).then_some(since),
         };
         match (plan.last_mut(), since) {
-            (Some((run, None)), None) if run.len() < RUN_SLOTS => run.end += 1,
-            _ => plan.push((slot..slot + 1, since)),
+            (Some(Run { slots, since: None }), None) if counted < RUN_SLOTS => slots.push(slot),
+            _ => {
+                plan.push(Run { slots: vec![slot], since });
+                counted = 0;
+            }
         }
+        counted += usize::from(keyspace.owns(slot) || keyspace.slot_bytes(slot) > 0);
     }
     plan
 }
@@ -135,31 +164,34 @@ fn plan(snapshot: &Snapshot, since: &[Time]) -> Vec<(Range<u16>, Option<Time>)> 
 /// Builds a peer's snapshot on top of an older state. The replica's own state is never touched.
 pub struct Receiver {
     keyspace: Keyspace,
+    stripe: Stripe,
     since: Vec<Time>,
     stream: Option<Stream>,
 }
 
 struct Stream {
     cut: Cut,
-    uncovered: Range<u16>,
+    uncovered: Slots,
     builder: Option<SlotBuilder>,
     tables: Vec<u8>,
 }
 
 impl Receiver {
     /// A receiver that has nothing.
-    pub fn empty(slots: Range<u16>) -> Receiver {
-        Receiver {
-            since: vec![Time::ZERO; slots.len()],
-            keyspace: Keyspace::new(slots),
-            stream: None,
-        }
+    pub fn empty() -> Receiver {
+        Receiver::of_stripe(Stripe::WHOLE)
+    }
+
+    /// A receiver of some slots, for [`Receiver::add_stripe`].
+    pub fn of_stripe(stripe: Stripe) -> Receiver {
+        let keyspace = Keyspace::new(SlotSet::all());
+        Receiver { since: vec![Time::ZERO; ALL_SLOTS], keyspace, stripe, stream: None }
     }
 
     /// A receiver that has the replica's own state.
     pub fn on_top_of(base: Snapshot) -> Receiver {
-        let since = vec![base.cut.time(); base.keyspace.slots().len()];
-        Receiver { since, keyspace: base.keyspace, stream: None }
+        let since = vec![base.cut.time(); ALL_SLOTS];
+        Receiver { since, keyspace: base.keyspace, stripe: Stripe::WHOLE, stream: None }
     }
 
     /// For each slot, the time up to which this has all changes.
@@ -168,10 +200,10 @@ impl Receiver {
     }
 
     /// Takes slots that came in a stream of their own. A later stream brings only their changes.
-    pub fn add_stripe(&mut self, stripe: Snapshot) {
-        for slot in stripe.keyspace.slots() {
-            self.keyspace.set_slot(slot, stripe.keyspace.clone_slot(slot));
-            self.since[usize::from(slot - self.keyspace.slots().start)] = stripe.cut.time();
+    pub fn add_stripe(&mut self, stripe: Stripe, received: Snapshot) {
+        for slot in stripe.slots() {
+            self.keyspace.set_slot(slot, received.keyspace.clone_slot(slot));
+            self.since[usize::from(slot)] = received.cut.time();
         }
     }
 
@@ -180,12 +212,12 @@ impl Receiver {
     pub fn add(&mut self, piece: Piece) -> Result<Option<Snapshot>, Error> {
         let stream = match (piece, self.stream.take()) {
             (Piece::Begin(cut), _) => {
-                let (cut, uncovered) =
-                    (Cut::decode(cut).map_err(malformed)?, self.keyspace.slots());
+                let (cut, uncovered) = (Cut::decode(cut).map_err(malformed)?, self.stripe.slots());
                 Stream { cut, uncovered, builder: None, tables: Vec::new() }
             }
-            (Piece::Chunk(chunk), Some(mut stream)) if !stream.uncovered.is_empty() => {
-                let begin = || SlotBuilder::new(&self.keyspace, stream.uncovered.start);
+            (Piece::Chunk(chunk), Some(mut stream)) => {
+                let slot = stream.uncovered.clone().next().ok_or(Error::OutOfPlace)?;
+                let begin = || SlotBuilder::new(&self.keyspace, slot);
                 stream.builder.get_or_insert_with(begin).add(&chunk).map_err(malformed)?;
                 stream
             }
@@ -194,7 +226,7 @@ impl Receiver {
                 stream.tables.extend_from_slice(&chunk);
                 stream
             }
-            (Piece::End(()), Some(stream)) if stream.uncovered.is_empty() => {
+            (Piece::End(()), Some(stream)) if stream.uncovered.len() == 0 => {
                 let tables = Tables::decode(stream.tables.into()).map_err(malformed)?;
                 return Ok(Some(Snapshot {
                     cut: stream.cut,
@@ -209,19 +241,19 @@ impl Receiver {
     }
 
     fn cover(&mut self, mut stream: Stream, covered: SlotsDigest) -> Result<Stream, Error> {
-        let (first, count) = (stream.uncovered.start, covered.slots as usize);
+        let count = covered.slots as usize;
         if !(1..=stream.uncovered.len()).contains(&count) {
             return Err(Error::OutOfPlace);
         }
+        let slots = Vec::from_iter(stream.uncovered.by_ref().take(count));
+        let first = slots[0];
         if let Some(builder) = stream.builder.take() {
             self.keyspace.set_slot(first, builder.finish().map_err(malformed)?);
         }
-        stream.uncovered.start += count as u16;
-        if digest(&self.keyspace, first..stream.uncovered.start) != covered.digest {
+        if digest(&self.keyspace, slots.iter().copied()) != covered.digest {
             return Err(Error::Mismatch(first));
         }
-        let index = usize::from(first - self.keyspace.slots().start);
-        self.since[index..][..count].fill(stream.cut.time());
+        slots.into_iter().for_each(|slot| self.since[usize::from(slot)] = stream.cut.time());
         Ok(stream)
     }
 }

@@ -66,7 +66,7 @@ fn digest(keyspace: &Keyspace) -> u64 {
 }
 
 fn open(disk: &SimulatedDisk) -> Recovered {
-    checkpoint::open(Arc::new(disk.clone()), Options::new(20_000, 1), SLOTS).unwrap()
+    checkpoint::open(Arc::new(disk.clone()), Options::new(20_000, 1)).unwrap()
 }
 
 #[test]
@@ -181,7 +181,7 @@ fn a_mangled_stream_never_yields_another_state() {
             _ if other % 2 == 0 => pieces.swap(at, other),
             _ => drop(pieces.remove(at)),
         }
-        let mut receiver = Receiver::empty(SLOTS);
+        let mut receiver = Receiver::empty();
         if let Ok(Some(built)) = pieces.into_iter().try_fold(None, |_, piece| receiver.add(piece)) {
             assert_eq!(digest(&built.keyspace), digest(&snapshot.keyspace));
         }

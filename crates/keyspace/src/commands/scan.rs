@@ -20,8 +20,8 @@ use resp::Reply;
 /// `COUNT` is only a hint, and a page ends once its reply is this large.
 const PAGE_BYTES: usize = 2 << 20;
 
-/// The slot at which a `SCAN` resumes. A shard that runs out of keys returns the cursor of the
-/// next shard's first slot, or 0 if it is the last.
+/// The slot at which a `SCAN` resumes. A page ends at the first slot that its shard does not own,
+/// and returns the cursor of that slot, or 0 after the last.
 pub fn cursor_slot(args: &[Bytes]) -> Result<u16, Reply> {
     let cursor = parse_cursor(args.get(1).ok_or_else(|| errors::arity("scan"))?)?;
     Ok(((cursor >> 32) % SLOTS as u64) as u16)
@@ -95,13 +95,12 @@ pub fn scan(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let (slot, position) = (cursor_slot(args)?, parse_cursor(&args[1])? << 32);
     let Options { count, pattern, type_name } = Options::parse(&args[2..], true)?;
     let (keyspace, _) = db.everything();
-    if !keyspace.slots().contains(&slot) {
-        return Err(OTHER_SHARD);
-    }
-    let entries = db.entries_from(slot, keyspace.slot(slot).entries.rank(position));
+    let owned = keyspace.owned().range_from(slot).filter(|range| range.start == slot);
+    let end = owned.ok_or(OTHER_SHARD)?.end.min(SLOTS as u16);
+    let entries = db.entries_from(slot..end, keyspace.slot(slot).entries.rank(position));
     let entries =
         entries.map(|(slot, position, entry)| (u64::from(slot) << 32 | position >> 32, entry));
-    let next_shard = (u64::from(keyspace.slots().end) % SLOTS as u64) << 32;
+    let next_shard = (u64::from(end) % SLOTS as u64) << 32;
     Ok(page(entries, count, next_shard, db.meter, |entry, found| {
         if type_name.is_none_or(|name| is(name, entry.kind().name())) {
             found.extend(matching_key(db, entry, pattern));
@@ -132,18 +131,19 @@ pub fn hscan(db: &mut Reader, args: &[Bytes]) -> Outcome {
 pub fn keys(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let (keyspace, _) = db.everything();
     db.meter.expect(Excess::Work, keyspace.key_count() * cost::NEXT_ENTRY);
-    let entries = db.entries_from(keyspace.slots().start, 0);
+    let entries = db.entries_from(keyspace.owned().iter(), 0);
     let found = entries.filter_map(|(_, _, entry)| matching_key(db, entry, &args[1]));
     Ok(Reply::Array(found.collect()))
 }
 
 pub fn randomkey(db: &mut Reader, _: &[Bytes]) -> Outcome {
     let (keyspace, 1..) = db.everything() else { return Ok(Reply::Nil) };
-    let (mut slot, mut rank) = (keyspace.slots().start, db.draw(keyspace.key_count()));
-    while let Some(rest) = rank.checked_sub(keyspace.slot(slot).entries.len()) {
-        (slot, rank) = (slot + 1, rest);
+    let (mut slots, mut rank) = (keyspace.owned().iter().peekable(), db.draw(keyspace.key_count()));
+    let size = |slot: u16| keyspace.slot(slot).entries.len();
+    while let Some(passed) = slots.next_if(|&slot| size(slot) <= rank) {
+        rank -= size(passed);
     }
-    let wrapped = db.entries_from(keyspace.slots().start, 0);
-    let mut entries = db.entries_from(slot, rank).chain(wrapped);
+    let wrapped = db.entries_from(keyspace.owned().iter(), 0);
+    let mut entries = db.entries_from(slots, rank).chain(wrapped);
     Ok(entries.find_map(|(_, _, entry)| matching_key(db, entry, b"*")).unwrap_or(Reply::Nil))
 }

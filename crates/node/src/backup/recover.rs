@@ -25,7 +25,7 @@ pub struct Recovery {
 pub fn recover(config: &Config, name: &str, shard: ShardId, to: &Path) -> Result<Recovery> {
     let folder = DataFolder::open(config, name)?;
     let lane = folder.lane(shard)?;
-    let (hosts, slots) = (config.hosts(shard), folder.slots(shard));
+    let (hosts, slots) = (config.hosts(shard), config.founding_slots(shard));
     let wall = Time::ZERO + SystemTime::UNIX_EPOCH.elapsed()?;
     let now = || Now { mono: Duration::ZERO, cluster_time: wall };
     let restarted =

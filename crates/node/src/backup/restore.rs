@@ -76,7 +76,7 @@ fn read(folder: &DataFolder, shard: ShardId, path: &Path) -> Result<Backup> {
         header.shard,
         header.shards
     );
-    let mut receiver = Receiver::empty(folder.slots(shard));
+    let mut receiver = Receiver::empty();
     loop {
         if let Some(snapshot) = receiver.add(message::read_piece(&mut input)?)? {
             return Ok(Backup { shard: shard.0, time: header.time, snapshot });

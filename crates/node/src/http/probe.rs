@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use cluster::{Config, Lane, ShardId, slots_of};
+use cluster::{Config, Lane, ShardId};
 use gateway::{Gateway, Histogram};
 use host::{GatewaySide, ReplicaSide};
 use monitor::info::Sections;
@@ -167,7 +167,7 @@ impl Parts<'_> {
 
     fn data(&self, hosted: &Hosted) -> report::Data {
         let stats = hosted.replica.stats();
-        let slots = slots_of(hosted.shard, self.config.shard_count()).len();
+        let slots = hosted.replica.owned_slots().len();
         let cut = hosted.replica.order().cut().encode().len();
         report::Data {
             keys: stats.keys as u64,

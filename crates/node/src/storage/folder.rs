@@ -3,7 +3,6 @@
 
 use std::fmt;
 use std::hash::{BuildHasher, RandomState};
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -62,10 +61,6 @@ impl DataFolder {
         Ok(self.config.lane_of(shard, self.node).expect("the node hosts it"))
     }
 
-    pub(crate) fn slots(&self, shard: ShardId) -> Range<u16> {
-        cluster::slots_of(shard, self.config.shard_count())
-    }
-
     /// Recovers the files of `shard` that lie on `disk`.
     pub(crate) fn read(
         &self,
@@ -74,7 +69,7 @@ impl DataFolder {
     ) -> store::Result<Recovered> {
         let salt = RandomState::new().hash_one(shard);
         let options = Options::new(self.config.storage.log_size as u64, salt);
-        checkpoint::open(Arc::new(disk), options, self.slots(shard))
+        checkpoint::open(Arc::new(disk), options)
     }
 }
 

@@ -18,7 +18,6 @@ pub(crate) mod restart;
 mod schedule;
 
 use std::io::{self, Read, Write};
-use std::ops::Range;
 use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
@@ -58,7 +57,6 @@ pub struct Hooks {
 pub(crate) struct Host {
     pub shard: ShardId,
     pub lane: Lane,
-    pub slots: Range<u16>,
     /// The node of each lane.
     pub names: Arc<[String]>,
     pub settings: cluster::Storage,
@@ -96,7 +94,6 @@ impl Storage {
         let host = Host {
             shard,
             lane: Lane(lane),
-            slots: folder.slots(shard),
             names: cluster
                 .hosts(shard)
                 .iter()

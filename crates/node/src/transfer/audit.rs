@@ -62,7 +62,7 @@ pub(crate) fn spawn_auditor(host: Host, recent: RecentDigests) -> io::Result<()>
 fn await_round(host: &Host) -> anyhow::Result<Option<(Time, Snapshot)>> {
     let interval = interval(host);
     // Shards take their turns at different moments, in case they share a machine.
-    let phase = interval / cluster::SLOTS as u64 * u64::from(host.slots.start);
+    let phase = interval / 16 * (host.shard.0 as u64 * 7 % 16);
     let (time, awaited) = host.remote.call(move |turn| {
         let clock = turn.replica.order().clock(turn.now).nanos();
         let time = (clock / interval + 1) * interval + phase;
@@ -82,11 +82,15 @@ fn digest(host: &Host, time: Time, snapshot: Snapshot) -> Digests {
     let shares = (work / BYTES_PER_ROUND + 1).next_power_of_two();
     let round = (time.nanos() / interval(host)) as usize;
     let digest_run = |(run, first): (usize, u16)| {
-        let slots = first..host.slots.end.min(first + SLOTS_PER_DIGEST as u16);
+        let slots = first..first + SLOTS_PER_DIGEST as u16;
         let is_due = run % shares == round % shares;
         if is_due { replica::transfer::digest(&snapshot.keyspace, slots) } else { 0 }
     };
-    let slots = host.slots.clone().step_by(SLOTS_PER_DIGEST).enumerate().map(digest_run).collect();
+    let slots = (0..cluster::ALL_SLOTS as u16)
+        .step_by(SLOTS_PER_DIGEST)
+        .enumerate()
+        .map(digest_run)
+        .collect();
     Digests { time, slots, tables: crc32fast::hash(&snapshot.tables.encode()) }
 }
 
@@ -110,7 +114,7 @@ fn compare(host: &Host, peer: Lane, ours: &[Digests]) -> anyhow::Result<()> {
         error!(
             peer = host.names[peer],
             time = %ours.time,
-            near_slot = run.map(|run| usize::from(host.slots.start) + run * SLOTS_PER_DIGEST),
+            near_slot = run.map(|run| run * SLOTS_PER_DIGEST),
             tables_differ = ours.tables != theirs.tables,
             "REPLICAS DIFFER: this replica and its peer hold different data at the same position. \
              Stop the one that differs from all the others, and start it with an empty folder"

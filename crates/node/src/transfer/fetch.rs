@@ -4,7 +4,7 @@ use std::io::BufReader;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use cluster::Lane;
+use cluster::{ALL_SLOTS, Lane};
 use monitor::report::Transfer;
 use replica::Snapshot;
 use replica::transfer::{Piece, Receiver};
@@ -70,20 +70,20 @@ impl Fetcher {
 
     /// Gives an empty replica most of a large state, in [`stripes`]. Returns the bytes that came.
     fn fill_if_empty(&mut self, lane: Lane) -> anyhow::Result<u64> {
-        let Host { slots, remote, .. } = &self.host;
+        let Host { remote, .. } = &self.host;
         let own = remote.call(|turn| turn.replica.snapshot())?;
         let is_empty = self.partial.is_none() && own.keyspace.key_count() == 0;
         if !(is_empty && stripes::are_worthwhile(&self.host, lane)?) {
             return Ok(0);
         }
         let receiver = self.partial.insert(Receiver::on_top_of(own));
-        let (from, slots_total) = ("all peers".to_owned(), slots.len() as u32);
+        let (from, slots_total) = ("all peers".to_owned(), ALL_SLOTS as u32);
         let mut progress = Transfer { from, slots_total, ..Transfer::default() };
         let mut reporter = Reporter::new();
-        stripes::fetch(&self.host, |stripe, bytes| {
-            progress.slots_done += stripe.keyspace.slots().len() as u32;
+        stripes::fetch(&self.host, |stripe, received, bytes| {
+            progress.slots_done += stripe.slots().len() as u32;
             progress.bytes += bytes;
-            receiver.add_stripe(stripe);
+            receiver.add_stripe(stripe, received);
             reporter.report(remote, &progress);
         });
         info!(bytes = progress.bytes, "copied stripes from all peers: copying what has changed");
@@ -91,7 +91,7 @@ impl Fetcher {
     }
 
     fn receive(&mut self, lane: Lane, is_repeat: bool) -> anyhow::Result<Fetched> {
-        let Host { shard, slots, remote, dial, names, .. } = &self.host;
+        let Host { shard, remote, dial, names, .. } = &self.host;
         let own = remote.call(|turn| turn.replica.snapshot())?;
         let cut = Some(own.cut.clone());
         let receiver = self.partial.get_or_insert_with(|| Receiver::on_top_of(own));
@@ -101,7 +101,7 @@ impl Fetcher {
         let mut input = BufReader::with_capacity(64 << 10, link);
         let mut progress = Transfer {
             from: names[lane].clone(),
-            slots_total: slots.len() as u32,
+            slots_total: ALL_SLOTS as u32,
             ..Transfer::default()
         };
         let mut reporter = Reporter::new();
@@ -117,7 +117,7 @@ impl Fetcher {
                 Err(problem) => {
                     error!(from = progress.from, "{problem}; will copy everything afresh");
                     remote.post(|turn| turn.storage.status.digest_mismatches += 1);
-                    *receiver = Receiver::empty(slots.clone());
+                    *receiver = Receiver::empty();
                     return Err(problem.into());
                 }
             }

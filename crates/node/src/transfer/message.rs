@@ -8,7 +8,7 @@ use anyhow::{Context, bail, ensure};
 use bytes::{Buf, Bytes};
 use order::{Cut, Time};
 use prost::{Message, Oneof};
-use replica::transfer::Piece;
+use replica::transfer::{Piece, Stripe};
 
 /// The largest frame. It exceeds Redis's largest value, since a chunk holds at least one whole
 /// value.
@@ -37,15 +37,6 @@ pub enum Ask {
     /// Some slots of the present state, as pieces. The same link may then ask for another stripe.
     #[prost(message, tag = "6")]
     Stripe(Stripe),
-}
-
-/// A range of slots.
-#[derive(Clone, Copy, PartialEq, Message)]
-pub struct Stripe {
-    #[prost(uint32, tag = "1")]
-    pub start: u32,
-    #[prost(uint32, tag = "2")]
-    pub end: u32,
 }
 
 #[derive(Clone, PartialEq, Message)]

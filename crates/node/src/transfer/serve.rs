@@ -9,10 +9,11 @@ use std::time::{Duration, Instant};
 use anyhow::{bail, ensure};
 use order::Time;
 use replica::Snapshot;
+use replica::transfer::Stripe;
 use tracing::{info, warn};
 
 use super::audit::RecentDigests;
-use super::message::{self, Answer, Ask, Changes, Request, Stripe};
+use super::message::{self, Answer, Ask, Changes, Request};
 use super::outlet::{Paced, is_timeout, with_heartbeats};
 use crate::storage::{Host, Pacer, Stream};
 
@@ -94,13 +95,8 @@ impl Acceptor {
     /// Sends each stripe from a fresh snapshot, until the peer asks for no more.
     fn send_stripes(&self, link: &mut Link, mut stripe: Stripe) -> anyhow::Result<()> {
         loop {
-            let slots = u16::try_from(stripe.start)?..u16::try_from(stripe.end)?;
-            let own = &self.host.slots;
-            let is_own =
-                own.start <= slots.start && slots.start < slots.end && slots.end <= own.end;
-            ensure!(is_own, "slots {slots:?} are not this shard's");
             let snapshot = self.host.remote.call(|turn| turn.replica.snapshot())?;
-            self.send_pieces(link, replica::transfer::stripe(snapshot, slots), &[], drop)?;
+            self.send_pieces(link, snapshot, stripe, &[], drop)?;
             match message::read::<Request>(link) {
                 Ok(Request { ask: Some(Ask::Stripe(next)) }) => stripe = next,
                 _ => return Ok(()),
@@ -160,7 +156,7 @@ impl Acceptor {
         note_sent: impl Fn(usize),
     ) -> anyhow::Result<()> {
         let began = Instant::now();
-        let bytes = self.send_pieces(link, state, since, note_sent)?;
+        let bytes = self.send_pieces(link, state, Stripe::WHOLE, since, note_sent)?;
         info!(bytes, took = ?began.elapsed(), "sent this replica's state");
         Ok(())
     }
@@ -170,13 +166,14 @@ impl Acceptor {
         &self,
         link: &mut Link,
         state: Snapshot,
+        stripe: Stripe,
         since: &[Time],
         note_sent: impl Fn(usize),
     ) -> anyhow::Result<usize> {
         let (mut bytes, mut unnoted) = (0, 0);
         let link = Paced::new(link, self.pacer.clone(), state.keyspace.used_bytes());
         with_heartbeats(link, |send| {
-            replica::transfer::send(state, since, |piece| {
+            replica::transfer::send(state, stripe, since, |piece| {
                 let written = send(&Answer { piece: Some(piece), ..Answer::default() })?;
                 bytes += written;
                 unnoted += written;

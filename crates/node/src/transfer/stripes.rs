@@ -7,24 +7,23 @@
 //! A stripe that fails is left to that transfer.
 
 use std::io::BufReader;
-use std::ops::Range;
 use std::sync::{Mutex, mpsc};
 use std::thread;
 
 use anyhow::Result;
 use cluster::Lane;
 use replica::Snapshot;
-use replica::transfer::Receiver;
+use replica::transfer::{Receiver, Stripe};
 use tracing::info;
 
-use super::message::{self, Ask, Stripe};
+use super::message::{self, Ask};
 use crate::storage::Host;
 
 /// One connection brings a smaller state in a second or two.
 const LEAST_BYTES: u64 = 64 << 20;
 const LINKS_TO_EACH_PEER: usize = 2;
 /// Enough that a slow link holds up little at the end, and few enough that asking costs little.
-const STRIPES: usize = 64;
+const STRIPES: u32 = 64;
 
 /// Whether the peer's state is large enough to gain from stripes.
 pub(super) fn are_worthwhile(host: &Host, lane: Lane) -> Result<bool> {
@@ -34,10 +33,8 @@ pub(super) fn are_worthwhile(host: &Host, lane: Lane) -> Result<bool> {
 }
 
 /// Calls `take` with each stripe that arrives whole, and with the bytes that it took.
-pub(super) fn fetch(host: &Host, mut take: impl FnMut(Snapshot, u64)) {
-    let (slots, width) = (host.slots.clone(), host.slots.len().div_ceil(STRIPES));
-    let stripes = slots.clone().step_by(width).map(|it| it..slots.end.min(it + width as u16));
-    let stripes = Mutex::new(stripes);
+pub(super) fn fetch(host: &Host, mut take: impl FnMut(Stripe, Snapshot, u64)) {
+    let stripes = Mutex::new((0..STRIPES).map(|first| Stripe { first, step: STRIPES }));
     let next = || stripes.lock().expect("no panic under the lock").next();
     let (sender, arrivals) = mpsc::channel();
     thread::scope(|scope| {
@@ -53,29 +50,28 @@ pub(super) fn fetch(host: &Host, mut take: impl FnMut(Snapshot, u64)) {
             });
         }
         drop(sender);
-        arrivals.into_iter().for_each(|(stripe, bytes)| take(stripe, bytes));
+        arrivals.into_iter().for_each(|(stripe, received, bytes)| take(stripe, received, bytes));
     });
 }
 
 fn fetch_from(
     host: &Host,
     lane: Lane,
-    next: impl Fn() -> Option<Range<u16>>,
-    arrivals: &mpsc::Sender<(Snapshot, u64)>,
+    next: impl Fn() -> Option<Stripe>,
+    arrivals: &mpsc::Sender<(Stripe, Snapshot, u64)>,
 ) -> Result<()> {
     let mut link = BufReader::with_capacity(64 << 10, (host.dial)(host.shard, lane)?);
-    while let Some(slots) = next() {
-        let stripe = Stripe { start: slots.start.into(), end: slots.end.into() };
+    while let Some(stripe) = next() {
         message::ask(link.get_mut(), Ask::Stripe(stripe))?;
-        let (mut receiver, mut bytes) = (Receiver::empty(slots), 0);
-        let stripe = loop {
+        let (mut receiver, mut bytes) = (Receiver::of_stripe(stripe), 0);
+        let received = loop {
             let piece = message::read_piece(&mut link)?;
             bytes += piece.encoded_len() as u64;
-            if let Some(stripe) = receiver.add(piece)? {
-                break stripe;
+            if let Some(received) = receiver.add(piece)? {
+                break received;
             }
         };
-        arrivals.send((stripe, bytes)).expect("the receiver outlives this thread");
+        arrivals.send((stripe, received, bytes)).expect("the receiver outlives this thread");
     }
     Ok(())
 }

@@ -222,6 +222,6 @@ impl State {
     }
 
     pub(super) fn owns(&self, database: Database, key: &[u8]) -> bool {
-        self.slots.contains(&database.slot_of(key))
+        self.keyspace.owns(database.slot_of(key))
     }
 }

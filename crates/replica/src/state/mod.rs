@@ -22,11 +22,11 @@ mod transaction;
 mod waiters;
 
 use std::collections::btree_map::Entry;
-use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::Database;
+use cluster::SlotSet;
 use keyspace::{Effects, Keyspace};
 use order::Time;
 use prost::Message;
@@ -59,7 +59,6 @@ fn qualified(database: Database, key: &[u8]) -> Bytes {
 }
 
 pub struct State {
-    slots: Range<u16>,
     pub keyspace: Keyspace,
     pub tables: Tables,
     /// Scratch space, empty between ops.
@@ -79,9 +78,13 @@ pub struct State {
 }
 
 impl State {
-    pub fn new(slots: Range<u16>, keyspace: Keyspace, tables: Tables) -> State {
+    /// `founding` is what the shard owns if no envelope has been applied yet.
+    pub fn new(founding: impl Into<SlotSet>, mut keyspace: Keyspace, mut tables: Tables) -> State {
+        if tables.stamp == Time::ZERO {
+            tables.owned = founding.into();
+        }
+        keyspace.set_owned(tables.owned.clone(), tables.owned_since);
         State {
-            slots,
             keyspace,
             tables,
             effects: Effects::default(),
@@ -100,8 +103,9 @@ impl State {
         State { restarts_sessions: !is_without, ..self }
     }
 
-    pub fn replace(&mut self, keyspace: Keyspace, tables: Tables) -> (Keyspace, Tables) {
+    pub fn replace(&mut self, mut keyspace: Keyspace, tables: Tables) -> (Keyspace, Tables) {
         use std::mem::replace;
+        keyspace.set_owned(tables.owned.clone(), tables.owned_since);
         (replace(&mut self.keyspace, keyspace), replace(&mut self.tables, tables))
     }
 

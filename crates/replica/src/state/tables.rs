@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cluster::SlotSet;
 use order::Time;
 use prost::Message;
 use wire::{Malformed, Op, Outcomes, Settlement};
@@ -27,6 +28,9 @@ pub struct Tables {
     pub(super) wake_backlog: VecDeque<Bytes>,
     pub(super) ledger: Ledger,
     pub(super) once: OnceTable,
+    /// The shard's slots, and when it last gained or lost any. The keyspace is told of each change.
+    pub(super) owned: SlotSet,
+    pub(super) owned_since: Time,
 }
 
 #[derive(Message)]
@@ -49,6 +53,10 @@ struct SavedTables {
     once: SavedOnceTable,
     #[prost(bytes = "bytes", repeated, tag = "9")]
     wake_backlog: Vec<Bytes>,
+    #[prost(message, required, tag = "10")]
+    owned: SlotSet,
+    #[prost(message, required, tag = "11")]
+    owned_since: Time,
 }
 
 #[derive(Message)]
@@ -94,6 +102,8 @@ impl Tables {
             last_ledger_id: self.ledger.last_id,
             once: self.once.save(),
             wake_backlog: self.wake_backlog.clone().into(),
+            owned: self.owned.clone(),
+            owned_since: self.owned_since,
         };
         saved.encode_to_vec()
     }
@@ -128,6 +138,10 @@ impl Tables {
         tables.ledger.last_id = saved.last_ledger_id;
         tables.once = OnceTable::load(saved.once)?;
         tables.wake_backlog = saved.wake_backlog.into();
+        if !saved.owned.is_sound() {
+            return Err(Malformed::Content("a damaged set of slots"));
+        }
+        (tables.owned, tables.owned_since) = (saved.owned, saved.owned_since);
         Ok(tables)
     }
 

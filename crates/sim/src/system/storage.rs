@@ -36,8 +36,8 @@ pub fn formed_disk(token: u64) -> SimulatedDisk {
 
 /// What `waybill restore` leaves.
 pub fn restored_disk(backup: &Backup, plan: &Plan, token: u64) -> SimulatedDisk {
-    let (disk, slots) = (SimulatedDisk::default(), backup.snapshot.keyspace.slots());
-    let mut opened = checkpoint::open(Arc::new(disk.clone()), options(), slots).expect(DISK);
+    let disk = SimulatedDisk::default();
+    let mut opened = checkpoint::open(Arc::new(disk.clone()), options()).expect(DISK);
     let founding = backup.clone().into_founding(plan.regions, token, opened.log.end());
     let mut capture = founding.expect("a backup's time is valid");
     if plan.without_session_restarts {
@@ -99,8 +99,8 @@ impl Hosted {
         net: &mut Network,
     ) -> Self {
         let (lane, slots) =
-            (net.plan.region(node), cluster::slots_of(ShardId(shard), net.plan.shards));
-        let found = checkpoint::open(Arc::new(disk.clone()), options(), slots.clone())
+            (net.plan.region(node), cluster::founding_slots(ShardId(shard), net.plan.shards));
+        let found = checkpoint::open(Arc::new(disk.clone()), options())
             .expect("a crash leaves a disk readable");
         let saved = found.cut.is_some().then(|| found.checkpointer.load().expect(DISK));
         let Plan { max_memory, max_outbox_bytes, batch_interval, .. } = net.plan;

@@ -77,7 +77,7 @@ impl Rig {
         let replica = |shard| {
             let config = order::Config::new(0, 1, seed);
             let order = Order::recover(config, None, [order::founding_record(0, 1)], now).unwrap();
-            let config = replica::Config::new(0, cluster::slots_of(shard, shards));
+            let config = replica::Config::new(0, cluster::founding_slots(shard, shards));
             let mut replica = Replica::new(config, order, None);
             replica.set_clock(clock::Proof::trusting(now.mono, now.cluster_time));
             (replica, 0)
