@@ -1,6 +1,6 @@
 //! One node's part: it pings, starts and steers its steady clock, and renews its proofs.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use prost::Message as _;
@@ -8,6 +8,7 @@ use prost::Message as _;
 use crate::message::{Error, Message, Ping, Pong, TIME_MAX, Voter};
 use crate::peer::Contact;
 use crate::proof::{PROOF_LIFE, Proof};
+use crate::roster::Roster;
 use crate::span::Span;
 use crate::steady::Steady;
 use crate::view::{Group, Member};
@@ -55,10 +56,18 @@ pub struct Config {
     pub me: usize,
     /// The region of each node.
     pub regions: Vec<usize>,
-    /// The nodes that host each shard.
+    /// The nodes that host each shard. A node that hosts none has been removed.
     pub shards: Vec<Vec<usize>>,
     /// A random number, new at each start.
     pub life: u64,
+}
+
+impl Config {
+    fn region_of(&self, node: usize) -> Vec<usize> {
+        let hosts = self.shards.iter().flatten().copied();
+        let neighbours = hosts.filter(|&other| self.regions[other] == self.regions[node]);
+        BTreeSet::from_iter(neighbours).into_iter().collect()
+    }
 }
 
 /// What an operator is shown.
@@ -78,14 +87,11 @@ pub struct Status {
 pub struct Clock {
     me: usize,
     life: u64,
-    /// The nodes of this region.
-    region: Vec<usize>,
+    region: Roster,
     shards: BTreeMap<usize, Shard>,
     /// The nodes of all hosted shards.
     replicas: Vec<usize>,
     peers: BTreeMap<usize, Peer>,
-    /// Between two pings to a peer that shares only the region.
-    region_interval: Nanos,
     now: Nanos,
     wall: Nanos,
     started: Nanos,
@@ -119,32 +125,14 @@ struct Peer {
 impl Clock {
     /// `saved` is the last order time on this node's disk.
     pub fn new(config: Config, mono: Duration, wall: Time, saved: Time) -> Clock {
-        let Config { me, regions, shards, life } = config;
-        let region_of = |node: usize| -> Vec<usize> {
-            (0..regions.len()).filter(|&other| regions[other] == regions[node]).collect()
-        };
-        let region = region_of(me);
-        let shards = shards.into_iter().enumerate().filter(|(_, hosts)| hosts.contains(&me));
-        let shards: BTreeMap<_, _> =
-            shards.map(|(id, hosts)| (id, Shard { hosts, ..Shard::default() })).collect();
-        assert!(!shards.is_empty(), "every node hosts a shard");
-        let shares_shard = |node: &usize| shards.values().any(|it| it.hosts.contains(node));
-        let replicas: Vec<_> = (0..regions.len()).filter(shares_shard).collect();
         let now = nanos(mono);
-        let new_peer = |&node: &usize| {
-            let (is_far, region_size) = (!region.contains(&node), region_of(node).len());
-            let has_news_for_it = true;
-            (node, Peer { is_far, region_size, contact: None, next_ping: now, has_news_for_it })
-        };
-        let peers = region.iter().chain(&replicas).filter(|&&node| node != me).map(new_peer);
-        Clock {
-            me,
-            life,
-            peers: peers.collect(),
-            region_interval: PING_INTERVAL.max(region.len() as Nanos * REGION_PING_GAP),
-            region,
-            shards,
-            replicas,
+        let mut clock = Clock {
+            me: config.me,
+            life: config.life,
+            peers: BTreeMap::new(),
+            region: Roster::new(config.region_of(config.me)),
+            shards: BTreeMap::new(),
+            replicas: Vec::new(),
             now,
             wall: plausible(wall),
             started: now,
@@ -155,7 +143,42 @@ impl Clock {
             has_region: false,
             next_wake: now,
             outbox: VecDeque::new(),
+        };
+        clock.revise(&config, mono, wall);
+        clock
+    }
+
+    /// Takes up the nodes and shards of a later cluster file. A shard must keep its hosts.
+    pub fn revise(&mut self, config: &Config, mono: Duration, wall: Time) {
+        self.run_to(mono, wall);
+        let (me, now) = (self.me, self.now);
+        self.region.revise(me, config.region_of(me), now + self.notice());
+        let notice = self.notice();
+        self.steady.iter_mut().for_each(|steady| steady.lengthen_notice(notice));
+
+        let mut former = std::mem::take(&mut self.shards);
+        for (id, hosts) in config.shards.iter().enumerate().filter(|(_, it)| it.contains(&me)) {
+            let new = Shard { hosts: hosts.clone(), ..Shard::default() };
+            self.shards.insert(id, former.remove(&id).unwrap_or(new));
         }
+        assert!(!self.shards.is_empty(), "every node hosts a shard");
+        let replicas = BTreeSet::from_iter(self.shards.values().flat_map(|it| &it.hosts));
+        self.replicas = replicas.into_iter().copied().collect();
+
+        let mut former = std::mem::take(&mut self.peers);
+        for &node in BTreeSet::from_iter(self.region.nodes().iter().chain(&self.replicas)) {
+            let peer = Peer {
+                is_far: config.regions[node] != config.regions[me],
+                region_size: config.region_of(node).len(),
+                contact: former.remove(&node).and_then(|peer| peer.contact),
+                next_ping: now,
+                has_news_for_it: true,
+            };
+            self.peers.insert(node, peer);
+        }
+        self.peers.remove(&me);
+        self.outbox.retain(|(node, _)| self.peers.contains_key(node));
+        self.next_wake = now;
     }
 
     /// A link to this peer has opened, so a ping is worth sending at once.
@@ -183,7 +206,11 @@ impl Clock {
         self.run_to(mono, wall);
         let now = self.now;
         self.next_wake = now;
+        let expiry = now + self.notice();
         let peer = self.peers.get_mut(&from).ok_or(Error::Stranger)?;
+        if let Some(pong) = pong.as_ref().filter(|_| !peer.is_far) {
+            self.region.hear(from, pong.roster, expiry);
+        }
         match (pong, &mut peer.contact) {
             (None, _) => {
                 if ping.has_news {
@@ -278,6 +305,7 @@ impl Clock {
     }
 
     fn ping(&mut self) {
+        let region_interval = self.region_interval();
         for (&node, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.next_ping <= self.now) {
             let has_news = std::mem::take(&mut peer.has_news_for_it);
             let ping = Ping { life: self.life, sent: self.now, has_news };
@@ -286,7 +314,7 @@ impl Clock {
             let interval = match self.replicas.contains(&node) {
                 true if is_new => FIRST_PING_INTERVAL,
                 true => PING_INTERVAL,
-                false => self.region_interval,
+                false => region_interval,
             };
             // Each peer has its own phase, so that some answer is always recent.
             let phase = (node as Nanos * 618 + (self.life % 1000) as Nanos) * interval / 1000;
@@ -308,11 +336,13 @@ impl Clock {
         });
         let Clock { life, now: mono, wall, saved, .. } = *self;
         let is_saved_past = self.now - self.started >= DISK_LEAD;
-        let alone = Pong { life, mono, wall, saved, is_saved_past, voter, ..Pong::default() };
+        let roster = self.region.claim();
+        let alone =
+            Pong { life, mono, wall, saved, is_saved_past, voter, roster, ..Pong::default() };
         let region = self.region(&alone);
         let voter = voter.map(|own| {
             let region_time = region.tally(|it| Span::point(it.time)).median().expect("we vote");
-            let (bounds, has_region) = region.region_bounds().expect("we vote");
+            let (bounds, has_region) = self.region_bounds(&region);
             let bounds = if Rule::VoteCoversRegion.is_kept() { bounds } else { own.vote };
             Voter { region_time, shard_vote: own.vote.cover(bounds), has_region, ..own }
         });
@@ -321,7 +351,11 @@ impl Clock {
     }
 
     fn region<'a>(&'a self, own: &'a Pong) -> Group<'a> {
-        self.group(&self.region, own, self.region_vote_life())
+        self.group(self.region.nodes(), own, self.region_vote_life())
+    }
+
+    fn region_bounds(&self, region: &Group) -> (Span, bool) {
+        region.region_bounds(self.region.is_settled(self.now)).expect("we vote")
     }
 
     fn shard<'a>(&'a self, hosts: &[usize], own: &'a Pong) -> Group<'a> {
@@ -331,7 +365,7 @@ impl Clock {
     fn group<'a>(&'a self, nodes: &[usize], own: &'a Pong, life: Nanos) -> Group<'a> {
         let member = |node: &usize| {
             if *node == self.me {
-                return Some(Member::own(own, self.region.len()));
+                return Some(Member::own(own, self.region.nodes().len()));
             }
             let peer = &self.peers[node];
             let reading = peer.contact.as_ref()?.read(self.now, life, peer.is_far)?;
@@ -340,8 +374,13 @@ impl Clock {
         Group { members: nodes.len(), heard: nodes.iter().filter_map(member).collect() }
     }
 
+    /// Between two pings to a peer that shares only the region.
+    fn region_interval(&self) -> Nanos {
+        PING_INTERVAL.max(self.region.nodes().len() as Nanos * REGION_PING_GAP)
+    }
+
     fn region_vote_life(&self) -> Nanos {
-        self.region_interval + 750 * MILLISECOND
+        self.region_interval() + 750 * MILLISECOND
     }
 
     /// The longest that a vote can count: in a neighbour's shard vote, then in a proof made of that.
@@ -430,7 +469,7 @@ impl Clock {
 
     fn prove(&mut self) {
         let own = self.pong();
-        let (region, has_region) = self.region(&own).region_bounds().expect("we vote");
+        let (region, has_region) = self.region_bounds(&self.region(&own));
         let shards = self.shards.values().map(|it| self.shard(&it.hosts, &own).shard_bounds());
         let shards: Vec<_> = shards.collect();
         self.has_region = has_region;

@@ -27,6 +27,7 @@ mod clock;
 mod message;
 mod peer;
 mod proof;
+mod roster;
 #[cfg(test)]
 mod simulation;
 mod span;
@@ -82,6 +83,7 @@ enum Rule {
     JoinAroundVotes,
     StartAboveDisks,
     MajorityOfWalls,
+    RosterSettles,
     /// The one rule that the invariant must survive without.
     Steering,
 }

@@ -69,6 +69,18 @@ pub struct Pong {
     /// The least RTT that it has lately measured to the pinging node.
     #[prost(int64, optional, tag = "8")]
     pub least_rtt: Option<Nanos>,
+    #[prost(message, required, tag = "9")]
+    pub roster: RosterClaim,
+}
+
+/// Which nodes it takes its region to have.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct RosterClaim {
+    #[prost(fixed64, tag = "1")]
+    pub digest: u64,
+    /// It has changed its roster, and has not yet heard that all the others have.
+    #[prost(bool, tag = "2")]
+    pub awaits_others: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]

@@ -68,6 +68,10 @@ impl Steady {
         Span { low: self.base + self.covered().low, high: self.base + self.top }
     }
 
+    pub fn lengthen_notice(&mut self, notice: Nanos) {
+        self.notice = self.notice.max(notice);
+    }
+
     pub fn trim(&mut self, ppm: i64) {
         self.trim_ppm = ppm.clamp(-TRIM_PPM, TRIM_PPM);
     }

@@ -44,12 +44,15 @@ impl Group<'_> {
         self.readings().filter_map(|it| Some(span(it.pong.voter?).plus(it.gained))).collect()
     }
 
-    /// The bounds that a region's votes give, and whether a majority cast them.
-    pub fn region_bounds(&self) -> Option<(Span, bool)> {
+    /// The bounds that a region's votes give, and whether a majority cast them. No number of
+    /// votes is a majority until it is settled who the members are.
+    pub fn region_bounds(&self, is_settled: bool) -> Option<(Span, bool)> {
         let votes = self.tally(|voter| voter.vote);
-        let is_majority = votes.is_majority_of(self.members);
+        let is_settled = is_settled || !Rule::RosterSettles.is_kept();
+        let members = if is_settled { self.members } else { usize::MAX };
+        let is_majority = votes.is_majority_of(members);
         let margin = if is_majority { 0 } else { UNHEARD_WITHIN };
-        Some((votes.majority(self.members)?.widened(margin), is_majority))
+        Some((votes.majority(members)?.widened(margin), is_majority))
     }
 
     /// The bounds that a majority of a shard's votes gives, and whether each of those votes speaks

@@ -2,6 +2,9 @@
 //!
 //! ```toml
 //! cluster = "orders"            # a node refuses peers and data folders of another cluster
+//! revision = 1                  # raised whenever nodes or shards are added or removed
+//! founding_shards = 1           # how many shards the cluster began with; it never changes
+//! removed_shards = []
 //!
 //! [[node]]                      # once for each node
 //! name = "us-east-0"
@@ -30,7 +33,8 @@
 //! ```
 //!
 //! A replica's lane is the position of its node among the nodes that host the shard, so the order
-//! of the `[[node]]` tables must never change.
+//! of the `[[node]]` tables must never change. New ones go at the end, and a node that is removed
+//! keeps its table, with no shards.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -46,7 +50,14 @@ use crate::{Address, Lane, Limits, NodeId, Security, ShardId, Storage, Tuning, U
 pub struct Config {
     /// The cluster's id.
     pub cluster: String,
-    /// A node's id is its position here.
+    /// Of two files with other nodes or shards, the later has the higher number.
+    #[serde(default)]
+    pub revision: u32,
+    pub(crate) founding_shards: Option<usize>,
+    /// Their numbers are never used again.
+    #[serde(default)]
+    pub(crate) removed_shards: Vec<ShardId>,
+    /// A node's id is its position here. This includes the nodes that have been removed.
     #[serde(rename = "node")]
     pub nodes: Vec<Node>,
     #[serde(default)]
@@ -66,9 +77,9 @@ pub struct Config {
     pub(crate) round_trips: BTreeMap<String, BTreeMap<String, u32>>,
     #[serde(default)]
     pub(crate) dial: BTreeMap<String, BTreeMap<String, Address>>,
-    /// For each shard, its nodes by lane.
+    /// For each shard, its nodes by lane. A removed shard has none.
     #[serde(skip)]
-    hosts: Vec<Vec<NodeId>>,
+    pub(crate) hosts: Vec<Vec<NodeId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -93,6 +104,12 @@ pub struct Node {
     /// number in its own file is told to retire.
     #[serde(default)]
     pub generation: u32,
+}
+
+impl Node {
+    pub fn is_removed(&self) -> bool {
+        self.shards.is_empty()
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -140,40 +157,57 @@ impl Config {
     }
 
     pub fn node_id(&self, name: &str) -> Result<NodeId, Error> {
-        let id = self.node_ids().find(|&id| self.nodes[id].name == name);
+        let id = self.nodes.iter().position(|node| node.name == name).map(NodeId);
         id.ok_or_else(|| Error::NoSuchNode(name.to_owned()))
     }
 
-    pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + Clone + use<> {
-        NodeId::all(self.nodes.len())
+    /// The nodes that have not been removed.
+    pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + Clone {
+        NodeId::all(self.nodes.len()).filter(|&id| !self.nodes[id].is_removed())
     }
 
-    pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + Clone + use<> {
-        ShardId::all(self.shard_count())
+    /// The shards that have not been removed.
+    pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + Clone {
+        ShardId::all(self.hosts.len()).filter(|&shard| self.has_shard(shard))
     }
 
+    /// The lowest number that no shard has ever had.
+    pub fn next_shard(&self) -> ShardId {
+        ShardId(self.hosts.len())
+    }
+
+    pub fn has_shard(&self, shard: ShardId) -> bool {
+        !self.hosts(shard).is_empty()
+    }
+
+    /// How many shards there are now. This says nothing about which slots each has.
     pub fn shard_count(&self) -> usize {
-        self.hosts.len()
+        self.shard_ids().count()
     }
 
     /// What `shard` owns before its first envelope. This must never change while the shard exists.
     pub fn founding_slots(&self, shard: ShardId) -> crate::SlotSet {
-        crate::founding_slots(shard, self.shard_count())
+        crate::founding_slots(shard, self.founding_shards())
     }
 
-    /// The nodes that host `shard`, by lane.
+    /// The slots were first divided evenly among this many shards. Later shards begin with none.
+    pub fn founding_shards(&self) -> usize {
+        self.founding_shards.unwrap_or(self.hosts.len())
+    }
+
+    /// The nodes that host `shard`, by lane. There are none if it has been removed or is unknown.
     pub fn hosts(&self, shard: ShardId) -> &[NodeId] {
-        &self.hosts[shard]
+        self.hosts.get(shard.0).map_or(&[], Vec::as_slice)
     }
 
     pub fn lane_of(&self, shard: ShardId, node: NodeId) -> Option<Lane> {
-        self.hosts[shard].iter().position(|&host| host == node).map(Lane)
+        self.hosts(shard).iter().position(|&host| host == node).map(Lane)
     }
 
     /// Region names, in order of first appearance.
     pub fn regions(&self) -> Vec<&str> {
         let mut regions = Vec::new();
-        for node in &self.nodes {
+        for node in self.nodes.iter().filter(|node| !node.is_removed()) {
             if !regions.contains(&node.region.as_str()) {
                 regions.push(node.region.as_str());
             }
@@ -195,7 +229,7 @@ impl Config {
         table.and_then(|table| table.get(&target.name)).unwrap_or(&target.peer)
     }
 
-    /// For each shard, its lanes as seen from `node`, nearest first.
+    /// For each shard, its lanes as seen from `node`, nearest first. A removed shard has none.
     pub fn nearest_lanes(&self, node: NodeId) -> Vec<Vec<Lane>> {
         let region = &self.nodes[node].region;
         let by_distance = |hosts: &Vec<NodeId>| {

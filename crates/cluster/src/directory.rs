@@ -54,7 +54,7 @@ impl Config {
         Some(Directory {
             me: position(me)?,
             nodes: listed.iter().filter_map(listing).collect(),
-            homes: self.shard_ids().map(home_of).collect(),
+            homes: ShardId::all(self.hosts.len()).map(home_of).collect(),
             hosted: self.nodes[me].shards.clone(),
         })
     }

@@ -10,6 +10,7 @@ mod directory;
 mod holds;
 mod ids;
 mod resilience;
+mod revision;
 mod security;
 mod settings;
 mod slot_set;

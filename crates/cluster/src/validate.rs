@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use toml::de::DeTable;
 
-use crate::{Config, NODES_MAX, NodeId, REPLICAS_MAX, SLOTS, ShardId};
+use crate::{Config, NODES_MAX, Node, NodeId, REPLICAS_MAX, SLOTS, ShardId};
 
 /// The highest `max_request`. A transaction and its watched keys may each be this large, and together
 /// they must fit one frame between nodes, which holds 1 GiB.
@@ -47,8 +47,8 @@ impl Mistake {
 /// Checks the whole file, and returns each shard's nodes by lane.
 pub(crate) fn check(config: &Config) -> Result<Vec<Vec<NodeId>>, Mistake> {
     check_name(&config.cluster).map_err(|message| Mistake::new(&["cluster"], message))?;
-    if config.nodes.is_empty() {
-        return Err(Mistake::new(&["node"], "there are no nodes; add a [[node]] table"));
+    if config.nodes.iter().all(Node::is_removed) {
+        return Err(Mistake::new(&["node"], "there are no nodes; add a [[node]] with a shard"));
     }
     if config.nodes.len() > NODES_MAX {
         let message = format!("there are over {NODES_MAX} nodes; give fewer of them more shards");
@@ -59,7 +59,9 @@ pub(crate) fn check(config: &Config) -> Result<Vec<Vec<NodeId>>, Mistake> {
     check_settings(config)?;
     crate::security::check(config)?;
     crate::holds::check(config)?;
-    place_shards(config)
+    let hosts = place_shards(config)?;
+    check_revision(config, hosts.len())?;
+    Ok(hosts)
 }
 
 /// Names end up in file names, log lines and metric labels, so they are kept plain.
@@ -80,6 +82,9 @@ fn check_nodes(config: &Config) -> Result<(), Mistake> {
         check_name(&node.region).map_err(|message| mistake("region", message))?;
         if !names.insert(&node.name) {
             return Err(mistake("name", format!("two nodes are named {}; rename one", node.name)));
+        }
+        if node.is_removed() {
+            continue;
         }
         // Private networks of different regions may reuse an address, if [dial] tells them apart.
         let scope = if config.dial.is_empty() { "" } else { node.region.as_str() };
@@ -116,7 +121,7 @@ fn check_nodes(config: &Config) -> Result<(), Mistake> {
 fn check_routes(config: &Config) -> Result<(), Mistake> {
     let regions = config.regions();
     let check_region = |region: &str, path: &[&str]| {
-        if regions.contains(&region) {
+        if config.nodes.iter().any(|node| node.region == region) {
             return Ok(());
         }
         let known = regions.join(", ");
@@ -170,9 +175,6 @@ fn place_shards(config: &Config) -> Result<Vec<Vec<NodeId>>, Mistake> {
     let mut hosts: BTreeMap<ShardId, Vec<NodeId>> = BTreeMap::new();
     for (index, node) in config.nodes.iter().enumerate() {
         let mistake = |message: String| Err(Mistake::in_node(index, "shards", message));
-        if node.shards.is_empty() {
-            return mistake(format!("{} hosts nothing; list a shard, as in [0]", node.name));
-        }
         for &shard in &node.shards {
             let nodes = hosts.entry(shard).or_default();
             if shard.0 >= SLOTS {
@@ -187,12 +189,42 @@ fn place_shards(config: &Config) -> Result<Vec<Vec<NodeId>>, Mistake> {
             nodes.push(NodeId(index));
         }
     }
+    for &shard in &config.removed_shards {
+        if let Some(node) = hosts.entry(shard).or_default().first() {
+            let message = format!("shard {shard} is in `removed_shards`; take it off this list");
+            return Err(Mistake::in_node(node.0, "shards", message));
+        }
+    }
     for (expected, (&shard, nodes)) in hosts.iter().enumerate() {
         if shard.0 != expected {
-            let message =
-                format!("no node hosts shard {expected}; number shards from 0, with no gap");
-            return Err(Mistake::in_node(nodes[0].0, "shards", message));
+            let message = format!(
+                "no node hosts shard {expected}; number shards from 0, and list any that have \
+                 been removed in `removed_shards`"
+            );
+            return Err(match nodes.first() {
+                Some(node) => Mistake::in_node(node.0, "shards", message),
+                None => Mistake::new(&["removed_shards"], message),
+            });
         }
     }
     Ok(hosts.into_values().collect())
+}
+
+/// `shards` includes those that have been removed.
+fn check_revision(config: &Config, shards: usize) -> Result<(), Mistake> {
+    let is_revised = config.revision > 0 || !config.removed_shards.is_empty();
+    match config.founding_shards {
+        None if is_revised => {
+            let message = "add `founding_shards`, the number of shards that the cluster began with";
+            Err(Mistake::new(&["revision"], message))
+        }
+        Some(founding) if !(1..=shards).contains(&founding) => {
+            let message = format!(
+                "the file knows of {shards} shards; list any that have been removed in \
+                 `removed_shards`"
+            );
+            Err(Mistake::new(&["founding_shards"], message))
+        }
+        _ => Ok(()),
+    }
 }

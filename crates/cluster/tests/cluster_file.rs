@@ -112,3 +112,35 @@ fn more_nodes_than_can_keep_their_times_apart_are_refused() {
     assert!(parse(NODES_MAX).is_ok());
     assert!(parse(NODES_MAX + 1).err().unwrap().to_string().contains("over 4096 nodes"));
 }
+
+#[test]
+fn a_revision_may_only_add_and_remove() {
+    let file = |revision: u32, removed: &str, hosted: &[&str]| {
+        let mut text = format!(
+            "cluster = 'c'\nrevision = {revision}\nfounding_shards = 2\nremoved_shards = [{removed}]\n"
+        );
+        for (name, shards) in hosted.iter().map(|it| it.split_at(1)) {
+            text += &format!(
+                "[[node]]\nname = '{name}'\nregion = 'r'\nclient = '{name}:1'\npeer = '{name}:2'\n\
+                 data = 'd'\nshards = [{shards}]\n"
+            );
+        }
+        Config::parse(&text).unwrap()
+    };
+    let old = file(2, "1", &["a0", "b0,2", "c"]);
+    assert_eq!(Vec::from_iter(old.shard_ids()), [0, 2].map(ShardId));
+    assert_eq!(Vec::from_iter(old.node_ids()), [0, 1].map(NodeId));
+    assert_eq!(file(3, "1,2", &["a0,3", "b0", "c3", "d3"]).check_follows(&old), Ok(()));
+    for (new, advice) in [
+        (file(1, "1", &["a0", "b0,2", "c"]), "it is revision 1"),
+        (file(2, "1", &["a0", "b0,2", "c3"]), "raise `revision`"),
+        (file(3, "1", &["b0,2", "a0", "c"]), "the table of a"),
+        (file(3, "1", &["a0", "b0,2"]), "the table of c"),
+        (file(3, "1", &["a0,2", "b0,2", "c"]), "the hosts of shard 2 cannot change"),
+        (file(3, "", &["a0", "b0,2", "c1"]), "cannot be used again"),
+        (file(3, "1", &["a0", "b0", "c"]), "shard 2 is missing"),
+    ] {
+        let why = new.check_follows(&old).unwrap_err();
+        assert!(why.contains(advice), "{why}");
+    }
+}

@@ -13,8 +13,10 @@ pub struct Config {
     /// Counts this machine's starts, for the same reason.
     pub start: u8,
     pub name: String,
-    /// For each shard, its lanes from the nearest to the farthest.
+    /// For each shard, its lanes from the nearest to the farthest. A removed shard has none.
     pub nearest_lanes: Vec<Vec<Lane>>,
+    /// The slots were first divided evenly among this many shards.
+    pub founding_shards: usize,
     /// Needed to take connections at [`crate::Entrance::Cluster`].
     pub directory: Option<cluster::Directory>,
     pub limits: resp::Limits,
@@ -73,6 +75,7 @@ impl Config {
             generation: 0,
             start: 0,
             name,
+            founding_shards: nearest_lanes.len(),
             nearest_lanes,
             directory: None,
             limits: resp::Limits::default(),

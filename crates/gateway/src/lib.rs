@@ -283,6 +283,19 @@ impl Gateway {
 
     // The node.
 
+    /// Takes up the shards of a later cluster file, as in [`Config::nearest_lanes`]. Those that stay
+    /// must keep their lanes. If there is a directory, [`Gateway::set_directory`] must follow.
+    pub fn set_shards(&mut self, now: Duration, nearest_lanes: Vec<Vec<cluster::Lane>>) {
+        self.shared.server.config.nearest_lanes = nearest_lanes;
+        self.shared.shards.revise(now, &self.shared.server.config);
+        self.next_tick = self.next_tick.min(now);
+    }
+
+    /// The shards that own slots, as far as this gateway knows.
+    pub fn owners(&self) -> Vec<ShardId> {
+        self.shared.shards.map().shards().collect()
+    }
+
     /// Replaces the nodes to which cluster clients are sent. A directory cannot be taken away, since
     /// the cluster address stays open until the node restarts.
     pub fn set_directory(&mut self, directory: cluster::Directory) {
@@ -358,7 +371,7 @@ impl Gateway {
         // silence.
         let lost = now.saturating_sub(self.next_tick + busy_tick);
         self.next_tick = now + IDLE_TICK;
-        for shard in self.shared.shards.map().shards() {
+        for shard in self.shared.shards.ids() {
             self.shared.shards.tick(now, shard, lost, &mut self.completions);
             self.deliver_completions(now, shard);
         }

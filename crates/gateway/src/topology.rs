@@ -24,12 +24,13 @@ pub struct Topology<'a> {
     pub directory: &'a Directory,
     /// In the order of their slots.
     assignments: Vec<Assignment>,
+    shards: usize,
 }
 
 impl<'a> Topology<'a> {
     pub fn new(directory: &'a Directory, shards: &Shards) -> Topology<'a> {
-        let health = Vec::from_iter(shards.iter().map(|shard| shard.home().health()));
-        Topology { directory, assignments: assign(directory, &health) }
+        let health = Vec::from_iter(shards.map().shards().map(|it| shards.get(it).home().health()));
+        Topology { directory, assignments: assign(directory, &health), shards: health.len() }
     }
 
     pub fn assignments(&self) -> &[Assignment] {
@@ -49,7 +50,7 @@ impl<'a> Topology<'a> {
     /// The shards that this node answers for in `SCAN`, `KEYS` and their like. A cluster client adds
     /// up all nodes' answers, so a shard that is divided counts where its first slot is.
     pub fn own_shards(&self) -> Vec<ShardId> {
-        let count = self.directory.homes.len();
+        let count = self.shards;
         let own = Vec::from_iter(self.slots_at(self.directory.me));
         let is_own =
             |shard: &ShardId| own.iter().any(|it| it.contains(&slots_of(*shard, count).start));

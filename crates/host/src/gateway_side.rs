@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cluster::NodeId;
+use cluster::{Lane, NodeId};
 use gateway::{Attempt, Event, Gateway, ReadLocal, ReplicaId};
 use rustc_hash::FxHashMap;
 
@@ -68,6 +68,13 @@ impl GatewaySide {
             must_advance: false,
             outputs: VecDeque::new(),
         }
+    }
+
+    /// Takes up the shards of a later cluster file. See [`Gateway::set_shards`].
+    pub fn revise(&mut self, now: Duration, nearest_lanes: Vec<Vec<Lane>>, local: Vec<ReplicaId>) {
+        self.gateway.set_shards(now, nearest_lanes);
+        self.local = local;
+        self.must_advance = true;
     }
 
     pub fn gateway(&self) -> &Gateway {

@@ -3,7 +3,7 @@
 //! Callers pass in the machine's own clocks. The replicas never see its wall clock: they are given
 //! the cluster's clock in its place.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -117,6 +117,19 @@ impl<H: HostedReplica> ReplicaSide<H> {
             now,
             outputs: VecDeque::new(),
         }
+    }
+
+    /// Takes up a later cluster file: adds the replicas in `founded`, and returns those whose
+    /// shards are no longer hosted here. No further input may name those shards.
+    pub fn revise(&mut self, founded: Vec<H>, clock: &clock::Config, now: MachineTime) -> Vec<H> {
+        let is_dropped = |shard: ShardId| !clock.shards[shard].contains(&clock.me);
+        let links = self.accepted.iter().filter(|(_, it)| is_dropped(it.shard));
+        for link in BTreeSet::from_iter(links.map(|(&link, _)| link)) {
+            self.close(link);
+        }
+        self.clock.revise(clock, now.mono, now.wall);
+        self.hosted.extend(founded);
+        self.hosted.extract_if(.., |hosted| is_dropped(hosted.shard())).collect()
     }
 
     pub fn hosted(&self) -> &[H] {

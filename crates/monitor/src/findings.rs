@@ -45,6 +45,7 @@ pub enum Kind {
     LaneClosed,
     LinkDown,
     NoReport,
+    OtherRevision,
     MemoryNearlyFull,
     NoClockProof,
     ClockError,
@@ -102,6 +103,8 @@ impl Kind {
             Kind::LinkDown => ("A link is down in", "A third replica relays, which costs latency."),
             Kind::NoReport => ("No report from",
                 "Their peers hear them, so only their HTTP ports are out of reach from here."),
+            Kind::OtherRevision => ("Another revision of the cluster file is in use on",
+                "A node cannot reach shards that its file lacks. Copy the latest file to all, and reload."),
             Kind::MemoryNearlyFull => ("Memory is nearly full in",
                 "Nothing is evicted: at the limit, writes that add data get OOM."),
             Kind::NoClockProof => ("No proof of the time on",
@@ -150,10 +153,14 @@ pub fn examine(config: &Config, answers: &[Answer], shards: &[Shard]) -> Vec<Fin
             examiner.disk(member);
         }
     }
-    for (node, answer) in config.node_ids().zip(answers) {
-        let Ok(report) = answer else { continue };
+    for node in config.node_ids() {
+        let Ok(report) = &answers[node] else { continue };
         examiner.errors(node, report);
         examiner.clock(node, report);
+        if !report.replicas.is_empty() && report.revision != config.revision {
+            let detail = format!("has {}, not {}", report.revision, config.revision);
+            examiner.note(Kind::OtherRevision, Subject::Node(node), 0.0, detail);
+        }
     }
     examiner.cases.into_iter().map(|(kind, cases)| gather(config, kind, cases)).collect()
 }

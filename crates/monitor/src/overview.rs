@@ -106,7 +106,7 @@ impl Overview {
             cluster: config.cluster.clone(),
             health: findings.first().map_or(Severity::Healthy, |worst| worst.severity),
             layout: config.resilience().to_string(),
-            nodes: answers.len(),
+            nodes: config.node_ids().count(),
             nodes_answering: answers.iter().flatten().count(),
             keys: data().map(|data| data.keys).sum(),
             used_bytes: data().map(|data| data.used_bytes).sum(),

@@ -15,6 +15,8 @@ pub struct Report {
     pub node: String,
     pub region: String,
     pub version: String,
+    /// Of the cluster file in use. Zero while it is recovering or stalled.
+    pub revision: u32,
     pub activity: Activity,
     pub uptime_s: f64,
     /// `None` while it is recovering or stalled.

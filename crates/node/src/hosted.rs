@@ -7,7 +7,8 @@ use order::Now;
 use replica::Replica;
 
 use crate::event_log::EventLog;
-use crate::storage::Storage;
+use crate::settings;
+use crate::storage::{DataFolder, Hooks, Storage};
 
 pub struct Hosted {
     pub shard: ShardId,
@@ -18,6 +19,20 @@ pub struct Hosted {
 }
 
 impl Hosted {
+    /// Recovers the replica of `shard` from the folder.
+    pub fn open(folder: &DataFolder, shard: ShardId, hooks: Hooks) -> Result<Hosted> {
+        let (config, lane) = (folder.config(), folder.lane(shard)?);
+        let (storage, order, saved) =
+            Storage::open(folder, shard, settings::order(config, shard, lane), hooks)?;
+        let replica = Replica::new(settings::replica(config, shard, lane), order, saved);
+        Ok(Hosted { shard, lane, replica, storage, event_log: EventLog::new(config, shard, lane) })
+    }
+
+    /// Whether its shard holds nothing that would be missed.
+    pub fn is_drained(&self) -> bool {
+        self.replica.stats().keys == 0
+    }
+
     /// Takes in what the disk has finished.
     pub fn collect(&mut self, now: Now) -> Result<()> {
         let collected = self.storage.collect(now, &mut self.replica);

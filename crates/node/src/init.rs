@@ -24,6 +24,16 @@ pub struct Plan {
     pub client_names: Vec<String>,
 }
 
+impl Plan {
+    fn hosts_max(&self) -> usize {
+        self.regions.iter().map(|(_, hosts)| hosts.len()).max().unwrap_or(0)
+    }
+
+    fn shard_count(&self) -> usize {
+        self.shards.unwrap_or(self.hosts_max())
+    }
+}
+
 /// A first user. Its password is stored nowhere.
 pub struct Login {
     pub name: &'static str,
@@ -51,9 +61,11 @@ pub fn write(plan: &Plan, folder: &Path) -> Result<(Config, Vec<Login>)> {
 
 fn render(plan: &Plan, logins: &[Login]) -> Result<String> {
     let mut text = format!(
-        "# The same file on every node. Never reorder, add or remove [[node]] tables.\n\
-         cluster = {:?}\n\n[security]\ncertificates = \"certs\"\nclient_tls = true\n",
-        format!("{}-{:08x}", plan.cluster, rand::random::<u32>())
+        "# The same file on every node. Never reorder or delete [[node]] tables.\n\
+         cluster = {:?}\nrevision = 1\nfounding_shards = {}\n\n\
+         [security]\ncertificates = \"certs\"\nclient_tls = true\n",
+        format!("{}-{:08x}", plan.cluster, rand::random::<u32>()),
+        plan.shard_count()
     );
     if !plan.client_names.is_empty() {
         writeln!(text, "client_names = {:?}", plan.client_names)?;
@@ -77,8 +89,7 @@ fn render(plan: &Plan, logins: &[Login]) -> Result<String> {
 fn render_nodes(plan: &Plan, text: &mut String) -> Result<()> {
     let regions = &plan.regions;
     ensure!((1..=REPLICAS_MAX).contains(&regions.len()), "name 1 to {REPLICAS_MAX} regions");
-    let hosts_max = regions.iter().map(|(_, hosts)| hosts.len()).max().unwrap_or(0);
-    let shards = plan.shards.unwrap_or(hosts_max);
+    let (hosts_max, shards) = (plan.hosts_max(), plan.shard_count());
     ensure!(shards >= hosts_max, "some hosts would get no shard; use {hosts_max} shards or more");
     let mut placed: Vec<(&str, &str)> = Vec::new();
     for (region, hosts) in regions {

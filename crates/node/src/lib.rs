@@ -6,7 +6,8 @@
 //!
 //! ```text
 //! start        listeners, limits and recovery, up to the first turn
-//! signals      leaving, and reloading the cluster file
+//! signals      leaving, and asking for a reload
+//! reload       taking up a changed cluster file
 //! serve        the gateway's thread and the replicas', and the loop that each runs
 //! poller       sleeping until a socket is ready, or until the `alarm` rings
 //! pace         whether a thread sleeps, spins or rests between its turns
@@ -39,6 +40,7 @@ mod pace;
 mod passwords;
 mod poller;
 pub mod redis_client;
+mod reload;
 mod replay;
 mod serve;
 mod settings;

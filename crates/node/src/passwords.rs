@@ -83,13 +83,7 @@ impl Passwords {
     }
 
     pub fn set_users(&mut self, users: &[User]) -> anyhow::Result<()> {
-        for user in users {
-            anyhow::ensure!(
-                PasswordHash::new(&user.password_hash).is_ok_and(|hash| hash.hash.is_some()),
-                "the password_hash of {} is damaged; make one with `waybill hash-password`",
-                user.name
-            );
-        }
+        check_hashes(users)?;
         if self.users != users {
             self.users = users.to_vec();
             self.right.clear();
@@ -202,6 +196,17 @@ fn spawn_hasher(
             wake();
         }
     })?;
+    Ok(())
+}
+
+pub fn check_hashes(users: &[User]) -> anyhow::Result<()> {
+    for user in users {
+        anyhow::ensure!(
+            PasswordHash::new(&user.password_hash).is_ok_and(|hash| hash.hash.is_some()),
+            "the password_hash of {} is damaged; make one with `waybill hash-password`",
+            user.name
+        );
+    }
     Ok(())
 }
 

@@ -28,6 +28,7 @@ pub fn load(path: &Path, name: &str) -> Result<(Identity, Option<ClientTls>)> {
 pub fn gateway(config: &Config, me: NodeId) -> gateway::Config {
     let mut gateway =
         gateway::Config::new(me, config.nodes[me].name.clone(), config.nearest_lanes(me));
+    gateway.founding_shards = config.founding_shards();
     gateway.generation = config.nodes[me].generation;
     gateway.limits.max_bulk_bytes = config.limits.max_value;
     gateway.limits.max_request_bytes = config.limits.max_request;
@@ -85,15 +86,14 @@ fn turn_interval(config: &Config) -> Duration {
 }
 
 pub fn clock(config: &Config, me: NodeId) -> ::clock::Config {
+    // Only removed nodes are in a region that is not listed.
     let names = config.regions();
     let region = |node: &cluster::Node| names.iter().position(|&name| name == node.region);
+    let hosts = |shard| config.hosts(shard).iter().map(|node| node.0).collect();
     ::clock::Config {
         me: me.0,
-        regions: config.nodes.iter().map(|node| region(node).expect("it is listed")).collect(),
-        shards: config
-            .shard_ids()
-            .map(|shard| config.hosts(shard).iter().map(|node| node.0).collect())
-            .collect(),
+        regions: config.nodes.iter().map(|node| region(node).unwrap_or(names.len())).collect(),
+        shards: ShardId::all(config.next_shard().0).map(hosts).collect(),
         life: rand::random(),
     }
 }

@@ -4,20 +4,18 @@ use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::{Arc, RwLock};
-use std::thread;
+use std::{io, thread};
 
 use anyhow::{Context, Result, ensure};
 use cluster::{Address, Config, NodeId, ShardId};
 use gateway::{Entrance, Gateway};
 use host::{GatewaySide, ReplicaSide};
-use replica::Replica;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing::{info, warn};
 
 use crate::Wake;
 use crate::clients::Clients;
 use crate::clock::Clock;
-use crate::event_log::EventLog;
 use crate::hosted::Hosted;
 use crate::http;
 use crate::links::{Links, STRANGERS_MAX, Table};
@@ -25,9 +23,10 @@ use crate::net::hello::Identity;
 use crate::net::{Listener, dial_transfer};
 use crate::passwords::Passwords;
 use crate::poller::{Poller, Source};
+use crate::reload::Reloader;
 use crate::replay::replay_long_logs;
 use crate::serve::{EventLoop, GatewayThread, ReplicaThread, SharedReplicas, mailbox};
-use crate::storage::{DataFolder, Hooks, Storage};
+use crate::storage::{DataFolder, Hooks};
 use crate::{settings, signals};
 
 /// Runs the node until it has left on SIGTERM, or cannot go on.
@@ -39,7 +38,6 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     let client_addresses = client_addresses(config, *me)?;
     let peer_address = peer_address(config, *me)?;
     let client_limit = fit_clients_to_files(config, *me)?;
-    // The folder stays locked until the process exits, since the storage threads run until then.
     let folder = ManuallyDrop::new(DataFolder::open(config, name)?);
 
     let clock = Clock::start();
@@ -52,7 +50,7 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     // HTTP starts before recovery, so that a node that reads gigabytes is not taken for dead.
     let probe = http::start(shared_identity.clone(), clock)?;
     let hooks = storage_hooks(clock, wake_replicas, shared_identity.clone());
-    let replicas = recover_all(&identity, &folder, clock, hooks)?;
+    let replicas = recover_all(&identity, &folder, clock, &hooks)?;
 
     // The ports open only now. During a long recovery, a refused connection sends everyone
     // elsewhere.
@@ -80,9 +78,12 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     let (cluster, shards, tls) =
         (&config.cluster, &config.nodes[*me].shards, identity.tls.is_some());
     info!(name, cluster, ?shards, %client_address, %peer_address, tls, "listening");
+    let side = gateway_side(&identity, &folder)?;
+    let (path, running) = (path.into(), identity.clone());
+    let reloader = Reloader { path, running, folder, hooks, replicas: replicas.clone() };
     let gateway_thread = GatewayThread {
-        commands: signals::watch(signals, path.into(), identity.clone(), wake_gateway)?,
-        side: gateway_side(&identity, &folder)?,
+        commands: signals::watch(signals, reloader, wake_gateway)?,
+        side,
         clients: Clients::new(clock, registry.try_clone()?, client_tls, client_limit),
         links: Table::new(identity.clone(), registry.try_clone()?),
         identity: identity.clone(),
@@ -108,8 +109,7 @@ fn gateway_side(identity: &Identity, folder: &DataFolder) -> Result<GatewaySide>
     let &Identity { ref config, me, .. } = identity;
     let settings =
         gateway::Config { start: folder.count_start()?, ..settings::gateway(config, me) };
-    let local = config.nodes[me].shards.iter().map(|&shard| identity.replica_on(me, shard));
-    Ok(GatewaySide::new(Gateway::new(settings, rand::random()), me, local.collect()))
+    Ok(GatewaySide::new(Gateway::new(settings, rand::random()), me, identity.replicas()))
 }
 
 const OR_TRUST: &str = "or set trust_everyone_on_the_network = true under [security]";
@@ -175,7 +175,9 @@ fn storage_hooks(clock: Clock, wake: Wake, identity: Arc<RwLock<Arc<Identity>>>)
         wake,
         dial: Arc::new(move |shard, lane| {
             let identity = identity.read().expect("no holder panics").clone();
-            Ok(Box::new(dial_transfer(&identity, identity.config.hosts(shard)[lane], shard)?))
+            let node = identity.config.hosts(shard).get(lane.0);
+            let node = node.ok_or_else(|| io::Error::other("the cluster file lacks that shard"))?;
+            Ok(Box::new(dial_transfer(&identity, *node, shard)?))
         }),
     }
 }
@@ -184,17 +186,11 @@ fn recover_all(
     identity: &Identity,
     folder: &DataFolder,
     clock: Clock,
-    hooks: Hooks,
+    hooks: &Hooks,
 ) -> Result<Arc<SharedReplicas>> {
-    let Identity { config, me, .. } = identity;
-    let recover = |&shard: &ShardId| {
-        let lane = config.lane_of(shard, *me).expect("the node hosts this shard");
-        let (storage, order, saved) =
-            Storage::open(folder, shard, settings::order(config, shard, lane), hooks.clone())?;
-        let replica = Replica::new(settings::replica(config, shard, lane), order, saved);
-        Ok(Hosted { shard, lane, replica, storage, event_log: EventLog::new(config, shard, lane) })
-    };
-    let hosted = config.nodes[*me].shards.iter().map(recover).collect::<Result<_>>()?;
-    let side = ReplicaSide::new(hosted, settings::clock(config, *me), clock.now());
+    let recover = |&shard: &ShardId| Hosted::open(folder, shard, hooks.clone());
+    let hosted = folder.shards().iter().map(recover).collect::<Result<_>>()?;
+    let side =
+        ReplicaSide::new(hosted, settings::clock(&identity.config, identity.me), clock.now());
     Ok(Arc::new(SharedReplicas::new(side)))
 }

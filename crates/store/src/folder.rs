@@ -27,14 +27,14 @@ const MAGIC: &[u8; 4] = b"WBID";
 /// The second is a spare, so that one flipped bit does not make the folder nobody's.
 const IDENTITY_NAMES: [&str; 2] = ["identity", "identity.copy"];
 
-/// What must not change for as long as a folder's data is used.
+/// Whose data a folder holds. Only a later revision may change it, and only by which shards it lists.
 #[derive(Clone, PartialEq, Message)]
 pub struct Identity {
     #[prost(string, tag = "1")]
     pub cluster: String,
     #[prost(string, tag = "2")]
     pub node: String,
-    /// The number of shards in the cluster, which decides the slots of each.
+    /// The number of shards that the cluster began with, which decided the first slots of each.
     #[prost(uint64, tag = "3")]
     pub shards: u64,
     /// For each hosted shard, this node's lane.
@@ -43,6 +43,9 @@ pub struct Identity {
     /// For each hosted shard, its number of replicas.
     #[prost(btree_map = "uint64, uint64", tag = "5")]
     pub replicas: BTreeMap<u64, u64>,
+    /// Of the cluster file.
+    #[prost(uint32, tag = "6")]
+    pub revision: u32,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -58,6 +61,8 @@ pub enum FolderError {
          of each shard's hosts, that the cluster file had then"
     )]
     OtherLayout,
+    #[error("it was last used with revision {0} of the cluster file: use that or a later one")]
+    LaterRevision(u32),
     #[error(
         "it holds data but no readable identity, so it may be anyone's: give this node an empty \
          folder, and it will copy its data from its peers"
@@ -135,7 +140,8 @@ impl Folder {
         self.disk.sync_folder()
     }
 
-    fn claim(&self, wanted: &Identity) -> Result<(), FolderError> {
+    /// Checks that the folder may become `wanted`'s, and records that it has.
+    pub fn claim(&self, wanted: &Identity) -> Result<(), FolderError> {
         let mut unreadable = Vec::new();
         for name in IDENTITY_NAMES {
             match self.read_identity(name) {
@@ -176,11 +182,24 @@ fn compare(found: Identity, wanted: &Identity) -> Result<(), FolderError> {
         Err(FolderError::OtherCluster { found: found.cluster, wanted: wanted.cluster.clone() })
     } else if found.node != wanted.node {
         Err(FolderError::OtherNode { found: found.node, wanted: wanted.node.clone() })
-    } else if found != *wanted {
-        Err(FolderError::OtherLayout)
-    } else {
+    } else if found.revision > wanted.revision {
+        Err(FolderError::LaterRevision(found.revision))
+    } else if found == *wanted || is_revised(&found, wanted) {
         Ok(())
+    } else {
+        Err(FolderError::OtherLayout)
     }
+}
+
+/// Whether `new` is later, and agrees with `old` about every shard that both have.
+fn is_revised(old: &Identity, new: &Identity) -> bool {
+    let agree = |old: &BTreeMap<u64, u64>, new: &BTreeMap<u64, u64>| {
+        old.iter().all(|(shard, value)| new.get(shard).is_none_or(|it| it == value))
+    };
+    old.revision < new.revision
+        && old.shards == new.shards
+        && agree(&old.lanes, &new.lanes)
+        && agree(&old.replicas, &new.replicas)
 }
 
 fn remove_if_present(folder: &Path) -> io::Result<()> {

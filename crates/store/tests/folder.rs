@@ -88,3 +88,17 @@ fn each_start_gets_the_next_count_and_the_count_wraps() {
     fs::write(path.path().join("lock"), [7; 255]).unwrap();
     assert_eq!([start(), start()], [0, 1]);
 }
+
+#[test]
+fn a_later_revision_may_add_and_drop_shards_and_there_is_no_way_back() {
+    let path = tempfile::tempdir().unwrap();
+    let open = |revision, lanes: &[(u64, u64)]| {
+        let lanes = lanes.iter().copied().collect();
+        Folder::open(path.path(), &Identity { revision, lanes, ..identity() }).map(drop)
+    };
+    open(1, &[(0, 1), (1, 1)]).unwrap();
+    assert!(matches!(open(1, &[(1, 1), (2, 0)]), Err(FolderError::OtherLayout)));
+    assert!(matches!(open(2, &[(1, 2)]), Err(FolderError::OtherLayout)));
+    open(2, &[(1, 1), (2, 0)]).unwrap();
+    assert!(matches!(open(1, &[(0, 1), (1, 1)]), Err(FolderError::LaterRevision(2))));
+}

@@ -110,7 +110,7 @@ fn select(config: &Config, targets: &[String]) -> Result<Vec<NodeId>> {
     let mut selected = Vec::new();
     for target in targets {
         let before = selected.len();
-        let nodes = config.node_ids().zip(&config.nodes);
+        let nodes = config.node_ids().map(|id| (id, &config.nodes[id]));
         selected.extend(
             nodes
                 .filter(|(_, it)| it.name == *target || it.region == *target)

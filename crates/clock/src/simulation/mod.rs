@@ -209,6 +209,44 @@ fn the_clock_follows_order_time_that_is_far_ahead() -> Verdict {
     Ok(())
 }
 
+/// A region of three nodes grows to seven while a minority of the old ones has the new file. The two
+/// with the old file are a majority of three, and the other five a majority of seven.
+fn grow_with_stale_nodes() -> Result<World, String> {
+    let mut world = machines(1, 7);
+    world.nodes[..3].iter_mut().for_each(|node| node.known_shards = 0..3);
+    world.nodes[2..].iter_mut().for_each(|node| node.drift_ppm -= 100);
+    (0..3).for_each(|node| world.start(node));
+    world.run(6 * SECOND)?;
+    IS_STEERED.set(false);
+    world.revise(2, 0..7);
+    (3..7).for_each(|node| world.start(node));
+    world.run(60 * SECOND)?;
+    Ok(world)
+}
+
+#[test]
+fn no_two_majorities_of_a_region_are_counted_while_its_nodes_change() -> Verdict {
+    let mut world = grow_with_stale_nodes()?;
+    IS_STEERED.set(true);
+    [0, 1].into_iter().for_each(|node| world.revise(node, 0..7));
+    world.run(12 * SECOND)?;
+    let is_proved = |world: &World, node: usize| {
+        world.nodes[node].clock.as_ref().unwrap().status().is_proved_across_shards
+    };
+    assert!((0..7).all(|node| is_proved(&world, node)));
+
+    (0..2).for_each(|node| world.revise(node, 0..2));
+    (2..7).for_each(|node| world.nodes[node].clock = None);
+    world.run(6 * SECOND)?;
+    assert!((0..2).all(|node| is_proved(&world, node)));
+    assert!(widest(&mut world, 0..2)? < MILLISECOND);
+
+    TAKEN_OUT.set(Some(Rule::RosterSettles));
+    let why = grow_with_stale_nodes().err().expect("the rule is needed");
+    assert!(why.contains("`earliest` in its region"), "{why}");
+    Ok(())
+}
+
 #[test]
 fn senseless_messages_are_refused_or_harmless() {
     let config = |me| Config { me, regions: vec![0, 1, 2], shards: vec![vec![0, 1]], life: 1 };

@@ -1,6 +1,7 @@
 //! Nodes with imperfect clocks on an imperfect network. The invariant is checked after every event.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
@@ -48,6 +49,8 @@ pub struct Node {
     pub side: usize,
     /// Extra time that all that it sends takes.
     pub slowness: Nanos,
+    /// The shards in its cluster file.
+    pub known_shards: Range<usize>,
     pub clock: Option<Clock>,
     started: Nanos,
     wake: Nanos,
@@ -102,6 +105,7 @@ impl World {
             paused_until: 0,
             side: 0,
             slowness: 0,
+            known_shards: 0..shape.shards,
             clock: None,
             started: 0,
             wake: 0,
@@ -135,14 +139,7 @@ impl World {
 
     /// Starts a node, or restarts it if it is running.
     pub fn start(&mut self, me: usize) {
-        let Shape { regions, shards, .. } = self.shape;
-        let hosts = |shard| (0..regions).map(|region| region * shards + shard).collect();
-        let config = Config {
-            me,
-            regions: self.nodes.iter().map(|node| node.region).collect(),
-            shards: (0..shards).map(hosts).collect(),
-            life: self.dice.random(),
-        };
+        let config = self.config(me);
         let node = &mut self.nodes[me];
         node.started = self.now;
         node.earliest = Time::ZERO;
@@ -150,6 +147,30 @@ impl World {
         node.paused_until = 0;
         node.clock = Some(Clock::new(config, Duration::ZERO, node.wall(self.now), node.disk));
         self.advance(me);
+    }
+
+    /// Has a running node take up a cluster file that has only these shards.
+    pub fn revise(&mut self, me: usize, shards: Range<usize>) {
+        self.nodes[me].known_shards = shards;
+        let config = self.config(me);
+        let node = &mut self.nodes[me];
+        let (mono, wall) = (node.mono(self.now), node.wall(self.now));
+        node.clock.as_mut().expect("it runs").revise(&config, mono, wall);
+        self.advance(me);
+    }
+
+    fn config(&mut self, me: usize) -> Config {
+        let Shape { regions, shards, .. } = self.shape;
+        let hosts = |shard| match self.nodes[me].known_shards.contains(&shard) {
+            true => (0..regions).map(|region| region * shards + shard).collect(),
+            false => Vec::new(),
+        };
+        Config {
+            me,
+            regions: self.nodes.iter().map(|node| node.region).collect(),
+            shards: (0..shards).map(hosts).collect(),
+            life: self.dice.random(),
+        }
     }
 
     pub fn start_all(&mut self) -> Verdict {
@@ -193,7 +214,7 @@ impl World {
 
     fn handle(&mut self, event: Event) {
         let (Event::Wake(to) | Event::Message { to, .. }) = event;
-        let node = &mut self.nodes[to];
+        let (node, shards) = (&mut self.nodes[to], self.shape.shards);
         if node.paused_until > self.now {
             let until = node.paused_until;
             return self.schedule(until, event);
@@ -203,6 +224,7 @@ impl World {
         match event {
             Event::Wake(_) if node.wake > self.now => return,
             Event::Wake(_) => {}
+            Event::Message { from, .. } if !node.known_shards.contains(&(from % shards)) => return,
             Event::Message { from, bytes, .. } => {
                 clock.handle_message(mono, wall, from, &bytes).expect("the message is sound");
             }

@@ -34,7 +34,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::{Directory, ShardId, SlotMap};
+use cluster::{Directory, Lane, ShardId, SlotMap};
 use wire::{Read, Request, Response, Time};
 
 use crate::config::Config;
@@ -51,6 +51,8 @@ pub use ticket::{Answer, Completion, Handle, ShardResult, Ticket};
 pub struct Shards {
     map: SlotMap,
     shards: Vec<Shard>,
+    /// Names this gateway's session with each shard.
+    session: u64,
     rounds: Rounds,
     outbox: Outbox,
     /// The shards that have changed since they were last flushed, as a list and as a set.
@@ -61,29 +63,46 @@ pub struct Shards {
 
 impl Shards {
     pub fn new(config: &Config, session: u64) -> Shards {
-        let new_shard =
-            |(id, lanes): (_, &Vec<_>)| Shard::new(id, lanes, Session::new(session, &config.name));
         let mut shards = Shards {
-            map: SlotMap::even(config.nearest_lanes.len()),
-            shards: ShardId::all(config.nearest_lanes.len())
-                .zip(&config.nearest_lanes)
-                .map(new_shard)
-                .collect(),
+            map: SlotMap::even(config.founding_shards),
+            shards: Vec::new(),
+            session,
             rounds: Rounds::new(config),
             outbox: Outbox::default(),
             changed: Vec::new(),
-            is_changed: vec![false; config.nearest_lanes.len()],
+            is_changed: Vec::new(),
             floor: Time::ZERO,
         };
+        shards.revise(Duration::ZERO, config);
         shards.set_homes(config.directory.as_ref());
         shards
     }
 
+    /// Adds the shards that are new in `config`, and gives up those that it has removed.
+    pub fn revise(&mut self, now: Duration, config: &Config) {
+        for (id, lanes) in ShardId::all(usize::MAX).zip(&config.nearest_lanes) {
+            if id.0 == self.shards.len() {
+                // A shard has a link even if it is never dialled.
+                let lanes = if lanes.is_empty() { &[Lane(0)] } else { &lanes[..] };
+                self.shards.push(Shard::new(id, lanes, Session::new(self.session, &config.name)));
+                self.is_changed.push(false);
+            }
+            if lanes.is_empty() {
+                self.shards[id].remove(now, &mut self.outbox);
+            }
+        }
+    }
+
     pub fn set_homes(&mut self, directory: Option<&Directory>) {
-        for (id, shard) in self.map.shards().zip(&mut self.shards) {
+        for (id, shard) in self.ids().zip(&mut self.shards) {
             let lane = directory.and_then(|it| it.homes[id]).map(|home| home.lane);
             shard.set_home(lane, directory.is_some_and(|it| it.hosted.contains(&id)));
         }
+    }
+
+    /// Every shard that there has ever been, as [`Shards::iter`] gives them.
+    pub fn ids(&self) -> impl Iterator<Item = ShardId> + use<> {
+        ShardId::all(self.shards.len())
     }
 
     /// This node has a cluster client.

@@ -66,6 +66,8 @@ pub struct Shard {
     closed_since: Option<Duration>,
     /// Since when writes have gone to a replica other than the nearest.
     detoured_since: Option<Duration>,
+    /// The cluster no longer has this shard. It is as one whose replicas are all down for good.
+    is_removed: bool,
 }
 
 impl Shard {
@@ -84,6 +86,13 @@ impl Shard {
             last_demand: None,
             closed_since: None,
             detoured_since: None,
+            is_removed: false,
+        }
+    }
+
+    pub fn remove(&mut self, now: Duration, outbox: &mut Outbox) {
+        if !std::mem::replace(&mut self.is_removed, true) {
+            (0..self.links.len()).for_each(|link| self.hang_up(now, link, outbox));
         }
     }
 
@@ -140,7 +149,7 @@ impl Shard {
     }
 
     pub fn is_settled(&self) -> bool {
-        self.session.is_settled()
+        self.is_removed || self.session.is_settled()
     }
 
     pub fn is_busy(&self) -> bool {
@@ -439,6 +448,9 @@ impl Shard {
     }
 
     fn dial(&mut self, now: Duration, outbox: &mut Outbox) {
+        if self.is_removed {
+            return;
+        }
         let nearest = &self.links[0];
         let is_leaving = nearest.status().leaving;
         let is_fine = nearest.takes_writes() && !is_leaving && !nearest.is_late(now);

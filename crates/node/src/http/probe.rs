@@ -87,6 +87,7 @@ fn gateway_report(now: Duration, config: &Config, gateway: &Gateway, is_leaving:
     let latencies = gateway.latencies();
     Report {
         activity: if is_leaving { Activity::Leaving } else { Activity::Serving },
+        revision: config.revision,
         gateway: report::Gateway {
             clients: stats.clients as u64,
             connections: stats.connections,

@@ -31,8 +31,8 @@ pub fn survey(config: &Config, nodes: &[NodeId], timeout: Duration) -> io::Resul
 pub(super) async fn ask_all(config: &Config, nodes: &[NodeId], timeout: Duration) -> Vec<Answer> {
     let mut answers = vec![Err("not asked".to_owned()); config.nodes.len()];
     let mut requests = JoinSet::new();
-    for (index, node) in config.node_ids().zip(&config.nodes).filter(|(it, _)| nodes.contains(it)) {
-        match node.http.clone() {
+    for index in config.node_ids().filter(|it| nodes.contains(it)) {
+        match config.nodes[index].http.clone() {
             None => answers[index] = Err("no `http` address in the cluster file".into()),
             Some(address) => {
                 requests.spawn(async move {

@@ -60,6 +60,16 @@ impl Mesh {
         Mesh { me, names: config.nodes.iter().map(|node| node.name.clone()).collect(), pairs }
     }
 
+    /// Takes up the peers of a changed cluster file. Those that stay keep their links.
+    pub fn revise(&mut self, identity: &Identity) {
+        let former = std::mem::replace(self, Mesh::new(identity));
+        for (channel, links) in former.pairs {
+            if let Some(pair) = self.pairs.get_mut(&channel) {
+                *pair = Pair { is_neighbour: pair.is_neighbour, ..links };
+            }
+        }
+    }
+
     /// The links on which to send a message of this channel.
     pub fn links(&self, channel: Channel) -> impl Iterator<Item = LinkId> + use<> {
         let Pair { dialled, accepted, .. } = self.pairs[&channel];

@@ -42,6 +42,17 @@ impl Links {
         })
     }
 
+    /// Takes up a changed cluster file, and drops the links for which it has no place.
+    pub fn revise(&mut self, identity: Arc<Identity>) {
+        self.mesh.revise(&identity);
+        let hosted = &identity.config.nodes[identity.me].shards;
+        self.table.retain(|channel| match channel.kind {
+            Kind::Clock => identity.is_clock_peer(channel.node),
+            _ => hosted.contains(&channel.shard),
+        });
+        self.table.set_identity(identity);
+    }
+
     /// Sends a message to a peer, if there is a link to it.
     pub fn send_to_peer(&mut self, now: Duration, channel: Channel, body: Bytes) {
         for id in self.mesh.links(channel) {

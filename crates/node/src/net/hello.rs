@@ -1,8 +1,11 @@
 //! The first frame each way on a link: who dials whom and for what, and whether it is welcome.
 //!
 //! Two nodes that disagree about placement would count votes of different shards together, so they
-//! must not exchange anything else. Addresses are left out of the comparison: a machine can be
-//! replaced, and the others told, one at a time.
+//! must not exchange anything else. Files of one revision must agree on all of it. Files of different
+//! revisions must agree on the link's two nodes and its shard. Addresses are left out of the
+//! comparison: a machine can be replaced, and the others told, one at a time.
+
+use std::collections::BTreeSet;
 
 use cluster::{Config, NodeId, ShardId};
 use gateway::ReplicaId;
@@ -49,6 +52,12 @@ pub struct Hello {
     pub shard: u32,
     #[prost(uint32, tag = "8")]
     pub generation: u32,
+    /// Of the dialler's cluster file.
+    #[prost(uint32, tag = "9")]
+    pub revision: u32,
+    /// A digest of the part of the placement that this link depends on.
+    #[prost(fixed64, tag = "10")]
+    pub link_placement: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -126,6 +135,12 @@ impl Identity {
         ReplicaId { shard, lane: self.config.lane_of(shard, node).expect("the node hosts it") }
     }
 
+    /// The replicas on this node.
+    pub fn replicas(&self) -> Vec<ReplicaId> {
+        let shards = self.config.nodes[self.me].shards.iter();
+        shards.map(|&shard| self.replica_on(self.me, shard)).collect()
+    }
+
     pub fn hello(&self, channel: Channel) -> Hello {
         Hello {
             version: VERSION,
@@ -136,6 +151,8 @@ impl Identity {
             kind: channel.kind.into(),
             shard: channel.shard.0 as u32,
             generation: self.config.nodes[self.me].generation,
+            revision: self.config.revision,
+            link_placement: link_placement(&self.config, self.me, channel),
         }
     }
 
@@ -156,6 +173,20 @@ impl Identity {
             return Err(Refusal { why, is_replaced: true });
         }
         let kind = Kind::try_from(hello.kind).map_err(|_| "this kind of link is unknown")?;
+        let channel = self.check_channel(&hello, kind, node)?;
+        let (theirs, ours) = (hello.revision, self.config.revision);
+        if theirs != ours && hello.link_placement != link_placement(&self.config, self.me, channel)
+        {
+            return Err(format!(
+                "revision {theirs} of the cluster file on {} contradicts revision {ours} on {}",
+                hello.from, hello.to
+            )
+            .into());
+        }
+        Ok(channel)
+    }
+
+    fn check_channel(&self, hello: &Hello, kind: Kind, node: NodeId) -> Result<Channel, Refusal> {
         if kind == Kind::Clock {
             let stranger = || format!("{} is no clock peer of {}", hello.from, hello.to).into();
             return self.is_clock_peer(node).then(|| Channel::clock(node)).ok_or_else(stranger);
@@ -178,7 +209,7 @@ impl Identity {
     pub fn is_clock_peer(&self, node: NodeId) -> bool {
         let (own, other) = (&self.config.nodes[self.me], &self.config.nodes[node]);
         let shares_shard = own.shards.iter().any(|shard| other.shards.contains(shard));
-        node != self.me && (own.region == other.region || shares_shard)
+        node != self.me && !other.is_removed() && (own.region == other.region || shares_shard)
     }
 
     fn check_sender(&self, hello: &Hello) -> Result<NodeId, String> {
@@ -196,7 +227,7 @@ impl Identity {
                 hello.cluster.escape_debug()
             ));
         }
-        if hello.placement != self.placement {
+        if hello.revision == self.config.revision && hello.placement != self.placement {
             return Err(format!(
                 "the cluster files of {name} and {} differ in their nodes, the order of those, \
                  their regions or their shards; use one file on all nodes",
@@ -207,25 +238,36 @@ impl Identity {
             let to = hello.to.escape_debug();
             return Err(format!("this is {name}, not {to}; check the peer addresses"));
         }
-        let unknown = |_| format!("no node is named {}", hello.from.escape_debug());
+        let (from, revision) = (hello.from.escape_debug(), self.config.revision);
+        let unknown = |_| format!("no node is named {from} in revision {revision} on {name}");
         self.config.node_id(&hello.from).map_err(unknown)
-    }
-
-    /// Whether `other` could take this one's place in a running node.
-    pub fn has_same_placement(&self, other: &Identity) -> bool {
-        (self.placement, &self.config.cluster) == (other.placement, &other.config.cluster)
     }
 }
 
 /// A digest of all that decides node indexes, regions, lanes and slots.
 fn placement(config: &Config) -> u64 {
-    let mut digest = Sha256::new();
-    for node in &config.nodes {
-        digest.update(format!("{} {}\n", node.name, node.region));
+    let shards = ShardId::all(config.next_shard().0);
+    digest(config, NodeId::all(config.nodes.len()), shards)
+}
+
+/// The same for one link. Both of its ends get the same.
+fn link_placement(config: &Config, me: NodeId, channel: Channel) -> u64 {
+    let shard = (channel.kind != Kind::Clock).then_some(channel.shard);
+    let hosts = shard.iter().flat_map(|&shard| config.hosts(shard));
+    let nodes = BTreeSet::from_iter(hosts.copied().chain([me, channel.node]));
+    digest(config, nodes.into_iter(), shard.into_iter())
+}
+
+fn digest(
+    config: &Config,
+    nodes: impl Iterator<Item = NodeId>,
+    shards: impl Iterator<Item = ShardId>,
+) -> u64 {
+    let mut digest = Sha256::new_with_prefix(format!("{}\n", config.founding_shards()));
+    for node in nodes {
+        let cluster::Node { name, region, .. } = &config.nodes[node];
+        digest.update(format!("{node} {name} {region}\n"));
     }
-    for shard in config.shard_ids() {
-        config.hosts(shard).iter().for_each(|node| digest.update(format!("{node} ")));
-        digest.update("\n");
-    }
+    shards.for_each(|shard| digest.update(format!("{:?}\n", config.hosts(shard))));
     u64::from_le_bytes(digest.finalize().as_chunks().0[0])
 }

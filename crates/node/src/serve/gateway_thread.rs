@@ -5,9 +5,10 @@ use std::sync::{Arc, RwLock, mpsc};
 use std::time::Duration;
 
 use anyhow::Result;
+use cluster::ShardId;
 use gateway::{Attempt, Entrance};
 use host::{GatewayOutput, GatewaySide, Link, ReplicaInput, ToGateway, ToReplica};
-use tracing::{debug, error, info, warn};
+use tracing::{debug, info, warn};
 use wire::{Request, Response};
 
 use super::SharedReplicas;
@@ -19,16 +20,18 @@ use crate::clock::Clock;
 use crate::http::Probe;
 use crate::links::{Event, Table};
 use crate::net::hello::{Channel, Identity, Kind};
-use crate::net::tls::ClientTls;
 use crate::net::{Listener, ReadBuffer};
 use crate::passwords::Passwords;
 use crate::poller::{ACCEPTS_MAX, Source};
+use crate::reload::Reload;
 use crate::settings;
 
 /// What signals ask for.
 pub enum Command {
     Leave,
-    Reload(Box<Identity>, Option<ClientTls>),
+    /// Send back the shards that own slots, as far as the gateway knows.
+    ListOwners(mpsc::Sender<Vec<ShardId>>),
+    Reload(Reload),
 }
 
 /// `start` assembles this, and from then on only its loop touches it.
@@ -85,7 +88,8 @@ impl Handler for GatewayThread {
     }
 
     fn advance(&mut self, now: Duration) -> Result<ControlFlow<()>> {
-        self.side.advance(&mut self.replicas.reader(), || self.clock.mono());
+        let hosted = &self.identity.config.nodes[self.identity.me].shards;
+        self.side.advance(&mut self.replicas.reader(hosted), || self.clock.mono());
         self.carry_out(now);
         Ok(ControlFlow::Continue(()))
     }
@@ -221,26 +225,30 @@ impl GatewayThread {
                 self.listeners.clear();
                 self.side.leave(now);
             }
-            Command::Reload(identity, client_tls) => {
-                if let Err(error) = self.passwords.set_users(&identity.config.users) {
-                    return error!("the cluster file was not reloaded: {error:#}");
-                }
-                let mut unchanged = identity.config.users.clone();
-                unchanged.retain(|user| self.identity.config.users.contains(user));
-                let gateway = self.side.gateway_mut();
-                gateway.review_users(now, &unchanged);
-                gateway.set_stale_readers(settings::stale_readers(&identity.config));
-                gateway.set_holds(identity.config.holds());
-                if let Some(directory) = identity.config.directory(identity.me) {
-                    gateway.set_directory(directory);
-                }
-                self.identity = Arc::from(identity);
-                *self.shared_identity.write().expect("no holder panics") = self.identity.clone();
-                self.links.set_identity(self.identity.clone());
-                self.outbox.push(Mail::Reload(self.identity.clone()));
-                self.clients.set_tls(client_tls);
-                info!("reloaded addresses, users and certificates");
-            }
+            Command::ListOwners(sender) => drop(sender.send(self.side.gateway().owners())),
+            Command::Reload(reload) => self.reload(now, reload),
         }
+    }
+
+    fn reload(&mut self, now: Duration, Reload { identity, client_tls, founded }: Reload) {
+        // What the gateway has asked for so far may name shards that the new file lacks.
+        self.carry_out(now);
+        let config = &identity.config;
+        self.passwords.set_users(&config.users).expect("their hashes have been checked");
+        let mut unchanged = config.users.clone();
+        unchanged.retain(|user| self.identity.config.users.contains(user));
+        self.side.revise(now, config.nearest_lanes(identity.me), identity.replicas());
+        let gateway = self.side.gateway_mut();
+        gateway.review_users(now, &unchanged);
+        gateway.set_stale_readers(settings::stale_readers(config));
+        if let Some(directory) = config.directory(identity.me) {
+            gateway.set_directory(directory);
+        }
+        self.identity = identity.clone();
+        *self.shared_identity.write().expect("no holder panics") = identity.clone();
+        self.links.set_identity(identity.clone());
+        self.outbox.push(Mail::Reload(identity.clone(), founded));
+        self.clients.set_tls(client_tls);
+        info!(revision = config.revision, "reloaded addresses, users and certificates");
     }
 }

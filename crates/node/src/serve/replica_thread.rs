@@ -7,17 +7,19 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use gateway::ReplicaId;
 use host::{Exit, Link, ReplicaInput, ReplicaOutput, ToGateway, ToReplica};
-use tracing::{error, warn};
+use tracing::{error, info, warn};
 use wire::Request;
 
 use super::SharedReplicas;
 use super::event_loop::Handler;
 use super::mailbox::{Receiver, Sender};
 use crate::clock::Clock;
+use crate::hosted::Hosted;
 use crate::http::Sample;
 use crate::links::{End, Event, Links};
 use crate::net::hello::{Channel, Identity, Kind};
 use crate::poller::Source;
+use crate::settings;
 
 #[derive(Debug, thiserror::Error)]
 #[error("this node has retired: another machine or founding has taken its place, as logged above")]
@@ -29,8 +31,8 @@ pub enum Mail {
     Input(ReplicaInput),
     /// A report to complete with the replicas' counters.
     Sample(Box<Sample>),
-    /// New addresses and certificates.
-    Reload(Arc<Identity>),
+    /// A changed cluster file, and the replicas that it adds to this node.
+    Reload(Arc<Identity>, Vec<Hosted>),
 }
 
 pub struct ReplicaThread {
@@ -112,7 +114,8 @@ impl ReplicaThread {
 
     fn read_mail(&mut self) {
         self.inbox.take(&mut self.mail);
-        for mail in self.mail.drain(..) {
+        let mut all = std::mem::take(&mut self.mail);
+        for mail in all.drain(..) {
             match mail {
                 Mail::Input(input) => self.inputs.push(input),
                 Mail::Sample(sample) => {
@@ -120,12 +123,22 @@ impl ReplicaThread {
                     let config = &self.identity.config;
                     sample.complete(self.clock.mono(), config, &side, &self.links);
                 }
-                Mail::Reload(identity) => {
-                    self.links.table.set_identity(identity.clone());
-                    self.identity = identity;
-                }
+                Mail::Reload(identity, founded) => self.reload(identity, founded),
             }
         }
+        self.mail = all;
+    }
+
+    fn reload(&mut self, identity: Arc<Identity>, founded: Vec<Hosted>) {
+        let mut side = self.replicas.lock();
+        // The input so far may be for replicas that are about to go.
+        side.handle_inputs(&mut self.inputs, || self.clock.now());
+        let clock = settings::clock(&identity.config, identity.me);
+        for Hosted { shard, .. } in side.revise(founded, &clock, self.clock.now()) {
+            info!("shard {shard} has been removed, and its folder `shard-{shard}` may be deleted");
+        }
+        self.links.revise(identity.clone());
+        self.identity = identity;
     }
 
     /// Handles the clock's messages and writes its own at once. It comes first in a turn, because

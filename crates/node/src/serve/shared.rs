@@ -21,7 +21,6 @@ use crate::hosted::Hosted;
 const LOCK_WAIT: Duration = Duration::from_micros(150);
 
 pub struct SharedReplicas {
-    shards: Vec<ShardId>,
     /// The replica thread is waiting for the lock.
     is_wanted: AtomicBool,
     side: Mutex<ReplicaSide<Hosted>>,
@@ -29,8 +28,7 @@ pub struct SharedReplicas {
 
 impl SharedReplicas {
     pub fn new(side: ReplicaSide<Hosted>) -> SharedReplicas {
-        let shards = side.hosted().iter().map(|hosted| hosted.shard).collect();
-        SharedReplicas { shards, is_wanted: AtomicBool::new(false), side: Mutex::new(side) }
+        SharedReplicas { is_wanted: AtomicBool::new(false), side: Mutex::new(side) }
     }
 
     /// Takes the lock for the replica thread, which waits for at most one local read.
@@ -45,10 +43,10 @@ impl SharedReplicas {
 
     /// Answers the local reads of one turn of the gateway thread. After one of them has waited in
     /// vain, the others do not wait, because the replica thread is then in a long turn.
-    pub fn reader(&self) -> impl FnMut(ShardId, Question) -> Option<Found> {
+    pub fn reader(&self, hosted: &[ShardId]) -> impl FnMut(ShardId, Question) -> Option<Found> {
         let mut wait = LOCK_WAIT;
         move |shard, question| {
-            if !self.shards.contains(&shard) {
+            if !hosted.contains(&shard) {
                 return None;
             }
             let Some(mut side) = self.try_lock_for(wait) else {

@@ -25,21 +25,46 @@ impl DataFolder {
     /// Refuses a folder that is in use, someone else's, or of a newer format.
     pub fn open(config: &Config, name: &str) -> anyhow::Result<DataFolder> {
         let node = config.node_id(name)?;
-        let mut identity = Identity {
-            cluster: config.cluster.clone(),
-            node: name.to_owned(),
-            shards: config.shard_count() as u64,
-            ..Identity::default()
-        };
-        for &shard in &config.nodes[node].shards {
-            let lane = config.lane_of(shard, node).expect("the node hosts its own shards");
-            identity.lanes.insert(shard.0 as u64, lane.0 as u64);
-            identity.replicas.insert(shard.0 as u64, config.hosts(shard).len() as u64);
-        }
+        ensure!(!config.nodes[node].is_removed(), "{name} has been removed: it hosts no shard");
         let path = &config.nodes[node].data;
-        let files = Folder::open(path, &identity)
+        let files = Folder::open(path, &identity(config, node))
             .with_context(|| format!("cannot use the data folder {}", path.display()))?;
         Ok(DataFolder { files, config: config.clone(), node })
+    }
+
+    /// Takes up a later cluster file while the node runs. Marks the shards that the node has not
+    /// hosted before as `form` would, and returns them.
+    ///
+    /// A node that sees a shard appear cannot have lost that shard's data. One that starts cannot
+    /// tell, so it waits to copy its peers.
+    pub(crate) fn revise(&mut self, config: &Config) -> anyhow::Result<Vec<ShardId>> {
+        let mut added = config.nodes[self.node].shards.clone();
+        added.retain(|shard| !self.shards().contains(shard));
+        if config.revision != self.config.revision {
+            let claimed = self.files.claim(&identity(config, self.node));
+            claimed.with_context(|| format!("cannot record the revision in {self}"))?;
+        }
+        added.iter().try_for_each(|&shard| self.mark_as_founder(shard))?;
+        self.config = config.clone();
+        Ok(added)
+    }
+
+    fn mark_as_founder(&self, shard: ShardId) -> anyhow::Result<()> {
+        let Recovered { mut log, cut, records, .. } =
+            self.read(shard, self.files.shard(shard.0)?)?;
+        if cut.is_none()
+            && let [only] = &records[..]
+            && order::is_founding_record(shard.0, only.clone())
+        {
+            return Ok(());
+        }
+        ensure!(
+            cut.is_none() && records.is_empty(),
+            "{self} has been used, and only a new folder can found a cluster. To start the node, \
+             run `waybill node`; to found a new cluster, stop every node and empty every folder"
+        );
+        log.append(&[order::founding_record(shard.0, rand::random())])?;
+        Ok(())
     }
 
     pub(crate) fn count_start(&self) -> anyhow::Result<u8> {
@@ -73,34 +98,34 @@ impl DataFolder {
     }
 }
 
+fn identity(config: &Config, node: NodeId) -> Identity {
+    let mut identity = Identity {
+        cluster: config.cluster.clone(),
+        node: config.nodes[node].name.clone(),
+        shards: config.founding_shards() as u64,
+        revision: config.revision,
+        ..Identity::default()
+    };
+    for &shard in &config.nodes[node].shards {
+        let lane = config.lane_of(shard, node).expect("the node hosts its own shards");
+        identity.lanes.insert(shard.0 as u64, lane.0 as u64);
+        identity.replicas.insert(shard.0 as u64, config.hosts(shard).len() as u64);
+    }
+    identity
+}
+
 impl fmt::Display for DataFolder {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         self.config.nodes[self.node].data.display().fmt(formatter)
     }
 }
 
-/// Marks the node's empty folder as that of a founding member of a new, empty cluster.
+/// Marks the node's empty folder as that of a founding member of new, empty shards.
 ///
 /// An empty folder without this mark waits to copy its peers, because it may have lost its data.
 pub fn form(config: &Config, name: &str) -> anyhow::Result<()> {
     let folder = DataFolder::open(config, name)?;
-    for &shard in folder.shards() {
-        let Recovered { mut log, cut, records, .. } =
-            folder.read(shard, folder.files.shard(shard.0)?)?;
-        if cut.is_none()
-            && let [only] = &records[..]
-            && order::is_founding_record(shard.0, only.clone())
-        {
-            continue;
-        }
-        ensure!(
-            cut.is_none() && records.is_empty(),
-            "{folder} has been used, and only a new folder can found a cluster. To start the node, \
-             run `waybill node`; to found a new cluster, stop every node and empty every folder"
-        );
-        log.append(&[order::founding_record(shard.0, rand::random())])?;
-    }
-    Ok(())
+    folder.shards().iter().try_for_each(|&shard| folder.mark_as_founder(shard))
 }
 
 /// Records an operator's word that the node's disk is the one that it last wrote, for `only` that

@@ -137,6 +137,20 @@ impl Table {
         });
     }
 
+    /// Drops the links and the unpolled events of all other channels.
+    pub fn retain(&mut self, is_kept: impl Fn(Channel) -> bool) {
+        let dropped = self.links.extract_if(|_, link| !link.channel.is_none_or(&is_kept));
+        dropped.for_each(|(_, link)| link.socket.abort());
+        self.unresolved.retain(|(end, _)| is_kept(end.channel));
+        self.events.retain(|event| match event {
+            Event::Up(end) | Event::Frame(end, _) | Event::Progress(end) | Event::Down(end, _) => {
+                is_kept(end.channel)
+            }
+            Event::Transfer(channel, _) => is_kept(*channel),
+            Event::Replaced => true,
+        });
+    }
+
     /// Drops a link whose other end broke the protocol, and logs why. Its last event is `Down`.
     pub fn reject(&mut self, now: Duration, id: LinkId, why: impl ToString) {
         let Some(&Link { channel: Some(channel), dialled, .. }) = self.links.get(&id) else {

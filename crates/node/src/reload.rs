@@ -1,0 +1,100 @@
+//! Takes up a changed cluster file: addresses, users and certificates, and a later revision's nodes
+//! and shards.
+//!
+//! All that can fail or block is done here, on the thread for signals. The serving threads then only
+//! swap in the result.
+
+use std::mem::ManuallyDrop;
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+
+use anyhow::{Context, Result, ensure};
+use cluster::{Security, ShardId};
+use tracing::warn;
+
+use crate::hosted::Hosted;
+use crate::net::hello::Identity;
+use crate::net::tls::ClientTls;
+use crate::serve::{Command, SharedReplicas};
+use crate::settings;
+use crate::storage::{DataFolder, Hooks};
+
+pub struct Reloader {
+    pub path: PathBuf,
+    pub running: Arc<Identity>,
+    /// The folder stays locked until the process exits, since the storage threads run until then.
+    pub folder: ManuallyDrop<DataFolder>,
+    pub hooks: Hooks,
+    pub replicas: Arc<SharedReplicas>,
+}
+
+/// A cluster file that has been accepted.
+pub struct Reload {
+    pub identity: Arc<Identity>,
+    pub client_tls: Option<ClientTls>,
+    /// The replicas of the new shards that this node hosts.
+    pub founded: Vec<Hosted>,
+}
+
+impl Reloader {
+    /// Reads the file, and hands it to the gateway thread through `send`, or changes nothing.
+    pub fn reload(&mut self, send: impl Fn(Command)) -> Result<()> {
+        let (old, me) = (&self.running.config, self.running.me);
+        let (identity, client_tls) = settings::load(&self.path, &old.nodes[me].name)?;
+        let new = &identity.config;
+        new.check_follows(old).map_err(anyhow::Error::msg)?;
+        self.check_settings(&identity)?;
+        let removed = Vec::from_iter(old.shard_ids().filter(|&shard| !new.has_shard(shard)));
+        self.check_drained(&removed, &send)?;
+        if new.nodes[me].is_removed() {
+            warn!("revision {} of the cluster file removes this node", new.revision);
+            send(Command::Leave);
+            return Ok(());
+        }
+        let founded = self.folder.revise(new)?;
+        let open = |shard| Hosted::open(&self.folder, shard, self.hooks.clone());
+        let founded = founded.into_iter().map(open).collect::<Result<_>>()?;
+        self.running = Arc::new(identity);
+        let identity = self.running.clone();
+        send(Command::Reload(Reload { identity, client_tls, founded }));
+        Ok(())
+    }
+
+    fn check_settings(&self, identity: &Identity) -> Result<()> {
+        let (old, new, me) = (&self.running.config, &identity.config, identity.me);
+        let own = cluster::Node { shards: old.nodes[me].shards.clone(), ..new.nodes[me].clone() };
+        ensure!(own == old.nodes[me], "this node's own table changed; restart it instead");
+        // Only `certify` reads the client names.
+        let security =
+            Security { client_names: old.security.client_names.clone(), ..new.security.clone() };
+        ensure!(
+            security == old.security && new.users.is_empty() == old.users.is_empty(),
+            "turning TLS or passwords on or off takes a restart"
+        );
+        crate::passwords::check_hashes(&new.users)?;
+        if (&new.limits, &new.tuning, &new.storage) != (&old.limits, &old.tuning, &old.storage) {
+            warn!("changed limits, tuning and storage settings take effect at the next start");
+        }
+        Ok(())
+    }
+
+    /// A hosted replica knows whether its shard still holds anything. Of other shards, the gateway
+    /// knows whether it would send them commands.
+    fn check_drained(&self, removed: &[ShardId], send: impl Fn(Command)) -> Result<()> {
+        if removed.is_empty() {
+            return Ok(());
+        }
+        let (sender, owners) = mpsc::channel();
+        send(Command::ListOwners(sender));
+        let owners = owners.recv().context("the node is stopping")?;
+        let side = self.replicas.lock();
+        for shard in removed {
+            let hosted = side.hosted().iter().find(|hosted| hosted.shard == *shard);
+            ensure!(
+                !owners.contains(shard) && hosted.is_none_or(Hosted::is_drained),
+                "it removes shard {shard}, which has not been drained; see `waybill rebalance`"
+            );
+        }
+        Ok(())
+    }
+}
