@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use wire::{
-    Batch, OpId, OpsWriter, Outcome, Outcomes, Place, ReceiptId, SESSION_LIFE, Submit, Time,
+    Batch, Cancel, OpId, OpsWriter, Outcome, Outcomes, Place, ReceiptId, SESSION_LIFE, Submit, Time,
 };
 
 use super::deliveries::Deliveries;
@@ -50,6 +50,7 @@ struct OpenBatch {
     has_outcomes: bool,
     keys: Vec<u32>,
     places: Vec<Place>,
+    cancels: Vec<Cancel>,
     floor: Time,
     bytes: usize,
     /// The order time of its first copy. A shard that has forgotten the session refuses old batches.
@@ -212,6 +213,7 @@ impl Session {
         let mut batch = std::mem::replace(&mut self.next, following);
         batch.keys.sort_unstable();
         batch.keys.dedup();
+        batch.cancels = self.waiters.take_withdrawn_before(batch.seq);
         // A later copy takes whatever time it gets, but must not fall below what came before it.
         batch.floor = batch.floor.max(run.unwrap_or(Time::ZERO));
         // `clock` can be far behind if the link died unnoticed and the cluster's clock then jumped.
@@ -393,7 +395,8 @@ impl Session {
         position: usize,
         (ops, repeats): (Bytes, Bytes),
     ) -> Submit {
-        let header = self.header(now, clock, self.may_settle(now));
+        let mut header = self.header(now, clock, self.may_settle(now));
+        header.cancels.extend(&self.open[position].cancels);
         let OpenBatch { seq, born, floor, ref keys, ref places, .. } = self.open[position];
         let (keys, places) = (keys.clone(), places.clone());
         let deadline = header.deadline.max(floor + COPY_LIFE);

@@ -21,6 +21,8 @@ pub struct Waiters {
     /// Kept until the op's last outcome comes, each with whether it timed out.
     cancels: BTreeMap<OpId, bool>,
     unsent_cancels: Vec<Cancel>,
+    /// Those of `cancels` whose clients want no reply, and that no numbered batch has carried yet.
+    withdrawn: BTreeSet<OpId>,
     /// Pops whose last outcome may never come. The shard may still have them, so every batch
     /// cancels them, until one from `forgotten_from` on is known to have been applied.
     forgotten: BTreeSet<OpId>,
@@ -35,6 +37,7 @@ impl Waiters {
             parked: BTreeMap::new(),
             cancels: BTreeMap::new(),
             unsent_cancels: Vec::new(),
+            withdrawn: BTreeSet::new(),
             forgotten: BTreeSet::new(),
             forgotten_from: 0,
             next_renewal: Duration::ZERO,
@@ -59,6 +62,7 @@ impl Waiters {
     /// The op has had its last outcome. Returns its ticket, if it was parked.
     pub fn finish(&mut self, op: OpId) -> Option<Ticket> {
         self.cancels.remove(&op);
+        self.withdrawn.remove(&op);
         self.parked.remove(&op)
     }
 
@@ -66,6 +70,14 @@ impl Waiters {
     pub fn cancel(&mut self, op: OpId, timed_out: bool) {
         self.cancels.insert(op, timed_out);
         self.unsent_cancels.push(Cancel { op, timed_out });
+        self.withdrawn.extend((!timed_out).then_some(op));
+    }
+
+    /// The cancels that the numbered batch `seq` must carry. A batch without ops may be lost or
+    /// overtaken, and a later push would then wake a pop whose client has left.
+    pub fn take_withdrawn_before(&mut self, seq: u64) -> Vec<Cancel> {
+        let earlier = self.withdrawn.extract_if(.., |op| op.seq < seq);
+        earlier.map(|op| Cancel { op, timed_out: false }).collect()
     }
 
     /// The batch may never have outcomes. If they do come, what it parked is cancelled then.

@@ -75,3 +75,22 @@ fn a_blocking_pop_whose_client_has_stopped_sending_is_not_refused() {
     rig.count(NEAR[0], 1);
     assert_eq!(rig.wait(client, 5), [":1"]);
 }
+
+/// The cancel's own batch may be lost with its link, or be overtaken by the next link's batches.
+#[test]
+fn every_copy_of_a_later_write_cancels_a_pop_whose_client_has_left() {
+    let mut rig = Rig::new();
+    let (worker, producer) = (rig.client(), rig.client());
+    rig.send(worker, "BLPOP bar 0\r\n");
+    rig.wait(worker, 1);
+    rig.gateway.handle_eof(rig.now, worker);
+    rig.wait(worker, 1);
+    rig.send(producer, "RPUSH bar job\r\n");
+    rig.wait(producer, 1);
+    rig.fail_over();
+    rig.wait(producer, 1);
+    let pushes = rig.submits.iter().filter(|(_, it)| it.batch.seq == 2);
+    let cancelled =
+        pushes.map(|(_, it)| Vec::from_iter(it.batch.cancels.iter().map(|it| it.op.seq)));
+    assert_eq!(Vec::from_iter(cancelled), [[1], [1]]);
+}

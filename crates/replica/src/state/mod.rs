@@ -220,13 +220,14 @@ impl State {
             let is_awaited = batch.ops.is_empty() || !settlement.doubts.is_empty();
             response = is_awaited.then_some(Response::Settled(batch.serial));
         }
+        // The cancels come first, so that no push of this batch wakes a pop that its client has left.
+        for &cancel in &batch.cancels {
+            self.cancel_waiter(batch.session, cancel);
+        }
         match admission {
             Admission::Next => self.run_ops(&batch),
             Admission::Nothing => {}
             Admission::OutOfOrder => response = rejected,
-        }
-        for cancel in batch.cancels {
-            self.cancel_waiter(batch.session, cancel);
         }
         // The renewal comes after the cancels, so that it extends no pop that was cancelled.
         if let Some(until) = batch.renewal {

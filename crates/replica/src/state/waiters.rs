@@ -221,7 +221,8 @@ mod tests {
             state.apply(Time::from_nanos(time), payload.encode_to_vec().into());
             state.tables = Tables::decode(state.tables.encode().into()).unwrap();
         }
-        state.tables.outcomes_after(1, 0).last().unwrap().iter().next().unwrap().1
+        let outcomes = state.tables.outcomes_after(1, 0).filter(|it| it.first == POP);
+        outcomes.last().unwrap().iter().next().unwrap().1
     }
 
     #[test]
@@ -235,6 +236,13 @@ mod tests {
     #[test]
     fn a_renewal_does_not_cover_a_pop_that_its_gateway_has_not_heard_of() {
         assert_eq!(fate([(2, renewal(0, 5000)), (2000, push())]), Outcome::Void);
+    }
+
+    #[test]
+    fn a_cancel_comes_before_the_ops_of_its_batch() {
+        let cancels = vec![Cancel { op: POP, timed_out: false }];
+        let push = Batch { session: 1, seq: 2, cancels, ..push() };
+        assert_eq!(fate([(2, push)]), Outcome::Void);
     }
 
     #[test]
