@@ -18,6 +18,7 @@ use crate::pipeline::{
     Wait,
 };
 use crate::plan::{Piece, Plan, Planned, Work};
+use crate::pubsub::{Notice, PubSub};
 use crate::server::{Server, Usage};
 use crate::shards::Shards;
 use crate::share::tag_cursor;
@@ -40,6 +41,13 @@ const LEAVING: &str = "TRYAGAIN not applied: this node is stopping";
 const SHARED_OUTPUT_FACTOR: usize = 4;
 const CROWDED_OUTPUT_BYTES: usize = 1 << 20;
 
+/// What a subscriber may leave unread when more comes for it. Once all clients together have one
+/// client's limit unread, that drops, so that subscribers go before any other limit is lowered.
+const SUBSCRIBER_OUTPUT_BYTES: usize = 32 << 20;
+
+/// A subscriber's input is left unparsed while it is owed this many confirmations.
+const UNCONFIRMED_MAX: usize = 16_384;
+
 /// Asks this node's replica of a shard. Returns `None` if there is none, or it cannot answer at once.
 pub type ReadLocal<'a> = &'a mut dyn FnMut(ShardId, Question) -> Option<Found>;
 
@@ -48,6 +56,7 @@ pub struct Shared {
     pub server: Server,
     pub shards: Shards,
     pub pacer: Pacer,
+    pub pubsub: PubSub,
     pub events: VecDeque<Event>,
     pub attempts: VecDeque<Attempt>,
 }
@@ -79,6 +88,8 @@ pub struct Client {
     life: Life,
     /// Once the node is leaving, the time at which it stops taking commands in any case.
     leave_by: Option<Duration>,
+    /// [`PubSub`] may know of it.
+    is_subscriber: bool,
     wait: Wait,
     /// Its share of the node's totals, as last counted.
     usage: Usage,
@@ -93,6 +104,7 @@ impl Client {
             output: Output::default(),
             life: Life::Open,
             leave_by: None,
+            is_subscriber: false,
             wait: Wait::default(),
             usage: Usage::default(),
         };
@@ -122,7 +134,7 @@ impl Client {
         }
     }
 
-    pub fn summary(&self) -> Summary<'_> {
+    pub fn summary<'a>(&'a self, pubsub: &'a PubSub) -> Summary<'a> {
         Summary {
             profile: &self.profile,
             last_input: self.input.last_heard(),
@@ -130,6 +142,7 @@ impl Client {
             output_bytes: self.output.unwritten().len(),
             unanswered: self.pipeline.len(),
             is_blocked: self.pipeline.is_blocked(),
+            subscriber: pubsub.subscriber(self.profile.id),
             wait: self.wait.name(),
         }
     }
@@ -140,6 +153,8 @@ impl Client {
         let deliveries = self.output.deliveries();
         let mut budget = TURN_COMMANDS;
         let mut survey = None;
+        let is_slow_subscriber = self.is_subscriber && self.is_slow_subscriber(&shared.server);
+        let mut notices_due = Duration::MAX;
         self.pipeline.expire(now, &mut shared.shards);
         self.write_replies(now, shared);
         loop {
@@ -148,7 +163,10 @@ impl Client {
                 self.dismiss(now, true);
             }
             self.wait = self.pipeline.dispatch(now, &mut shared.shards, &mut shared.pacer);
-            if !self.write_replies(now, shared) {
+            let has_notices = self.is_subscriber
+                && !is_slow_subscriber
+                && self.write_notices(now, shared, &mut notices_due);
+            if !self.write_replies(now, shared) && !has_notices {
                 break;
             }
         }
@@ -165,9 +183,10 @@ impl Client {
         }
         self.review_abort(now);
         self.review_redirects(now);
-        let mut timeout = self.pipeline.next_timeout(now).min(self.login_deadline());
+        let mut timeout =
+            self.pipeline.next_timeout(now).min(self.login_deadline()).min(notices_due);
         timeout = timeout.min(self.pending_leave().unwrap_or(timeout));
-        if self.must_be_dropped(now, &shared.server) {
+        if is_slow_subscriber || self.must_be_dropped(now, &shared.server) {
             shared.events.push_back(Event::Abort(id));
             self.stop_parsing();
             self.disconnect(now, &mut shared.shards);
@@ -176,6 +195,9 @@ impl Client {
             timeout = now;
         } else if survey.is_none() && self.pipeline.is_empty() && !self.input.is_stalled() {
             self.rest(shared);
+        }
+        if self.is_subscriber {
+            self.review_subscriptions(now, shared);
         }
         self.count_usage(&mut shared.server);
         Served { wait: self.wait, timeout, survey }
@@ -275,6 +297,7 @@ impl Client {
         let may_hold = self.is_open() && self.profile.role().is_some();
         let hold = if may_hold { hold } else { Duration::ZERO };
         let allows_stale_reads = allows_stale_reads || is_stale_reader;
+        self.output.is_muted = self.profile.is_muted;
         // A strict pipeline's order holds only on one connection.
         let follows_redirects = self.profile.entrance.is_cluster() && !is_strict;
         self.pipeline.set_policy(Policy {
@@ -300,7 +323,7 @@ impl Client {
         local: ReadLocal,
     ) -> Option<Args> {
         while self.life < Life::Draining {
-            if *budget == 0 || !self.has_room(&shared.server) {
+            if *budget == 0 || !self.has_room(shared) {
                 self.input.stall();
                 return None;
             }
@@ -330,17 +353,18 @@ impl Client {
         None
     }
 
-    fn has_room(&self, server: &Server) -> bool {
+    fn has_room(&self, Shared { server, pubsub, .. }: &Shared) -> bool {
+        let unconfirmed = self.unconfirmed(pubsub);
         let may_hold_more = server.stats.usage.held_bytes < server.config.max_held_bytes;
         let is_deferring = self.profile.password_check == PasswordCheck::Pending
-            || self.input.has_deferred() && !self.pipeline.is_empty();
-        !is_deferring && self.pipeline.has_room(may_hold_more)
+            || self.input.has_deferred() && (!self.pipeline.is_empty() || unconfirmed > 0);
+        !is_deferring && unconfirmed < UNCONFIRMED_MAX && self.pipeline.has_room(may_hold_more)
     }
 
     #[inline]
     fn interpret(&mut self, now: Duration, args: Args, shared: &mut Shared) -> Action {
-        let Shared { server, shards, .. } = shared;
-        let mut call = Call { now, profile: &mut self.profile, server, shards };
+        let Shared { server, shards, pubsub, .. } = shared;
+        let mut call = Call { now, profile: &mut self.profile, server, shards, pubsub };
         commands::interpret(&mut call, args, self.pipeline.is_empty())
     }
 
@@ -357,6 +381,20 @@ impl Client {
             Action::Send(planned) => {
                 shared.server.stats.commands += 1;
                 return self.send(planned, arrival, shared, local);
+            }
+            Action::Confirm => {
+                shared.server.stats.commands += 1;
+                self.is_subscriber = true;
+                self.output.skips_reply = false;
+                return 0;
+            }
+            Action::SkipReply => {
+                self.output.skips_reply = true;
+                return 0;
+            }
+            Action::Reply(reply) if self.unconfirmed(&shared.pubsub) > 0 => {
+                shared.pubsub.reply_in_turn(arrival.now, self.profile.id, reply);
+                return 0;
             }
             Action::Defer(args) => {
                 self.input.defer(args, arrival.waiting_since);
@@ -435,6 +473,44 @@ impl Client {
             self.stop_parsing();
         }
         0
+    }
+
+    /// How many replies it is owed as a subscriber.
+    #[inline]
+    fn unconfirmed(&self, pubsub: &PubSub) -> usize {
+        let subscriber = self.is_subscriber.then(|| pubsub.subscriber(self.profile.id)).flatten();
+        subscriber.map_or(0, |subscriber| subscriber.unanswered())
+    }
+
+    /// Writes its messages and confirmations, and sets when more are `due`. Returns whether there
+    /// were any.
+    fn write_notices(&mut self, now: Duration, shared: &mut Shared, due: &mut Duration) -> bool {
+        let (protocol, mut has_written) = (self.profile.protocol, false);
+        *due = shared.pubsub.take_notices(now, self.profile.id, |notice| {
+            has_written = true;
+            match notice {
+                Notice::Reply(reply) => self.output.push_reply(&reply, protocol),
+                Notice::Push(array, time) => {
+                    self.pipeline.raise_floor(time.unwrap_or_default(), &mut shared.shards);
+                    self.output.push_notice(&array, protocol);
+                }
+            }
+        });
+        has_written
+    }
+
+    fn is_slow_subscriber(&self, server: &Server) -> bool {
+        let is_crowded = server.stats.usage.output_bytes > server.config.max_output_bytes;
+        let limit = if is_crowded { CROWDED_OUTPUT_BYTES } else { SUBSCRIBER_OUTPUT_BYTES };
+        self.output.unwritten().len() > limit
+    }
+
+    fn review_subscriptions(&mut self, now: Duration, shared: &mut Shared) {
+        if self.life >= Life::Draining || self.output.is_closed() {
+            shared.pubsub.remove(self.profile.id);
+        }
+        self.is_subscriber = shared.pubsub.subscriber(self.profile.id).is_some();
+        shared.pubsub.report(now, &mut shared.shards);
     }
 
     /// Writes the replies that are ready, in order. Returns whether the pipeline has moved.
@@ -624,7 +700,8 @@ impl Client {
     fn rest(&mut self, shared: &mut Shared) {
         self.pipeline.shrink();
         self.input.shrink();
-        if matches!(self.life, Life::InputEnded | Life::Draining) && !self.output.is_closed() {
+        let has_ended = self.life == Life::InputEnded && self.unconfirmed(&shared.pubsub) == 0;
+        if (has_ended || self.life == Life::Draining) && !self.output.is_closed() {
             self.life = Life::Closing;
             shared.events.push_back(Event::Close(self.profile.id));
         }

@@ -5,7 +5,7 @@
 //! ```text
 //! connection, commands   bytes and replies; logins, settings, MULTI, and commands that need no shard
 //! plan, topology, share  from a data command to ops for hash slots, and what cluster clients are told
-//! pipeline               one connection's commands, in order
+//! pipeline, pubsub       one connection's commands, in order; this node's subscribers
 //! shards                 sessions and links to the replicas
 //! ```
 //!
@@ -22,6 +22,7 @@ mod event;
 mod latency;
 mod pipeline;
 mod plan;
+mod pubsub;
 mod scheduler;
 mod server;
 mod shards;
@@ -83,6 +84,7 @@ impl Gateway {
                 shards: Shards::new(&config, seed),
                 server: Server::new(config),
                 pacer: Pacer::default(),
+                pubsub: Default::default(),
                 events: VecDeque::new(),
                 attempts: VecDeque::new(),
             },
@@ -206,6 +208,7 @@ impl Gateway {
             self.tick(now);
         }
         self.conclude_round(now, local);
+        self.advance_pubsub(now);
         let mut position = 0;
         while let Some(shard) = self.shared.shards.changed(position) {
             self.steer(now, shard);
@@ -219,6 +222,7 @@ impl Gateway {
         while let Some(id) = self.unfinished.evict() {
             self.with_client(id, |client, _| client.evict(now));
         }
+        self.advance_pubsub(now);
         if self.shared.shards.flush(now, self.is_leaving) {
             self.next_tick = self.next_tick.min(now + self.shared.server.config.busy_tick);
         }
@@ -382,6 +386,10 @@ impl Gateway {
         let shards = &mut self.shared.shards;
         let mut last_woken = None;
         for Completion { ticket, result } in self.completions.drain(..) {
+            if ticket.is_own() {
+                self.shared.pubsub.take_result(now, shard, Completion { ticket, result }, shards);
+                continue;
+            }
             let taken = match self.clients.get_mut(&ticket.client) {
                 Some(client) => client.pipeline.take_result(now, ticket, result, shards),
                 None => Err(result),
@@ -394,6 +402,19 @@ impl Gateway {
                 Ok(()) => {}
             }
         }
+    }
+
+    /// Lets the subscribers' polls and reports go out, and wakes those who have something to write.
+    #[inline]
+    fn advance_pubsub(&mut self, now: Duration) {
+        let Shared { pubsub, shards, .. } = &mut self.shared;
+        if pubsub.is_idle() {
+            return;
+        }
+        let lost = pubsub.advance(now, shards);
+        pubsub.take_woken().for_each(|id| self.scheduler.wake(id));
+        lost.into_iter()
+            .for_each(|id| self.with_client(id, |client, _| client.dismiss(now, false)));
     }
 
     /// Lets a shard change replicas, and wakes the clients that waited for it.
@@ -441,8 +462,9 @@ impl Gateway {
     /// Runs a `CLIENT` command that looks at connections from outside.
     fn survey(&mut self, now: Duration, id: ClientId, args: &Args) {
         let connected = self.clients.values().filter(|client| !client.output.is_closed());
-        let all = connected.map(|client| client.summary());
-        let surveyed = clients::survey(now, args, self.clients[&id].summary(), all);
+        let pubsub = &self.shared.pubsub;
+        let all = connected.map(|client| client.summary(pubsub));
+        let surveyed = clients::survey(now, args, self.clients[&id].summary(pubsub), all);
         let (reply, interventions) = surveyed.unwrap_or_else(|error| (error, Vec::new()));
         self.shared.server.stats.commands += 1;
         self.with_client(id, |client, _| client.answer_later(now, reply));

@@ -125,6 +125,10 @@ pub struct Special {
     pub is_guarded: bool,
     /// What a `SCAN` on the cluster address adds to its cursor.
     pub cursor_tag: Option<u64>,
+    /// It may publish a message.
+    pub publishes: bool,
+    /// Any shard could run it, so a cluster client is not sent elsewhere for it.
+    pub is_placeless: bool,
 }
 
 #[derive(Default)]
@@ -148,6 +152,10 @@ impl Plan {
         self.special.as_ref().is_some_and(|special| special.is_once)
     }
 
+    pub fn publishes(&self) -> bool {
+        self.special.as_ref().is_some_and(|special| special.publishes)
+    }
+
     pub fn claim(&self) -> Option<&Piece> {
         self.special.as_ref()?.claim.as_ref()
     }
@@ -159,7 +167,9 @@ impl Plan {
     /// Whether a cluster client could repeat it at another node. Not all know where `WB.ONCE` has its
     /// key, and the other node would know nothing of a `WATCH` or a cursor.
     pub fn may_be_redirected(&self) -> bool {
-        let stays = |it: &Special| it.is_once || it.is_guarded || it.cursor_tag.is_some();
+        let stays = |it: &Special| {
+            it.is_once || it.is_guarded || it.cursor_tag.is_some() || it.is_placeless
+        };
         !self.special.as_deref().is_some_and(stays)
     }
 
@@ -263,6 +273,15 @@ impl DataCommand {
         }
     }
 
+    fn publishes(&self) -> bool {
+        self.spec.is_some_and(Command::publishes)
+    }
+
+    /// What chooses the shard of a pub/sub command that is sent alone. Any would do.
+    fn channel(&self) -> Option<&Bytes> {
+        self.spec.filter(|spec| spec.group == keyspace::Group::PubSub).map(|_| &self.args[1])
+    }
+
     fn grows(&self) -> bool {
         self.spec.is_some_and(|spec| spec.grows)
     }
@@ -293,6 +312,14 @@ impl Planner<'_> {
             }
             _ if self.database.is_undivided() => self.first_slot(),
             Scope::Cursor => keyspace::cursor_slot(&command.args)?,
+            Scope::Keys if command.channel().is_some() => {
+                let work = Work::One(
+                    self.piece(self.confine(&[])?.unwrap_or(0), Op::Command(command.args)),
+                );
+                let mut plan = Plan { work, ..Plan::default() };
+                plan.special_mut().is_placeless = true;
+                return Ok(Planned::Other(plan));
+            }
             Scope::Keys => self.confine(&command.keys())?.unwrap_or(0),
             Scope::EachKey(merge) => match self.slot_in_one_shard(&command.keys()) {
                 Some(slot) => slot,
@@ -342,13 +369,22 @@ impl Planner<'_> {
         let written = writes.flat_map(DataCommand::keys).map(|key| fingerprint(key));
         let keys = written.chain((!is_keyed).then_some(ANY_KEY)).collect();
         let grows = commands.iter().any(DataCommand::grows);
+        let publishes = commands.iter().any(DataCommand::publishes);
+        let is_placeless = publishes && all.is_empty();
         let commands = commands.into_iter().map(|command| command.args).collect();
         let is_guarded = !watches.is_empty();
         Ok(Plan {
             work: Work::One(self.piece(slot.unwrap_or(0), Op::Transaction { watches, commands })),
             change: Some(Change { slot, keys, grows, pops: false }),
-            special: (is_guarded || !splice.is_empty())
-                .then(|| Box::new(Special { splice, is_guarded, ..Special::default() })),
+            special: (is_guarded || publishes || !splice.is_empty()).then(|| {
+                Box::new(Special {
+                    splice,
+                    is_guarded,
+                    publishes,
+                    is_placeless,
+                    ..Special::default()
+                })
+            }),
         })
     }
 
@@ -364,9 +400,10 @@ impl Planner<'_> {
     fn write(&self, command: DataCommand, once: Option<Once>) -> Result<Plan, Reply> {
         let blocking = command.spec.filter(|spec| spec.blocking);
         let timeout = blocking.map(|spec| spec.timeout(&command.args)).transpose()?;
-        let keys = command.keys();
+        let (keys, channel) = (command.keys(), command.channel());
+        let (publishes, is_placeless) = (command.publishes(), channel.is_some());
         let change = Change {
-            slot: self.confine(&keys)?,
+            slot: self.confine(channel.as_ref().map_or(&keys, std::slice::from_ref))?,
             keys: keys.iter().map(|key| fingerprint(key)).collect(),
             grows: command.grows(),
             pops: command.spec.is_some_and(|spec| spec.pops),
@@ -378,6 +415,10 @@ impl Planner<'_> {
         };
         let work = Work::One(self.piece(change.slot.unwrap_or(0), op));
         let mut plan = Plan { work, change: Some(change), special: None };
+        if publishes {
+            plan.special =
+                Some(Box::new(Special { publishes, is_placeless, ..Special::default() }));
+        }
         if let Some(timeout) = timeout {
             plan.special_mut().blocks_for = Some(timeout.unwrap_or(Duration::MAX));
         }

@@ -14,6 +14,7 @@ const GROUPS: &[(&str, &str)] = &[
     ("string", "Strings and counters"),
     ("bitmap", "Bits"),
     ("generic", "Keys and expiry"),
+    ("pubsub", "Publish and subscribe"),
     ("transactions", "Transactions"),
     ("waybill", "Waybill's own"),
     ("connection", "Connection"),
@@ -24,12 +25,13 @@ const GROUPS: &[(&str, &str)] = &[
 fn traits(command: &Description) -> String {
     let has_one_key =
         matches!(command.key_spec, KeySpec::Range { first, last, .. } if first as isize == last);
+    let has_several_keys = !has_one_key && command.key_spec != KeySpec::None;
     let traits = [
         ("read", command.access == Some(Access::Read)),
         ("write", command.access == Some(Access::Write)),
         ("grows", command.grows),
         ("blocks", command.blocking),
-        ("one slot", command.scope == Scope::Keys && command.access.is_some() && !has_one_key),
+        ("one slot", command.scope == Scope::Keys && command.access.is_some() && has_several_keys),
         ("any shards", matches!(command.scope, Scope::EachKey(_))),
         ("all shards", matches!(command.scope, Scope::AllShards(_) | Scope::Cursor)),
     ];

@@ -2,6 +2,7 @@
 //! a [`Writer`] hides them too, and stamps what changes. Both charge the request's [`Meter`].
 //! Commands deal with none of this.
 
+use crate::audience::{Audience, Published};
 use crate::collections::position_of;
 use crate::errors::OTHER_SHARD;
 use crate::keyspace::Keyspace;
@@ -35,6 +36,10 @@ pub struct Effects {
     pub ready: Vec<Bytes>,
     /// The keys that a blocking command found empty.
     pub blocked_on: Vec<Bytes>,
+    /// The messages to deliver, unless the request is rolled back.
+    pub published: Vec<Published>,
+    /// Who is subscribed. The caller keeps this up to date, and commands only read it.
+    pub audience: Audience,
     /// The position of the string that was last edited in place, which is known not to be shared.
     /// The caller must clear this whenever a snapshot may have been taken.
     pub unshared_string: Option<u64>,

@@ -1,10 +1,12 @@
 //! What the command table says about a command, and how a name finds its row.
 
 use crate::access::{Reader, Writer};
+use crate::audience::Audience;
 use crate::collections::position_of;
 use crate::commands::TABLE;
 use crate::errors;
 use crate::limits::{ARGUMENTS_MAX, KEY_BYTES_MAX, KEYS_MAX, POP_KEYS_MAX, REPLY_BYTES_MAX};
+use crate::meter::Meter;
 use crate::value::Kind;
 use bytes::Bytes;
 use resp::Reply;
@@ -15,6 +17,7 @@ use std::time::Duration;
 pub(crate) type Outcome = Result<Reply, Reply>;
 pub(crate) type ReadFn = fn(&mut Reader, &[Bytes]) -> Outcome;
 pub(crate) type WriteFn = fn(&mut Writer, &[Bytes]) -> Outcome;
+pub(crate) type AudienceFn = fn(&Audience, &[Bytes], &Meter) -> Outcome;
 pub(crate) type TimeoutFn = fn(&[Bytes]) -> Result<Option<Duration>, Reply>;
 
 /// One row of the table that drives dispatch, routing, `COMMAND` and the reference.
@@ -44,6 +47,8 @@ pub struct Command {
 pub(crate) enum Handler {
     Read(ReadFn),
     Write(WriteFn),
+    /// A read of the subscribers, and of no key.
+    Audience(AudienceFn),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +65,7 @@ pub enum Group {
     Hash,
     Set,
     SortedSet,
+    PubSub,
     Key,
 }
 
@@ -191,6 +197,11 @@ impl Command {
     #[inline]
     pub fn keys<'a>(&self, args: &'a [Bytes]) -> SmallVec<[&'a Bytes; 2]> {
         self.key_spec.keys(args)
+    }
+
+    /// Whether it may publish a message.
+    pub fn publishes(&self) -> bool {
+        self.group == Group::PubSub && self.access == Access::Write
     }
 
     /// What a blocking command waits for its keys to become.

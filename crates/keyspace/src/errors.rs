@@ -25,6 +25,7 @@ pub const TOO_MANY_ARGUMENTS: Reply = error(
     "ERR request is too large: a command may have 131072 arguments, of which 25000 may be keys \
      (1024 for a pop), with 8 MiB in all its keys",
 );
+pub const CHANNEL_TOO_LONG: Reply = error("ERR a channel or pattern has at most 4096 bytes");
 pub const OTHER_SHARD: Reply =
     error("CROSSSLOT Keys in request don't hash to the same slot; give them a common {tag}");
 

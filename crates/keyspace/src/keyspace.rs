@@ -5,6 +5,7 @@
 //! other, but their keys are neither counted nor swept.
 
 use crate::access::{Effects, Reader, Reading, Writer};
+use crate::audience::Audience;
 use crate::collections::{Tree, position_of};
 use crate::command::{Command, Handler};
 use crate::limits::{KEY_BYTES_MAX, cost};
@@ -82,9 +83,10 @@ impl Keyspace {
         effects: &mut Effects,
     ) -> Reply {
         let Handler::Write(write) = command.handler else {
-            return self
-                .read_metered(effects.database, command, args, time, 0, &effects.meter)
-                .reply;
+            let Effects { audience, database, meter, .. } = effects;
+            return (audience.read(command, args, meter)).unwrap_or_else(|| {
+                self.read_metered(*database, command, args, time, 0, meter).reply
+            });
         };
         let mut writer = Writer::new(self, time.nanos(), effects);
         writer.charge_request(args.len() * cost::ARGUMENT);
@@ -128,6 +130,7 @@ impl Keyspace {
         meter.charge(args.len() * cost::ARGUMENT);
         let (Ok(mut reply) | Err(mut reply)) = match command.handler {
             Handler::Read(read) => command.check_arity(args).and_then(|()| read(&mut reader, args)),
+            Handler::Audience(_) => Err(Reply::error("ERR this read cannot see the subscribers")),
             Handler::Write(_) => Err(Reply::error("ERR a write cannot run as a read")),
         };
         charge_reply(&mut reply, meter);
@@ -354,6 +357,17 @@ impl Tally {
     fn of(slot: &Slot) -> Tally {
         let (keys, expiring) = (slot.entries.len(), slot.endings.keys.len());
         Tally { keys, expiring, first_ending: slot.endings.first }
+    }
+}
+
+impl Audience {
+    /// Runs a command that reads the subscribers. Returns `None` for any other.
+    pub fn read(&self, command: &Command, args: &[Bytes], meter: &Meter) -> Option<Reply> {
+        let Handler::Audience(read) = command.handler else { return None };
+        let (Ok(mut reply) | Err(mut reply)) =
+            command.check_arity(args).and_then(|()| read(self, args, meter));
+        charge_reply(&mut reply, meter);
+        Some(reply)
     }
 }
 

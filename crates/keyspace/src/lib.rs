@@ -18,6 +18,7 @@
 //! and back.
 
 mod access;
+mod audience;
 mod chunks;
 mod collections;
 mod command;
@@ -32,6 +33,7 @@ mod undo;
 mod value;
 
 pub use access::{Effects, Reading, Taken};
+pub use audience::{Audience, Published, Topic, TopicKind};
 pub use chunks::{ChunkError, SlotBuilder};
 pub use command::{Access, Command, Group, KeySpec, Merge, Scope, commands, fits_arity, lookup};
 pub use commands::{cursor_slot, glob_matches};

@@ -17,6 +17,9 @@ pub const KEY_BYTES_MAX: usize = 8 << 20;
 /// The items that one request may pop. Each may later need an entry in the unclaimed ledger.
 pub const POPPED_ITEMS_MAX: usize = 25_000;
 
+/// The name of a channel, or a pattern for one. This bounds the work of matching the two.
+pub const CHANNEL_BYTES_MAX: usize = 4096;
+
 /// How far `APPEND` and `SETRANGE` may grow a string.
 pub const STRING_BYTES_MAX: usize = 16 << 20;
 

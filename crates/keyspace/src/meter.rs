@@ -73,6 +73,11 @@ impl Meter {
         Meter { is_transaction: true, work_limit, ..Meter::new(room) }
     }
 
+    /// A meter for a part of a command that may be cut short without failing the command.
+    pub(crate) fn with_limit(work: usize) -> Meter {
+        Meter { work_limit: Cell::new(work), ..Meter::default() }
+    }
+
     /// The work done so far, whether or not the request was stopped.
     #[inline]
     pub fn work(&self) -> usize {

@@ -10,6 +10,7 @@
 //! 4. `links` sends the outcomes to the gateway, if it is attached here.
 //!
 //! `reads` gives linearizable answers from the state, with no message to a peer.
+//! `tail` keeps published messages for the gateways that have subscribers.
 //! [`checkpoint`] and [`transfer`] carry a [`Snapshot`] to the disk and to a peer.
 //!
 //! The caller feeds input, calls [`Replica::advance`], and drains [`Replica::poll_response`] and
@@ -22,6 +23,7 @@ mod payload;
 mod reads;
 mod salvage;
 mod state;
+mod tail;
 mod timed_snapshots;
 pub mod transfer;
 mod unapplied;
@@ -41,6 +43,7 @@ pub use reads::ReadWaits;
 use reads::{Reads, View};
 pub use salvage::{Backup, Salvaged};
 pub use state::{State, Step, StepKind, Tables, UnclaimedList};
+use tail::Tail;
 use timed_snapshots::TimedSnapshots;
 
 /// Names a gateway's link. The caller must give each link a higher number than those opened before
@@ -160,6 +163,7 @@ pub struct Replica {
     state: State,
     intake: Intake,
     reads: Reads,
+    tail: Tail,
     links: Links,
     timed_snapshots: TimedSnapshots,
     /// What the gateways have been told.
@@ -185,6 +189,7 @@ impl Replica {
         #[cfg(feature = "mutations")]
         let state = state.without_session_restarts(config.without_session_restarts);
         Replica {
+            tail: Tail::new(state.tables.stamp),
             state,
             intake: Intake::new(&config),
             clock: Proof::default(),
@@ -224,6 +229,7 @@ impl Replica {
 
     pub fn handle_link_closed(&mut self, link: LinkId) {
         self.links.close(link);
+        self.tail.forget_link(link);
         self.intake.release(link);
     }
 
@@ -240,6 +246,9 @@ impl Replica {
         match request {
             Request::Read(read) if !self.status.serving => {
                 self.links.send(link, Response::Unanswerable(read.id));
+            }
+            Request::Read(read @ wire::Read { poll: Some(poll), .. }) => {
+                self.tail.begin(link, &read, poll, self.clock.at(now.mono).latest);
             }
             Request::Read(read) => {
                 let (reads, mut view) = self.reads_with_view(now);
@@ -300,6 +309,7 @@ impl Replica {
         let (reads, mut view) = self.reads_with_view(now);
         reads.end_turn(&mut view);
         self.send_answers();
+        self.answer_polls(now);
         self.commit_wait_ends = self.end_of_commit_wait(now);
     }
 
@@ -330,6 +340,7 @@ impl Replica {
         }
         self.skip_due_snapshots();
         let replaced = self.state.replace(snapshot.keyspace, snapshot.tables);
+        self.tail.skip_to(self.state.tables.stamp);
         self.links.send_all_outcomes(&self.state.tables);
         Some(replaced)
     }
@@ -399,6 +410,7 @@ impl Replica {
                     self.links.send_to_session(session, [status, response]);
                 }
             }
+            self.tail.extend(envelope.time, self.state.take_publications());
             work += self.state.last_work();
             self.has_backlog =
                 self.state.ops_applied >= stop_at || bytes >= APPLY_BYTES || work >= APPLY_WORK;
@@ -413,7 +425,8 @@ impl Replica {
     /// for.
     fn end_of_commit_wait(&mut self, now: Now) -> Duration {
         let earliest = self.clock.at(now.mono).earliest;
-        let times = [self.order.next_commit_time(), self.reads.next_due()];
+        let times =
+            [self.order.next_commit_time(), self.reads.next_due(), self.tail.next_due(earliest)];
         let next = times.into_iter().flatten().filter(|&time| time > earliest).min();
         next.map_or(Duration::MAX, |time| now.mono + time.since(earliest))
     }
@@ -429,6 +442,14 @@ impl Replica {
     fn reads_with_view(&mut self, now: Now) -> (&mut Reads, View<'_>) {
         let view = View { now, clock: &self.clock, order: &mut self.order, state: &self.state };
         (&mut self.reads, view)
+    }
+
+    fn answer_polls(&mut self, now: Now) {
+        let view =
+            &mut View { now, clock: &self.clock, order: &mut self.order, state: &self.state };
+        for (link, response) in self.tail.end_turn(view) {
+            self.links.send(link, response);
+        }
     }
 
     fn send_answers(&mut self) {

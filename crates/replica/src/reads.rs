@@ -22,7 +22,7 @@ use crate::unapplied::UnappliedWrites;
 use crate::{Config, LinkId, Rule};
 
 /// A read that has waited this long is refused, so that its gateway can try another replica.
-const PATIENCE: Duration = Duration::from_millis(1000);
+pub const PATIENCE: Duration = Duration::from_millis(1000);
 
 /// How often the waiting reads are checked for having timed out.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(25);
@@ -42,12 +42,12 @@ pub struct View<'a> {
 }
 
 impl View<'_> {
-    fn bounds(&self) -> Bounds {
+    pub fn bounds(&self) -> Bounds {
         self.clock.at(self.now.mono)
     }
 
     /// Whether the horizon can be expected to reach the present soon.
-    fn is_in_touch(&self) -> bool {
+    pub fn is_in_touch(&self) -> bool {
         self.order.hears_majority() && self.order.is_caught_up()
     }
 }

@@ -98,7 +98,7 @@ impl Shard {
     /// Sends a read of a pipeline, as another node's gateway would.
     fn ask(&mut self, text: &'static str, floor: Time, stale_floor: Option<Time>) {
         let op = command(text).encode(Protocol::Resp2);
-        let read = Read { id: 0, op, floor, stale_floor, wants_validity: true, is_repeat: false };
+        let read = Read { op, floor, stale_floor, wants_validity: true, ..Read::default() };
         self.replicas[0].handle_request(self.now, LINK, Request::Read(read)).unwrap();
     }
 

@@ -78,6 +78,9 @@ pub struct Batch {
     /// client has given up.
     #[prost(message, optional, tag = "17")]
     pub renewal: Option<Time>,
+    /// The ranks of those ops of a run that may publish, in the order of the ops.
+    #[prost(message, repeated, tag = "18")]
+    pub ranks: Vec<crate::Rank>,
 }
 
 /// An op's name within its session.

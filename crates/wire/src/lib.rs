@@ -15,6 +15,7 @@ mod local;
 mod message;
 mod op;
 mod ops;
+mod pubsub;
 
 pub use batch::{
     ANY_KEY, Batch, Cancel, Doubt, OpId, Outcome, Outcomes, Place, ReceiptId, Settlement,
@@ -27,6 +28,9 @@ pub use message::{
 };
 pub use op::{Once, Op, OpDecoder, Watch, put_varint};
 pub use ops::{OpsWriter, push_op, split_ops};
+pub use pubsub::{
+    CENSUS_LIFE, CENSUS_TOPICS_MAX, Census, Messages, Poll, Publication, Rank, TopicCount,
+};
 pub use timestamp::Time;
 
 use std::time::Duration;

@@ -86,6 +86,9 @@ pub struct Read {
     /// wait for a quorum again.
     #[prost(bool, tag = "6")]
     pub is_repeat: bool,
+    /// Present if it asks for published messages. It then has no op.
+    #[prost(message, optional, tag = "18")]
+    pub poll: Option<crate::Poll>,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -25,6 +25,7 @@ pub enum Op {
     Claim(Once),
     /// `WATCH`: a read that answers with the key's stamp alone.
     Stamp(Bytes),
+    Census(crate::Census),
 }
 
 /// A transaction is aborted if this key has changed since this stamp.
@@ -49,6 +50,7 @@ const TRANSACTION: u8 = 1;
 const ONCE: u8 = 2;
 const CLAIM: u8 = 3;
 const STAMP: u8 = 4;
+const CENSUS: u8 = 7;
 const HAS_DATABASE: u8 = 0x40;
 const RESP3: u8 = 0x80;
 const FLAGS: u8 = HAS_DATABASE | RESP3;
@@ -92,6 +94,10 @@ impl Op {
             Op::Stamp(key) => {
                 out.push(version | STAMP);
                 put_string(key, &mut out);
+            }
+            Op::Census(census) => {
+                out.push(version | CENSUS);
+                put_string(&prost::Message::encode_to_vec(census), &mut out);
             }
         }
         if database != Database::ZERO {
@@ -140,6 +146,7 @@ impl Op {
             ONCE => Op::Once(Once::get(input)?, get_args(input)?),
             CLAIM => Op::Claim(Once::get(input)?),
             STAMP => Op::Stamp(get_string(input)?),
+            CENSUS => Op::Census(prost::Message::decode(get_string(input)?)?),
             _ => return Err(Malformed::Content("an unknown kind of op")),
         };
         if input.has_remaining() {
@@ -292,6 +299,7 @@ mod tests {
             Op::Once(once.clone(), args),
             Op::Claim(once),
             Op::Stamp("key".into()),
+            Op::Census(crate::Census { starts_over: true, topics: vec![Default::default()] }),
         ]
     }
 

@@ -9,6 +9,7 @@ use resp::{Args, Reply};
 use crate::connection::Profile;
 use crate::event::ClientId;
 use crate::plan::{DataCommand, Plan, Planned, Planner};
+use crate::pubsub::PubSub;
 use crate::server::Server;
 use crate::shards::Shards;
 use crate::share::{Share, slot_of_pattern};
@@ -22,6 +23,7 @@ pub struct Call<'a> {
     pub profile: &'a mut Profile,
     pub server: &'a mut Server,
     pub shards: &'a Shards,
+    pub pubsub: &'a mut PubSub,
 }
 
 impl Call<'_> {
@@ -73,7 +75,11 @@ pub enum Action {
     BeginPipeline(Reply),
     /// Reply, and then close.
     Close(Reply),
+    /// Do not reply, to this command or the next.
+    SkipReply,
     Send(Planned),
+    /// Its replies will be among the connection's notices.
+    Confirm,
     /// Try again once every earlier command has been answered.
     Defer(Args),
     /// Try again once the password has been checked.

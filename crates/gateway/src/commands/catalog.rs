@@ -84,13 +84,18 @@ pub fn data_commands() -> impl Iterator<Item = Description> {
             Group::Set => "set",
             Group::SortedSet => "sorted-set",
             Group::Key => "generic",
+            Group::PubSub => "pubsub",
         },
         syntax: command.syntax,
         summary: command.summary,
         access: Some(command.access),
         grows: command.grows,
         blocking: command.blocking,
-        key_spec: command.key_spec,
+        key_spec: match command.name {
+            // Cluster clients choose its node by its channel, as if that were a key.
+            "spublish" => KeySpec::Range { first: 1, last: 1, step: 1 },
+            _ => command.key_spec,
+        },
         scope: command.scope,
     });
     data.chain(LEDGER)

@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::Role;
+use keyspace::TopicKind;
 use resp::{Args, Protocol, Reply};
 
 use super::call::{Action, Call, Handled};
 use super::login::authorize;
 use crate::connection::Profile;
 use crate::event::ClientId;
+use crate::pubsub::Subscriber;
 use crate::words::{SYNTAX, help, integer, is, misused, quote};
 
 const VERBS: &[&str] = &[
@@ -18,6 +20,7 @@ const VERBS: &[&str] = &[
     "GETNAME",
     "SETNAME name",
     "SETINFO <LIB-NAME | LIB-VER> value",
+    "REPLY <ON | OFF | SKIP>",
     "INFO",
     "LIST [TYPE type | ID id [id ...]]",
     "KILL <address | [ID id] [ADDR address] [USER user] [TYPE type] [SKIPME YES | NO]>",
@@ -35,6 +38,7 @@ pub struct Summary<'a> {
     pub output_bytes: usize,
     pub unanswered: usize,
     pub is_blocked: bool,
+    pub subscriber: Option<&'a Subscriber>,
     /// What its next command waits for.
     pub wait: &'static str,
 }
@@ -63,6 +67,14 @@ pub fn client(call: &mut Call, args: &[Bytes]) -> Handled {
             Reply::OK
         }
         [verb, attribute, value] if is(verb, "setinfo") => set_info(profile, attribute, value)?,
+        [verb, mode] if is(verb, "reply") => {
+            match () {
+                () if is(mode, "on") || is(mode, "off") => profile.is_muted = is(mode, "off"),
+                () if is(mode, "skip") => return Ok(Action::SkipReply),
+                () => return Err(SYNTAX),
+            }
+            Reply::OK
+        }
         [verb] if is(verb, "info") => return Ok(Action::Survey(Args::from(args))),
         [verb] if is(verb, "help") => help("CLIENT", VERBS),
         [verb, ..] if ["list", "kill", "unblock"].iter().any(|name| is(verb, name)) => {
@@ -136,9 +148,7 @@ fn unblock(all: &[Summary], id: &[u8], reason: Option<&Bytes>) -> Surveyed {
 fn list(now: Duration, mut all: Vec<Summary>, filter: &[Bytes]) -> Result<Reply, Reply> {
     match filter {
         [] => {}
-        [word, kind] if is(word, "type") => {
-            all.truncate(if is_normal(kind)? { usize::MAX } else { 0 })
-        }
+        [word, kind] if is(word, "type") => keep_type(&mut all, kind)?,
         [word, ids @ ..] if is(word, "id") && !ids.is_empty() => {
             let ids = ids.iter().map(|id| resp::parse_integer(id));
             let ids: Option<std::collections::BTreeSet<_>> = ids.collect();
@@ -168,9 +178,7 @@ fn kill(mut all: Vec<Summary>, my_id: ClientId, filters: &[Bytes]) -> Surveyed {
             }
             [word, address] if is(word, "addr") => all.retain(|client| is_at(client, address)),
             [word, user] if is(word, "user") => all.retain(|client| user_of(client) == user),
-            [word, kind] if is(word, "type") => {
-                all.truncate(if is_normal(kind)? { usize::MAX } else { 0 })
-            }
+            [word, kind] if is(word, "type") => keep_type(&mut all, kind)?,
             [word, choice] if is(word, "skipme") && (is(choice, "yes") || is(choice, "no")) => {
                 spares_me = is(choice, "yes");
             }
@@ -182,12 +190,13 @@ fn kill(mut all: Vec<Summary>, my_id: ClientId, filters: &[Bytes]) -> Surveyed {
     Ok((Reply::Integer(all.len() as i64), interventions))
 }
 
-/// Every client here is of Redis's type `normal`.
-fn is_normal(kind: &[u8]) -> Result<bool, Reply> {
+/// Every client here is of Redis's type `normal` or `pubsub`.
+fn keep_type(all: &mut Vec<Summary>, kind: &[u8]) -> Result<(), Reply> {
     if !["normal", "master", "replica", "slave", "pubsub"].iter().any(|name| is(kind, name)) {
         return Err(Reply::error(format!("ERR Unknown client type '{}'", quote(kind))));
     }
-    Ok(is(kind, "normal"))
+    all.retain(|client| is(kind, if client.subscriber.is_some() { "pubsub" } else { "normal" }));
+    Ok(())
 }
 
 fn user_of<'a>(client: &Summary<'a>) -> &'a [u8] {
@@ -198,7 +207,12 @@ fn user_of<'a>(client: &Summary<'a>) -> &'a [u8] {
 fn describe(now: Duration, client: &Summary) -> String {
     let profile = client.profile;
     let queued = profile.transaction.len();
-    let flags = if client.is_blocked { "b" } else { queued.map_or("N", |_| "x") };
+    let flags = match client.subscriber {
+        _ if client.is_blocked => "b",
+        Some(_) => "P",
+        None => queued.map_or("N", |_| "x"),
+    };
+    let subscriptions = |kind| client.subscriber.map_or(0, |it| it.count(kind));
     let fields: [(_, &dyn std::fmt::Display); _] = [
         ("id", &client.profile.id),
         ("addr", &profile.peer),
@@ -207,8 +221,9 @@ fn describe(now: Duration, client: &Summary) -> String {
         ("idle", &now.saturating_sub(client.last_input).as_secs()),
         ("flags", &flags),
         ("db", &profile.database),
-        ("sub", &0),
-        ("psub", &0),
+        ("sub", &subscriptions(TopicKind::Channel)),
+        ("psub", &subscriptions(TopicKind::Pattern)),
+        ("ssub", &subscriptions(TopicKind::ShardChannel)),
         ("multi", &queued.map_or(-1, |count| count as i64)),
         ("qbuf", &client.input_bytes),
         ("oll", &client.unanswered),

@@ -14,8 +14,12 @@ const HELLO_NEEDS_LOGIN: &str = "NOAUTH HELLO must be called with the client alr
     authenticated, otherwise the HELLO AUTH <user> <pass> option can be used to authenticate the \
     client and select the RESP protocol version at the same time";
 
-pub fn ping(_: &mut Call, args: &[Bytes]) -> Handled {
+pub fn ping(call: &mut Call, args: &[Bytes]) -> Handled {
     match args {
+        [_] | [_, _] if super::subscriptions::is_confined(call) => {
+            let message = args.get(1).map_or(Reply::bulk(""), Reply::bulk);
+            Ok(Reply::Array(vec![Reply::bulk("pong"), message]).into())
+        }
         [_] => Ok(Reply::simple("PONG").into()),
         [_, message] => Ok(Reply::bulk(message).into()),
         _ => Err(wrong_arity("ping")),
@@ -37,6 +41,7 @@ pub fn reset(call: &mut Call, _: &[Bytes]) -> Handled {
     let Profile { id, peer, entrance, opened, .. } = *call.profile;
     let fresh = Profile::new(call.now, id, peer, entrance, call.server.config.requires_login);
     *call.profile = Profile { opened, ..fresh };
+    call.pubsub.remove(id);
     Ok(Action::BeginPipeline(Reply::simple("RESET")))
 }
 

@@ -11,6 +11,7 @@ mod guarantees;
 mod handshake;
 mod info;
 mod login;
+mod subscriptions;
 mod table;
 mod transaction;
 
@@ -30,6 +31,13 @@ use table::{COMMANDS, InMulti, LocalCommand};
 /// `is_idle` says that every earlier command of the connection has been answered.
 #[inline]
 pub fn interpret(call: &mut Call, args: Args, is_idle: bool) -> Action {
+    if call.pubsub.subscriber(call.profile.id).is_some() {
+        match subscriptions::admits(call, &args[0]) {
+            Ok(true) => {}
+            Ok(false) => return Action::Defer(args),
+            Err(refusal) => return refusal.into(),
+        }
+    }
     let handled = match DataCommand::recognise(args) {
         Recognised::Data(command) => return interpret_data(call, command),
         Recognised::Malformed(error) => Err(login::refuse_stranger(call.profile).unwrap_or(error)),

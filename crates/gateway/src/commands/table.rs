@@ -3,9 +3,11 @@
 use ::cluster::Role;
 use bytes::Bytes;
 use keyspace::KeySpec;
+use keyspace::TopicKind::{Channel, Pattern, ShardChannel};
 
 use super::call::{Action, Call, Handled};
 use super::catalog::{self, Description};
+use super::subscriptions::{subscribe, unsubscribe};
 use super::{clients, cluster, guarantees, handshake, info, login, transaction};
 
 type Run = fn(&mut Call, &[Bytes]) -> Handled;
@@ -36,6 +38,7 @@ const CLUSTER: &str = "cluster";
 const CONNECTION: &str = "connection";
 const SERVER: &str = "server";
 const MULTI: &str = "transactions";
+const PUBSUB: &str = "pubsub";
 const OURS: &str = "waybill";
 
 #[rustfmt::skip]
@@ -54,7 +57,7 @@ pub const COMMANDS: &[LocalCommand] = &[
     row(CONNECTION, "auth", -2, Refused, login::auth).alone().needs(None)
         .doc("[user] password", "Logs in."),
     row(CONNECTION, "client", -2, Refused, clients::client).alone()
-        .doc("<ID | GETNAME | SETNAME | SETINFO | INFO | LIST | KILL | UNBLOCK> ...",
+        .doc("<ID | GETNAME | SETNAME | SETINFO | REPLY | INFO | LIST | KILL | UNBLOCK> ...",
              "Names, shows or ends connections to this node."),
     row(CONNECTION, "echo", 2, Queued, handshake::echo)
         .doc("message", "Returns the message."),
@@ -68,6 +71,19 @@ pub const COMMANDS: &[LocalCommand] = &[
         .doc("", "Logs out, and drops the connection's name, settings and transaction."),
     row(CONNECTION, "select", 2, Queued, handshake::select)
         .doc("0", "Selects the only database."),
+
+    row(PUBSUB, "psubscribe", -2, Refused, |call, args| subscribe(call, args, Pattern)).alone()
+        .doc("pattern [pattern ...]", "Subscribes to the channels that fit patterns."),
+    row(PUBSUB, "punsubscribe", -1, Refused, |call, args| unsubscribe(call, args, Pattern)).alone()
+        .doc("[pattern ...]", "Ends subscriptions to these patterns, or to all."),
+    row(PUBSUB, "ssubscribe", -2, Refused, |call, args| subscribe(call, args, ShardChannel)).alone().keys(1, -1)
+        .doc("channel [channel ...]", "Subscribes to what SPUBLISH sends, on any node."),
+    row(PUBSUB, "subscribe", -2, Refused, |call, args| subscribe(call, args, Channel)).alone()
+        .doc("channel [channel ...]", "Subscribes to channels."),
+    row(PUBSUB, "sunsubscribe", -1, Refused, |call, args| unsubscribe(call, args, ShardChannel)).alone().keys(1, -1)
+        .doc("[channel ...]", "Ends SSUBSCRIBE for these channels, or for all."),
+    row(PUBSUB, "unsubscribe", -1, Refused, |call, args| unsubscribe(call, args, Channel)).alone()
+        .doc("[channel ...]", "Ends subscriptions to these channels, or to all."),
 
     row(SERVER, "command", -1, Queued, command)
         .doc("[COUNT | INFO | DOCS | LIST | GETKEYS] ...", "Describes commands."),

@@ -47,6 +47,9 @@ pub struct Output {
     deliveries: VecDeque<Delivery>,
     /// The socket is gone, so replies are dropped.
     is_closed: bool,
+    /// The client wants no replies, or not the next one. Notices are sent all the same.
+    pub is_muted: bool,
+    pub skips_reply: bool,
 }
 
 impl Output {
@@ -67,16 +70,27 @@ impl Output {
         self.is_closed
     }
 
-    /// Adds a reply. One that the client did not ask for can be added between any two others.
+    /// Adds a reply.
     pub fn push_reply(&mut self, reply: &Reply, protocol: Protocol) {
-        if !self.is_closed {
+        if !self.drops_reply() {
             reply.encode(protocol, &mut self.buffer);
         }
     }
 
-    /// Adds a reply that is already encoded. Gives `popped` back if the socket is gone.
+    /// Adds an array that RESP3 marks as a push.
+    pub fn push_notice(&mut self, array: &Reply, protocol: Protocol) {
+        if !self.is_closed {
+            let start = self.buffer.len();
+            array.encode(protocol, &mut self.buffer);
+            if protocol == Protocol::Resp3 {
+                self.buffer[start] = b'>';
+            }
+        }
+    }
+
+    /// Adds a reply that is already encoded. Gives `popped` back if the reply is dropped.
     pub fn push(&mut self, reply: &[u8], popped: Option<Popped>) -> Option<Popped> {
-        if self.is_closed {
+        if self.drops_reply() {
             return popped;
         }
         if let Some(popped) = popped {
@@ -86,6 +100,11 @@ impl Output {
         }
         self.buffer.extend_from_slice(reply);
         None
+    }
+
+    #[inline]
+    fn drops_reply(&mut self) -> bool {
+        std::mem::take(&mut self.skips_reply) || self.is_muted || self.is_closed
     }
 
     /// The socket has taken this many more bytes.

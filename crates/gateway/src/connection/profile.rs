@@ -54,6 +54,8 @@ pub struct Profile {
     pub hold: Option<Duration>,
     /// Set by `WB.WRITES STRICT`.
     pub is_strict: bool,
+    /// Set by `CLIENT REPLY OFF`.
+    pub is_muted: bool,
     pub transaction: Transaction,
 }
 
@@ -82,6 +84,7 @@ impl Profile {
             allows_stale_reads: false,
             hold: None,
             is_strict: false,
+            is_muted: false,
             transaction: Transaction::default(),
         }
     }

@@ -266,7 +266,7 @@ impl Pipeline {
             self.await_order(target, shards)?;
         }
         let is_after_another_shard = changes_shard && !self.writes.is_idle();
-        let seq = self.write_parts(now, shards);
+        let seq = self.write_parts(now, run.is_some(), shards);
         match (run, target) {
             (Some(time), _) => self.writes.note_run(number, target, time),
             (None, None) => unreachable!("a command for several shards needs a run"),
@@ -284,17 +284,18 @@ impl Pipeline {
     }
 
     /// Puts the next command in its shards' batches. Returns the seq of the last of those.
-    fn write_parts(&mut self, now: Duration, shards: &mut Shards) -> u64 {
+    fn write_parts(&mut self, now: Duration, is_in_run: bool, shards: &mut Shards) -> u64 {
         let number = self.queue.cursor();
         let command = self.queue.at(number);
         let keys = command.plan().change.as_ref().map_or(&[][..], |change| &change.keys);
         let (floor, parked_at) = (self.write_floor(shards), command.parked_at());
+        let rank = (is_in_run && command.plan().publishes()).then(|| shards.next_rank());
         let (mut parts, mut seq) = (Parts::default(), 0);
         let work = &command.plan().work;
         for (part, shard) in (0..).zip(work.shard_list(shards.map())) {
             let op = op_of(work, part);
             let ticket = Ticket { client: self.client, command: number, part };
-            let id = shards.write(now, shard, Write { ticket, op, keys, floor, parked_at });
+            let id = shards.write(now, shard, Write { ticket, op, keys, floor, parked_at, rank });
             parts.push(shard, Handle::Op(id));
             seq = id.seq;
         }
@@ -394,9 +395,7 @@ impl Pipeline {
                 return self.claims.push_front(number);
             }
             let ticket = Ticket { client: self.client, command: number, part: CLAIM };
-            let write =
-                Write { ticket, op: &claim.op, keys: &[], floor: Time::ZERO, parked_at: None };
-            let op = shards.write(now, shard, write);
+            let op = shards.write(now, shard, Write::keyless(ticket, &claim.op));
             self.queue.update(number, |command| command.start_claiming(shard, op));
         }
     }

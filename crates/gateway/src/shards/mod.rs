@@ -59,6 +59,7 @@ pub struct Shards {
     changed: Vec<ShardId>,
     is_changed: Vec<bool>,
     floor: Time,
+    last_rank: u64,
 }
 
 impl Shards {
@@ -72,6 +73,7 @@ impl Shards {
             changed: Vec::new(),
             is_changed: Vec::new(),
             floor: Time::ZERO,
+            last_rank: 0,
         };
         shards.revise(Duration::ZERO, config);
         shards.set_homes(config.directory.as_ref());
@@ -158,6 +160,12 @@ impl Shards {
     pub fn write(&mut self, now: Duration, id: ShardId, write: Write) -> wire::OpId {
         let (shard, outbox) = self.change(id);
         shard.write(now, write, outbox)
+    }
+
+    /// See [`wire::Rank`].
+    pub fn next_rank(&mut self) -> u64 {
+        self.last_rank += 1;
+        self.last_rank
     }
 
     pub fn handle_link_up(&mut self, now: Duration, replica: ReplicaId) {

@@ -29,6 +29,8 @@ pub struct Reads {
     /// By id, each with the link that it is on.
     sent: FxHashMap<u64, (usize, OpenRead)>,
     count_by_link: [usize; cluster::REPLICAS_MAX],
+    /// The part of `count_by_link` that is polls, which are not answered until there is news.
+    polls_by_link: [usize; cluster::REPLICAS_MAX],
     /// Reads with no replica to ask, by id, each with when it was left so.
     stranded: BTreeMap<u64, (Duration, OpenRead)>,
     last_id: u64,
@@ -45,6 +47,10 @@ impl Reads {
 
     pub fn has_any_on(&self, link: usize) -> bool {
         self.count_by_link[link] > 0
+    }
+
+    pub fn expects_prompt_answer_on(&self, link: usize) -> bool {
+        self.count_by_link[link] > self.polls_by_link[link]
     }
 
     /// Gives the read an id, which it returns, and sends it to the best replica.
@@ -83,6 +89,7 @@ impl Reads {
         let taken = self.sent.extract_if(|_, (on, _)| *on == link);
         self.stranded.extend(taken.map(|(id, (_, open))| (id, (now, open))));
         self.count_by_link[link] = 0;
+        self.polls_by_link[link] = 0;
     }
 
     /// Sends the stranded reads that now have a replica. The oldest go first, because a connection
@@ -121,6 +128,7 @@ impl Reads {
     fn take_sent(&mut self, id: u64) -> Option<OpenRead> {
         let (link, open) = self.sent.remove(&id)?;
         self.count_by_link[link] -= 1;
+        self.polls_by_link[link] -= usize::from(open.may_wait());
         Some(open)
     }
 
@@ -131,11 +139,16 @@ impl Reads {
         };
         links[link].send(Request::Read(open.read.clone()), outbox);
         self.count_by_link[link] += 1;
+        self.polls_by_link[link] += usize::from(open.may_wait());
         self.sent.insert(open.read.id, (link, open));
     }
 }
 
 impl OpenRead {
+    fn may_wait(&self) -> bool {
+        self.read.poll.is_some()
+    }
+
     fn choose(&self, links: &[Link]) -> Option<usize> {
         let may_ask = |&link: &usize| self.refused_by & 1 << link == 0 && links[link].takes_reads();
         (0..links.len()).filter(may_ask).min_by_key(|&link| links[link].status().slow)

@@ -40,6 +40,15 @@ pub struct Write<'a> {
     pub floor: Time,
     /// For a blocking pop that was parked before, the time at which it first parked.
     pub parked_at: Option<Time>,
+    /// Present if it is part of a run and may publish. See [`wire::Rank`].
+    pub rank: Option<u64>,
+}
+
+impl Write<'_> {
+    /// An op that changes no key, and needs no place in any connection's order.
+    pub fn keyless(ticket: Ticket, op: &[u8]) -> Write<'_> {
+        Write { ticket, op, keys: &[], floor: Time::ZERO, parked_at: None, rank: None }
+    }
 }
 
 #[derive(Default)]
@@ -51,6 +60,7 @@ struct OpenBatch {
     keys: Vec<u32>,
     places: Vec<Place>,
     cancels: Vec<Cancel>,
+    ranks: Vec<wire::Rank>,
     floor: Time,
     bytes: usize,
     /// The order time of its first copy. A shard that has forgotten the session refuses old batches.
@@ -167,6 +177,7 @@ impl Session {
         let index = next.ops.len() as u32;
         next.ops.push((write.ticket, true));
         next.places.extend(write.parked_at.map(|since| Place { index, since }));
+        next.ranks.extend(write.rank.map(|rank| wire::Rank { index, rank }));
         if !next.keys.ends_with(write.keys) {
             next.keys.extend_from_slice(write.keys);
         }
@@ -400,7 +411,8 @@ impl Session {
         let OpenBatch { seq, born, floor, ref keys, ref places, .. } = self.open[position];
         let (keys, places) = (keys.clone(), places.clone());
         let deadline = header.deadline.max(floor + COPY_LIFE);
-        let batch = Batch { seq, born, deadline, ops, repeats, keys, places, ..header };
+        let ranks = self.open[position].ranks.clone();
+        let batch = Batch { seq, born, deadline, ops, repeats, keys, places, ranks, ..header };
         self.deadlines.add(now, deadline);
         Submit { batch, floor, at: None }
     }

@@ -404,9 +404,10 @@ impl Shard {
     fn normal_silence(&self, link: usize) -> Option<Duration> {
         let is_write_link = self.write_link == Some(link);
         let status = self.links[link].status();
-        if self.reads.has_any_on(link) || is_write_link && self.reservation != Reservation::None {
+        let is_reserving = is_write_link && self.reservation != Reservation::None;
+        if self.reads.expects_prompt_answer_on(link) || is_reserving {
             Some(QUIET_FOR_READS)
-        } else if is_write_link && self.session.awaits_outcomes() {
+        } else if is_write_link && self.session.awaits_outcomes() || self.reads.has_any_on(link) {
             Some(QUIET_FOR_WRITES)
         } else if status.term.is_none() || status.leaving {
             // Its next status is awaited, and will never come if its machine has lost power.

@@ -15,6 +15,17 @@ pub struct Ticket {
     pub part: u32,
 }
 
+impl Ticket {
+    /// For what the gateway sends on behalf of no one client. Clients are numbered from 1.
+    pub fn own(command: u64, part: u32) -> Ticket {
+        Ticket { client: 0, command, part }
+    }
+
+    pub fn is_own(self) -> bool {
+        self.client == 0
+    }
+}
+
 /// Names a read or an op within its shard, so that its sender can give it up.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Handle {

@@ -19,6 +19,7 @@ mod keys;
 mod lcs;
 mod lists;
 mod pops;
+mod pubsub;
 mod scan;
 mod strings;
 mod table;

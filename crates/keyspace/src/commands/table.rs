@@ -3,6 +3,7 @@
 use super::expiry::Unit::{Millis, Seconds, UnixMillis, UnixSeconds};
 use super::{bitfield, bits};
 use super::{counters, expiry, hashes, keys, lcs, lists, pops, scan, strings};
+use crate::audience::TopicKind::{Channel, ShardChannel};
 use crate::collections::End::{Left, Right};
 use crate::command::Group::Bitmap;
 use crate::command::Group::{Hash, Key, List, String};
@@ -214,6 +215,17 @@ pub static TABLE: &[Command] = &[
         .doc("key", "Returns a key's type."),
     write(Key, "unlink", -2, keys::del).at(ALL)
         .doc("key [key ...]", "The same as DEL, which also frees large values in the background."),
+
+    write(Group::PubSub, "publish", 3, |db, args| super::pubsub::publish(db, args, Channel))
+        .keyless(Scope::Keys)
+        .doc("channel message", "Sends a message to the subscribers in all regions, and counts them."),
+    row(Group::PubSub, "pubsub", -2, Access::Read, Handler::Audience(super::pubsub::pubsub))
+        .keyless(Scope::Keys)
+        .doc("<CHANNELS [pattern] | NUMSUB [channel ...] | NUMPAT | SHARDCHANNELS [pattern] | SHARDNUMSUB [channel ...]>",
+             "Shows the subscriptions of the whole cluster."),
+    write(Group::PubSub, "spublish", 3, |db, args| super::pubsub::publish(db, args, ShardChannel))
+        .keyless(Scope::Keys)
+        .doc("channel message", "The same as PUBLISH, for those who used SSUBSCRIBE."),
 ];
 
 const ONE: KeySpec = KeySpec::Range { first: 1, last: 1, step: 1 };

@@ -106,6 +106,7 @@ impl Generator {
             "key" | "key1" | "key2" | "newkey" | "source" | "destination" => {
                 self.key(command.group)
             }
+            "channel" | "message" => self.value(),
             "value" | "item" | "pivot" => self.value(),
             "field" if self.rng.random() => format!("f{}", self.rng.random_range(0..400)),
             "field" => self.pick("f0 f1 f2 f3"),
@@ -143,7 +144,7 @@ impl Generator {
             Group::String | Group::Bitmap => 0..3,
             Group::List => 3..6,
             Group::Hash => 6..9,
-            Group::Set | Group::SortedSet | Group::Key => 0..9,
+            Group::Set | Group::SortedSet | Group::Key | Group::PubSub => 0..9,
         };
         self.keys().swap_remove(self.rng.random_range(range))
     }

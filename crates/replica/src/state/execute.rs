@@ -58,6 +58,12 @@ impl State {
             _ => return plain(Reply::error("ERR not a read"), Time::ZERO),
         };
         match self.resolve(database, args) {
+            Ok(Target::Keyspace(command)) if command.group == keyspace::Group::PubSub => {
+                let meter = Meter::default();
+                let reply = self.tables.audience.read(command, args, &meter);
+                let reply = reply.unwrap_or(Reply::error("ERR not a read"));
+                Reading { work: meter.work(), ..plain(reply, self.tables.stamp) }
+            }
             Ok(Target::Keyspace(command)) if command.access == Access::Read => self
                 .keyspace
                 .read_salted(database, command, args, time.max(self.tables.stamp), salt),
@@ -75,6 +81,9 @@ impl State {
         let keys = match op {
             Op::Stamp(key) => [key].into_iter().collect(),
             Op::Command(args) => match keyspace::lookup(&args[0]) {
+                Some(command) if command.group == keyspace::Group::PubSub => {
+                    return Footprint::Everything;
+                }
                 Some(command) if command.scope.is_keyed() => command.keys(args),
                 _ => return Footprint::Everything,
             },
@@ -133,6 +142,7 @@ impl State {
                 reply
             }
             Op::Claim(once) => self.claim(once),
+            Op::Census(census) => self.take_census(session, census),
             Op::Stamp(_) => Reply::error("ERR not a write"),
         };
         self.budget.charge_op(self.effects.meter.work(), encoded.len());

@@ -10,6 +10,7 @@ mod execute;
 mod ledger;
 mod once;
 mod outcomes;
+mod pubsub;
 mod receipts;
 mod repeats;
 mod rollback;
@@ -71,6 +72,8 @@ pub struct State {
     budget: Budget,
     /// The sessions that have new outcomes. Neither this nor the fields below are replicated.
     notified: Vec<u64>,
+    /// What the last envelope published.
+    publications: Vec<wire::Publication>,
     pub ops_applied: u64,
     pub trail: Trail,
     /// False only when the simulator takes the fix out.
@@ -85,13 +88,14 @@ impl State {
         }
         keyspace.set_owned(tables.owned.clone(), tables.owned_since);
         State {
+            effects: Effects { audience: tables.audience.clone(), ..Effects::default() },
             keyspace,
             tables,
-            effects: Effects::default(),
             outcomes: OutcomesBuilder::default(),
             tables_before: None,
             budget: Budget::new(&Payload::default()),
             notified: Vec::new(),
+            publications: Vec::new(),
             ops_applied: 0,
             trail: Trail::default(),
             restarts_sessions: true,
@@ -106,6 +110,7 @@ impl State {
     pub fn replace(&mut self, mut keyspace: Keyspace, tables: Tables) -> (Keyspace, Tables) {
         use std::mem::replace;
         keyspace.set_owned(tables.owned.clone(), tables.owned_since);
+        self.effects.audience = tables.audience.clone();
         (replace(&mut self.keyspace, keyspace), replace(&mut self.tables, tables))
     }
 
@@ -117,6 +122,7 @@ impl State {
         let payload = Payload::decode(payload).expect("a committed envelope holds batches");
         self.budget = Budget::new(&payload);
         self.effects.unshared_string = None;
+        self.publications.clear();
         self.do_chores();
         let responses = payload.batches.into_iter().filter_map(|batch| {
             let session = batch.session;
@@ -141,7 +147,7 @@ impl State {
     /// proportion to the waiters, the ledger and the outboxes, but not to the keys.
     pub fn check_invariants(&self) {
         assert!(self.effects.taken.iter().len() == 0 && self.effects.ready.is_empty());
-        assert!(self.effects.blocked_on.is_empty());
+        assert!(self.effects.blocked_on.is_empty() && self.effects.published.is_empty());
         assert!(self.effects.undo.is_none() && self.tables_before.is_none());
         self.tables.check_invariants();
         for waiter in self.tables.waiters.iter() {
@@ -168,7 +174,8 @@ impl State {
             self.has_wake_backlog() || self.tables.sessions.values().any(Session::is_settling);
         let backlog = has_backlog.then_some(self.tables.next_chores);
         let others = [self.keyspace.next_expiry(), self.tables.once.next_expiry(), backlog];
-        sessions.chain(others.into_iter().flatten()).min().unwrap_or(Time::MAX)
+        let lapse = self.tables.audience.next_lapse().map(|(time, _)| time);
+        sessions.chain(others.into_iter().flatten()).chain(lapse).min().unwrap_or(Time::MAX)
     }
 
     #[inline]
@@ -262,6 +269,9 @@ impl State {
                 }
                 let (id, start) = (outcomes.next_op(), outcomes.replies.len());
                 self.run_op(session, op, decoded, &parking, &mut outcomes);
+                if !self.effects.published.is_empty() {
+                    self.keep_published(batch, id.index);
+                }
                 self.trail.record(self.tables.stamp, op, || {
                     match self.tables.waiters.get(session, id) {
                         Some(waiter) => StepKind::Parked(waiter.since),
@@ -324,6 +334,7 @@ impl State {
             silence < SESSION_LIFE || session.has_receipts() || session.grant_grace(time)
         });
         silent.into_iter().for_each(|session| self.dismiss_waiters(session));
+        self.forget_lapsed_listener();
         self.serve_backlog();
     }
 }

@@ -11,6 +11,7 @@ use wire::{Malformed, Op, Outcomes, Settlement};
 
 use super::ledger::{Ledger, Unclaimed};
 use super::once::{OnceTable, SavedOnceTable};
+use super::pubsub;
 use super::receipts::Receipts;
 use super::session::{Counters, Overdue, Session};
 use super::waiters::{Waiter, Waiters};
@@ -31,6 +32,7 @@ pub struct Tables {
     /// The shard's slots, and when it last gained or lost any. The keyspace is told of each change.
     pub(super) owned: SlotSet,
     pub(super) owned_since: Time,
+    pub(super) audience: keyspace::Audience,
 }
 
 #[derive(Message)]
@@ -57,6 +59,8 @@ struct SavedTables {
     owned: SlotSet,
     #[prost(message, required, tag = "11")]
     owned_since: Time,
+    #[prost(message, repeated, tag = "18")]
+    audience: Vec<pubsub::SavedListener>,
 }
 
 #[derive(Message)]
@@ -104,6 +108,7 @@ impl Tables {
             wake_backlog: self.wake_backlog.clone().into(),
             owned: self.owned.clone(),
             owned_since: self.owned_since,
+            audience: pubsub::save(&self.audience),
         };
         saved.encode_to_vec()
     }
@@ -142,13 +147,14 @@ impl Tables {
             return Err(Malformed::Content("a damaged set of slots"));
         }
         (tables.owned, tables.owned_since) = (saved.owned, saved.owned_since);
+        tables.audience = pubsub::load(saved.audience);
         Ok(tables)
     }
 
     /// The memory taken by the tables that clients can make grow.
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.ledger.bytes() + self.once.bytes() + self.waiters.bytes()
+        self.ledger.bytes() + self.once.bytes() + self.waiters.bytes() + self.audience.bytes()
     }
 
     pub(super) fn check_invariants(&self) {

@@ -17,6 +17,7 @@ const REPLY_TOO_LARGE: &str = "EXECABORT Transaction discarded because its repli
 pub(super) struct Attempt {
     /// How many lists were ready for their waiters before it.
     ready: usize,
+    published: usize,
 }
 
 impl State {
@@ -41,7 +42,7 @@ impl State {
             self.effects.undo = Some(UndoLog::default());
             self.effects.unshared_string = None;
         }
-        Attempt { ready: self.effects.ready.len() }
+        Attempt { ready: self.effects.ready.len(), published: self.effects.published.len() }
     }
 
     /// Fails if the meter has stopped the request, and then leaves nothing of it changed.
@@ -55,6 +56,7 @@ impl State {
             self.effects.taken.clear();
             self.effects.blocked_on.clear();
             self.effects.ready.truncate(attempt.ready);
+            self.effects.published.truncate(attempt.published);
         }
         verdict
     }

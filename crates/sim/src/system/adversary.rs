@@ -9,6 +9,7 @@ use store::SimulatedDisk;
 
 use super::judge::{self, Tally};
 use super::workload::Workload;
+use super::workload::broadcast::Broadcasters;
 use super::{Crash, Plan, Side, Verdict, World, promise};
 use crate::Violation;
 use crate::dice::Dice;
@@ -181,9 +182,11 @@ pub fn play_altered(
     workload.deletes = extras.pick(&[0.0, 0.0, 0.0, 0.02, 0.15]);
     workload.flushes = extras.pick(&[0.0, 0.0, 0.0, 0.0, 0.01, 0.1]);
     adversary.faults.extend(extras.chance(0.15).then_some(Fault::Replace));
+    let mut broadcasters = Broadcasters::new(&world, weather == Stormy, Dice::new(!seed ^ 1 << 62));
     let end = world.now() + dice.millis(&[3000, 6000, 12_000]) * slowness;
     while world.now() < end {
         workload.poll(&mut world);
+        broadcasters.poll(&mut world);
         match weather {
             Calm | Ticking => {}
             Rolling => adversary.roll(&mut world)?,
@@ -194,7 +197,9 @@ pub fn play_altered(
             world.compare_states()?;
         }
     }
+    broadcasters.finish(&mut world);
     world.wind_down()?;
+    broadcasters.hear(&mut world);
     Ok(world)
 }
 

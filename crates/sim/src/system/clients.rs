@@ -12,6 +12,7 @@ use super::history::{Answer, Ask, Call, CallId, Connection, ConnectionId, Reads}
 use super::network::{Event, ProcessId};
 use super::node::Input;
 use super::sockets::Up;
+use super::workload::broadcast::is_message;
 
 /// One way, between a client and its node.
 pub const DELAY: Duration = Duration::from_micros(200);
@@ -33,6 +34,14 @@ pub struct ClientEnd {
     /// Each unanswered call, with the number of replies still to come for it.
     expected: VecDeque<(CallId, usize)>,
     is_reading: bool,
+    raw: Option<Raw>,
+}
+
+/// For a connection whose commands are not calls, and whose replies its owner collects.
+#[derive(Default)]
+struct Raw {
+    unanswered: usize,
+    replies: Vec<(Duration, Reply)>,
 }
 
 impl World {
@@ -44,7 +53,42 @@ impl World {
         self.open(node, Entrance::Cluster, Reads::Linearizable, hold)
     }
 
+    pub fn connect_raw(&mut self, node: usize) -> ConnectionId {
+        let id = self.dial(node, Entrance::Plain, Reads::Linearizable, Duration::ZERO);
+        self.clients[id].raw = Some(Raw::default());
+        id
+    }
+
+    /// Each command must have one reply, beside any published messages.
+    pub fn send_raw(&mut self, connection: ConnectionId, commands: &[String]) {
+        self.net.trace(|| format!("c{connection} sends {}", commands.join("; ")));
+        self.clients[connection].raw.as_mut().expect("it is raw").unanswered += commands.len();
+        let bytes = commands.iter().flat_map(|it| [it.as_bytes(), b"\r\n"].concat());
+        self.send_up(connection, Up::Bytes(bytes.collect()), Duration::ZERO);
+    }
+
+    pub fn take_raw(&mut self, connection: ConnectionId) -> Vec<(Duration, Reply)> {
+        std::mem::take(&mut self.clients[connection].raw.as_mut().expect("it is raw").replies)
+    }
+
     fn open(
+        &mut self,
+        node: usize,
+        entrance: Entrance,
+        reads: Reads,
+        hold: Duration,
+    ) -> ConnectionId {
+        let id = self.dial(node, entrance, reads, hold);
+        let settings = [
+            self.net.dice.chance(0.3).then(|| "HELLO 3".into()),
+            (reads == Reads::ReadOnly).then(|| "READONLY".into()),
+            (!hold.is_zero()).then(|| format!("WB.HOLD {}", hold.as_millis())),
+        ];
+        self.send(id, settings.into_iter().flatten().map(Ask::Setting).collect());
+        id
+    }
+
+    fn dial(
         &mut self,
         node: usize,
         entrance: Entrance,
@@ -72,15 +116,10 @@ impl World {
             received: 0,
             expected: VecDeque::new(),
             is_reading: true,
+            raw: None,
         });
         let address = SocketAddr::from(((id as u32).to_be_bytes(), 1));
         self.send_up(id, Up::Connect(address, entrance), Duration::ZERO);
-        let settings = [
-            self.net.dice.chance(0.3).then(|| "HELLO 3".into()),
-            (reads == Reads::ReadOnly).then(|| "READONLY".into()),
-            (!hold.is_zero()).then(|| format!("WB.HOLD {}", hold.as_millis())),
-        ];
-        self.send(id, settings.into_iter().flatten().map(Ask::Setting).collect());
         id
     }
 
@@ -128,7 +167,8 @@ impl World {
     }
 
     pub fn unanswered(&self, connection: ConnectionId) -> usize {
-        self.clients[connection].expected.len()
+        let client = &self.clients[connection];
+        client.raw.as_ref().map_or(client.expected.len(), |raw| raw.unanswered)
     }
 
     pub(super) fn handle_down(&mut self, connection: ConnectionId, down: Down) {
@@ -162,6 +202,12 @@ impl World {
             Reply::decode(&client.input[start..]).expect("a node speaks RESP")
         {
             start += length;
+            if let Some(raw) = &mut client.raw {
+                self.net.trace(|| format!("c{connection} gets {reply:?}"));
+                raw.unanswered -= usize::from(!is_message(&reply));
+                raw.replies.push((now, reply));
+                continue;
+            }
             client.expected.front_mut().expect("no reply comes unasked").1 -= 1;
             while let Some((id, _)) = client.expected.pop_front_if(|(_, left)| *left == 0) {
                 let answer = Answer::new(reply.clone(), str::to_owned);

@@ -31,6 +31,9 @@ pub struct Faults {
     /// Give every seed cluster clients, and several nodes in each region
     #[arg(long)]
     redirects: bool,
+    /// Give every seed publishers and subscribers
+    #[arg(long, conflicts_with = "redirects")]
+    pubsub: bool,
     /// Go on after a seed fails, and list them all
     #[arg(long)]
     keep_going: bool,
@@ -45,6 +48,7 @@ impl Faults {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let (began, mut total, mut broken) = (Instant::now(), Tally::default(), BTreeMap::new());
         let alter: fn(&mut Plan) = if self.redirects { Plan::favour_redirects } else { |_| {} };
+        let alter = if self.pubsub { Plan::add_subscribers } else { alter };
         let is_traced = self.replay.is_some();
         let run = |seed| match adversary::run_altered(seed, self.weather, is_traced, alter) {
             Err(violation) if self.keep_going => {

@@ -78,8 +78,46 @@ pub enum Clocks {
     MostlyWrong,
 }
 
+#[derive(Clone, Debug)]
+pub struct Publish {
+    pub connection: ConnectionId,
+    pub channel: String,
+    /// What the same transaction sets, if it is in one.
+    pub key: Option<String>,
+    pub sent: Duration,
+    pub answer: Option<(Duration, Answer)>,
+}
+
+/// One subscription, with the times at which its beginning and end were sent and confirmed.
+#[derive(Clone, Debug, Default)]
+pub struct Subscription {
+    pub connection: ConnectionId,
+    pub topic: String,
+    /// It fits every channel.
+    pub is_pattern: bool,
+    pub sent: Duration,
+    pub begun: Option<Duration>,
+    pub end_sent: Option<Duration>,
+    pub ended: Option<Duration>,
+    /// Each message, with its place among all that were received.
+    pub received: Vec<(usize, usize)>,
+    /// The messages whose keys a read did not find, once it had begun.
+    pub missed: Vec<usize>,
+}
+
+/// What publishers and subscribers saw. A message is its place in `messages`.
+#[derive(Clone, Default)]
+pub struct Broadcasts {
+    pub messages: Vec<Publish>,
+    pub subscriptions: Vec<Subscription>,
+    pub received: usize,
+    /// The messages that came to a connection with no subscription for them.
+    pub unasked: Vec<(ConnectionId, usize)>,
+}
+
 #[derive(Clone, Default)]
 pub struct History {
+    pub broadcasts: Broadcasts,
     pub calls: Vec<Call>,
     pub connections: Vec<Connection>,
     /// For each shard, the order in which its replicas say that they ran the writes.

@@ -40,6 +40,8 @@ pub struct Plan {
     pub reads_need_quorum: bool,
     /// How many Redis Cluster clients the seeded workload has, beside its plain ones.
     pub routers: usize,
+    /// How many subscribers it has. With any, it has publishers too.
+    pub subscribers: usize,
     pub max_memory: usize,
     pub max_outbox_bytes: usize,
     pub max_queued_bytes: usize,
@@ -80,6 +82,7 @@ impl Plan {
             skews: Vec::new(),
             reads_need_quorum: false,
             routers: 0,
+            subscribers: 0,
             max_memory: usize::MAX,
             max_outbox_bytes: usize::MAX,
             max_queued_bytes: usize::MAX,
@@ -123,6 +126,10 @@ impl Plan {
         self.routers = 4;
         self.is_packed = false;
         self.shards = self.shards.max(2);
+    }
+
+    pub fn add_subscribers(&mut self) {
+        self.subscribers = 3;
     }
 
     pub fn drift(&self, node: usize) -> Duration {

@@ -7,6 +7,7 @@ mod in_doubt;
 mod large_write;
 mod planted;
 mod promises;
+mod pubsub;
 mod redirects;
 mod regressions;
 mod script;

@@ -9,6 +9,7 @@
 
 mod contract;
 mod jobs;
+mod messages;
 mod model;
 mod real_time;
 mod redirects;
@@ -38,6 +39,8 @@ pub struct Tally {
     pub deleted: u64,
     pub flushed: u64,
     pub rescheduled: u64,
+    /// Published messages that subscribers received.
+    pub messages: u64,
 }
 
 impl AddAssign for Tally {
@@ -56,6 +59,7 @@ impl AddAssign for Tally {
         self.deleted += other.deleted;
         self.flushed += other.flushed;
         self.rescheduled += other.rescheduled;
+        self.messages += other.messages;
     }
 }
 
@@ -83,6 +87,7 @@ pub fn judge_history(history: &History, plan: &Plan) -> Verdict<Tally> {
         deleted: model.keys.deleted,
         flushed: model.keys.flushed,
         rescheduled: model.keys.rescheduled,
+        messages: messages::check(history)?,
         ..Tally::default()
     })
 }

@@ -18,7 +18,7 @@ use crate::system::history::{CallId, Clocks};
 use crate::system::{History, Plan, Verdict, promise};
 
 /// Lanes that share a time get stamps a few ticks apart.
-const DRIFT: Duration = Duration::from_nanos(100);
+pub const DRIFT: Duration = Duration::from_nanos(100);
 
 /// Expiries are in whole milliseconds.
 const ROUNDING: Duration = Duration::from_millis(1);

@@ -1,0 +1,144 @@
+//! The messages that this shard has published lately, and the gateways' polls for them.
+//!
+//! None of this is replicated or saved. Every replica applies the same envelopes, and so has the
+//! same messages at the same times. A gateway whose replica fails asks another for those after the
+//! time that it had reached.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use order::Time;
+use wire::{Answer, Messages, Poll, Publication, Read, Response};
+
+use crate::LinkId;
+use crate::reads::{PATIENCE, View};
+
+/// Messages are kept for longer than a gateway tries to get them, unless they take this much.
+const KEPT_FOR: Duration = Duration::from_secs(30);
+const KEPT_BYTES: usize = 64 << 20;
+
+/// An answer ends with the envelope in which it reaches this size.
+const ANSWER_BYTES: usize = 1 << 20;
+
+struct Waiting {
+    id: u64,
+    after: Option<Time>,
+    /// It is answered at this time even if there is no message.
+    through: Time,
+    /// The clock's `latest` bound when it arrived.
+    arrived: Option<Time>,
+}
+
+pub struct Tail {
+    messages: VecDeque<Publication>,
+    bytes: usize,
+    /// Every message after this time is here.
+    complete_after: Time,
+    polls: BTreeMap<LinkId, Waiting>,
+}
+
+fn weight(message: &Publication) -> usize {
+    2 * size_of::<Publication>() + message.channel.len() + message.payload.len()
+}
+
+impl Tail {
+    /// For a state that has the envelopes up to `applied`, without having run them here.
+    pub fn new(applied: Time) -> Tail {
+        let (messages, polls) = Default::default();
+        Tail { messages, bytes: 0, complete_after: applied, polls }
+    }
+
+    /// The state has jumped to a snapshot, past messages that this replica never saw.
+    pub fn skip_to(&mut self, applied: Time) {
+        *self = Tail { polls: std::mem::take(&mut self.polls), ..Tail::new(applied) };
+    }
+
+    /// Adds the messages of the envelope with this time.
+    #[inline]
+    pub fn extend(&mut self, time: Time, messages: impl Iterator<Item = Publication>) {
+        for message in messages {
+            self.bytes += weight(&message);
+            self.messages.push_back(Publication { time, ..message });
+        }
+    }
+
+    /// Takes a poll. `arrived` is the clock's `latest` bound, read after it arrived.
+    pub fn begin(&mut self, link: LinkId, read: &Read, poll: Poll, arrived: Option<Time>) {
+        let waiting = Waiting { id: read.id, after: poll.after, through: read.floor, arrived };
+        self.polls.insert(link, waiting);
+    }
+
+    pub fn forget_link(&mut self, link: LinkId) {
+        self.polls.remove(&link);
+    }
+
+    /// Answers the polls that can be answered, refuses those that never will be, and drops old
+    /// messages.
+    pub fn end_turn(&mut self, view: &mut View) -> Vec<(LinkId, Response)> {
+        let mut responses = Vec::new();
+        for (&link, poll) in &self.polls {
+            responses.extend(self.respond(poll, view).map(|response| (link, response)));
+        }
+        responses.iter().for_each(|&(link, _)| self.forget_link(link));
+        self.trim(view.order.applied_time());
+        responses
+    }
+
+    /// The first time after `earliest` at which a poll is due.
+    pub fn next_due(&self, earliest: Time) -> Option<Time> {
+        self.polls.values().map(|poll| poll.through).filter(|&time| time > earliest).min()
+    }
+
+    fn respond(&self, poll: &Waiting, view: &mut View) -> Option<Response> {
+        let refusal = Some(Response::Unanswerable(poll.id));
+        let bounds = view.bounds();
+        let (Some(arrived), Some(latest)) = (poll.arrived, bounds.latest) else { return refusal };
+        let after = poll.after.unwrap_or(arrived);
+        if after < self.complete_after || !view.is_in_touch() {
+            return refusal;
+        }
+        if poll.through <= latest {
+            view.order.await_horizon(poll.through);
+        }
+        // A subscription begins at a time that some answer has reached, so that has a commit wait.
+        let in_effect = view.order.applied_time().min(bounds.earliest);
+        let (messages, valid_until) = self.between(after, in_effect);
+        if messages.is_empty() && valid_until < poll.through {
+            let due = poll.through.max(arrived) + PATIENCE;
+            return refusal.filter(|_| latest > due);
+        }
+        let reply = Messages { messages }.to_bytes();
+        Some(Response::Answer(Answer { id: poll.id, stamp: arrived, valid_until, reply }))
+    }
+
+    /// The messages after one time, and the time up to which they are all.
+    fn between(&self, after: Time, mut through: Time) -> (Vec<Publication>, Time) {
+        let first = self.messages.partition_point(|message| message.time <= after);
+        let (mut found, mut bytes) = (Vec::new(), 0);
+        for message in self.messages.range(first..) {
+            if message.time > through {
+                break;
+            }
+            found.push(message.clone());
+            bytes += weight(message);
+            if bytes >= ANSWER_BYTES {
+                through = message.time;
+            }
+        }
+        (found, through)
+    }
+
+    fn trim(&mut self, applied: Time) {
+        let newest = self.messages.back().map(|message| message.time);
+        while let Some(oldest) = self.messages.pop_front_if(|oldest| {
+            oldest.time + KEPT_FOR < applied
+                || self.bytes > KEPT_BYTES && Some(oldest.time) != newest
+        }) {
+            self.bytes -= weight(&oldest);
+            self.complete_after = self.complete_after.max(oldest.time);
+        }
+        if self.messages.is_empty() {
+            self.messages.shrink_to_fit();
+        }
+    }
+}

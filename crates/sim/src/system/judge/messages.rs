@@ -1,0 +1,142 @@
+//! Publish and subscribe: each message comes once and in order, or its subscriber is disconnected.
+//!
+//! The replicas' trails say which messages were published, and when.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use wire::{Op, Time};
+
+use super::serial::DRIFT;
+use crate::system::history::{Ask, Clocks, Publish, Subscription};
+use crate::system::{History, Verdict, promise};
+
+/// For each message that was published, its stamp.
+type Stamps = BTreeMap<usize, Time>;
+
+/// Returns how many messages were received.
+pub fn check(history: &History) -> Verdict<u64> {
+    let (log, stamps) = (&history.broadcasts, stamps(history)?);
+    promise!("messages", log.unasked.is_empty(), "no subscription: {:?}", log.unasked);
+    for (number, message) in log.messages.iter().enumerate() {
+        let code = message.answer.as_ref().map(|(_, answer)| answer.code());
+        let is_right = match code {
+            Some(None) => stamps.contains_key(&number),
+            Some(Some("UNKNOWN")) | None => true,
+            Some(Some(_)) => !stamps.contains_key(&number),
+        };
+        promise!("messages", is_right, "{number} has the wrong reply: {message:?}");
+    }
+    for subscription in &log.subscriptions {
+        check_subscription(history, &stamps, subscription)?;
+    }
+    check_orders(history, &stamps)?;
+    if !history.has_faults {
+        check_calm(history)?;
+    }
+    Ok(log.received as u64)
+}
+
+fn stamps(history: &History) -> Verdict<Stamps> {
+    let mut stamps = Stamps::new();
+    for step in history.trails.iter().flat_map(|trail| trail.values().flatten()) {
+        let last = match Op::decode(step.op.clone()).expect("a gateway encoded it").0 {
+            Op::Command(args) => Some(args),
+            Op::Transaction { mut commands, .. } => commands.pop(),
+            _ => None,
+        };
+        let has_run = matches!(&step.kind, replica::StepKind::Ran(it) if !it.starts_with(b"-"));
+        if let Some(args) = last.filter(|args| args[0] == "PUBLISH" && has_run) {
+            let number = resp::parse_integer(&args[2]).expect("a message is a number") as usize;
+            let is_first = stamps.insert(number, step.stamp).is_none();
+            promise!("exactly once", is_first, "message {number} was published twice");
+        }
+    }
+    Ok(stamps)
+}
+
+fn fits(subscription: &Subscription, message: &Publish) -> bool {
+    subscription.is_pattern || subscription.topic == message.channel
+}
+
+fn check_subscription(history: &History, stamps: &Stamps, subscription: &Subscription) -> Verdict {
+    let messages = &history.broadcasts.messages;
+    // As for reads, what another node has answered counts only if the clocks are right.
+    let is_answered_by = |message: &Publish, time: Duration| {
+        let is_success =
+            |(at, answer): &(_, history::Answer)| *at < time && answer.code().is_none();
+        history.clocks == Clocks::Right && message.answer.as_ref().is_some_and(is_success)
+    };
+    let mut received = BTreeSet::new();
+    for &(number, _) in &subscription.received {
+        let message = &messages[number];
+        let is_real = stamps.contains_key(&number) && fits(subscription, message);
+        promise!("messages", is_real, "{number} was not published for {subscription:?}");
+        promise!("messages", received.insert(number), "{number} came twice to {subscription:?}");
+        let is_old = is_answered_by(message, subscription.sent);
+        promise!("messages", !is_old, "{number} is from before {subscription:?}");
+    }
+    let Some(begun) = subscription.begun else { return Ok(()) };
+    let was_flushed = history.calls.iter().any(|call| matches!(call.ask, Ask::Flush { .. }));
+    let received_stamps = || received.iter().map(|number| stamps[number]);
+    let (first, last) = (received_stamps().min(), received_stamps().max());
+    let end = subscription.ended.and(subscription.end_sent);
+    for (&number, &stamp) in stamps {
+        let message = &messages[number];
+        let is_after_start = message.sent > begun
+            || first.is_some_and(|first| stamp > first + DRIFT)
+            || subscription.missed.contains(&number) && !was_flushed;
+        let is_before_end = last.is_some_and(|last| stamp + DRIFT < last)
+            || end.is_some_and(|end| is_answered_by(message, end));
+        let is_owed = fits(subscription, message) && is_after_start && is_before_end;
+        let is_fine = !is_owed || received.contains(&number);
+        promise!("messages", is_fine, "{number}, {message:?}, is lost to {subscription:?}");
+    }
+    Ok(())
+}
+
+/// Over all its subscriptions, a connection gets each publisher's messages in the order sent, and
+/// all messages in the serial order.
+fn check_orders(history: &History, stamps: &Stamps) -> Verdict {
+    let log = &history.broadcasts;
+    let mut arrivals = BTreeMap::new();
+    for subscription in &log.subscriptions {
+        let received = subscription.received.iter();
+        arrivals
+            .extend(received.map(|&(number, place)| (place, (subscription.connection, number))));
+    }
+    let (mut last_sent, mut last_stamp) = (BTreeMap::new(), BTreeMap::new());
+    for (subscriber, number) in arrivals.into_values() {
+        let earlier = last_sent.insert((subscriber, log.messages[number].connection), number);
+        promise!("message order", earlier <= Some(number), "c{subscriber}: {earlier:?}, {number}");
+        let is_in_order =
+            last_stamp.insert(subscriber, stamps[&number]) <= Some(stamps[&number] + DRIFT);
+        promise!("message order", is_in_order, "{number} comes late to c{subscriber}");
+    }
+    Ok(())
+}
+
+/// With no fault, only a node that leaves drops a subscriber. If none does, the counts are true.
+fn check_calm(history: &History) -> Verdict {
+    let log = &history.broadcasts;
+    for subscription in &log.subscriptions {
+        let node = history.connections[subscription.connection].node;
+        let has_left = history.leaves.iter().any(|&(leaver, _)| leaver == node);
+        promise!("no errors", subscription.ended.is_some() || has_left, "{subscription:?} broke");
+    }
+    if !history.leaves.is_empty() || history.clocks != Clocks::Right {
+        return Ok(());
+    }
+    for message in &log.messages {
+        let Some((answered, answer)) = &message.answer else { continue };
+        let count = answer.items().last().unwrap_or(answer).to_string().parse().ok();
+        let fitting = || log.subscriptions.iter().filter(|it| fits(it, message));
+        let least =
+            fitting().filter(|it| it.begun < Some(message.sent) && it.end_sent > Some(*answered));
+        let most = fitting().filter(|it| it.sent < *answered && it.ended > Some(message.sent));
+        let bounds = least.count()..=most.count();
+        let is_true = count.is_some_and(|count| bounds.contains(&count));
+        promise!("message counts", is_true, "{message:?} is outside {bounds:?}");
+    }
+    Ok(())
+}

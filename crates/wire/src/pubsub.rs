@@ -1,0 +1,92 @@
+//! Publish and subscribe: a gateway's polls for messages, and its reports of its subscribers.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use prost::Message;
+
+use crate::{Malformed, Time};
+
+/// How long a shard counts a gateway's subscribers after its last [`Census`].
+pub const CENSUS_LIFE: Duration = Duration::from_secs(15);
+
+/// The most topics in one [`Census`], which bounds the work of applying it.
+pub const CENSUS_TOPICS_MAX: usize = 512;
+
+/// Makes a [`crate::Read`] a *poll*, which asks for the messages that its shard has published.
+///
+/// The replica answers as soon as it has any, or has applied all up to the read's floor. In the
+/// [`crate::Answer`], `reply` is a [`Messages`] that is complete up to `valid_until`, and `stamp` is
+/// the clock's `latest` bound when the poll arrived. A poll replaces the link's earlier one.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Poll {
+    /// Only later messages are wanted. If it is absent, that time is the answer's `stamp`.
+    #[prost(message, optional, tag = "1")]
+    pub after: Option<Time>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Publication {
+    /// The order time of its envelope.
+    #[prost(message, required, tag = "1")]
+    pub time: Time,
+    /// See [`Rank`]. It is zero outside a run.
+    #[prost(uint64, tag = "2")]
+    pub rank: u64,
+    #[prost(bool, tag = "3")]
+    pub is_sharded: bool,
+    #[prost(bytes = "bytes", tag = "4")]
+    pub channel: Bytes,
+    #[prost(bytes = "bytes", tag = "5")]
+    pub payload: Bytes,
+}
+
+/// Messages in their shard's order.
+#[derive(Message)]
+pub struct Messages {
+    #[prost(message, repeated, tag = "1")]
+    pub messages: Vec<Publication>,
+}
+
+impl Messages {
+    pub fn to_bytes(&self) -> Bytes {
+        self.encode_to_vec().into()
+    }
+
+    pub fn from_bytes(bytes: Bytes) -> Result<Messages, Malformed> {
+        Ok(Messages::decode(bytes)?)
+    }
+}
+
+/// The writes of a run share one time in all its shards. So those that may publish are numbered in
+/// the order sent, for subscribers' gateways to merge by.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Rank {
+    /// The index of the op in its batch.
+    #[prost(uint32, tag = "1")]
+    pub index: u32,
+    #[prost(uint64, tag = "2")]
+    pub rank: u64,
+}
+
+/// A gateway's report of its subscribers. The reply is 1, or 0 if the shard lacked the earlier
+/// reports that this one adds to.
+#[derive(Clone, PartialEq, Message)]
+pub struct Census {
+    /// The earlier reports no longer count.
+    #[prost(bool, tag = "1")]
+    pub starts_over: bool,
+    #[prost(message, repeated, tag = "2")]
+    pub topics: Vec<TopicCount>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct TopicCount {
+    /// A channel is 0, a pattern 1, and a shard channel 2.
+    #[prost(uint32, tag = "1")]
+    pub kind: u32,
+    #[prost(bytes = "bytes", tag = "2")]
+    pub name: Bytes,
+    #[prost(uint32, tag = "3")]
+    pub subscribers: u32,
+}
