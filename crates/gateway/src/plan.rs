@@ -105,7 +105,7 @@ pub struct Change {
     pub keys: SmallVec<[u32; 2]>,
     /// It may add data, and so is refused when memory is full.
     pub grows: bool,
-    /// It takes items off a list.
+    /// It takes items out of a collection.
     pub pops: bool,
 }
 

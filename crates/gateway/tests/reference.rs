@@ -11,6 +11,8 @@ const MARKER: &str = "<!-- The rest is generated: UPDATE_DOCS=1 cargo test --tes
 const GROUPS: &[(&str, &str)] = &[
     ("list", "Lists"),
     ("hash", "Hashes"),
+    ("set", "Sets"),
+    ("sorted-set", "Sorted sets"),
     ("string", "Strings and counters"),
     ("bitmap", "Bits"),
     ("generic", "Keys and expiry"),

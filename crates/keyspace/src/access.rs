@@ -8,6 +8,7 @@ use crate::errors::OTHER_SHARD;
 use crate::keyspace::Keyspace;
 use crate::limits::cost;
 use crate::meter::{Excess, Meter};
+use crate::taken::Taken;
 use crate::undo::UndoLog;
 use crate::value::{Entry, Label};
 use bytes::Bytes;
@@ -43,53 +44,6 @@ pub struct Effects {
     /// The position of the string that was last edited in place, which is known not to be shared.
     /// The caller must clear this whenever a snapshot may have been taken.
     pub unshared_string: Option<u64>,
-}
-
-/// Items with their lists' keys. Small ones are copied end to end: that costs less than sharing each.
-#[derive(Debug, Default, PartialEq)]
-pub struct Taken {
-    bytes: Vec<u8>,
-    lengths: Vec<(usize, usize)>,
-    large_items: Vec<Bytes>,
-}
-
-impl Taken {
-    const KEPT_BYTES: usize = 64 << 10;
-    const LARGE_BYTES: usize = 4 << 10;
-
-    #[inline]
-    pub(crate) fn push(&mut self, key: &[u8], item: &Bytes) {
-        self.bytes.extend_from_slice(key);
-        if item.len() < Self::LARGE_BYTES {
-            self.bytes.extend_from_slice(item);
-        } else {
-            self.large_items.push(item.clone());
-        }
-        self.lengths.push((key.len(), item.len()));
-    }
-
-    /// Each key with its item.
-    #[inline]
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&[u8], &[u8])> {
-        let (mut rest, mut large_items) = (&self.bytes[..], self.large_items.iter());
-        self.lengths.iter().map(move |&(key, item)| {
-            let mut take = |length| rest.split_off(..length).expect("it was pushed");
-            let key = take(key);
-            if item < Self::LARGE_BYTES {
-                (key, take(item))
-            } else {
-                (key, &large_items.next().expect("it was pushed")[..])
-            }
-        })
-    }
-
-    #[inline]
-    pub fn clear(&mut self) {
-        self.lengths.clear();
-        self.large_items.clear();
-        self.bytes.clear();
-        self.bytes.shrink_to(Self::KEPT_BYTES);
-    }
 }
 
 /// A read's reply, and the stretch of order time for which it holds unless a write intervenes.
@@ -145,7 +99,7 @@ pub(crate) struct Reader<'a> {
     pub database: Database,
     pub time: u64,
     pub meter: &'a Meter,
-    random: u64,
+    seed: u64,
     stamp: u64,
     expires: u64,
     is_repeatable: bool,
@@ -164,7 +118,7 @@ impl<'a> Reader<'a> {
             database,
             time,
             meter,
-            random: time ^ salt.rotate_left(32),
+            seed: time ^ salt.rotate_left(32),
             stamp: 0,
             expires: u64::MAX,
             is_repeatable: true,
@@ -237,14 +191,20 @@ impl<'a> Reader<'a> {
         entries.take_while(|_| meter.charge(cost::NEXT_ENTRY))
     }
 
-    /// A random number below `bound`. Replicas must draw alike across versions, so this uses the
-    /// fixed hash rather than a generator that a library might change.
+    /// A random number below `bound`.
     pub fn draw(&mut self, bound: usize) -> usize {
         self.meter.charge(cost::LOOKUP);
         self.is_repeatable = false;
-        self.random = position_of(&self.random.to_le_bytes());
-        ((u128::from(self.random) * bound as u128) >> 64) as usize
+        draw(self.seed, bound, self.meter)
     }
+}
+
+/// Replicas must draw alike across versions, so this uses the fixed hash rather than a generator
+/// that a library might change.
+fn draw(seed: u64, bound: usize, meter: &Meter) -> usize {
+    let inputs = [seed, bound as u64, meter.count_draw()];
+    let random = position_of(inputs.map(u64::to_le_bytes).as_flattened());
+    ((u128::from(random) * bound as u128) >> 64) as usize
 }
 
 pub(crate) struct Writer<'a> {
@@ -265,6 +225,11 @@ impl<'a> Writer<'a> {
     #[inline]
     pub fn meter(&self) -> &Meter {
         &self.effects.meter
+    }
+
+    /// A random number below `bound`, for a command on the key at `place`. The caller pays for it.
+    pub fn draw(&self, place: Place, bound: usize) -> usize {
+        draw(self.time ^ place.position, bound, self.meter())
     }
 
     /// See [`Meter::charge_request`].
@@ -346,7 +311,7 @@ impl<'a> Writer<'a> {
     }
 
     /// Runs `change` on the key, if it is there. After `Ok` the key is stamped, or removed if it is
-    /// an emptied list or hash. With `Err`, `change` must have changed nothing.
+    /// an emptied collection. With `Err`, `change` must have changed nothing.
     ///
     /// `change` has no meter, so it cannot iterate. A command that has to search does that first,
     /// through [`Writer::get`], while it can still be refused.

@@ -1,6 +1,6 @@
 //! A slot as a stream of bounded chunks, for checkpoints and transfers.
 //!
-//! The stream is a header and then each key in order, with a list's items or a hash's fields
+//! The stream is a header and then each key in order, with a collection's elements
 //! following their key as pieces of their own. Chunks break between pieces, so one huge value
 //! spans many. Counts in the header and before each value expose a stream that stops short;
 //! checksums are the business of whoever stores or carries the chunks.
@@ -8,13 +8,13 @@
 //! ```text
 //! header  = version:1 slot:8 changed:8 removed:8 keys:8
 //! key     = kind:1 name stamp:8 [expiry:8 (string | count:8)]    only the stamp if unchanged
-//! element = item | name value                                    strings are framed
+//! element = item | name value | member | member score:8          strings are framed
 //! ```
 
 use crate::collections::{End, List, Named, framing, position_of};
 use crate::keyspace::Keyspace;
 use crate::slot::Slot;
-use crate::value::{Entry, Hash, Label, Table, Value};
+use crate::value::{Entry, Hash, Label, Score, Set, SortedSet, Table, Value};
 
 const VERSION: u8 = 1;
 const CHUNK_BYTES: usize = 1 << 20;
@@ -26,6 +26,8 @@ const LIST: u8 = 2;
 /// The two forms of a hash list their fields in different orders, so the form is part of the state.
 const PACKED_HASH: u8 = 3;
 const TABLE: u8 = 4;
+const SET: u8 = 5;
+const SORTED_SET: u8 = 6;
 
 /// Chunks that do not make a slot.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -82,6 +84,8 @@ fn put_key<'a>(entry: &'a Entry, since: u64, out: &mut Vec<u8>) -> Pieces<'a> {
         Value::List(_) => LIST,
         Value::Hash(Hash::Packed(_)) => PACKED_HASH,
         Value::Hash(Hash::Table(_)) => TABLE,
+        Value::Set(_) => SET,
+        Value::SortedSet(_) => SORTED_SET,
     };
     out.push(kind);
     put_string(label.key, out);
@@ -98,6 +102,17 @@ fn put_key<'a>(entry: &'a Entry, since: u64, out: &mut Vec<u8>) -> Pieces<'a> {
         Value::List(list) => {
             put_numbers(&[list.len() as u64], out);
             pieces(list.unmetered(), put_string)
+        }
+        Value::Set(set) => {
+            put_numbers(&[set.len() as u64], out);
+            pieces(set.unmetered(), put_string)
+        }
+        Value::SortedSet(set) => {
+            put_numbers(&[set.len() as u64], out);
+            pieces(set.unmetered_range(0..set.len()), |(name, score), out| {
+                put_string(name, out);
+                put_numbers(&[score.get().to_bits()], out);
+            })
         }
         Value::Hash(hash) => {
             put_numbers(&[hash.len() as u64], out);
@@ -140,6 +155,8 @@ enum Elements {
     List(List),
     Packed(Vec<(Vec<u8>, Vec<u8>)>),
     Table(Table),
+    Set(Set),
+    SortedSet(SortedSet),
 }
 
 const CUT_SHORT: ChunkError = ChunkError::Damaged("it stops short");
@@ -206,6 +223,8 @@ impl SlotBuilder {
             LIST => Elements::List(List::default()),
             PACKED_HASH => Elements::Packed(Vec::new()),
             TABLE => Elements::Table(Table::default()),
+            SET => Elements::Set(Set::default()),
+            SORTED_SET => Elements::SortedSet(SortedSet::default()),
             _ => return Err(ChunkError::Damaged("a key has an unknown type")),
         };
         let missing = take_number(input)?;
@@ -219,6 +238,8 @@ impl SlotBuilder {
                 Elements::List(list) => list.push(End::Right, first),
                 Elements::Packed(fields) => fields.push((first.into(), take_string(input)?.into())),
                 Elements::Table(table) => _ = table.insert(first, take_string(input)?),
+                Elements::Set(set) => _ = set.insert(first.into()),
+                Elements::SortedSet(set) => set.insert(first.into(), take_score(input)?),
             }
             open.missing -= 1;
         }
@@ -230,6 +251,8 @@ impl SlotBuilder {
         self.put(match open.elements {
             Elements::List(list) => Entry::of_list(label, list),
             Elements::Table(table) => Entry::of_table(label, table),
+            Elements::Set(set) => Entry::of_set(label, set),
+            Elements::SortedSet(set) => Entry::of_sorted_set(label, set),
             Elements::Packed(fields) => {
                 let fields: Vec<_> = fields.iter().map(|(n, v)| (&n[..], &v[..])).collect();
                 Entry::of_fields(label, &fields)
@@ -256,6 +279,11 @@ fn take_number(input: &mut &[u8]) -> Result<u64, ChunkError> {
     let (number, rest) = input.split_first_chunk().ok_or(CUT_SHORT)?;
     *input = rest;
     Ok(u64::from_le_bytes(*number))
+}
+
+fn take_score(input: &mut &[u8]) -> Result<Score, ChunkError> {
+    let number = f64::from_bits(take_number(input)?);
+    Score::new(number).ok_or(ChunkError::Damaged("a score is not a number"))
 }
 
 fn take_string<'a>(input: &mut &'a [u8]) -> Result<&'a [u8], ChunkError> {

@@ -30,7 +30,7 @@ pub struct Command {
     pub access: Access,
     /// May add data, and so is refused when memory is full.
     pub grows: bool,
-    /// Takes items off a list.
+    /// Takes items out of a collection, or moves one between lists.
     pub pops: bool,
     pub scope: Scope,
     pub blocking: bool,
@@ -109,6 +109,8 @@ pub enum KeySpec {
     Counted {
         at: usize,
     },
+    /// The first argument is a key, and the second says how many more follow it.
+    DestinationAndCounted,
 }
 
 impl KeySpec {
@@ -116,6 +118,13 @@ impl KeySpec {
     pub fn keys(self, args: &[Bytes]) -> SmallVec<[&Bytes; 2]> {
         let (span, step) = match self {
             KeySpec::None => (0..0, 1),
+            KeySpec::DestinationAndCounted => {
+                return args
+                    .get(1)
+                    .into_iter()
+                    .chain(KeySpec::Counted { at: 2 }.keys(args))
+                    .collect();
+            }
             KeySpec::Range { first, last: last @ 0.., step } => (first..last as usize + 1, step),
             KeySpec::Range { first, last, step } => {
                 (first..(args.len() + 1).saturating_add_signed(last), step)

@@ -29,10 +29,11 @@ pub mod limits;
 mod meter;
 mod reaper;
 mod slot;
+mod taken;
 mod undo;
 mod value;
 
-pub use access::{Effects, Reading, Taken};
+pub use access::{Effects, Reading};
 pub use audience::{Audience, Published, Topic, TopicKind};
 pub use chunks::{ChunkError, SlotBuilder};
 pub use command::{Access, Command, Group, KeySpec, Merge, Scope, commands, fits_arity, lookup};
@@ -40,8 +41,9 @@ pub use commands::{cursor_slot, glob_matches};
 pub use keyspace::{Keyspace, Lineage};
 pub use meter::{Excess, Meter};
 pub use slot::Slot;
+pub use taken::{Origin, Taken};
 pub use undo::UndoLog;
-pub use value::Kind;
+pub use value::{Kind, Score};
 
 /// All the causal metadata that a key has: the order time of its last change.
 pub const STAMP_BYTES: usize = size_of::<timestamp::Time>();

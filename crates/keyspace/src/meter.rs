@@ -45,6 +45,7 @@ pub struct Meter {
     room: Cell<usize>,
     excess: Cell<Option<Excess>>,
     is_transaction: bool,
+    draws: Cell<u64>,
 }
 
 impl Default for Meter {
@@ -64,6 +65,7 @@ impl Meter {
             room: Cell::new(room),
             excess: Cell::new(None),
             is_transaction: false,
+            draws: Cell::new(0),
         }
     }
 
@@ -137,6 +139,11 @@ impl Meter {
     #[inline]
     pub(crate) fn room(&self) -> usize {
         self.room.get()
+    }
+
+    /// Numbers the request's random draws. All its commands have one time, and must not draw alike.
+    pub(crate) fn count_draw(&self) -> u64 {
+        self.draws.replace(self.draws.get() + 1)
     }
 
     /// Whether a command that can return part of its answer, such as `SCAN`, should do so now.

@@ -116,6 +116,10 @@ impl Slot {
                     .unmetered()
                     .map(|(name, value)| mix(value.as_slice(), mix(name, 3)))
                     .fold(0, u64::wrapping_add),
+                Value::Set(set) => set.unmetered().fold(5, |digest, name| mix(name, digest)),
+                Value::SortedSet(set) => set
+                    .unmetered_range(0..set.len())
+                    .fold(6, |digest, (name, score)| mix(name, digest ^ score.position())),
             };
             let numbers = [label.stamp, label.expiry.unwrap_or(u64::MAX), value];
             mix(numbers.map(u64::to_le_bytes).as_flattened(), mix(label.key, digest))

@@ -64,7 +64,7 @@ fn run(protocol: Protocol, seed: u64) {
     let mut ours = Ours { keyspace: Keyspace::new(0..16384), protocol, time: 0 };
     let mut generator = generate::Generator::new(seed + 2 * setting("SEED", 0), "", false);
     let mut succeeded = BTreeSet::new();
-    for step in 0..setting("STEPS", 40_000) {
+    for step in 0..setting("STEPS", 60_000) {
         let (command, args) = generator.command();
         if redis::is_safe_for_redis(&args)
             && !redis::compare(&mut theirs, &mut ours, &args).is_error()
@@ -79,6 +79,25 @@ fn run(protocol: Protocol, seed: u64) {
     let missed: Vec<_> =
         missed.map(|command| command.name).filter(|name| !name.starts_with("flush")).collect();
     assert!(missed.is_empty(), "only errors were compared for {missed:?}");
+}
+
+/// Ranges of names are defined only where all scores are equal, so they get sorted sets of their own.
+#[test]
+fn agrees_with_redis_on_ranges_of_names() {
+    let (redis, protocol) = (Redis::start(), Protocol::Resp2);
+    let mut theirs = redis.connect(protocol);
+    let mut ours = Ours { keyspace: Keyspace::new(0..16384), protocol, time: 0 };
+    let mut generator = generate::Generator::new(setting("SEED", 0), "", false);
+    let commands = std::iter::repeat_with(|| generator.command().1);
+    for (step, args) in commands.filter(|args| redis::compares_names(args)).take(600).enumerate() {
+        for key in ["z0", "z1", "z2"] {
+            let members = (0..step % 100).flat_map(|n| ["7".into(), format!("f{}", n * 3).into()]);
+            let fill: Vec<Bytes> = ["zadd".into(), key.into()].into_iter().chain(members).collect();
+            redis::compare(&mut theirs, &mut ours, &fill);
+        }
+        redis::compare(&mut theirs, &mut ours, &args);
+        redis::compare_state(&mut theirs, &mut ours, &["z0", "z1", "z2"].map(String::from));
+    }
 }
 
 #[test]

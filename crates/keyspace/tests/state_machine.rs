@@ -140,7 +140,15 @@ fn only_named_keys_change_and_every_change_is_stamped() {
     let mut generator = Generator::new(2, "", true);
     let (mut keyspace, mut time, keys) = (whole(), START, generator.keys());
     let observe = |keyspace: &Keyspace, key: &String, time| {
-        let contents = ["get K", "lrange K 0 -1", "hgetall K", "pexpiretime K"].map(|line| {
+        let contents = [
+            "get K",
+            "lrange K 0 -1",
+            "hgetall K",
+            "smembers K",
+            "zrange K 0 -1 withscores",
+            "pexpiretime K",
+        ]
+        .map(|line| {
             let args = words(&line.replace('K', key));
             keyspace.read(lookup(&args[0]).unwrap(), &args, time).reply
         });
@@ -154,6 +162,7 @@ fn only_named_keys_change_and_every_change_is_stamped() {
         let before: Vec<_> =
             keys.iter().map(|key| observe(&keyspace, key, Time::from_nanos(time))).collect();
         let (command, args) = generator.command();
+        let earlier = keyspace.clone();
         let (reply, effects) = execute(&mut keyspace, &args, time);
         for ((key, seen), before) in keys.iter().zip(&mut seen).zip(before) {
             assert!(before.1 > seen.1 || before == *seen, "{key} expired without a new stamp");
@@ -165,11 +174,9 @@ fn only_named_keys_change_and_every_change_is_stamped() {
             assert!(command.access == Access::Write && !reply.is_error(), "{args:?}");
             let named = command.keys(&args).iter().any(|named| *named == key);
             assert!(named || command.name.starts_with("flush"), "{args:?} changed {key}");
-            let was_list = matches!(&before.0[1], Reply::Array(items) if !items.is_empty());
-            if !was_list
-                && keyspace.kind_of(key.as_bytes(), Time::from_nanos(time))
-                    == Some(keyspace::Kind::List)
-            {
+            let [was, is] =
+                [&earlier, &keyspace].map(|it| it.kind_of(key.as_bytes(), Time::from_nanos(time)));
+            if was != is && is.is_some_and(keyspace::Kind::may_be_awaited) {
                 assert!(effects.ready.iter().any(|ready| ready == key), "{args:?} woke nobody");
             }
         }
@@ -213,7 +220,13 @@ fn no_arguments_make_a_command_panic() {
 fn damaged_chunks_give_an_error_or_a_usable_slot() {
     let slot = cluster::slot_of(b"t");
     let mut source = whole();
-    for line in ["set {t}s v px 9", "rpush {t}l a b c", "hset {t}h a 1 b 2"] {
+    for line in [
+        "set {t}s v px 9",
+        "rpush {t}l a b c",
+        "hset {t}h a 1 b 2",
+        "sadd {t}t a b",
+        "zadd {t}z 1 a inf b",
+    ] {
         run(&mut source, line, START);
     }
     let chunk = source.slot_chunks(slot, Time::ZERO).next().unwrap();
@@ -223,14 +236,15 @@ fn damaged_chunks_give_an_error_or_a_usable_slot() {
     };
     for at in 0..chunk.len() {
         assert!(load(&chunk[..at]).is_err(), "accepted {at} of {} bytes", chunk.len());
-        for byte in [0, 1, 2, 3, 4, 128, 255] {
+        for byte in [0, 1, 2, 3, 4, 5, 6, 128, 255] {
             let Ok(built) = load(&[&chunk[..at], &[byte], &chunk[at + 1..]].concat()) else {
                 continue;
             };
             let mut target = whole();
             target.set_slot(slot, built);
             target.sweep(Time::MAX, 9);
-            run(&mut target, "del {t}s {t}l {t}h", START);
+            run(&mut target, "zpopmin {t}z 9", START);
+            run(&mut target, "del {t}s {t}l {t}h {t}t {t}z", START);
         }
     }
     assert_eq!(copy_slot(&source, &mut whole(), slot, START + 1), Err(ChunkError::MissingFromBase));
@@ -241,7 +255,13 @@ fn huge_values_span_bounded_chunks_and_go_by_name_if_unchanged() {
     let slot = cluster::slot_of(b"t");
     let (mut source, mut target) = (whole(), whole());
     for n in 0..50_000 {
-        for line in ["rpush {t}list N", "hset {t}hash N N", "set {t}N N"] {
+        for line in [
+            "rpush {t}list N",
+            "hset {t}hash N N",
+            "sadd {t}set N",
+            "zadd {t}sorted 1 N",
+            "set {t}N N",
+        ] {
             run(&mut source, &line.replace('N', &format!("{n:050}")), START);
         }
     }
@@ -267,6 +287,11 @@ fn the_digest_sees_every_part_of_a_key() {
         "rpush k ab",
         "hset k a b",
         "hset k b a",
+        "sadd k a b",
+        "sadd k ab",
+        "zadd k 1 a 2 b",
+        "zadd k 1 a 3 b",
+        "zadd k 2 a 1 b",
         "set {k}2 a",
     ];
     let digest = |line: &str, time| {
@@ -311,7 +336,7 @@ fn pops_report_what_they_took_and_moves_do_not() {
     let mut keyspace = whole();
     let mut effects = |line| execute(&mut keyspace, &words(line), START).1;
     let taken = |effects: Effects| -> Vec<_> {
-        let strings = effects.taken.iter().flat_map(|(key, item)| [key, item]);
+        let strings = effects.taken.iter().flat_map(|(key, item, _)| [key, item]);
         strings.map(Bytes::copy_from_slice).collect()
     };
     assert_eq!(effects("blpop p q 0").blocked_on, words("p q"));
@@ -368,6 +393,22 @@ fn random_fields_are_fair_and_distinct() {
 }
 
 #[test]
+fn random_members_are_fair_even_if_a_transaction_pops_and_adds_them_back() {
+    let (mut keyspace, mut times) = (whole(), [0; 10]);
+    run(&mut keyspace, "sadd s 0 1 2 3 4 5 6 7 8 9", START);
+    let mut effects = Effects::default();
+    for _ in 0..1000 {
+        let mut run = |args: &[Bytes]| {
+            keyspace.execute(lookup(&args[0]).unwrap(), args, Time::from_nanos(START), &mut effects)
+        };
+        let Reply::Bulk(member) = run(&words("spop s")) else { panic!() };
+        times[usize::from(member[0] - b'0')] += 1;
+        run(&["sadd".into(), "s".into(), member]);
+    }
+    assert!(times.iter().all(|times| (60..140).contains(times)), "{times:?}");
+}
+
+#[test]
 fn small_requests_cannot_cost_much() {
     let mut keyspace = whole();
     run(&mut keyspace, "setrange big 16777215 x", START);
@@ -412,7 +453,15 @@ fn a_command_with_another_shards_key_changes_nothing() {
 fn nothing_stored_keeps_the_request_alive() {
     let request = Bytes::from(vec![b'x'; 10_000]);
     let mut keyspace = whole();
-    for line in ["set V V px 9", "rename V l", "append s V", "rpush q V", "hset h V V"] {
+    for line in [
+        "set V V px 9",
+        "rename V l",
+        "append s V",
+        "rpush q V",
+        "hset h V V",
+        "sadd t V",
+        "zadd z 1 V",
+    ] {
         let fill = |word: Bytes| if word == "V" { request.slice(..5000) } else { word };
         let args: Vec<_> = words(line).into_iter().map(fill).collect();
         assert!(!execute(&mut keyspace, &args, START).0.is_error());
@@ -425,5 +474,5 @@ fn every_command_is_found_in_any_case() {
     for command in commands() {
         assert_eq!(lookup(command.name.to_uppercase().as_bytes()).unwrap().name, command.name);
     }
-    assert!(["", "g", "gets", "sadd"].iter().all(|name| lookup(name.as_bytes()).is_none()));
+    assert!(["", "g", "gets", "saddle"].iter().all(|name| lookup(name.as_bytes()).is_none()));
 }

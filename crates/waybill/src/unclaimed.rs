@@ -104,7 +104,7 @@ fn jobs(client: &mut RedisClient, list: &[u8]) -> Result<Vec<String>> {
             return Ok(lines);
         }
         for entry in elements(&page)? {
-            let [Integer(id), Bulk(job), Integer(popped_ms), Bulk(node), Bulk(state)] =
+            let [Integer(id), Bulk(job), Integer(popped_ms), Bulk(node), Bulk(state), origin @ ..] =
                 elements(entry)?
             else {
                 bail!("unexpected entry {entry:?}");
@@ -113,7 +113,13 @@ fn jobs(client: &mut RedisClient, list: &[u8]) -> Result<Vec<String>> {
             let popped = SystemTime::UNIX_EPOCH + Duration::from_millis(popped_ms.unsigned_abs());
             let popped = humantime::format_rfc3339_seconds(popped).to_string();
             let [state, node, job] = [state, node, job].map(|it| it.escape_ascii().to_string());
-            lines.push(row([&last_id, &state, &popped, &node], &job));
+            let score = match origin {
+                [_, Bulk(score) | Reply::Double(score)] => {
+                    format!("  (score {})", score.escape_ascii())
+                }
+                _ => String::new(),
+            };
+            lines.push(row([&last_id, &state, &popped, &node], &(job + &score)));
         }
     }
 }

@@ -92,6 +92,8 @@ fn draw(generator: &mut Generator, shards: usize, slot: Option<u16>) -> Script {
         if !is_placed
             || waits_long
             || command.name.ends_with("scan")
+            // The two would draw different members, and differ for the rest of the pipeline.
+            || command.name == "spop"
             || !redis::is_safe_for_redis(&args)
         {
             continue;
@@ -134,7 +136,8 @@ fn compare_random_pipelines(pair: &mut Pair, shards: usize, seed: u64) {
             redis::compare_state(&mut pair.theirs, &mut pair.ours, &generator.keys());
         }
         let scan = format!("hscan {} 0 count 50", generators[0].key(Group::Hash));
-        for line in [&scan, "scan 0", "scan 0 type list match *1 count 3"] {
+        let pop = format!("spop {} 2", generators[0].key(Group::Set));
+        for line in [&scan, &pop, "scan 0", "scan 0 type list match *1 count 3"] {
             redis::compare(&mut pair.theirs, &mut pair.ours, &words(line));
         }
     }
@@ -145,9 +148,10 @@ fn compare_watches(watcher: &mut Pair, writer: &mut Pair, shards: usize, seed: u
     let mut generator = Generator::new(seed, "{w}", false);
     for _ in 0..150 {
         writer.compare_lines(
-            "del {w}s0 {w}l0 {w}h0; set {w}s0 1; rpush {w}l0 a b 1; hset {w}h0 f0 1",
+            "del {w}s0 {w}l0 {w}h0 {w}t0 {w}z0; set {w}s0 1; rpush {w}l0 a b 1; hset {w}h0 f0 1
+            sadd {w}t0 f0 f1; zadd {w}z0 1 f0 2 f1",
         );
-        watcher.compare_lines("watch {w}s0 {w}l0 {w}h0");
+        watcher.compare_lines("watch {w}s0 {w}l0 {w}h0 {w}t0 {w}z0");
         for _ in 0..3 {
             writer.compare(
                 &[

@@ -135,12 +135,16 @@ fn info(command: Description) -> Reply {
         ("readonly", command.access == Some(Access::Read)),
         ("denyoom", command.grows),
         ("blocking", command.blocking),
-        ("movablekeys", matches!(command.key_spec, KeySpec::Counted { .. })),
+        (
+            "movablekeys",
+            matches!(command.key_spec, KeySpec::Counted { .. } | KeySpec::DestinationAndCounted),
+        ),
     ];
     let flags =
         flags.into_iter().filter_map(|(flag, is_set)| is_set.then_some(Reply::simple(flag)));
     let (first, last, step) = match command.key_spec {
         KeySpec::Range { first, last, step } => (first as i64, last as i64, step as i64),
+        KeySpec::DestinationAndCounted => (1, 1, 1),
         KeySpec::None | KeySpec::Counted { .. } => (0, 0, 0),
     };
     let categories = categories(command).map(|name| Reply::Simple(format!("@{name}").into()));
@@ -157,6 +161,7 @@ fn categories(command: Description) -> impl Iterator<Item = &'static str> {
     let access = command.access.map(|it| if it == Access::Read { "read" } else { "write" });
     let group = match command.group {
         "generic" => "keyspace",
+        "sorted-set" => "sortedset",
         "transactions" => "transaction",
         other => other,
     };

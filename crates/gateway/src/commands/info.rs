@@ -1,4 +1,4 @@
-//! `INFO`, `CONFIG GET` and `TIME`: what clients and monitoring tools ask about a server.
+//! `INFO`, `CONFIG`, `FUNCTION` and `TIME`: what clients and monitoring tools ask about a server.
 
 use std::fmt::Write;
 
@@ -100,11 +100,53 @@ pub fn config(call: &mut Call, args: &[Bytes]) -> Handled {
             let found = found.map(|(name, value)| (Reply::bulk(name), Reply::bulk(value)));
             Ok(Reply::Map(found.collect()).into())
         }
+        [verb, pairs @ ..] if is(verb, "set") && changes_nothing(call, pairs) => {
+            Ok(Reply::OK.into())
+        }
         [verb, ..] if is(verb, "set") || is(verb, "rewrite") => {
             Err(Reply::error("ERR settings cannot be changed by command; edit the cluster file"))
         }
         [verb] if is(verb, "help") => Ok(help("CONFIG", VERBS).into()),
         _ => Err(misused(args, VERBS)),
+    }
+}
+
+/// Redis's settings that only tell it how to lay out values in memory. Setting one changes no reply
+/// there, and does nothing here. `CONFIG GET` does not list them, since they have no value.
+const LAYOUT_HINTS: &[&str] = &[
+    "hash-max-listpack-entries",
+    "hash-max-listpack-value",
+    "hash-max-ziplist-entries",
+    "hash-max-ziplist-value",
+    "list-compress-depth",
+    "list-max-listpack-size",
+    "list-max-ziplist-size",
+    "set-max-intset-entries",
+    "zset-max-listpack-entries",
+    "zset-max-listpack-value",
+    "zset-max-ziplist-entries",
+    "zset-max-ziplist-value",
+];
+
+/// Whether a `CONFIG SET` gives only layout hints, and values that the settings already have.
+fn changes_nothing(call: &Call, pairs: &[Bytes]) -> bool {
+    let settings = settings(call);
+    let is_idle = |[name, value]: &[Bytes; 2]| {
+        LAYOUT_HINTS.iter().any(|hint| is(name, hint))
+            || settings.iter().any(|(setting, current)| is(name, setting) && is(value, current))
+    };
+    matches!(pairs.as_chunks(), (pairs @ [_, ..], []) if pairs.iter().all(is_idle))
+}
+
+/// There are never any functions, so there are none to list or to flush.
+pub fn function(_: &mut Call, args: &[Bytes]) -> Handled {
+    match &args[1..] {
+        [verb, ..] if is(verb, "list") => Ok(Reply::Array(Vec::new()).into()),
+        [verb] if is(verb, "flush") => Ok(Reply::OK.into()),
+        [verb, mode] if is(verb, "flush") && (is(mode, "sync") || is(mode, "async")) => {
+            Ok(Reply::OK.into())
+        }
+        _ => Err(Reply::error("ERR functions are not supported")),
     }
 }
 

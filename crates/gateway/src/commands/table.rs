@@ -89,6 +89,8 @@ pub const COMMANDS: &[LocalCommand] = &[
         .doc("[COUNT | INFO | DOCS | LIST | GETKEYS] ...", "Describes commands."),
     row(SERVER, "config", -2, Queued, info::config).needs(Some(Role::Admin))
         .doc("GET pattern [pattern ...]", "Shows settings, under Redis's names."),
+    row(SERVER, "function", -2, Queued, info::function)
+        .doc("<LIST | FLUSH>", "Finds no functions, since none can be loaded."),
     row(SERVER, "info", -1, Queued, info::info)
         .doc("[section ...]", "Shows this node's state and counters."),
     row(SERVER, "slowlog", -2, Refused, slowlog).alone().needs(Some(Role::Admin))

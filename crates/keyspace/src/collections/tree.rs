@@ -23,6 +23,10 @@ const WIDTH_MIN: usize = WIDTH_MAX / 4;
 
 /// An item that carries its own name.
 pub trait Named: Clone {
+    /// Whether a search should halve each node instead of guessing, because positions may bunch up
+    /// or be equal.
+    const IS_BUNCHED: bool = false;
+
     fn name(&self) -> &[u8];
 
     /// Loads the item into the processor's cache. A loop of these overlaps its cache misses, which
@@ -67,7 +71,10 @@ impl<'a> Search<'a> {
 
     /// Counts the leading `cells` that are `before` the target, starting from a guess.
     #[inline]
-    fn partition<C>(&self, cells: &[C], before: impl Fn(&C) -> bool) -> usize {
+    fn partition<T: Named, C>(&self, cells: &[C], before: impl Fn(&C) -> bool) -> usize {
+        if T::IS_BUNCHED {
+            return cells.partition_point(before);
+        }
         let mut index = 0;
         if cells.len() > 4 {
             let step = (self.high - self.low) / cells.len() as u64 + 1;
@@ -83,11 +90,12 @@ impl<'a> Search<'a> {
     }
 
     #[inline]
-    fn descend<T>(&mut self, children: &[Child<T>]) -> usize {
-        let index = self.partition(children, |child| match child.position.cmp(&self.position) {
-            Ordering::Equal => child.tie.as_ref().is_none_or(|tie| tie[..] <= *self.name),
-            order => order.is_lt(),
-        }) - 1;
+    fn descend<T: Named>(&mut self, children: &[Child<T>]) -> usize {
+        let index =
+            self.partition::<T, _>(children, |child| match child.position.cmp(&self.position) {
+                Ordering::Equal => child.tie.as_ref().is_none_or(|tie| tie[..] <= *self.name),
+                order => order.is_lt(),
+            }) - 1;
         self.low = children[index].position;
         self.high = children.get(index + 1).map_or(self.high, |next| next.position);
         index
@@ -96,7 +104,12 @@ impl<'a> Search<'a> {
     /// Where the target is, or else where it would go.
     #[inline]
     fn find<T: Named>(&self, cells: &[(u64, T)]) -> Result<usize, usize> {
-        let mut index = self.partition(cells, |(position, _)| *position < self.position);
+        if T::IS_BUNCHED {
+            return cells.binary_search_by(|(position, item)| {
+                position.cmp(&self.position).then_with(|| item.name().cmp(self.name))
+            });
+        }
+        let mut index = self.partition::<T, _>(cells, |(position, _)| *position < self.position);
         while let Some((_, item)) = cells.get(index).filter(|cell| cell.0 == self.position) {
             match item.name().cmp(self.name) {
                 Ordering::Less => index += 1,
@@ -174,7 +187,12 @@ impl<T: Named> Tree<T> {
 
     /// How many items have a position below `position`.
     pub fn rank(&self, position: u64) -> usize {
-        let (mut node, mut search, mut rank) = (&self.root, Search::new(position, b""), 0);
+        self.rank_of(position, b"")
+    }
+
+    /// How many items come before the one with this position and name, whether or not it is there.
+    pub fn rank_of(&self, position: u64, name: &[u8]) -> usize {
+        let (mut node, mut search, mut rank) = (&self.root, Search::new(position, name), 0);
         loop {
             match node {
                 Node::Inner(children) => {
@@ -182,7 +200,10 @@ impl<T: Named> Tree<T> {
                     rank += children[..index].iter().map(|child| child.tree.len).sum::<usize>();
                     node = &children[index].tree.root;
                 }
-                Node::Leaf(cells) => return rank + cells.partition_point(|cell| cell.0 < position),
+                Node::Leaf(cells) => {
+                    let (Ok(index) | Err(index)) = search.find(cells);
+                    return rank + index;
+                }
             }
         }
     }
@@ -441,6 +462,8 @@ mod tests {
                 if step % 100 == 0 {
                     let rank = tree.rank(position);
                     assert_eq!(rank, model.range(..(position, [0; 2])).count());
+                    let before = model.range(..(position, name)).count();
+                    assert_eq!(tree.rank_of(position, &name), before);
                     assert_eq!(
                         tree.nth(rank).map(|(p, n)| (p, *n)),
                         model.iter().nth(rank).copied()

@@ -31,6 +31,20 @@ pub fn at_least(arg: &[u8], least: usize, complaint: &'static str) -> Result<usi
     number.filter(|number| *number >= least).ok_or(error(complaint))
 }
 
+/// The count of a pop.
+pub fn count(arg: &[u8]) -> Result<usize, Reply> {
+    at_least(arg, 0, "ERR value is out of range, must be positive")
+}
+
+/// The end of a sorted set. The lowest score is on the left.
+pub fn min_or_max(arg: &[u8]) -> Result<End, Reply> {
+    match () {
+        () if is(arg, "min") => Ok(End::Left),
+        () if is(arg, "max") => Ok(End::Right),
+        () => Err(SYNTAX),
+    }
+}
+
 pub fn end(arg: &[u8]) -> Result<End, Reply> {
     match () {
         () if is(arg, "left") => Ok(End::Left),

@@ -1,11 +1,12 @@
 //! Hash commands.
 
-use super::args::{self, integer, is, symmetric_integer};
+use super::args::{self, integer};
 use super::float::Float;
+use super::sample::Sample;
 use super::{blob_or_nil, count, flag};
 use crate::access::{Place, Reader, Writer};
 use crate::command::Outcome;
-use crate::errors::{NOT_FINITE, NOT_FLOAT, OVERFLOW, SYNTAX, error};
+use crate::errors::{NOT_FINITE, NOT_FLOAT, OVERFLOW, error};
 use crate::limits::cost;
 use crate::value::{Blob, Entry, Hash, Label, Table};
 use bytes::Bytes;
@@ -197,42 +198,13 @@ fn pairs<'a>(fields: impl Iterator<Item = (&'a [u8], Blob<'a>)>) -> Vec<(Reply, 
 }
 
 pub fn hrandfield(db: &mut Reader, args: &[Bytes]) -> Outcome {
-    let Some(wanted) = args.get(2) else {
+    let Some(sample) = Sample::parse(&args[2..], "withvalues")? else {
         let hash = read(db, &args[1])?;
         let field = hash.fields_from(db.draw(hash.len()), db.meter).next();
         return Ok(field.map_or(Reply::Nil, |(name, _)| Reply::bulk(name)));
     };
-    let wanted = symmetric_integer(wanted)?;
-    let with_values = match &args[3..] {
-        [] => false,
-        [word] if is(word, "withvalues") => true,
-        _ => return Err(SYNTAX),
-    };
-    if with_values && wanted.abs() > i64::MAX / 2 {
-        return Err(error("ERR value is out of range"));
-    }
     let hash = read(db, &args[1])?;
-    let ranks = draw_ranks(db, hash.len(), wanted)?;
+    let ranks = sample.ranks(db, hash.len())?;
     let fields = ranks.into_iter().filter_map(|rank| hash.fields_from(rank, db.meter).next());
-    Ok(if with_values { Reply::Pairs(pairs(fields)) } else { names(fields) })
-}
-
-/// Up to `wanted` distinct ranks below `len`, or if it is negative, that many with repeats.
-fn draw_ranks(db: &mut Reader, len: usize, wanted: i64) -> Result<Vec<usize>, Reply> {
-    let most = if wanted < 0 && len > 0 { usize::MAX } else { len };
-    let draws = usize::try_from(wanted.abs()).map_or(most, |wanted| wanted.min(most));
-    if draws > crate::limits::WORK_MAX / cost::LOOKUP {
-        return Err(crate::errors::REPLY_TOO_LARGE);
-    }
-    if wanted < 0 {
-        return Ok((0..draws).map(|_| db.draw(len)).collect());
-    }
-    // Floyd's method: a fair sample in exactly as many draws as it has members.
-    let mut ranks = BTreeSet::new();
-    for highest in len - draws..len {
-        if !ranks.insert(db.draw(highest + 1)) {
-            ranks.insert(highest);
-        }
-    }
-    Ok(ranks.into_iter().collect())
+    Ok(if sample.has_values { Reply::Pairs(pairs(fields)) } else { names(fields) })
 }

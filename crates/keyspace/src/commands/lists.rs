@@ -29,8 +29,8 @@ fn resolve(index: i64, len: usize) -> Option<usize> {
     usize::try_from(if index < 0 { index + len as i64 } else { index }).ok().filter(|at| *at < len)
 }
 
-/// Resolves an inclusive range whose ends may count from the end, or lie outside the list.
-fn resolve_range(start: i64, stop: i64, len: usize) -> Range<usize> {
+/// Resolves an inclusive range whose ends may count from the end, or lie outside the collection.
+pub fn resolve_range(start: i64, stop: i64, len: usize) -> Range<usize> {
     let from_start = |index: i64| if index < 0 { index + len as i64 } else { index };
     let clamp = |index: i64| index.clamp(0, len as i64) as usize;
     let start = clamp(from_start(start));

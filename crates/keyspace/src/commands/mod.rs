@@ -7,6 +7,7 @@
 //! The meter charges a command for the keys, elements and bytes that it touches. The command has
 //! to charge it only for computation of its own, as `LCS` does, and must do so before that starts.
 
+mod algebra;
 mod args;
 mod bitfield;
 mod bits;
@@ -18,9 +19,14 @@ mod hashes;
 mod keys;
 mod lcs;
 mod lists;
+mod member_pops;
 mod pops;
 mod pubsub;
+mod ranges;
+mod sample;
 mod scan;
+mod sets;
+mod sorted_sets;
 mod strings;
 mod table;
 
@@ -28,6 +34,7 @@ pub use glob::glob_matches;
 pub use scan::cursor_slot;
 pub(crate) use table::TABLE;
 
+use crate::meter::Meter;
 use crate::value::Blob;
 use resp::Reply;
 
@@ -42,4 +49,16 @@ fn flag(set: bool) -> Reply {
 #[inline]
 fn blob_or_nil(blob: Option<Blob>) -> Reply {
     blob.map_or(Reply::Nil, Blob::to_reply)
+}
+
+/// A copy of a member's name for a reply. Once the meter is exhausted, nobody will see that reply.
+fn name_reply(name: &[u8], meter: &Meter) -> Reply {
+    if meter.charge_copy(name.len()) { Reply::bulk(name) } else { Reply::Nil }
+}
+
+/// Charges for changing some members, given the work for each. A lone command is never refused the
+/// first, so that a member which could be added can always be popped.
+fn charge_members(meter: &Meter, mut costs: impl Iterator<Item = usize>) {
+    meter.charge_request(costs.next().unwrap_or(0));
+    _ = costs.all(|work| meter.charge(work));
 }

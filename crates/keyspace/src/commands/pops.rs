@@ -12,11 +12,14 @@ use crate::command::Outcome;
 use crate::errors::{self, SYNTAX, error};
 use crate::limits::{POPPED_ITEMS_MAX, WORK_MAX, cost};
 use crate::meter::Excess;
-use crate::value::Entry;
+use crate::taken::Origin;
+use crate::value::{Entry, Kind};
 use bytes::Bytes;
 use resp::Reply;
 use std::time::Duration;
 
+/// A pop's reply, if its key exists.
+pub type Popped = Result<Option<Reply>, Reply>;
 type Timeout = Result<Option<Duration>, Reply>;
 
 #[inline(always)]
@@ -30,22 +33,23 @@ fn remove_one(db: &mut Writer, key: &[u8], end: End) -> Result<Option<Bytes>, Re
 
 #[inline(always)]
 fn hand_over(db: &mut Writer, key: &Bytes, item: Bytes) -> Reply {
-    // The item was copied out of its list, and its receipt has a copy of its key.
+    hand_over_from(db, key, item, Origin::List)
+}
+
+/// Gives a popped item a receipt, and makes it a reply.
+#[inline(always)]
+pub fn hand_over_from(db: &mut Writer, key: &[u8], item: Bytes, origin: Origin) -> Reply {
+    // The item was copied out of its collection, and its receipt has a copy of its key.
     db.meter().charge(cost::copy(item.len()) + 2 * cost::copy(key.len()));
     if db.effects.taken.iter().len() >= POPPED_ITEMS_MAX {
         db.meter().stop(Excess::Reply);
     }
-    db.effects.taken.push(key, &item);
+    db.effects.taken.push(key, &item, origin);
     Reply::Bulk(item)
 }
 
 /// Pops up to `wanted` items as an array, if the list exists.
-fn take_many(
-    db: &mut Writer,
-    key: &Bytes,
-    end: End,
-    wanted: usize,
-) -> Result<Option<Reply>, Reply> {
+fn take_many(db: &mut Writer, key: &Bytes, end: End, wanted: usize) -> Popped {
     let place = db.place(key)?;
     let Some(entry) = db.get(place) else { return Ok(None) };
     let list = entry.list()?;
@@ -74,7 +78,7 @@ pub fn pop(db: &mut Writer, args: &[Bytes], end: End) -> Outcome {
             Ok(remove_one(db, key, end)?.map_or(Reply::Nil, |item| hand_over(db, key, item)))
         }
         [_, key, wanted] => {
-            let wanted = at_least(wanted, 0, "ERR value is out of range, must be positive")?;
+            let wanted = args::count(wanted)?;
             Ok(take_many(db, key, end, wanted)?.unwrap_or(Reply::NilArray))
         }
         _ => Err(errors::arity(if end == End::Left { "lpop" } else { "rpop" })),
@@ -82,14 +86,28 @@ pub fn pop(db: &mut Writer, args: &[Bytes], end: End) -> Outcome {
 }
 
 pub fn blocking_pop(db: &mut Writer, args: &[Bytes], end: End) -> Outcome {
+    pop_or_block(db, args, Kind::List, |db, key| {
+        let item = remove_one(db, key, end)?;
+        Ok(item.map(|item| Reply::Array(vec![Reply::bulk(key), hand_over(db, key, item)])))
+    })
+}
+
+/// Runs a command whose arguments are keys and a timeout. `pop` gives its reply if a key has an item.
+#[inline]
+pub fn pop_or_block(
+    db: &mut Writer,
+    args: &[Bytes],
+    kind: Kind,
+    pop: impl Fn(&mut Writer, &Bytes) -> Popped,
+) -> Outcome {
     charge_timeout(db, &args[args.len() - 1]);
     last_timeout(args)?;
     let keys = &args[1..args.len() - 1];
     for key in keys {
-        if !is_passed_over(db, key)?
-            && let Some(item) = remove_one(db, key, end)?
+        if !is_passed_over(db, key, kind)?
+            && let Some(reply) = pop(db, key)?
         {
-            return Ok(Reply::Array(vec![Reply::bulk(key), hand_over(db, key, item)]));
+            return Ok(reply);
         }
     }
     db.effects.blocked_on.extend_from_slice(keys);
@@ -97,58 +115,67 @@ pub fn blocking_pop(db: &mut Writer, args: &[Bytes], end: End) -> Outcome {
 }
 
 /// See [`crate::Effects::is_woken`].
-fn is_passed_over(db: &Writer, key: &[u8]) -> Result<bool, Reply> {
-    Ok(db.effects.is_woken && db.get(db.place(key)?).is_some_and(|entry| entry.list().is_err()))
+fn is_passed_over(db: &Writer, key: &[u8], kind: Kind) -> Result<bool, Reply> {
+    Ok(db.effects.is_woken && db.get(db.place(key)?).is_some_and(|entry| entry.kind() != kind))
 }
 
-/// The arguments of `LMPOP`, from the number of keys on.
-struct MultiPop<'a> {
-    keys: &'a [Bytes],
-    end: End,
-    wanted: usize,
+/// What sets `LMPOP` and `ZMPOP` apart. They and their blocking forms are otherwise the same.
+pub struct MultiPop {
+    pub kind: Kind,
+    pub parse_end: fn(&[u8]) -> Result<End, Reply>,
+    pub take_many: fn(&mut Writer, &Bytes, End, usize) -> Popped,
 }
 
-impl<'a> MultiPop<'a> {
-    fn parse(args: &'a [Bytes]) -> Result<Self, Reply> {
+pub const FROM_LISTS: MultiPop = MultiPop { kind: Kind::List, parse_end: args::end, take_many };
+
+impl MultiPop {
+    pub fn run(&self, db: &mut Writer, args: &[Bytes]) -> Outcome {
+        let (keys, end, wanted) = self.parse(&args[1..])?;
+        self.take_from_first(db, keys, end, wanted)
+    }
+
+    pub fn run_or_block(&self, db: &mut Writer, args: &[Bytes]) -> Outcome {
+        let (keys, end, wanted) = self.parse(&args[2..])?;
+        charge_timeout(db, &args[1]);
+        timeout(&args[1])?;
+        let reply = self.take_from_first(db, keys, end, wanted)?;
+        if reply == Reply::NilArray {
+            db.effects.blocked_on.extend_from_slice(keys);
+        }
+        Ok(reply)
+    }
+
+    pub fn timeout(&self, args: &[Bytes]) -> Timeout {
+        self.parse(&args[2..])?;
+        timeout(&args[1])
+    }
+
+    /// Reads the keys, the end and the count, from the number of keys on.
+    fn parse<'a>(&self, args: &'a [Bytes]) -> Result<(&'a [Bytes], End, usize), Reply> {
         let count = at_least(&args[0], 1, "ERR numkeys should be greater than 0")?;
         let Some((keys, [end, options @ ..])) = args[1..].split_at_checked(count) else {
             return Err(SYNTAX);
         };
-        let end = args::end(end)?;
+        let end = (self.parse_end)(end)?;
         let (wanted, rest) = match options {
             [word, wanted, rest @ ..] if is(word, "count") => {
                 (at_least(wanted, 1, "ERR count should be greater than 0")?, rest)
             }
             _ => (1, options),
         };
-        if rest.is_empty() { Ok(MultiPop { keys, end, wanted }) } else { Err(SYNTAX) }
+        if rest.is_empty() { Ok((keys, end, wanted)) } else { Err(SYNTAX) }
     }
 
-    fn run(&self, db: &mut Writer) -> Outcome {
-        for key in self.keys {
-            if !is_passed_over(db, key)?
-                && let Some(items) = take_many(db, key, self.end, self.wanted)?
+    fn take_from_first(&self, db: &mut Writer, keys: &[Bytes], end: End, wanted: usize) -> Outcome {
+        for key in keys {
+            if !is_passed_over(db, key, self.kind)?
+                && let Some(items) = (self.take_many)(db, key, end, wanted)?
             {
                 return Ok(Reply::Array(vec![Reply::bulk(key), items]));
             }
         }
         Ok(Reply::NilArray)
     }
-}
-
-pub fn lmpop(db: &mut Writer, args: &[Bytes]) -> Outcome {
-    MultiPop::parse(&args[1..])?.run(db)
-}
-
-pub fn blmpop(db: &mut Writer, args: &[Bytes]) -> Outcome {
-    let pop = MultiPop::parse(&args[2..])?;
-    charge_timeout(db, &args[1]);
-    timeout(&args[1])?;
-    let reply = pop.run(db)?;
-    if reply == Reply::NilArray {
-        db.effects.blocked_on.extend_from_slice(pop.keys);
-    }
-    Ok(reply)
 }
 
 pub fn lmove(db: &mut Writer, args: &[Bytes]) -> Outcome {
@@ -207,11 +234,6 @@ pub fn blmove_timeout(args: &[Bytes]) -> Timeout {
     args::end(&args[3])?;
     args::end(&args[4])?;
     last_timeout(args)
-}
-
-pub fn blmpop_timeout(args: &[Bytes]) -> Timeout {
-    MultiPop::parse(&args[2..])?;
-    timeout(&args[1])
 }
 
 fn charge_timeout(db: &Writer, seconds: &[u8]) {

@@ -1,24 +1,27 @@
-//! Walking keys and fields: `SCAN`, `HSCAN`, `KEYS` and `RANDOMKEY`.
+//! Walking keys, fields and members: `SCAN` and its relatives, `KEYS` and `RANDOMKEY`.
 //!
 //! Keys are ordered by slot and then by a fixed hash, and a cursor is a place in that order: the
 //! slot above the hash's top 32 bits. It means the same on every replica and survives any change,
 //! so a scan returns each key that stays put exactly once. It also fits a JavaScript number.
 
 use super::args::{self, integer, is};
-use super::glob;
+use super::{glob, name_reply};
 use crate::access::Reader;
 use crate::collections::Named;
 use crate::command::Outcome;
 use crate::errors::{self, OTHER_SHARD, SYNTAX, error};
 use crate::limits::cost;
 use crate::meter::{Excess, Meter};
-use crate::value::{Blob, Entry, Hash};
+use crate::value::{Blob, Entry, Hash, Member, Score};
 use bytes::Bytes;
 use cluster::SLOTS;
 use resp::Reply;
 
 /// `COUNT` is only a hint, and a page ends once its reply is this large.
 const PAGE_BYTES: usize = 2 << 20;
+
+/// A set or sorted set of up to this many members comes in one page, as a small one does in Redis.
+const ONE_PAGE_MEMBERS: usize = 128;
 
 /// The slot at which a `SCAN` resumes. A page ends at the first slot that its shard does not own,
 /// and returns the cursor of that slot, or 0 after the last.
@@ -126,6 +129,49 @@ pub fn hscan(db: &mut Reader, args: &[Bytes]) -> Outcome {
         }
         packed => page(packed.fields(meter).map(|it| (0, it)), count, 0, meter, visit),
     })
+}
+
+pub fn sscan(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    let position = parse_cursor(&args[2])? << 32;
+    let set = db.get(&args[1])?.ok_or_else(empty_page)?.set()?;
+    let members = set.scan(position, db.meter).map(|(at, name)| (at, (name, None)));
+    member_page(members, set.len(), &args[3..], db.meter)
+}
+
+pub fn zscan(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    let position = parse_cursor(&args[2])? << 32;
+    let set = db.get(&args[1])?.ok_or_else(empty_page)?.sorted_set()?;
+    let scored = |(name, score)| (name, Some(score));
+    // In the order of scores there is no cursor, so the page must not need to end early.
+    if position == 0 && set.len() <= ONE_PAGE_MEMBERS && set.weight() <= PAGE_BYTES {
+        let in_order = set.range(0..set.len(), db.meter).map(|member| (0, scored(member)));
+        return member_page(in_order, set.len(), &args[3..], db.meter);
+    }
+    let members = set.scan(position, db.meter).map(|(at, member)| (at, scored(member)));
+    member_page(members, set.len(), &args[3..], db.meter)
+}
+
+fn empty_page() -> Reply {
+    Reply::Array(vec![Reply::bulk("0"), Reply::Array(Vec::new())])
+}
+
+/// A page of the members of a collection of `len`, which come with their hashes.
+fn member_page<'a>(
+    members: impl Iterator<Item = (u64, (&'a Member, Option<Score>))>,
+    len: usize,
+    options: &[Bytes],
+    meter: &Meter,
+) -> Outcome {
+    let Options { count, pattern, .. } = Options::parse(options, false)?;
+    let count = if len <= ONE_PAGE_MEMBERS { len } else { count };
+    let members = members.map(|(at, member)| (at >> 32, member));
+    Ok(page(members, count, 0, meter, |(name, score), found| {
+        if glob::matches(pattern, name, meter) {
+            found.push(name_reply(name, meter));
+            let score = score.filter(|score| meter.charge(score.text_cost()));
+            found.extend(score.map(|score| Reply::Bulk(score.text())));
+        }
+    }))
 }
 
 pub fn keys(db: &mut Reader, args: &[Bytes]) -> Outcome {

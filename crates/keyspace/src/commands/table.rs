@@ -1,12 +1,18 @@
 //! The command table. A row has its key as its first argument unless it says otherwise.
 
+use super::algebra::Operation::{Difference, Intersection, Union};
 use super::expiry::Unit::{Millis, Seconds, UnixMillis, UnixSeconds};
+use super::member_pops::FROM_SORTED_SETS;
+use super::pops::FROM_LISTS;
+use super::ranges::By;
+use super::ranges::Direction::{Down, Up};
+use super::{algebra, member_pops, ranges, sets, sorted_sets};
 use super::{bitfield, bits};
 use super::{counters, expiry, hashes, keys, lcs, lists, pops, scan, strings};
 use crate::audience::TopicKind::{Channel, ShardChannel};
 use crate::collections::End::{Left, Right};
 use crate::command::Group::Bitmap;
-use crate::command::Group::{Hash, Key, List, String};
+use crate::command::Group::{Hash, Key, List, Set, SortedSet, String};
 use crate::command::Merge::{Any, Concat, Sum};
 use crate::command::Scope::AllShards;
 use crate::command::{Access, Command, Group, Handler, KeySpec, Merge, Scope};
@@ -82,8 +88,8 @@ pub static TABLE: &[Command] = &[
     write(List, "blmove", 6, pops::blmove).at(TWO).blocks(pops::blmove_timeout)
         .doc("source destination <LEFT | RIGHT> <LEFT | RIGHT> timeout",
              "LMOVE, waiting for an item."),
-    write(List, "blmpop", -5, pops::blmpop)
-        .at(KeySpec::Counted { at: 2 }).blocks(pops::blmpop_timeout)
+    write(List, "blmpop", -5, |db, args| FROM_LISTS.run_or_block(db, args))
+        .at(KeySpec::Counted { at: 2 }).blocks(|args| FROM_LISTS.timeout(args))
         .doc("timeout numkeys key [key ...] <LEFT | RIGHT> [COUNT count]",
              "LMPOP, waiting for an item."),
     write(List, "blpop", -3, |db, args| pops::blocking_pop(db, args, Left))
@@ -105,7 +111,7 @@ pub static TABLE: &[Command] = &[
     write(List, "lmove", 5, pops::lmove).at(TWO).pops()
         .doc("source destination <LEFT | RIGHT> <LEFT | RIGHT>",
              "Moves an item from an end of one list to an end of another."),
-    write(List, "lmpop", -4, pops::lmpop).at(KeySpec::Counted { at: 1 }).pops()
+    write(List, "lmpop", -4, |db, args| FROM_LISTS.run(db, args)).at(COUNTED).pops()
         .doc("numkeys key [key ...] <LEFT | RIGHT> [COUNT count]",
              "Takes items from the first list that has any."),
     write(List, "lpop", -2, |db, args| pops::pop(db, args, Left)).pops()
@@ -165,6 +171,138 @@ pub static TABLE: &[Command] = &[
         .doc("key field", "Returns the length of a field's value."),
     read(Hash, "hvals", 2, hashes::hvals)
         .doc("key", "Returns all values."),
+
+    write(Set, "sadd", -3, sets::sadd).grows()
+        .doc("key member [member ...]", "Adds members."),
+    read(Set, "scard", 2, sets::scard)
+        .doc("key", "Counts the members."),
+    read(Set, "sdiff", -2, |db, args| algebra::of_sets(db, args, Difference)).at(ALL)
+        .doc("key [key ...]", "Returns the members of the first set that no other has."),
+    write(Set, "sdiffstore", -3, |db, args| algebra::store_set(db, args, Difference))
+        .grows().at(ALL)
+        .doc("destination key [key ...]", "Stores the result of SDIFF."),
+    read(Set, "sinter", -2, |db, args| algebra::of_sets(db, args, Intersection)).at(ALL)
+        .doc("key [key ...]", "Returns the members that all the sets have."),
+    read(Set, "sintercard", -3, algebra::sintercard).at(COUNTED)
+        .doc("numkeys key [key ...] [LIMIT count]", "Counts the result of SINTER."),
+    write(Set, "sinterstore", -3, |db, args| algebra::store_set(db, args, Intersection))
+        .grows().at(ALL)
+        .doc("destination key [key ...]", "Stores the result of SINTER."),
+    read(Set, "sismember", 3, sets::sismember)
+        .doc("key member", "Says whether a set has a member."),
+    read(Set, "smembers", 2, sets::smembers)
+        .doc("key", "Returns all members."),
+    read(Set, "smismember", -3, sets::smismember)
+        .doc("key member [member ...]", "Says which of these members a set has."),
+    write(Set, "smove", 4, sets::smove).at(TWO)
+        .doc("source destination member", "Moves a member from one set to another."),
+    write(Set, "spop", -2, member_pops::spop).pops()
+        .doc("key [count]", "Takes random members."),
+    read(Set, "srandmember", -2, sets::srandmember)
+        .doc("key [count]", "Returns random members."),
+    write(Set, "srem", -3, sets::srem)
+        .doc("key member [member ...]", "Removes members."),
+    read(Set, "sscan", -3, scan::sscan)
+        .doc("key cursor [MATCH pattern] [COUNT count]", "Walks the members a page at a time."),
+    read(Set, "sunion", -2, |db, args| algebra::of_sets(db, args, Union)).at(ALL)
+        .doc("key [key ...]", "Returns the members that any of the sets has."),
+    write(Set, "sunionstore", -3, |db, args| algebra::store_set(db, args, Union)).grows().at(ALL)
+        .doc("destination key [key ...]", "Stores the result of SUNION."),
+
+    write(SortedSet, "bzmpop", -5, |db, args| FROM_SORTED_SETS.run_or_block(db, args))
+        .at(KeySpec::Counted { at: 2 }).blocks(|args| FROM_SORTED_SETS.timeout(args))
+        .doc("timeout numkeys key [key ...] <MIN | MAX> [COUNT count]",
+             "ZMPOP, waiting for a member."),
+    write(SortedSet, "bzpopmax", -3, |db, args| member_pops::blocking_zpop(db, args, Right))
+        .at(ALL_BUT_LAST).blocks(pops::last_timeout)
+        .doc("key [key ...] timeout",
+             "Takes the highest member of the first sorted set that has one, waiting if none has."),
+    write(SortedSet, "bzpopmin", -3, |db, args| member_pops::blocking_zpop(db, args, Left))
+        .at(ALL_BUT_LAST).blocks(pops::last_timeout)
+        .doc("key [key ...] timeout",
+             "Takes the lowest member of the first sorted set that has one, waiting if none has."),
+    write(SortedSet, "zadd", -4, sorted_sets::zadd).grows()
+        .doc("key [NX | XX] [GT | LT] [CH] [INCR] score member [score member ...]",
+             "Adds members, or changes their scores."),
+    read(SortedSet, "zcard", 2, sorted_sets::zcard)
+        .doc("key", "Counts the members."),
+    read(SortedSet, "zcount", 4, |db, args| ranges::count_range(db, args, By::Score))
+        .doc("key min max", "Counts the members in a range of scores."),
+    read(SortedSet, "zdiff", -3, |db, args| algebra::of_sorted_sets(db, args, Difference))
+        .at(COUNTED)
+        .doc("numkeys key [key ...] [WITHSCORES]",
+             "Returns the members of the first sorted set that no other has."),
+    write(SortedSet, "zdiffstore", -4, |db, args| algebra::store_sorted_set(db, args, Difference))
+        .grows().at(KeySpec::DestinationAndCounted)
+        .doc("destination numkeys key [key ...]", "Stores the result of ZDIFF."),
+    write(SortedSet, "zincrby", 4, sorted_sets::zincrby).grows()
+        .doc("key increment member", "Adds to a member's score."),
+    read(SortedSet, "zinter", -3, |db, args| algebra::of_sorted_sets(db, args, Intersection))
+        .at(COUNTED)
+        .doc("numkeys key [key ...] [WEIGHTS weight [weight ...]] [AGGREGATE <SUM | MIN | MAX>] \
+              [WITHSCORES]", "Returns the members that all the sorted sets have."),
+    read(SortedSet, "zintercard", -3, algebra::zintercard).at(COUNTED)
+        .doc("numkeys key [key ...] [LIMIT count]", "Counts the result of ZINTER."),
+    write(SortedSet, "zinterstore", -4, |db, args| algebra::store_sorted_set(db, args, Intersection))
+        .grows().at(KeySpec::DestinationAndCounted)
+        .doc("destination numkeys key [key ...] [WEIGHTS weight [weight ...]] \
+              [AGGREGATE <SUM | MIN | MAX>]", "Stores the result of ZINTER."),
+    read(SortedSet, "zlexcount", 4, |db, args| ranges::count_range(db, args, By::Name))
+        .doc("key min max", "Counts the members in a range of names."),
+    write(SortedSet, "zmpop", -4, |db, args| FROM_SORTED_SETS.run(db, args)).at(COUNTED).pops()
+        .doc("numkeys key [key ...] <MIN | MAX> [COUNT count]",
+             "Takes members from the first sorted set that has any."),
+    read(SortedSet, "zmscore", -3, sorted_sets::zmscore)
+        .doc("key member [member ...]", "Returns several members' scores."),
+    write(SortedSet, "zpopmax", -2, |db, args| member_pops::zpop(db, args, Right)).pops()
+        .doc("key [count]", "Takes the members with the highest scores."),
+    write(SortedSet, "zpopmin", -2, |db, args| member_pops::zpop(db, args, Left)).pops()
+        .doc("key [count]", "Takes the members with the lowest scores."),
+    read(SortedSet, "zrandmember", -2, sorted_sets::zrandmember)
+        .doc("key [count [WITHSCORES]]", "Returns random members."),
+    read(SortedSet, "zrange", -4, |db, args| ranges::zrange(db, args, None))
+        .doc("key start stop [BYSCORE | BYLEX] [REV] [LIMIT offset count] [WITHSCORES]",
+             "Returns a range of members, by rank, score or name."),
+    read(SortedSet, "zrangebylex", -4, |db, args| ranges::zrange(db, args, Some((By::Name, Up))))
+        .doc("key min max [LIMIT offset count]", "The old form of ZRANGE with BYLEX."),
+    read(SortedSet, "zrangebyscore", -4, |db, args| ranges::zrange(db, args, Some((By::Score, Up))))
+        .doc("key min max [WITHSCORES] [LIMIT offset count]",
+             "The old form of ZRANGE with BYSCORE."),
+    write(SortedSet, "zrangestore", -5, ranges::zrangestore).grows().at(TWO)
+        .doc("destination source start stop [BYSCORE | BYLEX] [REV] [LIMIT offset count]",
+             "Stores the result of ZRANGE."),
+    read(SortedSet, "zrank", 3, |db, args| sorted_sets::zrank(db, args, false))
+        .doc("key member", "Returns a member's rank, from the lowest score."),
+    write(SortedSet, "zrem", -3, sorted_sets::zrem)
+        .doc("key member [member ...]", "Removes members."),
+    write(SortedSet, "zremrangebylex", 4, |db, args| ranges::remove_range(db, args, By::Name))
+        .doc("key min max", "Removes the members in a range of names."),
+    write(SortedSet, "zremrangebyrank", 4, |db, args| ranges::remove_range(db, args, By::Rank))
+        .doc("key start stop", "Removes the members in a range of ranks."),
+    write(SortedSet, "zremrangebyscore", 4, |db, args| ranges::remove_range(db, args, By::Score))
+        .doc("key min max", "Removes the members in a range of scores."),
+    read(SortedSet, "zrevrange", -4, |db, args| ranges::zrange(db, args, Some((By::Rank, Down))))
+        .doc("key start stop [WITHSCORES]", "The old form of ZRANGE with REV."),
+    read(SortedSet, "zrevrangebylex", -4,
+         |db, args| ranges::zrange(db, args, Some((By::Name, Down))))
+        .doc("key max min [LIMIT offset count]", "The old form of ZRANGE with BYLEX and REV."),
+    read(SortedSet, "zrevrangebyscore", -4,
+         |db, args| ranges::zrange(db, args, Some((By::Score, Down))))
+        .doc("key max min [WITHSCORES] [LIMIT offset count]",
+             "The old form of ZRANGE with BYSCORE and REV."),
+    read(SortedSet, "zrevrank", 3, |db, args| sorted_sets::zrank(db, args, true))
+        .doc("key member", "Returns a member's rank, from the highest score."),
+    read(SortedSet, "zscan", -3, scan::zscan)
+        .doc("key cursor [MATCH pattern] [COUNT count]", "Walks the members a page at a time."),
+    read(SortedSet, "zscore", 3, sorted_sets::zscore)
+        .doc("key member", "Returns a member's score."),
+    read(SortedSet, "zunion", -3, |db, args| algebra::of_sorted_sets(db, args, Union)).at(COUNTED)
+        .doc("numkeys key [key ...] [WEIGHTS weight [weight ...]] [AGGREGATE <SUM | MIN | MAX>] \
+              [WITHSCORES]", "Returns the members that any of the sorted sets has."),
+    write(SortedSet, "zunionstore", -4, |db, args| algebra::store_sorted_set(db, args, Union))
+        .grows().at(KeySpec::DestinationAndCounted)
+        .doc("destination numkeys key [key ...] [WEIGHTS weight [weight ...]] \
+              [AGGREGATE <SUM | MIN | MAX>]", "Stores the result of ZUNION."),
 
     write(Key, "copy", -3, keys::copy).grows().at(TWO)
         .doc("source destination [DB 0] [REPLACE]", "Copies a key."),
@@ -232,6 +370,7 @@ const ONE: KeySpec = KeySpec::Range { first: 1, last: 1, step: 1 };
 const TWO: KeySpec = KeySpec::Range { first: 1, last: 2, step: 1 };
 const ALL: KeySpec = KeySpec::Range { first: 1, last: -1, step: 1 };
 const ALL_BUT_LAST: KeySpec = KeySpec::Range { first: 1, last: -2, step: 1 };
+const COUNTED: KeySpec = KeySpec::Counted { at: 1 };
 const PAIRS: KeySpec = KeySpec::Range { first: 1, last: -1, step: 2 };
 
 const fn read(group: Group, name: &'static str, arity: i32, handler: ReadFn) -> Command {

@@ -1,6 +1,6 @@
 //! A key with its stamp, its expiry and its value.
 
-use super::{Blob, Hash, Kind, SHARED_BYTES_MIN, Table};
+use super::{Blob, Hash, Kind, SHARED_BYTES_MIN, Set, SortedSet, Table};
 use crate::collections::{List, Named, framing};
 use crate::errors::WRONG_TYPE;
 use bytes::{Bytes, BytesMut};
@@ -39,6 +39,9 @@ enum Body {
     String(Bytes),
     List(List),
     Hash(Table),
+    Set(Set),
+    /// Boxed, or it would make every list and large string take more memory.
+    SortedSet(Box<SortedSet>),
 }
 
 /// Everything about an entry but its value.
@@ -57,6 +60,8 @@ pub enum Value<'a> {
     String(Blob<'a>),
     List(&'a List),
     Hash(Hash<'a>),
+    Set(&'a Set),
+    SortedSet(&'a SortedSet),
 }
 
 impl Entry {
@@ -73,6 +78,14 @@ impl Entry {
 
     pub fn of_table(label: Label, table: Table) -> Entry {
         Entry::boxed(label, Body::Hash(table))
+    }
+
+    pub fn of_set(label: Label, set: Set) -> Entry {
+        Entry::boxed(label, Body::Set(set))
+    }
+
+    pub fn of_sorted_set(label: Label, set: SortedSet) -> Entry {
+        Entry::boxed(label, Body::SortedSet(Box::new(set)))
     }
 
     /// A hash of these distinct fields, packed in their order if it is small enough.
@@ -120,6 +133,8 @@ impl Entry {
                 Body::String(bytes) => Value::String(Blob::Shared(bytes)),
                 Body::List(list) => Value::List(list),
                 Body::Hash(table) => Value::Hash(Hash::Table(table)),
+                Body::Set(set) => Value::Set(set),
+                Body::SortedSet(set) => Value::SortedSet(set),
             },
         }
     }
@@ -129,6 +144,8 @@ impl Entry {
             Value::String(_) => Kind::String,
             Value::List(_) => Kind::List,
             Value::Hash(_) => Kind::Hash,
+            Value::Set(_) => Kind::Set,
+            Value::SortedSet(_) => Kind::SortedSet,
         }
     }
 
@@ -144,6 +161,22 @@ impl Entry {
     #[inline]
     pub fn hash(&self) -> Result<Hash<'_>, Reply> {
         if let Value::Hash(hash) = self.value() { Ok(hash) } else { Err(WRONG_TYPE) }
+    }
+
+    pub fn set(&self) -> Result<&Set, Reply> {
+        if let Value::Set(set) = self.value() { Ok(set) } else { Err(WRONG_TYPE) }
+    }
+
+    pub fn sorted_set(&self) -> Result<&SortedSet, Reply> {
+        if let Value::SortedSet(set) = self.value() { Ok(set) } else { Err(WRONG_TYPE) }
+    }
+
+    pub fn set_mut(&mut self) -> Result<&mut Set, Reply> {
+        if let Some(Body::Set(set)) = self.body_mut() { Ok(set) } else { Err(WRONG_TYPE) }
+    }
+
+    pub fn sorted_set_mut(&mut self) -> Result<&mut SortedSet, Reply> {
+        if let Some(Body::SortedSet(set)) = self.body_mut() { Ok(set) } else { Err(WRONG_TYPE) }
     }
 
     #[inline]
@@ -204,7 +237,7 @@ impl Entry {
         }
     }
 
-    /// Whether this is a list or hash with nothing left in it, which must not be kept.
+    /// Whether this is a collection with nothing left in it, which must not be kept.
     #[inline]
     pub fn is_hollow(&self) -> bool {
         match self.value() {
@@ -212,6 +245,8 @@ impl Entry {
             Value::List(list) => list.len() == 0,
             Value::Hash(Hash::Packed(bytes)) => bytes.is_empty(),
             Value::Hash(table) => table.len() == 0,
+            Value::Set(set) => set.len() == 0,
+            Value::SortedSet(set) => set.len() == 0,
         }
     }
 
@@ -223,6 +258,8 @@ impl Entry {
             Body::String(_) => 1,
             Body::List(list) => list.len().min(list.size() >> 13),
             Body::Hash(table) => Hash::Table(table).len(),
+            Body::Set(set) => set.len(),
+            Body::SortedSet(set) => set.len(),
         }
     }
 
@@ -238,6 +275,7 @@ impl Entry {
     pub fn weight(&self) -> usize {
         const PACKED_OVERHEAD: usize = 48;
         const BOXED_OVERHEAD: usize = 200;
+        const SORTED_SET_OVERHEAD: usize = 80;
         const EXPIRY_OVERHEAD: usize = 48;
         let Label { key, expiry, .. } = self.label();
         let own = match &self.0 {
@@ -247,6 +285,8 @@ impl Entry {
                     Body::String(bytes) => bytes.len(),
                     Body::List(list) => list.size(),
                     Body::Hash(table) => table.weight(),
+                    Body::Set(set) => set.weight(),
+                    Body::SortedSet(set) => SORTED_SET_OVERHEAD + set.weight(),
                 };
                 BOXED_OVERHEAD + key.len() + body
             }

@@ -3,10 +3,16 @@
 mod entry;
 mod hash;
 mod kind;
+mod score;
+mod set;
+mod sorted_set;
 
 pub use entry::{Entry, Label, Value};
 pub use hash::{Hash, Table};
 pub use kind::Kind;
+pub use score::Score;
+pub use set::{Member, Set};
+pub use sorted_set::SortedSet;
 
 use bytes::Bytes;
 

@@ -12,7 +12,10 @@ const EDGES: &str = "9223372036854775807 -9223372036854775808 -92233720368547758
 const FLOATS: &str = "0.1 0.2 -0.3 10.5 5.0e3 1e-18 -1e-18 6e-18 1e20 1.5e300 1e4932 1e5000 1e-5000 \
     .5 5. inf -Infinity nan 1e 3.14159265358979323846 -0.0 123456789.123456789";
 const WORDS: &str = "nx XX gt LT get keepttl persist left RIGHT before count rank maxlen match \
-    withvalues replace db idx len minmatchlen async samples";
+    withvalues replace db idx len minmatchlen async samples withscores rev byscore bylex limit min MAX \
+    weights aggregate ch incr";
+const SCORES: &str = "0.1 0.2 -0.3 1.5 5.0e3 1e-5 0.0001 1e16 1e17 1.5e300 1e308 1e309 4e-324 1e-400 \
+    inf +inf -inf -Infinity nan 1e -0 2.98023223876953125e-8 1700000000.123 9007199254740993";
 const PATTERNS: &str = r"* *1 *[0-2] *[^1] ?? f* f?* *\1 *[2-0] *[ *[] *[1\] \ **s** *s*1 *[a-]";
 
 /// How a token changes the depth of brackets.
@@ -37,8 +40,8 @@ impl Generator {
 
     pub fn keys(&self) -> Vec<String> {
         let key =
-            |number: usize| format!("{}{}{}", self.prefix, &"slh"[number / 3..][..1], number % 3);
-        (0..9).map(key).collect()
+            |number: usize| format!("{}{}{}", self.prefix, &"slhtz"[number / 3..][..1], number % 3);
+        (0..15).map(key).collect()
     }
 
     pub fn command(&mut self) -> (&'static Command, Vec<Bytes>) {
@@ -46,8 +49,9 @@ impl Generator {
             let command = commands().choose(&mut self.rng).unwrap();
             let weight = match command.name {
                 "flushall" | "flushdb" => 0.002,
-                "lpush" | "rpush" | "hset" | "set" => 1.0,
+                "lpush" | "rpush" | "hset" | "set" | "sadd" | "zadd" => 1.0,
                 "del" | "unlink" | "ltrim" | "rename" => 0.05,
+                name if name.ends_with("store") || name.starts_with("zremrange") => 0.05,
                 _ => 0.2,
             };
             if self.rng.random_bool(weight) {
@@ -60,7 +64,8 @@ impl Generator {
             vec![if self.rng.random() { command.name.into() } else { command.name.to_uppercase() }];
         self.expand(command, &spaced.split_whitespace().collect::<Vec<_>>(), &mut args);
         if let Some(at) = args.iter().position(|arg| arg == "numkeys") {
-            args[at] = args.iter().filter(|arg| self.keys().contains(arg)).count().to_string();
+            args[at] =
+                args[at..].iter().filter(|arg| self.keys().contains(arg)).count().to_string();
         }
         if self.rng.random_ratio(1, 6) {
             self.damage(command, &mut args);
@@ -84,7 +89,11 @@ impl Generator {
             tokens = &rest[inner.len() + 1..];
             let times = match (*token, inner) {
                 ("<", _) => 1,
-                (_, ["field" | "item", .., "..."]) if self.rng.random_ratio(1, 40) => 300,
+                (_, ["field" | "item" | "member" | "score", .., "..."])
+                    if self.rng.random_ratio(1, 40) =>
+                {
+                    300
+                }
                 (_, [.., "..."]) => self.rng.random_range(0..4),
                 _ => self.rng.random_range(0..2),
             };
@@ -108,15 +117,25 @@ impl Generator {
             }
             "channel" | "message" => self.value(),
             "value" | "item" | "pivot" => self.value(),
-            "field" if self.rng.random() => format!("f{}", self.rng.random_range(0..400)),
-            "field" => self.pick("f0 f1 f2 f3"),
+            "member" if self.rng.random_ratio(1, 10) => self.value(),
+            "score" | "weight" => self.score(),
+            "increment" if command.group == Group::SortedSet => self.score(),
+            "min" | "max" => self.bound(command.name.contains("lex")),
+            "start" | "stop" if command.syntax.contains("BYLEX") && self.rng.random() => {
+                let is_lex = self.rng.random();
+                self.bound(is_lex)
+            }
+            "field" | "member" if self.rng.random() => {
+                format!("f{}", self.rng.random_range(0..400))
+            }
+            "field" | "member" => self.pick("f0 f1 f2 f3"),
             "increment" if command.name.ends_with("float") && self.rng.random() => {
                 self.pick(FLOATS)
             }
             "seconds" | "ms" | "unix-seconds" | "unix-ms" => self.lifetime(placeholder),
             "timeout" => self.pick("0 1 0.01 0.01 2.5 -1 -0.5 x 1e30 inf"),
             "pattern" => self.pick(PATTERNS),
-            "type" => self.pick("string LIST hash zset"),
+            "type" => self.pick("string LIST hash set zset stream"),
             "bit" => self.pick("0 1 0 1 0 1 0 1 2 x"),
             "encoding" => self.pick("u1 i1 u4 i5 u8 i8 i16 u31 u63 i63 i64 i64 u64 i0 x"),
             "place" if self.rng.random() => self.pick("0 0 3 7 60 #0 #1 #2 #200 #-1 #"),
@@ -140,11 +159,13 @@ impl Generator {
     /// Usually a key of the command's own type.
     pub fn key(&mut self, group: Group) -> String {
         let range = match group {
-            _ if self.rng.random_ratio(1, 12) => 0..9,
+            _ if self.rng.random_ratio(1, 12) => 0..15,
             Group::String | Group::Bitmap => 0..3,
             Group::List => 3..6,
             Group::Hash => 6..9,
-            Group::Set | Group::SortedSet | Group::Key | Group::PubSub => 0..9,
+            Group::Set => 9..12,
+            Group::SortedSet => 12..15,
+            Group::Key | Group::PubSub => 0..15,
         };
         self.keys().swap_remove(self.rng.random_range(range))
     }
@@ -154,6 +175,30 @@ impl Generator {
             0 => self.pick(EDGES).replace("4294967296", "99999999999"),
             1 => self.rng.random_range(-400..400).to_string(),
             _ => self.rng.random_range(-4..6).to_string(),
+        }
+    }
+
+    fn score(&mut self) -> String {
+        if self.rng.random_ratio(1, 200) {
+            return self.pick(SCORES);
+        }
+        let number = self.rng.random_range(-4..6);
+        match self.rng.random_range(0..6) {
+            0 => format!("{number}.{}", self.rng.random_range(0..20)),
+            1 => self.pick("inf -inf 0.1 1e17 1.5e300 4e-324"),
+            _ => number.to_string(),
+        }
+    }
+
+    /// One end of a range of scores, or of names.
+    fn bound(&mut self, is_lex: bool) -> String {
+        match (is_lex, self.rng.random_range(0..6)) {
+            (true, 0..3) => self.pick("- +"),
+            (true, _) => self.pick("[ (") + &self.pick(" a f f0 f1 f2 f20 f3 g"),
+            (false, 0) => self.pick("-inf +inf (-inf (inf ( [1"),
+            (false, 1) => self.pick(SCORES),
+            (false, 2) => format!("({}", self.score()),
+            (false, _) => self.score(),
         }
     }
 

@@ -69,6 +69,8 @@ impl Redis {
         let process = Command::new("redis-server")
             .args(["--port", "0", "--save", "", "--databases", "1", "--hz", "200"])
             .args(["--proto-max-bulk-len", "16mb", "--unixsocket", "socket"])
+            // Its large sorted sets keep the sign of a zero score. Its small ones, like ours, do not.
+            .args(["--zset-max-listpack-entries", "100000", "--zset-max-listpack-value", "100000"])
             .current_dir(&folder)
             .stdout(Stdio::null())
             .spawn()
@@ -101,8 +103,9 @@ pub fn name_of(args: &[Bytes]) -> String {
     String::from_utf8_lossy(&args[0]).to_lowercase()
 }
 
-/// Whether Redis can be asked this. It would build a reply of any size for `HRANDFIELD`, and it
-/// overflows when it negates the lowest `RANK` of `LPOS`, or saturates a `BITFIELD` value near -2^63.
+/// Whether Redis can be asked this. It would build a reply of any size for `HRANDFIELD` and its
+/// relatives, and it overflows when it negates the lowest `RANK` of `LPOS`, or saturates a `BITFIELD`
+/// value near -2^63. It leaves open what a range of names gives where scores differ.
 pub fn is_safe_for_redis(args: &[Bytes]) -> bool {
     if name_of(args) == "bitfield" && args.contains(&"SAT".into()) {
         return !args.iter().any(|arg| arg.starts_with(b"-92233"));
@@ -110,15 +113,29 @@ pub fn is_safe_for_redis(args: &[Bytes]) -> bool {
     if name_of(args) == "lpos" {
         return !args.contains(&i64::MIN.to_string().into());
     }
+    if compares_names(args) {
+        return false;
+    }
     let count = args.get(2).and_then(|count| resp::parse_integer(count));
-    name_of(args) != "hrandfield" || !count.is_some_and(|count| count < -1000 && count > i64::MIN)
+    !is_draw(&name_of(args)) || !count.is_some_and(|count| count < -1000 && count > i64::MIN)
+}
+
+fn is_draw(name: &str) -> bool {
+    matches!(name, "hrandfield" | "srandmember" | "zrandmember")
+}
+
+/// Whether the command has a range of a sorted set with a name at either end.
+pub fn compares_names(args: &[Bytes]) -> bool {
+    let is_lex =
+        name_of(args).contains("lex") || args.iter().any(|it| it.eq_ignore_ascii_case(b"bylex"));
+    is_lex && args.iter().any(|arg| arg.starts_with(b"[") || arg.starts_with(b"("))
 }
 
 /// Calls a command. A scan is followed to its end, since only the whole of it can be compared.
 pub fn call_whole(server: &mut impl Server, args: &[Bytes]) -> Reply {
     let cursor_at = match name_of(args).as_str() {
         "scan" => 1,
-        "hscan" => 2,
+        "hscan" | "sscan" | "zscan" => 2,
         _ => return server.call(args),
     };
     let (mut args, mut all) = (args.to_vec(), Vec::new());
@@ -152,14 +169,31 @@ fn agree(args: &[Bytes], theirs: &Reply, ours: &Reply) -> bool {
         ("pttl" | "pexpiretime", Reply::Integer(a @ 0..), Reply::Integer(b @ 0..)) => {
             a.abs_diff(*b) < 60_000
         }
-        ("keys" | "scan" | "hkeys" | "hvals", Reply::Array(a), Reply::Array(b)) => {
+        (_, Reply::Set(a), Reply::Set(b)) if name_of(args) != "spop" => {
             sorted(a.iter()) == sorted(b.iter())
         }
+        (
+            "keys" | "scan" | "hkeys" | "hvals" | "smembers" | "sscan" | "sunion" | "sinter"
+            | "sdiff",
+            Reply::Array(a),
+            Reply::Array(b),
+        ) => sorted(a.iter()) == sorted(b.iter()),
         ("hgetall" | "hscan", Reply::Array(a), Reply::Array(b)) => {
             sorted(a.chunks(2)) == sorted(b.chunks(2))
         }
+        // Redis writes a large whole score differently here, if the sorted set is small.
+        ("zscan", Reply::Array(a), Reply::Array(b)) => {
+            let member = |pair: &[Reply]| match pair {
+                [name, Reply::Bulk(score)] => {
+                    (name.clone(), String::from_utf8_lossy(score).parse::<f64>())
+                }
+                _ => panic!("{pair:?}"),
+            };
+            sorted(a.chunks(2).map(member)) == sorted(b.chunks(2).map(member))
+        }
         ("hgetall", Reply::Map(a), Reply::Map(b)) => sorted(a.iter()) == sorted(b.iter()),
-        ("hrandfield" | "randomkey" | "memory", a, b) => same_shape(a, b),
+        ("spop" | "randomkey" | "memory", a, b) => same_shape(a, b),
+        (name, a, b) if is_draw(name) => same_shape(a, b),
         _ => false,
     }
 }
@@ -173,7 +207,8 @@ fn sorted(items: impl Iterator<Item = impl std::fmt::Debug>) -> Vec<String> {
 pub fn same_shape(a: &Reply, b: &Reply) -> bool {
     match (a, b) {
         (Reply::Bulk(_), Reply::Bulk(_)) | (Reply::Integer(_), Reply::Integer(_)) => true,
-        (Reply::Array(a), Reply::Array(b)) => {
+        (Reply::Double(_), Reply::Double(_)) => true,
+        (Reply::Array(a), Reply::Array(b)) | (Reply::Set(a), Reply::Set(b)) => {
             a.len() == b.len() && a.iter().zip(b).all(|(a, b)| same_shape(a, b))
         }
         (Reply::Map(a), Reply::Map(b)) => {
@@ -197,13 +232,33 @@ pub fn compare(theirs: &mut impl Server, ours: &mut impl Server, args: &[Bytes])
         // Redis counts a key that was set to expire in the past until something looks at it.
         theirs.call(&["exists".into(), args[1].clone()]);
     }
+    if name_of(args) == "spop" && !got.is_error() {
+        pop_the_same(theirs, &args[1], &expected, &got);
+    }
     got
+}
+
+/// Makes Redis's set lack the members that we popped, in place of those that it did.
+fn pop_the_same(theirs: &mut impl Server, key: &Bytes, popped: &Reply, ours: &Reply) {
+    for (verb, reply) in [("sadd", popped), ("srem", ours)] {
+        let members = match reply {
+            Reply::Array(members) | Reply::Set(members) => &members[..],
+            one => std::slice::from_ref(one),
+        };
+        for member in members {
+            let Reply::Bulk(member) = member else { continue };
+            let changed = theirs.call(&[verb.into(), key.clone(), member.clone()]);
+            assert_eq!(changed, Reply::Integer(1), "{member:?} was not in the set");
+        }
+    }
 }
 
 /// Compares everything that the keys hold.
 pub fn compare_state(theirs: &mut impl Server, ours: &mut impl Server, keys: &[String]) {
     for key in keys {
-        for words in ["get", "lrange 0 -1", "hgetall", "pexpiretime"] {
+        for words in
+            ["get", "lrange 0 -1", "hgetall", "smembers", "zrange 0 -1 withscores", "pexpiretime"]
+        {
             let mut args: Vec<Bytes> = words.split(' ').map(Bytes::from).collect();
             args.insert(1, key.clone().into());
             compare(theirs, ours, &args);

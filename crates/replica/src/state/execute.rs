@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use cluster::Database;
-use keyspace::{Access, Command, Excess, Meter, Reading};
+use keyspace::{Access, Command, Excess, Meter, Origin, Reading};
 use order::Time;
 use resp::{Protocol, Reply};
 use smallvec::SmallVec;
@@ -151,8 +151,13 @@ impl State {
             return;
         }
         reply.encode(protocol, &mut out.replies);
-        for (key, item) in self.effects.taken.iter() {
-            out.add_receipt(&database.qualify(key), item, once_id.as_ref().map_or(&[], |id| id));
+        for (key, item, origin) in self.effects.taken.iter() {
+            out.add_receipt(
+                &database.qualify(key),
+                item,
+                origin.code(),
+                once_id.as_ref().map_or(&[], |id| id),
+            );
         }
         self.effects.taken.clear();
         out.push_reply(mark);
@@ -168,7 +173,7 @@ impl State {
             }
             Ok(Target::Ledger(LedgerCommand::Drop { key, id })) => self.settle_entry(key, id, None),
             Ok(Target::Ledger(LedgerCommand::Requeue { key, id, left })) => {
-                self.settle_entry(key, id, Some(if left { "lpush" } else { "rpush" }))
+                self.settle_entry(key, id, Some(left))
             }
             Ok(Target::Ledger(command)) => self.read_ledger(database, command, &self.effects.meter),
             Err(reply) => reply,
@@ -187,16 +192,17 @@ impl State {
         meter.check().map_or_else(Excess::reply, |()| reply)
     }
 
-    /// Takes an entry off the ledger. With a `push` command, its item goes back on its list.
-    fn settle_entry(&mut self, key: &Bytes, id: u64, push: Option<&'static str>) -> Reply {
+    /// Takes an entry off the ledger. With `requeue_left`, its item goes back where it came from.
+    fn settle_entry(&mut self, key: &Bytes, id: u64, requeue_left: Option<bool>) -> Reply {
         let listed = &qualified(self.effects.database, key);
         let Some(entry) = self.tables.ledger.get(listed, id).cloned() else {
             return Reply::Integer(0);
         };
         self.effects.meter.charge_request(2 * ledger::ENTRY_COST + key.len());
-        if let Some(push) = push {
+        if let Some(left) = requeue_left {
             self.effects.meter.resize(entry.bytes(), 0);
-            let reply = self.run_command(&[push.into(), key.clone(), entry.item.clone()]);
+            let origin = Origin::from_code(entry.origin);
+            let reply = self.run_command(&origin.put_back(key.clone(), entry.item.clone(), left));
             if reply.is_error() {
                 return reply;
             }

@@ -4,6 +4,7 @@
 use bytes::Bytes;
 use cluster::Database;
 use imbl::OrdMap;
+use keyspace::{Kind, Origin};
 use order::Time;
 use prost::Message;
 use resp::Reply;
@@ -45,6 +46,9 @@ pub struct Unclaimed {
     pub undelivered: bool,
     #[prost(bytes = "bytes", tag = "7")]
     pub once: Bytes,
+    /// The code of the item's [`Origin`].
+    #[prost(fixed64, tag = "8")]
+    pub origin: u64,
 }
 
 impl Unclaimed {
@@ -59,6 +63,7 @@ impl Unclaimed {
             node: node.clone(),
             undelivered: undelivered && receipt.once.is_empty(),
             once: Bytes::copy_from_slice(&receipt.once),
+            origin: receipt.origin,
         }
     }
 
@@ -67,13 +72,21 @@ impl Unclaimed {
     }
 
     fn describe(&self) -> Reply {
-        Reply::Array(vec![
+        let mut fields = vec![
             Reply::Integer(self.id as i64),
             Reply::Bulk(self.item.clone()),
             Reply::Integer((self.popped_at.nanos() / 1_000_000) as i64),
             Reply::Bulk(self.node.clone()),
             Reply::bulk(if self.undelivered { "undelivered" } else { "in-doubt" }),
-        ])
+        ];
+        match Origin::from_code(self.origin) {
+            Origin::List => {}
+            Origin::Set => fields.push(Reply::bulk(Kind::Set.name())),
+            Origin::SortedSet(score) => {
+                fields.extend([Reply::bulk(Kind::SortedSet.name()), Reply::Double(score.text())]);
+            }
+        }
+        Reply::Array(fields)
     }
 }
 
@@ -146,8 +159,13 @@ impl Ledger {
             .map(|((_, id), key)| (key.clone(), *id))
             .collect();
         let removed = entries.iter().filter_map(|(key, id)| self.remove(key, *id));
-        let receipt =
-            |Unclaimed { key, item, once, .. }| Receipt { key, item, once, ..Receipt::default() };
+        let receipt = |Unclaimed { key, item, once, origin, .. }| Receipt {
+            key,
+            item,
+            once,
+            origin,
+            ..Receipt::default()
+        };
         removed.map(receipt).collect()
     }
 
@@ -158,6 +176,10 @@ impl Ledger {
         let fitting = entries.take(count.min(LISTING_ENTRIES)).take_while(|(_, entry)| {
             let fits = bytes < LISTING_BYTES;
             bytes += entry.item.len() + entry.node.len();
+            if let Origin::SortedSet(score) = Origin::from_code(entry.origin) {
+                // Writing a score can take as long as copying some kilobytes.
+                bytes += score.text_cost();
+            }
             fits
         });
         Reply::Array(fitting.map(|(_, entry)| entry.describe()).collect())

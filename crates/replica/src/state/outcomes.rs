@@ -48,7 +48,7 @@ impl OutcomesBuilder {
 
     /// Adds a receipt to the op in progress. A lone pop's item ends the reply that was just
     /// written, so it need not be kept twice.
-    pub fn add_receipt(&mut self, key: &[u8], mut item: &[u8], once: &[u8]) {
+    pub fn add_receipt(&mut self, key: &[u8], mut item: &[u8], origin: u64, once: &[u8]) {
         let (end, mut span) = (self.replies.len().saturating_sub(b"\r\n".len()), 0..0);
         if let Ok(item_end) = u32::try_from(end)
             && self.replies[..end].ends_with(item)
@@ -56,7 +56,7 @@ impl OutcomesBuilder {
             span = item_end - item.len() as u32..item_end;
             self.shared_bytes += take(&mut item).len();
         }
-        receipts::pack(self.position(), [key, item, once], span, &mut self.receipts);
+        receipts::pack(self.position(), [key, item, once], origin, span, &mut self.receipts);
     }
 
     fn position(&self) -> u32 {

@@ -22,6 +22,9 @@ pub struct Receipt {
     /// The hashed `WB.ONCE` id of the pop, or empty. A repeat of it takes the item over.
     #[prost(bytes = "bytes", tag = "4")]
     pub once: Bytes,
+    /// The code of the item's [`keyspace::Origin`].
+    #[prost(fixed64, tag = "5")]
+    pub origin: u64,
     /// A packed receipt may leave `item` empty, and give the item's range in [`Receipts::replies`]
     /// instead.
     #[prost(uint32, tag = "6")]
@@ -72,8 +75,8 @@ impl Receipts {
     /// the replies can be freed.
     pub fn retain(&mut self, keep: impl FnMut(&Receipt) -> bool) {
         let mut packed = Vec::new();
-        for Receipt { position, key, item, once, .. } in self.iter().filter(keep) {
-            pack(position, [&key, &item, &once], 0..0, &mut packed);
+        for Receipt { position, key, item, once, origin, .. } in self.iter().filter(keep) {
+            pack(position, [&key, &item, &once], origin, 0..0, &mut packed);
         }
         self.packed = packed.into();
         self.replies = Bytes::new();
@@ -83,7 +86,13 @@ impl Receipts {
 /// Appends what a length-delimited [`Receipt`] encodes to, without making one for each pop.
 /// The strings are its key, item and `WB.ONCE` id.
 #[inline]
-pub fn pack(position: u32, strings: [&[u8]; 3], item_span: Range<u32>, packed: &mut Vec<u8>) {
+pub fn pack(
+    position: u32,
+    strings: [&[u8]; 3],
+    origin: u64,
+    item_span: Range<u32>,
+    packed: &mut Vec<u8>,
+) {
     let put_number = |tag: u8, number: u32, out: &mut Vec<u8>| {
         if number != 0 {
             out.push(tag << 3);
@@ -97,6 +106,10 @@ pub fn pack(position: u32, strings: [&[u8]; 3], item_span: Range<u32>, packed: &
         packed.push(tag << 3 | WireType::LengthDelimited as u8);
         put_varint(string.len(), packed);
         packed.extend_from_slice(string);
+    }
+    if origin != 0 {
+        packed.push(5 << 3 | WireType::SixtyFourBit as u8);
+        packed.extend_from_slice(&origin.to_le_bytes());
     }
     put_number(6, item_span.start, packed);
     put_number(7, item_span.end, packed);
@@ -121,9 +134,10 @@ mod tests {
             for (number, once) in [(0, ""), (127, "id"), (128, ""), (u32::MAX, "id")] {
                 let (key, item, once) = (key.clone(), item.clone(), Bytes::from(once));
                 let mut packed = vec![9];
-                pack(number, [&key, &item, &once], number / 2..number, &mut packed);
+                let origin = u64::from(number) << 20;
+                pack(number, [&key, &item, &once], origin, number / 2..number, &mut packed);
                 let (position, item_start, item_end) = (number, number / 2, number);
-                let receipt = Receipt { position, key, item, once, item_start, item_end };
+                let receipt = Receipt { position, key, item, once, origin, item_start, item_end };
                 assert_eq!(packed[1..], receipt.encode_length_delimited_to_vec());
             }
         }

@@ -138,7 +138,7 @@ impl State {
             if let Some(session) = self.tables.sessions.get_mut(&earlier.session) {
                 receipts.extend(session.withdraw(id, earlier));
             }
-            receipts.iter().for_each(|it| out.add_receipt(&it.key, &it.item, &it.once));
+            receipts.iter().for_each(|it| out.add_receipt(&it.key, &it.item, it.origin, &it.once));
             self.budget.charge(receipts.iter().map(ledger::entry_cost).sum());
             record.handover = Some(self.handover_to(session));
         }

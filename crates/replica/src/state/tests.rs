@@ -197,6 +197,84 @@ fn the_ledger_lists_its_keys_with_their_counts() {
 }
 
 #[test]
+fn a_popped_member_goes_to_the_ledger_and_back_with_its_score() {
+    let pops = ["zpopmin z", "zpopmin z 1", "zmpop 1 z min", "bzpopmin z 0", "bzmpop 0 1 z min"];
+    for (pop, is_repeated) in pops.into_iter().flat_map(|pop| [(pop, false), (pop, true)]) {
+        let mut rig = Rig::new();
+        rig.run("zadd z -1.5 job 7 other");
+        rig.send(2, &[if is_repeated { once("id", pop) } else { command(pop) }]);
+        rig.restart();
+        rig.doubt(2, 1);
+        if is_repeated {
+            rig.send(3, &[once("id", pop)]);
+            rig.doubt(3, 1);
+        }
+        rig.restart();
+        let Reply::Array(entries) = rig.read("wb.unclaimed z") else { panic!() };
+        let [Reply::Array(entry)] = &entries[..] else { panic!("{pop}: {entries:?}") };
+        assert_eq!(entry[1], Reply::bulk("job"));
+        assert_eq!(entry[5..], [Reply::bulk("zset"), Reply::Double("-1.5".into())]);
+        let requeue = format!("wb.requeue z {}", 1 + u8::from(is_repeated));
+        assert_eq!(rig.run(&requeue), Reply::Integer(1));
+        assert_eq!(rig.read("zscore z job"), Reply::Double("-1.5".into()));
+    }
+}
+
+#[test]
+fn a_requeued_member_wakes_a_pop_and_leaves_a_newer_score_alone() {
+    let mut rig = Rig::new();
+    rig.send(2, &["zadd z 1 a 2 b", "zpopmin z 2", "sadd s c", "spop s"].map(command));
+    rig.wait(1, 6 * SECOND);
+    rig.send(3, &[command("bzpopmax z 0")]);
+    let batch = rig.batch(1, &[command("wb.requeue z 1")]);
+    let popped = Reply::Array(["z", "a", "1"].map(Reply::bulk).into());
+    assert_eq!(rig.apply(3, vec![batch]), [(Outcome::Took, popped)]);
+
+    rig.send(1, &["zadd z 9 b", "wb.requeue z 2"].map(command));
+    assert_eq!(rig.run("zscore z b"), Reply::bulk("9"));
+
+    rig.run("set s text");
+    assert_error(rig.run("wb.requeue s 3"), "WRONGTYPE");
+    rig.send(1, &["del s", "wb.requeue s 3"].map(command));
+    assert_eq!(rig.read("smembers s"), Reply::Set(vec![Reply::bulk("c")]));
+}
+
+#[test]
+fn a_pop_that_waits_for_another_kind_of_value_is_not_in_the_way() {
+    let mut rig = Rig::new();
+    rig.send(2, &["blpop q 0", "bzpopmin q 0"].map(command));
+    rig.restart();
+    for (push, waiting) in [("zadd q 1 a", 1), ("sadd q a", 1), ("del q", 1), ("rpush q a", 0)] {
+        assert_eq!(rig.run(push), Reply::Integer(1));
+        assert_eq!(rig.state.stats().waiters, waiting, "{push}");
+    }
+}
+
+#[test]
+fn work_on_a_huge_sorted_set_is_refused_unless_few_members_go_or_few_stay() {
+    let mut rig = Rig::new();
+    for part in 0..20 {
+        rig.run(&format!("zadd z{}", numbered(&format!("{part} {part}:"), 10_000)));
+    }
+    for line in [
+        "zremrangebyscore z 0 9",
+        "zunionstore u 1 z",
+        "zrangestore u z 0 -1",
+        "zintercard 2 z z",
+        "zpopmin z 25000",
+    ] {
+        assert_eq!(rig.run(line), TOO_COSTLY, "{line}");
+    }
+    assert_eq!(rig.read("zrange z 0 -1"), REPLY_TOO_LARGE);
+    assert_eq!(rig.read("zcount z -inf +inf"), Reply::Integer(200_000));
+    rig.run("pexpireat z 9000000000000");
+    assert_eq!(rig.run("zremrangebyscore z 19 19"), Reply::Integer(10_000));
+    assert_eq!(rig.run("zremrangebyrank z 1 -2"), Reply::Integer(189_998));
+    assert_eq!(rig.read("zrange z 0 -1"), Reply::Array(["0:0", "18:9999"].map(Reply::bulk).into()));
+    assert_eq!(rig.read("pexpiretime z"), Reply::Integer(9_000_000_000_000));
+}
+
+#[test]
 fn a_costly_transaction_changes_nothing() {
     let mut rig = Rig::new();
     rig.run("rpush big x:1000000");

@@ -1,0 +1,104 @@
+//! Commands on the members of a set. `SPOP` is in `member_pops`, and commands on whole sets are in
+//! `algebra`.
+
+use super::sample::Sample;
+use super::{charge_members, count, flag, name_reply};
+use crate::access::{Place, Reader, Writer};
+use crate::command::Outcome;
+use crate::errors::SYNTAX;
+use crate::limits::cost;
+use crate::meter::Excess;
+use crate::value::{Entry, Member, Set};
+use bytes::Bytes;
+use resp::Reply;
+
+fn read<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Option<&'a Set>, Reply> {
+    db.get(key)?.map(Entry::set).transpose()
+}
+
+/// Adds members, making the set if need be, and counts the new ones. The caller pays.
+fn add(db: &mut Writer, place: Place, names: &[Bytes]) -> Result<usize, Reply> {
+    let members = || names.iter().map(|name| Member::from(&name[..]));
+    let edited = db.edit(place, |entry| {
+        let set = entry.set_mut()?;
+        let added = members().filter(|member| set.insert(member.clone())).count();
+        if added > 0 { Ok(added) } else { Err(count(0)) }
+    })?;
+    Ok(edited.unwrap_or_else(|| {
+        let set: Set = members().collect();
+        let added = set.len();
+        db.put(place, Entry::of_set(db.label(place, None), set));
+        added
+    }))
+}
+
+/// Removes members and counts them. The caller pays.
+fn remove(db: &mut Writer, place: Place, names: &[Bytes]) -> Result<usize, Reply> {
+    let removed = db.edit(place, |entry| {
+        let set = entry.set_mut()?;
+        let removed = names.iter().filter(|name| set.remove(name)).count();
+        if removed > 0 { Ok(removed) } else { Err(count(0)) }
+    })?;
+    Ok(removed.unwrap_or(0))
+}
+
+pub fn sadd(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    charge_members(db.meter(), args[2..].iter().map(|name| Set::change_cost(name)));
+    add(db, db.place(&args[1])?, &args[2..]).map(count)
+}
+
+pub fn srem(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    charge_members(db.meter(), args[2..].iter().map(|name| Set::change_cost(name)));
+    remove(db, db.place(&args[1])?, &args[2..]).map(count)
+}
+
+pub fn smove(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    let (source, target) = (db.place(&args[1])?, db.place(&args[2])?);
+    let set = db.get(source).ok_or(count(0))?.set()?;
+    db.get(target).map(Entry::set).transpose()?;
+    if source.key == target.key {
+        return Ok(flag(set.contains(&args[3], db.meter())));
+    }
+    db.charge_request(2 * Set::change_cost(&args[3]));
+    remove(db, source, &args[3..])?;
+    // This gives an early reply if the target has the member already, which is no failure.
+    _ = add(db, target, &args[3..]);
+    Ok(count(1))
+}
+
+pub fn scard(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    Ok(count(read(db, &args[1])?.map_or(0, Set::len)))
+}
+
+pub fn sismember(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    Ok(flag(read(db, &args[1])?.is_some_and(|set| set.contains(&args[2], db.meter))))
+}
+
+pub fn smismember(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    let set = read(db, &args[1])?;
+    let found = args[2..].iter().map(|name| set.is_some_and(|set| set.contains(name, db.meter)));
+    Ok(Reply::Array(found.map(flag).collect()))
+}
+
+pub fn smembers(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    let set = read(db, &args[1])?.ok_or(Reply::Set(Vec::new()))?;
+    db.meter.expect(Excess::Reply, set.len() * (cost::NEXT_ENTRY + cost::copy(0)));
+    Ok(Reply::Set(set.scan(0, db.meter).map(|(_, name)| name_reply(name, db.meter)).collect()))
+}
+
+pub fn srandmember(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    if args.len() > 3 {
+        return Err(SYNTAX);
+    }
+    let (sample, meter) = (Sample::parse(&args[2..], "")?, db.meter);
+    let empty = Set::default();
+    let set = read(db, &args[1])?.unwrap_or(&empty);
+    let reply = |rank| {
+        let name = meter.charge(cost::LOOKUP).then(|| set.nth(rank)).flatten();
+        name.map_or(Reply::Nil, |name| name_reply(name, meter))
+    };
+    Ok(match sample {
+        Some(sample) => Reply::Array(sample.ranks(db, set.len())?.into_iter().map(reply).collect()),
+        None => reply(db.draw(set.len())),
+    })
+}
