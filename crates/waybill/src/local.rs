@@ -55,6 +55,9 @@ pub struct Up {
     /// Shards, each with one node in each region [default: as last time, or 1]
     #[arg(long, value_name = "N")]
     shards: Option<usize>,
+    /// How many of the regions us-east, us-west, eu and ap to have [default: as last time, or 4]
+    #[arg(long, value_name = "N")]
+    regions: Option<usize>,
     /// The first of the 28 N + 6 ports to use, or 0 for any free ones [default: as last time, or 7000]
     #[arg(long, value_name = "P")]
     port: Option<u16>,
@@ -133,6 +136,7 @@ impl Up {
             node_program: self.program,
             server: if self.redis { Server::Redis } else { Server::Waybill },
             shards: self.shards,
+            regions: self.regions,
             port: self.port,
             rtt: self.rtt,
             jitter_ms: self.jitter,
@@ -175,11 +179,11 @@ fn settle(cluster: &Cluster, interrupt: &Interrupt) -> Result<()> {
 }
 
 fn welcome(cluster: &Cluster, options: &Options, took: Duration) -> Result<()> {
-    let count = REGIONS.len() * cluster.shards();
+    let count = cluster.nodes()?.len();
     println!("{count} nodes take writes, after {took:.1?}.");
     let tls = format!(" --tls --cacert {}", cluster.authority_path().display());
     let tls = if options.tls { &tls } else { "" };
-    for region in REGIONS {
+    for region in &REGIONS[..cluster.size().regions] {
         println!("  {region:8} redis-cli -p {}{tls}", cluster.addr(region)?.port());
     }
     if options.server == Server::Waybill {

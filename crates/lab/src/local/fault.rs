@@ -137,11 +137,11 @@ impl Cluster {
         })?;
         let deadline = Instant::now() + LISTEN_WAIT;
         for node in nodes {
-            let addr = self.layout.client_addr(node);
+            let addr = state.layout.client_addr(node);
             while TcpStream::connect_timeout(&addr, LISTEN_WAIT).is_err()
                 && Instant::now() < deadline
             {
-                ensure!(state.running(node).is_some(), self.describe_exit(&self.layout.name(node)));
+                ensure!(state.running(node).is_some(), self.describe_exit(&state.layout.name(node)));
                 thread::sleep(Duration::from_millis(5));
             }
         }
@@ -153,7 +153,7 @@ impl Cluster {
             ensure!(self.running(state, target)?.is_empty(), "{target} is running; kill it first");
             self.select(target)?
                 .into_iter()
-                .try_for_each(|node| self.empty_disk(&self.layout.name(node)))
+                .try_for_each(|node| self.empty_disk(&state.layout.name(node)))
         })
     }
 

@@ -11,9 +11,10 @@ use rustix::process::Signal;
 
 use super::layout::{Layout, Server, first_busy, port_count};
 use super::network::{Faults, LINKS, REGIONS};
+use super::placement::Placement;
 use super::process::{self, Gate, Process, gated};
 use super::state::{self, State};
-use super::{Cluster, DEFAULT_PORT, Options};
+use super::{Cluster, DEFAULT_PORT, Options, Size};
 use crate::proxy::{self, Link, Relay};
 use crate::system::raise_file_limit;
 
@@ -21,22 +22,40 @@ use crate::system::raise_file_limit;
 pub(super) fn plan(dir: &Path, options: &Options) -> Result<State> {
     let old = State::load(dir)?;
     let old_layout = old.as_ref().map(|old| &old.layout);
-    let shards = options.shards.or(old_layout.map(|old| old.shards)).unwrap_or(1);
+    let last = old_layout.map_or(Size { shards: 1, regions: REGIONS.len() }, |it| it.placement.size());
+    let size = Size {
+        shards: options.shards.unwrap_or(last.shards),
+        regions: options.regions.unwrap_or(last.regions),
+    };
+    check_size(size)?;
+    let (shards, placement) = match old.as_ref().filter(|old| old.formed) {
+        Some(old) => (old.layout.founding_shards, old.layout.placement.clone()),
+        None => (size.shards, Placement::new(size)),
+    };
+    ensure!(
+        size == placement.size(),
+        "this folder holds {} shards in {} regions; start it so, and use `waybill local resize`",
+        last.shards,
+        last.regions
+    );
     let port = match options.port {
         Some(0) => super::free_ports(shards)?,
         port => port.or(old_layout.map(|old| old.port)).unwrap_or(DEFAULT_PORT),
     };
     let layout = Layout {
         server: options.server,
-        shards,
+        founding_shards: shards,
+        placement,
         port,
         rtt: options.rtt,
         jitter_ms: options.jitter_ms,
         settings: options.settings.clone(),
         tls: options.tls,
     };
-    ensure!((1..=1000).contains(&shards), "a local cluster has 1 to 1000 shards");
-    ensure!(shards == 1 || layout.server == Server::Waybill, "Redis runs as one shard");
+    ensure!(
+        size == Size { shards: 1, regions: REGIONS.len() } || layout.server == Server::Waybill,
+        "Redis runs as one shard in all four regions"
+    );
     let ports = port_count(shards);
     ensure!(port > 0 && usize::from(port) + ports <= 65_536, "{ports} ports do not fit at {port}");
     let program = options.node_program.as_ref().unwrap_or(&options.program);
@@ -45,6 +64,7 @@ pub(super) fn plan(dir: &Path, options: &Options) -> Result<State> {
         program: program.canonicalize().with_context(|| format!("cannot find {program:?}"))?,
         layout,
         formed: false,
+        joining: Vec::new(),
         nodes: BTreeMap::new(),
         helpers: BTreeMap::new(),
         faults: Faults::default(),
@@ -60,15 +80,21 @@ pub(super) fn plan(dir: &Path, options: &Options) -> Result<State> {
     Ok(state)
 }
 
+pub(super) fn check_size(size: Size) -> Result<()> {
+    ensure!((1..=1000).contains(&size.shards), "a local cluster has 1 to 1000 shards");
+    ensure!((1..=REGIONS.len()).contains(&size.regions), "a local cluster has 1 to 4 regions");
+    Ok(())
+}
+
 /// Carries the folder's last run over into `state`. Returns whether its processes go on running.
 fn take_over(old: State, state: &mut State, options: &Options) -> Result<bool> {
     if old.formed {
-        let (shards, server) = (old.layout.shards, old.layout.server);
+        let server = old.layout.server;
         ensure!(
-            (shards, server) == (state.layout.shards, state.layout.server),
-            "this folder holds {server:?} data in {shards} shards; keep that, or use another folder"
+            server == state.layout.server,
+            "this folder holds {server:?} data; keep that, or use another folder"
         );
-        (state.id, state.formed) = (old.id, true);
+        (state.id, state.formed, state.joining) = (old.id, true, old.joining);
     }
     if !old.nodes.values().any(Process::is_running) {
         process::end(&Vec::from_iter(old.helpers.into_values()), Duration::ZERO)?;
@@ -133,10 +159,9 @@ impl Cluster {
 
     /// Writes the cluster file and, on the folder's first run, marks the founding members.
     fn prepare_nodes(&self, state: &mut State) -> Result<()> {
-        if self.layout.server == Server::Waybill {
-            state::replace(&self.config_path(), &self.layout.cluster_file(&state.id)?)?;
-            let config = cluster::Config::load(&self.config_path())?;
-            if self.layout.tls {
+        if state.layout.server == Server::Waybill {
+            let config = self.write_cluster_file(state)?;
+            if state.layout.tls {
                 if !state.formed && self.authority_path().exists() {
                     fs::remove_file(self.authority_path())?;
                 }
@@ -149,15 +174,33 @@ impl Cluster {
                 self.interrupt.check()?;
                 self.form(state, batch)?;
             }
+            self.form_joining(state)?;
         }
         state.formed = true;
         state.save(&self.dir)
     }
 
+    pub(super) fn write_cluster_file(&self, state: &State) -> Result<cluster::Config> {
+        state::replace(&self.config_path(), &state.layout.cluster_file(&state.id)?)?;
+        Ok(cluster::Config::load(&self.config_path())?)
+    }
+
+    /// Gives the nodes that a resize has added their certificates, and marks them as founders.
+    pub(super) fn form_joining(&self, state: &mut State) -> Result<()> {
+        let config = cluster::Config::load(&self.config_path())?;
+        state.joining.retain(|&node| !state.layout.hosted(node).is_empty());
+        for &node in state.joining.iter().filter(|_| state.layout.tls) {
+            node::certificates::issue(&config, cluster::NodeId(node))?;
+        }
+        state.joining.chunks(32).try_for_each(|batch| self.form(state, batch))?;
+        state.joining.clear();
+        Ok(())
+    }
+
     fn form(&self, state: &State, nodes: &[usize]) -> Result<()> {
         let mut children = Vec::new();
-        for name in nodes.iter().map(|&node| self.layout.name(node)) {
-            // No node has run yet, so all that can be here is a mark from an `up` that failed.
+        for name in nodes.iter().map(|&node| state.layout.name(node)) {
+            // All that can be here is a mark from a command that failed, or a removed node's files.
             self.empty_disk(&name)?;
             let mut command = self.waybill(Command::new(&state.program), "form", &name);
             children.push((Process::spawn(&mut command, &self.log_path(&name))?.1, name));
@@ -182,11 +225,11 @@ impl Cluster {
         command
     }
 
-    /// Starts those that are not running.
+    /// Starts those that are not running, unless a resize has yet to mark them.
     pub(super) fn start_nodes(&self, state: &mut State, nodes: &[usize]) -> Result<()> {
         let mut gates = Vec::new();
         for &node in nodes {
-            if state.running(node).is_none() {
+            if state.running(node).is_none() && !state.joining.contains(&node) {
                 gates.push(self.spawn_node(state, node)?);
             }
         }
@@ -196,26 +239,26 @@ impl Cluster {
     }
 
     fn spawn_node(&self, state: &mut State, node: usize) -> Result<Gate> {
-        let name = self.layout.name(node);
-        let mut command = match self.layout.server {
+        let name = state.layout.name(node);
+        let mut command = match state.layout.server {
             Server::Waybill => self.waybill(gated(&state.program), "node", &name),
             Server::Redis => {
                 let dir = self.data_dir(&name);
                 fs::create_dir_all(&dir)?;
-                fs::write(dir.join("redis.conf"), self.layout.redis_file(node))?;
+                fs::write(dir.join("redis.conf"), state.layout.redis_file(node))?;
                 let mut command = gated("redis-server");
                 command.arg("./redis.conf").current_dir(dir);
                 command
             }
         };
-        command.env("WAYBILL_CORES", self.layout.cores_per_node().to_string());
+        command.env("WAYBILL_CORES", state.layout.cores_per_node().to_string());
         let (process, gate) = Process::spawn_gated(&mut command, &self.log_path(&name))?;
-        if self.layout.is_crowded() {
+        if state.layout.is_crowded() {
             // A real network and real clients would not have to queue for the nodes' cores.
             process.yield_to_others();
             // Neither a busy region nor a busy shard ends up in one group.
             #[cfg(target_os = "linux")]
-            process.confine(self.layout.region(node) + node % self.layout.shards);
+            process.confine(state.layout.region(node) + state.layout.column(node));
         }
         state.nodes.insert(name, process);
         Ok(gate)

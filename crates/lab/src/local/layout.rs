@@ -1,7 +1,9 @@
 //! Which node has which name, shard and ports, and the files that tell the processes so.
 //!
 //! With `n` nodes and first port `P`, the ports are `n` for clients, `n` for peers, `n` for HTTP,
-//! `3n` proxy ports (one for each node and each other region), and one to control each proxy.
+//! `3n` proxy ports (one for each node and each other region), one to control each proxy, and `n` for
+//! cluster clients. A column of nodes that is added later has the same seven ports for each node, in
+//! a range of its own.
 
 use std::fmt::Write;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
@@ -12,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, Type};
 
 use super::network::{LINKS, REGIONS, RoundTrips};
+use super::placement::Placement;
 use crate::proxy::Route;
 
 /// Which program the nodes run.
@@ -27,7 +30,8 @@ pub enum Server {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Layout {
     pub server: Server,
-    pub shards: usize,
+    pub founding_shards: usize,
+    pub placement: Placement,
     pub port: u16,
     pub rtt: RoundTrips,
     pub jitter_ms: u32,
@@ -76,9 +80,13 @@ pub(super) fn first_busy(first: u16, count: usize) -> Option<u16> {
     (first..=u16::MAX).take(count).find(|&port| probe(port).is_err())
 }
 
+fn loopback(first_port: u16, offset: usize) -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, first_port + offset as u16).into()
+}
+
 impl Layout {
     pub fn cores_per_node(&self) -> f64 {
-        crate::system::cores() as f64 / self.node_count() as f64
+        crate::system::cores() as f64 / self.nodes().count() as f64
     }
 
     /// Whether several nodes share each core.
@@ -86,20 +94,51 @@ impl Layout {
         self.cores_per_node() < 0.5
     }
 
-    pub fn node_count(&self) -> usize {
-        REGIONS.len() * self.shards
+    /// The number of tables in the cluster file, which includes nodes that host nothing. A node's
+    /// index is its position there: the founding columns region by region, and then each added one.
+    fn node_count(&self) -> usize {
+        let added = self.placement.added_ports.keys().next_back().map_or(0, |last| last + 1);
+        REGIONS.len() * added.max(self.founding_shards)
+    }
+
+    fn founders(&self) -> usize {
+        REGIONS.len() * self.founding_shards
+    }
+
+    /// The nodes that host a shard, region by region and in each region column by column.
+    pub fn nodes(&self) -> impl Iterator<Item = usize> + use<> {
+        let mut nodes = Vec::from_iter(0..self.node_count());
+        nodes.retain(|&node| !self.hosted(node).is_empty());
+        nodes.sort_by_key(|&node| (self.region(node), self.column(node)));
+        nodes.into_iter()
+    }
+
+    pub fn hosted(&self, node: usize) -> Vec<usize> {
+        self.placement.hosted(self.region(node), self.column(node))
     }
 
     pub fn region(&self, node: usize) -> usize {
-        node / self.shards
+        if node < self.founders() { node / self.founding_shards } else { node % REGIONS.len() }
+    }
+
+    pub fn column(&self, node: usize) -> usize {
+        if node < self.founders() { node % self.founding_shards } else { node / REGIONS.len() }
     }
 
     pub fn name(&self, node: usize) -> String {
-        format!("{}-{}", REGIONS[self.region(node)], node % self.shards)
+        format!("{}-{}", REGIONS[self.region(node)], self.column(node))
     }
 
-    fn addr(&self, block: usize, offset: usize) -> SocketAddr {
-        (Ipv4Addr::LOCALHOST, self.port + (block * self.node_count() + offset) as u16).into()
+    fn addr(&self, block: usize, node: usize) -> SocketAddr {
+        match self.placement.added_ports.get(&self.column(node)) {
+            Some(first) => loopback(*first, block * REGIONS.len() + self.region(node)),
+            None if block == 6 => self.founding_addr(block, LINKS.len() + node),
+            None => self.founding_addr(block, node),
+        }
+    }
+
+    fn founding_addr(&self, block: usize, offset: usize) -> SocketAddr {
+        loopback(self.port, block * self.founders() + offset)
     }
 
     pub fn client_addr(&self, node: usize) -> SocketAddr {
@@ -125,18 +164,18 @@ impl Layout {
     }
 
     pub fn control_addr(&self, link: usize) -> SocketAddr {
-        self.addr(6, link)
+        self.founding_addr(6, link)
     }
 
     pub fn cluster_addr(&self, node: usize) -> SocketAddr {
-        self.addr(6, LINKS.len() + node)
+        self.addr(6, node)
     }
 
     pub fn routes(&self, link: usize) -> Vec<Route> {
         let mut routes = Vec::new();
         for dialer in 0..2 {
             let (from, to) = (LINKS[link][dialer], LINKS[link][1 - dialer]);
-            for node in (0..self.node_count()).filter(|&node| self.region(node) == to) {
+            for node in self.nodes().filter(|&node| self.region(node) == to) {
                 let target = self.peer_addr(node);
                 routes.push(Route { listen: self.dial_addr(from, node), target, dialer });
                 if self.server == Server::Redis && node == 0 {
@@ -148,8 +187,11 @@ impl Layout {
     }
 
     pub fn cluster_file(&self, id: &str) -> Result<String, std::fmt::Error> {
-        let mut file = String::from("# Written anew by each `waybill local up`.\n");
+        let mut file = String::from("# Written anew by each `waybill local up` and `resize`.\n");
         writeln!(file, "cluster = \"{id}\"")?;
+        writeln!(file, "revision = {}", self.placement.revision)?;
+        writeln!(file, "founding_shards = {}", self.founding_shards)?;
+        writeln!(file, "removed_shards = {:?}", self.placement.removed())?;
         if self.tls {
             writeln!(file, "security.certificates = \"certs\"\nsecurity.client_tls = true")?;
         }
@@ -162,7 +204,7 @@ impl Layout {
             writeln!(file, "cluster = \"{}\"", self.cluster_addr(node))?;
             writeln!(file, "peer = \"{}\"", self.peer_addr(node))?;
             writeln!(file, "http = \"{}\"", self.http_addr(node))?;
-            writeln!(file, "data = \"data/{name}\"\nshards = [{}]", node % self.shards)?;
+            writeln!(file, "data = \"data/{name}\"\nshards = {:?}", self.hosted(node))?;
         }
         writeln!(file, "\n[round_trips]")?;
         for ([a, b], ms) in LINKS.into_iter().zip(self.rtt.0) {
@@ -170,7 +212,7 @@ impl Layout {
         }
         for (region, name) in REGIONS.iter().enumerate() {
             writeln!(file, "\n[dial.{name}]")?;
-            for node in (0..self.node_count()).filter(|&node| self.region(node) != region) {
+            for node in self.nodes().filter(|&node| self.region(node) != region) {
                 writeln!(file, "{} = \"{}\"", self.name(node), self.dial_addr(region, node))?;
             }
         }
@@ -196,13 +238,15 @@ mod tests {
 
     use cluster::NodeId;
 
+    use super::super::Size;
     use super::*;
 
     fn layout(shards: usize) -> Layout {
         let (rtt, settings) = (RoundTrips::default(), "limits.max_clients = 9".into());
         Layout {
             server: Server::Waybill,
-            shards,
+            founding_shards: shards,
+            placement: Placement::new(Size { shards, regions: REGIONS.len() }),
             port: 7000,
             rtt,
             jitter_ms: 0,

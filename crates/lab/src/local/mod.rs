@@ -18,8 +18,10 @@ mod fault;
 mod launch;
 mod layout;
 mod network;
+mod placement;
 mod process;
 mod ready;
+mod resize;
 mod state;
 
 use std::fs;
@@ -34,6 +36,7 @@ pub use fault::Fault;
 pub use launch::{run_keeper, run_proxy};
 pub use layout::{Server, free_ports, port_count};
 pub use network::{Impairment, REGIONS, RoundTrips};
+pub use placement::Size;
 pub use ready::key_in_shard;
 
 use self::layout::Layout;
@@ -56,6 +59,8 @@ pub struct Options {
     pub server: Server,
     /// `None`: as in the folder's last run, or 1.
     pub shards: Option<usize>,
+    /// How many of the [`REGIONS`] it has. `None`: as in the folder's last run, or all.
+    pub regions: Option<usize>,
     /// The first port. `None`: as in the folder's last run, or 7000. Zero: any [`free_ports`].
     pub port: Option<u16>,
     pub rtt: RoundTrips,
@@ -81,6 +86,7 @@ impl Options {
             node_program: None,
             server: Server::Waybill,
             shards: None,
+            regions: None,
             port: None,
             rtt: RoundTrips::default(),
             jitter_ms: 0,
@@ -98,7 +104,8 @@ impl Options {
 /// A `target` is a node's name, a region's name, or `all`.
 pub struct Cluster {
     dir: PathBuf,
-    layout: Layout,
+    /// As it was when this handle was made.
+    first_layout: Layout,
     login: Login,
     interrupt: Interrupt,
     /// Held by the handle that owns the cluster's life. The keeper ends everything when the
@@ -117,7 +124,7 @@ impl Cluster {
         state.save(&dir)?;
         let (login, interrupt) = (options.login.clone(), options.interrupt.clone());
         let mut cluster =
-            Cluster { dir, layout: state.layout.clone(), login, interrupt, keeper: None };
+            Cluster { dir, first_layout: state.layout.clone(), login, interrupt, keeper: None };
         let launched = cluster.launch(state, options);
         drop(lock);
         match launched.and_then(|()| cluster.wait_ready("all")) {
@@ -128,16 +135,16 @@ impl Cluster {
 
     /// A handle on a cluster that another process started.
     pub fn open(dir: &Path) -> Result<Cluster> {
-        let layout = State::require(dir)?.layout;
+        let first_layout = State::require(dir)?.layout;
         let (login, interrupt) = Default::default();
         let mut cluster =
-            Cluster { dir: dir.canonicalize()?, layout, login, interrupt, keeper: None };
+            Cluster { dir: dir.canonicalize()?, first_layout, login, interrupt, keeper: None };
         cluster.trust_authority()?;
         Ok(cluster)
     }
 
     fn trust_authority(&mut self) -> Result<()> {
-        if self.layout.tls && self.authority_path().exists() {
+        if self.first_layout.tls && self.authority_path().exists() {
             self.login.cacert = Some(Authority::load(&self.authority_path())?);
         }
         Ok(())
@@ -178,7 +185,7 @@ impl Cluster {
         self.change(|state| Ok(!state.helpers.is_empty()))
     }
 
-    /// The nodes as they are now, region by region and in each region shard by shard.
+    /// The nodes as they are now, region by region and in each region by the number in their names.
     pub fn nodes(&self) -> Result<Vec<Node>> {
         Ok(State::require(&self.dir)?.node_list())
     }
@@ -189,7 +196,16 @@ impl Cluster {
     }
 
     pub fn shards(&self) -> usize {
-        self.layout.shards
+        self.size().shards
+    }
+
+    pub fn size(&self) -> Size {
+        self.layout().placement.size()
+    }
+
+    /// Another process may have resized the cluster, so this reads the folder.
+    fn layout(&self) -> Layout {
+        State::require(&self.dir).map_or_else(|_| self.first_layout.clone(), |state| state.layout)
     }
 
     pub fn dir(&self) -> &Path {
@@ -214,17 +230,17 @@ impl Cluster {
 
     /// The client address of the target's first node.
     pub fn addr(&self, target: &str) -> Result<SocketAddr> {
-        Ok(self.layout.client_addr(self.select(target)?[0]))
+        Ok(self.layout().client_addr(self.select(target)?[0]))
     }
 
     pub fn http_addr(&self, target: &str) -> Result<SocketAddr> {
-        Ok(self.layout.http_addr(self.select(target)?[0]))
+        Ok(self.layout().http_addr(self.select(target)?[0]))
     }
 
     /// Where processes in `region` reach the target's peer port. With [`Server::Redis`] that is the
     /// node's own `redis-server`, so this gives both a local replica and an address for `REPLICAOF`.
     pub fn peer_addr(&self, region: &str, target: &str) -> Result<SocketAddr> {
-        Ok(self.layout.dial_addr(network::region_index(region)?, self.select(target)?[0]))
+        Ok(self.layout().dial_addr(network::region_index(region)?, self.select(target)?[0]))
     }
 
     pub fn connect(&self, target: &str) -> Result<Client> {
@@ -233,11 +249,11 @@ impl Cluster {
 
     /// The indexes of the nodes that `target` names; never none.
     fn select(&self, target: &str) -> Result<Vec<usize>> {
-        let layout = &self.layout;
+        let layout = self.layout();
         let is_named = |&node: &usize| {
             ["all", REGIONS[layout.region(node)], &layout.name(node)].contains(&target)
         };
-        let nodes: Vec<usize> = (0..layout.node_count()).filter(is_named).collect();
+        let nodes: Vec<usize> = layout.nodes().filter(is_named).collect();
         ensure!(
             !nodes.is_empty(),
             "there is no node or region \"{target}\"; use {}, or a name in nodes.json such as eu-0",

@@ -52,12 +52,12 @@ impl Cluster {
         while let Err(error) = self.probe(node, keys) {
             self.interrupt.check()?;
             if Instant::now() > deadline {
-                return Err(error).context(format!("{} takes no writes", self.layout.name(node)));
+                return Err(error).context(format!("{} takes no writes", self.layout().name(node)));
             }
             if Instant::now() > next_roll_call {
                 let state = State::require(&self.dir)?;
                 if let Some(&dead) = all.iter().find(|&&other| state.running(other).is_none()) {
-                    bail!(self.describe_exit(&self.layout.name(dead)));
+                    bail!(self.describe_exit(&self.layout().name(dead)));
                 }
                 next_roll_call = Instant::now() + Duration::from_secs(2);
             }
@@ -68,14 +68,15 @@ impl Cluster {
 
     /// Deleting a key that does not exist is a write, and leaves nothing behind.
     fn probe(&self, node: usize, keys: &[String]) -> Result<()> {
-        let mut client = Client::connect_as(self.layout.client_addr(node), &self.login)?;
+        let layout = self.layout();
+        let mut client = Client::connect_as(layout.client_addr(node), &self.login)?;
         client.set_timeout(Duration::from_secs(5))?;
         keys.iter().for_each(|key| client.queue(&["DEL", key]));
         for _ in keys {
             let reply = client.receive()?;
             ensure!(matches!(reply, Reply::Integer(_)), "a write got {reply:?}");
         }
-        if self.layout.server == Server::Redis {
+        if layout.server == Server::Redis {
             client.queue(&["SET", &keys[0], "", "PX", "1"]);
             client.receive()?;
             let copies = client.call(&["WAIT", "3", "2000"])?;

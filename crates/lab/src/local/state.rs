@@ -21,6 +21,8 @@ pub(super) struct State {
     pub layout: Layout,
     /// Whether the founding members have been marked. A disk that is empty after that was lost.
     pub formed: bool,
+    /// The nodes that a resize has added, and has not yet marked.
+    pub joining: Vec<usize>,
     /// By name.
     pub nodes: BTreeMap<String, Process>,
     /// The proxies and the keeper, by name.
@@ -65,7 +67,7 @@ impl State {
                 .then(|| self.layout.cluster_addr(node)),
             pid: self.running(node).map(|process| process.pid),
         };
-        (0..self.layout.node_count()).map(describe).collect()
+        self.layout.nodes().map(describe).collect()
     }
 }
 

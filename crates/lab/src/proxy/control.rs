@@ -1,4 +1,4 @@
-//! Changing a running proxy's conditions: one line of JSON in, one line back once it is in force.
+//! Changing a running proxy's conditions or routes: one line of JSON in, one line back once it is in force.
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -9,14 +9,23 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use mio::Waker;
+use serde::{Deserialize, Serialize};
 
-use super::Conditions;
+use super::{Conditions, Route};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 const DONE: &[u8; 3] = b"ok\n";
 
+const LINE_BYTES_MAX: u64 = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Setting {
+    Conditions([Conditions; 2]),
+    Routes(Vec<Route>),
+}
+
 pub(super) struct Change {
-    pub conditions: [Conditions; 2],
+    pub setting: Setting,
     caller: TcpStream,
 }
 
@@ -29,10 +38,19 @@ impl Change {
 
 /// Returns once the proxy that listens at `control` applies `conditions`.
 pub fn set_conditions(control: SocketAddr, conditions: [Conditions; 2]) -> Result<()> {
+    send(control, &Setting::Conditions(conditions))
+}
+
+/// Returns once it listens for just these routes. The connections that it has made go on.
+pub fn set_routes(control: SocketAddr, routes: Vec<Route>) -> Result<()> {
+    send(control, &Setting::Routes(routes))
+}
+
+fn send(control: SocketAddr, setting: &Setting) -> Result<()> {
     let exchange = || -> Result<()> {
         let mut socket = TcpStream::connect(control)?;
         socket.set_read_timeout(Some(TIMEOUT))?;
-        socket.write_all(format!("{}\n", serde_json::to_string(&conditions)?).as_bytes())?;
+        socket.write_all(format!("{}\n", serde_json::to_string(setting)?).as_bytes())?;
         let mut answer = [0; DONE.len()];
         socket.read_exact(&mut answer)?;
         ensure!(answer == *DONE, "something else listens there");
@@ -58,7 +76,7 @@ fn take_one(listener: &TcpListener, changes: &Sender<Change>, waker: &Waker) -> 
     let (caller, _) = listener.accept()?;
     caller.set_read_timeout(Some(TIMEOUT))?;
     let mut line = String::new();
-    BufReader::new((&caller).take(4096)).read_line(&mut line)?;
-    changes.send(Change { conditions: serde_json::from_str(&line)?, caller })?;
+    BufReader::new((&caller).take(LINE_BYTES_MAX)).read_line(&mut line)?;
+    changes.send(Change { setting: serde_json::from_str(&line)?, caller })?;
     Ok(waker.wake()?)
 }

@@ -21,20 +21,20 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 pub use conditions::Conditions;
-pub use control::set_conditions;
+pub use control::{set_conditions, set_routes};
 pub use relay::Relay;
 
 /// What one proxy serves. The link's two ends are numbered 0 and 1.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Link {
-    /// Where it takes new conditions.
+    /// Where it takes new conditions and routes.
     pub control: SocketAddr,
     pub routes: Vec<Route>,
     /// For what each end sends.
     pub conditions: [Conditions; 2],
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Route {
     pub listen: SocketAddr,
     pub target: SocketAddr,

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::collections::hash_map::Entry;
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
@@ -17,7 +18,7 @@ use rustc_hash::FxHashMap;
 use socket2::SockRef;
 
 use super::connection::{Connection, DIALER, Side, TARGET, Turn, watch};
-use super::control::{self, Change};
+use super::control::{self, Change, Setting};
 use super::pipe::Segment;
 use super::{Conditions, Link, Route};
 use crate::system::poll_precisely;
@@ -30,13 +31,16 @@ const TOTAL_BYTES: usize = 256 << 20;
 const WINDOW_BYTES_SCARCE: usize = 32 << 10;
 const READ_BYTES: usize = 256 << 10;
 const CONTROL: Token = Token(usize::MAX);
+/// A listener's token is this plus its port.
+const LISTENERS: usize = usize::MAX / 2;
 
 pub struct Relay {
     /// The least time between two rounds of the loop. Waking a process costs several times as much
     /// as relaying a message, so a busy relay sleeps this long and then serves all that has gathered.
     pub round: Duration,
     poll: Poll,
-    listeners: Vec<(TcpListener, Route)>,
+    /// By port.
+    listeners: FxHashMap<usize, (TcpListener, Route)>,
     changes: Receiver<Change>,
     conditions: [Conditions; 2],
     /// Ids are never reused. A side's token is twice the id, plus `DIALER` or `TARGET`.
@@ -55,22 +59,14 @@ pub struct Relay {
 impl Relay {
     pub fn bind(link: &Link) -> Result<Relay> {
         let poll = Poll::new()?;
-        let mut listeners = Vec::new();
-        for (index, &route) in link.routes.iter().enumerate() {
-            let mut listener = TcpListener::bind(route.listen)
-                .with_context(|| format!("cannot listen on {}", route.listen))?;
-            SockRef::from(&listener).listen(4096)?;
-            poll.registry().register(&mut listener, Token(index), Interest::READABLE)?;
-            listeners.push((listener, route));
-        }
         let control = std::net::TcpListener::bind(link.control)
             .with_context(|| format!("cannot listen on {}", link.control))?;
         let changes = control::serve(control, Arc::new(Waker::new(poll.registry(), CONTROL)?));
-        Ok(Relay {
+        let mut relay = Relay {
             round: ROUND,
             poll,
-            next_id: listeners.len(),
-            listeners,
+            next_id: 0,
+            listeners: FxHashMap::default(),
             changes,
             conditions: link.conditions,
             connections: FxHashMap::default(),
@@ -80,7 +76,24 @@ impl Relay {
             held_bytes: 0,
             buffer: vec![0; READ_BYTES],
             random: rand::make_rng(),
-        })
+        };
+        relay.set_routes(&link.routes)?;
+        Ok(relay)
+    }
+
+    fn set_routes(&mut self, routes: &[Route]) -> Result<()> {
+        self.listeners.retain(|_, (_, route)| routes.contains(route));
+        for &route in routes {
+            let port = usize::from(route.listen.port());
+            let Entry::Vacant(place) = self.listeners.entry(port) else { continue };
+            let mut listener = TcpListener::bind(route.listen)
+                .with_context(|| format!("cannot listen on {}", route.listen))?;
+            SockRef::from(&listener).listen(4096)?;
+            let token = Token(LISTENERS + port);
+            self.poll.registry().register(&mut listener, token, Interest::READABLE)?;
+            place.insert((listener, route));
+        }
+        Ok(())
     }
 
     /// Relays until the process ends.
@@ -104,7 +117,8 @@ impl Relay {
                 self.handle_event(event);
             }
             if std::mem::take(&mut self.must_accept) {
-                (0..self.listeners.len()).for_each(|index| self.accept(index));
+                let ports = Vec::from_iter(self.listeners.keys().copied());
+                ports.into_iter().for_each(|port| self.accept(port));
             }
             self.fire_timers();
         }
@@ -114,11 +128,19 @@ impl Relay {
         let Token(token) = event.token();
         if event.token() == CONTROL {
             while let Ok(change) = self.changes.try_recv() {
-                self.change_conditions(change.conditions);
+                match &change.setting {
+                    Setting::Conditions(conditions) => self.change_conditions(*conditions),
+                    Setting::Routes(routes) => {
+                        if let Err(error) = self.set_routes(routes) {
+                            eprintln!("{error:#}");
+                            continue;
+                        }
+                    }
+                }
                 change.acknowledge();
             }
-        } else if token < self.listeners.len() {
-            self.accept(token);
+        } else if token >= LISTENERS {
+            self.accept(token - LISTENERS);
         } else if let Some(connection) = self.connections.get_mut(&(token / 2)) {
             let side = &mut connection.sides[token % 2];
             side.hung_up |= event.is_read_closed() || event.is_error();
@@ -161,9 +183,8 @@ impl Relay {
         healed.into_iter().for_each(|token| self.serve(token));
     }
 
-    fn accept(&mut self, listener: usize) {
-        loop {
-            let (listener, route) = &self.listeners[listener];
+    fn accept(&mut self, port: usize) {
+        while let Some((listener, route)) = self.listeners.get(&port) {
             match listener.accept() {
                 Ok((socket, _)) => self.open(socket, *route),
                 Err(error) => {
