@@ -17,6 +17,8 @@ pub struct Security {
     pub client_tls: bool,
     /// More names for each certificate that `init` or `certify` issues, such as a balancer's.
     pub client_names: Vec<String>,
+    /// Lets the HTTP port, which has no password, name the hottest keys.
+    pub show_hot_keys_over_http: bool,
     /// Lets a node listen beyond loopback without users or certificates.
     pub trust_everyone_on_the_network: bool,
 }

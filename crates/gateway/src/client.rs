@@ -380,6 +380,7 @@ impl Client {
         let (reply, kept_bytes) = match action {
             Action::Send(planned) => {
                 shared.server.stats.commands += 1;
+                shared.server.sampler.note(&planned, self.profile.database);
                 return self.send(planned, arrival, shared, local);
             }
             Action::Confirm => {

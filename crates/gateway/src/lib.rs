@@ -20,6 +20,7 @@ mod config;
 mod connection;
 mod event;
 mod latency;
+pub mod load;
 mod pipeline;
 mod plan;
 mod pubsub;
@@ -330,6 +331,15 @@ impl Gateway {
         self.shared.server.stats
     }
 
+    pub fn load(&self) -> &load::Load {
+        self.shared.server.sampler.load()
+    }
+
+    /// The shard to which it would send a command for this slot.
+    pub fn owner(&self, slot: u16) -> ShardId {
+        self.shared.shards.map().owner(slot)
+    }
+
     pub fn latencies(&self) -> &Latencies {
         &self.shared.server.latencies
     }
@@ -375,6 +385,7 @@ impl Gateway {
         // silence.
         let lost = now.saturating_sub(self.next_tick + busy_tick);
         self.next_tick = now + IDLE_TICK;
+        self.shared.server.sampler.tick(now);
         for shard in self.shared.shards.ids() {
             self.shared.shards.tick(now, shard, lost, &mut self.completions);
             self.deliver_completions(now, shard);

@@ -2,6 +2,7 @@
 
 use crate::config::Config;
 use crate::latency::Latencies;
+use crate::load::Sampler;
 use crate::slowlog::SlowLog;
 
 /// Fields for `INFO` that only the node knows, by section.
@@ -11,6 +12,7 @@ pub struct Server {
     pub config: Config,
     pub stats: Stats,
     pub latencies: Latencies,
+    pub sampler: Sampler,
     pub slow_log: SlowLog,
     pub node_info: NodeInfo,
 }
@@ -21,6 +23,7 @@ impl Server {
             config,
             stats: Stats::default(),
             latencies: Latencies::default(),
+            sampler: Sampler::default(),
             slow_log: SlowLog::default(),
             node_info: NodeInfo::new(),
         }

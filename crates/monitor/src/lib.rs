@@ -9,6 +9,7 @@
 //! metrics, info       that report, for Prometheus and for INFO
 //! shard               the state of each replica, from its own word and its peers'
 //! clocks              the clock error, and the wall clocks' offsets
+//! load                commands by shard, and the hottest slots and keys
 //! overview            regions, links and shards, side by side
 //! findings            what is wrong, worst first
 //! stop                whether some nodes can be stopped now
@@ -18,6 +19,7 @@
 mod clocks;
 mod findings;
 pub mod info;
+pub mod load;
 pub mod metrics;
 mod overview;
 pub mod report;
@@ -25,7 +27,7 @@ mod screen;
 mod shard;
 mod stop;
 pub mod traffic;
-mod words;
+pub mod words;
 
 pub use findings::{Finding, Kind, Severity};
 pub use overview::{Answer, Overview};

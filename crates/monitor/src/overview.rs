@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use crate::clocks::Clocks;
 use crate::findings::{self, Finding, Severity};
+use crate::load::Load;
 use crate::report::{Replica, Report, UnclaimedList};
 use crate::shard::{Member, Shard, State};
 use crate::traffic::{Latencies, ReadWaits, Traffic};
@@ -32,6 +33,7 @@ pub struct Overview {
     /// A few lists of each shard that has unclaimed jobs, oldest first.
     pub unclaimed_lists: Vec<UnclaimedList>,
     pub clocks: Clocks,
+    pub load: Load,
     pub regions: Vec<Region>,
     pub links: Vec<Link>,
     pub shards: Vec<ShardSummary>,
@@ -79,6 +81,9 @@ pub struct ShardSummary {
     pub spare: Option<usize>,
     pub keys: u64,
     pub used_bytes: u64,
+    pub max_bytes: u64,
+    /// Of database 0.
+    pub slots: usize,
     pub lanes: Vec<LaneSummary>,
 }
 
@@ -117,6 +122,7 @@ impl Overview {
             shards: shards.iter().map(|shard| summarise(config, shard)).collect(),
             findings,
             clocks: Clocks::new(answers),
+            load: Load::sum(answers).abridged(),
         }
     }
 }
@@ -213,6 +219,8 @@ fn summarise(config: &Config, shard: &Shard) -> ShardSummary {
         spare: shard.spare(),
         keys: data.keys,
         used_bytes: data.used_bytes,
+        max_bytes: data.max_bytes,
+        slots: shard.freshest().map_or(0, |replica| replica.slots),
         lanes: shard.members.iter().map(lane).collect(),
     }
 }

@@ -1,11 +1,15 @@
-//! What one node says about itself. It holds no key, value or secret.
+//! What one node says about itself. It holds no value or secret, and no key unless the cluster file
+//! allows that.
 //!
 //! These types are the JSON of `GET /report`. A missing field takes its default, so that nodes of
 //! neighbouring versions can read each other during an upgrade.
 
+use std::collections::BTreeMap;
+
 use cluster::{Lane, ShardId};
 use serde::{Deserialize, Serialize};
 
+use crate::load::Load;
 use crate::traffic::Traffic;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -27,6 +31,7 @@ pub struct Report {
     pub total: Traffic,
     /// In the last few seconds.
     pub recent: Traffic,
+    pub load: Load,
     /// Empty while it is recovering or stalled.
     pub replicas: Vec<Replica>,
 }
@@ -100,6 +105,12 @@ pub struct Replica {
     pub lanes: Vec<LaneState>,
     pub peers: Vec<Peer>,
     pub data: Data,
+    /// How many of database 0's slots its shard owns.
+    pub slots: usize,
+    /// Of each slot that holds anything. Only `GET /report/slots` has it.
+    pub slot_bytes: Option<BTreeMap<u16, u64>>,
+    /// Its shard holds nothing, and may be removed.
+    pub is_drained: bool,
     /// The first few of the lists that have unclaimed jobs.
     pub unclaimed_lists: Vec<UnclaimedList>,
     pub ordering: Ordering,

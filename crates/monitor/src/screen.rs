@@ -1,13 +1,18 @@
-//! The overview as one screen of text: what is wrong, then regions, links and lanes.
+//! The overview as one screen of text: what is wrong, then regions, links, lanes and load.
 
+use std::cmp::Reverse;
 use std::fmt::{self, Write};
 
 use crate::findings::Severity;
+use crate::load::Hot;
 use crate::overview::{Overview, ShardSummary};
 use crate::shard::State;
 use crate::words::{bytes, count, counted, span};
 
 const SHARDS_IN_A_ROW: usize = 60;
+
+/// Of more shards than this, only the busiest, the largest and the smallest are listed.
+const SHARDS_LISTED: usize = 8;
 
 const RED: &str = "1;31";
 const GREEN: &str = "32";
@@ -40,7 +45,9 @@ impl Screen<'_> {
         self.regions()?;
         self.links()?;
         self.waits()?;
-        self.lanes()
+        self.lanes()?;
+        self.shards()?;
+        self.hottest()
     }
 
     fn paint(&self, style: &str, text: impl fmt::Display) -> String {
@@ -174,7 +181,7 @@ impl Screen<'_> {
         let head_starts = regions
             .iter()
             .filter_map(|it| Some(format!("{} {}", it.name, span(it.head_start_ms?))));
-        self.line_of_regions("writes", "head start", head_starts.collect())?;
+        self.line_of_cells("writes", "head start", head_starts.collect())?;
         let read_waits = regions.iter().filter_map(|it| {
             let percent = 100.0 * it.reads_waited?;
             Some(match it.read_wait_ms {
@@ -182,10 +189,10 @@ impl Screen<'_> {
                 None => format!("{} none", it.name),
             })
         });
-        self.line_of_regions("reads", "waited", read_waits.collect())
+        self.line_of_cells("reads", "waited", read_waits.collect())
     }
 
-    fn line_of_regions(&mut self, head: &str, what: &str, cells: Vec<String>) -> fmt::Result {
+    fn line_of_cells(&mut self, head: &str, what: &str, cells: Vec<String>) -> fmt::Result {
         if cells.is_empty() {
             return Ok(());
         }
@@ -216,6 +223,55 @@ impl Screen<'_> {
         let key: Vec<String> =
             states.iter().map(|&it| format!("{} {}", self.symbol(it), it.words())).collect();
         writeln!(self.text, "{:margin$}({})", "", key.join(",  "))
+    }
+
+    fn shards(&mut self) -> fmt::Result {
+        let Overview { shards, load, .. } = self.overview;
+        let rate =
+            |shard: &ShardSummary| load.shards.get(&shard.shard).copied().unwrap_or_default();
+        let mut listed = Vec::from_iter(shards);
+        if shards.len() > SHARDS_LISTED {
+            listed.sort_by(|a, b| rate(b).total().total_cmp(&rate(a).total()));
+            listed[2..].sort_by_key(|shard| Reverse(shard.used_bytes));
+            listed.drain(3..shards.len() - 1);
+        }
+        let margin = self.margin;
+        let row = |name: &str, cells: [&str; 6]| {
+            format!("{name:margin$}{}", cells.map(|cell| format!("{cell:>9}")).join(" "))
+        };
+        let mut head = row("shard", ["slots", "keys", "data", "of limit", "reads/s", "writes/s"]);
+        if listed.len() < shards.len() {
+            head += "   (the busiest two, the largest, the smallest)";
+        }
+        writeln!(self.text, "\n{}", self.paint(DIM, head))?;
+        for shard in listed {
+            let cells = [
+                shard.slots.to_string(),
+                count(shard.keys as f64),
+                bytes(shard.used_bytes),
+                format!("{}%", shard.used_bytes * 100 / shard.max_bytes.max(1)),
+                count(rate(shard).reads),
+                count(rate(shard).writes),
+            ];
+            let cells = cells.each_ref().map(String::as_str);
+            writeln!(self.text, "{}", row(&shard.shard.to_string(), cells))?;
+        }
+        Ok(())
+    }
+
+    fn hottest(&mut self) -> fmt::Result {
+        let load = &self.overview.load;
+        let share = |hot: &Hot| {
+            let rate = hot.rate.total();
+            format!("{}/s ({:.0}%)", count(rate), 100.0 * rate / load.total())
+        };
+        let slot = |hot: &Hot| format!("{} in shard {} {}", hot.place(), hot.shard, share(hot));
+        let key = |hot: &Hot| match &hot.name {
+            Some(name) => format!("{name} {}", share(hot)),
+            None => format!("one of {} {}", hot.place(), share(hot)),
+        };
+        self.line_of_cells("hottest", "slots", load.slots.iter().take(3).map(slot).collect())?;
+        self.line_of_cells("hottest", "keys", load.keys.iter().take(3).map(key).collect())
     }
 
     fn symbol(&self, state: State) -> String {

@@ -212,6 +212,12 @@ impl Replica {
         self.clock = proof;
     }
 
+    /// The size of each owned slot that holds anything.
+    pub fn slot_bytes(&self) -> impl Iterator<Item = (u16, u64)> {
+        let size = |slot| (slot, self.state.keyspace.slot_bytes(slot) as u64);
+        self.owned_slots().iter().map(size).filter(|&(_, bytes)| bytes > 0)
+    }
+
     pub fn order(&self) -> &Order {
         &self.order
     }

@@ -16,6 +16,7 @@ mod demo;
 mod init;
 #[cfg(feature = "lab")]
 mod local;
+mod login;
 mod node;
 mod status;
 mod unclaimed;

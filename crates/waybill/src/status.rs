@@ -9,8 +9,13 @@ use std::time::Duration;
 use anstream::{eprintln, print};
 use anyhow::{Result, ensure};
 use cluster::{Config, NodeId};
+use monitor::load::Hot;
 use monitor::{Overview, Severity, StopVerdict};
 use node::http::{SURVEY_TIMEOUT, survey};
+use node::redis_client::{Credentials, RedisClient};
+use resp::Reply;
+
+use crate::login::LoginArgs;
 
 /// The codes are those of monitoring plug-ins.
 const CANNOT_TELL: u8 = 3;
@@ -55,6 +60,9 @@ pub struct Args {
     /// How long to wait for a node
     #[arg(long, value_name = "MS", default_value_t = SURVEY_TIMEOUT.as_millis() as u64)]
     timeout: u64,
+    // An admin is shown the names of the hottest keys.
+    #[command(flatten)]
+    login: LoginArgs,
 }
 
 impl Args {
@@ -90,7 +98,13 @@ impl Args {
             return Ok((text, u8::from(!verdict.safe)));
         }
         let answers = survey(&config, &Vec::from_iter(config.node_ids()), timeout)?;
-        let overview = Overview::new(&config, &answers);
+        let mut overview = Overview::new(&config, &answers);
+        let credentials = self.login.credentials();
+        if config.users.is_empty() || credentials.login.is_some() {
+            for key in overview.load.keys.iter_mut().filter(|key| key.name.is_none()) {
+                key.name = name_of(key, &config, &credentials);
+            }
+        }
         let is_coloured = io::stdout().is_terminal() && env::var_os("NO_COLOR").is_none();
         let text = if self.json { json(&overview)? } else { overview.screen(is_coloured) };
         let code = match overview.health {
@@ -100,6 +114,18 @@ impl Args {
         };
         Ok((text, code))
     }
+}
+
+/// Reports have no password, so they leave a key's name out. Its node tells it to an admin.
+fn name_of(key: &Hot, config: &Config, credentials: &Credentials) -> Option<String> {
+    let mut client = RedisClient::connect(config, key.busiest_node, credentials).ok()?;
+    let Reply::Array(rows) = client.call(&["WB.HOTKEYS"]).ok()? else { return None };
+    rows.iter().find_map(|row| {
+        let Reply::Array(fields) = row else { return None };
+        let [Reply::Bulk(name), _, Reply::Integer(slot), ..] = &fields[..] else { return None };
+        let is_it = *slot == i64::from(key.slot) && Hot::mark_of(name) == key.mark;
+        is_it.then(|| name.escape_ascii().to_string())
+    })
 }
 
 fn json(value: &impl serde::Serialize) -> Result<String> {

@@ -2,22 +2,24 @@
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anstream::println;
 use anyhow::{Result, bail};
 use cluster::{Config, NodeId};
-use node::redis_client::{Credentials, RedisClient};
+use node::redis_client::RedisClient;
 use resp::Reply;
 
+use crate::login::LoginArgs;
 use crate::status::ClusterFile;
 
 /// How many jobs to ask for at once. The node may send fewer.
 const PAGE: &str = "1000";
 
 #[derive(clap::Args)]
-#[command(after_help = "It changes nothing. Settle a job with WB.REQUEUE or WB.DROP.")]
+#[command(
+    after_help = "Any role may run it, and it changes nothing. Settle a job with WB.REQUEUE or WB.DROP."
+)]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
@@ -26,15 +28,8 @@ pub struct Args {
     /// The node to ask [default: the first that can answer]
     #[arg(long, value_name = "NAME")]
     node: Option<String>,
-    /// The user to log in as. Any role will do
-    #[arg(long, default_value = "default")]
-    user: String,
-    /// That user's password
-    #[arg(long, env = "WAYBILL_PASSWORD", hide_env_values = true)]
-    password: Option<String>,
-    /// The authority of the nodes' NODE.client.pem certificates, if they have such
-    #[arg(long, value_name = "FILE")]
-    cacert: Option<PathBuf>,
+    #[command(flatten)]
+    login: LoginArgs,
 }
 
 impl Args {
@@ -44,8 +39,7 @@ impl Args {
             Some(name) => vec![config.node_id(name)?],
             None => nodes_to_try(&config),
         };
-        let login = self.password.clone().map(|password| (self.user.clone(), password));
-        let credentials = Credentials { login, authority: self.cacert.clone() };
+        let credentials = self.login.credentials();
 
         let mut problems = Vec::new();
         for node in nodes {

@@ -111,6 +111,9 @@ pub const COMMANDS: &[LocalCommand] = &[
         .doc("", "Ends READONLY."),
     row(OURS, "wb.hold", 2, Refused, guarantees::hold).alone().needs(Some(Role::ReadWrite))
         .doc("ms", "Lets writes wait this long through an outage. 0 turns it off."),
+    row(OURS, "wb.hotkeys", 1, Refused, hot_keys).needs(Some(Role::Admin))
+        .doc("", "Lists the keys that this node's clients name most, each with its database, its \
+             slot, and its reads and writes a second."),
     row(OURS, "wb.once", -3, Refused, guarantees::once).keys(3, 3).needs(Some(Role::ReadWrite))
         .doc("id command [argument ...]", "Runs a write once, however often it is sent."),
     row(OURS, "wb.writes", 2, Refused, guarantees::writes).alone()
@@ -124,6 +127,10 @@ pub fn catalog() -> impl Iterator<Item = Description> {
 
 fn command(_: &mut Call, args: &[Bytes]) -> Handled {
     catalog::command(&Vec::from_iter(catalog()), args).map(Action::Reply)
+}
+
+fn hot_keys(call: &mut Call, _: &[Bytes]) -> Handled {
+    Ok(call.server.sampler.load().hot_keys().into())
 }
 
 fn slowlog(call: &mut Call, args: &[Bytes]) -> Handled {

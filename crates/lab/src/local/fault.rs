@@ -141,7 +141,10 @@ impl Cluster {
             while TcpStream::connect_timeout(&addr, LISTEN_WAIT).is_err()
                 && Instant::now() < deadline
             {
-                ensure!(state.running(node).is_some(), self.describe_exit(&state.layout.name(node)));
+                ensure!(
+                    state.running(node).is_some(),
+                    self.describe_exit(&state.layout.name(node))
+                );
                 thread::sleep(Duration::from_millis(5));
             }
         }

@@ -22,7 +22,8 @@ use crate::system::raise_file_limit;
 pub(super) fn plan(dir: &Path, options: &Options) -> Result<State> {
     let old = State::load(dir)?;
     let old_layout = old.as_ref().map(|old| &old.layout);
-    let last = old_layout.map_or(Size { shards: 1, regions: REGIONS.len() }, |it| it.placement.size());
+    let last =
+        old_layout.map_or(Size { shards: 1, regions: REGIONS.len() }, |it| it.placement.size());
     let size = Size {
         shards: options.shards.unwrap_or(last.shards),
         regions: options.regions.unwrap_or(last.regions),

@@ -32,7 +32,7 @@ use crate::net::hello::Identity;
 pub(crate) use probe::{Probe, Sample};
 use reporter::Reporter;
 use server::Server;
-pub use survey::{SURVEY_TIMEOUT, survey};
+pub use survey::{SURVEY_TIMEOUT, survey, survey_slots};
 
 /// The most files that this module holds open.
 pub(crate) fn files_needed(config: &Config) -> usize {

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use cluster::{Config, Lane, ShardId};
+use cluster::{Config, Database, Lane, ShardId};
 use gateway::{Gateway, Histogram};
 use host::{GatewaySide, ReplicaSide};
 use monitor::info::Sections;
+use monitor::load::{Hot, Load, Rate};
 use monitor::report::{self, Activity, Report};
 use monitor::traffic::{Latencies, ReadWaits, Traffic};
 use order::{LaneState, Now};
@@ -21,6 +22,7 @@ const UNCLAIMED_LISTS_MAX: usize = 8;
 
 pub struct Probe {
     pub(super) is_wanted: Arc<AtomicBool>,
+    pub(super) wants_slots: Arc<AtomicBool>,
     pub(super) samples: watch::Sender<Option<Arc<Report>>>,
     pub(super) info: watch::Receiver<Sections>,
 }
@@ -29,12 +31,14 @@ pub struct Probe {
 /// sides, either one that is stuck shows as such.
 pub struct Sample {
     report: Report,
+    wants_slots: bool,
     samples: watch::Sender<Option<Arc<Report>>>,
 }
 
 struct Parts<'a> {
     config: &'a Config,
     links: &'a Links,
+    wants_slots: bool,
 }
 
 impl Probe {
@@ -49,6 +53,7 @@ impl Probe {
         }
         self.is_wanted.swap(false, Relaxed).then(|| Sample {
             report: gateway_report(now, config, side.gateway(), !side.is_serving()),
+            wants_slots: self.wants_slots.swap(false, Relaxed),
             samples: self.samples.clone(),
         })
     }
@@ -76,7 +81,7 @@ impl Sample {
                 sum_us: waits.total_wait.as_micros() as u64,
             });
         }
-        let parts = Parts { config, links };
+        let parts = Parts { config, links, wants_slots: self.wants_slots };
         self.report.replicas = hosted.iter().map(|hosted| parts.replica(now, hosted)).collect();
         self.samples.send_replace(Some(Arc::new(self.report)));
     }
@@ -110,8 +115,30 @@ fn gateway_report(now: Duration, config: &Config, gateway: &Gateway, is_leaving:
             reads: copy(&latencies.reads),
             read_waits: ReadWaits::default(),
         },
+        load: load(config, gateway),
         ..Report::default()
     }
+}
+
+fn load(config: &Config, gateway: &Gateway) -> Load {
+    let rate = |it: gateway::load::Rate| Rate { reads: it.reads.into(), writes: it.writes.into() };
+    let hot =
+        |(slot, it)| Hot { shard: gateway.owner(slot), slot, rate: rate(it), ..Hot::default() };
+    let key = |(key, it): &(gateway::load::Key, _)| Hot {
+        mark: Hot::mark_of(&key.name),
+        name: config.security.show_hot_keys_over_http.then(|| key.name.escape_ascii().to_string()),
+        ..hot((key.slot, *it))
+    };
+    let sampled = gateway.load();
+    let mut load = Load {
+        slots: sampled.hottest_slots().map(hot).collect(),
+        keys: sampled.keys.iter().map(key).collect(),
+        ..Load::default()
+    };
+    for &(slot, it) in &sampled.slots {
+        *load.shards.entry(gateway.owner(slot)).or_default() += rate(it);
+    }
+    load
 }
 
 impl Parts<'_> {
@@ -139,6 +166,9 @@ impl Parts<'_> {
             lanes: status.lanes.iter().map(lane).collect(),
             peers: status.peers.iter().map(|peer| self.peer(hosted.shard, peer)).collect(),
             data: self.data(hosted),
+            slots: hosted.replica.owned_slots().intersection(&Database::ZERO.slots().into()).len(),
+            slot_bytes: self.wants_slots.then(|| hosted.replica.slot_bytes().collect()),
+            is_drained: hosted.is_drained(),
             unclaimed_lists: unclaimed_lists(now, hosted),
             ordering: report::Ordering {
                 envelopes: status.counters.appended,

@@ -36,6 +36,7 @@ pub struct Reporter {
     client_port: String,
     clock: Clock,
     is_wanted: Arc<AtomicBool>,
+    wants_slots: Arc<AtomicBool>,
     /// `None` until the loop has begun.
     samples: watch::Receiver<Option<Arc<Report>>>,
     info: watch::Sender<Sections>,
@@ -63,11 +64,16 @@ impl Reporter {
         let is_wanted = Arc::new(AtomicBool::new(true));
         let (sample_sender, samples) = watch::channel(None);
         let (info, info_receiver) = watch::channel(Sections::new());
-        let probe =
-            Probe { is_wanted: is_wanted.clone(), samples: sample_sender, info: info_receiver };
+        let wants_slots = Arc::<AtomicBool>::default();
+        let probe = Probe {
+            is_wanted: is_wanted.clone(),
+            wants_slots: wants_slots.clone(),
+            samples: sample_sender,
+            info: info_receiver,
+        };
         let client_port = node.client.as_str().rsplit(':').next().unwrap_or_default().into();
         let past = Mutex::default();
-        (Reporter { blank, client_port, clock, is_wanted, samples, info, past }, probe)
+        (Reporter { blank, client_port, clock, is_wanted, wants_slots, samples, info, past }, probe)
     }
 
     pub async fn run(&self) {
@@ -108,6 +114,18 @@ impl Reporter {
         let Report { cluster, node, region, version, .. } = self.blank.clone();
         let uptime_s = self.clock.mono().as_secs_f64();
         Report { cluster, node, region, version, uptime_s, ..report }
+    }
+
+    /// The same, with the size of every slot.
+    pub async fn report_with_slots(&self) -> Report {
+        loop {
+            self.wants_slots.store(true, Relaxed);
+            let report = self.report().await;
+            // Otherwise the sample was already on its way, for someone else.
+            if report.replicas.iter().all(|replica| replica.slot_bytes.is_some()) {
+                return report;
+            }
+        }
     }
 
     async fn sample(&self) -> Result<Arc<Report>, Activity> {

@@ -102,6 +102,7 @@ impl Server {
                 report.total.drop_buckets();
                 found(JSON, json(&report))
             }
+            "/report/slots" => found(JSON, json(&self.reporter.report_with_slots().await)),
             "/metrics" => {
                 found(metrics::CONTENT_TYPE, metrics::encode(self.reporter.report().await).into())
             }

@@ -21,14 +21,32 @@ const REPORT_BYTES_MAX: usize = 4 << 20;
 
 /// Blocks until each of `nodes` has answered or `timeout` has passed. The result is by node.
 pub fn survey(config: &Config, nodes: &[NodeId], timeout: Duration) -> io::Result<Vec<Answer>> {
+    block_on(ask_all(config, nodes, timeout))
+}
+
+/// The same, with the size of every slot.
+pub fn survey_slots(config: &Config, nodes: &[NodeId]) -> io::Result<Vec<Answer>> {
+    block_on(ask_all_for("/report/slots", config, nodes, 2 * SURVEY_TIMEOUT))
+}
+
+fn block_on(asking: impl Future<Output = Vec<Answer>>) -> io::Result<Vec<Answer>> {
     let runtime = super::runtime()?;
-    let answers = runtime.block_on(ask_all(config, nodes, timeout));
+    let answers = runtime.block_on(asking);
     // A name look-up may still hang.
     runtime.shutdown_background();
     Ok(answers)
 }
 
 pub(super) async fn ask_all(config: &Config, nodes: &[NodeId], timeout: Duration) -> Vec<Answer> {
+    ask_all_for("/report", config, nodes, timeout).await
+}
+
+async fn ask_all_for(
+    path: &'static str,
+    config: &Config,
+    nodes: &[NodeId],
+    timeout: Duration,
+) -> Vec<Answer> {
     let mut answers = vec![Err("not asked".to_owned()); config.nodes.len()];
     let mut requests = JoinSet::new();
     for index in config.node_ids().filter(|it| nodes.contains(it)) {
@@ -36,7 +54,7 @@ pub(super) async fn ask_all(config: &Config, nodes: &[NodeId], timeout: Duration
             None => answers[index] = Err("no `http` address in the cluster file".into()),
             Some(address) => {
                 requests.spawn(async move {
-                    (index, tokio::time::timeout(timeout, ask(address)).await)
+                    (index, tokio::time::timeout(timeout, ask(address, path)).await)
                 });
             }
         }
@@ -56,10 +74,10 @@ pub(super) async fn ask_all(config: &Config, nodes: &[NodeId], timeout: Duration
     answers
 }
 
-async fn ask(address: Address) -> Result<Report> {
+async fn ask(address: Address, path: &str) -> Result<Report> {
     let stream = TcpStream::connect(address.as_str()).await?;
     let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
-    let request = Request::get("/report").header("host", address.as_str());
+    let request = Request::get(path).header("host", address.as_str());
     let request = request.body(Empty::<Bytes>::new())?;
     let exchange = async move {
         let response = sender.send_request(request).await?;

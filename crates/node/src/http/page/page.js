@@ -5,6 +5,7 @@ const HISTORY_MS = 180_000;
 const SHARDS_IN_A_ROW = 64;
 const HEALING_ROWS = 4;
 const UNCLAIMED_ROWS = 8;
+const SHARD_ROWS = 10;
 const STATES = {
   'open': ['', 'open'],
   'closed': ['–', 'closed'],
@@ -35,6 +36,7 @@ const sum = (items, value) => items.reduce((total, item) => total + value(item),
 const compact = new Intl.NumberFormat('en', { notation: 'compact', maximumSignificantDigits: 3 });
 const count = number => compact.format(Math.round(number)).replace('K', 'k');
 const percent = share => `${Math.floor(share * 100)}%`;
+const row = (tag, cells) => html('tr', {}, cells.map(cell => html(tag, {}, cell)));
 const toneOf = regionIndex => `r${regionIndex % 6}`;
 
 function span(ms) {
@@ -218,12 +220,33 @@ function drawFindings({ findings }) {
 function drawUnclaimed({ unclaimed, unclaimed_lists }) {
   const shown = unclaimed_lists.slice(0, UNCLAIMED_ROWS);
   const more = unclaimed - sum(shown, list => list.jobs);
-  const row = (tag, cells) => html('tr', {}, cells.map(cell => html(tag, {}, cell)));
   byId('unclaimed-section').hidden = shown.length === 0;
   fill('unclaimed',
     row('th', ['list', 'jobs', 'first popped', 'through']),
     shown.map(list => row('td', [`a list in shard ${list.shard}`, count(list.jobs), `${span(list.age_ms)} ago`, list.node])),
     more > 0 ? row('td', ['other lists', count(more), '', '']) : []);
+}
+
+function drawShards({ shards, load }) {
+  const rate = shard => load.shards[shard.shard] ?? { reads: 0, writes: 0 };
+  const total = shard => rate(shard).reads + rate(shard).writes;
+  const top = value => [...shards].sort((a, b) => value(b) - value(a)).slice(0, SHARD_ROWS / 2);
+  const isLong = shards.length > SHARD_ROWS;
+  const shown = isLong ? [...new Set([...top(total), ...top(shard => shard.used_bytes)])] : shards;
+  fill('shards-count', isLong ? `the busiest and the largest of ${shards.length} shards` : '');
+  fill('shards',
+    row('th', ['shard', 'slots', 'keys', 'data', 'of limit', 'reads/s', 'writes/s']),
+    shown.map(shard => row('td', [shard.shard, shard.slots, count(shard.keys), bytes(shard.used_bytes),
+      percent(shard.used_bytes / Math.max(1, shard.max_bytes)), count(rate(shard).reads), count(rate(shard).writes)])));
+}
+
+function drawHottest({ load }) {
+  const place = ({ slot }) => slot < 16384 ? `slot ${slot}` : `database ${1 + Math.floor((slot - 16384) / 1024)}`;
+  const line = (what, hot) => row('td', [what, hot.shard, count(hot.rate.reads), count(hot.rate.writes)]);
+  fill('hottest',
+    row('th', ['slot or key', 'shard', 'reads/s', 'writes/s']),
+    load.slots.map(hot => line(place(hot), hot)),
+    load.keys.map(hot => line(hot.name ?? `a key in ${place(hot)}`, hot)));
 }
 
 function drawClients({ regions }) {
@@ -253,7 +276,8 @@ function draw(cluster) {
   samples.push({ time, regions: cluster.regions, health: cluster.health });
   const isOld = sample => time - sample.time > HISTORY_MS || sample.regions.length !== cluster.regions.length;
   while (isOld(samples[0])) samples.shift();
-  [drawHeader, drawMap, drawLanes, drawHealing, drawFindings, drawUnclaimed, drawClients, drawWaits].forEach(part => part(cluster));
+  [drawHeader, drawMap, drawLanes, drawShards, drawHottest, drawHealing, drawFindings, drawUnclaimed, drawClients,
+    drawWaits].forEach(part => part(cluster));
   drawChart('throughput', 'ops_per_s', count, true);
   drawChart('latency', 'pop_p99_ms', span, false);
 }

@@ -1,0 +1,95 @@
+//! Plans which slots to move, so that shards are alike in size and load. It is a pure function.
+//!
+//! What moves as one is a *unit*: a slot of database 0, or all of another database. A unit's *cost*
+//! is its share of the cluster's bytes plus its share of the load, and the plan evens out the cost.
+//! So a slot that alone costs as much as a shard should is given a shard to itself.
+//!
+//! ```text
+//! unit      the units, and what each costs
+//! planner   which of them leave their shards, and where they go
+//! ```
+
+mod planner;
+mod unit;
+
+use std::collections::BTreeMap;
+
+use bytesize::ByteSize;
+use cluster::{ShardId, SlotSet};
+
+/// A plan fills no shard beyond this share of its memory, since data also grows while it moves.
+const FULLEST_PERCENT: u64 = 90;
+
+/// One shard as it is now.
+#[derive(Clone, Debug, Default)]
+pub struct Shard {
+    pub id: ShardId,
+    pub slots: SlotSet,
+    /// It is to end up with no slots.
+    pub is_draining: bool,
+    pub max_bytes: u64,
+    /// All that counts towards that limit, which is more than its slots hold.
+    pub used_bytes: u64,
+    pub slot_bytes: BTreeMap<u16, u64>,
+    /// Commands a second at each of its replicas.
+    pub load: f64,
+    /// The part of that load which is known by slot. The rest is taken to be spread evenly.
+    pub slot_loads: BTreeMap<u16, f64>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Move {
+    pub from: ShardId,
+    pub to: ShardId,
+    pub slots: SlotSet,
+    pub bytes: u64,
+    pub load: f64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Plan {
+    /// They may run in any order. There are none if the cluster is balanced.
+    pub moves: Vec<Move>,
+    /// The units that are so hot or so large that each has a shard to itself.
+    pub alone: Vec<(SlotSet, ShardId)>,
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Refusal {
+    #[error("every shard would be drained, so the slots have nowhere to go")]
+    NoShardStays,
+    #[error(
+        "the data would not fit in memory: the shards to drain hold {}, and those that stay have \
+         room for {} below {FULLEST_PERCENT}% of limits.max_memory. Keep more shards, raise that \
+         limit, or remove data",
+        ByteSize(*needed), ByteSize(*room)
+    )]
+    TooMuchData { needed: u64, room: u64 },
+    #[error(
+        "the data would not fit in memory: {unit} of shard {from} holds {} and cannot be divided, \
+         and no shard that stays would have room for more than {} below {FULLEST_PERCENT}% of \
+         limits.max_memory. Keep more shards, raise that limit, or remove data",
+        ByteSize(*needed), ByteSize(*room)
+    )]
+    UnitTooLarge { unit: String, from: ShardId, needed: u64, room: u64 },
+}
+
+impl Shard {
+    /// What it can take in, even before it has given anything away.
+    fn room(&self) -> u64 {
+        (self.max_bytes / 100 * FULLEST_PERCENT).saturating_sub(self.used_bytes)
+    }
+}
+
+pub fn plan(shards: &[Shard]) -> Result<Plan, Refusal> {
+    let (draining, staying): (Vec<_>, Vec<_>) = shards.iter().partition(|it| it.is_draining);
+    if staying.is_empty() {
+        return Err(Refusal::NoShardStays);
+    }
+    let needed = draining.iter().flat_map(|shard| shard.slot_bytes.values()).sum();
+    let room = staying.iter().map(|shard| shard.room()).fold(0, u64::saturating_add);
+    if needed > room {
+        return Err(Refusal::TooMuchData { needed, room });
+    }
+    planner::plan(shards, unit::divide(shards, staying.len()))
+}
