@@ -9,6 +9,8 @@ use crate::overview::{Overview, ShardSummary};
 use crate::shard::State;
 use crate::words::{bytes, count, counted, span};
 
+/// The findings that are shown in full.
+const LEADING_FINDINGS: usize = 4;
 const SHARDS_IN_A_ROW: usize = 60;
 
 /// Of more shards than this, only the busiest, the largest and the smallest are listed.
@@ -46,6 +48,10 @@ impl Screen<'_> {
         self.links()?;
         self.waits()?;
         self.lanes()?;
+        // These would push the cause of a bad day off the screen.
+        if self.overview.findings.len() > LEADING_FINDINGS {
+            return Ok(());
+        }
         self.shards()?;
         self.hottest()
     }
@@ -89,7 +95,7 @@ impl Screen<'_> {
             let (label, title) = (self.label(finding.severity), self.paint(BOLD, &finding.title));
             writeln!(self.text, "{label}  {title}")?;
             // A bad day must not push its own cause off the screen.
-            let is_leading = position < 4;
+            let is_leading = position < LEADING_FINDINGS;
             for detail in finding.details.iter().take(if is_leading { usize::MAX } else { 1 }) {
                 writeln!(self.text, "{:10}{detail}", "")?;
             }
