@@ -193,6 +193,9 @@ impl Gateway {
     }
 
     pub fn handle_response(&mut self, now: Duration, replica: ReplicaId, response: Response) {
+        if let Response::Grown(follower) = response {
+            self.with_client(follower, |client, _| client.pipeline.note_growth());
+        }
         self.shared.shards.handle_response(now, replica, response, &mut self.completions);
         self.deliver_completions(now, replica.shard);
     }

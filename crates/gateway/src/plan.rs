@@ -115,7 +115,7 @@ pub struct Special {
     pub is_once: bool,
     /// Ties a `WB.ONCE` id to its command in another shard. It must succeed before the work is sent.
     pub claim: Option<Piece>,
-    /// A blocking pop's timeout, which is `MAX` if it has none.
+    /// A blocking command's timeout, which is `MAX` if it has none.
     pub blocks_for: Option<Duration>,
     /// The keys of a `WATCH`, one for each part.
     pub watched: Vec<Bytes>,
@@ -326,7 +326,21 @@ impl Planner<'_> {
                 None => return Ok(Planned::Other(self.split(&command, merge))),
             },
         };
+        if let Some(spec) = command.spec.filter(|spec| spec.blocking) {
+            return self.blocking_read(slot, spec, command.args);
+        }
         Ok(Planned::Read { slot, op: Op::Command(command.args) })
+    }
+
+    fn blocking_read(&self, slot: u16, spec: &Command, args: Args) -> Result<Planned, Reply> {
+        let timeout = spec.timeout(&args)?.unwrap_or(Duration::MAX);
+        if timeout.is_zero() {
+            return Ok(Planned::Read { slot, op: Op::Command(args) });
+        }
+        let mut plan =
+            Plan { work: Work::One(self.piece(slot, Op::Command(args))), ..Plan::default() };
+        plan.special_mut().blocks_for = Some(timeout);
+        Ok(Planned::Other(plan))
     }
 
     /// `WB.ONCE id command...`. Ids are kept apart by user and by database.

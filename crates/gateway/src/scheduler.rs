@@ -70,7 +70,10 @@ impl Scheduler {
             self.want_round.insert(id);
         }
         // An earlier timer is left to fire. That is cheaper than moving it for every command.
-        let due = if let Wait::Until(time) = wait { time.min(timeout) } else { timeout };
+        let due = match wait {
+            Wait::Until(time) | Wait::Entries(time) => time.min(timeout),
+            _ => timeout,
+        };
         if due < entry.timer.unwrap_or(Duration::MAX) {
             if let Some(later) = entry.timer.replace(due) {
                 self.timers.remove(&(later, id));

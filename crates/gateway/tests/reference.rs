@@ -14,6 +14,7 @@ const GROUPS: &[(&str, &str)] = &[
     ("set", "Sets"),
     ("sorted-set", "Sorted sets"),
     ("string", "Strings and counters"),
+    ("stream", "Streams"),
     ("bitmap", "Bits"),
     ("generic", "Keys and expiry"),
     ("pubsub", "Publish and subscribe"),

@@ -14,7 +14,7 @@
 use crate::collections::{End, List, Named, framing, position_of};
 use crate::keyspace::Keyspace;
 use crate::slot::Slot;
-use crate::value::{Entry, Hash, Label, Score, Set, SortedSet, Table, Value};
+use crate::value::{Entry, Hash, Label, Score, Set, SortedSet, Stream, StreamMarks, Table, Value};
 
 const VERSION: u8 = 1;
 const CHUNK_BYTES: usize = 1 << 20;
@@ -23,6 +23,8 @@ const NO_EXPIRY: u64 = u64::MAX;
 const UNCHANGED: u8 = 0;
 const STRING: u8 = 1;
 const LIST: u8 = 2;
+/// Its count is preceded by five numbers, its marks.
+const STREAM: u8 = 7;
 /// The two forms of a hash list their fields in different orders, so the form is part of the state.
 const PACKED_HASH: u8 = 3;
 const TABLE: u8 = 4;
@@ -82,6 +84,7 @@ fn put_key<'a>(entry: &'a Entry, since: u64, out: &mut Vec<u8>) -> Pieces<'a> {
         _ if label.stamp < since => UNCHANGED,
         Value::String(_) => STRING,
         Value::List(_) => LIST,
+        Value::Stream(_) => STREAM,
         Value::Hash(Hash::Packed(_)) => PACKED_HASH,
         Value::Hash(Hash::Table(_)) => TABLE,
         Value::Set(_) => SET,
@@ -98,6 +101,11 @@ fn put_key<'a>(entry: &'a Entry, since: u64, out: &mut Vec<u8>) -> Pieces<'a> {
         Value::String(string) => {
             put_string(string.as_slice(), out);
             no_pieces()
+        }
+        Value::Stream(stream) => {
+            put_numbers(&stream.marks().to_numbers(), out);
+            put_numbers(&[stream.len() as u64], out);
+            pieces(stream.items().unmetered(), put_string)
         }
         Value::List(list) => {
             put_numbers(&[list.len() as u64], out);
@@ -153,6 +161,7 @@ struct OpenKey {
 
 enum Elements {
     List(List),
+    Stream(Stream),
     Packed(Vec<(Vec<u8>, Vec<u8>)>),
     Table(Table),
     Set(Set),
@@ -221,6 +230,7 @@ impl SlotBuilder {
                     .put(Entry::of_string(Label { key, stamp, expiry }, take_string(input)?));
             }
             LIST => Elements::List(List::default()),
+            STREAM => Elements::Stream(take_empty_stream(input)?),
             PACKED_HASH => Elements::Packed(Vec::new()),
             TABLE => Elements::Table(Table::default()),
             SET => Elements::Set(Set::default()),
@@ -236,6 +246,11 @@ impl SlotBuilder {
             let first = take_string(input)?;
             match &mut open.elements {
                 Elements::List(list) => list.push(End::Right, first),
+                Elements::Stream(stream) => {
+                    if !stream.restore(first) {
+                        return Err(ChunkError::Damaged("a stream's entry is malformed"));
+                    }
+                }
                 Elements::Packed(fields) => fields.push((first.into(), take_string(input)?.into())),
                 Elements::Table(table) => _ = table.insert(first, take_string(input)?),
                 Elements::Set(set) => _ = set.insert(first.into()),
@@ -250,6 +265,7 @@ impl SlotBuilder {
         let label = Label { key: &open.key, stamp: open.stamp, expiry: open.expiry };
         self.put(match open.elements {
             Elements::List(list) => Entry::of_list(label, list),
+            Elements::Stream(stream) => Entry::of_stream(label, stream),
             Elements::Table(table) => Entry::of_table(label, table),
             Elements::Set(set) => Entry::of_set(label, set),
             Elements::SortedSet(set) => Entry::of_sorted_set(label, set),
@@ -269,6 +285,15 @@ impl SlotBuilder {
         self.slot.put(position_of(&key), &key, entry);
         Ok(())
     }
+}
+
+fn take_empty_stream(input: &mut &[u8]) -> Result<Stream, ChunkError> {
+    let (mut stream, mut numbers) = (Stream::default(), [0; 5]);
+    for number in &mut numbers {
+        *number = take_number(input)?;
+    }
+    stream.set_marks(StreamMarks::from_numbers(numbers));
+    Ok(stream)
 }
 
 fn take_byte(input: &mut &[u8]) -> Result<u8, ChunkError> {

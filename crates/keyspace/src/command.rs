@@ -3,7 +3,7 @@
 use crate::access::{Reader, Writer};
 use crate::audience::Audience;
 use crate::collections::position_of;
-use crate::commands::TABLE;
+use crate::commands::{TABLE, streams};
 use crate::errors;
 use crate::limits::{ARGUMENTS_MAX, KEY_BYTES_MAX, KEYS_MAX, POP_KEYS_MAX, REPLY_BYTES_MAX};
 use crate::meter::Meter;
@@ -62,6 +62,7 @@ pub enum Group {
     String,
     Bitmap,
     List,
+    Stream,
     Hash,
     Set,
     SortedSet,
@@ -111,6 +112,8 @@ pub enum KeySpec {
     },
     /// The first argument is a key, and the second says how many more follow it.
     DestinationAndCounted,
+    /// The first half of what follows `STREAMS`.
+    Streams,
 }
 
 impl KeySpec {
@@ -128,6 +131,10 @@ impl KeySpec {
             KeySpec::Range { first, last: last @ 0.., step } => (first..last as usize + 1, step),
             KeySpec::Range { first, last, step } => {
                 (first..(args.len() + 1).saturating_add_signed(last), step)
+            }
+            KeySpec::Streams => {
+                let first = streams::first_key_at(args).unwrap_or(args.len());
+                (first..first.midpoint(args.len()), 1)
             }
             KeySpec::Counted { at } => {
                 let count = args.get(at).and_then(|count| resp::parse_integer(count));
@@ -221,8 +228,8 @@ impl Command {
         }
     }
 
-    /// How long a blocking command waits, or the error that it gets instead. `None` is for ever.
-    /// When the time is up, every blocking command answers [`Reply::NilArray`].
+    /// How long a blocking command waits, or the error that it gets instead. `None` is for ever,
+    /// and zero is not at all. When the time is up, every blocking command answers [`Reply::NilArray`].
     pub fn timeout(&self, args: &[Bytes]) -> Result<Option<Duration>, Reply> {
         self.check_arity(args)?;
         self.timeout.map_or(Ok(None), |timeout| timeout(args))

@@ -8,6 +8,7 @@ use crate::access::{Effects, Reader, Reading, Writer};
 use crate::audience::Audience;
 use crate::collections::{Tree, position_of};
 use crate::command::{Command, Handler};
+use crate::commands::streams::{self, Resumption};
 use crate::limits::{KEY_BYTES_MAX, cost};
 use crate::meter::Meter;
 use crate::slot::Slot;
@@ -146,6 +147,12 @@ impl Keyspace {
         let mut reader = Reader::new(self, database, time.nanos(), 0, &meter);
         let _ = reader.get(key);
         reader.finish(Reply::Nil).stamp
+    }
+
+    /// How an `XREAD` that has just found nothing at `time` goes on. `None` for other commands.
+    pub fn resumption(&self, database: Database, args: &[Bytes], time: u64) -> Option<Resumption> {
+        let meter = Meter::default();
+        streams::resumption(&mut Reader::new(self, database, time, 0, &meter), args).ok()
     }
 
     /// What a qualified key holds at `time`, if anything.

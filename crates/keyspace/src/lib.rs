@@ -37,6 +37,7 @@ pub use access::{Effects, Reading};
 pub use audience::{Audience, Published, Topic, TopicKind};
 pub use chunks::{ChunkError, SlotBuilder};
 pub use command::{Access, Command, Group, KeySpec, Merge, Scope, commands, fits_arity, lookup};
+pub use commands::streams::Resumption;
 pub use commands::{cursor_slot, glob_matches};
 pub use keyspace::{Keyspace, Lineage};
 pub use meter::{Excess, Meter};

@@ -69,13 +69,17 @@ pub mod cost {
     #[inline(always)]
     pub fn reply(reply: &Reply) -> usize {
         match reply {
-            Reply::Bulk(bytes) | Reply::Verbatim(bytes) | Reply::Double(bytes) => {
-                40 + counted(bytes.len()) * 3 / 4
-            }
+            Reply::Bulk(bytes) | Reply::Verbatim(bytes) | Reply::Double(bytes) => bulk(bytes.len()),
             Reply::Array(items) | Reply::Set(items) => 40 + of_items(items),
-            Reply::Map(pairs) | Reply::Pairs(pairs) => 40 + of_pairs(pairs),
+            Reply::Map(pairs) | Reply::Pairs(pairs) | Reply::Keyed(pairs) => 40 + of_pairs(pairs),
             _ => 40,
         }
+    }
+
+    /// Encoding one string of a reply and sending it on.
+    #[inline(always)]
+    pub fn bulk(bytes: usize) -> usize {
+        40 + counted(bytes) * 3 / 4
     }
 
     fn of_items(items: &[Reply]) -> usize {

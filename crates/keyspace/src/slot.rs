@@ -111,6 +111,11 @@ impl Slot {
             let value = match entry.value() {
                 Value::String(string) => mix(string.as_slice(), 1),
                 Value::List(list) => list.unmetered().fold(2, |digest, item| mix(item, digest)),
+                Value::Stream(stream) => {
+                    let marks = stream.marks().to_numbers().map(u64::to_le_bytes);
+                    let start = mix(marks.as_flattened(), 7);
+                    stream.items().unmetered().fold(start, |digest, item| mix(item, digest))
+                }
                 // A sum, because equal hashes may hold their fields in different orders.
                 Value::Hash(hash) => hash
                     .unmetered()

@@ -21,6 +21,12 @@ struct Ours {
     time: u64,
 }
 
+impl Ours {
+    fn new(protocol: Protocol) -> Ours {
+        Ours { keyspace: Keyspace::new(0..16384), protocol, time: 0 }
+    }
+}
+
 impl Server for Ours {
     fn call(&mut self, args: &[Bytes]) -> Reply {
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_nanos() as u64;
@@ -61,7 +67,7 @@ fn setting(name: &str, default: u64) -> u64 {
 fn run(protocol: Protocol, seed: u64) {
     let redis = Redis::start();
     let mut theirs = Unblocked(redis.connect(protocol));
-    let mut ours = Ours { keyspace: Keyspace::new(0..16384), protocol, time: 0 };
+    let mut ours = Ours::new(protocol);
     let mut generator = generate::Generator::new(seed + 2 * setting("SEED", 0), "", false);
     let mut succeeded = BTreeSet::new();
     for step in 0..setting("STEPS", 60_000) {
@@ -108,4 +114,29 @@ fn agrees_with_redis_in_resp2() {
 #[test]
 fn agrees_with_redis_in_resp3() {
     run(Protocol::Resp3, 1);
+}
+
+/// The random commands leave out `~`, since Redis decides it by its nodes. These have 100 entries
+/// each, like our pages, for as long as entries are small and go only from the front.
+#[test]
+fn approximate_trimming_agrees_with_redis() {
+    use rand::RngExt;
+    let redis = Redis::start();
+    let mut theirs = redis.connect(Protocol::Resp2);
+    let mut ours = Ours::new(Protocol::Resp2);
+    let mut rng = generate::Generator::new(setting("SEED", 0), "", false).rng;
+    for id in 1..20_000 {
+        let (kept, limit) = (rng.random_range(1..900), rng.random_range(0..400));
+        let trimming = match rng.random_range(0..600) {
+            0 => format!("maxlen ~ {kept} "),
+            1 => format!("maxlen ~ {kept} limit {limit} "),
+            2 => format!("minid ~ {} ", (id - kept).max(0)),
+            3 => format!("maxlen {kept} "),
+            _ => String::new(),
+        };
+        for line in [format!("xadd s {trimming}{id} a b"), "xlen s".into()] {
+            let args: Vec<Bytes> = line.split(' ').map(|word| word.to_owned().into()).collect();
+            redis::compare(&mut theirs, &mut ours, &args);
+        }
+    }
 }

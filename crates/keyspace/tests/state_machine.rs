@@ -147,6 +147,7 @@ fn only_named_keys_change_and_every_change_is_stamped() {
             "smembers K",
             "zrange K 0 -1 withscores",
             "pexpiretime K",
+            "xinfo stream K full count 0",
         ]
         .map(|line| {
             let args = words(&line.replace('K', key));
@@ -224,6 +225,8 @@ fn damaged_chunks_give_an_error_or_a_usable_slot() {
         "set {t}s v px 9",
         "rpush {t}l a b c",
         "hset {t}h a 1 b 2",
+        "xadd {t}x 1 a b",
+        "xadd {t}x 2 a b",
         "sadd {t}t a b",
         "zadd {t}z 1 a inf b",
     ] {
@@ -244,6 +247,10 @@ fn damaged_chunks_give_an_error_or_a_usable_slot() {
             target.set_slot(slot, built);
             target.sweep(Time::MAX, 9);
             run(&mut target, "zpopmin {t}z 9", START);
+            for line in ["xrevrange {t}x + -", "xadd {t}x minid 2 * a b", "xdel {t}x 2", "del {t}x"]
+            {
+                run(&mut target, line, START);
+            }
             run(&mut target, "del {t}s {t}l {t}h {t}t {t}z", START);
         }
     }
@@ -261,6 +268,7 @@ fn huge_values_span_bounded_chunks_and_go_by_name_if_unchanged() {
             "sadd {t}set N",
             "zadd {t}sorted 1 N",
             "set {t}N N",
+            "xadd {t}stream * N N",
         ] {
             run(&mut source, &line.replace('N', &format!("{n:050}")), START);
         }
@@ -292,6 +300,11 @@ fn the_digest_sees_every_part_of_a_key() {
         "zadd k 1 a 2 b",
         "zadd k 1 a 3 b",
         "zadd k 2 a 1 b",
+        "xadd k 1 a b",
+        "xadd k 2 a b",
+        "xadd k 1 b a",
+        "xadd k maxlen 0 1 a b",
+        "xadd k maxlen 0 2 a b",
         "set {k}2 a",
     ];
     let digest = |line: &str, time| {
@@ -459,6 +472,7 @@ fn nothing_stored_keeps_the_request_alive() {
         "append s V",
         "rpush q V",
         "hset h V V",
+        "xadd x * V V",
         "sadd t V",
         "zadd z 1 V",
     ] {

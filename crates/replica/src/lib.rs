@@ -17,6 +17,7 @@
 //! the order's own outputs. It calls `advance` again no later than [`Replica::next_wake`].
 
 pub mod checkpoint;
+mod followers;
 mod intake;
 mod links;
 mod payload;
@@ -417,6 +418,7 @@ impl Replica {
                 }
             }
             self.tail.extend(envelope.time, self.state.take_publications());
+            self.reads.note_growth(self.state.grown_streams());
             work += self.state.last_work();
             self.has_backlog =
                 self.state.ops_applied >= stop_at || bytes >= APPLY_BYTES || work >= APPLY_WORK;

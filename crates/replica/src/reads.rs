@@ -14,9 +14,10 @@ use std::time::Duration;
 use clock::{Bounds, Proof};
 use cluster::Database;
 use order::{Now, Order, Time};
-use resp::Protocol;
-use wire::{ANY_KEY, Found, Malformed, Op, Question, Read, Response, fingerprint_in};
+use resp::{Protocol, Reply};
+use wire::{ANY_KEY, Answer, Found, Malformed, Op, Question, Read, Response, fingerprint_in};
 
+use crate::followers::Followers;
 use crate::state::{Footprint, State};
 use crate::unapplied::UnappliedWrites;
 use crate::{Config, LinkId, Rule};
@@ -76,6 +77,7 @@ struct Pending {
     needs_quorum: bool,
     /// The gateway wants to know how far beyond the floor the answer holds.
     wants_validity: bool,
+    follower: Option<u64>,
     arrived: Duration,
 }
 
@@ -131,6 +133,7 @@ pub struct Reads {
     for_write: WaitList<Time>,
     /// The reads that were put off because [`TURN_BUDGET`] was spent.
     for_budget: VecDeque<Pending>,
+    followers: Followers,
     spent: usize,
     next_review: Duration,
     waits: ReadWaits,
@@ -173,6 +176,7 @@ impl Reads {
             stale_floor: read.stale_floor,
             needs_quorum: self.needs_quorum && !read.is_repeat,
             wants_validity: read.wants_validity,
+            follower: read.follower,
             arrived: view.now.mono,
         };
         if self.waiting() >= MAX_WAITING {
@@ -209,6 +213,7 @@ impl Reads {
         if now.mono >= self.next_review {
             self.next_review = now.mono + REVIEW_INTERVAL;
             self.review(view);
+            self.followers.forget_departed(now.mono);
         }
         while self.spent < TURN_BUDGET
             && let Some(read) = self.for_budget.pop_front()
@@ -220,6 +225,12 @@ impl Reads {
         }
         self.unapplied.forget_through(view.order.applied_time());
         self.spent = 0;
+    }
+
+    /// Tells the followers of these streams to read again.
+    pub fn note_growth(&mut self, streams: &[u64]) {
+        let followers = streams.iter().flat_map(|&stream| self.followers.take(stream));
+        self.responses.extend(followers.map(|(link, follower)| (link, Response::Grown(follower))));
     }
 
     /// The time on the cluster's clock at which a waiting read may become answerable.
@@ -379,8 +390,25 @@ impl Reads {
         let waited = view.now.mono.saturating_sub(read.arrived);
         self.waits.waited += u64::from(!waited.is_zero());
         self.waits.total_wait += waited;
-        let answer = found.into_answer(read.id, read.protocol);
-        self.responses.push((read.link, Response::Answer(answer)));
+        let response = match self.follow(read, &found, view) {
+            Some(resumption) => Response::Resume(resumption),
+            None => Response::Answer(found.into_answer(read.id, read.protocol)),
+        };
+        self.responses.push((read.link, response));
+    }
+
+    /// If the read is a follower's and has found nothing, notes the follower and says how to go on.
+    #[inline]
+    fn follow(&mut self, read: &Pending, found: &Found, view: &View) -> Option<Answer> {
+        let follower = read.follower.filter(|_| found.reply == Reply::NilArray)?;
+        let Op::Command(args) = &read.op else { return None };
+        let Found { stamp, valid_until, .. } = *found;
+        // The keys stand at this time as they did for the read.
+        let time = stamp.max(view.state.tables.stamp).nanos();
+        let resumption = view.state.keyspace.resumption(read.database, args, time)?;
+        self.followers.add(read.link, follower, &resumption.streams);
+        let reply = Op::Command(resumption.args.into()).encode_in(read.database, read.protocol);
+        Some(Answer { id: read.id, stamp, valid_until, reply })
     }
 
     fn refuse(&mut self, read: &Pending) {

@@ -397,3 +397,29 @@ fn a_snapshot_at_a_time_holds_no_later_write_from_behind_a_filler() {
     assert_eq!(replica.stats().keys, 1);
     assert_eq!(replica.poll_snapshot().unwrap().1.unwrap().keyspace.key_count(), 0);
 }
+
+#[test]
+fn a_follower_learns_what_its_dollar_stood_for_and_is_told_once_when_its_stream_grows() {
+    let mut shard = Shard::new(1);
+    shard.write(0, 1, &["xadd s 5-1 a b"], None);
+    shard.run(50);
+    let op = command("xread block 0 streams s t $ $").encode(Protocol::Resp2);
+    let read = Read { op, follower: Some(7), ..Read::default() };
+    shard.replicas[0].handle_request(shard.now, LINK, Request::Read(read)).unwrap();
+    let mut after = |session, write| {
+        shard.write(0, session, &[write], None);
+        shard.run(50);
+        let responses = std::iter::from_fn(|| shard.replicas[0].poll_response());
+        let responses = responses.filter_map(|(_, response)| match response {
+            Response::Resume(answer) => Some(Ok(Op::decode(answer.reply).unwrap().0)),
+            Response::Grown(follower) => Some(Err(follower)),
+            _ => None,
+        });
+        responses.collect::<Vec<_>>()
+    };
+    let resumption = command("xread wb.waited count 0 streams s t 5-1 0-0");
+    assert_eq!(after(2, "xadd other * a b"), [Ok(resumption)]);
+    assert_eq!(after(3, "xadd s * a b"), [Err(7)]);
+    assert_eq!(after(4, "xadd s * a b"), []);
+    assert_eq!(after(5, "rename other t"), [Err(7)]);
+}

@@ -1,6 +1,6 @@
 //! Reading replies: for clients, and for replies that were stored or forwarded.
 
-use crate::reply::PAIRS_MARKER;
+use crate::reply::{KEYED_MARKER, PAIRS_MARKER};
 use crate::{ProtocolError, Reply, parse_integer};
 use bytes::Bytes;
 use std::borrow::Cow;
@@ -56,6 +56,7 @@ impl<'a> Reader<'a> {
             (b'*' | b'>', _) => Reply::Array(self.items(length(line)?, depth)?),
             (b'~', _) => Reply::Set(self.items(length(line)?, depth)?),
             (b'%', _) => Reply::Map(self.pairs(length(line)?, depth)?),
+            (KEYED_MARKER, _) => Reply::Keyed(self.pairs(length(line)?, depth)?),
             (PAIRS_MARKER, _) => Reply::Pairs(self.pairs(length(line)?, depth)?),
             _ => return Err(Stop::Invalid("unknown reply type")),
         })

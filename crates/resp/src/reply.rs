@@ -29,6 +29,8 @@ pub enum Reply {
     Map(Vec<(Reply, Reply)>),
     /// A flat array in RESP2, and an array of two-item arrays in RESP3.
     Pairs(Vec<(Reply, Reply)>),
+    /// An array of two-item arrays in RESP2, and a map in RESP3.
+    Keyed(Vec<(Reply, Reply)>),
     /// Text for people to read. A bulk string in RESP2.
     Verbatim(Bytes),
     /// A floating-point number, as its text. A bulk string in RESP2.
@@ -37,6 +39,8 @@ pub enum Reply {
 
 /// Marks [`Reply::Pairs`] in the lossless form. No version of RESP uses this byte.
 pub(crate) const PAIRS_MARKER: u8 = b'&';
+/// The same for [`Reply::Keyed`].
+pub(crate) const KEYED_MARKER: u8 = b'@';
 
 #[derive(Clone, Copy, PartialEq)]
 enum Form {
@@ -85,7 +89,7 @@ impl Reply {
                 Reply::Bulk(bytes) | Reply::Verbatim(bytes) | Reply::Double(bytes) => bytes.len(),
                 Reply::Integer(_) | Reply::Nil | Reply::NilArray => 0,
                 Reply::Array(items) | Reply::Set(items) => items.iter().map(Reply::weight).sum(),
-                Reply::Map(pairs) | Reply::Pairs(pairs) => {
+                Reply::Map(pairs) | Reply::Pairs(pairs) | Reply::Keyed(pairs) => {
                     pairs.iter().map(|(key, value)| key.weight() + value.weight()).sum()
                 }
             }
@@ -117,6 +121,19 @@ impl Reply {
                     if form == Form::Resp3 && !is_map {
                         out.extend_from_slice(b"*2\r\n");
                     }
+                    key.write(form, out);
+                    value.write(form, out);
+                }
+            }
+            Reply::Keyed(pairs) => {
+                let marker = match form {
+                    Form::Resp2 => b'*',
+                    Form::Resp3 => b'%',
+                    Form::Lossless => KEYED_MARKER,
+                };
+                write_header(marker, pairs.len(), out);
+                for (key, value) in pairs {
+                    out.extend_from_slice(if form == Form::Resp2 { b"*2\r\n" } else { b"" });
                     key.write(form, out);
                     value.write(form, out);
                 }

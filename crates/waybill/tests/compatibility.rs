@@ -74,8 +74,11 @@ impl Pair {
 fn draw(generator: &mut Generator, shards: usize, slot: Option<u16>) -> Script {
     loop {
         let (command, args) = generator.command();
-        // Redis checks a subcommand as it queues it, and we check our only one as it runs.
+        // Redis checks a subcommand as it queues it, and we check ours as they run.
         if command.name == "memory" && args.get(1..3).is_none_or(|it| it[0] != "USAGE") {
+            continue;
+        }
+        if matches!(command.name, "pubsub" | "xinfo") && slot.is_some() {
             continue;
         }
         let slots: Vec<_> = command.keys(&args).iter().map(|key| cluster::slot_of(key)).collect();
@@ -88,7 +91,9 @@ fn draw(generator: &mut Generator, shards: usize, slot: Option<u16>) -> Script {
         };
         let waits_long = command.blocking
             && slot.is_none()
-            && command.timeout(&args).is_ok_and(|it| it != Some(Duration::from_millis(10)));
+            && command
+                .timeout(&args)
+                .is_ok_and(|it| it.is_none_or(|it| it > Duration::from_millis(10)));
         if !is_placed
             || waits_long
             || command.name.ends_with("scan")
@@ -220,7 +225,7 @@ fn tools_learn_what_they_need_about_the_server() {
         let (theirs, ours) = (theirs.call(&words(line)), ours.call(&words(line)));
         assert!(redis::same_shape(&theirs, &ours), "{theirs:?}\n{ours:?}");
     }
-    for command in keyspace::commands().iter().filter(|command| command.name != "memory") {
+    for command in keyspace::commands().iter().filter(|it| !matches!(it.name, "memory" | "xinfo")) {
         let [theirs, ours] = [
             theirs.say(&["command", "info", command.name]),
             ours.say(&["command", "info", command.name]),

@@ -38,6 +38,9 @@ use std::time::Duration;
 /// How long a session's parked pops can be served after their last renewal.
 pub const WAITER_LEASE: Duration = Duration::from_millis(1300);
 
+/// How often a blocked `XREAD` is read again if no replica says that its streams have grown.
+pub const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
+
 /// How long a shard remembers a silent session, and so how long a batch may be sent again.
 pub const SESSION_LIFE: Duration = Duration::from_secs(3600);
 

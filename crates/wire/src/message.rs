@@ -58,6 +58,12 @@ pub enum Response {
     Pong(Status),
     #[prost(message, tag = "9")]
     TimeBound(TimeBound),
+    /// A follower's read found nothing. In place of a reply, this has the op with which to go on.
+    #[prost(message, tag = "13")]
+    Resume(Answer),
+    /// A stream that this follower waits for has new entries.
+    #[prost(uint64, tag = "14")]
+    Grown(u64),
     /// Part of a large response has arrived, so the link is alive. No replica sends this: the
     /// gateway's own node makes it.
     #[prost(message, tag = "15")]
@@ -89,6 +95,10 @@ pub struct Read {
     /// Present if it asks for published messages. It then has no op.
     #[prost(message, optional, tag = "18")]
     pub poll: Option<crate::Poll>,
+    /// Present for an `XREAD BLOCK`. If that finds nothing, the replica sends this number back in a
+    /// [`Response::Grown`] when one of its streams grows.
+    #[prost(uint64, optional, tag = "7")]
+    pub follower: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -196,7 +206,7 @@ struct RequestFrame {
 
 #[derive(Message)]
 struct ResponseFrame {
-    #[prost(oneof = "Response", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9")]
+    #[prost(oneof = "Response", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 13, 14")]
     response: Option<Response>,
 }
 

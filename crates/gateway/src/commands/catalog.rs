@@ -79,6 +79,7 @@ pub fn data_commands() -> impl Iterator<Item = Description> {
         group: match command.group {
             Group::String => "string",
             Group::Bitmap => "bitmap",
+            Group::Stream => "stream",
             Group::List => "list",
             Group::Hash => "hash",
             Group::Set => "set",
@@ -135,17 +136,14 @@ fn info(command: Description) -> Reply {
         ("readonly", command.access == Some(Access::Read)),
         ("denyoom", command.grows),
         ("blocking", command.blocking),
-        (
-            "movablekeys",
-            matches!(command.key_spec, KeySpec::Counted { .. } | KeySpec::DestinationAndCounted),
-        ),
+        ("movablekeys", !matches!(command.key_spec, KeySpec::None | KeySpec::Range { .. })),
     ];
     let flags =
         flags.into_iter().filter_map(|(flag, is_set)| is_set.then_some(Reply::simple(flag)));
     let (first, last, step) = match command.key_spec {
         KeySpec::Range { first, last, step } => (first as i64, last as i64, step as i64),
         KeySpec::DestinationAndCounted => (1, 1, 1),
-        KeySpec::None | KeySpec::Counted { .. } => (0, 0, 0),
+        KeySpec::None | KeySpec::Counted { .. } | KeySpec::Streams => (0, 0, 0),
     };
     let categories = categories(command).map(|name| Reply::Simple(format!("@{name}").into()));
     let mut fields = vec![Reply::bulk(command.name), Reply::Integer(command.arity.into())];

@@ -16,16 +16,18 @@
 //!
 //! `Read` and `Applied` have the shards' replies. A command can also end as `Failed` from any stage,
 //! as `Replied` if the gateway itself has its reply, or as `Withdrawn` or `Cancelled` if its
-//! connection is ending.
+//! connection is ending. A blocking read that has found nothing goes from `Read` back to `Queued`.
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use cluster::ShardId;
 use resp::Reply;
 use smallvec::SmallVec;
 use wire::{ONCE_WINDOW, OpId, Time, WAITER_LEASE};
 
 use super::failure::Failure;
+use super::following::Following;
 use crate::plan::{Plan, Work};
 use crate::shards::{Answer, COPY_LIFE, Handle, ShardResult};
 
@@ -35,6 +37,8 @@ pub const ANSWER_WITHIN: Duration = Duration::from_millis(1400);
 
 // A parked pop's time runs from its cancel, and its lease must be over when it is answered.
 const _: () = assert!(ANSWER_WITHIN.as_nanos() > WAITER_LEASE.as_nanos());
+
+const UNBLOCKED: &str = "UNBLOCKED client unblocked via CLIENT UNBLOCK";
 
 /// Stands for a command's claim where the number of a part is expected.
 pub const CLAIM: u32 = u32::MAX;
@@ -141,6 +145,8 @@ struct Blocking {
     is_interrupted: bool,
     /// When it first parked, which is its place in line.
     parked_at: Option<Time>,
+    /// Present if it is a blocking read instead, which never parks.
+    following: Option<Following>,
 }
 
 pub struct Command {
@@ -177,6 +183,7 @@ impl Command {
             interruption: Interruption::Timeout,
             is_interrupted: false,
             parked_at: None,
+            following: (!plan.is_write()).then(Following::default),
         });
         Command {
             stage: if plan.claim().is_some() { Stage::NeedsClaim } else { Stage::Queued },
@@ -228,6 +235,30 @@ impl Command {
         self.blocking.as_ref()?.parked_at
     }
 
+    #[inline]
+    pub fn following(&self) -> Option<&Following> {
+        self.blocking.as_ref()?.following.as_ref()
+    }
+
+    /// Whether it has waited at its shard, and would lose its place if its client sent it anew.
+    pub fn has_waited(&self) -> bool {
+        self.parked_at().is_some() || self.following().is_some_and(Following::has_waited)
+    }
+
+    /// When a blocking read is next to be sent.
+    #[inline]
+    pub fn read_due(&self) -> Option<Duration> {
+        Some(self.following()?.due().min(self.blocking.as_ref()?.until))
+    }
+
+    /// The op with which a blocking read that has found nothing goes on.
+    #[inline]
+    pub fn resumption(&self) -> Option<&Bytes> {
+        self.following().filter(|following| following.has_found_nothing)?;
+        let Stage::Read(parts) = &self.stage else { return None };
+        parts.answers().next().map(|(_, answer)| &answer.reply)
+    }
+
     /// The memory that it holds for the request, which does not change while it is queued.
     pub fn request_bytes(&self) -> usize {
         size_of::<Command>() + self.plan.bytes()
@@ -259,7 +290,7 @@ impl Command {
     }
 
     pub fn is_blocked(&self) -> bool {
-        self.blocking.is_some() && !self.is_answered()
+        self.blocking.is_some() && (!self.is_answered() || self.resumption().is_some())
     }
 
     /// Whether it is a write that has taken effect in some shard, or may have.
@@ -317,6 +348,34 @@ impl Command {
     pub fn start_reading(&mut self, parts: Parts) {
         assert!(matches!(self.stage, Stage::Queued));
         self.stage = Stage::Reading(parts);
+        self.following_mut().into_iter().for_each(Following::note_sent);
+    }
+
+    pub fn note_growth(&mut self) {
+        self.following_mut().into_iter().for_each(Following::note_growth);
+    }
+
+    /// Ends a blocking read that has found nothing, if its time is up, or else queues its resumption.
+    pub fn resume(&mut self, now: Duration, resumption: Bytes) {
+        let (Some(blocking), Work::One(piece)) = (&mut self.blocking, &mut self.plan.work) else {
+            unreachable!("a blocking read is one op");
+        };
+        blocking.following.iter_mut().for_each(|following| following.wait(now));
+        self.stage = match blocking.interruption {
+            _ if now < blocking.until => Stage::Queued,
+            Interruption::Timeout => Stage::Replied(Reply::NilArray),
+            Interruption::Error => Stage::Replied(Reply::error(UNBLOCKED)),
+            Interruption::Close => Stage::Cancelled,
+        };
+        piece.op = Bytes::copy_from_slice(&resumption);
+        self.deadline = Duration::MAX;
+    }
+
+    /// Each read of a blocking read that has waited gets the time of a new command.
+    pub fn restart(&mut self, now: Duration, patience: Duration) {
+        if self.has_waited() {
+            (self.began, self.deadline) = (now, now + patience);
+        }
     }
 
     pub fn start_logging(&mut self, parts: Parts) {
@@ -363,7 +422,11 @@ impl Command {
                 self.park(time);
                 return Ok(());
             }
-            ShardResult::Answered(answer) => PartState::Answered(answer),
+            ShardResult::Answered(answer) => self.take_answer(answer, false),
+            ShardResult::Resume(_) if self.following().is_none() => {
+                return Err(Failure::Unreadable);
+            }
+            ShardResult::Resume(answer) => self.take_answer(answer, true),
             ShardResult::Void { age } => {
                 if matches!(self.stage, Stage::Parked(_)) {
                     // Its lease lapsed. It goes back to its place in line with all its patience,
@@ -429,6 +492,7 @@ impl Command {
     pub fn end_hold(&mut self, now: Duration, is_node_leaving: bool) {
         let least = match self.stage {
             Stage::Parked(_) => return,
+            Stage::Queued if self.deadline == Duration::MAX => return,
             Stage::Logged(_) | Stage::Cancelling(_) => now + COPY_LIFE,
             _ if is_node_leaving => now + ANSWER_WITHIN,
             _ => Duration::ZERO,
@@ -438,6 +502,17 @@ impl Command {
 
     pub fn extend_deadline(&mut self, deadline: Duration) {
         self.deadline = self.deadline.max(deadline);
+    }
+
+    #[inline]
+    fn following_mut(&mut self) -> Option<&mut Following> {
+        self.blocking.as_mut()?.following.as_mut()
+    }
+
+    #[inline]
+    fn take_answer(&mut self, answer: Answer, is_resumption: bool) -> PartState {
+        self.following_mut().into_iter().for_each(|it| it.has_found_nothing = is_resumption);
+        PartState::Answered(answer)
     }
 
     fn take_claim_result(&mut self, result: ShardResult) {
@@ -464,7 +539,6 @@ impl Command {
 
     /// Every part has its result.
     fn conclude(&mut self, parts: Parts) {
-        const UNBLOCKED: &str = "UNBLOCKED client unblocked via CLIENT UNBLOCK";
         let is_whole = parts.answers().count() == parts.parts.len();
         let interruption = self.blocking.as_ref().map(|blocking| blocking.interruption);
         self.stage = match (&self.stage, interruption) {

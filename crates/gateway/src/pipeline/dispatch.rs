@@ -54,6 +54,8 @@ pub enum Wait {
     Round,
     /// Held writes are being paced.
     Until(Duration),
+    /// A blocking read waits for a stream to grow, and is read again at this time in any case.
+    Entries(Duration),
 }
 
 impl Wait {
@@ -66,6 +68,7 @@ impl Wait {
             Wait::TimeBound { .. } => "time-bound",
             Wait::Round => "round",
             Wait::Until(_) => "pacing",
+            Wait::Entries(_) => "entries",
         }
     }
 }
@@ -126,7 +129,8 @@ impl Pipeline {
         let rtt = parts.answers().map(|(shard, _)| shards.get(shard).rtt()).max();
         self.raise_floor(needed, shards);
         let floor = self.reads.repeat(positions, needed, shards.floor(), rtt.unwrap_or_default());
-        let template = Read { is_repeat: true, ..self.read_template(floor, true) };
+        let follower = self.queue.at(positions.head).following().map(|_| self.client);
+        let template = Read { is_repeat: true, follower, ..self.read_template(floor, true) };
         // A read that is still out has missed this floor, and could make all behind it outdated
         // again.
         let sent = self.queue.range(positions.head..positions.cursor);
@@ -171,7 +175,7 @@ impl Pipeline {
         let command = self.queue.at(number);
         let work = &command.plan().work;
         // A pop that has parked would lose its place in line.
-        let may_go = command.plan().may_be_redirected() && command.parked_at().is_none();
+        let may_go = command.plan().may_be_redirected() && !command.has_waited();
         if let Some(shard) = work.only_shard(shards.map())
             && may_go
             && shards.get(shard).home().is_better()
@@ -200,10 +204,11 @@ impl Pipeline {
             return Err(Wait::Results);
         }
         let number = self.queue.cursor();
+        let follower = self.await_turn_to_follow(now)?;
         let floor = self.reads.send(number, shards.floor());
         let work = &self.queue.at(number).plan().work;
         let wants_validity = self.queue.len() > 1 || work.merge().is_some();
-        let template = self.read_template(floor, wants_validity);
+        let template = Read { follower, ..self.read_template(floor, wants_validity) };
         let mut parts = Parts::default();
         for (part, shard) in (0..).zip(work.shard_list(shards.map())) {
             let ticket = Ticket { client: self.client, command: number, part };
@@ -212,6 +217,20 @@ impl Pipeline {
         }
         self.queue.update(number, |command| command.start_reading(parts));
         Ok(())
+    }
+
+    /// Succeeds unless the next command is a blocking read that is not due. It goes alone, so that `$`
+    /// is never older than an earlier reply. Returns its number as a follower, if it is one.
+    #[inline]
+    fn await_turn_to_follow(&mut self, now: Duration) -> Result<Option<u64>, Wait> {
+        let (number, patience) = (self.queue.cursor(), self.patience());
+        match self.queue.at(number).read_due() {
+            None => return Ok(None),
+            Some(_) if number > self.queue.head() => return Err(Wait::Results),
+            Some(due) if now < due => return Err(Wait::Entries(due)),
+            Some(_) => self.queue.update(number, |command| command.restart(now, patience)),
+        }
+        Ok(Some(self.client))
     }
 
     /// Why the next command must fail without being sent, if it must.

@@ -8,6 +8,7 @@
 //! queue        the commands, and which have been sent
 //! dispatch     sends each command as early as the order allows
 //! read_order   reads that run side by side
+//! following    a read that waits for a stream to grow
 //! write_order  writes that span shards
 //! abort        what follows a failed write
 //! redirects    what follows a `MOVED`
@@ -20,6 +21,7 @@ mod abort;
 mod command;
 mod dispatch;
 mod failure;
+mod following;
 mod pacing;
 mod queue;
 mod read_order;
@@ -295,7 +297,7 @@ impl Pipeline {
                 if is_ready {
                     self.last_read = now;
                 }
-                is_ready
+                is_ready && self.resume_or_end(now, shards)
             }
             Stage::Failed { failure: Failure::Moved, .. } => {
                 self.reconsider_redirect(now, shards);
@@ -379,6 +381,13 @@ impl Pipeline {
         timeouts.into_iter().flatten().min().unwrap_or(Duration::MAX)
     }
 
+    /// A stream for which this connection has waited has grown.
+    pub fn note_growth(&mut self) {
+        if self.is_blocked() {
+            self.queue.update(self.queue.tail() - 1, Command::note_growth);
+        }
+    }
+
     /// Makes its blocking pop stop waiting. Returns whether it has one.
     pub fn interrupt(&mut self, now: Duration, interruption: Interruption) -> bool {
         !self.is_empty()
@@ -402,7 +411,7 @@ impl Pipeline {
             let command = self.queue.at(number);
             let is_outside_log =
                 matches!(command.stage(), Stage::Queued | Stage::Reading(_) | Stage::Read(_));
-            if is_outside_log && !command.plan().is_write() {
+            if is_outside_log && !command.plan().is_write() && !command.is_blocked() {
                 self.abandon(number, shards);
                 self.queue.update(number, Command::withdraw);
             }
@@ -535,6 +544,20 @@ impl Pipeline {
                 shard.cancel(op, false);
             }
         }
+    }
+
+    /// Deals with the oldest command if it is a blocking read that has found nothing: it ends, or is
+    /// queued to be read again. Returns whether it has its reply.
+    fn resume_or_end(&mut self, now: Duration, shards: &mut Shards) -> bool {
+        let Some(resumption) = self.queue.at(self.queue.head()).resumption().cloned() else {
+            return true;
+        };
+        // It is the only command, since nothing is parsed behind it.
+        let mut command = self.pop(shards);
+        command.resume(now, resumption);
+        let has_ended = !matches!(command.stage(), Stage::Queued);
+        self.queue.push(command);
+        has_ended
     }
 
     fn cancel_if_due(&mut self, now: Duration, shards: &mut Shards) {

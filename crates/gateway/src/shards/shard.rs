@@ -282,12 +282,8 @@ impl Shard {
         self.links[link].hear(now, &response);
         self.must_resend |= self.write_link == Some(link) && self.links[link].status().term != term;
         match response {
-            Response::Answer(wire::Answer { id, stamp, valid_until, reply }) => {
-                let answer = Answer { reply, time: stamp, valid_until, receipt: None };
-                let result = ShardResult::Answered(answer);
-                completions
-                    .extend(self.reads.finish(id).map(|ticket| Completion { ticket, result }));
-            }
+            Response::Answer(it) => completions.extend(self.finish_read(it, ShardResult::Answered)),
+            Response::Resume(it) => completions.extend(self.finish_read(it, ShardResult::Resume)),
             Response::Unanswerable(id) => self.reads.note_refusal(now, id, link),
             Response::Outcomes(outcomes) if outcomes.is_sound() => {
                 let clock = self.links[link].order_time(now);
@@ -299,7 +295,7 @@ impl Shard {
             Response::TimeBound(bound) => self.time_bounds.note(bound),
             // The link has taken what these say.
             Response::Status(_) | Response::Pong(_) | Response::Progress(()) => {}
-            Response::Reserved(_) => {}
+            Response::Reserved(_) | Response::Grown(_) => {}
         }
         // Nothing more may be written until the earlier batches have been sent again.
         self.is_open &= !self.must_resend;
@@ -386,6 +382,16 @@ impl Shard {
         assert!(self.running().is_none(), "a run is sent within one turn");
         self.session.check_invariants();
         self.reads.check_invariants();
+    }
+
+    #[inline]
+    fn finish_read(
+        &mut self,
+        wire::Answer { id, stamp, valid_until, reply }: wire::Answer,
+        result: impl FnOnce(Answer) -> ShardResult,
+    ) -> Option<Completion> {
+        let answer = Answer { reply, time: stamp, valid_until, receipt: None };
+        self.reads.finish(id).map(|ticket| Completion { ticket, result: result(answer) })
     }
 
     fn running(&self) -> Option<Time> {

@@ -49,6 +49,8 @@ pub struct Answer {
 #[derive(Debug)]
 pub enum ShardResult {
     Answered(Answer),
+    /// A blocking read found nothing. In place of a reply, this has the op with which to go on.
+    Resume(Answer),
     /// No replica in reach can answer the read without breaking a promise.
     Unanswerable,
     /// The op is a blocking pop that waits for a push. Another result will follow.

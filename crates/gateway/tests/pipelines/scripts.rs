@@ -59,6 +59,14 @@ impl Story {
                 time: Time::from_nanos(number("time")),
             }),
             ["refuse"] => Response::Unanswerable(number("read")),
+            ["grown"] => Response::Grown(self.client),
+            ["resume", line] => Response::Resume(Answer {
+                id: number("read"),
+                stamp: Time::from_nanos(number("from")),
+                valid_until: Time::from_nanos(number("until")),
+                reply: Op::Command(line.split(' ').map(|it| it.to_owned().into()).collect())
+                    .encode(resp::Protocol::Resp2),
+            }),
             ["answer", text] => Response::Answer(Answer {
                 id: number("read"),
                 stamp: Time::from_nanos(number("from")),

@@ -82,6 +82,10 @@ fn transfer(
     if let Ok(list) = entry.list() {
         db.charge_request(list.size() >> 16);
     }
+    if let Ok(stream) = entry.stream() {
+        db.charge_request(stream.items().size() >> 16);
+        db.effects.grown_streams.push(place.position);
+    }
     if entry.kind().may_be_awaited() {
         db.effects.ready.push(target.clone());
     }

@@ -27,6 +27,7 @@ mod sample;
 mod scan;
 mod sets;
 mod sorted_sets;
+pub(crate) mod streams;
 mod strings;
 mod table;
 

@@ -7,11 +7,11 @@ use super::pops::FROM_LISTS;
 use super::ranges::By;
 use super::ranges::Direction::{Down, Up};
 use super::{algebra, member_pops, ranges, sets, sorted_sets};
-use super::{bitfield, bits};
+use super::{bitfield, bits, streams};
 use super::{counters, expiry, hashes, keys, lcs, lists, pops, scan, strings};
 use crate::audience::TopicKind::{Channel, ShardChannel};
 use crate::collections::End::{Left, Right};
-use crate::command::Group::Bitmap;
+use crate::command::Group::{Bitmap, Stream};
 use crate::command::Group::{Hash, Key, List, Set, SortedSet, String};
 use crate::command::Merge::{Any, Concat, Sum};
 use crate::command::Scope::AllShards;
@@ -67,6 +67,28 @@ pub static TABLE: &[Command] = &[
         .doc("key", "Returns a string's length."),
     read(String, "substr", 4, strings::getrange)
         .doc("key start end", "The old name of GETRANGE."),
+
+    write(Stream, "xadd", -5, streams::xadd).grows()
+        .doc("key [NOMKSTREAM] [<MAXLEN [= | ~] length | MINID [= | ~] id> [LIMIT count]] <* | new-id> \
+              field value [field value ...]",
+             "Adds an entry to a stream, and may trim it."),
+    write(Stream, "xdel", -3, streams::xdel)
+        .doc("key id [id ...]", "Deletes entries."),
+    read(Stream, "xinfo", -2, streams::xinfo).at(KeySpec::Range { first: 2, last: 2, step: 1 })
+        .doc("<STREAM key [FULL [COUNT count]] | GROUPS key>", "Describes a stream."),
+    read(Stream, "xlen", 2, streams::xlen)
+        .doc("key", "Counts a stream's entries."),
+    read(Stream, "xrange", -4, streams::xrange)
+        .doc("key first-id last-id [COUNT count]", "Returns a range of entries."),
+    read(Stream, "xread", -4, streams::xread).at(KeySpec::Streams).waits(streams::timeout)
+        .doc("[COUNT count] [BLOCK timeout-ms] STREAMS key [key ...] after-id [after-id ...]",
+             "Returns the entries after an id, and may wait for some. `$` is the last id so far."),
+    read(Stream, "xrevrange", -4, streams::xrevrange)
+        .doc("key last-id first-id [COUNT count]", "Returns a range of entries, newest first."),
+    write(Stream, "xsetid", -3, streams::xsetid)
+        .doc("key id [ENTRIESADDED count] [MAXDELETEDID id]", "Sets the id that new entries must exceed."),
+    write(Stream, "xtrim", -4, streams::xtrim)
+        .doc("key <MAXLEN [= | ~] length | MINID [= | ~] id> [LIMIT count]", "Drops the oldest entries."),
 
     read(Bitmap, "bitcount", -2, bits::bitcount)
         .doc("key [start end [BYTE | BIT]]", "Counts the bits that are set in a string."),
@@ -428,7 +450,11 @@ impl Command {
     }
 
     const fn blocks(self, timeout: TimeoutFn) -> Self {
-        Command { blocking: true, timeout: Some(timeout), ..self.pops() }
+        self.pops().waits(timeout)
+    }
+
+    const fn waits(self, timeout: TimeoutFn) -> Self {
+        Command { blocking: true, timeout: Some(timeout), ..self }
     }
 
     const fn doc(self, syntax: &'static str, summary: &'static str) -> Self {

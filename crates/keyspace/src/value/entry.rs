@@ -1,6 +1,6 @@
 //! A key with its stamp, its expiry and its value.
 
-use super::{Blob, Hash, Kind, SHARED_BYTES_MIN, Set, SortedSet, Table};
+use super::{Blob, Hash, Kind, SHARED_BYTES_MIN, Set, SortedSet, Stream, Table};
 use crate::collections::{List, Named, framing};
 use crate::errors::WRONG_TYPE;
 use bytes::{Bytes, BytesMut};
@@ -38,6 +38,7 @@ struct Object {
 enum Body {
     String(Bytes),
     List(List),
+    Stream(Box<Stream>),
     Hash(Table),
     Set(Set),
     /// Boxed, or it would make every list and large string take more memory.
@@ -59,6 +60,7 @@ pub struct Label<'a> {
 pub enum Value<'a> {
     String(Blob<'a>),
     List(&'a List),
+    Stream(&'a Stream),
     Hash(Hash<'a>),
     Set(&'a Set),
     SortedSet(&'a SortedSet),
@@ -74,6 +76,10 @@ impl Entry {
 
     pub fn of_list(label: Label, list: List) -> Entry {
         Entry::boxed(label, Body::List(list))
+    }
+
+    pub fn of_stream(label: Label, stream: Stream) -> Entry {
+        Entry::boxed(label, Body::Stream(Box::new(stream)))
     }
 
     pub fn of_table(label: Label, table: Table) -> Entry {
@@ -132,6 +138,7 @@ impl Entry {
             Form::Boxed(object) => match &object.body {
                 Body::String(bytes) => Value::String(Blob::Shared(bytes)),
                 Body::List(list) => Value::List(list),
+                Body::Stream(stream) => Value::Stream(stream),
                 Body::Hash(table) => Value::Hash(Hash::Table(table)),
                 Body::Set(set) => Value::Set(set),
                 Body::SortedSet(set) => Value::SortedSet(set),
@@ -143,6 +150,7 @@ impl Entry {
         match self.value() {
             Value::String(_) => Kind::String,
             Value::List(_) => Kind::List,
+            Value::Stream(_) => Kind::Stream,
             Value::Hash(_) => Kind::Hash,
             Value::Set(_) => Kind::Set,
             Value::SortedSet(_) => Kind::SortedSet,
@@ -152,6 +160,14 @@ impl Entry {
     #[inline]
     pub fn string(&self) -> Result<Blob<'_>, Reply> {
         if let Value::String(blob) = self.value() { Ok(blob) } else { Err(WRONG_TYPE) }
+    }
+
+    pub fn stream(&self) -> Result<&Stream, Reply> {
+        if let Value::Stream(stream) = self.value() { Ok(stream) } else { Err(WRONG_TYPE) }
+    }
+
+    pub fn stream_mut(&mut self) -> Result<&mut Stream, Reply> {
+        if let Some(Body::Stream(stream)) = self.body_mut() { Ok(stream) } else { Err(WRONG_TYPE) }
     }
 
     pub fn list(&self) -> Result<&List, Reply> {
@@ -241,7 +257,7 @@ impl Entry {
     #[inline]
     pub fn is_hollow(&self) -> bool {
         match self.value() {
-            Value::String(_) => false,
+            Value::String(_) | Value::Stream(_) => false,
             Value::List(list) => list.len() == 0,
             Value::Hash(Hash::Packed(bytes)) => bytes.is_empty(),
             Value::Hash(table) => table.len() == 0,
@@ -257,6 +273,7 @@ impl Entry {
         match &object.body {
             Body::String(_) => 1,
             Body::List(list) => list.len().min(list.size() >> 13),
+            Body::Stream(stream) => stream.len().min(stream.items().size() >> 13),
             Body::Hash(table) => Hash::Table(table).len(),
             Body::Set(set) => set.len(),
             Body::SortedSet(set) => set.len(),
@@ -284,6 +301,7 @@ impl Entry {
                 let body = match &object.body {
                     Body::String(bytes) => bytes.len(),
                     Body::List(list) => list.size(),
+                    Body::Stream(stream) => 96 + stream.items().size(),
                     Body::Hash(table) => table.weight(),
                     Body::Set(set) => set.weight(),
                     Body::SortedSet(set) => SORTED_SET_OVERHEAD + set.weight(),

@@ -8,6 +8,7 @@ pub enum Kind {
     Hash = 2,
     Set = 3,
     SortedSet = 4,
+    Stream = 5,
 }
 
 impl Kind {
@@ -19,6 +20,7 @@ impl Kind {
             Kind::Hash => "hash",
             Kind::Set => "set",
             Kind::SortedSet => "zset",
+            Kind::Stream => "stream",
         }
     }
 

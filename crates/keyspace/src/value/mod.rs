@@ -6,6 +6,7 @@ mod kind;
 mod score;
 mod set;
 mod sorted_set;
+mod stream;
 
 pub use entry::{Entry, Label, Value};
 pub use hash::{Hash, Table};
@@ -13,6 +14,7 @@ pub use kind::Kind;
 pub use score::Score;
 pub use set::{Member, Set};
 pub use sorted_set::SortedSet;
+pub use stream::{Record, Stream, StreamId, StreamMarks};
 
 use bytes::Bytes;
 

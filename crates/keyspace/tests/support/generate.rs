@@ -1,6 +1,9 @@
 //! Random commands, grown from the syntax in the command table, so that a new row is tested
 //! without anyone remembering to. One in six is then damaged, to reach the error paths.
 
+#[path = "stream_arguments.rs"]
+mod stream_arguments;
+
 use super::keyspace::{Command, Group, commands};
 use bytes::Bytes;
 use rand::seq::IndexedRandom;
@@ -30,18 +33,26 @@ pub struct Generator {
     /// Whether lifetimes may be short enough to end during a test.
     brief_lives: bool,
     lifetimes: u64,
+    streams: stream_arguments::StreamArguments,
 }
 
 impl Generator {
     pub fn new(seed: u64, prefix: &str, brief_lives: bool) -> Self {
         let rng = ChaCha8Rng::seed_from_u64(seed);
-        Generator { rng, prefix: prefix.into(), brief_lives, lifetimes: 0 }
+        Generator {
+            rng,
+            prefix: prefix.into(),
+            brief_lives,
+            lifetimes: 0,
+            streams: Default::default(),
+        }
     }
 
     pub fn keys(&self) -> Vec<String> {
-        let key =
-            |number: usize| format!("{}{}{}", self.prefix, &"slhtz"[number / 3..][..1], number % 3);
-        (0..15).map(key).collect()
+        let key = |number: usize| {
+            format!("{}{}{}", self.prefix, &"slhtzx"[number / 3..][..1], number % 3)
+        };
+        (0..18).map(key).collect()
     }
 
     pub fn command(&mut self) -> (&'static Command, Vec<Bytes>) {
@@ -49,7 +60,7 @@ impl Generator {
             let command = commands().choose(&mut self.rng).unwrap();
             let weight = match command.name {
                 "flushall" | "flushdb" => 0.002,
-                "lpush" | "rpush" | "hset" | "set" | "sadd" | "zadd" => 1.0,
+                "xadd" | "lpush" | "rpush" | "hset" | "set" | "sadd" | "zadd" => 1.0,
                 "del" | "unlink" | "ltrim" | "rename" => 0.05,
                 name if name.ends_with("store") || name.starts_with("zremrange") => 0.05,
                 _ => 0.2,
@@ -111,6 +122,9 @@ impl Generator {
     }
 
     fn argument(&mut self, command: &Command, placeholder: &str) -> String {
+        if let Some(drawn) = self.streams.draw(placeholder, self.brief_lives, &mut self.rng) {
+            return drawn;
+        }
         match placeholder {
             "key" | "key1" | "key2" | "newkey" | "source" | "destination" => {
                 self.key(command.group)
@@ -159,13 +173,14 @@ impl Generator {
     /// Usually a key of the command's own type.
     pub fn key(&mut self, group: Group) -> String {
         let range = match group {
-            _ if self.rng.random_ratio(1, 12) => 0..15,
+            _ if self.rng.random_ratio(1, 12) => 0..18,
             Group::String | Group::Bitmap => 0..3,
             Group::List => 3..6,
             Group::Hash => 6..9,
+            Group::Stream => 15..18,
             Group::Set => 9..12,
             Group::SortedSet => 12..15,
-            Group::Key | Group::PubSub => 0..15,
+            Group::Key | Group::PubSub => 0..18,
         };
         self.keys().swap_remove(self.rng.random_range(range))
     }

@@ -163,6 +163,7 @@ pub fn call_whole(server: &mut impl Server, args: &[Bytes]) -> Reply {
 fn agree(args: &[Bytes], theirs: &Reply, ours: &Reply) -> bool {
     match (name_of(args).as_str(), theirs, ours) {
         _ if theirs == ours => true,
+        ("xinfo", a, b) => without_tree(a) == without_tree(b),
         ("ttl" | "expiretime", Reply::Integer(a @ 0..), Reply::Integer(b @ 0..)) => {
             !(9_000_000_000..9_000_000_002).contains(a) && a.abs_diff(*b) < 60
         }
@@ -195,6 +196,15 @@ fn agree(args: &[Bytes], theirs: &Reply, ours: &Reply) -> bool {
         ("spop" | "randomkey" | "memory", a, b) => same_shape(a, b),
         (name, a, b) if is_draw(name) => same_shape(a, b),
         _ => false,
+    }
+}
+
+/// A stream's description, less the two numbers that are about Redis's own tree.
+fn without_tree(reply: &Reply) -> Reply {
+    match reply.clone() {
+        Reply::Map(fields) => Reply::Map([&fields[..1], &fields[3..]].concat()),
+        Reply::Array(all) if all.len() > 6 => Reply::Array([&all[..3], &all[6..]].concat()),
+        other => other,
     }
 }
 
@@ -256,9 +266,15 @@ fn pop_the_same(theirs: &mut impl Server, key: &Bytes, popped: &Reply, ours: &Re
 /// Compares everything that the keys hold.
 pub fn compare_state(theirs: &mut impl Server, ours: &mut impl Server, keys: &[String]) {
     for key in keys {
-        for words in
-            ["get", "lrange 0 -1", "hgetall", "smembers", "zrange 0 -1 withscores", "pexpiretime"]
-        {
+        for words in [
+            "get",
+            "lrange 0 -1",
+            "xrange - +",
+            "hgetall",
+            "smembers",
+            "zrange 0 -1 withscores",
+            "pexpiretime",
+        ] {
             let mut args: Vec<Bytes> = words.split(' ').map(Bytes::from).collect();
             args.insert(1, key.clone().into());
             compare(theirs, ours, &args);

@@ -123,6 +123,7 @@ impl State {
         self.budget = Budget::new(&payload);
         self.effects.unshared_string = None;
         self.publications.clear();
+        self.effects.grown_streams.clear();
         self.do_chores();
         let responses = payload.batches.into_iter().filter_map(|batch| {
             let session = batch.session;
@@ -135,6 +136,11 @@ impl State {
     /// nanoseconds.
     pub fn last_work(&self) -> usize {
         self.budget.work()
+    }
+
+    /// The hashes of the keys of the streams that the last envelope added to.
+    pub fn grown_streams(&self) -> &[u64] {
+        &self.effects.grown_streams
     }
 
     /// Whether some blocked pops have items waiting for them. Until they are woken, any envelope

@@ -40,6 +40,13 @@ const CLUSTER_COMMANDS: &[&str] = &[
     "SCAN 70368744177663", "SCAN 70368744177664", "SCAN 18446744073709551615", "SCAN +0",
 ];
 
+#[rustfmt::skip]
+const STREAM_COMMANDS: &[&str] = &[
+    "XADD {0}s * a 1", "XADD {2}s MAXLEN 2 * a 1", "XADD {0}q MAXLEN 0 * a 1", "DEL {0}s", "RENAME {0}s {0}r",
+    "XREAD BLOCK 0 STREAMS {0}s $", "XREAD BLOCK 30 STREAMS {0}r {0}s {0}q $ $ $",
+    "XREAD BLOCK 700 STREAMS {2}s $", "XREAD COUNT 1 STREAMS {0}s 0", "XREAD BLOCK 1 STREAMS {2}s 0",
+];
+
 /// Two nodes, with homes that need have nothing to do with what they host.
 fn any_directory(shards: usize, dice: &mut Dice) -> Directory {
     let listing = |name: &str| Listing {
@@ -66,6 +73,7 @@ struct Rig {
     odds: [f64; 3],
     /// The gateway has a cluster address, which most clients use.
     is_cluster: bool,
+    has_streams: bool,
 }
 
 impl Rig {
@@ -88,7 +96,7 @@ impl Rig {
         let (gateway, replicas) =
             (Gateway::new(config, seed), ShardId::all(shards).map(replica).collect());
         let odds = [(); 3].map(|()| dice.pick(&[0.0, 0.02, 0.2]));
-        Rig { dice, now, gateway, replicas, clients: [0; 4], odds, is_cluster }
+        Rig { dice, now, gateway, replicas, clients: [0; 4], odds, is_cluster, has_streams: false }
     }
 
     fn step(&mut self) {
@@ -145,6 +153,8 @@ impl Rig {
                 for _ in 0..self.dice.pick(&[1, 2, 6]) {
                     let is_special = self.is_cluster && self.dice.chance(0.25);
                     let commands = if is_special { CLUSTER_COMMANDS } else { COMMANDS };
+                    let is_stream = self.has_streams && self.dice.chance(0.3);
+                    let commands = if is_stream { STREAM_COMMANDS } else { commands };
                     let words: Vec<&str> = self.dice.pick(commands).split(' ').collect();
                     resp::encode_command(&words, &mut bytes);
                 }
@@ -253,7 +263,10 @@ impl Message for Request {
 impl Message for Response {
     fn numbers(&mut self, _: &mut Dice) -> Vec<&mut u64> {
         match self {
-            Response::Answer(it) => vec![&mut it.id, it.stamp.as_mut(), it.valid_until.as_mut()],
+            Response::Grown(it) => vec![it],
+            Response::Answer(it) | Response::Resume(it) => {
+                vec![&mut it.id, it.stamp.as_mut(), it.valid_until.as_mut()]
+            }
             Response::Unanswerable(it) | Response::Rejected(it) | Response::Settled(it) => vec![it],
             Response::TimeBound(it) => vec![&mut it.below, it.time.as_mut()],
             Response::Reserved(it) => vec![&mut it.round, it.time.as_mut()],
@@ -277,18 +290,23 @@ impl Message for Response {
 
 #[test]
 fn bent_messages_stop_nobody() {
-    bend_messages(false);
+    bend_messages(false, false);
 }
 
 #[test]
 fn nor_do_they_on_the_cluster_address() {
-    bend_messages(true);
+    bend_messages(true, false);
 }
 
-fn bend_messages(is_cluster: bool) {
+#[test]
+fn nor_do_they_while_clients_follow_streams() {
+    bend_messages(true, true);
+}
+
+fn bend_messages(is_cluster: bool, has_streams: bool) {
     let seeds = std::env::var("GARBAGE_SEEDS").map_or(400, |seeds| seeds.parse().unwrap());
     let run = |seed| {
-        let mut rig = Rig::new(seed, is_cluster);
+        let mut rig = Rig { has_streams, ..Rig::new(seed, is_cluster) };
         (0..1000).for_each(|_| rig.step());
         // Whatever was committed, a checkpoint of it must load.
         let tables = rig.replicas[0].0.snapshot().tables.encode();

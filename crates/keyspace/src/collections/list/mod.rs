@@ -3,6 +3,8 @@
 //! Packing saves an allocation for each item. Grouping bounds what the first write after a
 //! snapshot copies: the row of groups and one group, about a thousand pointers for 2 GB of items.
 
+mod sorted;
+
 use super::End;
 use super::block::{BLOCK_BYTES, Block, framed_size};
 use crate::limits::cost;

@@ -1,0 +1,45 @@
+//! `XREAD BLOCK`, which is a series of ordinary reads.
+//!
+//! It takes nothing, so it needs no place in the log, no lease and no receipt. A read that finds
+//! nothing is answered with its *resumption*: the same read, with each `$` replaced by the id that
+//! it stood for. The gateway sends that when the replica says that one of the streams has grown, and
+//! after [`FOLLOW_INTERVAL`] in any case. So whichever replica answers next, no entry is missed.
+
+use std::time::Duration;
+
+use wire::FOLLOW_INTERVAL;
+
+/// Where a blocking read stands between one read and the next.
+#[derive(Default)]
+pub struct Following {
+    /// When it is to be read again.
+    due: Duration,
+    /// A stream has grown since it was last sent.
+    has_news: bool,
+    has_waited: bool,
+    /// What its last answer holds is a resumption, and not a reply.
+    pub has_found_nothing: bool,
+}
+
+impl Following {
+    pub fn due(&self) -> Duration {
+        if self.has_news { Duration::ZERO } else { self.due }
+    }
+
+    pub fn has_waited(&self) -> bool {
+        self.has_waited
+    }
+
+    pub fn note_sent(&mut self) {
+        self.has_news = false;
+    }
+
+    pub fn note_growth(&mut self) {
+        self.has_news = true;
+    }
+
+    pub fn wait(&mut self, now: Duration) {
+        self.due = now + FOLLOW_INTERVAL;
+        self.has_waited = true;
+    }
+}

@@ -1,0 +1,100 @@
+//! Binary search, for a list that its owner keeps sorted.
+//!
+//! Each method finds the *divide*: the first item for which `is_before` is false.
+
+use super::{Address, Block, List};
+use crate::limits::cost;
+
+/// Narrows a search to the last of `runs` that begins before the divide, or else the first.
+fn last_begun<T>(runs: &[T], begins_before: impl Fn(&T) -> bool) -> usize {
+    runs.partition_point(begins_before).saturating_sub(1)
+}
+
+impl List {
+    /// The work of any one search.
+    pub fn search_cost(&self) -> usize {
+        let steps = (self.size >> 13).checked_ilog2().unwrap_or(0) as usize + 1;
+        steps * cost::NEXT_ENTRY + self.items_in_a_block() * 2 * cost::NEXT_ITEM
+    }
+
+    /// The divide and the items after it.
+    pub fn ascending(&self, is_before: impl Fn(&[u8]) -> bool) -> impl Iterator<Item = &[u8]> {
+        self.divide(is_before).into_iter().flat_map(|(at, before)| {
+            let later = self.groups[at.group + 1..].iter().flatten();
+            let rest = self.groups[at.group][at.block + 1..].iter().chain(later);
+            self.block(at).items().skip(before).chain(rest.flat_map(Block::warmed_items))
+        })
+    }
+
+    /// The items before the divide, nearest first.
+    pub fn descending(&self, is_before: impl Fn(&[u8]) -> bool) -> impl Iterator<Item = &[u8]> {
+        self.divide(is_before).into_iter().flat_map(|(at, before)| {
+            let earlier = self.groups[..at.group].iter().flatten();
+            let rest = earlier.chain(&self.groups[at.group][..at.block]);
+            let near = self.block(at).items().rev().skip(self.block(at).len() - before);
+            near.chain(rest.flat_map(Block::warmed_items).rev())
+        })
+    }
+
+    /// How many items are before the divide. This also costs [`List::seek_cost`] of the result.
+    pub fn rank(&self, is_before: impl Fn(&[u8]) -> bool) -> usize {
+        let Some((at, before)) = self.divide(is_before) else { return 0 };
+        let items = |blocks: &[Block]| blocks.iter().map(Block::len).sum::<usize>();
+        let (earlier, later) = self.groups.split_at(at.group);
+        let group_start = if earlier.len() <= later.len() {
+            earlier.iter().map(|group| items(group)).sum()
+        } else {
+            self.len - later.iter().map(|group| items(group)).sum::<usize>()
+        };
+        group_start + items(&later[0][..at.block]) + before
+    }
+
+    /// Removes the last item before the divide, if it `is_meant`. Returns whether it did.
+    pub fn remove_before(
+        &mut self,
+        is_before: impl Fn(&[u8]) -> bool,
+        is_meant: impl Fn(&[u8]) -> bool,
+    ) -> bool {
+        let Some((at, before @ 1..)) = self.divide(is_before) else { return false };
+        let found = self.block(at).spans().nth(before - 1).filter(|(_, item)| is_meant(item));
+        found
+            .map(|(span, _)| span)
+            .inspect(|span| self.cut_out(at, std::slice::from_ref(span)))
+            .is_some()
+    }
+
+    /// The block in which or after which the divide lies, and how many of its items are before it.
+    fn divide(&self, is_before: impl Fn(&[u8]) -> bool) -> Option<(Address, usize)> {
+        let begins_before = |block: &Block| block.items().next().is_some_and(&is_before);
+        let group = last_begun(&self.groups, |blocks| begins_before(&blocks[0]));
+        let at = Address { group, block: last_begun(self.groups.get(group)?, begins_before) };
+        Some((at, self.block(at).items().take_while(|item| is_before(item)).count()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::collections::End;
+    use rand::{RngExt, SeedableRng};
+
+    #[test]
+    fn searches_match_those_of_a_vector() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (mut list, mut model) = (List::default(), Vec::<Vec<u8>>::new());
+        for number in 0..3000u32 {
+            let bound = rng.random_range(0..number + 2).to_be_bytes();
+            let is_before = |item: &[u8]| item[..4] <= bound[..];
+            let rank = model.partition_point(|item| is_before(item));
+            assert_eq!(list.rank(is_before), rank);
+            assert!(list.ascending(is_before).eq(&model[rank..]));
+            assert!(list.descending(is_before).eq(model[..rank].iter().rev()));
+            let is_there = rank > 0 && model[rank - 1].starts_with(&bound);
+            assert_eq!(list.remove_before(is_before, |item| item.starts_with(&bound)), is_there);
+            model.retain(|item| !item.starts_with(&bound));
+            let padding = vec![0; [0, 9, 40, 700][rng.random_range(0..4)]];
+            model.push([&number.to_be_bytes()[..], &padding].concat());
+            list.push(End::Right, &model[model.len() - 1]);
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! The ways in which commands name entries.
+
+use crate::errors::error;
+use crate::value::StreamId;
+use resp::Reply;
+
+const INVALID: Reply = error("ERR Invalid stream ID specified as stream command argument");
+
+fn number(digits: &[u8]) -> Result<u64, Reply> {
+    let text = str::from_utf8(digits).ok().filter(|text| text.len() < 128);
+    text.and_then(|text| text.parse().ok()).ok_or(INVALID)
+}
+
+/// `ms-sequence`, or `ms` alone, which gets `sequence`.
+fn completed(arg: &[u8], sequence: u64) -> Result<StreamId, Reply> {
+    let mut parts = arg.splitn(2, |byte| *byte == b'-').map(number);
+    Ok(StreamId::new(parts.next().ok_or(INVALID)??, parts.next().unwrap_or(Ok(sequence))?))
+}
+
+pub fn exact(arg: &[u8]) -> Result<StreamId, Reply> {
+    completed(arg, 0)
+}
+
+/// The lowest id of a range.
+pub fn first(arg: &[u8]) -> Result<StreamId, Reply> {
+    match arg {
+        [b'(', id @ ..] => exact(id)?.next().ok_or(error("ERR invalid start ID for the interval")),
+        _ => inclusive(arg, 0),
+    }
+}
+
+/// The highest id of a range.
+pub fn last(arg: &[u8]) -> Result<StreamId, Reply> {
+    match arg {
+        [b'(', id @ ..] => {
+            completed(id, u64::MAX)?.previous().ok_or(error("ERR invalid end ID for the interval"))
+        }
+        _ => inclusive(arg, u64::MAX),
+    }
+}
+
+fn inclusive(arg: &[u8], sequence: u64) -> Result<StreamId, Reply> {
+    match arg {
+        b"-" => Ok(StreamId::MIN),
+        b"+" => Ok(StreamId::MAX),
+        _ => completed(arg, sequence),
+    }
+}
+
+/// How much of a new entry's id `XADD` is given.
+#[derive(Clone, Copy, PartialEq)]
+pub enum NewId {
+    Any,
+    InMillisecond(u64),
+    Exact(StreamId),
+}
+
+impl NewId {
+    pub fn parse(arg: &[u8]) -> Result<NewId, Reply> {
+        match arg {
+            b"*" => Ok(NewId::Any),
+            [millis @ .., b'-', b'*'] => number(millis).map(NewId::InMillisecond),
+            _ => exact(arg).map(NewId::Exact),
+        }
+    }
+
+    /// The id of the entry that follows `last`. `now_millis` is the order time, so replicas agree.
+    pub fn after(self, last: StreamId, now_millis: u64) -> Result<StreamId, Reply> {
+        let next = last.next().ok_or(error(
+            "ERR The stream has exhausted the last possible ID, unable to add more items",
+        ))?;
+        match self {
+            NewId::Any => Ok(next.max(StreamId::new(now_millis, 0))),
+            NewId::InMillisecond(millis) if millis >= next.millis() => {
+                Ok(next.max(StreamId::new(millis, 0)))
+            }
+            NewId::Exact(id) if id >= next => Ok(id),
+            _ => Err(error(
+                "ERR The ID specified in XADD is equal or smaller than the target stream top item",
+            )),
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! The commands that change a stream.
+
+use super::id_reply;
+use super::ids::{self, NewId};
+use super::trimming::Trimming;
+use crate::access::{Place, Writer};
+use crate::command::Outcome;
+use crate::commands::args::{self, integer, is};
+use crate::commands::count;
+use crate::errors::{self, NO_SUCH_KEY, SYNTAX, error};
+use crate::limits::{WORK_MAX, cost};
+use crate::value::{Entry, Record, Stream, StreamId};
+use bytes::Bytes;
+use resp::Reply;
+
+fn current<'a>(db: &'a Writer, place: Place) -> Result<Option<&'a Stream>, Reply> {
+    db.get(place).map(Entry::stream).transpose()
+}
+
+/// Whether one reply could hold an entry of these strings. Nobody could read past one that it could not.
+fn is_readable(strings: &[Bytes]) -> bool {
+    let copying = Record::copying_cost(strings.iter().map(|string| &string[..]));
+    let sending = strings.iter().map(|string| cost::bulk(string.len()));
+    copying + sending.sum::<usize>() < WORK_MAX / 4 * 3
+}
+
+pub fn xadd(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    let (mut words, mut trimming, mut may_create) = (&args[2..], Trimming::default(), true);
+    let wanted = loop {
+        if !trimming.take_option(&mut words)? {
+            match words.split_off_first() {
+                Some(word) if is(word, "nomkstream") => may_create = false,
+                word => break word.map_or(Ok(NewId::Any), |word| NewId::parse(word))?,
+            }
+        }
+    };
+    trimming.check(false)?;
+    if args::pairs(&args[0], words)?.is_empty() {
+        return Err(errors::arity("xadd"));
+    } else if wanted == NewId::Exact(StreamId::MIN) {
+        return Err(error("ERR The ID specified in XADD must be greater than 0-0"));
+    } else if !is_readable(words) {
+        return Err(error("ERR Elements are too large to be stored"));
+    }
+    let (place, mut fresh) = (db.place(&args[1])?, Stream::default());
+    let existing = current(db, place)?;
+    let stream = existing.or(may_create.then_some(&fresh)).ok_or(Reply::Nil)?;
+    let id = wanted.after(stream.marks().last_id, db.now_millis().unsigned_abs())?;
+    let dropped = trimming.count(stream, Some(id), db);
+    let add = |stream: &mut Stream| {
+        stream.append(id, words);
+        stream.trim(dropped);
+    };
+    if existing.is_some() {
+        db.edit(place, |entry| entry.stream_mut().map(add))?;
+    } else {
+        add(&mut fresh);
+        db.put(place, Entry::of_stream(db.label(place, None), fresh));
+    }
+    db.effects.grown_streams.push(place.position);
+    Ok(id_reply(id))
+}
+
+pub fn xtrim(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    let (mut words, mut trimming) = (&args[2..], Trimming::default());
+    while trimming.take_option(&mut words)? {}
+    if !words.is_empty() {
+        return Err(SYNTAX);
+    }
+    trimming.check(true)?;
+    let place = db.place(&args[1])?;
+    let dropped = current(db, place)?.map_or(0, |stream| trimming.count(stream, None, db));
+    if dropped > 0 {
+        db.edit(place, |entry| entry.stream_mut().map(|stream| stream.trim(dropped)))?;
+    }
+    Ok(count(dropped))
+}
+
+pub fn xdel(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    let place = db.place(&args[1])?;
+    let items = current(db, place)?.ok_or(count(0))?.items();
+    let ids: Vec<_> = args[2..].iter().map(|id| ids::exact(id)).collect::<Result<_, _>>()?;
+    db.meter().charge(ids.len() * (items.search_cost() + items.rewrite_cost() / 2));
+    let deleted = db.edit(place, |entry| {
+        let stream = entry.stream_mut()?;
+        match ids.iter().filter(|id| stream.delete(**id)).count() {
+            0 => Err(count(0)),
+            deleted => Ok(deleted),
+        }
+    })?;
+    Ok(count(deleted.unwrap_or(0)))
+}
+
+pub fn xsetid(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    let last_id = ids::exact(&args[2])?;
+    let (mut added, mut last_deleted) = (None, StreamId::MIN);
+    for option in args[3..].chunks(2) {
+        match option {
+            [name, number] if is(name, "entriesadded") => {
+                let number = u64::try_from(integer(number)?);
+                added = Some(number.or(Err(error("ERR entries_added must be positive")))?);
+            }
+            [name, id] if is(name, "maxdeletedid") => last_deleted = ids::exact(id)?,
+            _ => return Err(SYNTAX),
+        }
+        if last_id < last_deleted {
+            return Err(error(
+                "ERR The ID specified in XSETID is smaller than the provided max_deleted_entry_id",
+            ));
+        }
+    }
+    let place = db.place(&args[1])?;
+    let stream = current(db, place)?.ok_or(NO_SUCH_KEY)?;
+    if stream.unmetered().next_back().is_some_and(|newest| last_id < newest.id()) {
+        return Err(error(
+            "ERR The ID specified in XSETID is smaller than the target stream top item",
+        ));
+    } else if added.is_some_and(|added| added < stream.len() as u64) {
+        return Err(error(
+            "ERR The entries_added specified in XSETID is smaller than the target stream length",
+        ));
+    }
+    let mut marks = stream.marks();
+    marks.last_id = last_id;
+    marks.added = added.unwrap_or(marks.added);
+    if last_deleted != StreamId::MIN {
+        marks.last_deleted = last_deleted;
+    }
+    db.edit(place, |entry| entry.stream_mut().map(|stream| stream.set_marks(marks)))?;
+    Ok(Reply::OK)
+}

@@ -1,0 +1,197 @@
+//! Streams. A stream is a list of entries that is sorted by id, and so is shared, trimmed and cut
+//! into chunks as a list is. Each item is an entry's id, and then its framed fields and values.
+
+use crate::collections::{End, List, framing};
+use crate::limits::cost;
+use crate::meter::{Excess, Meter};
+use bytes::Bytes;
+use smallvec::SmallVec;
+use std::fmt;
+
+/// Milliseconds in the high half, and a sequence number in the low.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StreamId(u128);
+
+const ID_BYTES: usize = size_of::<StreamId>();
+
+impl StreamId {
+    pub const MIN: StreamId = StreamId(0);
+    pub const MAX: StreamId = StreamId(u128::MAX);
+
+    pub fn new(millis: u64, sequence: u64) -> StreamId {
+        StreamId(u128::from(millis) << 64 | u128::from(sequence))
+    }
+
+    pub fn millis(self) -> u64 {
+        (self.0 >> 64) as u64
+    }
+
+    pub fn sequence(self) -> u64 {
+        self.0 as u64
+    }
+
+    pub fn next(self) -> Option<StreamId> {
+        self.0.checked_add(1).map(StreamId)
+    }
+
+    pub fn previous(self) -> Option<StreamId> {
+        self.0.checked_sub(1).map(StreamId)
+    }
+}
+
+impl fmt::Display for StreamId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{}-{}", self.millis(), self.sequence())
+    }
+}
+
+/// One entry of a stream. (An [`super::Entry`] is a key with its value.)
+#[derive(Clone, Copy)]
+pub struct Record<'a>(&'a [u8]);
+
+impl<'a> Record<'a> {
+    pub fn id(self) -> StreamId {
+        StreamId(u128::from_be_bytes(*self.0.first_chunk().expect("every item has an id")))
+    }
+
+    /// Fields and values in turn.
+    pub fn strings(self) -> impl Iterator<Item = &'a [u8]> {
+        let mut rest = &self.0[ID_BYTES..];
+        std::iter::from_fn(move || framing::take(&mut rest))
+    }
+
+    /// The work of copying an entry of these strings into a reply.
+    pub fn copying_cost<'s>(strings: impl Iterator<Item = &'s [u8]>) -> usize {
+        3 * cost::copy(0) + strings.map(|string| cost::copy(string.len())).sum::<usize>()
+    }
+}
+
+/// What a stream remembers even of entries that are gone.
+#[derive(Clone, Copy, Default)]
+pub struct StreamMarks {
+    /// A new entry's id must be higher.
+    pub last_id: StreamId,
+    /// The highest id that `XDEL` has removed.
+    pub last_deleted: StreamId,
+    /// How many entries it has ever been given.
+    pub added: u64,
+}
+
+impl StreamMarks {
+    pub fn to_numbers(self) -> [u64; 5] {
+        let StreamMarks { last_id: a, last_deleted: b, added } = self;
+        [a.millis(), a.sequence(), b.millis(), b.sequence(), added]
+    }
+
+    pub fn from_numbers([a, b, c, d, added]: [u64; 5]) -> StreamMarks {
+        StreamMarks { last_id: StreamId::new(a, b), last_deleted: StreamId::new(c, d), added }
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Stream {
+    items: List,
+    marks: StreamMarks,
+}
+
+impl Stream {
+    pub fn len(&self) -> usize {
+        self.items.len()
+    }
+
+    pub fn marks(&self) -> StreamMarks {
+        self.marks
+    }
+
+    /// The last id must not be below that of any entry.
+    pub fn set_marks(&mut self, marks: StreamMarks) {
+        self.marks = marks;
+    }
+
+    /// The entries as they are stored, for checkpoints, digests and prices.
+    pub fn items(&self) -> &List {
+        &self.items
+    }
+
+    /// Every entry. Commands use the metered iterators, except to look at an end.
+    pub fn unmetered(&self) -> impl DoubleEndedIterator<Item = Record<'_>> {
+        self.items.unmetered().map(Record)
+    }
+
+    /// The entries from `first` to `last`, each charged as if it were copied into a reply.
+    pub fn ascending(
+        &self,
+        first: StreamId,
+        last: StreamId,
+        meter: &Meter,
+    ) -> impl Iterator<Item = Record<'_>> {
+        let is_before = move |item: &[u8]| Record(item).id() < first;
+        let found = meter.charge(self.items.search_cost()).then(|| self.items.ascending(is_before));
+        let records = found.into_iter().flatten().map(Record);
+        records.take_while(move |record| record.id() <= last && charge(*record, meter))
+    }
+
+    /// As [`Stream::ascending`], from `last` down to `first`.
+    pub fn descending(
+        &self,
+        first: StreamId,
+        last: StreamId,
+        meter: &Meter,
+    ) -> impl Iterator<Item = Record<'_>> {
+        let is_before = move |item: &[u8]| Record(item).id() <= last;
+        let found =
+            meter.charge(self.items.search_cost()).then(|| self.items.descending(is_before));
+        let records = found.into_iter().flatten().map(Record);
+        records.take_while(move |record| record.id() >= first && charge(*record, meter))
+    }
+
+    /// How many entries have an id below `id`.
+    pub fn rank(&self, id: StreamId) -> usize {
+        self.items.rank(|item| Record(item).id() < id)
+    }
+
+    /// `id` must be above the last id.
+    pub fn append(&mut self, id: StreamId, strings: &[Bytes]) {
+        let mut item = SmallVec::<[u8; 512]>::from_slice(&id.0.to_be_bytes());
+        strings.iter().for_each(|string| framing::put(string, |part| item.extend_from_slice(part)));
+        self.items.push(End::Right, &item);
+        self.marks.last_id = id;
+        self.marks.added = self.marks.added.wrapping_add(1);
+    }
+
+    /// Appends one of the [`Stream::items`] of a stream with the same marks. Returns false if it is
+    /// malformed or out of order.
+    pub fn restore(&mut self, item: &[u8]) -> bool {
+        let Some(mut rest) = item.get(ID_BYTES..) else { return false };
+        let strings = std::iter::from_fn(|| framing::take(&mut rest)).count();
+        let id = Record(item).id();
+        let is_sound = rest.is_empty()
+            && strings.is_multiple_of(2)
+            && id <= self.marks.last_id
+            && id > self.unmetered().next_back().map_or(StreamId::MIN, Record::id);
+        if is_sound {
+            self.items.push(End::Right, item);
+        }
+        is_sound
+    }
+
+    /// Returns whether the entry was there.
+    pub fn delete(&mut self, id: StreamId) -> bool {
+        let is_deleted = self
+            .items
+            .remove_before(|item| Record(item).id() <= id, |item| Record(item).id() == id);
+        if is_deleted {
+            self.marks.last_deleted = self.marks.last_deleted.max(id);
+        }
+        is_deleted
+    }
+
+    /// Drops the oldest entries.
+    pub fn trim(&mut self, count: usize) {
+        self.items.trim(End::Left, count);
+    }
+}
+
+fn charge(record: Record, meter: &Meter) -> bool {
+    meter.charge_as(Excess::Reply, Record::copying_cost(record.strings()))
+}
