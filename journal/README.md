@@ -72,6 +72,7 @@ stands, the entry's first line says what replaced it.
 **Operating**
 
 - [tls-and-passwords.md](tls-and-passwords.md): binding links to a cluster, and checking passwords
+- [permissions.md](permissions.md): one guard for gateways and scripts, and filtering what `KEYS` shows
 - [crowding-out.md](crowding-out.md): idle sockets, password guessers and unfinished commands
 - [seeing.md](seeing.md): one picture of a cluster that has no centre
 - [following-the-guide.md](following-the-guide.md): the operations guide on real machines, and a balancer that split a pool

@@ -36,6 +36,27 @@ pub struct User {
     /// How long this user's commands wait out an outage. `clients.hold` applies if it is absent.
     #[serde(default, with = "humantime_serde")]
     pub hold: Option<std::time::Duration>,
+    /// Each of these that is present confines the user: to the keys and the pub/sub channels that
+    /// fit some glob pattern, and to some databases.
+    pub keys: Option<Vec<String>>,
+    pub channels: Option<Vec<String>>,
+    pub databases: Option<Vec<u8>>,
+}
+
+impl User {
+    /// A user with no password and no other setting.
+    pub fn new(name: &str, role: Role) -> User {
+        User {
+            name: name.into(),
+            role,
+            password_hash: String::new(),
+            stale_reads: false,
+            hold: None,
+            keys: None,
+            channels: None,
+            databases: None,
+        }
+    }
 }
 
 /// Each role may do all that the ones before it may.
@@ -73,6 +94,7 @@ pub(crate) fn check(config: &Config) -> Result<(), Mistake> {
         if config.users[..index].iter().any(|other| other.name == user.name) {
             return Err(mistake("name", format!("two users are named {}; rename one", user.name)));
         }
+        crate::permissions::check(index, user)?;
         // The value is not repeated: it may well be the password itself.
         if !user.password_hash.starts_with("$argon2id$") {
             let message = "this is not an Argon2id hash; make one with `waybill hash-password`";

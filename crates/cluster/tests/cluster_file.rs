@@ -49,6 +49,20 @@ fn placement_follows_the_file() {
 }
 
 #[test]
+fn permissions_that_cannot_be_kept_are_mistakes() {
+    let many = format!("keys = {:?}", ["k"; 65]);
+    for (role, line, advice) in [
+        ("admin", "keys = ['a*']", "an admin can"),
+        ("read-write", "databases = [16]", "from 0 to 15"),
+        ("read-only", &many, "at most 64 patterns"),
+    ] {
+        let user = format!("[[user]]\nname = 'a'\nrole = '{role}'\npassword_hash = '$argon2id$'\n");
+        let error = Config::parse(&format!("{FILE}{user}{line}")).unwrap_err();
+        assert!(error.to_string().contains(advice), "{error}");
+    }
+}
+
+#[test]
 fn a_user_has_the_clusters_hold_or_their_own() {
     let user = |name, hold| {
         format!("[[user]]\nname = '{name}'\nrole = 'admin'\npassword_hash = '$argon2id$'\n{hold}\n")

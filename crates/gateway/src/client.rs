@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use cluster::ShardId;
+use keyspace::{Guard, Listing, Meter};
 use resp::{Args, ProtocolError, Reply};
 use wire::{Found, Question, Watch};
 
@@ -546,13 +547,11 @@ impl Client {
     #[inline]
     fn write_answer(&mut self, command: &Command, parts: &Parts, shared: &mut Shared) {
         let (plan, protocol) = (command.plan(), self.profile.protocol);
+        let listing = plan.special.as_ref().and_then(|special| special.listing);
         if let Some(merge) = plan.work.merge() {
-            let replies = parts.answers().map(|(_, answer)| match Reply::decode(&answer.reply) {
-                Ok(Some((reply, _))) => reply,
-                _ => Reply::error("ERR a replica sent a malformed reply"),
-            });
+            let replies = parts.answers().map(|(_, answer)| decode(&answer.reply));
             let salt = shared.server.stats.commands;
-            return self.output.push_reply(&merge.merge(replies.collect(), salt), protocol);
+            return self.write_decoded(merge.merge(replies.collect(), salt), listing);
         }
         let (shard, answer) = parts.answers().next().expect("it has one part");
         if self.profile.entrance.is_cluster() && !shared.shards.get(shard).home().is_hosted_here() {
@@ -560,7 +559,9 @@ impl Client {
         }
         let cursor_tag = plan.special.as_ref().and_then(|special| special.cursor_tag);
         if let Some(page) = cursor_tag.and_then(|tag| tag_cursor(&answer.reply, tag)) {
-            return self.output.push_reply(&page, protocol);
+            return self.write_decoded(page, listing);
+        } else if listing.is_some() {
+            return self.write_decoded(decode(&answer.reply), listing);
         }
         let popped = answer.receipt.map(|receipt| {
             // A blocking pop is the last command parsed, so any input came after it.
@@ -576,6 +577,13 @@ impl Client {
         {
             settle((popped, Fate::NeverSent), &mut shared.shards);
         }
+    }
+
+    fn write_decoded(&mut self, mut reply: Reply, listing: Option<Listing>) {
+        if let (Some(listing), Some(permissions)) = (listing, &self.profile.permissions) {
+            Guard::new(permissions, &Meter::default()).conceal(listing, &mut reply);
+        }
+        self.output.push_reply(&reply, self.profile.protocol);
     }
 
     fn write_moved(&mut self, command: &Command, shared: &mut Shared) {
@@ -706,6 +714,13 @@ impl Client {
             self.life = Life::Closing;
             shared.events.push_back(Event::Close(self.profile.id));
         }
+    }
+}
+
+fn decode(reply: &[u8]) -> Reply {
+    match Reply::decode(reply) {
+        Ok(Some((reply, _))) => reply,
+        _ => Reply::error("ERR a replica sent a malformed reply"),
     }
 }
 

@@ -22,6 +22,8 @@ pub struct Config {
     pub limits: resp::Limits,
     /// Connections start as strangers. The caller must then check the passwords that they send.
     pub requires_login: bool,
+    /// What each user may do. The caller checks their passwords.
+    pub users: Vec<cluster::User>,
     /// The users who read on while this node is cut off.
     pub stale_readers: Vec<String>,
     /// How long each user's commands wait out an outage, on a connection without `WB.HOLD`.
@@ -80,6 +82,7 @@ impl Config {
             directory: None,
             limits: resp::Limits::default(),
             requires_login: false,
+            users: Vec::new(),
             stale_readers: Vec::new(),
             holds: cluster::Holds::default(),
             max_queued_bytes: 256 << 20,

@@ -261,7 +261,7 @@ impl Gateway {
     }
 
     /// Closes the connections of all users but these, and of those whose role has changed. The caller
-    /// leaves out a user whose password has changed.
+    /// leaves out a user whose password or permissions have changed.
     pub fn review_users(&mut self, now: Duration, users: &[cluster::User]) {
         if !self.shared.server.config.requires_login {
             return;
@@ -277,6 +277,11 @@ impl Gateway {
                 self.scheduler.wake(id);
             }
         }
+    }
+
+    /// Applies to connections that log in from now on. See also [`Gateway::review_users`].
+    pub fn set_users(&mut self, users: Vec<cluster::User>) {
+        self.shared.server.config.users = users;
     }
 
     /// Applies to connections that log in from now on.

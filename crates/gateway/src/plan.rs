@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::{Database, Role, ShardId, SlotMap, slot_of};
-use keyspace::{Command, Merge, Scope};
+use keyspace::{Command, Listing, Merge, Scope};
 use resp::{Args, Protocol, Reply};
 use sha2::{Digest, Sha256};
 use smallvec::{SmallVec, smallvec};
@@ -125,6 +125,8 @@ pub struct Special {
     pub is_guarded: bool,
     /// What a `SCAN` on the cluster address adds to its cursor.
     pub cursor_tag: Option<u64>,
+    /// Its reply may name what its user must not see.
+    pub listing: Option<Listing>,
     /// It may publish a message.
     pub publishes: bool,
     /// Any shard could run it, so a cluster client is not sent elsewhere for it.
@@ -251,6 +253,10 @@ impl DataCommand {
 
     pub fn into_args(self) -> Args {
         self.args
+    }
+
+    pub fn spec(&self) -> Option<&'static Command> {
+        self.spec
     }
 
     pub fn is_from_redis(&self) -> bool {
@@ -400,6 +406,16 @@ impl Planner<'_> {
                 })
             }),
         })
+    }
+
+    /// Has a read's reply filtered by its user's permissions.
+    pub fn filter(&self, planned: Planned, listing: Listing) -> Plan {
+        let mut plan = match planned {
+            Planned::Read { slot, op } => Plan::read(slot, self.piece(slot, op).op),
+            Planned::Other(plan) => plan,
+        };
+        plan.special_mut().listing = Some(listing);
+        plan
     }
 
     /// `WATCH`: reads the stamp of each key.

@@ -125,13 +125,7 @@ fn a_user_that_is_removed_or_demoted_loses_its_connections() {
         [("app", Role::Admin, false), ("app", Role::ReadOnly, true), ("other", Role::Admin, true)]
     {
         let mut session = Session::of(Role::Admin);
-        let user = User {
-            name: name.into(),
-            role,
-            password_hash: String::new(),
-            stale_reads: false,
-            hold: None,
-        };
+        let user = User::new(name, role);
         session.gateway.review_users(START, &[user]);
         session.replies(START);
         assert_eq!(session.has_asked(Event::Close), is_closed);
@@ -146,5 +140,64 @@ fn a_connection_cannot_hold_memory_in_its_name() {
     for command in ["CLIENT SETNAME", "HELLO 2 SETNAME"] {
         let reply = session.send(&format!("{command} {name}n"));
         assert_eq!(reply, "-ERR a client name has at most 1024 bytes\r\n");
+    }
+}
+
+/// It has the keys and channels that begin with `my`, in these databases.
+fn confined(databases: &[u8]) -> Session {
+    let (mut session, mine) = (Session::stranger(), Some(vec!["my*".to_string()]));
+    let (keys, channels, databases) = (mine.clone(), mine, Some(databases.to_vec()));
+    let user = User { keys, channels, databases, ..User::new("app", Role::ReadWrite) };
+    session.gateway.set_users(vec![user, User::new("root", Role::Admin)]);
+    session.send("AUTH app secret");
+    session.judge(Verdict::Granted(Role::ReadWrite));
+    session
+}
+
+#[test]
+fn permissions_hold_however_the_command_is_wrapped() {
+    let commands = [
+        "GET ?",
+        "MGET my ?",
+        "MSET my other ? v",
+        "BLMOVE my ? LEFT LEFT 0",
+        "LMPOP 2 my ? LEFT",
+        "ZUNIONSTORE ? 1 my",
+        "WATCH my ?",
+        "WB.ONCE other RENAME my ?",
+        "WB.UNCLAIMED ?",
+        "WB.REQUEUE ? 1",
+        "WB.ONCE 1 WB.DROP ? 1",
+        "PUBLISH ? other",
+        "WB.ONCE 1 SPUBLISH ? other",
+        "SUBSCRIBE my ?",
+        "SSUBSCRIBE ?",
+        "PSUBSCRIBE ?.*",
+        "PUBSUB NUMSUB my ?",
+    ];
+    for command in commands {
+        let [own, other] = ["my1", "other"].map(|name| command.replace('?', name));
+        assert_eq!(confined(&[0]).send(&own), "", "{own} waits for its shard");
+        assert!(confined(&[0]).send(&other).starts_with("-NOPERM"), "{other}");
+        let replies = confined(&[0]).send(&format!("MULTI\r\n{other}\r\nEXEC"));
+        assert!(replies.contains("-EXECABORT") || other.starts_with("WATCH"), "{other}");
+        let is_about_keys = !command.contains("PUB") && !command.contains("SUB");
+        assert_eq!(confined(&[1]).send(&own).starts_with("-NOPERM"), is_about_keys, "{own}");
+    }
+    for command in ["RANDOMKEY", "PSUBSCRIBE m*", "PSUBSCRIBE *my*", "MULTI\r\nKEYS my*"] {
+        assert!(confined(&[0]).send(command).contains("-NOPERM"), "{command}");
+    }
+    let replies = confined(&[0]).send("WATCH other\r\nMULTI\r\nSET my 1\r\nEXEC");
+    assert!(replies.ends_with("*-1\r\n"), "it ran unguarded: {replies}");
+}
+
+#[test]
+fn a_user_sees_its_own_permissions_and_no_others() {
+    let mut session = confined(&[0, 3]);
+    assert_eq!(session.send("ACL WHOAMI"), "$3\r\napp\r\n");
+    let shown = session.send("ACL GETUSER app");
+    assert!(["~my*", "&my*", "0,3"].iter().all(|rule| shown.contains(rule)), "{shown}");
+    for command in ["ACL GETUSER root", "ACL LIST", "ACL USERS"] {
+        assert!(session.send(command).starts_with("-NOPERM"), "{command}");
     }
 }

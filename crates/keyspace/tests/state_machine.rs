@@ -490,3 +490,40 @@ fn every_command_is_found_in_any_case() {
     }
     assert!(["", "g", "gets", "saddle"].iter().all(|name| lookup(name.as_bytes()).is_none()));
 }
+
+/// A row whose key specification left out a key would let its user past the guard.
+#[test]
+fn a_command_that_the_guard_allows_neither_shows_nor_changes_another_key() {
+    let keys = Some(vec!["*[01]".into()]);
+    let user = cluster::User { keys, ..cluster::User::new("app", cluster::Role::ReadWrite) };
+    let permissions = user.permissions().unwrap();
+    let mut generator = Generator::new(5, "{t}", false);
+    let others = Vec::from_iter(generator.keys().into_iter().filter(|key| key.ends_with('2')));
+    let (mut keyspace, mut allowed) = (whole(), 0);
+    for time in (START..).step_by(1000).take(40_000) {
+        let ((command, args), meter) = (generator.command(), keyspace::Meter::default());
+        let guard = keyspace::Guard::new(&permissions, &meter);
+        if guard.check(cluster::Database::ZERO, command, &args).is_err() {
+            execute(&mut keyspace, &args, time);
+            continue;
+        }
+        allowed += 1;
+        let mut without_others = keyspace.clone();
+        run(&mut without_others, &format!("del {}", others.join(" ")), time);
+        let replies = [&mut keyspace, &mut without_others].map(|keyspace| {
+            let mut reply = execute(keyspace, &args, time + 1).0;
+            keyspace::Listing::of(command, &args).inspect(|&it| guard.conceal(it, &mut reply));
+            reply
+        });
+        // Other keys are counted, and fill pages.
+        assert!(replies[0] == replies[1] || matches!(command.name, "dbsize" | "scan"), "{args:?}");
+        for key in &others {
+            let exists = run(&mut without_others, &format!("exists {key}"), time + 1);
+            assert_eq!(exists, Reply::Integer(0), "{args:?}");
+            let is_there = run(&mut keyspace, &format!("exists {key}"), time + 1) != exists;
+            let now = Time::from_nanos(time + 1);
+            assert!(!is_there || keyspace.stamp(key.as_bytes(), now) < now, "{args:?}");
+        }
+    }
+    assert!((10_000..35_000).contains(&allowed), "{allowed}");
+}

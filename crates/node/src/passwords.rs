@@ -222,13 +222,7 @@ mod tests {
 
     fn app(password: &[u8]) -> [User; 1] {
         let password_hash = hash_password(password).unwrap();
-        [User {
-            name: "app".into(),
-            role: Role::ReadWrite,
-            password_hash,
-            stale_reads: false,
-            hold: None,
-        }]
+        [User { password_hash, ..User::new("app", Role::ReadWrite) }]
     }
 
     fn start() -> (Passwords, mpsc::Receiver<()>) {

@@ -37,6 +37,7 @@ pub fn gateway(config: &Config, me: NodeId) -> gateway::Config {
     gateway.slow_after = config.tuning.slow_after.unwrap_or(gateway.slow_after);
     gateway.busy_tick = gateway.busy_tick.max(turn_interval(config) * 3);
     gateway.directory = config.directory(me);
+    gateway.users = config.users.clone();
     gateway.stale_readers = stale_readers(config);
     gateway.holds = config.holds();
     gateway.requires_login = !config.users.is_empty();

@@ -299,6 +299,30 @@ fn a_changed_password_ends_its_users_connections_and_no_others() {
     set(&mut site.connect(2, Some("app")), "k");
 }
 
+#[test]
+fn a_reload_confines_a_user_to_its_keys_and_channels() {
+    let site = Site::found(1);
+    let [mut subscriber, mut admin] = ["app", "admin"].map(|user| site.connect(2, Some(user)));
+    ["mine", "other"].into_iter().for_each(|key| set(&mut admin, key));
+    call(&mut subscriber, "SUBSCRIBE other");
+
+    let confined = "name = \"app\"\nkeys = ['mi*']\nchannels = ['mi*']\ndatabases = [0]";
+    site.edit(|file| file.replace("name = \"app\"", confined));
+    site.reload("a-0", "reloaded addresses");
+    assert!(subscriber.receive().is_err());
+
+    let (mut app, mine) = (site.connect(2, Some("app")), Reply::Array(vec![Reply::bulk("mine")]));
+    set(&mut app, "mine");
+    assert_error(call(&mut app, "GET other"), "NOPERM");
+    assert_eq!(call(&mut app, "KEYS *"), mine);
+    assert_eq!(call(&mut app, "SCAN 0"), Reply::Array(vec![Reply::bulk("0"), mine.clone()]));
+    let mut viewer = site.connect(2, Some("viewer"));
+    call(&mut viewer, "SUBSCRIBE other mine");
+    eventually("the census", || (call(&mut app, "PUBSUB CHANNELS") == mine).then_some(()));
+    let Reply::Array(users) = call(&mut admin, "ACL LIST") else { panic!("no list") };
+    assert!(users.contains(&Reply::bulk("user app on ~mi* &mi* db=0 +@all -@admin")), "{users:?}");
+}
+
 /// Behind a balancer, the guesser's address is everyone's.
 #[test]
 fn a_guesser_does_not_lock_out_a_first_login_from_its_own_address() {

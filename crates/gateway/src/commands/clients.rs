@@ -177,7 +177,9 @@ fn kill(mut all: Vec<Summary>, my_id: ClientId, filters: &[Bytes]) -> Surveyed {
                 all.retain(|client| client.profile.id as i64 == id);
             }
             [word, address] if is(word, "addr") => all.retain(|client| is_at(client, address)),
-            [word, user] if is(word, "user") => all.retain(|client| user_of(client) == user),
+            [word, user] if is(word, "user") => {
+                all.retain(|client| client.profile.user_name() == user)
+            }
             [word, kind] if is(word, "type") => keep_type(&mut all, kind)?,
             [word, choice] if is(word, "skipme") && (is(choice, "yes") || is(choice, "no")) => {
                 spares_me = is(choice, "yes");
@@ -197,10 +199,6 @@ fn keep_type(all: &mut Vec<Summary>, kind: &[u8]) -> Result<(), Reply> {
     }
     all.retain(|client| is(kind, if client.subscriber.is_some() { "pubsub" } else { "normal" }));
     Ok(())
-}
-
-fn user_of<'a>(client: &Summary<'a>) -> &'a [u8] {
-    if client.profile.user.is_empty() { b"default" } else { &client.profile.user }
 }
 
 /// One line of `CLIENT LIST`, with those of Redis's fields that mean something here.
@@ -228,7 +226,7 @@ fn describe(now: Duration, client: &Summary) -> String {
         ("qbuf", &client.input_bytes),
         ("oll", &client.unanswered),
         ("omem", &client.output_bytes),
-        ("user", &quote(user_of(client))),
+        ("user", &quote(profile.user_name())),
         ("resp", &if profile.protocol == Protocol::Resp3 { 3 } else { 2 }),
         ("lib-name", &profile.library),
         ("lib-ver", &profile.library_version),

@@ -8,6 +8,7 @@ use resp::Reply;
 use wire::SESSION_LIFE;
 
 use super::call::{Action, Call, Handled};
+use crate::plan::{DataCommand, Recognised};
 use crate::words::is;
 
 const _: () = assert!(2 * MAX_HOLD.as_secs() <= SESSION_LIFE.as_secs());
@@ -42,5 +43,8 @@ pub fn hold(call: &mut Call, args: &[Bytes]) -> Handled {
 }
 
 pub fn once(call: &mut Call, args: &[Bytes]) -> Handled {
+    if let Recognised::Data(command) = DataCommand::recognise(args[2..].into()) {
+        super::permissions::check_data(call.profile, &command)?;
+    }
     Ok(call.planner().once(&call.profile.user, &args[1], args[2..].into())?.into())
 }

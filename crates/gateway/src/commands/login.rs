@@ -54,6 +54,10 @@ pub fn log_in(
     args: &[Bytes],
 ) -> Result<Option<Action>, Reply> {
     let profile = &mut *call.profile;
+    // Its subscriptions would outlive a change to the user who was allowed them.
+    if call.pubsub.subscriber(profile.id).is_some() && user != profile.user_name() {
+        return Err(Reply::error("ERR a subscriber cannot log in as another user"));
+    }
     let requires_login = call.server.config.requires_login;
     let verdict = match std::mem::replace(&mut profile.password_check, PasswordCheck::None) {
         PasswordCheck::Done(verdict) => verdict,
@@ -70,6 +74,8 @@ pub fn log_in(
     };
     match verdict {
         Verdict::Granted(role) => {
+            let known = call.server.config.users.iter().find(|it| it.name.as_bytes() == user);
+            profile.permissions = known.and_then(|it| it.permissions()).map(Box::new);
             profile.login = Login::Known(role);
             profile.user = Bytes::copy_from_slice(user);
             Ok(None)

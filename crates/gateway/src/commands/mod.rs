@@ -3,6 +3,7 @@
 //! `table` lists those commands, and the other files hold their handlers. A data command is only
 //! authorized here, and handed to the planner.
 
+mod acl;
 mod call;
 mod catalog;
 pub mod clients;
@@ -11,6 +12,7 @@ mod guarantees;
 mod handshake;
 mod info;
 mod login;
+mod permissions;
 mod subscriptions;
 mod table;
 mod transaction;
@@ -48,9 +50,11 @@ pub fn interpret(call: &mut Call, args: Args, is_idle: bool) -> Action {
 
 #[inline]
 fn interpret_data(call: &mut Call, command: DataCommand) -> Action {
-    if let Err(refusal) = login::authorize(call.profile, &command.args()[0], Some(command.role())) {
-        return call.profile.transaction.spoil(refusal).into();
-    }
+    let allowed = login::authorize(call.profile, &command.args()[0], Some(command.role()));
+    let listing = match allowed.and_then(|()| permissions::check_data(call.profile, &command)) {
+        Ok(listing) => listing,
+        Err(refusal) => return call.profile.transaction.spoil(refusal).into(),
+    };
     if call.profile.transaction.is_open() {
         let max_bytes = call.server.config.limits.max_request_bytes;
         return call.profile.transaction.queue(command, max_bytes).into();
@@ -64,7 +68,11 @@ fn interpret_data(call: &mut Call, command: DataCommand) -> Action {
         (Scope::Cursor, Ok(Some(share))) => share.scan(command),
         _ => call.planner().command(command),
     };
-    planned.map_or_else(Action::Reply, Action::Send)
+    match (planned, listing) {
+        (Ok(planned), None) => Action::Send(planned),
+        (Ok(planned), Some(listing)) => call.planner().filter(planned, listing).into(),
+        (Err(reply), _) => reply.into(),
+    }
 }
 
 /// An `Err` also spoils the open transaction.

@@ -5,9 +5,11 @@ use keyspace::TopicKind;
 use resp::{Protocol, Reply};
 
 use super::call::{Action, Call, Handled};
+use super::permissions;
 use crate::words::{is, quote};
 
 pub fn subscribe(call: &mut Call, args: &[Bytes], kind: TopicKind) -> Handled {
+    permissions::check(call.profile, |guard, _| guard.check_topics(kind, &args[1..]))?;
     call.pubsub.subscribe(call.now, call.profile.id, kind, &args[1..])?;
     Ok(Action::Confirm)
 }

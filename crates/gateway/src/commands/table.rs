@@ -85,6 +85,8 @@ pub const COMMANDS: &[LocalCommand] = &[
     row(PUBSUB, "unsubscribe", -1, Refused, |call, args| unsubscribe(call, args, Channel)).alone()
         .doc("[channel ...]", "Ends subscriptions to these channels, or to all."),
 
+    row(SERVER, "acl", -2, Queued, super::acl::acl)
+        .doc("<WHOAMI | USERS | LIST | GETUSER name>", "Shows the users of the cluster file, and their permissions."),
     row(SERVER, "command", -1, Queued, command)
         .doc("[COUNT | INFO | DOCS | LIST | GETKEYS] ...", "Describes commands."),
     row(SERVER, "config", -2, Queued, info::config).needs(Some(Role::Admin))

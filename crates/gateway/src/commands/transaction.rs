@@ -4,6 +4,7 @@ use bytes::Bytes;
 use resp::Reply;
 
 use super::call::{Call, Handled};
+use super::permissions;
 use crate::connection::{Exec, Transaction};
 
 pub fn multi(call: &mut Call, _: &[Bytes]) -> Handled {
@@ -32,10 +33,12 @@ pub fn discard(call: &mut Call, _: &[Bytes]) -> Handled {
 }
 
 pub fn watch(call: &mut Call, args: &[Bytes]) -> Handled {
+    let allowed = permissions::check(call.profile, |guard, it| guard.check_keys(it, &args[1..]));
     let transaction = &mut call.profile.transaction;
     if transaction.is_open() {
         return Err(Reply::error("ERR WATCH inside MULTI is not allowed"));
     }
+    allowed.inspect_err(|_| transaction.lose_watch())?;
     if !transaction.has_room_to_watch(&args[1..], call.server.config.limits.max_request_bytes) {
         transaction.lose_watch();
         return Err(Reply::error("ERR too many keys are watched"));

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::{Database, Role};
+use cluster::{Database, Permissions, Role};
 use resp::Protocol;
 
 use super::transaction::Transaction;
@@ -43,6 +43,8 @@ pub struct Profile {
     pub login: Login,
     pub password_check: PasswordCheck,
     pub user: Bytes,
+    /// Absent if the user may touch everything.
+    pub permissions: Option<Box<Permissions>>,
     pub protocol: Protocol,
     pub database: Database,
     pub name: Bytes,
@@ -76,6 +78,7 @@ impl Profile {
             login: if requires_login { stranger } else { Login::Known(Role::Admin) },
             password_check: PasswordCheck::None,
             user: Bytes::new(),
+            permissions: None,
             protocol: Protocol::default(),
             database: Database::ZERO,
             name: Bytes::new(),
@@ -87,6 +90,10 @@ impl Profile {
             is_muted: false,
             transaction: Transaction::default(),
         }
+    }
+
+    pub fn user_name(&self) -> &[u8] {
+        if self.user.is_empty() { b"default" } else { &self.user }
     }
 
     /// Absent until the client has logged in.

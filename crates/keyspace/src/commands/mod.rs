@@ -14,7 +14,7 @@ mod bits;
 mod counters;
 mod expiry;
 mod float;
-mod glob;
+pub(crate) mod glob;
 mod hashes;
 mod keys;
 mod lcs;

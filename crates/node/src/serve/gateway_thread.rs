@@ -240,6 +240,7 @@ impl GatewayThread {
         self.side.revise(now, config.nearest_lanes(identity.me), identity.replicas());
         let gateway = self.side.gateway_mut();
         gateway.review_users(now, &unchanged);
+        gateway.set_users(config.users.clone());
         gateway.set_stale_readers(settings::stale_readers(config));
         if let Some(directory) = config.directory(identity.me) {
             gateway.set_directory(directory);
