@@ -5,8 +5,8 @@ use crate::{ProtocolError, Reply, parse_integer};
 use bytes::Bytes;
 use std::borrow::Cow;
 
-/// Deeper than any real reply, and shallow enough for any stack.
-const DEPTH_MAX: usize = 32;
+/// How deep a reply may nest: deeper than any command's, and shallow enough for any stack.
+pub const DEPTH_MAX: usize = 32;
 
 impl Reply {
     /// Reads one reply of either version from the front of `input`, and says how many bytes it
@@ -50,9 +50,8 @@ impl<'a> Reader<'a> {
                 Reply::Verbatim(Bytes::copy_from_slice(body.ok_or(Stop::Invalid("bad text"))?))
             }
             (b',', _) => Reply::Double(Bytes::copy_from_slice(line)),
-            // We never send big numbers or booleans. Others' read as they would in RESP2.
-            (b'(', _) => Reply::bulk(line),
-            (b'#', b"t" | b"f") => Reply::Integer((line == b"t").into()),
+            (b'(', _) => Reply::BigNumber(Bytes::copy_from_slice(line)),
+            (b'#', b"t" | b"f") => Reply::Boolean(line == b"t"),
             (b'*' | b'>', _) => Reply::Array(self.items(length(line)?, depth)?),
             (b'~', _) => Reply::Set(self.items(length(line)?, depth)?),
             (b'%', _) => Reply::Map(self.pairs(length(line)?, depth)?),

@@ -9,6 +9,7 @@ mod inline;
 mod parser;
 mod reply;
 
+pub use decode::DEPTH_MAX;
 pub use parser::{Args, Limits, Parser};
 pub use reply::{Protocol, Reply, encode_command};
 

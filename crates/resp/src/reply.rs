@@ -35,6 +35,10 @@ pub enum Reply {
     Verbatim(Bytes),
     /// A floating-point number, as its text. A bulk string in RESP2.
     Double(Bytes),
+    /// The digits of an integer of any size. A bulk string in RESP2.
+    BigNumber(Bytes),
+    /// One or zero in RESP2.
+    Boolean(bool),
 }
 
 /// Marks [`Reply::Pairs`] in the lossless form. No version of RESP uses this byte.
@@ -87,7 +91,8 @@ impl Reply {
             + match self {
                 Reply::Simple(text) | Reply::Error(text) => text.len(),
                 Reply::Bulk(bytes) | Reply::Verbatim(bytes) | Reply::Double(bytes) => bytes.len(),
-                Reply::Integer(_) | Reply::Nil | Reply::NilArray => 0,
+                Reply::BigNumber(digits) => digits.len(),
+                Reply::Integer(_) | Reply::Boolean(_) | Reply::Nil | Reply::NilArray => 0,
                 Reply::Array(items) | Reply::Set(items) => items.iter().map(Reply::weight).sum(),
                 Reply::Map(pairs) | Reply::Pairs(pairs) | Reply::Keyed(pairs) => {
                     pairs.iter().map(|(key, value)| key.weight() + value.weight()).sum()
@@ -138,11 +143,13 @@ impl Reply {
                     value.write(form, out);
                 }
             }
-            Reply::Verbatim(text) | Reply::Double(text) if form == Form::Resp2 => {
+            Reply::Boolean(truth) if form == Form::Resp2 => write_header(b':', *truth as u8, out),
+            Reply::Boolean(truth) => write_line(b'#', if *truth { "t" } else { "f" }, out),
+            Reply::Verbatim(text) | Reply::Double(text) | Reply::BigNumber(text) if form == Form::Resp2 => {
                 write_bulk(text, out)
             }
-            Reply::Double(text) => {
-                out.push(b',');
+            Reply::Double(text) | Reply::BigNumber(text) => {
+                out.push(if matches!(self, Reply::Double(_)) { b',' } else { b'(' });
                 out.extend_from_slice(text);
                 out.extend_from_slice(b"\r\n");
             }

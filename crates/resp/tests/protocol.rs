@@ -115,7 +115,7 @@ fn draw_reply(u: &mut Unstructured, depth: usize) -> Drawn<Reply> {
     let items = |u: &mut Unstructured| {
         (0..count).map(|_| draw_reply(u, depth + 1)).collect::<Drawn<Vec<_>>>()
     };
-    Ok(match u.int_in_range(0..=12)? {
+    Ok(match u.int_in_range(0..=14)? {
         0 => Reply::OK,
         1 => Reply::error("ERR no"),
         2 => Reply::Integer(u.arbitrary()?),
@@ -128,6 +128,8 @@ fn draw_reply(u: &mut Unstructured, depth: usize) -> Drawn<Reply> {
         9 => Reply::Map(items(u)?.into_iter().zip(items(u)?).collect()),
         10 => Reply::Double(u.arbitrary::<f32>()?.to_string().into()),
         11 => Reply::Keyed(items(u)?.into_iter().zip(items(u)?).collect()),
+        13 => Reply::BigNumber(u.arbitrary::<i128>()?.to_string().into()),
+        12 => Reply::Boolean(u.arbitrary()?),
         _ => Reply::Pairs(items(u)?.into_iter().zip(items(u)?).collect()),
     })
 }

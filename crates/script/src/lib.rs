@@ -1,0 +1,74 @@
+//! Runs Lua scripts as Redis does, for a shard whose replicas must all get the same result.
+//!
+//! The interpreter is stock Lua 5.1.5, and everything that makes it fit is done from outside.
+//!
+//! - **No call sees another.** Each begins with a byte-for-byte copy of one pristine state, and the
+//!   collector never runs. Even the addresses of objects are the same everywhere, as far as Lua
+//!   looks at them, so tables have the same order and memory runs out at the same point.
+//! - **Everything is charged** to the caller's budget: steps, memory, and the library functions
+//!   whose time depends on their arguments. No clock is involved. `price` has the numbers.
+//! - **A script that has run out cannot go on**, whatever it wraps itself in.
+//!
+//! The steps of the interpreter are counted, not timed, and a few of them are slow on huge strings.
+//! So a hostile script can still take very long. A [`Watchdog`] is told of that.
+//!
+//! `vm` is the only part with `unsafe` code: it owns the interpreter, and offers a safe view of its
+//! stack. `library` has all that a script can call, and `convert` turns replies into Lua values and
+//! back. This crate knows no command: a [`Host`] runs them.
+
+mod convert;
+mod library;
+mod number;
+mod price;
+mod source;
+mod vm;
+mod watchdog;
+
+use bytes::Bytes;
+use resp::Reply;
+
+pub use price::{MEMORY_MAX, SOURCE_BYTES_MAX, compiling_price};
+pub use source::{Flags, Script, Sha};
+pub use watchdog::{Watchdog, set_watchdog};
+
+/// What a script runs against.
+pub trait Host {
+    /// Runs a command, which has at least a name. The host charges for that itself.
+    fn call(&mut self, args: &[Bytes]) -> Reply;
+
+    /// Whether the script's user may run a command. Absent if there is no such command.
+    fn permits(&self, args: &[Bytes]) -> Option<bool>;
+
+    /// Counts work that has been done, in estimated nanoseconds. Returns how much more may be done,
+    /// or `None` if the request has been stopped.
+    fn charge(&mut self, work: usize) -> Option<usize>;
+}
+
+/// One call's input.
+pub struct Input<'a> {
+    pub keys: &'a [Bytes],
+    pub arguments: &'a [Bytes],
+    /// Where `math.random` starts.
+    pub seed: u64,
+}
+
+/// The script ran out of work or memory, or its host or the watchdog stopped it. The caller must
+/// undo what it did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stopped;
+
+/// Runs a script. Its own errors are replies like any other.
+pub fn run(script: &Script, input: &Input, host: &mut dyn Host) -> Result<Reply, Stopped> {
+    vm::with_fresh_state(Some(script.sha()), host, |lua| {
+        lua.charge(price::CALL)?;
+        library::begin_call(lua, input)?;
+        lua.push_native(library::note_error_position)?;
+        let handler = lua.top();
+        lua.load_bytecode(script.bytecode())?;
+        if lua.call_protected(0, Some(1), Some(handler))? {
+            convert::to_reply(lua, lua.top())
+        } else {
+            convert::to_error_reply(lua, lua.top(), script.sha())
+        }
+    })
+}

@@ -1,0 +1,127 @@
+//! The global functions. Those that reach files, environments or the collector are left out.
+
+use std::ffi::CString;
+
+use super::Member::{Constant, Guarded, Ours, Stock};
+use super::{Library, read_only, tables};
+use crate::number::LUA_DIGITS;
+use crate::price::{self, SOURCE_BYTES_MAX, compiling_price};
+use crate::vm::{Error, Lua, Value};
+
+/// The most values that Lua passes to or from a C function.
+pub const VALUES_MAX: i64 = 8000;
+
+pub const LIBRARY: Library = &[
+    ("_VERSION", Constant(Value::String(b"Lua 5.1"))),
+    ("assert", Guarded(charge_for_strings)),
+    // The collector never runs, but scripts that ask for it need not fail.
+    ("collectgarbage", Ours(|lua| lua.answer(Value::Number(0.0)))),
+    ("error", Guarded(charge_for_strings)),
+    ("getmetatable", Stock),
+    ("ipairs", Stock),
+    ("loadstring", Ours(loadstring)),
+    ("next", Stock),
+    ("pairs", Stock),
+    ("pcall", Ours(pcall)),
+    ("rawequal", Stock),
+    ("rawget", Stock),
+    ("rawset", Guarded(read_only::refuse_view)),
+    ("select", Guarded(charge_for_arguments)),
+    ("setmetatable", Guarded(read_only::refuse_view)),
+    ("tonumber", Guarded(charge_for_strings)),
+    ("tostring", Ours(tostring)),
+    ("type", Stock),
+    ("unpack", Guarded(check_unpack)),
+    ("xpcall", Guarded(|lua| lua.charge(4 * price::FUNCTION))),
+];
+
+pub const COROUTINES: Library = &[
+    ("create", Stock),
+    ("resume", Guarded(charge_for_arguments)),
+    ("running", Stock),
+    ("status", Stock),
+    ("wrap", Stock),
+    ("yield", Stock),
+];
+
+/// The guard of a function that may go through each byte of its arguments.
+pub fn charge_for_strings(lua: &Lua) -> Result<(), Error> {
+    (1..=lua.top()).try_for_each(|at| match lua.get(at) {
+        Value::String(text) => lua.charge(price::VALUE + price::scan(text.len())),
+        _ => lua.charge(price::VALUE),
+    })
+}
+
+fn charge_for_arguments(lua: &Lua) -> Result<(), Error> {
+    lua.charge(lua.top() as usize)
+}
+
+/// Lua's own count of the values overflows, and it then writes past its stack (CVE-2025-46817).
+fn check_unpack(lua: &Lua) -> Result<(), Error> {
+    let length = lua.length(lua.table(1)?) as i64;
+    let count = tables::index_or(lua, 3, length)? - tables::index_or(lua, 2, 1)? + 1;
+    if count > VALUES_MAX {
+        return Err("too many results to unpack".into());
+    }
+    lua.charge(count.max(0) as usize * price::STEP)
+}
+
+/// As in Redis, a command's error is caught as a string, though it was raised as a table.
+fn pcall(lua: &Lua) -> Result<usize, Error> {
+    lua.any(1)?;
+    lua.charge(lua.top() as usize)?;
+    lua.push(Value::Boolean(true))?;
+    lua.insert(1);
+    if lua.call_protected(lua.top() - 2, None, None)? {
+        return Ok(lua.top() as usize);
+    }
+    lua.charge(price::DIGITS)?;
+    if let Value::Table(table) = lua.last()
+        && !matches!(lua.field(table, "err")?, Value::String(_))
+    {
+        lua.pop();
+    }
+    lua.push(Value::Boolean(false))?;
+    lua.insert(lua.top() - 1);
+    Ok(2)
+}
+
+/// Unlike Lua's own, this shows only the part of an address that is the same on every replica.
+fn tostring(lua: &Lua) -> Result<usize, Error> {
+    let value = lua.any(1)?;
+    if let Value::Table(_) = value
+        && let Some(metatable) = lua.metatable(1)?
+        && !matches!(lua.field(metatable, "__tostring")?, Value::Nil)
+    {
+        lua.push(value)?;
+        return lua.call(1).map(|_| 1);
+    }
+    let mut text = Vec::new();
+    match value {
+        Value::String(_) => return lua.push_copy(1).map(|()| 1),
+        Value::Number(number) => lua.append_number(number, LUA_DIGITS, &mut text)?,
+        Value::Nil => text.extend(b"nil"),
+        Value::Boolean(truth) => text.extend(truth.to_string().bytes()),
+        Value::Null => text.extend(b"userdata: (nil)"),
+        _ => text.extend(format!("{}: {:#010x}", value.type_name(), lua.address(1)).bytes()),
+    }
+    lua.answer(Value::String(&text))
+}
+
+/// Takes text only: forged bytecode could read and write any memory.
+fn loadstring(lua: &Lua) -> Result<usize, Error> {
+    let code = lua.string(1)?;
+    let name = if let Value::Nil = lua.get(2) { code } else { lua.string(2)? };
+    let name: Vec<u8> = name.iter().copied().take(100).take_while(|&byte| byte != 0).collect();
+    if code.len() > SOURCE_BYTES_MAX {
+        lua.push_string(b"the chunk is too long")?;
+    } else {
+        lua.charge(compiling_price(code.len()))?;
+        if lua.load_text(code, &CString::new(name).expect("it has no zero"))? {
+            return Ok(1);
+        }
+    }
+    lua.push(Value::Nil)?;
+    lua.insert(lua.top() - 1);
+    Ok(2)
+}

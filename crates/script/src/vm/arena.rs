@@ -1,0 +1,103 @@
+//! The memory of one interpreter: a region in which each block follows the last.
+//!
+//! Lua hashes a table or a function by the low 32 bits of its address. The region begins at a
+//! multiple of 4 GiB, so those bits depend only on what the script has allocated before.
+
+use std::cell::Cell;
+use std::mem::MaybeUninit;
+use std::ptr;
+
+use crate::price::MEMORY_MAX;
+
+const REGION_ALIGNMENT: usize = 1 << 32;
+const BLOCK_ALIGNMENT: usize = 8;
+
+/// A library function may pass the limit with one allocation before it stops. Pages that are not
+/// touched cost nothing.
+const REGION_BYTES: usize = 8 * MEMORY_MAX;
+
+/// The pages beyond this go back to the system after each call.
+const KEPT_BYTES: usize = 4 << 20;
+
+pub struct Arena {
+    start: *mut u8,
+    used: Cell<usize>,
+}
+
+/// A copy of all that an arena holds. It has pointers, so it fits only the arena that it came from.
+pub struct Image(Box<[MaybeUninit<u8>]>);
+
+impl Arena {
+    /// Panics without address space. Answering with an error would set this replica apart.
+    pub fn new() -> Arena {
+        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
+        let length = REGION_ALIGNMENT + REGION_BYTES;
+        // SAFETY: the mapping is new, and every later call names only a part of it.
+        let start = unsafe {
+            let mapped = libc::mmap(ptr::null_mut(), length, libc::PROT_NONE, flags, -1, 0);
+            assert!(mapped != libc::MAP_FAILED, "scripts need 5 GiB of address space (ulimit -v)");
+            let before = mapped.addr().next_multiple_of(REGION_ALIGNMENT) - mapped.addr();
+            let start = mapped.byte_add(before);
+            if before > 0 {
+                libc::munmap(mapped, before);
+            }
+            libc::munmap(start.byte_add(REGION_BYTES), REGION_ALIGNMENT - before);
+            let status = libc::mprotect(start, REGION_BYTES, libc::PROT_READ | libc::PROT_WRITE);
+            assert!(status == 0, "the system refused memory for scripts");
+            start.cast()
+        };
+        Arena { start, used: Cell::new(0) }
+    }
+
+    pub fn used(&self) -> usize {
+        self.used.get()
+    }
+
+    /// Returns a block of `size` bytes that begins with the contents of `block`, or null.
+    ///
+    /// # Safety
+    /// `block` has `old_size` bytes, fewer than `size`, and is from this arena unless it has none.
+    pub unsafe fn grow(&self, block: *mut u8, old_size: usize, size: usize) -> *mut u8 {
+        let used = self.used.get();
+        let old_span = old_size.next_multiple_of(BLOCK_ALIGNMENT);
+        let is_last = old_size > 0 && block.addr() + old_span == self.start.addr() + used;
+        let offset = if is_last { used - old_span } else { used };
+        if size > REGION_BYTES - offset {
+            return ptr::null_mut();
+        }
+        self.used.set(offset + size.next_multiple_of(BLOCK_ALIGNMENT));
+        // SAFETY: the new block lies within the region, and behind the old one unless it is that.
+        unsafe {
+            let grown = self.start.add(offset);
+            if !is_last && old_size > 0 {
+                ptr::copy_nonoverlapping(block, grown, old_size);
+            }
+            grown
+        }
+    }
+
+    pub fn image(&self) -> Image {
+        // SAFETY: so many bytes are mapped, and nothing changes them meanwhile.
+        Image(unsafe { std::slice::from_raw_parts(self.start.cast(), self.used()) }.into())
+    }
+
+    /// Forgets every block, and puts back those of the image.
+    pub fn restore(&mut self, Image(image): &Image) {
+        let used = self.used.replace(image.len());
+        // SAFETY: both ranges are within the region, and `&mut` shows that nothing uses it.
+        unsafe {
+            if used > KEPT_BYTES {
+                let spare = self.start.add(KEPT_BYTES).cast();
+                libc::madvise(spare, used - KEPT_BYTES, libc::MADV_DONTNEED);
+            }
+            ptr::copy_nonoverlapping(image.as_ptr(), self.start.cast(), image.len());
+        }
+    }
+}
+
+impl Drop for Arena {
+    fn drop(&mut self) {
+        // SAFETY: this is the mapping that `new` kept.
+        unsafe { libc::munmap(self.start.cast(), REGION_BYTES) };
+    }
+}

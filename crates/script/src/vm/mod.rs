@@ -1,0 +1,200 @@
+//! The interpreter, and all the `unsafe` code that it takes.
+//!
+//! Lua reports an error by `longjmp`, which must not cross a Rust frame that owns anything. So Rust
+//! code uses only those parts of Lua's interface that can fail for lack of memory alone, and while
+//! it runs, the allocator does not fail: it notes that the budget is spent, and the next charge
+//! returns an error. Errors are raised in `native`, when every Rust value has been dropped.
+#![allow(unsafe_code)]
+
+mod arena;
+mod budget;
+mod helpers;
+mod native;
+mod stack;
+
+use std::cell::{Cell, RefCell};
+use std::ffi::{c_int, c_void};
+use std::ptr;
+
+use bytes::Bytes;
+use mlua_sys as ffi;
+use resp::Reply;
+
+use crate::library::{self, Settings};
+use crate::price::{self, MEMORY_MAX};
+use crate::{Host, Sha, Stopped, watchdog};
+use arena::{Arena, Image};
+use budget::Budget;
+pub use native::{Guard, Native};
+pub use stack::{Error, Lua, Table, Value};
+
+/// Steps are charged so many at a time.
+const STEPS_PER_HOOK: c_int = 200;
+
+/// A compiled script. Lua does not check bytecode, so only [`compile`] may make this.
+pub struct Bytecode(Box<[u8]>);
+
+/// What belongs to one call. Lua keeps a pointer to it, as its allocator's argument.
+struct Context<'a> {
+    arena: &'a Arena,
+    budget: Budget<'a>,
+    /// The innermost frame is Rust's, so an allocation must not fail.
+    is_in_rust: Cell<bool>,
+    is_watched: bool,
+    settings: Settings,
+}
+
+/// A thread's interpreter. Between calls, its arena holds the pristine state.
+struct Machine {
+    arena: Arena,
+    state: *mut ffi::lua_State,
+    pristine: Image,
+}
+
+thread_local! {
+    static MACHINE: RefCell<Machine> = RefCell::new(Machine::new());
+}
+
+/// The host of work that is bounded by other means, and runs no script.
+struct Unmetered;
+
+impl Host for Unmetered {
+    fn call(&mut self, _: &[Bytes]) -> Reply {
+        unreachable!("no script is running")
+    }
+
+    fn permits(&self, _: &[Bytes]) -> Option<bool> {
+        unreachable!("no script is running")
+    }
+
+    fn charge(&mut self, _: usize) -> Option<usize> {
+        Some(usize::MAX)
+    }
+}
+
+impl<'a> Context<'a> {
+    fn new(arena: &'a Arena, host: &'a mut dyn Host, is_watched: bool) -> Context<'a> {
+        let (budget, settings) = (Budget::new(host), Settings::default());
+        Context { arena, budget, is_in_rust: Cell::new(true), is_watched, settings }
+    }
+
+    fn as_pointer(&self) -> *mut c_void {
+        ptr::from_ref(self).cast_mut().cast()
+    }
+
+    /// # Safety
+    /// `state` belongs to a call that is running, and the result is not used after that call.
+    unsafe fn of(state: *mut ffi::lua_State) -> &'a Context<'a> {
+        let mut pointer = ptr::null_mut();
+        // SAFETY: each call sets the allocator's argument to its context before it does anything.
+        unsafe {
+            ffi::lua_getallocf(state, &mut pointer);
+            &*pointer.cast()
+        }
+    }
+}
+
+impl Machine {
+    fn new() -> Machine {
+        let (arena, mut host) = (Arena::new(), Unmetered);
+        let context = Context::new(&arena, &mut host, false);
+        // SAFETY: the context outlives this use of the state, and no allocation here can fail.
+        let state = unsafe {
+            let state = ffi::lua_newstate(allocate, context.as_pointer());
+            ffi::lua_gc(state, ffi::LUA_GCSTOP, 0);
+            for open in [ffi::luaopen_base, ffi::luaopen_table, ffi::luaopen_string, ffi::luaopen_math]
+            {
+                ffi::lua_pushcclosure(state, open, 0);
+                ffi::lua_call(state, 0, 0);
+            }
+            library::install(&Lua::new(state, &context)).expect("the library has all it needs");
+            ffi::lua_settop(state, 0);
+            ffi::lua_sethook(state, Some(count_steps), ffi::LUA_MASKCOUNT, STEPS_PER_HOOK);
+            state
+        };
+        Machine { state, pristine: arena.image(), arena }
+    }
+}
+
+/// Gives `work` a state that nothing has used. The watchdog is told of a `script`.
+pub fn with_fresh_state<R>(
+    script: Option<Sha>,
+    host: &mut dyn Host,
+    work: impl FnOnce(&Lua) -> Result<R, Error>,
+) -> Result<R, Stopped> {
+    script.into_iter().for_each(watchdog::begin);
+    MACHINE.with_borrow_mut(|machine| {
+        let context = Context::new(&machine.arena, host, script.is_some());
+        // SAFETY: the state is not used again before the next call has set its own context.
+        let lua = unsafe {
+            ffi::lua_setallocf(machine.state, allocate, context.as_pointer());
+            Lua::new(machine.state, &context)
+        };
+        let result = work(&lua);
+        let verdict = context.budget.settle();
+        machine.arena.restore(&machine.pristine);
+        verdict.and(result.or(Err(Stopped)))
+    })
+}
+
+/// Compiles a text, which is never taken for bytecode. The error is the compiler's message.
+pub fn compile(code: &[u8]) -> Result<Bytecode, String> {
+    let compiled = with_fresh_state(None, &mut Unmetered, |lua| {
+        Ok(match lua.load_text(code, c"@user_script")? {
+            true => Ok(Bytecode(lua.dump().into())),
+            false => Err(String::from_utf8_lossy(lua.string(lua.top())?).into_owned()),
+        })
+    });
+    compiled.unwrap_or_else(|Stopped| Err("not enough memory".into()))
+}
+
+/// Lua's allocator. Nothing is freed, and a block that shrinks stays where it is.
+unsafe extern "C" fn allocate(
+    context: *mut c_void,
+    block: *mut c_void,
+    old_size: usize,
+    size: usize,
+) -> *mut c_void {
+    if size <= old_size {
+        return if size == 0 { ptr::null_mut() } else { block };
+    }
+    // SAFETY: Lua passes back the context that it was given.
+    let context: &Context = unsafe { &*context.cast() };
+    if context.arena.used().saturating_add(size) > MEMORY_MAX {
+        context.budget.stop();
+    }
+    if context.budget.charge(price::memory(size)).is_err() && !context.is_in_rust.get() {
+        return ptr::null_mut();
+    }
+    // SAFETY: Lua passes a block from this allocator with its size, or null and zero.
+    unsafe { context.arena.grow(block.cast(), old_size, size).cast() }
+}
+
+unsafe extern "C-unwind" fn count_steps(state: *mut ffi::lua_State, _: *mut ffi::lua_Debug) {
+    // SAFETY: a hook runs during a call, and this frame owns nothing.
+    unsafe {
+        let context = Context::of(state);
+        if context.is_watched && watchdog::must_stop() {
+            context.budget.stop();
+        }
+        if context.budget.charge(STEPS_PER_HOOK as usize * price::STEP).is_err() {
+            abort(state);
+        }
+    }
+}
+
+/// Ends a script whose budget is spent, by making an allocation fail. Unlike other errors, that one
+/// runs no handler of `xpcall`, which could loop while the hook is busy. A `pcall` still catches it,
+/// but from now on the hook runs before every step, and raises it again.
+///
+/// # Safety
+/// The budget is spent, and no Rust frame above the nearest protected call owns anything.
+unsafe fn abort(state: *mut ffi::lua_State) -> ! {
+    // SAFETY: as the caller promises.
+    unsafe {
+        Context::of(state).is_in_rust.set(false);
+        ffi::lua_sethook(state, Some(count_steps), ffi::LUA_MASKCOUNT, 1);
+        ffi::lua_newuserdata(state, 1);
+    }
+    unreachable!("the allocation fails")
+}
