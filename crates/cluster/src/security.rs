@@ -33,6 +33,9 @@ pub struct User {
     /// Lets this user read on while a node is cut off, as if each connection had sent `READONLY`.
     #[serde(default)]
     pub stale_reads: bool,
+    /// Lets this user run scripts, as an admin always may. A hostile script can hold up a shard.
+    #[serde(default)]
+    pub scripts: bool,
     /// How long this user's commands wait out an outage. `clients.hold` applies if it is absent.
     #[serde(default, with = "humantime_serde")]
     pub hold: Option<std::time::Duration>,
@@ -51,6 +54,7 @@ impl User {
             role,
             password_hash: String::new(),
             stale_reads: false,
+            scripts: false,
             hold: None,
             keys: None,
             channels: None,

@@ -522,6 +522,7 @@ impl Client {
         while self.pipeline.resolve_head(now, &traffic, &mut shared.shards) {
             let command = self.pipeline.pop(&mut shared.shards);
             self.record_watches(&command);
+            record_scripts(&command, &mut shared.shards);
             let protocol = self.profile.protocol;
             match command.stage() {
                 Stage::Read(parts) | Stage::Applied(parts) => {
@@ -730,5 +731,16 @@ fn settle((popped, fate): (Popped, Fate), shards: &mut Shards) {
     match fate {
         Fate::Delivered => shard.confirm(popped.receipt),
         Fate::InDoubt | Fate::NeverSent => shard.doubt(popped.receipt, fate == Fate::NeverSent),
+    }
+}
+
+/// Notes what a command has done to the scripts of all shards.
+#[inline]
+fn record_scripts(command: &Command, shards: &mut Shards) {
+    let Some(special) = &command.plan().special else { return };
+    if special.flushes_scripts {
+        shards.scripts_mut().forget();
+    } else if let (Some(spreading), Stage::Applied(_)) = (&special.spreading, command.stage()) {
+        shards.scripts_mut().finish(spreading);
     }
 }

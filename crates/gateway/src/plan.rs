@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::{Database, Role, ShardId, SlotMap, slot_of};
-use keyspace::{Command, Listing, Merge, Scope};
+use keyspace::{Command, Group, Listing, Merge, Scope};
 use resp::{Args, Protocol, Reply};
+use script::Sha;
 use sha2::{Digest, Sha256};
 use smallvec::{SmallVec, smallvec};
 use wire::{ANY_KEY, LedgerCommand, Once, Op, Watch, fingerprint, fingerprint_in};
 
+use crate::shards::Spreading;
 use crate::splice::Splice;
 
 const CROSS_SLOT: &str = "CROSSSLOT Keys in request don't hash to the same slot; \
@@ -115,6 +117,12 @@ pub struct Special {
     pub is_once: bool,
     /// Ties a `WB.ONCE` id to its command in another shard. It must succeed before the work is sent.
     pub claim: Option<Piece>,
+    /// Ops that give other shards its scripts. They are sent as claims are.
+    pub loads: Vec<(ShardId, Bytes)>,
+    /// The scripts that every shard has once it is applied.
+    pub spreading: Option<Spreading>,
+    /// `SCRIPT FLUSH`. It decides what the commands behind it must spread.
+    pub flushes_scripts: bool,
     /// A blocking command's timeout, which is `MAX` if it has none.
     pub blocks_for: Option<Duration>,
     /// The keys of a `WATCH`, one for each part.
@@ -158,8 +166,24 @@ impl Plan {
         self.special.as_ref().is_some_and(|special| special.publishes)
     }
 
-    pub fn claim(&self) -> Option<&Piece> {
-        self.special.as_ref()?.claim.as_ref()
+    /// Whether some ops must succeed before its work is sent.
+    #[inline]
+    pub fn has_claims(&self) -> bool {
+        self.special.as_ref().is_some_and(|it| it.claim.is_some() || !it.loads.is_empty())
+    }
+
+    /// The shard of each such op.
+    pub fn claim_shards<'a>(&'a self, map: &'a SlotMap) -> impl Iterator<Item = ShardId> {
+        self.special.iter().flat_map(|special| {
+            let loads = special.loads.iter().map(|(shard, _)| *shard);
+            loads.chain(special.claim.iter().map(|claim| map.owner(claim.slot)))
+        })
+    }
+
+    pub fn claim_op(&self, index: usize) -> Option<&Bytes> {
+        let special = self.special.as_ref()?;
+        let load = special.loads.get(index).map(|(_, op)| op);
+        load.or(special.claim.as_ref().map(|claim| &claim.op))
     }
 
     pub fn blocks_for(&self) -> Option<Duration> {
@@ -187,12 +211,17 @@ impl Plan {
 
     /// Whether nothing behind it may be parsed before it is answered.
     pub fn is_barrier(&self) -> bool {
-        self.special.as_ref().is_some_and(|it| it.blocks_for.is_some() || !it.watched.is_empty())
+        self.special.as_ref().is_some_and(|it| {
+            it.blocks_for.is_some() || !it.watched.is_empty() || it.flushes_scripts
+        })
     }
 
     /// The memory that it holds, beside its own size.
     pub fn bytes(&self) -> usize {
-        let special = self.special.as_ref().map(|it| size_of::<Special>() + it.splice.bytes());
+        let special = self.special.as_ref().map(|special| {
+            let loads = special.loads.iter().map(|(_, op)| op.len()).sum::<usize>();
+            size_of::<Special>() + special.splice.bytes() + loads
+        });
         self.work.bytes() + special.unwrap_or(0)
     }
 
@@ -257,6 +286,20 @@ impl DataCommand {
 
     pub fn spec(&self) -> Option<&'static Command> {
         self.spec
+    }
+
+    #[inline]
+    pub fn is_scripting(&self) -> bool {
+        self.spec.is_some_and(|spec| spec.group == Group::Scripting)
+    }
+
+    pub fn append(&mut self, argument: Bytes) {
+        self.args.push(argument);
+    }
+
+    /// Makes a write of a command whose row in the table calls it a read.
+    pub fn send_through_log(&mut self) {
+        self.is_write = true;
     }
 
     pub fn is_from_redis(&self) -> bool {
@@ -350,17 +393,12 @@ impl Planner<'_> {
     }
 
     /// `WB.ONCE id command...`. Ids are kept apart by user and by database.
-    pub fn once(&self, user: &[u8], id: &[u8], args: Args) -> Result<Plan, Reply> {
+    pub fn once(&self, user: &[u8], id: &[u8], command: DataCommand) -> Result<Plan, Reply> {
         if id.is_empty() || id.len() > MAX_ONCE_ID_BYTES {
             return Err(Reply::error("ERR a WB.ONCE id has 1 to 256 bytes"));
         }
-        let command = match DataCommand::recognise(args) {
-            Recognised::Data(command) if command.role() == Role::ReadWrite => command,
-            Recognised::Malformed(reply) => return Err(reply),
-            _ => return Err(Reply::error("ERR WB.ONCE takes a command that writes to named keys")),
-        };
         let full_id = self.database.qualify(&[user, b"\0", id].concat()).into_owned();
-        let once = Once { id: full_id.into(), digest: digest(&command.args) };
+        let once = Once { id: full_id.into(), digest: digest(&command) };
         let mut plan = self.write(command, Some(once.clone()))?;
         // Only the id's own shard sees every use of it, whatever the keys.
         let home = self.slot(id);
@@ -515,10 +553,17 @@ impl Planner<'_> {
 }
 
 /// Identifies a command, so that a `WB.ONCE` id which is used for another can be refused.
-fn digest(args: &[Bytes]) -> Bytes {
+///
+/// A script is the same command by its text or by its name, and whatever its grant.
+fn digest(command: &DataCommand) -> Bytes {
     let mut hash = Sha256::new();
-    let name = Bytes::from(args[0].to_ascii_lowercase());
-    for arg in [&name].into_iter().chain(&args[1..]) {
+    let name = command.args[0].to_ascii_lowercase();
+    let (name, rest) = match (&name[..], &command.args[1..]) {
+        (b"eval", [source, rest @ .., _]) => (Sha::of(source).to_string().into_bytes(), rest),
+        (b"evalsha", [sha, rest @ .., _]) => (sha.to_ascii_lowercase(), rest),
+        (_, rest) => (name, rest),
+    };
+    for arg in [&Bytes::from(name)].into_iter().chain(rest) {
         hash.update((arg.len() as u64).to_le_bytes());
         hash.update(arg);
     }

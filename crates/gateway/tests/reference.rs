@@ -19,6 +19,7 @@ const GROUPS: &[(&str, &str)] = &[
     ("generic", "Keys and expiry"),
     ("pubsub", "Publish and subscribe"),
     ("transactions", "Transactions"),
+    ("scripting", "Scripts"),
     ("waybill", "Waybill's own"),
     ("connection", "Connection"),
     ("server", "Server"),

@@ -68,6 +68,8 @@ pub enum Group {
     SortedSet,
     PubSub,
     Key,
+    /// These only have their rows here. The shard runs them, since they need more than keys.
+    Scripting,
 }
 
 /// Which shards a command needs.
@@ -157,6 +159,8 @@ pub enum Merge {
     Ok,
     /// Any one reply that is not nil.
     Any,
+    /// Arrays of integers, of which the least at each position is kept.
+    Least,
 }
 
 impl Merge {
@@ -179,12 +183,23 @@ impl Merge {
                 let whole = Reply::Array(items.collect());
                 if whole.weight() > REPLY_BYTES_MAX { errors::REPLY_TOO_LARGE } else { whole }
             }
+            Merge::Least => parts.into_iter().reduce(least_of).unwrap_or(Reply::Nil),
             Merge::Any => {
                 parts.retain(|part| *part != Reply::Nil);
                 let chosen = position_of(&salt.to_le_bytes()).checked_rem(parts.len() as u64);
                 chosen.map_or(Reply::Nil, |index| parts.swap_remove(index as usize))
             }
         }
+    }
+}
+
+fn least_of(first: Reply, second: Reply) -> Reply {
+    match (first, second) {
+        (Reply::Array(first), Reply::Array(second)) => {
+            Reply::Array(first.into_iter().zip(second).map(|(a, b)| least_of(a, b)).collect())
+        }
+        (Reply::Integer(first), Reply::Integer(second)) => Reply::Integer(first.min(second)),
+        (first, _) => first,
     }
 }
 

@@ -20,6 +20,8 @@ pub const TOO_COSTLY: Reply = error(
     "ERR the command would hold up its shard for too long, so it did nothing; do less at a time \
      (SCAN in place of KEYS, for example)",
 );
+pub const SCRIPT_TOO_COSTLY: Reply =
+    error("ERR the script took too many steps or too much memory, so it changed nothing");
 pub const NO_ROOM: Reply = error("OOM command not allowed when it would exceed 'maxmemory'");
 pub const TOO_MANY_ARGUMENTS: Reply = error(
     "ERR request is too large: a command may have 131072 arguments, of which 25000 may be keys \

@@ -117,8 +117,9 @@ impl Keyspace {
         self.read_metered(database, command, args, time, salt, &Meter::default())
     }
 
+    /// As [`Keyspace::read_salted`], for one of several reads that share a meter.
     #[inline]
-    fn read_metered(
+    pub fn read_metered(
         &self,
         database: Database,
         command: &Command,

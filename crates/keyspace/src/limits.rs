@@ -4,6 +4,9 @@
 /// The work that one command or transaction may cause, in estimated nanoseconds.
 pub const WORK_MAX: usize = 32_000_000;
 
+/// The same for a request that runs a script, whose own steps count too.
+pub const SCRIPT_WORK_MAX: usize = 48_000_000;
+
 /// The arguments of one command. This bounds the work of commands that are never refused for it.
 pub const ARGUMENTS_MAX: usize = 1 << 17;
 

@@ -9,8 +9,8 @@
 //! [`crate::Keyspace::execute`] charges for the reply. Once the meter is exhausted, iterators end
 //! early and writes do nothing, so the command soon returns and its reply is replaced by an error.
 
-use crate::errors::{NO_ROOM, REPLY_TOO_LARGE, TOO_COSTLY};
-use crate::limits::{WORK_MAX, cost};
+use crate::errors::{NO_ROOM, REPLY_TOO_LARGE, SCRIPT_TOO_COSTLY, TOO_COSTLY};
+use crate::limits::{SCRIPT_WORK_MAX, WORK_MAX, cost};
 use resp::Reply;
 use std::cell::Cell;
 
@@ -21,6 +21,8 @@ pub enum Excess {
     /// The work went into gathering or writing the reply.
     Reply,
     Memory,
+    /// A script ran out of work, or of its own memory.
+    Script,
 }
 
 impl Excess {
@@ -30,6 +32,7 @@ impl Excess {
             Excess::Work => TOO_COSTLY,
             Excess::Reply => REPLY_TOO_LARGE,
             Excess::Memory => NO_ROOM,
+            Excess::Script => SCRIPT_TOO_COSTLY,
         }
     }
 }
@@ -78,6 +81,23 @@ impl Meter {
     /// A meter for a part of a command that may be cut short without failing the command.
     pub(crate) fn with_limit(work: usize) -> Meter {
         Meter { work_limit: Cell::new(work), ..Meter::default() }
+    }
+
+    /// Makes this the meter of a request that runs a script, and so may run many commands.
+    pub fn admit_script(&mut self) {
+        self.is_transaction = true;
+        self.work_limit.set(self.work_limit.get().max(SCRIPT_WORK_MAX));
+    }
+
+    /// Stops the request because its script cannot go on. Returns the reason that its client is told.
+    pub fn stop_script(&self) -> Excess {
+        let reason = self.excess.get().filter(|&it| it == Excess::Memory).unwrap_or(Excess::Script);
+        self.excess.set(Some(reason));
+        reason
+    }
+
+    pub fn work_left(&self) -> usize {
+        self.work_limit.get().saturating_sub(self.work.get())
     }
 
     /// The work done so far, whether or not the request was stopped.

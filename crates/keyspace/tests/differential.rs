@@ -81,7 +81,9 @@ fn run(protocol: Protocol, seed: u64) {
             redis::compare_state(&mut theirs, &mut ours, &generator.keys());
         }
     }
-    let missed = keyspace::commands().iter().filter(|command| !succeeded.contains(command.name));
+    let missed = keyspace::commands().iter().filter(|command| {
+        !succeeded.contains(command.name) && command.group != keyspace::Group::Scripting
+    });
     let missed: Vec<_> =
         missed.map(|command| command.name).filter(|name| !name.starts_with("flush")).collect();
     assert!(missed.is_empty(), "only errors were compared for {missed:?}");

@@ -508,6 +508,7 @@ impl Replica {
             leaving: self.phase != Phase::Running,
             slow: order.is_slow(),
             full: self.state.used_bytes() >= self.config.max_memory,
+            scripts: self.state.scripts_status(),
             ..Status::default()
         };
         // Gateways compute their deadlines from the clock in the last status, so they must hear

@@ -378,6 +378,9 @@ impl Reads {
         keys.push(ANY_KEY);
         keys.iter_mut().for_each(|key| *key = fingerprint_in(database, *key));
         self.unapplied.extend_to(wanted, view.order);
+        if self.unapplied.has_slot_writes() && !database.is_undivided() {
+            keys.extend(State::slot_fingerprints(op));
+        }
         let conflicts = keys.iter().filter_map(|&key| self.unapplied.last_write_by(key, floor));
         if let Some(last) = conflicts.max() {
             return Err(Obstacle::Write(last));

@@ -17,6 +17,8 @@ pub struct UnappliedWrites {
     /// For each key's fingerprint, the times of its writes in ascending order.
     times_by_key: FxHashMap<u32, VecDeque<Time>>,
     oldest_first: VecDeque<(Time, u32)>,
+    /// How many of those stand for a whole hash slot.
+    slot_writes: usize,
 }
 
 impl UnappliedWrites {
@@ -36,6 +38,7 @@ impl UnappliedWrites {
         writes.dedup();
         for &(time, key) in &writes {
             self.times_by_key.entry(key).or_default().push_back(time);
+            self.slot_writes += usize::from(wire::is_of_slot(key));
         }
         self.oldest_first.extend(writes);
         self.complete_through = time;
@@ -46,10 +49,16 @@ impl UnappliedWrites {
         while let Some((_, key)) = self.oldest_first.pop_front_if(|(time, _)| *time <= applied) {
             let times = self.times_by_key.get_mut(&key).expect("both lists hold each write");
             times.pop_front();
+            self.slot_writes -= usize::from(wire::is_of_slot(key));
             if times.is_empty() {
                 self.times_by_key.remove(&key);
             }
         }
+    }
+
+    /// Whether a read must look for its keys' slots too, which only scripts make necessary.
+    pub fn has_slot_writes(&self) -> bool {
+        self.slot_writes > 0
     }
 
     /// The time up to which the key is known to keep its applied value.

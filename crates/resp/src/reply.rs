@@ -145,7 +145,9 @@ impl Reply {
             }
             Reply::Boolean(truth) if form == Form::Resp2 => write_header(b':', *truth as u8, out),
             Reply::Boolean(truth) => write_line(b'#', if *truth { "t" } else { "f" }, out),
-            Reply::Verbatim(text) | Reply::Double(text) | Reply::BigNumber(text) if form == Form::Resp2 => {
+            Reply::Verbatim(text) | Reply::Double(text) | Reply::BigNumber(text)
+                if form == Form::Resp2 =>
+            {
                 write_bulk(text, out)
             }
             Reply::Double(text) | Reply::BigNumber(text) => {

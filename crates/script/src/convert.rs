@@ -25,25 +25,29 @@ pub fn push_reply(lua: &Lua, reply: &Reply) -> Result<(), Error> {
             let number = str::from_utf8(text).ok().and_then(|text| text.parse().ok());
             lua.push_wrapped("double", Value::Number(number.unwrap_or(0.0)))
         }
-        Reply::BigNumber(digits) if is_resp3 => lua.push_wrapped("big_number", Value::String(digits)),
+        Reply::BigNumber(digits) if is_resp3 => {
+            lua.push_wrapped("big_number", Value::String(digits))
+        }
         Reply::Verbatim(text) if is_resp3 => push_tagged(lua, "verbatim_string", |table| {
             lua.push_string(text)?;
             lua.set_field(table, "string")?;
             lua.push_string(b"txt")?;
             lua.set_field(table, "format")
         }),
-        Reply::Bulk(text) | Reply::Double(text) | Reply::BigNumber(text) | Reply::Verbatim(text) => {
-            lua.push_string(text)
-        }
+        Reply::Bulk(text)
+        | Reply::Double(text)
+        | Reply::BigNumber(text)
+        | Reply::Verbatim(text) => lua.push_string(text),
         Reply::Set(members) if is_resp3 => push_tagged(lua, "set", |table| {
-            members.iter().try_for_each(|member| set_pair(lua, table, member, &Reply::Boolean(true)))
+            members
+                .iter()
+                .try_for_each(|member| set_pair(lua, table, member, &Reply::Boolean(true)))
         }),
-        Reply::Map(pairs) if is_resp3 => push_tagged(lua, "map", |table| {
+        Reply::Map(pairs) | Reply::Keyed(pairs) if is_resp3 => push_tagged(lua, "map", |table| {
             pairs.iter().try_for_each(|(key, value)| set_pair(lua, table, key, value))
         }),
-        Reply::Pairs(pairs) if is_resp3 => push_array(lua, pairs, |(first, second)| {
-            push_array(lua, &[first, second], |item| push_reply(lua, item))
-        }),
+        Reply::Pairs(pairs) if is_resp3 => push_pairs(lua, pairs),
+        Reply::Keyed(pairs) => push_pairs(lua, pairs),
         Reply::Array(items) | Reply::Set(items) => push_array(lua, items, |it| push_reply(lua, it)),
         Reply::Map(pairs) | Reply::Pairs(pairs) => {
             let items: Vec<_> = pairs.iter().flat_map(|(key, value)| [key, value]).collect();
@@ -63,6 +67,12 @@ pub fn push_array<T>(
         lua.set_item(table, index)?;
     }
     Ok(())
+}
+
+fn push_pairs(lua: &Lua, pairs: &[(Reply, Reply)]) -> Result<(), Error> {
+    push_array(lua, pairs, |(first, second)| {
+        push_array(lua, &[first, second], |item| push_reply(lua, item))
+    })
 }
 
 /// Pushes `{tag = {...}}`.

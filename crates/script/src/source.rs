@@ -66,13 +66,15 @@ impl Script {
 
     /// As [`Script::compile`], for a text that has passed it on some replica.
     pub fn compiled_before(source: &[u8]) -> Result<Script, Reply> {
-        if source.len() > SOURCE_BYTES_MAX {
-            let limit = SOURCE_BYTES_MAX >> 10;
-            return Err(Reply::error(format!("ERR a script may have at most {limit} KiB")));
-        }
+        Script::check_length(source)?;
         let flags = source.starts_with(b"#!").then(|| parse_shebang(source)).transpose()?;
         let source = Bytes::copy_from_slice(source);
         Ok(Script { sha: Sha::of(&source), source, flags, bytecode: OnceLock::new() })
+    }
+
+    pub fn check_length(source: &[u8]) -> Result<(), Reply> {
+        let refusal = || format!("ERR a script may have at most {} KiB", SOURCE_BYTES_MAX >> 10);
+        if source.len() > SOURCE_BYTES_MAX { Err(Reply::error(refusal())) } else { Ok(()) }
     }
 
     pub fn sha(&self) -> Sha {

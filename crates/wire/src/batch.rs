@@ -23,6 +23,18 @@ pub fn fingerprint_in(database: Database, fingerprint: u32) -> u32 {
     fingerprint ^ u32::from(database.number())
 }
 
+/// Stands in [`Batch::keys`] for a script that may change any key in this hash slot of database 0.
+#[inline]
+pub fn fingerprint_of_slot(slot: u16) -> u32 {
+    u32::from(slot)
+}
+
+/// Whether [`fingerprint_of_slot`] can have made this fingerprint.
+#[inline]
+pub fn is_of_slot(fingerprint: u32) -> bool {
+    fingerprint < cluster::SLOTS as u32
+}
+
 #[derive(Clone, PartialEq, Message)]
 pub struct Batch {
     #[prost(fixed64, tag = "1")]

@@ -16,10 +16,11 @@ mod message;
 mod op;
 mod ops;
 mod pubsub;
+mod scripts;
 
 pub use batch::{
     ANY_KEY, Batch, Cancel, Doubt, OpId, Outcome, Outcomes, Place, ReceiptId, Settlement,
-    fingerprint, fingerprint_in,
+    fingerprint, fingerprint_in, fingerprint_of_slot, is_of_slot,
 };
 pub use ledger::LedgerCommand;
 pub use local::{Found, Question};
@@ -31,6 +32,7 @@ pub use ops::{OpsWriter, push_op, split_ops};
 pub use pubsub::{
     CENSUS_LIFE, CENSUS_TOPICS_MAX, Census, Messages, Poll, Publication, Rank, TopicCount,
 };
+pub use scripts::{Code, Eval, Grant, ScriptCommand, ScriptsStatus};
 pub use timestamp::Time;
 
 use std::time::Duration;

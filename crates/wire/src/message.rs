@@ -196,6 +196,8 @@ pub struct Status {
     /// The time of day on the cluster's clock.
     #[prost(message, required, tag = "6")]
     pub cluster_time: Time,
+    #[prost(message, required, tag = "25")]
+    pub scripts: crate::ScriptsStatus,
 }
 
 #[derive(Message)]

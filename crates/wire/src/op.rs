@@ -26,6 +26,11 @@ pub enum Op {
     /// `WATCH`: a read that answers with the key's stamp alone.
     Stamp(Bytes),
     Census(crate::Census),
+    /// Gives a shard a script that a client has sent to another. `SCRIPT LOAD` pins it.
+    Script {
+        source: Bytes,
+        is_pinned: bool,
+    },
 }
 
 /// A transaction is aborted if this key has changed since this stamp.
@@ -51,6 +56,8 @@ const ONCE: u8 = 2;
 const CLAIM: u8 = 3;
 const STAMP: u8 = 4;
 const CENSUS: u8 = 7;
+const SCRIPT: u8 = 5;
+const PINNED_SCRIPT: u8 = 6;
 const HAS_DATABASE: u8 = 0x40;
 const RESP3: u8 = 0x80;
 const FLAGS: u8 = HAS_DATABASE | RESP3;
@@ -98,6 +105,10 @@ impl Op {
             Op::Census(census) => {
                 out.push(version | CENSUS);
                 put_string(&prost::Message::encode_to_vec(census), &mut out);
+            }
+            Op::Script { source, is_pinned } => {
+                out.push(version | if *is_pinned { PINNED_SCRIPT } else { SCRIPT });
+                put_string(source, &mut out);
             }
         }
         if database != Database::ZERO {
@@ -147,6 +158,8 @@ impl Op {
             CLAIM => Op::Claim(Once::get(input)?),
             STAMP => Op::Stamp(get_string(input)?),
             CENSUS => Op::Census(prost::Message::decode(get_string(input)?)?),
+            SCRIPT => Op::Script { source: get_string(input)?, is_pinned: false },
+            PINNED_SCRIPT => Op::Script { source: get_string(input)?, is_pinned: true },
             _ => return Err(Malformed::Content("an unknown kind of op")),
         };
         if input.has_remaining() {
@@ -300,6 +313,7 @@ mod tests {
             Op::Claim(once),
             Op::Stamp("key".into()),
             Op::Census(crate::Census { starts_over: true, topics: vec![Default::default()] }),
+            Op::Script { source: "return 1".into(), is_pinned: true },
         ]
     }
 

@@ -86,6 +86,7 @@ pub fn data_commands() -> impl Iterator<Item = Description> {
             Group::SortedSet => "sorted-set",
             Group::Key => "generic",
             Group::PubSub => "pubsub",
+            Group::Scripting => "scripting",
         },
         syntax: command.syntax,
         summary: command.summary,

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::MAX_HOLD;
+use cluster::{MAX_HOLD, Role};
 use resp::Reply;
 use wire::SESSION_LIFE;
 
 use super::call::{Action, Call, Handled};
+use super::scripts;
 use crate::plan::{DataCommand, Recognised};
 use crate::words::is;
 
@@ -43,8 +44,16 @@ pub fn hold(call: &mut Call, args: &[Bytes]) -> Handled {
 }
 
 pub fn once(call: &mut Call, args: &[Bytes]) -> Handled {
-    if let Recognised::Data(command) = DataCommand::recognise(args[2..].into()) {
-        super::permissions::check_data(call.profile, &command)?;
+    let mut command = match DataCommand::recognise(args[2..].into()) {
+        Recognised::Data(command) if command.role() == Role::ReadWrite => command,
+        Recognised::Malformed(reply) => return Err(reply),
+        _ => return Err(Reply::error("ERR WB.ONCE takes a command that writes to named keys")),
+    };
+    super::permissions::check_data(call.profile, &command)?;
+    if command.is_scripting() {
+        scripts::authorize(call, &command)?;
     }
-    Ok(call.planner().once(&call.profile.user, &args[1], args[2..].into())?.into())
+    let mut needs = scripts::Needs::default();
+    needs.admit(call, &mut command);
+    needs.add_to(call.planner().once(&call.profile.user, &args[1], command)?, call)
 }

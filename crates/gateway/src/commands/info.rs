@@ -65,7 +65,10 @@ fn own_fields(section: &str, call: &Call) -> Vec<(&'static str, String)> {
             ("held_write_bytes", &stats.usage.held_bytes),
             ("unread_reply_bytes", &stats.usage.output_bytes),
         ],
-        "Memory" => &[("maxmemory_policy", &"noeviction")],
+        "Memory" => &[
+            ("maxmemory_policy", &"noeviction"),
+            ("number_of_cached_scripts", &call.shards.scripts().count()),
+        ],
         "Persistence" => &[("loading", &0), ("aof_enabled", &1)],
         "Stats" => &[
             ("total_connections_received", &stats.connections),

@@ -13,6 +13,7 @@ mod handshake;
 mod info;
 mod login;
 mod permissions;
+mod scripts;
 mod subscriptions;
 mod table;
 mod transaction;
@@ -55,6 +56,14 @@ fn interpret_data(call: &mut Call, command: DataCommand) -> Action {
         Ok(listing) => listing,
         Err(refusal) => return call.profile.transaction.spoil(refusal).into(),
     };
+    if command.is_scripting() {
+        if let Err(refusal) = scripts::authorize(call, &command) {
+            return call.profile.transaction.spoil(refusal).into();
+        }
+        if !call.profile.transaction.is_open() {
+            return scripts::plan(call, command).unwrap_or_else(Action::Reply);
+        }
+    }
     if call.profile.transaction.is_open() {
         let max_bytes = call.server.config.limits.max_request_bytes;
         return call.profile.transaction.queue(command, max_bytes).into();

@@ -5,6 +5,7 @@ use resp::Reply;
 
 use super::call::{Call, Handled};
 use super::permissions;
+use super::scripts;
 use crate::connection::{Exec, Transaction};
 
 pub fn multi(call: &mut Call, _: &[Bytes]) -> Handled {
@@ -18,8 +19,10 @@ pub fn multi(call: &mut Call, _: &[Bytes]) -> Handled {
 pub fn exec(call: &mut Call, _: &[Bytes]) -> Handled {
     match call.profile.transaction.exec() {
         Exec::Reply(reply) => Ok(reply.into()),
-        Exec::Send { watches, commands, splice } => {
-            Ok(call.planner().transaction(watches, commands, splice)?.into())
+        Exec::Send { watches, mut commands, splice } => {
+            let mut needs = scripts::Needs::default();
+            commands.iter_mut().for_each(|command| needs.admit(call, command));
+            needs.add_to(call.planner().transaction(watches, commands, splice)?, call)
         }
     }
 }

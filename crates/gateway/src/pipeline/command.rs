@@ -1,8 +1,8 @@
 //! The life of one command, from being parsed to having its reply. Every change of stage is here.
 //!
 //! ```text
-//!  NeedsClaim <--> Claiming                       a WB.ONCE whose id lives in another shard
-//!                     |
+//!  NeedsClaim <--> Claiming                       a WB.ONCE whose id lives in another shard,
+//!                     |                           or a script that others lack
 //!                     v
 //!        +-------- Queued <-------------------+
 //!        |            |                       |   if nothing behind it has taken effect
@@ -24,7 +24,7 @@ use bytes::Bytes;
 use cluster::ShardId;
 use resp::Reply;
 use smallvec::SmallVec;
-use wire::{ONCE_WINDOW, OpId, Time, WAITER_LEASE};
+use wire::{ONCE_WINDOW, Time, WAITER_LEASE};
 
 use super::failure::Failure;
 use super::following::Following;
@@ -40,14 +40,14 @@ const _: () = assert!(ANSWER_WITHIN.as_nanos() > WAITER_LEASE.as_nanos());
 
 const UNBLOCKED: &str = "UNBLOCKED client unblocked via CLIENT UNBLOCK";
 
-/// Stands for a command's claim where the number of a part is expected.
-pub const CLAIM: u32 = u32::MAX;
+/// Where the number of a part is expected, a command's claims are numbered from here.
+pub const FIRST_CLAIM: u32 = 1 << 31;
 
 #[derive(Debug)]
 pub enum Stage {
-    /// It is a `WB.ONCE` whose id must first be tied to it, in the shard that owns the id.
+    /// Other shards must first tie its `WB.ONCE` id to it, or take its scripts.
     NeedsClaim,
-    Claiming(ShardId, OpId),
+    Claiming(Parts),
     Queued,
     /// It is being read outside the log.
     Reading(Parts),
@@ -186,7 +186,7 @@ impl Command {
             following: (!plan.is_write()).then(Following::default),
         });
         Command {
-            stage: if plan.claim().is_some() { Stage::NeedsClaim } else { Stage::Queued },
+            stage: if plan.has_claims() { Stage::NeedsClaim } else { Stage::Queued },
             plan,
             began: arrival.now,
             waiting_since: arrival.waiting_since,
@@ -325,24 +325,24 @@ impl Command {
     /// What the shards still owe it.
     pub fn handles(&self) -> SmallVec<[(ShardId, Handle); 1]> {
         match self.stage {
-            Stage::Claiming(shard, op) => SmallVec::from_buf([(shard, Handle::Op(op))]),
+            Stage::Claiming(ref claims) => claims.handles().collect(),
             _ => self.parts().into_iter().flat_map(Parts::handles).collect(),
         }
     }
 
     pub fn awaits(&self, part: u32) -> bool {
-        if part == CLAIM {
-            return matches!(self.stage, Stage::Claiming(..));
-        }
-        let state = self.parts().and_then(|parts| parts.parts.get(part as usize));
+        let state = match (&self.stage, part.checked_sub(FIRST_CLAIM)) {
+            (Stage::Claiming(claims), Some(index)) => claims.parts.get(index as usize),
+            _ => self.parts().and_then(|parts| parts.parts.get(part as usize)),
+        };
         matches!(state, Some((_, PartState::Awaited(_))))
     }
 
     // How it changes.
 
-    pub fn start_claiming(&mut self, shard: ShardId, op: OpId) {
+    pub fn start_claiming(&mut self, claims: Parts) {
         assert!(matches!(self.stage, Stage::NeedsClaim));
-        self.stage = Stage::Claiming(shard, op);
+        self.stage = Stage::Claiming(claims);
     }
 
     pub fn start_reading(&mut self, parts: Parts) {
@@ -408,8 +408,8 @@ impl Command {
         result: ShardResult,
     ) -> Result<(), Failure> {
         let state = match result {
-            _ if part == CLAIM => {
-                self.take_claim_result(result);
+            _ if part >= FIRST_CLAIM => {
+                self.take_claim_result((part - FIRST_CLAIM) as usize, result);
                 return Ok(());
             }
             ShardResult::Unanswerable => return Err(Failure::Unreadable),
@@ -515,14 +515,23 @@ impl Command {
         PartState::Answered(answer)
     }
 
-    fn take_claim_result(&mut self, result: ShardResult) {
-        self.stage = match result {
-            ShardResult::Answered(answer) => match Reply::decode(&answer.reply) {
-                Ok(Some((error @ Reply::Error(_), _))) => Stage::Replied(error),
-                _ => Stage::Queued,
-            },
+    fn take_claim_result(&mut self, index: usize, result: ShardResult) {
+        let Stage::Claiming(claims) = &mut self.stage else { unreachable!("it awaits this claim") };
+        match result {
+            ShardResult::Answered(answer) => claims.set(index, PartState::Answered(answer)),
+            _ => claims.set(index, PartState::Void),
+        }
+        if claims.awaited > 0 {
+            return;
+        }
+        let mut replies = claims.answers().filter_map(|(_, it)| Reply::decode(&it.reply).ok()?);
+        let refusal = replies.find_map(|(reply, _)| reply.is_error().then_some(reply));
+        drop(replies);
+        self.stage = match refusal {
+            Some(error) => Stage::Replied(error),
+            None if claims.answers().count() == claims.parts.len() => Stage::Queued,
             // A claim changes no key, so it can be sent any number of times.
-            _ => Stage::NeedsClaim,
+            None => Stage::NeedsClaim,
         };
     }
 

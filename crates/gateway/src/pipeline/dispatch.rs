@@ -15,12 +15,12 @@ use cluster::ShardId;
 use wire::{Read, Time};
 
 use super::Pipeline;
-use super::command::{ANSWER_WITHIN, CLAIM, Command, Parts, Stage};
+use super::command::{ANSWER_WITHIN, Command, FIRST_CLAIM, Parts, Stage};
 use super::failure::Failure;
 use super::pacing::Pacer;
 use super::write_order::Need;
 use crate::config::Rule;
-use crate::plan::Work;
+use crate::plan::{Plan, Work};
 use crate::shards::{Handle, Shards, Ticket, Write};
 
 /// How far ahead a connection looks for the shards of a run.
@@ -268,11 +268,13 @@ impl Pipeline {
         self.await_quota(now, shards, pacer)?;
         let command = self.queue.at(number);
         let target = command.plan().work.only_shard(shards.map());
-        match (command.stage(), command.plan().claim()) {
-            (Stage::NeedsClaim, Some(claim)) => {
-                return Err(Wait::Shard(shards.map().owner(claim.slot)));
+        match command.stage() {
+            Stage::NeedsClaim => {
+                return Err(self
+                    .shard_that_holds_up_claims(shards)
+                    .map_or(Wait::Results, Wait::Shard));
             }
-            (Stage::Claiming(..), _) => return Err(Wait::Results),
+            Stage::Claiming(..) => return Err(Wait::Results),
             _ => {}
         }
         // Shards share no commit, so a fault could void one shard's writes and not a later one's.
@@ -404,19 +406,32 @@ impl Pipeline {
 
     /// Claims change no key, so they need no place in the connection's order and all go at once.
     fn send_claims(&mut self, now: Duration, shards: &mut Shards) {
-        for _ in 0..self.claims.len() {
-            let Some(number) = self.claims.pop_front() else { break };
-            let command =
-                self.queue.get(number).filter(|it| matches!(it.stage(), Stage::NeedsClaim));
-            let Some(claim) = command.and_then(|command| command.plan().claim()) else { continue };
-            let shard = shards.map().owner(claim.slot);
-            if !shards.get(shard).is_ready() {
-                return self.claims.push_front(number);
+        while self.shard_that_holds_up_claims(shards).is_none()
+            && let Some(number) = self.claims.pop_front()
+        {
+            let Some(plan) = self.unclaimed_plan(number) else { continue };
+            let mut claims = Parts::default();
+            for (index, shard) in Vec::from_iter(plan.claim_shards(shards.map()).enumerate()) {
+                let op = plan.claim_op(index).expect("each claim has one");
+                let part = FIRST_CLAIM + index as u32;
+                let ticket = Ticket { client: self.client, command: number, part };
+                let write = Write::keyless(ticket, op);
+                claims.push(shard, Handle::Op(shards.write(now, shard, write)));
             }
-            let ticket = Ticket { client: self.client, command: number, part: CLAIM };
-            let op = shards.write(now, shard, Write::keyless(ticket, &claim.op));
-            self.queue.update(number, |command| command.start_claiming(shard, op));
+            self.queue.update(number, |command| command.start_claiming(claims));
         }
+    }
+
+    /// A shard that cannot take the next command's claims now.
+    #[inline]
+    fn shard_that_holds_up_claims(&self, shards: &Shards) -> Option<ShardId> {
+        let plan = self.unclaimed_plan(*self.claims.front()?)?;
+        plan.claim_shards(shards.map()).find(|&shard| !shards.get(shard).is_ready())
+    }
+
+    fn unclaimed_plan(&self, number: u64) -> Option<&Plan> {
+        let command = self.queue.get(number)?;
+        matches!(command.stage(), Stage::NeedsClaim).then(|| command.plan())
     }
 }
 

@@ -44,7 +44,7 @@ use crate::plan::{Plan, Work};
 use crate::shards::{Handle, ShardResult, Shards, Ticket};
 pub use abort::PAUSE;
 use abort::{Abort, HOLD_ERROR_FOR};
-use command::{ANSWER_WITHIN, CLAIM};
+use command::{ANSWER_WITHIN, FIRST_CLAIM};
 pub use command::{Arrival, Command, Interruption, Parts, Stage};
 pub use dispatch::Wait;
 pub use failure::Failure;
@@ -91,7 +91,7 @@ pub struct Pipeline {
     abort: Option<Box<Abort>>,
     redirects: Redirects,
     quota: Quota,
-    /// The commands whose `WB.ONCE` claim is still to be sent.
+    /// The commands whose claims are still to be sent.
     claims: VecDeque<u64>,
     /// Only commands below this number may join the coming run, since they came before its round.
     run_end: u64,
@@ -192,7 +192,7 @@ impl Pipeline {
 
     #[inline]
     pub fn push(&mut self, plan: Plan, arrival: Arrival) {
-        let has_claim = plan.claim().is_some();
+        let has_claim = plan.has_claims();
         let number = self.queue.push(Command::planned(plan, arrival, self.patience()));
         if has_claim {
             self.claims.push_back(number);
@@ -229,7 +229,7 @@ impl Pipeline {
         };
         let is_read = !command.plan().is_write();
         match &result {
-            _ if part == CLAIM => {}
+            _ if part >= FIRST_CLAIM => {}
             // At once, since nothing may pass one part of a `FLUSHALL` while others are awaited.
             ShardResult::Void { .. } => self.writes.note_broken(),
             ShardResult::Unknown { lapses_at } => {
@@ -253,8 +253,8 @@ impl Pipeline {
     /// The op to put in a new copy of its batch, or `None` for a blank.
     pub fn op_to_resend(&mut self, now: Duration, ticket: Ticket) -> Option<Bytes> {
         let command = self.queue.get(ticket.command).filter(|it| it.awaits(ticket.part))?;
-        if ticket.part == CLAIM {
-            return command.plan().claim().map(|claim| claim.op.clone());
+        if let Some(index) = ticket.part.checked_sub(FIRST_CLAIM) {
+            return command.plan().claim_op(index as usize).cloned();
         }
         let is_in_time = now <= command.send_by() && !command.may_outlive_its_id(now);
         let op = command.plan().work.op(ticket.part as usize).cloned();

@@ -15,6 +15,7 @@
 //!   grants      until when the shard may still act on what was sent
 //! time_bounds an upper bound on a batch's time, known before its commit
 //! round       one time for a run of writes in several shards
+//! spread      the scripts that every shard has
 //! ```
 
 mod deliveries;
@@ -25,6 +26,7 @@ mod reads;
 mod round;
 mod session;
 mod shard;
+mod spread;
 mod ticket;
 mod time_bounds;
 mod waiters;
@@ -46,6 +48,7 @@ use round::Rounds;
 use session::Session;
 pub use session::Write;
 pub use shard::Shard;
+pub use spread::{SpreadScripts, Spreading};
 pub use ticket::{Answer, Completion, Handle, ShardResult, Ticket};
 
 pub struct Shards {
@@ -60,6 +63,7 @@ pub struct Shards {
     is_changed: Vec<bool>,
     floor: Time,
     last_rank: u64,
+    scripts: SpreadScripts,
 }
 
 impl Shards {
@@ -74,6 +78,7 @@ impl Shards {
             is_changed: Vec::new(),
             floor: Time::ZERO,
             last_rank: 0,
+            scripts: SpreadScripts::default(),
         };
         shards.revise(Duration::ZERO, config);
         shards.set_homes(config.directory.as_ref());
@@ -114,6 +119,14 @@ impl Shards {
 
     pub fn map(&self) -> &SlotMap {
         &self.map
+    }
+
+    pub fn scripts(&self) -> &SpreadScripts {
+        &self.scripts
+    }
+
+    pub fn scripts_mut(&mut self) -> &mut SpreadScripts {
+        &mut self.scripts
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Shard> {
@@ -183,8 +196,12 @@ impl Shards {
         if let Response::Reserved(reservation) = &response {
             self.rounds.note(replica.shard, reservation);
         }
+        let is_status = matches!(response, Response::Status(_) | Response::Pong(_));
         let (shard, outbox) = self.change(replica.shard);
         shard.handle_response(now, replica.lane, response, outbox, completions);
+        if is_status && let Some(status) = self.shards[replica.shard].writer_status() {
+            self.scripts.note_status(replica.shard, status.scripts);
+        }
     }
 
     pub fn tick(&mut self, now: Duration, id: ShardId, lost: Duration, done: &mut Vec<Completion>) {

@@ -125,6 +125,11 @@ impl Shard {
         self.running().filter(|_| self.session.has_room())
     }
 
+    /// What the replica that takes this gateway's writes has last said.
+    pub fn writer_status(&self) -> Option<&wire::Status> {
+        self.write_link.map(|link| self.links[link].status()).filter(|status| status.serving)
+    }
+
     pub fn is_full(&self) -> bool {
         self.is_open && self.write_link.is_some_and(|link| self.links[link].status().full)
     }

@@ -386,6 +386,16 @@ pub static TABLE: &[Command] = &[
     write(Group::PubSub, "spublish", 3, |db, args| super::pubsub::publish(db, args, ShardChannel))
         .keyless(Scope::Keys)
         .doc("channel message", "The same as PUBLISH, for those who used SSUBSCRIBE."),
+    scripting("eval", Access::Write)
+        .doc("script numkeys [key ...] [argument ...]", "Runs a Lua script as one step of the order."),
+    scripting("eval_ro", Access::Read)
+        .doc("script numkeys [key ...] [argument ...]", "Runs a Lua script that only reads."),
+    scripting("evalsha", Access::Write)
+        .doc("sha1 numkeys [key ...] [argument ...]", "As EVAL, for a script that was sent before."),
+    scripting("evalsha_ro", Access::Read)
+        .doc("sha1 numkeys [key ...] [argument ...]", "As EVAL_RO, for a script that was sent before."),
+    Command { arity: -2, ..scripting("script", Access::Read).at(KeySpec::None) }
+        .doc("<LOAD script | EXISTS sha1 [sha1 ...] | FLUSH | KILL>", "Manages the scripts of all shards."),
 ];
 
 const ONE: KeySpec = KeySpec::Range { first: 1, last: 1, step: 1 };
@@ -401,6 +411,11 @@ const fn read(group: Group, name: &'static str, arity: i32, handler: ReadFn) -> 
 
 const fn write(group: Group, name: &'static str, arity: i32, handler: WriteFn) -> Command {
     row(group, name, arity, Access::Write, Handler::Write(handler))
+}
+
+const fn scripting(name: &'static str, access: Access) -> Command {
+    let refuse: ReadFn = |_, _| Err(crate::errors::error("ERR only a shard can run scripts"));
+    row(Group::Scripting, name, -3, access, Handler::Read(refuse)).at(KeySpec::Counted { at: 2 })
 }
 
 const fn row(

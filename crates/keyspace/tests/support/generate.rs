@@ -59,6 +59,7 @@ impl Generator {
         let command = loop {
             let command = commands().choose(&mut self.rng).unwrap();
             let weight = match command.name {
+                _ if command.group == Group::Scripting => 0.0,
                 "flushall" | "flushdb" => 0.002,
                 "xadd" | "lpush" | "rpush" | "hset" | "set" | "sadd" | "zadd" => 1.0,
                 "del" | "unlink" | "ltrim" | "rename" => 0.05,
@@ -180,7 +181,7 @@ impl Generator {
             Group::Stream => 15..18,
             Group::Set => 9..12,
             Group::SortedSet => 12..15,
-            Group::Key | Group::PubSub => 0..18,
+            Group::Key | Group::PubSub | Group::Scripting => 0..18,
         };
         self.keys().swap_remove(self.rng.random_range(range))
     }

@@ -242,6 +242,7 @@ impl GatewayThread {
         gateway.review_users(now, &unchanged);
         gateway.set_users(config.users.clone());
         gateway.set_stale_readers(settings::stale_readers(config));
+        gateway.set_holds(config.holds());
         if let Some(directory) = config.directory(identity.me) {
             gateway.set_directory(directory);
         }

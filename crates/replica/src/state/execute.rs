@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use cluster::Database;
-use keyspace::{Access, Command, Excess, Meter, Origin, Reading};
+use keyspace::{Access, Command, Excess, Group, Meter, Origin, Reading};
 use order::Time;
 use resp::{Protocol, Reply};
 use smallvec::SmallVec;
@@ -64,6 +64,9 @@ impl State {
                 let reply = reply.unwrap_or(Reply::error("ERR not a read"));
                 Reading { work: meter.work(), ..plain(reply, self.tables.stamp) }
             }
+            Ok(Target::Keyspace(command)) if command.group == Group::Scripting => {
+                self.read_script_command(args, (database, time.max(self.tables.stamp)), salt)
+            }
             Ok(Target::Keyspace(command)) if command.access == Access::Read => self
                 .keyspace
                 .read_salted(database, command, args, time.max(self.tables.stamp), salt),
@@ -81,7 +84,7 @@ impl State {
         let keys = match op {
             Op::Stamp(key) => [key].into_iter().collect(),
             Op::Command(args) => match keyspace::lookup(&args[0]) {
-                Some(command) if command.group == keyspace::Group::PubSub => {
+                Some(command) if matches!(command.group, Group::PubSub | Group::Scripting) => {
                     return Footprint::Everything;
                 }
                 Some(command) if command.scope.is_keyed() => command.keys(args),
@@ -97,6 +100,18 @@ impl State {
             return Footprint::Everything;
         }
         Footprint::Keys(keys.iter().map(|key| fingerprint(key)).collect())
+    }
+
+    /// What stands for the hash slots of a read's keys, among the writes of scripts.
+    pub fn slot_fingerprints(op: &Op) -> impl Iterator<Item = u32> {
+        let keys = match op {
+            Op::Stamp(key) => [key].into_iter().collect(),
+            Op::Command(args) => {
+                keyspace::lookup(&args[0]).map(|it| it.keys(args)).unwrap_or_default()
+            }
+            _ => SmallVec::new(),
+        };
+        keys.into_iter().map(|key| wire::fingerprint_of_slot(cluster::slot_of(key)))
     }
 
     /// Runs one op, and adds exactly one outcome to `out`.
@@ -143,6 +158,7 @@ impl State {
             }
             Op::Claim(once) => self.claim(once),
             Op::Census(census) => self.take_census(session, census),
+            Op::Script { source, is_pinned } => self.keep_script(source, *is_pinned),
             Op::Stamp(_) => Reply::error("ERR not a write"),
         };
         self.budget.charge_op(self.effects.meter.work(), encoded.len());
@@ -168,6 +184,9 @@ impl State {
     pub(super) fn run_command(&mut self, args: &[Bytes]) -> Reply {
         let database = self.effects.database;
         match self.resolve(database, args) {
+            Ok(Target::Keyspace(command)) if command.group == Group::Scripting => {
+                self.run_script_command(args).unwrap_or_else(|error| error)
+            }
             Ok(Target::Keyspace(command)) => {
                 self.keyspace.execute(command, args, self.tables.stamp, &mut self.effects)
             }

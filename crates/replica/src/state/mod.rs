@@ -14,6 +14,7 @@ mod pubsub;
 mod receipts;
 mod repeats;
 mod rollback;
+mod scripts;
 mod session;
 mod tables;
 #[cfg(test)]
@@ -187,6 +188,10 @@ impl State {
     #[inline]
     pub fn used_bytes(&self) -> usize {
         self.keyspace.used_bytes() + self.tables.bytes()
+    }
+
+    pub fn scripts_status(&self) -> wire::ScriptsStatus {
+        self.tables.scripts.status()
     }
 
     pub fn unclaimed_lists(&self) -> impl ExactSizeIterator<Item = UnclaimedList> {

@@ -98,6 +98,10 @@ impl State {
         args: &[Bytes],
         op_bytes: usize,
     ) -> Reply {
+        // This is not remembered, since the client will now send the text under the same id.
+        if let Err(unknown) = self.check_script_is_known(args) {
+            return unknown;
+        }
         let shortage = self.once_shortage();
         let before = self.used_bytes();
         let attempt = self.begin(shortage.is_some() || self.budget.is_full(before));

@@ -13,6 +13,7 @@ use super::ledger::{Ledger, Unclaimed};
 use super::once::{OnceTable, SavedOnceTable};
 use super::pubsub;
 use super::receipts::Receipts;
+use super::scripts::{SavedScripts, ScriptCache};
 use super::session::{Counters, Overdue, Session};
 use super::waiters::{Waiter, Waiters};
 
@@ -33,6 +34,7 @@ pub struct Tables {
     pub(super) owned: SlotSet,
     pub(super) owned_since: Time,
     pub(super) audience: keyspace::Audience,
+    pub(super) scripts: ScriptCache,
 }
 
 #[derive(Message)]
@@ -61,6 +63,8 @@ struct SavedTables {
     owned_since: Time,
     #[prost(message, repeated, tag = "18")]
     audience: Vec<pubsub::SavedListener>,
+    #[prost(message, required, tag = "25")]
+    scripts: SavedScripts,
 }
 
 #[derive(Message)]
@@ -105,6 +109,7 @@ impl Tables {
             ledger: self.ledger.iter().cloned().collect(),
             last_ledger_id: self.ledger.last_id,
             once: self.once.save(),
+            scripts: self.scripts.save(),
             wake_backlog: self.wake_backlog.clone().into(),
             owned: self.owned.clone(),
             owned_since: self.owned_since,
@@ -141,6 +146,7 @@ impl Tables {
         tables.waiters.last_ticket = saved.last_ticket;
         saved.ledger.into_iter().for_each(|entry| tables.ledger.restore(entry));
         tables.ledger.last_id = saved.last_ledger_id;
+        tables.scripts = ScriptCache::load(saved.scripts)?;
         tables.once = OnceTable::load(saved.once)?;
         tables.wake_backlog = saved.wake_backlog.into();
         if !saved.owned.is_sound() {

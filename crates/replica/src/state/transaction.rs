@@ -27,7 +27,7 @@ impl State {
         let reply = if may_run { self.run_commands(commands) } else { Reply::NilArray };
         match self.finish(attempt) {
             Ok(()) => reply,
-            Err(Excess::Work) => Reply::error(TOO_COSTLY),
+            Err(Excess::Work | Excess::Script) => Reply::error(TOO_COSTLY),
             Err(Excess::Reply) => Reply::error(REPLY_TOO_LARGE),
             Err(Excess::Memory) => Excess::Memory.reply(),
         }

@@ -165,7 +165,9 @@ impl<'a> Unpacker<'a, '_> {
             FALSE | TRUE => Value::Boolean(marker == TRUE),
             FLOAT => Value::Number(f32::from_bits(self.unsigned(4)? as u32).into()),
             DOUBLE => Value::Number(f64::from_bits(self.unsigned(8)?)),
-            UNSIGNED_8..SIGNED_8 => Value::Number(self.unsigned(1 << (marker - UNSIGNED_8))? as f64),
+            UNSIGNED_8..SIGNED_8 => {
+                Value::Number(self.unsigned(1 << (marker - UNSIGNED_8))? as f64)
+            }
             SIGNED_8..0xd4 => {
                 let width = 1 << (marker - SIGNED_8);
                 let spare = 64 - 8 * width;

@@ -63,8 +63,12 @@ impl<'a, 'lua> Matcher<'a, 'lua> {
                 [b'%', b'f', rest @ ..] => self.frontier(at, rest)?,
                 [b'%', digit @ b'0'..=b'9', rest @ ..] => (self.repeated(at, *digit)?, rest),
                 _ => match split_class(pattern)? {
-                    (class, [b'*', rest @ ..]) => return self.longest(at, class, rest, 0..usize::MAX),
-                    (class, [b'+', rest @ ..]) => return self.longest(at, class, rest, 1..usize::MAX),
+                    (class, [b'*', rest @ ..]) => {
+                        return self.longest(at, class, rest, 0..usize::MAX);
+                    }
+                    (class, [b'+', rest @ ..]) => {
+                        return self.longest(at, class, rest, 1..usize::MAX);
+                    }
                     (class, [b'?', rest @ ..]) => return self.longest(at, class, rest, 0..1),
                     (class, [b'-', rest @ ..]) => return self.shortest(at, class, rest),
                     (class, rest) => (self.fits(at, class)?.then_some(at + 1), rest),
@@ -147,7 +151,11 @@ impl<'a, 'lua> Matcher<'a, 'lua> {
     }
 
     /// `%f[set]`. Also returns the rest of the pattern.
-    fn frontier<'p>(&self, at: usize, pattern: &'p [u8]) -> Result<(Option<usize>, &'p [u8]), Error> {
+    fn frontier<'p>(
+        &self,
+        at: usize,
+        pattern: &'p [u8],
+    ) -> Result<(Option<usize>, &'p [u8]), Error> {
         if !pattern.starts_with(b"[") {
             return Err("missing '[' after '%f' in pattern".into());
         }

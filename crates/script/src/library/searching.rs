@@ -79,7 +79,8 @@ fn next_match(lua: &Lua) -> Result<usize, Error> {
         if let Some(end) = matcher.match_at(at, pattern)? {
             lua.push_number(end.max(at + 1) as f64)?;
             lua.set_item(state, 3)?;
-            return Found { text, whole: at..end, captures: &matcher.captures }.push_captures(lua, 1);
+            return Found { text, whole: at..end, captures: &matcher.captures }
+                .push_captures(lua, 1);
         }
     }
     Ok(0)

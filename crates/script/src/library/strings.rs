@@ -49,7 +49,9 @@ fn charge_for_bytes(lua: &Lua) -> Result<(), Error> {
 fn charge_for_format(lua: &Lua) -> Result<(), Error> {
     // The digits of a huge number take longer, about in proportion to its exponent.
     let price_of = |at| match lua.get(at) {
-        Value::Number(number) => price::DIGITS / 2 + 20 * libm::ilogb(number).clamp(0, 1024) as usize,
+        Value::Number(number) => {
+            price::DIGITS / 2 + 20 * libm::ilogb(number).clamp(0, 1024) as usize
+        }
         _ => price::DIGITS / 2,
     };
     lua.charge((2..=lua.top()).map(price_of).sum())?;

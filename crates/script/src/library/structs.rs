@@ -5,7 +5,8 @@ use super::Member::Ours;
 use crate::vm::{Error, Lua, Value};
 use crate::{number, price};
 
-pub const LIBRARY: Library = &[("pack", Ours(pack)), ("size", Ours(size)), ("unpack", Ours(unpack))];
+pub const LIBRARY: Library =
+    &[("pack", Ours(pack)), ("size", Ours(size)), ("unpack", Ours(unpack))];
 
 const INTEGER_BYTES_MAX: usize = 32;
 
@@ -36,7 +37,10 @@ impl Field {
 }
 
 /// Calls `visit` with each field of the format, which is the first argument.
-fn for_each_field(lua: &Lua, mut visit: impl FnMut(Field) -> Result<(), Error>) -> Result<(), Error> {
+fn for_each_field(
+    lua: &Lua,
+    mut visit: impl FnMut(Field) -> Result<(), Error>,
+) -> Result<(), Error> {
     let mut format = lua.string(1)?;
     let (mut is_big_endian, mut alignment_max) = (false, 1);
     while let Some(&letter) = format.split_off_first() {
@@ -111,12 +115,15 @@ fn pack(lua: &Lua) -> Result<usize, Error> {
             Kind::Padding => vec![0],
             Kind::Signed | Kind::Unsigned => {
                 let value = lua.number(at)?;
-                let bits = if value < 0.0 { number::to_integer(value) as u64 } else { value as u64 };
+                let bits =
+                    if value < 0.0 { number::to_integer(value) as u64 } else { value as u64 };
                 let mut bytes = bits.to_le_bytes().to_vec();
                 bytes.resize(field.size, 0);
                 field.reorder(&bytes)
             }
-            Kind::Float if field.size == 4 => field.reorder(&(lua.number(at)? as f32).to_le_bytes()),
+            Kind::Float if field.size == 4 => {
+                field.reorder(&(lua.number(at)? as f32).to_le_bytes())
+            }
             Kind::Float => field.reorder(&lua.number(at)?.to_le_bytes()),
             Kind::ZeroTerminated => [lua.string(at)?, &[0]].concat(),
             Kind::Characters if field.size == 0 => lua.string(at)?.to_vec(),

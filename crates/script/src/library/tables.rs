@@ -65,9 +65,10 @@ fn concat(lua: &Lua) -> Result<usize, Error> {
             Value::Number(number) => lua.append_number(number, LUA_DIGITS, &mut out)?,
             other => {
                 let found = other.type_name();
-                return Err(
-                    format!("invalid value ({found}) at index {index} in table for 'concat'").into()
-                );
+                return Err(format!(
+                    "invalid value ({found}) at index {index} in table for 'concat'"
+                )
+                .into());
             }
         }
         lua.pop();

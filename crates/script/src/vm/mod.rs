@@ -102,7 +102,8 @@ impl Machine {
         let state = unsafe {
             let state = ffi::lua_newstate(allocate, context.as_pointer());
             ffi::lua_gc(state, ffi::LUA_GCSTOP, 0);
-            for open in [ffi::luaopen_base, ffi::luaopen_table, ffi::luaopen_string, ffi::luaopen_math]
+            for open in
+                [ffi::luaopen_base, ffi::luaopen_table, ffi::luaopen_string, ffi::luaopen_math]
             {
                 ffi::lua_pushcclosure(state, open, 0);
                 ffi::lua_call(state, 0, 0);

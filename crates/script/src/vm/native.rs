@@ -92,7 +92,10 @@ impl Lua<'_> {
 ///
 /// # Safety
 /// Lua has called the caller, whose frame owns nothing.
-unsafe fn enter(state: *mut ffi::lua_State, work: impl Fn(&Lua) -> Result<usize, Error> + Copy) -> c_int {
+unsafe fn enter(
+    state: *mut ffi::lua_State,
+    work: impl Fn(&Lua) -> Result<usize, Error> + Copy,
+) -> c_int {
     // SAFETY: nothing that needs dropping outlives the statement that computes `exit`. The text of
     // a bad argument is a Lua string, which ends with a zero and is never freed.
     unsafe {

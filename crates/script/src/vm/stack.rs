@@ -279,12 +279,15 @@ impl<'a> Lua<'a> {
     /// Pops a value, and the key below it, into the table.
     pub fn set_pair(&self, table: Table) -> Result<(), Error> {
         self.charge(price::VALUE)?;
-        match self.get(self.top() - 1) {
-            Value::Nil => return Err("table index is nil".into()),
-            Value::Number(key) if key.is_nan() => return Err("table index is NaN".into()),
-            _ => unsafe { ffi::lua_rawset(self.state, self.check(table)) },
-        }
-        Ok(())
+        let complaint = match self.get(self.top() - 1) {
+            Value::Nil => b"table index is nil",
+            Value::Number(key) if key.is_nan() => b"table index is NaN",
+            _ => {
+                unsafe { ffi::lua_rawset(self.state, self.check(table)) };
+                return Ok(());
+            }
+        };
+        self.push(Value::String(complaint)).and(Err(Error::Thrown))
     }
 
     /// Calls `visit` with each key and value. It must not add to the table, or pop what it did not
@@ -346,6 +349,7 @@ impl<'a> Lua<'a> {
     }
 
     pub fn load_bytecode(&self, Bytecode(bytecode): &Bytecode) -> Result<(), Error> {
+        self.charge(price::bulk(bytecode.len()))?;
         assert!(self.load(bytecode, c"bytecode")?, "Lua reads what it has written");
         Ok(())
     }

@@ -46,7 +46,8 @@ impl<'a> Decoder<'a, '_> {
             Token::String(text) => self.lua.push_string(&text),
             Token::Mark(b'{' | b'[') if depth == self.options.decode_depth => {
                 let (depth, at) = (depth + 1, self.at);
-                Err(format!("Found too many nested data structures ({depth}) at character {at}").into())
+                Err(format!("Found too many nested data structures ({depth}) at character {at}")
+                    .into())
             }
             Token::Mark(b'{') => self.object(depth + 1),
             Token::Mark(b'[') => self.array(depth + 1),
@@ -145,19 +146,24 @@ impl<'a> Decoder<'a, '_> {
         let word = str::from_utf8(&self.text[self.at..self.at + length]).expect("it is ASCII");
         let unsigned = word.trim_start_matches(['-', '+']);
         let number = match unsigned.strip_prefix("0x").or(unsigned.strip_prefix("0X")) {
-            Some(digits) => u64::from_str_radix(digits, 16).ok().map(|number| {
-                if word.starts_with('-') { -(number as f64) } else { number as f64 }
-            }),
+            Some(digits) => u64::from_str_radix(digits, 16)
+                .ok()
+                .map(|number| if word.starts_with('-') { -(number as f64) } else { number as f64 }),
             None => word.parse().ok().filter(|_| !word.starts_with('.')),
         };
         let is_json = !word.starts_with('+')
-            && matches!(unsigned.as_bytes(), [b'1'..=b'9', ..] | [b'0'] | [b'0', b'.' | b'e' | b'E', ..]);
+            && matches!(
+                unsigned.as_bytes(),
+                [b'1'..=b'9', ..] | [b'0'] | [b'0', b'.' | b'e' | b'E', ..]
+            );
         self.at += length;
         Ok(match number {
             Some(number) if is_json || self.options.reads_invalid_numbers => {
                 Token::Plain(Value::Number(number))
             }
-            _ if matches!(word.as_bytes(), [b'-' | b'0'..=b'9', ..]) => Token::Invalid("invalid number"),
+            _ if matches!(word.as_bytes(), [b'-' | b'0'..=b'9', ..]) => {
+                Token::Invalid("invalid number")
+            }
             _ => Token::Invalid("invalid token"),
         })
     }

@@ -102,7 +102,8 @@ impl Encoder<'_, '_> {
     fn string(&mut self, mut text: &[u8]) -> Result<(), Error> {
         self.lua.charge(price::VALUE + text.len())?;
         self.append(b"\"")?;
-        while let Some(at) = text.iter().position(|it| matches!(it, ..b' ' | b'"' | b'/' | b'\\' | 0x7f))
+        while let Some(at) =
+            text.iter().position(|it| matches!(it, ..b' ' | b'"' | b'/' | b'\\' | 0x7f))
         {
             self.lua.charge(price::VALUE)?;
             self.append(&text[..at])?;

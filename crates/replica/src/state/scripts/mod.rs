@@ -1,0 +1,204 @@
+//! Runs the commands of the group `scripting`.
+//!
+//! The log has the call and not its effects, so every replica runs the script. The crate `script`
+//! makes that deterministic. Here a script is one request, with one meter and one undo log: if it
+//! is stopped, nothing has changed. An error of its own undoes nothing, as in Redis.
+
+mod cache;
+mod gate;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cluster::Database;
+use keyspace::errors::error;
+use keyspace::limits::cost;
+use keyspace::{Command, Excess, Keyspace, Meter, Reading, UndoLog};
+use order::Time;
+use resp::Reply;
+use script::{Input, Script, Sha};
+use wire::{Code, Eval, Grant, ScriptCommand};
+
+use super::State;
+pub use cache::{SavedScripts, ScriptCache};
+use gate::{Data, Gate};
+
+const NO_SCRIPT: Reply = error("NOSCRIPT No matching script. Please use EVAL.");
+const CACHE_FULL: Reply = error("OOM the loaded scripts take all their room; see SCRIPT FLUSH");
+
+/// A script is never seen running, since its replica does nothing else meanwhile.
+const NOT_BUSY: Reply = error("NOTBUSY No scripts in execution right now.");
+
+const HELP: [&str; 5] = [
+    "SCRIPT <subcommand> [<arg> ...]. Subcommands are:",
+    "LOAD script",
+    "EXISTS sha1 [sha1 ...]",
+    "FLUSH [SYNC | ASYNC]",
+    "KILL",
+];
+
+/// The keys as a read outside the log sees them, and what that read has depended on so far.
+struct Reader<'a> {
+    keyspace: &'a Keyspace,
+    meter: &'a Meter,
+    at: (Database, Time),
+    salt: u64,
+    stamp: Time,
+    expires: Time,
+}
+
+impl Data for Reader<'_> {
+    fn run(&mut self, command: &'static Command, args: &[Bytes]) -> Reply {
+        let (database, time) = self.at;
+        let reading =
+            self.keyspace.read_metered(database, command, args, time, self.salt, self.meter);
+        self.stamp = self.stamp.max(reading.stamp);
+        self.expires = self.expires.min(reading.expires);
+        reading.reply
+    }
+
+    fn meter(&self) -> &Meter {
+        self.meter
+    }
+}
+
+impl Data for State {
+    fn run(&mut self, _: &'static Command, args: &[Bytes]) -> Reply {
+        let reply = self.run_command(args);
+        // Nothing blocks in a script.
+        self.effects.blocked_on.clear();
+        reply
+    }
+
+    fn meter(&self) -> &Meter {
+        &self.effects.meter
+    }
+}
+
+impl State {
+    /// Runs a logged command, within a request that has begun.
+    #[inline(never)]
+    pub(super) fn run_script_command(&mut self, args: &[Bytes]) -> Result<Reply, Reply> {
+        let (grant, command) = parse(args)?;
+        self.effects.meter.admit_script();
+        match command {
+            ScriptCommand::Eval(eval) => {
+                let script = self.find_script(eval.code, &self.effects.meter)?;
+                let time = self.tables.stamp;
+                // A script that the cache has no room for can still run.
+                _ = self.tables.scripts.keep(&script, false, time);
+                if self.effects.undo.is_none() {
+                    self.effects.undo = Some(UndoLog::default());
+                    self.effects.unshared_string = None;
+                }
+                let (at, salt) = ((self.effects.database, time), self.tables.scripts.count_call());
+                run(&script, &eval, grant, self, at, salt)
+            }
+            ScriptCommand::Load(source) => {
+                let script = self.find_script(Code::Source(source), &self.effects.meter)?;
+                self.tables.scripts.keep(&script, true, self.tables.stamp).or(Err(CACHE_FULL))?;
+                Ok(Reply::bulk(script.sha().to_string()))
+            }
+            ScriptCommand::Flush => {
+                self.tables.scripts.flush();
+                Ok(Reply::OK)
+            }
+            other => self.describe_scripts(other, &self.effects.meter),
+        }
+    }
+
+    /// Runs a read-only command outside the log.
+    #[inline(never)]
+    pub(super) fn read_script_command(
+        &self,
+        args: &[Bytes],
+        at: (Database, Time),
+        salt: u64,
+    ) -> Reading {
+        let mut meter = Meter::default();
+        meter.admit_script();
+        let (keyspace, stamp) = (&self.keyspace, self.tables.stamp);
+        let mut reader = Reader { keyspace, meter: &meter, at, salt, stamp, expires: Time::MAX };
+        let (Ok(reply) | Err(reply)) = parse(args).and_then(|(grant, command)| match command {
+            ScriptCommand::Eval(eval) if eval.is_read_only => {
+                run(&*self.find_script(eval.code, &meter)?, &eval, grant, &mut reader, at, salt)
+            }
+            other => self.describe_scripts(other, &meter),
+        });
+        let Reader { stamp, expires, .. } = reader;
+        Reading { reply, stamp, expires, is_repeatable: false, work: meter.work() }
+    }
+
+    /// Takes a script that a client has given to another shard. If it does not compile, that shard
+    /// says so.
+    pub(super) fn keep_script(&mut self, source: &Bytes, pins: bool) -> Reply {
+        let script = self.find_script(Code::Source(source), &self.effects.meter);
+        match script.map(|script| self.tables.scripts.keep(&script, pins, self.tables.stamp)) {
+            Ok(Err(_)) if pins => CACHE_FULL,
+            _ => Reply::OK,
+        }
+    }
+
+    /// Fails if the command is an `EVALSHA` of a script that this shard lacks.
+    pub(super) fn check_script_is_known(&self, args: &[Bytes]) -> Result<(), Reply> {
+        match args {
+            [name, sha, ..] if name.eq_ignore_ascii_case(b"evalsha") => {
+                self.find_script(Code::Sha(sha), &self.effects.meter).map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Compiling is charged only for a script that is new to the shard. One that a replica has
+    /// loaded from a checkpoint is compiled again for free, since its peers did no such work.
+    fn find_script(&self, code: Code, meter: &Meter) -> Result<Arc<Script>, Reply> {
+        let charge = |work| meter.charge(work).then_some(()).ok_or(Excess::Script.reply());
+        let cached = |sha| self.tables.scripts.get(sha).cloned();
+        match code {
+            Code::Sha(digits) => Sha::parse(digits).and_then(cached).ok_or(NO_SCRIPT),
+            Code::Source(source) => {
+                Script::check_length(source)?;
+                charge(2 * source.len())?;
+                if let Some(script) = cached(Sha::of(source)) {
+                    return Ok(script);
+                }
+                charge(script::compiling_price(source.len()))?;
+                Script::compile(source).map(Arc::new)
+            }
+        }
+    }
+
+    fn describe_scripts(&self, command: ScriptCommand, meter: &Meter) -> Result<Reply, Reply> {
+        match command {
+            ScriptCommand::Exists(names) => {
+                meter.charge(names.len() * cost::NEXT_ENTRY);
+                let exists = |name| Sha::parse(name).and_then(|sha| self.tables.scripts.get(sha));
+                let flags = names.iter().map(|name| Reply::Integer(exists(name).is_some().into()));
+                Ok(Reply::Array(flags.collect()))
+            }
+            ScriptCommand::Kill => Err(NOT_BUSY),
+            ScriptCommand::Help => Ok(Reply::Array(HELP.map(Reply::simple).into())),
+            _ => Err(Reply::error("ERR not a read")),
+        }
+    }
+}
+
+fn parse(args: &[Bytes]) -> Result<(Grant, ScriptCommand<'_>), Reply> {
+    let (grant, sent) =
+        Grant::split_off(args).ok_or(Reply::error("ERR the script has no grant"))?;
+    Ok((grant, ScriptCommand::parse(sent)?))
+}
+
+fn run(
+    script: &Script,
+    eval: &Eval,
+    grant: Grant,
+    data: &mut dyn Data,
+    at: (Database, Time),
+    salt: u64,
+) -> Result<Reply, Reply> {
+    let seed = wire::fingerprint([at.1.nanos(), salt].map(u64::to_le_bytes).as_flattened());
+    let input = Input { keys: eval.keys, arguments: eval.arguments, seed: u64::from(seed) << 16 };
+    let mut gate = Gate::new(data, (eval, script.flags()), grant, at)?;
+    script::run(script, &input, &mut gate).map_err(|_| data.meter().stop_script().reply())
+}

@@ -1,0 +1,322 @@
+//! What a hostile or careless script can try, and what must be the same on every replica.
+//! A test here fails by a wrong reply, or else by crashing or hanging.
+
+use std::thread;
+
+use bytes::Bytes;
+use resp::Reply;
+use waybill_script::{Host, Input, Script, Sha, Stopped, Watchdog, run, set_watchdog};
+
+const WORK: usize = 48_000_000;
+
+/// Answers every command with its name.
+struct Meter {
+    left: Option<usize>,
+}
+
+impl Host for Meter {
+    fn call(&mut self, args: &[Bytes]) -> Reply {
+        self.charge(100);
+        Reply::Bulk(args[0].clone())
+    }
+
+    fn permits(&self, _: &[Bytes]) -> Option<bool> {
+        Some(true)
+    }
+
+    fn charge(&mut self, work: usize) -> Option<usize> {
+        self.left = self.left?.checked_sub(work);
+        self.left
+    }
+}
+
+/// The result, and the work that was left.
+fn run_within(work: usize, source: &str) -> (Result<Reply, Stopped>, Option<usize>) {
+    let mut meter = Meter { left: Some(work) };
+    let input = Input { keys: &[], arguments: &[], seed: 7 };
+    let result = match Script::compile(source.as_bytes()) {
+        Ok(script) => run(&script, &input, &mut meter),
+        Err(refusal) => Ok(refusal),
+    };
+    (result, meter.left)
+}
+
+fn eval(source: &str) -> Result<Reply, Stopped> {
+    run_within(WORK, source).0
+}
+
+#[track_caller]
+fn assert_stopped(sources: &[&str]) {
+    for source in sources {
+        assert_eq!(eval(source), Err(Stopped), "{source}");
+        assert_eq!(eval("return 1"), Ok(Reply::Integer(1)));
+    }
+}
+
+#[track_caller]
+fn assert_fails(source: &str, part: &str) {
+    let result = eval(source);
+    assert!(matches!(&result, Ok(Reply::Error(text)) if text.contains(part)), "{result:?}");
+}
+
+/// Runs a script on new threads, whose interpreters are at other addresses and have other pasts.
+#[track_caller]
+fn same_everywhere(source: &'static str) -> (Result<Reply, Stopped>, Option<usize>) {
+    let pasts = ["return 1", "local t = {} for i = 1, 1e9 do t[{}] = 'x' .. i end", "error({})"];
+    let threads = pasts.map(|past| thread::spawn(move || (eval(past), run_within(WORK, source)).1));
+    let here = run_within(WORK, source);
+    threads.into_iter().for_each(|thread| assert_eq!(thread.join().unwrap(), here));
+    here
+}
+
+#[test]
+fn a_huge_unpack_is_an_error() {
+    for range in ["0, 2147483647", "-2, 2147483647", "-2147483648, -2", "1, 8001"] {
+        assert_fails(&format!("return unpack({{1}}, {range})"), "too many results to unpack");
+    }
+    assert_fails("return unpack({1}, 0, 2^32 + 2^31 - 1)", "out of range");
+    assert_eq!(eval("return select('#', unpack({}, 1, 7997))"), Ok(Reply::Integer(7997)));
+}
+
+#[test]
+fn deep_or_backtracking_patterns_end() {
+    assert_fails("return ('a'):rep(300000):match(('a?'):rep(300000))", "pattern too complex");
+    assert_fails("return ('a'):match(('('):rep(300000))", "too many captures");
+    assert_stopped(&[
+        "return ('a'):rep(60):find(('a*'):rep(30) .. 'b')",
+        "return ('a'):rep(60):gsub(('.-'):rep(30) .. 'b', '')",
+        "for _ in ('a'):rep(60):gmatch(('a?'):rep(60) .. ('a'):rep(60) .. 'b') do end",
+        "return ('a'):rep(1e6):find('[' .. ('b'):rep(1e6) .. ']')",
+    ]);
+}
+
+#[test]
+fn quadratic_searches_end() {
+    assert_eq!(eval("return ('a'):rep(4e6):find(('a'):rep(2e6) .. 'b', 1, true)"), Ok(Reply::Nil));
+    assert_stopped(&[
+        "return ('('):rep(4e6):find('%b()')",
+        "return ('a'):rep(4e6):find('(.*)%1b')",
+        "return ('a'):rep(1e6):gsub('', ('%0'):rep(1e6))",
+    ]);
+}
+
+#[test]
+fn a_huge_repetition_is_charged_or_free() {
+    assert_eq!(eval("for i = 1, 1000 do (''):rep(2^31 - 1) end return 1"), Ok(Reply::Integer(1)));
+    assert_stopped(&["return ('x'):rep(2^31 - 1)", "return ('xy'):rep(2^62)"]);
+}
+
+#[test]
+fn loops_of_library_functions_are_charged_for_their_arguments() {
+    let calls = [
+        "table.sort(t)",
+        "table.sort(t, rawequal)",
+        "table.concat(t)",
+        "table.insert(t, 1, 1)",
+        "table.remove(t, 1) t[#t + 1] = 1",
+        "table.insert(t, -2^31, 1)",
+        "table.maxn(t)",
+        "table.foreach(t, getmetatable)",
+        "table.foreachi(t, getmetatable)",
+        "cjson.encode(t)",
+        "cmsgpack.pack(t)",
+        "s:upper()",
+        "s:sub(2)",
+        "s:find('y', 1, true)",
+        "tonumber(s)",
+        "string.format('%q', s)",
+        "redis.sha1hex(s)",
+        "redis.call(s)",
+        "pcall(cjson.decode, s)",
+        "loadstring(s:sub(1, 5e5))",
+    ];
+    for call in calls {
+        let setup = "local t, s = {}, ('1'):rep(1e6) for i = 1, 5e4 do t[i] = i end";
+        assert_stopped(&[&format!("{setup} for i = 1, 1e5 do {call} end")]);
+    }
+}
+
+#[test]
+fn nothing_catches_the_end_of_the_budget() {
+    let attempts = [
+        "while true do end",
+        "while true do pcall(spin) end",
+        "while true do xpcall(spin, spin) end",
+        "xpcall(error, spin)",
+        "pcall(spin) return 1",
+        "return pcall(pcall, pcall, spin)",
+        "while true do coroutine.resume(coroutine.create(spin)) end",
+        "while true do coroutine.wrap(function() for i = 1, 90 do end end)() end",
+        "while true do pcall(string.gsub, 'abc', '.', spin) end",
+        "while true do pcall(tostring, setmetatable({}, {__tostring = spin})) end",
+        "while true do pcall(table.sort, {3, 2, 1}, spin) end",
+        "while true do pcall(string.rep, 'x', 1e9) end",
+        "local function f() return f() end f()",
+    ];
+    for attempt in attempts {
+        assert_stopped(&[&format!("local function spin() while true do end end {attempt}")]);
+    }
+}
+
+#[test]
+fn deep_recursion_or_nesting_is_an_error() {
+    let nested = "local t = {} for i = 1, 5000 do t = {t} end";
+    assert_fails("local function f() return 1 + f() end return f()", "stack overflow");
+    assert_fails("local function f() return (('x'):gsub('.', f)) end f()", "stack overflow");
+    assert_fails("local function f() coroutine.wrap(f)() end f()", "stack overflow");
+    assert_fails(
+        "return setmetatable({}, {__index = function(t, k) return t[k] end}).x",
+        "overflow",
+    );
+    assert_fails(&format!("return {}1", "(".repeat(100_000)), "too many syntax levels");
+    assert_fails(&format!("{nested} return cjson.encode(t)"), "excessive nesting");
+    assert_fails("return cjson.decode(('['):rep(1e6))", "too many nested");
+    assert_fails("return cmsgpack.unpack(('\\145'):rep(1e6))", "nested too deeply");
+    assert_fails("return cmsgpack.unpack(('\\1'):rep(1e5))", "too many values");
+    let mut encoded = Vec::new();
+    Reply::Array(vec![eval(&format!("{nested} return t")).unwrap()]).encode_lossless(&mut encoded);
+    assert!(Reply::decode(&encoded).unwrap().is_some());
+    assert!(encoded.ends_with(b"-ERR reached lua stack limit\r\n"));
+}
+
+#[test]
+fn the_deepest_lua_and_the_deepest_library_fit_on_one_stack() {
+    let source = "local json = ('['):rep(1000) .. (']'):rep(1000)
+        local function f(n)
+            if n == 0 then return #cjson.encode(cjson.decode(json)) .. '' end
+            return (('x'):gsub('.', function() return f(n - 1) end))
+        end
+        return f(90)";
+    assert_eq!(eval(source), Ok(Reply::bulk("2000")));
+}
+
+#[test]
+fn a_small_value_cannot_stand_for_a_huge_one() {
+    let shared = "local t = {('x'):rep(1000)} for i = 1, 14 do t = {t, t, t, t, t, t} end return";
+    for call in ["t", "cjson.encode(t)", "cmsgpack.pack(t)"] {
+        assert_stopped(&[&format!("{shared} {call}")]);
+    }
+    assert_fails("return cmsgpack.unpack('\\221\\255\\255\\255\\255')", "Missing bytes");
+    assert_stopped(&["cjson.encode_sparse_array(false, 0) return cjson.encode({[2^31 - 1] = 1})"]);
+}
+
+#[test]
+fn bytecode_is_never_loaded() {
+    assert_fails("\x1bLuaQ\0\x01\x04\x08\x04\x08\0", "Error compiling script");
+    assert_fails("return loadstring(string.dump(function() end))()", "attempt to call a nil value");
+    assert_eq!(eval("return loadstring('return 1 + 1')()"), Ok(Reply::Integer(2)));
+}
+
+#[test]
+fn the_collector_never_runs_and_the_lexer_gets_no_huge_text() {
+    let weak = "local weak = setmetatable({{}}, {__mode = 'v'})
+        for i = 1, 1e5 do local t = {} end
+        collectgarbage('collect')
+        return type(weak[1])";
+    assert_eq!(eval(weak), Ok(Reply::bulk("table")));
+    assert_fails(&format!("return [{0}[x]{0}]", "=".repeat(300_000)), "at most 512 KiB");
+    assert_fails("assert(loadstring(('\\n'):rep(1e6)))", "too long");
+}
+
+#[test]
+fn nothing_outside_the_script_can_be_reached() {
+    let names = "debug dofile gcinfo getfenv io load loadfile module newproxy os package print \
+        require setfenv";
+    for name in names.split(' ') {
+        assert_fails(&format!("return {name}"), &format!("nonexistent global variable '{name}'"));
+    }
+}
+
+#[test]
+fn no_call_sees_what_an_earlier_one_changed() {
+    let change = "table.insert(math, 'x') cjson.encode_max_depth(1) redis.setresp(3) KEYS[1] = 1";
+    assert_eq!(eval(change), Ok(Reply::Nil));
+    let look = "return cjson.encode({{math[1], KEYS[1]}}) .. tostring(redis.call('x'))";
+    assert_eq!(eval(look), Ok(Reply::bulk("[{}]x")));
+}
+
+#[test]
+fn pairs_has_one_order_for_strings_and_numbers() {
+    let source = "local t = {} for i = 1, 200 do t['k' .. i] = i t[i + 0.5] = i end
+        return cjson.encode(t)";
+    assert!(matches!(same_everywhere(source).0, Ok(Reply::Bulk(_))));
+}
+
+#[test]
+fn pairs_has_one_order_for_tables_and_functions() {
+    let source = "local t, order = {[type] = 0, [cjson.encode] = -1, [cjson.null] = -2}, {}
+        for i = 1, 200 do t[{}] = i t[function() return i end] = i end
+        for _, i in next, t do order[#order + 1] = i end
+        return order";
+    assert!(matches!(same_everywhere(source).0, Ok(Reply::Array(order)) if order.len() == 403));
+}
+
+#[test]
+fn addresses_show_alike() {
+    let source =
+        "return tostring({}) .. tostring(type) .. tostring(coroutine.create(function() end))";
+    assert!(
+        matches!(same_everywhere(source).0, Ok(Reply::Bulk(it)) if it.starts_with(b"table: 0x"))
+    );
+}
+
+#[test]
+fn the_work_is_counted_exactly() {
+    let source = "local t = {} for i = 1, 3e4 do t[i % 100] = {i .. ''} end return 1";
+    let (result, left) = same_everywhere(source);
+    let used = WORK - left.unwrap();
+    assert_eq!(run_within(used, source), (result, Some(0)));
+    assert_eq!(run_within(used - 1, source).0, Err(Stopped));
+}
+
+#[test]
+fn memory_runs_out_at_the_same_point() {
+    let fills = [
+        "local s = 'x' while true do s = s .. s end",
+        "local t = {} while true do t[#t + 1] = ('x'):rep(1e6) .. #t end",
+        "local t = {} while true do t = {t} end",
+    ];
+    for fill in fills {
+        // With unlimited work, only memory can end these.
+        let use_up = move || run_within(usize::MAX, fill);
+        let here = use_up();
+        assert_eq!((&here.0, thread::spawn(use_up).join().unwrap().1), (&Err(Stopped), here.1));
+    }
+}
+
+#[test]
+fn random_numbers_and_mathematics_are_ours() {
+    let source = "local first = math.random(1e9)
+        math.randomseed(10)
+        local all = {first, math.random(1000), math.sin(1e22), math.exp(0.1), math.pow(2.5, 2.5)}
+        return table.concat(all, ' ') .. ' ' .. tostring(0/0) .. tostring(-(0/0)) .. tostring('a' < 'B')";
+    let expected = "627070 879 -0.85220084976719 1.1051709180756 9.8821176880262 nannanfalse";
+    assert_eq!(same_everywhere(source).0, Ok(Reply::bulk(expected)));
+}
+
+/// Redis 7.0.15 itself crashes on the first of these.
+#[test]
+fn any_value_can_be_an_error() {
+    for value in ["{}", "{err = {}}", "type", "cjson.null", "false"] {
+        assert_fails(&format!("error({value})"), "script: ");
+    }
+}
+
+#[test]
+fn a_watchdog_can_stop_a_script_whose_steps_are_slow() {
+    struct Impatient(usize);
+    impl Watchdog for Impatient {
+        fn begin(&mut self, _: Sha) {
+            self.0 = 0;
+        }
+
+        fn must_stop(&mut self) -> bool {
+            self.0 += 1;
+            self.0 > 2
+        }
+    }
+    set_watchdog(Some(Box::new(Impatient(0))));
+    assert_stopped(&[
+        "local a = ('x'):rep(4e6) while true do pcall(function() return a < a end) end",
+    ]);
+}

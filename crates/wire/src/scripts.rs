@@ -1,0 +1,112 @@
+//! The commands that run and manage scripts, which both a gateway and a replica must read.
+
+use bytes::Bytes;
+use prost::Message;
+use resp::Reply;
+
+/// What a gateway allows one call of a script. Only the gateway knows the user, and every replica
+/// must decide alike, so it appends this to the command as a last argument.
+#[derive(Clone, PartialEq, Message)]
+pub struct Grant {
+    /// The script may touch only the hash slot of its declared keys, and nothing if it has none.
+    #[prost(bool, tag = "1")]
+    pub is_confined: bool,
+    /// It may change keys that a command does not name, as `FLUSHDB` does.
+    #[prost(bool, tag = "2")]
+    pub is_admin: bool,
+    /// The shard was at its memory limit.
+    #[prost(bool, tag = "3")]
+    pub is_full: bool,
+}
+
+impl Grant {
+    pub fn to_argument(&self) -> Bytes {
+        self.encode_to_vec().into()
+    }
+
+    /// Parts a logged command into its grant and what the client sent.
+    pub fn split_off(args: &[Bytes]) -> Option<(Grant, &[Bytes])> {
+        let (last, sent) = args.split_last()?;
+        Some((Grant::decode(&last[..]).ok()?, sent))
+    }
+}
+
+/// What a replica tells its gateways about its shard's scripts.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct ScriptsStatus {
+    #[prost(uint64, tag = "1")]
+    pub count: u64,
+    /// Counts the times that the shard has forgotten scripts.
+    #[prost(uint64, tag = "2")]
+    pub removals: u64,
+}
+
+#[derive(Clone, Copy)]
+pub enum Code<'a> {
+    Source(&'a Bytes),
+    /// The text's SHA-1, as the client wrote it.
+    Sha(&'a Bytes),
+}
+
+/// `EVAL`, `EVALSHA`, or a read-only form of them.
+#[derive(Clone, Copy)]
+pub struct Eval<'a> {
+    pub code: Code<'a>,
+    pub is_read_only: bool,
+    pub keys: &'a [Bytes],
+    pub arguments: &'a [Bytes],
+}
+
+#[derive(Clone, Copy)]
+pub enum ScriptCommand<'a> {
+    Eval(Eval<'a>),
+    Load(&'a Bytes),
+    Exists(&'a [Bytes]),
+    Flush,
+    Kill,
+    Help,
+}
+
+impl<'a> ScriptCommand<'a> {
+    /// Reads a command of the group `scripting`, without its grant. The error is its reply.
+    pub fn parse(args: &'a [Bytes]) -> Result<ScriptCommand<'a>, Reply> {
+        match args {
+            [name, verb, rest @ ..] if is(name, "script") => parse_verb(verb, rest),
+            [name, code, count, rest @ ..] => {
+                let count = resp::parse_integer(count)
+                    .ok_or(Reply::error("ERR value is not an integer or out of range"))?;
+                let count = usize::try_from(count)
+                    .or(Err(Reply::error("ERR Number of keys can't be negative")))?;
+                let (keys, arguments) = rest.split_at_checked(count).ok_or(Reply::error(
+                    "ERR Number of keys can't be greater than number of args",
+                ))?;
+                let has_source = is(name, "eval") || is(name, "eval_ro");
+                let code = if has_source { Code::Source(code) } else { Code::Sha(code) };
+                let is_read_only = name.contains(&b'_');
+                Ok(ScriptCommand::Eval(Eval { code, is_read_only, keys, arguments }))
+            }
+            _ => Err(Reply::error("ERR wrong number of arguments for a script")),
+        }
+    }
+}
+
+fn parse_verb<'a>(verb: &[u8], args: &'a [Bytes]) -> Result<ScriptCommand<'a>, Reply> {
+    let verb = String::from_utf8_lossy(&verb[..verb.len().min(128)]);
+    match (verb.to_ascii_lowercase().as_str(), args) {
+        ("load", [source]) => Ok(ScriptCommand::Load(source)),
+        ("exists", [_, ..]) => Ok(ScriptCommand::Exists(args)),
+        ("flush", []) => Ok(ScriptCommand::Flush),
+        ("flush", [mode]) if is(mode, "sync") || is(mode, "async") => Ok(ScriptCommand::Flush),
+        ("flush", _) => Err(Reply::error("ERR SCRIPT FLUSH only support SYNC|ASYNC option")),
+        ("kill", []) => Ok(ScriptCommand::Kill),
+        ("help", []) => Ok(ScriptCommand::Help),
+        (verb @ ("load" | "exists" | "kill" | "help"), _) => {
+            Err(Reply::error(format!("ERR wrong number of arguments for 'script|{verb}' command")))
+        }
+        _ => Err(Reply::error(format!("ERR unknown subcommand '{verb}'. Try SCRIPT HELP."))),
+    }
+}
+
+fn is(word: &[u8], name: &str) -> bool {
+    word.eq_ignore_ascii_case(name.as_bytes())
+}
