@@ -1,0 +1,144 @@
+"""Keeps libraries at work while one region is killed and another is cut off, and accounts for every job.
+
+A killed region loses its nodes, its worker and its producer. That worker reaches its node through a
+tap, so a job counts as held by it only if the job was really sent to it.
+"""
+
+import re
+import socket
+import subprocess
+import threading
+import time
+from collections import Counter
+from contextlib import ExitStack, suppress
+
+from fleet import Failure
+
+KILLED, CUT_OFF = "eu", "ap"
+OUTAGE_SECONDS = 15
+CALM_SECONDS = 10
+# Each producer gets one job in each interval.
+INTERVAL = 0.5
+MIX = ["plain"] * 4 + ["delayed", "retried"]
+# BullMQ takes a job back from a dead worker within a minute and a half.
+SETTLE_SECONDS = 100
+JOB_NAME = re.compile(rb"(?:plain|delayed|retried)-\d+-job")
+
+
+def names_in(data):
+    return {name.decode() for name in JOB_NAME.findall(data)}
+
+
+class Tap:
+    """Passes connections on to a node, and keeps what the node sends."""
+
+    def __init__(self, address):
+        self._node = tuple(address.rsplit(":", 1))
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self._streams = []
+        self.address = "127.0.0.1:%d" % self._listener.getsockname()[1]
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def jobs(self):
+        return names_in(b" ".join(self._streams))
+
+    def _accept(self):
+        while True:
+            worker, _ = self._listener.accept()
+            with suppress(OSError):
+                node = socket.create_connection(self._node)
+                self._streams.append(bytearray())
+                for ends in [(node, worker, self._streams[-1]), (worker, node, bytearray())]:
+                    threading.Thread(target=self._pass_on, args=ends, daemon=True).start()
+
+    @staticmethod
+    def _pass_on(source, sink, kept):
+        with suppress(OSError):
+            while data := source.recv(65536):
+                kept += data
+                sink.sendall(data)
+            sink.shutdown(socket.SHUT_WR)
+
+
+def in_ledger(fleet):
+    def ask(*words):
+        url = f"redis://{next(iter(fleet.addresses.values()))}/{fleet.database}"
+        return subprocess.run(["redis-cli", "-u", url, "WB.UNCLAIMED", *words], capture_output=True, check=True).stdout
+
+    return names_in(b" ".join(ask(key) for key in ask().splitlines()[::2] if key))
+
+
+def keep_busy(fleets, seconds, regions):
+    """Submits jobs for so long. The workers of these regions must run some in the second half."""
+    began, rounds = time.time(), int(seconds / INTERVAL)
+    for number in range(rounds):
+        for fleet in fleets:
+            fleet.check_alive()
+            fleet.submit(MIX[number % len(MIX)])
+        time.sleep(INTERVAL)
+    for fleet in fleets:
+        if idle := regions - fleet.regions_at_work(since=began + seconds / 2):
+            raise Failure(f"{fleet.name}: no job ran in {sorted(idle)}")
+
+
+def account(fleet, tap):
+    """Returns how many acknowledged jobs had each fate, and the jobs that have none."""
+    queued, ran, ledger, held = fleet.events("queued"), fleet.events("ran"), in_ledger(fleet), tap.jobs()
+
+    def fate(name):
+        if name in ran:
+            return "ran once" if len(ran[name]) == 1 else "ran more than once"
+        if name in ledger:
+            return "in the ledger"
+        return "held by the killed worker" if name in held else "MISSING"
+
+    fates = {name: fate(name) for name in queued}
+    return Counter(fates.values()), sorted(name for name in fates if fates[name] == "MISSING")
+
+
+def drill(fleets, waybill, cluster):
+    def fault(*words):
+        print(*words, flush=True)
+        subprocess.run([waybill, "local", "fault", "--dir", cluster, *words], check=True, stdout=subprocess.DEVNULL)
+
+    everywhere = set(fleets[0].addresses)
+    taps = [Tap(fleet.addresses[KILLED]) for fleet in fleets]
+    with ExitStack() as stack:
+        for fleet, tap in zip(fleets, taps):
+            stack.enter_context(fleet)
+            fleet.start_everywhere("produce")
+            for region in everywhere:
+                fleet.start("work", region, tap.address if region == KILLED else None)
+        keep_busy(fleets, 2 * CALM_SECONDS, everywhere)
+
+        # One last job each, so that the kill finds some under way.
+        for fleet in fleets:
+            fleet.submit("plain")
+        time.sleep(0.1)
+        fault("kill", KILLED)
+        for fleet in fleets:
+            fleet.kill("work", KILLED)
+            fleet.kill("produce", KILLED)
+        keep_busy(fleets, OUTAGE_SECONDS, everywhere - {KILLED})
+        fault("start", KILLED)
+        for fleet in fleets:
+            fleet.start("work", KILLED)
+            fleet.start("produce", KILLED)
+        keep_busy(fleets, 2 * CALM_SECONDS, everywhere)
+
+        fault("cut", CUT_OFF)
+        keep_busy(fleets, OUTAGE_SECONDS, everywhere - {CUT_OFF})
+        fault("heal")
+        keep_busy(fleets, 4 * CALM_SECONDS, everywhere)
+        time.sleep(SETTLE_SECONDS)
+
+        missing = {}
+        for fleet, tap in zip(fleets, taps):
+            fleet.check_alive()
+            fates, missing[fleet.name] = account(fleet, tap)
+            unanswered = fleet.submitted.keys() - fleet.events("queued").keys()
+            anyway = len(unanswered & fleet.events("ran").keys())
+            print(f"{fleet.name:9} {fates.total()} acknowledged: {dict(fates)}; ", end="")
+            print(f"{len(unanswered)} not acknowledged, of which {anyway} ran")
+        if any(missing.values()):
+            raise Failure(f"acknowledged jobs are missing: {missing}")

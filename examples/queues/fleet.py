@@ -1,0 +1,147 @@
+"""One library's producers and workers, one of each in every region, and what they have recorded."""
+
+import os
+import signal
+import subprocess
+import time
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+KINDS = ["plain", "delayed", "retried"]
+# Only turns a hang into a failure.
+PATIENCE = 180
+
+
+@dataclass
+class Library:
+    """In the commands, {tools} is where scripts/queues has installed things."""
+
+    folder: str
+    work: str
+    produce: str
+
+
+def python_library(name, work, environment="python"):
+    programs = f"{{tools}}/{environment}/bin"
+    return Library("python", f"{programs}/{work}", f"{programs}/python with_{name}.py")
+
+
+# Each has the database of its position, from 1.
+LIBRARIES = {
+    "sidekiq": Library("sidekiq", "sidekiq --require ./jobs.rb --concurrency 10", "ruby jobs.rb"),
+    "bullmq": Library("bullmq", "node jobs.mjs work", "node jobs.mjs produce"),
+    "celery": python_library("celery", "celery --app with_celery worker --concurrency 2 --hostname {region}"),
+    "rq": python_library("rq", "rq worker --with-scheduler --url {url}"),
+    "dramatiq": python_library("dramatiq", "dramatiq with_dramatiq --processes 1 --threads 10"),
+    "asynq": Library("asynq", "{tools}/asynq work", "{tools}/asynq produce"),
+    "huey": python_library("huey", "huey_consumer with_huey.huey --workers 10"),
+    "arq": python_library("arq", "arq with_arq.Worker", environment="arq"),
+}
+
+
+class Failure(Exception):
+    pass
+
+
+@dataclass
+class Event:
+    region: str
+    time: float
+
+
+class Fleet:
+    def __init__(self, name, addresses, tools, folder):
+        self.name, self.addresses, self.tools = name, addresses, tools
+        self.database = 1 + list(LIBRARIES).index(name)
+        self.folder = folder / name
+        self.folder.mkdir()
+        self.processes = {}
+        # When each job was given to a producer.
+        self.submitted = {}
+        self._events = defaultdict(lambda: defaultdict(list))
+        self._log = open(self.folder / "events", "a+")
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, failure, *_):
+        for role, region in list(self.processes):
+            self.kill(role, region)
+        for log in sorted(self.folder.glob("*.log")) if failure else []:
+            print(f"--- {self.name}: {log.name}", *log.read_text().splitlines()[-15:], sep="\n")
+
+    def start(self, role, region, address=None):
+        """`role` is "work" or "produce"."""
+        library = LIBRARIES[self.name]
+        url = f"redis://{address or self.addresses[region]}/{self.database}"
+        words = [word.format(tools=self.tools, region=region, url=url) for word in getattr(library, role).split()]
+        settings = {"REDIS_URL": url, "REGION": region, "JOB_FOLDER": str(self.folder)}
+        with open(self.folder / f"{role}-{region}.log", "a") as log:
+            self.processes[role, region] = subprocess.Popen(
+                words,
+                cwd=HERE / library.folder,
+                env=os.environ | settings | {"PYTHONDONTWRITEBYTECODE": "1"},
+                stdin=subprocess.PIPE,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+            )
+
+    def start_everywhere(self, role):
+        for region in self.addresses:
+            self.start(role, region)
+
+    def kill(self, role, region):
+        process = self.processes.pop((role, region))
+        try:
+            os.killpg(process.pid, signal.SIGKILL)
+        except ProcessLookupError:
+            pass
+        process.wait()
+
+    def submit(self, kind):
+        """Gives a job to each producer."""
+        for (role, _), process in self.processes.items():
+            if role == "produce":
+                name = f"{kind}-{len(self.submitted)}-job"
+                self.submitted[name] = time.time()
+                os.write(process.stdin.fileno(), f"{name}\n".encode())
+
+    def events(self, kind):
+        """For each job, its events of one kind: queued, error, failed or ran."""
+        position = self._log.tell()
+        while (line := self._log.readline()).endswith("\n"):
+            event, name, region, at = line.split()
+            self._events[event][name].append(Event(region, float(at)))
+            position = self._log.tell()
+        self._log.seek(position)
+        return dict(self._events[kind])
+
+    def regions_at_work(self, since=0):
+        return {run.region for runs in self.events("ran").values() for run in runs if run.time > since}
+
+    def check_alive(self):
+        for (role, region), process in self.processes.items():
+            if process.poll() is not None:
+                raise Failure(f"the process to {role} in {region} has exited")
+
+    def wait(self, what, is_done, step=lambda: time.sleep(0.1)):
+        deadline = time.monotonic() + PATIENCE
+        while not is_done():
+            self.check_alive()
+            if time.monotonic() > deadline:
+                raise Failure(f"gave up waiting until {what}")
+            step()
+
+    def wait_for_producers(self):
+        def answered():
+            return self.events("queued").keys() | self.events("error").keys()
+
+        self.wait("every job is queued", lambda: answered() >= self.submitted.keys())
+        if errors := self.events("error"):
+            raise Failure(f"these could not be queued: {sorted(errors)}")
+
+    def wait_for_workers(self):
+        self.wait("every job has run", lambda: self.events("ran").keys() >= self.submitted.keys())

@@ -1,0 +1,50 @@
+"""The job and the producer's loop that the five Python libraries share. ../README.md describes both."""
+
+import os
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+URL = os.environ["REDIS_URL"]
+FOLDER = Path(os.environ["JOB_FOLDER"])
+DELAY_SECONDS = 2
+PRODUCER_THREADS = 25
+
+
+class FirstAttempt(Exception):
+    pass
+
+
+def record(event, name):
+    with open(FOLDER / "events", "a") as events:
+        events.write(f"{event} {name} {os.environ['REGION']} {time.time()}\n")
+
+
+def perform(name):
+    if name.startswith("retried") and not (FOLDER / name).exists():
+        (FOLDER / name).touch()
+        record("failed", name)
+        raise FirstAttempt(name)
+    record("ran", name)
+    return name
+
+
+def delay_of(name):
+    return DELAY_SECONDS if name.startswith("delayed") else None
+
+
+def produce(enqueue):
+    """Calls enqueue(name) for each line of the input."""
+
+    def attempt(name):
+        try:
+            enqueue(name)
+            record("queued", name)
+        except Exception as error:
+            print(name, repr(error), file=sys.stderr)
+            record("error", name)
+
+    with ThreadPoolExecutor(PRODUCER_THREADS) as pool:
+        for line in sys.stdin:
+            pool.submit(attempt, line.strip())

@@ -1,0 +1,34 @@
+"""arq. Work with `arq with_arq.Worker`, and produce by running this file."""
+
+import asyncio
+
+from arq import Retry, create_pool
+from arq.connections import RedisSettings
+
+import job
+
+
+async def perform(context, name):
+    try:
+        return job.perform(name)
+    except job.FirstAttempt:
+        raise Retry(defer=1)
+
+
+class Worker:
+    functions = [perform]
+    redis_settings = RedisSettings.from_dsn(job.URL)
+
+
+async def produce():
+    pool, loop = await create_pool(Worker.redis_settings), asyncio.get_running_loop()
+
+    def enqueue(name):
+        call = pool.enqueue_job("perform", name, _defer_by=job.delay_of(name))
+        asyncio.run_coroutine_threadsafe(call, loop).result()
+
+    await asyncio.to_thread(job.produce, enqueue)
+
+
+if __name__ == "__main__":
+    asyncio.run(produce())

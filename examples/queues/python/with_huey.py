@@ -1,0 +1,26 @@
+"""Huey. Work with `huey_consumer with_huey.huey`, and produce by running this file."""
+
+from huey import RedisHuey
+
+import job
+
+huey = RedisHuey("example", url=job.URL)
+
+
+@huey.task(retries=1, retry_delay=1)
+def perform(name):
+    return job.perform(name)
+
+
+def enqueue(name):
+    if delay := job.delay_of(name):
+        perform.schedule((name,), delay=delay)
+    else:
+        perform(name)
+
+
+if __name__ == "__main__":
+    # A task is known by its module's name, which must be the one that the workers see.
+    import with_huey
+
+    job.produce(with_huey.enqueue)
