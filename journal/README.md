@@ -22,6 +22,7 @@ stands, the entry's first line says what replaced it.
 - [visible-time.md](visible-time.md): linearizable reads without a round trip, and all that they replaced
 - [gateway-layers.md](gateway-layers.md): the gateway in layers, and answering within 1.5 s
 - [cluster-address.md](cluster-address.md): letting clients route, with no agreement on who is alive
+- [databases.md](databases.md): databases as more slots, and a hold that the operator sets
 - [sessions-not-op-ids.md](sessions-not-op-ids.md): exactly once by numbered batches
 - [runs-across-shards.md](runs-across-shards.md): one time for a pipeline that spans shards
 - [stamps.md](stamps.md): rounds that kept failing at 60 shards, and asking one replica instead

@@ -623,7 +623,10 @@ impl Client {
         match command.stage() {
             Stage::Read(parts) | Stage::Applied(parts) => {
                 for (key, (_, answer)) in special.watched.iter().zip(parts.answers()) {
-                    transaction.watch(Watch { key: key.clone(), stamp: answer.time });
+                    transaction.watch(
+                        self.profile.database,
+                        Watch { key: key.clone(), stamp: answer.time },
+                    );
                 }
             }
             _ if !special.watched.is_empty() => transaction.lose_watch(),

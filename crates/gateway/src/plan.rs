@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::{Database, Role, ShardId, SlotMap, slot_of};
+use cluster::{DATABASES, Database, Role, ShardId, SlotMap, slot_of};
 use keyspace::{Command, Group, Listing, Merge, Scope};
 use resp::{Args, Protocol, Reply};
 use script::Sha;
@@ -18,7 +18,7 @@ use crate::shards::Spreading;
 use crate::splice::Splice;
 
 const CROSS_SLOT: &str = "CROSSSLOT Keys in request don't hash to the same slot; \
-    give them a common {tag}, as in {jobs}:ready and {jobs}:active";
+    give them a common {tag}, as in {jobs}:ready and {jobs}:active, or SELECT a database other than 0";
 
 const MAX_ONCE_ID_BYTES: usize = 256;
 
@@ -331,6 +331,16 @@ impl DataCommand {
         self.spec.filter(|spec| spec.group == keyspace::Group::PubSub).map(|_| &self.args[1])
     }
 
+    /// The fingerprints of what it may change, if it names no key.
+    fn any_keys(&self) -> impl Iterator<Item = u32> + use<> {
+        let count = if self.spans_databases() { DATABASES } else { 1 };
+        Database::all().take(count).map(|database| fingerprint_in(database, ANY_KEY))
+    }
+
+    fn spans_databases(&self) -> bool {
+        self.spec.is_some_and(|spec| spec.name == "flushall")
+    }
+
     fn grows(&self) -> bool {
         self.spec.is_some_and(|spec| spec.grows)
     }
@@ -359,8 +369,6 @@ impl Planner<'_> {
             _ if command.is_write => {
                 return self.write(command, None).map(Planned::Other);
             }
-            _ if self.database.is_undivided() => self.first_slot(),
-            Scope::Cursor => keyspace::cursor_slot(&command.args)?,
             Scope::Keys if command.channel().is_some() => {
                 let work = Work::One(
                     self.piece(self.confine(&[])?.unwrap_or(0), Op::Command(command.args)),
@@ -369,6 +377,8 @@ impl Planner<'_> {
                 plan.special_mut().is_placeless = true;
                 return Ok(Planned::Other(plan));
             }
+            _ if self.database.is_undivided() => self.first_slot(),
+            Scope::Cursor => keyspace::cursor_slot(&command.args)?,
             Scope::Keys => self.confine(&command.keys())?.unwrap_or(0),
             Scope::EachKey(merge) => match self.slot_in_one_shard(&command.keys()) {
                 Some(slot) => slot,
@@ -416,23 +426,29 @@ impl Planner<'_> {
         commands: Vec<DataCommand>,
         splice: Splice,
     ) -> Result<Plan, Reply> {
-        let is_keyed = commands.iter().all(|command| command.scope().is_keyed());
-        if !is_keyed && self.map.shard_count() > 1 {
+        let is_confined = commands.iter().all(|command| self.is_confined(command));
+        if !is_confined && self.map.shard_count() > 1 {
             return Err(Reply::error(CROSS_SLOT));
         }
         let named = commands.iter().flat_map(DataCommand::keys);
         let all: Vec<_> = named.chain(watches.iter().map(|watch| &watch.key)).collect();
-        let slot = self.confine(&all)?.filter(|_| is_keyed);
+        let slot = self.confine(&all)?.filter(|_| is_confined);
         let writes = commands.iter().filter(|command| command.is_write);
         let written = writes.flat_map(DataCommand::keys).map(|key| fingerprint(key));
-        let keys = written.chain((!is_keyed).then_some(ANY_KEY)).collect();
+        let keyless = commands.iter().filter(|it| it.is_write && !it.scope().is_keyed());
+        let keys = written.chain(keyless.flat_map(DataCommand::any_keys)).collect();
         let grows = commands.iter().any(DataCommand::grows);
         let publishes = commands.iter().any(DataCommand::publishes);
         let is_placeless = publishes && all.is_empty();
         let commands = commands.into_iter().map(|command| command.args).collect();
         let is_guarded = !watches.is_empty();
         Ok(Plan {
-            work: Work::One(self.piece(slot.unwrap_or(0), Op::Transaction { watches, commands })),
+            work: Work::One(
+                self.piece(
+                    slot.unwrap_or(self.first_slot()),
+                    Op::Transaction { watches, commands },
+                ),
+            ),
             change: Some(Change { slot, keys, grows, pops: false }),
             special: (is_guarded || publishes || !splice.is_empty()).then(|| {
                 Box::new(Special {
@@ -494,13 +510,20 @@ impl Planner<'_> {
     }
 
     pub fn everywhere(&self, command: DataCommand, merge: Merge) -> Plan {
-        let change = Change { slot: None, keys: smallvec![ANY_KEY], grows: false, pops: false };
-        let op = Op::Command(command.args).encode(self.protocol);
-        let work = match self.map.shard_count() {
-            1 => Work::One(Piece { slot: 0, op }),
-            _ => Work::Everywhere { op, merge, skipped: Box::default(), has_run: false },
+        let slot = self.is_confined(&command).then(|| self.first_slot());
+        let change = Change { slot, keys: command.any_keys().collect(), grows: false, pops: false };
+        let op = Op::Command(command.args).encode_in(self.database, self.protocol);
+        let work = if slot.is_some() || self.map.shard_count() == 1 {
+            Work::One(Piece { slot: self.first_slot(), op })
+        } else {
+            Work::Everywhere { op, merge, skipped: Box::default(), has_run: false }
         };
         Plan { work, change: command.is_write.then_some(change), special: None }
+    }
+
+    /// Whether its keys or its database say which shards it needs.
+    fn is_confined(&self, command: &DataCommand) -> bool {
+        command.scope().is_keyed() || self.database.is_undivided() && !command.spans_databases()
     }
 
     /// Makes one command of each key.

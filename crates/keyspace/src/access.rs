@@ -159,13 +159,17 @@ impl<'a> Reader<'a> {
         Ok(Some(entry))
     }
 
-    /// For an answer that depends on every key: the keyspace, and the number of keys that are alive.
+    /// For an answer that depends on every key of the database: the keyspace, and the number of
+    /// those keys that are alive.
     pub fn everything(&mut self) -> (&'a Keyspace, usize) {
-        let mut alive = self.keyspace.key_count();
-        self.meter.charge(4 * self.keyspace.owned().len());
+        let mut alive = self.keyspace.counts_in(self.database).keys;
+        self.meter.charge(4 * self.keyspace.owned_in(self.database).len());
         self.stamp = self.stamp.max(self.keyspace.changed());
-        for (_, slot) in self.keyspace.slots_ending_by(self.time) {
+        for (number, slot) in self.keyspace.slots_ending_by(self.time) {
             self.meter.charge(2 * cost::LOOKUP);
+            if Database::of_slot(number) != self.database {
+                continue;
+            }
             let ended = slot.endings.keys.rank(self.time.saturating_add(1));
             alive -= ended;
             let mut ends = slot.endings.keys.iter_from(ended - 1).map(|(end, _)| end);
@@ -391,10 +395,12 @@ impl<'a> Writer<'a> {
         });
     }
 
-    pub fn clear(&mut self) {
-        let slots = self.keyspace.owned().clone();
+    /// Removes every key of these databases.
+    pub fn clear(&mut self, databases: impl Iterator<Item = Database>) {
+        let in_use = databases.filter(|&database| self.keyspace.counts_in(database).keys > 0);
+        let slots = self.keyspace.owned().intersection(&in_use.map(Database::slots).collect());
         self.charge_request(50 * cost::CHANGE + 4 * slots.len());
-        if self.keyspace.key_count() == 0 || self.meter().check().is_err() {
+        if slots.is_empty() || self.meter().check().is_err() {
             return;
         }
         let before = self.keyspace.used_bytes();

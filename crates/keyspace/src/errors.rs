@@ -28,6 +28,9 @@ pub const TOO_MANY_ARGUMENTS: Reply = error(
      (1024 for a pop), with 8 MiB in all its keys",
 );
 pub const CHANNEL_TOO_LONG: Reply = error("ERR a channel or pattern has at most 4096 bytes");
+pub const OTHER_DATABASE: Reply = error(
+    "ERR keys cannot be copied, moved or swapped between databases, which may be on different shards",
+);
 pub const OTHER_SHARD: Reply =
     error("CROSSSLOT Keys in request don't hash to the same slot; give them a common {tag}");
 

@@ -15,8 +15,7 @@ use crate::slot::Slot;
 use crate::value::{Entry, Kind};
 use crate::{chunks, reaper};
 use bytes::Bytes;
-use cluster::Database;
-use cluster::{ALL_SLOTS, SlotSet};
+use cluster::{ALL_SLOTS, DATABASES, Database, SlotSet};
 use ecow::EcoVec;
 use resp::Reply;
 use std::sync::Arc;
@@ -36,6 +35,13 @@ impl PartialEq for Lineage {
     }
 }
 
+/// The keys of one database, with those that have expired but have not been swept.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct KeyCounts {
+    pub keys: usize,
+    pub expiring: usize,
+}
+
 /// One shard's keys. A clone is a snapshot, and costs a few reference counts.
 ///
 /// Inside this crate a time is its bare nanoseconds, since it also serves as a position in trees.
@@ -46,8 +52,8 @@ pub struct Keyspace {
     rows: EcoVec<EcoVec<Slot>>,
     /// The numbers of the owned slots that have expiring keys, by their first ending.
     endings: Tree<[u8; 2]>,
-    keys: usize,
-    expiring: usize,
+    /// By database.
+    counts: [KeyCounts; DATABASES],
     weight: usize,
     changed: u64,
     lineage: Lineage,
@@ -63,7 +69,15 @@ impl Keyspace {
         let row = EcoVec::from_elem(Slot::default(), ROW_SLOTS);
         let rows = EcoVec::from_elem(row, ALL_SLOTS / ROW_SLOTS);
         let (owned, endings) = (Arc::new(SlotSet::all()), Tree::default());
-        Keyspace { owned, rows, endings, keys: 0, expiring: 0, weight: 0, changed: 0, lineage }
+        Keyspace {
+            owned,
+            rows,
+            endings,
+            counts: Default::default(),
+            weight: 0,
+            changed: 0,
+            lineage,
+        }
     }
 
     pub fn lineage(&self) -> Lineage {
@@ -209,11 +223,25 @@ impl Keyspace {
 
     /// The keys in owned slots, with those that have expired but have not been swept.
     pub fn key_count(&self) -> usize {
-        self.keys
+        self.counts.iter().map(|it| it.keys).sum()
     }
 
     pub fn expiring_count(&self) -> usize {
-        self.expiring
+        self.counts.iter().map(|it| it.expiring).sum()
+    }
+
+    /// By the database's number.
+    pub fn counts(&self) -> [KeyCounts; DATABASES] {
+        self.counts
+    }
+
+    #[inline]
+    pub(crate) fn counts_in(&self, database: Database) -> KeyCounts {
+        self.counts[usize::from(database.number())]
+    }
+
+    pub(crate) fn owned_in(&self, database: Database) -> SlotSet {
+        self.owned.intersection(&database.slots().into())
     }
 
     /// An estimate of the memory in use, which is the same on every replica.
@@ -342,8 +370,9 @@ impl Keyspace {
 
     #[inline]
     fn recount(&mut self, slot: u16, before: Tally, after: Tally) {
-        self.keys = self.keys + after.keys - before.keys;
-        self.expiring = self.expiring + after.expiring - before.expiring;
+        let counts = &mut self.counts[usize::from(Database::of_slot(slot).number())];
+        counts.keys = counts.keys + after.keys - before.keys;
+        counts.expiring = counts.expiring + after.expiring - before.expiring;
         if before.first_ending != after.first_ending {
             let name = slot.to_be_bytes();
             before.first_ending.and_then(|end| self.endings.remove(end, &name));
@@ -390,6 +419,12 @@ fn charge_reply(reply: &mut Reply, meter: &Meter) {
 
 impl std::fmt::Debug for Keyspace {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        write!(formatter, "Keyspace({:?}, {} keys, {} bytes)", self.owned, self.keys, self.weight)
+        write!(
+            formatter,
+            "Keyspace({:?}, {} keys, {} bytes)",
+            self.owned,
+            self.key_count(),
+            self.weight
+        )
     }
 }

@@ -22,7 +22,7 @@ pub struct UndoLog {
 enum Step {
     Key(SavedKey),
     /// The keyspace before a `FLUSHALL`.
-    Everything(Keyspace),
+    Everything(Box<Keyspace>),
 }
 
 struct SavedKey {
@@ -63,7 +63,7 @@ impl UndoLog {
         while let Some(step) = self.steps.pop() {
             match step {
                 Step::Key(saved) => saved.restore(keyspace),
-                Step::Everything(before) => *keyspace = before,
+                Step::Everything(before) => *keyspace = *before,
             }
         }
     }
@@ -89,7 +89,7 @@ impl UndoLog {
     }
 
     pub(crate) fn save_everything(&mut self, keyspace: &Keyspace) {
-        self.steps.push(Step::Everything(keyspace.clone()));
+        self.steps.push(Step::Everything(Box::new(keyspace.clone())));
     }
 
     pub(crate) fn note_released(&mut self, bytes: usize) {

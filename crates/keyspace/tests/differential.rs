@@ -7,6 +7,7 @@ mod generate;
 mod redis;
 
 use bytes::Bytes;
+use cluster::{Database, SlotSet};
 use keyspace::{Effects, Keyspace};
 use redis::{Redis, Server};
 use resp::{Protocol, Reply};
@@ -19,11 +20,17 @@ struct Ours {
     keyspace: Keyspace,
     protocol: Protocol,
     time: u64,
+    database: Database,
 }
 
 impl Ours {
     fn new(protocol: Protocol) -> Ours {
-        Ours { keyspace: Keyspace::new(0..16384), protocol, time: 0 }
+        Ours {
+            keyspace: Keyspace::new(SlotSet::all()),
+            protocol,
+            time: 0,
+            database: Database::ZERO,
+        }
     }
 }
 
@@ -32,12 +39,8 @@ impl Server for Ours {
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_nanos() as u64;
         self.time = self.time.max(now);
         let command = keyspace::lookup(&args[0]).unwrap();
-        let reply = self.keyspace.execute(
-            command,
-            args,
-            Time::from_nanos(self.time),
-            &mut Effects::default(),
-        );
+        let mut effects = Effects { database: self.database, ..Effects::default() };
+        let reply = self.keyspace.execute(command, args, Time::from_nanos(self.time), &mut effects);
         let mut bytes = Vec::new();
         reply.encode(self.protocol, &mut bytes);
         Reply::decode(&bytes).unwrap().unwrap().0
@@ -78,6 +81,10 @@ fn run(protocol: Protocol, seed: u64) {
             succeeded.insert(command.name);
         }
         if step % 100 == 0 {
+            // The same keys are used in each, so that any leak between databases shows.
+            redis::compare_state(&mut theirs, &mut ours, &generator.keys());
+            ours.database = Database::new([0, 1, 15][step as usize / 100 % 3]).unwrap();
+            theirs.0.say(&["SELECT", &ours.database.to_string()]);
             redis::compare_state(&mut theirs, &mut ours, &generator.keys());
         }
     }
@@ -94,7 +101,7 @@ fn run(protocol: Protocol, seed: u64) {
 fn agrees_with_redis_on_ranges_of_names() {
     let (redis, protocol) = (Redis::start(), Protocol::Resp2);
     let mut theirs = redis.connect(protocol);
-    let mut ours = Ours { keyspace: Keyspace::new(0..16384), protocol, time: 0 };
+    let mut ours = Ours::new(protocol);
     let mut generator = generate::Generator::new(setting("SEED", 0), "", false);
     let commands = std::iter::repeat_with(|| generator.command().1);
     for (step, args) in commands.filter(|args| redis::compares_names(args)).take(600).enumerate() {

@@ -17,7 +17,7 @@ macro_rules! fields {
 pub fn sections(report: &Report, client_port: &str) -> Sections {
     let sum = |value: fn(&Replica) -> u64| report.replicas.iter().map(value).sum::<u64>();
     let process = report.process;
-    let (keys, max_bytes) = (sum(|it| it.data.keys), sum(|it| it.data.max_bytes));
+    let max_bytes = sum(|it| it.data.max_bytes);
     let waste = process.resident_bytes as f64 / process.allocated_bytes.max(1) as f64;
     let server = fields! {
         "region": report.region,
@@ -64,16 +64,21 @@ pub fn sections(report: &Report, client_port: &str) -> Sections {
         "used_cpu_sys": format!("{:.6}", process.system_cpu_s),
         "used_cpu_user": format!("{:.6}", process.user_cpu_s),
     };
-    let mut keyspace = fields! { "db0": format!("keys={keys},expires={},avg_ttl=0", sum(|it| it.data.expiring_keys)) };
-    keyspace.retain(|_| keys > 0);
     vec![
         ("Server", server),
         ("Memory", memory),
         ("Persistence", persistence),
         ("Replication", replication),
         ("CPU", cpu),
-        ("Keyspace", keyspace),
+        ("Keyspace", (0..cluster::DATABASES).filter_map(|it| count_keys(report, it)).collect()),
     ]
+}
+
+fn count_keys(report: &Report, database: usize) -> Option<(String, String)> {
+    let counts = report.replicas.iter().map(|replica| replica.data.databases[database]);
+    let (keys, expiring) = counts.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+    (keys > 0)
+        .then(|| (format!("db{database}"), format!("keys={keys},expires={expiring},avg_ttl=0")))
 }
 
 fn describe(replica: &Replica) -> (String, String) {

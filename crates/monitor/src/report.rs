@@ -151,7 +151,8 @@ pub struct Peer {
 #[serde(default)]
 pub struct Data {
     pub keys: u64,
-    pub expiring_keys: u64,
+    /// By database.
+    pub databases: [DatabaseKeys; cluster::DATABASES],
     pub used_bytes: u64,
     pub max_bytes: u64,
     /// The causal metadata of one key.
@@ -166,11 +167,16 @@ pub struct Data {
     pub ops_applied: u64,
 }
 
+/// How many keys a database has, and how many of those will expire.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct DatabaseKeys(pub u64, pub u64);
+
 /// A list that has unclaimed jobs. Its key is left out, since anyone may read a report.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct UnclaimedList {
     pub shard: ShardId,
+    pub database: u8,
     pub jobs: u64,
     /// How long ago the first of them was popped, and through which node.
     pub age_ms: f64,

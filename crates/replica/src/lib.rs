@@ -132,7 +132,7 @@ pub struct Snapshot {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Stats {
     pub keys: usize,
-    pub expiring_keys: usize,
+    pub by_database: [keyspace::KeyCounts; cluster::DATABASES],
     pub used_bytes: usize,
     pub sessions: usize,
     /// Outcomes that their gateways have not acknowledged.

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use anstream::println;
 use anyhow::{Result, bail};
-use cluster::{Config, NodeId};
+use cluster::{Config, Database, NodeId};
 use node::redis_client::RedisClient;
 use resp::Reply;
 
@@ -23,8 +23,12 @@ const PAGE: &str = "1000";
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
-    /// List the jobs of this list. Without it, the lists that have any are named, up to 1,000 a shard
+    /// List the jobs of this list. Without it, the lists that have any are named, up to 1,000 for each
+    /// shard and database
     list: Option<OsString>,
+    /// The database of that list
+    #[arg(long, default_value_t = 0, requires = "list")]
+    db: u8,
     /// The node to ask [default: the first that can answer]
     #[arg(long, value_name = "NAME")]
     node: Option<String>,
@@ -58,6 +62,7 @@ impl Args {
         let (heading, mut lines) = match &self.list {
             None => (format!("{:>8}  list", "jobs"), lists(&mut client)?),
             Some(list) => {
+                select(&mut client, self.db)?;
                 let heading = row(["id", "state", "popped at", "through"], "job");
                 (heading, jobs(&mut client, list.as_bytes())?)
             }
@@ -76,16 +81,32 @@ fn nodes_to_try(config: &Config) -> Vec<NodeId> {
     (0..2).flat_map(|nth| regions.iter().filter_map(move |region| nth_of(region, nth))).collect()
 }
 
+fn select(client: &mut RedisClient, database: u8) -> Result<()> {
+    client.call(&["SELECT", &database.to_string()]).map(drop)
+}
+
 fn lists(client: &mut RedisClient) -> Result<Vec<String>> {
     let mut lists = Vec::new();
-    for entry in elements(&client.call(&["WB.UNCLAIMED"])?)? {
-        let [Reply::Bulk(key), Reply::Integer(jobs)] = elements(entry)? else {
-            bail!("unexpected entry {entry:?}");
-        };
-        lists.push((key.clone(), *jobs));
+    for database in Database::all() {
+        let listing =
+            match select(client, database.number()).and_then(|()| client.call(&["WB.UNCLAIMED"])) {
+                Err(error) if error.to_string().starts_with("NOPERM") => continue,
+                listing => listing?,
+            };
+        for entry in elements(&listing)? {
+            let [Reply::Bulk(key), Reply::Integer(jobs)] = elements(entry)? else {
+                bail!("unexpected entry {entry:?}");
+            };
+            lists.push((database, key.to_vec(), *jobs));
+        }
     }
     lists.sort();
-    Ok(lists.iter().map(|(key, jobs)| format!("{jobs:>8}  {}", key.escape_ascii())).collect())
+    let line = |(database, key, jobs): &(Database, Vec<u8>, i64)| {
+        let place =
+            if database.is_undivided() { format!("  (--db {database})") } else { "".into() };
+        format!("{jobs:>8}  {}{place}", key.escape_ascii())
+    };
+    Ok(lists.iter().map(line).collect())
 }
 
 fn jobs(client: &mut RedisClient, list: &[u8]) -> Result<Vec<String>> {

@@ -109,15 +109,17 @@ fn draw(generator: &mut Generator, shards: usize, slot: Option<u16>) -> Script {
     }
 }
 
-fn compare_random_pipelines(pair: &mut Pair, shards: usize, seed: u64) {
+fn compare_random_pipelines(pair: &mut Pair, shards: usize, database: u8, seed: u64) {
+    let reselect = format!("select {database}");
+    pair.compare_lines(&reselect);
     let tags: Vec<_> = (0..shards).map(|shard| key_in_shard("t", shard, shards)).collect();
     let prefixes = tags.iter().map(|tag| format!("{{{tag}}}")).chain([String::new()]);
     let mut generators: Vec<_> =
         (seed..).zip(prefixes).map(|(seed, it)| Generator::new(seed, &it, false)).collect();
     let mut chooser = Generator::new(seed, "", false);
     let local =
-        ["ping", "echo hi", "unwatch", "select 0", "select 5", "ping a b", "nosuch a", "multi"];
-    for _ in 0..40 {
+        ["ping", "echo hi", "unwatch", &reselect, "select 16", "ping a b", "nosuch a", "multi"];
+    for _ in 0..if database == 0 { 40 } else { 10 } {
         let mut script = Script::new();
         for _ in 0..chooser.rng.random_range(1..100) {
             let which = chooser.rng.random_range(0..generators.len());
@@ -173,7 +175,7 @@ fn compare_watches(watcher: &mut Pair, writer: &mut Pair, shards: usize, seed: u
 
 fn compare_connection_commands(pair: &mut Pair) {
     pair.compare_lines(
-        "ping; ping hello; ping a b; echo; echo a; select 0; select 1; select x; nosuch; nosuch a b
+        "ping; ping hello; ping a b; echo; echo a; select 16; select -1; select x; nosuch; nosuch a b
         hello 4; hello x; hello 3 nosuch; hello 3 setname; auth x; auth default x; auth nobody x
         client; client nosuch; client getname; client setname app; client getname; client id 1
         client setname a\tb; client setname; client kill 1.2.3.4:5; client kill id 0
@@ -189,7 +191,11 @@ fn compare_connection_commands(pair: &mut Pair) {
         multi; ping; exec 1; exec; watch k; set k 1; multi; ping; exec
         watch k; set k 2; unwatch; multi; ping; get k; echo x; exec
         watch k; set k 3; multi; unwatch; exec; watch k; pexpireat k 1; multi; exec
-        multi; set k 4; reset; exec; get k; client getname; lpop none 2",
+        multi; set k 4; reset; exec; get k; client getname; lpop none 2
+        select 2; set k 5; copy k c db 2; dbsize; select 3; get k; dbsize; keys *; randomkey
+        set k 6; flushdb; select 2; get c; watch k; select 3; set k 7; select 2; multi; get k; exec
+        watch k; flushdb; multi; exec; set k 8; select 0; flushdb; select 2; get k; reset; get k
+        select 5; dbsize; flushall; dbsize; select 2; get k; select 0",
     );
 }
 
@@ -199,7 +205,9 @@ fn compare_everything(shards: usize) {
     let seed: u64 = std::env::var("WAYBILL_DIFFERENTIAL_SEED").map_or(0, |it| it.parse().unwrap());
     for (seed, protocol) in [(100 * seed, Protocol::Resp2), (100 * seed + 50, Protocol::Resp3)] {
         let mut pair = Pair::connect(&redis, &cluster, protocol);
-        compare_random_pipelines(&mut pair, shards, seed);
+        // Any other database must take all that a cluster of one shard does.
+        compare_random_pipelines(&mut pair, 1, 5, seed + 25);
+        compare_random_pipelines(&mut pair, shards, 0, seed);
         compare_watches(&mut pair, &mut Pair::connect(&redis, &cluster, protocol), shards, seed);
         compare_connection_commands(&mut pair);
         pair.compare_lines("flushall");

@@ -8,11 +8,14 @@ use super::clients::check_name;
 use super::info::REDIS_VERSION;
 use super::login::log_in;
 use crate::connection::Profile;
-use crate::words::{integer, is, quote, wrong_arity};
+use crate::words::{is, quote, wrong_arity};
 
 const HELLO_NEEDS_LOGIN: &str = "NOAUTH HELLO must be called with the client already \
     authenticated, otherwise the HELLO AUTH <user> <pass> option can be used to authenticate the \
     client and select the RESP protocol version at the same time";
+
+const SELECT_IN_CLUSTER: &str = "ERR SELECT is not allowed in cluster mode";
+const SELECT_IN_MULTI: &str = "ERR a transaction stays in one database; send SELECT before MULTI";
 
 pub fn ping(call: &mut Call, args: &[Bytes]) -> Handled {
     match args {
@@ -30,11 +33,22 @@ pub fn echo(_: &mut Call, args: &[Bytes]) -> Handled {
     Ok(Reply::bulk(&args[1]).into())
 }
 
-pub fn select(_: &mut Call, args: &[Bytes]) -> Handled {
-    match integer(&args[1])? {
-        0 => Ok(Reply::OK.into()),
-        _ => Err(Reply::error("ERR DB index is out of range")),
+/// Commands are planned as they are parsed, so this need not wait for those before it.
+pub fn select(call: &mut Call, args: &[Bytes]) -> Handled {
+    let profile = &mut *call.profile;
+    let chosen = keyspace::parse_database(&args[1]).and_then(|database| {
+        let is_allowed = !database.is_undivided() || !profile.entrance.is_cluster();
+        is_allowed.then_some(database).ok_or(Reply::error(SELECT_IN_CLUSTER))
+    });
+    if !profile.transaction.is_open() {
+        profile.database = chosen?;
+        return Ok(Reply::OK.into());
     }
+    if chosen.as_ref().is_ok_and(|&database| database != profile.database) {
+        return Err(profile.transaction.spoil(Reply::error(SELECT_IN_MULTI)));
+    }
+    let kept = chosen.err().unwrap_or(Reply::OK);
+    Ok(profile.transaction.queue_reply(kept, call.server.config.limits.max_request_bytes).into())
 }
 
 pub fn reset(call: &mut Call, _: &[Bytes]) -> Handled {

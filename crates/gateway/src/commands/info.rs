@@ -161,7 +161,7 @@ fn settings(call: &Call) -> Vec<(&'static str, String)> {
         ("appendonly", &"yes"),
         ("client-query-buffer-limit", &config.limits.max_request_bytes),
         ("cluster-enabled", &if call.profile.entrance.is_cluster() { "yes" } else { "no" }),
-        ("databases", &1),
+        ("databases", &::cluster::DATABASES),
         ("maxclients", &config.max_clients),
         ("maxmemory", &config.max_memory),
         ("maxmemory-policy", &"noeviction"),

@@ -87,7 +87,10 @@ fn interpret_data(call: &mut Call, command: DataCommand) -> Action {
 /// An `Err` also spoils the open transaction.
 fn interpret_local(call: &mut Call, args: Args, is_idle: bool) -> Result<Action, Reply> {
     let Some(command) = COMMANDS.iter().find(|it| is(&args[0], it.description.name)) else {
-        let error = login::refuse_stranger(call.profile).unwrap_or_else(|| unknown(&args));
+        let is_across_databases = is(&args[0], "move") || is(&args[0], "swapdb");
+        let error = login::refuse_stranger(call.profile)
+            .or(is_across_databases.then_some(keyspace::errors::OTHER_DATABASE))
+            .unwrap_or_else(|| unknown(&args));
         // A web page can make a browser send HTTP here, with commands in the body.
         let is_http = is(&args[0], "post") || is(&args[0], "host:");
         return if is_http { Ok(Action::Close(error)) } else { Err(error) };

@@ -29,7 +29,7 @@ pub enum InMulti {
     Refused,
     /// It changes nothing, so it is answered at once, and the answer is kept for `EXEC`.
     Queued,
-    /// It is not part of the transaction.
+    /// Its handler decides.
     Runs,
 }
 use InMulti::{Queued, Refused, Runs};
@@ -69,8 +69,8 @@ pub const COMMANDS: &[LocalCommand] = &[
         .doc("", "Closes the connection once all before it is answered."),
     row(CONNECTION, "reset", 1, Runs, handshake::reset).alone().needs(None)
         .doc("", "Logs out, and drops the connection's name, settings and transaction."),
-    row(CONNECTION, "select", 2, Queued, handshake::select)
-        .doc("0", "Selects the only database."),
+    row(CONNECTION, "select", 2, Runs, handshake::select)
+        .doc("index", "Selects one of 16 databases. Each but 0 is whole on one shard."),
 
     row(PUBSUB, "psubscribe", -2, Refused, |call, args| subscribe(call, args, Pattern)).alone()
         .doc("pattern [pattern ...]", "Subscribes to the channels that fit patterns."),

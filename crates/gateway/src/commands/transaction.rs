@@ -17,7 +17,7 @@ pub fn multi(call: &mut Call, _: &[Bytes]) -> Handled {
 }
 
 pub fn exec(call: &mut Call, _: &[Bytes]) -> Handled {
-    match call.profile.transaction.exec() {
+    match call.profile.transaction.exec(call.profile.database) {
         Exec::Reply(reply) => Ok(reply.into()),
         Exec::Send { watches, mut commands, splice } => {
             let mut needs = scripts::Needs::default();

@@ -1,6 +1,7 @@
 //! What `WATCH` and `MULTI` gather on the gateway, for `EXEC` to send as one op.
 
 use bytes::Bytes;
+use cluster::Database;
 use resp::Reply;
 use wire::Watch;
 
@@ -9,10 +10,15 @@ use crate::splice::Splice;
 
 const MAX_WATCHES: usize = 1 << 16;
 
+const WATCHED_ELSEWHERE: &str = "EXECABORT Transaction discarded because it watches keys of \
+    another database";
+
 #[derive(Default)]
 pub struct Transaction {
     watches: Vec<Watch>,
     watched_bytes: usize,
+    /// A bit for each database in which keys are watched.
+    watched_databases: u16,
     /// A `WATCH` failed, so `EXEC` must act as if a watched key had changed.
     has_lost_watch: bool,
     /// Present between `MULTI` and `EXEC`.
@@ -59,7 +65,8 @@ impl Transaction {
         self.watches.len() + keys.len() < MAX_WATCHES && self.watched_bytes + bytes <= max_bytes
     }
 
-    pub fn watch(&mut self, watch: Watch) {
+    pub fn watch(&mut self, database: Database, watch: Watch) {
+        self.watched_databases |= 1 << database.number();
         self.watched_bytes += watch.key.len();
         self.watches.push(watch);
     }
@@ -97,13 +104,15 @@ impl Transaction {
     }
 
     /// Ends the open transaction.
-    pub fn exec(&mut self) -> Exec {
+    pub fn exec(&mut self, database: Database) -> Exec {
         let Some(Queued { commands, splice, has_error, .. }) = self.queued.take() else {
             return Exec::Reply(Reply::error("ERR EXEC without MULTI"));
         };
-        let Transaction { watches, has_lost_watch, .. } = std::mem::take(self);
+        let Transaction { watches, watched_databases, has_lost_watch, .. } = std::mem::take(self);
         if has_error {
             Exec::Reply(Reply::error("EXECABORT Transaction discarded because of previous errors."))
+        } else if watched_databases & !(1 << database.number()) != 0 {
+            Exec::Reply(Reply::error(WATCHED_ELSEWHERE))
         } else if has_lost_watch {
             Exec::Reply(Reply::NilArray)
         } else if commands.is_empty() && watches.is_empty() {

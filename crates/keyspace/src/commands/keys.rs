@@ -6,6 +6,7 @@ use crate::access::{Place, Reader, Writer};
 use crate::command::Outcome;
 use crate::errors::{self, NO_SUCH_KEY, SYNTAX, error};
 use bytes::Bytes;
+use cluster::Database;
 use resp::Reply;
 use smallvec::SmallVec;
 
@@ -45,7 +46,9 @@ pub fn copy(db: &mut Writer, args: &[Bytes]) -> Outcome {
         if is(word, "replace") {
             replace = true;
         } else if is(word, "db") {
-            check_database(args::value(&mut words)?)?;
+            if parse_database(args::value(&mut words)?)? != db.effects.database {
+                return Err(errors::OTHER_DATABASE);
+            }
         } else {
             return Err(SYNTAX);
         }
@@ -56,10 +59,9 @@ pub fn copy(db: &mut Writer, args: &[Bytes]) -> Outcome {
     transfer(db, db.place(&args[1])?, &args[2], replace, true).map(flag)
 }
 
-fn check_database(index: &[u8]) -> Result<(), Reply> {
+pub fn parse_database(index: &[u8]) -> Result<Database, Reply> {
     match i32::try_from(integer(index)?) {
-        Ok(0) => Ok(()),
-        Ok(_) => Err(error("ERR DB index is out of range")),
+        Ok(number) => Database::new(number).ok_or(error("ERR DB index is out of range")),
         Err(_) => {
             Err(error("ERR value is out of range, value must between -2147483648 and 2147483647"))
         }
@@ -101,13 +103,21 @@ pub fn dbsize(db: &mut Reader, _: &[Bytes]) -> Outcome {
     Ok(count(db.everything().1))
 }
 
-pub fn flush(db: &mut Writer, args: &[Bytes]) -> Outcome {
+pub fn flushall(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    flush(db, args, Database::all())
+}
+
+pub fn flushdb(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    flush(db, args, [db.effects.database].into_iter())
+}
+
+fn flush(db: &mut Writer, args: &[Bytes], databases: impl Iterator<Item = Database>) -> Outcome {
     match &args[1..] {
         [] => {}
         [mode] if is(mode, "sync") || is(mode, "async") => {}
         _ => return Err(SYNTAX),
     }
-    db.clear();
+    db.clear(databases);
     Ok(Reply::OK)
 }
 

@@ -32,6 +32,7 @@ mod strings;
 mod table;
 
 pub use glob::glob_matches;
+pub use keys::parse_database;
 pub use scan::cursor_slot;
 pub(crate) use table::TABLE;
 

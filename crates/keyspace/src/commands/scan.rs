@@ -3,6 +3,7 @@
 //! Keys are ordered by slot and then by a fixed hash, and a cursor is a place in that order: the
 //! slot above the hash's top 32 bits. It means the same on every replica and survives any change,
 //! so a scan returns each key that stays put exactly once. It also fits a JavaScript number.
+//! A cursor counts slots from the first of its database.
 
 use super::args::{self, integer, is};
 use super::{glob, name_reply};
@@ -95,15 +96,17 @@ fn matching_key(db: &Reader, entry: &Entry, pattern: &[u8]) -> Option<Reply> {
 }
 
 pub fn scan(db: &mut Reader, args: &[Bytes]) -> Outcome {
-    let (slot, position) = (cursor_slot(args)?, parse_cursor(&args[1])? << 32);
+    let all = db.database.slots();
+    let slot = all.start + cursor_slot(args)? % all.len() as u16;
+    let position = parse_cursor(&args[1])? << 32;
     let Options { count, pattern, type_name } = Options::parse(&args[2..], true)?;
     let (keyspace, _) = db.everything();
     let owned = keyspace.owned().range_from(slot).filter(|range| range.start == slot);
-    let end = owned.ok_or(OTHER_SHARD)?.end.min(SLOTS as u16);
+    let end = owned.ok_or(OTHER_SHARD)?.end.min(all.end);
     let entries = db.entries_from(slot..end, keyspace.slot(slot).entries.rank(position));
-    let entries =
-        entries.map(|(slot, position, entry)| (u64::from(slot) << 32 | position >> 32, entry));
-    let next_shard = (u64::from(end) % SLOTS as u64) << 32;
+    let entries = entries
+        .map(|(slot, position, entry)| (u64::from(slot - all.start) << 32 | position >> 32, entry));
+    let next_shard = (u64::from(end - all.start) % all.len() as u64) << 32;
     Ok(page(entries, count, next_shard, db.meter, |entry, found| {
         if type_name.is_none_or(|name| is(name, entry.kind().name())) {
             found.extend(matching_key(db, entry, pattern));
@@ -176,20 +179,23 @@ fn member_page<'a>(
 
 pub fn keys(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let (keyspace, _) = db.everything();
-    db.meter.expect(Excess::Work, keyspace.key_count() * cost::NEXT_ENTRY);
-    let entries = db.entries_from(keyspace.owned().iter(), 0);
+    db.meter.expect(Excess::Work, keyspace.counts_in(db.database).keys * cost::NEXT_ENTRY);
+    let owned = keyspace.owned_in(db.database);
+    let entries = db.entries_from(owned.iter(), 0);
     let found = entries.filter_map(|(_, _, entry)| matching_key(db, entry, &args[1]));
     Ok(Reply::Array(found.collect()))
 }
 
 pub fn randomkey(db: &mut Reader, _: &[Bytes]) -> Outcome {
     let (keyspace, 1..) = db.everything() else { return Ok(Reply::Nil) };
-    let (mut slots, mut rank) = (keyspace.owned().iter().peekable(), db.draw(keyspace.key_count()));
+    let owned = keyspace.owned_in(db.database);
+    let mut slots = owned.iter().peekable();
+    let mut rank = db.draw(keyspace.counts_in(db.database).keys);
     let size = |slot: u16| keyspace.slot(slot).entries.len();
     while let Some(passed) = slots.next_if(|&slot| size(slot) <= rank) {
         rank -= size(passed);
     }
-    let wrapped = db.entries_from(keyspace.owned().iter(), 0);
+    let wrapped = db.entries_from(owned.iter(), 0);
     let mut entries = db.entries_from(slots, rank).chain(wrapped);
     Ok(entries.find_map(|(_, _, entry)| matching_key(db, entry, b"*")).unwrap_or(Reply::Nil))
 }

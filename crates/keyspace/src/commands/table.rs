@@ -327,9 +327,9 @@ pub static TABLE: &[Command] = &[
               [AGGREGATE <SUM | MIN | MAX>]", "Stores the result of ZUNION."),
 
     write(Key, "copy", -3, keys::copy).grows().at(TWO)
-        .doc("source destination [DB 0] [REPLACE]", "Copies a key."),
+        .doc("source destination [DB 0] [REPLACE]", "Copies a key within its database."),
     read(Key, "dbsize", 1, keys::dbsize).keyless(AllShards(Sum))
-        .doc("", "Counts the keys."),
+        .doc("", "Counts the keys of the selected database."),
     write(Key, "del", -2, keys::del).at(ALL)
         .doc("key [key ...]", "Deletes keys."),
     read(Key, "exists", -2, keys::exists).each_key(Sum)
@@ -340,10 +340,10 @@ pub static TABLE: &[Command] = &[
         .doc("key unix-seconds [NX | XX | GT | LT]", "Makes a key expire at a Unix second."),
     read(Key, "expiretime", 2, |db, args| expiry::ttl(db, args, UnixSeconds))
         .doc("key", "Returns the Unix second at which a key expires."),
-    write(Key, "flushall", -1, keys::flush).keyless(AllShards(Merge::Ok))
-        .doc("[ASYNC | SYNC]", "Deletes every key."),
-    write(Key, "flushdb", -1, keys::flush).keyless(AllShards(Merge::Ok))
-        .doc("[ASYNC | SYNC]", "The same as FLUSHALL: there is one database."),
+    write(Key, "flushall", -1, keys::flushall).keyless(AllShards(Merge::Ok))
+        .doc("[ASYNC | SYNC]", "Deletes every key of every database."),
+    write(Key, "flushdb", -1, keys::flushdb).keyless(AllShards(Merge::Ok))
+        .doc("[ASYNC | SYNC]", "Deletes every key of the selected database."),
     read(Key, "keys", 2, scan::keys).keyless(AllShards(Concat))
         .doc("pattern", "Returns every key that fits a pattern."),
     read(Key, "memory", -2, keys::memory).at(KeySpec::Range { first: 2, last: 2, step: 1 })

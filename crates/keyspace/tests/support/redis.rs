@@ -67,7 +67,7 @@ impl Redis {
     pub fn start() -> Redis {
         let folder = tempfile::tempdir().unwrap();
         let process = Command::new("redis-server")
-            .args(["--port", "0", "--save", "", "--databases", "1", "--hz", "200"])
+            .args(["--port", "0", "--save", "", "--hz", "200"])
             .args(["--proto-max-bulk-len", "16mb", "--unixsocket", "socket"])
             // Its large sorted sets keep the sign of a zero score. Its small ones, like ours, do not.
             .args(["--zset-max-listpack-entries", "100000", "--zset-max-listpack-value", "100000"])
@@ -107,6 +107,11 @@ pub fn name_of(args: &[Bytes]) -> String {
 /// relatives, and it overflows when it negates the lowest `RANK` of `LPOS`, or saturates a `BITFIELD`
 /// value near -2^63. It leaves open what a range of names gives where scores differ.
 pub fn is_safe_for_redis(args: &[Bytes]) -> bool {
+    // It would copy a key to another database, which we refuse.
+    if name_of(args) == "copy" {
+        let is_database = |word| matches!(resp::parse_integer(word), Some(0..16));
+        return !args.windows(2).any(|it| it[0].eq_ignore_ascii_case(b"db") && is_database(&it[1]));
+    }
     if name_of(args) == "bitfield" && args.contains(&"SAT".into()) {
         return !args.iter().any(|arg| arg.starts_with(b"-92233"));
     }

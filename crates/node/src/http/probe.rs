@@ -202,7 +202,9 @@ impl Parts<'_> {
         let cut = hosted.replica.order().cut().encode().len();
         report::Data {
             keys: stats.keys as u64,
-            expiring_keys: stats.expiring_keys as u64,
+            databases: stats
+                .by_database
+                .map(|it| report::DatabaseKeys(it.keys as u64, it.expiring as u64)),
             used_bytes: stats.used_bytes as u64,
             max_bytes: self.config.limits.max_memory as u64,
             stamp_bytes: keyspace::STAMP_BYTES as u64,
@@ -221,6 +223,7 @@ impl Parts<'_> {
 fn unclaimed_lists(now: Now, hosted: &Hosted) -> Vec<report::UnclaimedList> {
     let describe = |list: replica::UnclaimedList| report::UnclaimedList {
         shard: hosted.shard,
+        database: list.database.number(),
         jobs: list.entries as u64,
         age_ms: millis(now.cluster_time.since(list.first_popped_at)),
         node: String::from_utf8_lossy(&list.first_node).into(),

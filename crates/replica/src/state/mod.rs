@@ -201,7 +201,7 @@ impl State {
     pub fn stats(&self) -> Stats {
         Stats {
             keys: self.keyspace.key_count(),
-            expiring_keys: self.keyspace.expiring_count(),
+            by_database: self.keyspace.counts(),
             used_bytes: self.used_bytes(),
             sessions: self.tables.sessions.len(),
             uncollected: self.tables.sessions.values().map(|it| it.outbox.len()).sum(),

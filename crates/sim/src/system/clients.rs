@@ -79,7 +79,9 @@ impl World {
         hold: Duration,
     ) -> ConnectionId {
         let id = self.dial(node, entrance, reads, hold);
+        let database = self.plan().database;
         let settings = [
+            database.is_undivided().then(|| format!("SELECT {database}")),
             self.net.dice.chance(0.3).then(|| "HELLO 3".into()),
             (reads == Reads::ReadOnly).then(|| "READONLY".into()),
             (!hold.is_zero()).then(|| format!("WB.HOLD {}", hold.as_millis())),

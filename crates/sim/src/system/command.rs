@@ -34,6 +34,9 @@ pub struct Faults {
     /// Give every seed publishers and subscribers
     #[arg(long, conflicts_with = "redirects")]
     pubsub: bool,
+    /// Put every seed's workload in a database other than 0
+    #[arg(long, conflicts_with = "pubsub", conflicts_with = "redirects")]
+    database: bool,
     /// Go on after a seed fails, and list them all
     #[arg(long)]
     keep_going: bool,
@@ -47,8 +50,12 @@ impl Faults {
         let seeds = self.replay.map_or(self.from..self.from + self.seeds, |seed| seed..seed + 1);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let (began, mut total, mut broken) = (Instant::now(), Tally::default(), BTreeMap::new());
-        let alter: fn(&mut Plan) = if self.redirects { Plan::favour_redirects } else { |_| {} };
-        let alter = if self.pubsub { Plan::add_subscribers } else { alter };
+        let alter: fn(&mut Plan) = match self {
+            Faults { redirects: true, .. } => Plan::favour_redirects,
+            Faults { database: true, .. } => Plan::use_a_database,
+            Faults { pubsub: true, .. } => Plan::add_subscribers,
+            _ => |_| {},
+        };
         let is_traced = self.replay.is_some();
         let run = |seed| match adversary::run_altered(seed, self.weather, is_traced, alter) {
             Err(violation) if self.keep_going => {

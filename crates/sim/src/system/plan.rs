@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use cluster::{Database, ShardId};
+
 use crate::bandwidth::Bandwidth;
 use crate::dice::Dice;
 
@@ -42,6 +44,8 @@ pub struct Plan {
     pub routers: usize,
     /// How many subscribers it has. With any, it has publishers too.
     pub subscribers: usize,
+    /// Every connection selects this.
+    pub database: Database,
     pub max_memory: usize,
     pub max_outbox_bytes: usize,
     pub max_queued_bytes: usize,
@@ -83,6 +87,7 @@ impl Plan {
             reads_need_quorum: false,
             routers: 0,
             subscribers: 0,
+            database: Database::ZERO,
             max_memory: usize::MAX,
             max_outbox_bytes: usize::MAX,
             max_queued_bytes: usize::MAX,
@@ -205,12 +210,26 @@ impl Plan {
         lanes
     }
 
+    /// Puts the workload in a database that is whole on one shard. Cluster clients cannot select one.
+    pub fn use_a_database(&mut self) {
+        self.database = Database::new(self.nodes() % 15 + 1).expect("it is below 16");
+        self.routers = 0;
+    }
+
     pub fn shard_of(&self, key: &str) -> usize {
-        cluster::shard_of(cluster::slot_of(key.as_bytes()), self.shards).0
+        let slot = self.database.slot_of(key.as_bytes());
+        if !self.database.is_undivided() {
+            return cluster::shard_of(slot, self.shards).0;
+        }
+        let owns =
+            |&shard: &usize| cluster::founding_slots(ShardId(shard), self.shards).contains(slot);
+        (0..self.shards).find(owns).expect("every slot has an owner")
     }
 
     /// Hash tags, with their braces, whose slots are in `shard`.
     pub fn tags(&self, shard: usize) -> impl Iterator<Item = String> {
-        (0..).map(|number| format!("{{{number}}}")).filter(move |tag| self.shard_of(tag) == shard)
+        let has_none = self.database.is_undivided() && self.shard_of("") != shard;
+        let numbers = 0..if has_none { 0 } else { u32::MAX };
+        numbers.map(|number| format!("{{{number}}}")).filter(move |tag| self.shard_of(tag) == shard)
     }
 }

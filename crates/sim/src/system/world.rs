@@ -346,7 +346,9 @@ impl World {
         for (shard, snapshot) in states {
             let (keyspace, mut hasher) = (&snapshot.keyspace, DefaultHasher::new());
             for tag in self.plan().tags(shard).take(super::workload::SLOTS_PER_SHARD) {
-                keyspace.slot_digest(cluster::slot_of(tag.as_bytes())).hash(&mut hasher);
+                keyspace
+                    .slot_digest(self.plan().database.slot_of(tag.as_bytes()))
+                    .hash(&mut hasher);
             }
             (keyspace.key_count(), keyspace.used_bytes()).hash(&mut hasher);
             snapshot.tables.encode().hash(&mut hasher);

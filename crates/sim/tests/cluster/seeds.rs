@@ -63,6 +63,17 @@ fn cluster_clients_are_redirected_by_the_rules_in_any_weather() {
 }
 
 #[test]
+fn storms_break_no_promise_in_another_database() {
+    let mut total = Tally::default();
+    let run =
+        |seed| adversary::run_altered(seed, Some(Weather::Stormy), false, Plan::use_a_database);
+    if let Err((seed, violation)) = sweep(0..12, 2, run, |tally| total += tally) {
+        panic!("with --database --weather stormy, seed {seed} breaks {violation}");
+    }
+    assert!(![total.woken, total.repeats, total.unclaimed].contains(&0), "{total:?}");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let story = || {
         let history = adversary::play(5, Some(Weather::Stormy), false).unwrap().history;

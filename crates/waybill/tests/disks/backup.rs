@@ -25,6 +25,8 @@ fn a_backup_under_load_is_one_point_of_the_order_and_founds_a_new_cluster() {
     let counters = [0, 1, 2].map(|shard| key_in_shard("counter", shard, 3));
     let saved = old.dir().join("saved");
     fill(&old, "eu", 0..1000);
+    let mut client = old.client("eu");
+    ["SELECT 5", "SET kept 5"].iter().for_each(|it| assert_eq!(call(&mut client, it), Reply::OK));
     std::thread::scope(|scope| {
         let mut client = old.client("ap");
         let (counters, done) = (&counters, &done);
@@ -57,6 +59,9 @@ fn a_backup_under_load_is_one_point_of_the_order_and_founds_a_new_cluster() {
     assert_has(&mut client, 0..1000);
     let [a, b, c] = counters.map(|key| number(call(&mut client, &format!("GET {key}"))));
     assert!(a >= b && b >= c && c >= a - 1, "the cluster was never at {a}, {b}, {c}");
+    let mut other = new.client("ap");
+    call(&mut other, "SELECT 5");
+    assert_eq!(number(call(&mut other, "GET kept")), 5);
 
     let file = saved.join("shard-0.backup");
     let mut bytes = fs::read(&file).unwrap();

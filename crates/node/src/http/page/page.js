@@ -223,7 +223,7 @@ function drawUnclaimed({ unclaimed, unclaimed_lists }) {
   byId('unclaimed-section').hidden = shown.length === 0;
   fill('unclaimed',
     row('th', ['list', 'jobs', 'first popped', 'through']),
-    shown.map(list => row('td', [`a list in shard ${list.shard}`, count(list.jobs), `${span(list.age_ms)} ago`, list.node])),
+    shown.map(list => row('td', [`a list in shard ${list.shard}${list.database ? `, database ${list.database}` : ''}`, count(list.jobs), `${span(list.age_ms)} ago`, list.node])),
     more > 0 ? row('td', ['other lists', count(more), '', '']) : []);
 }
 

@@ -177,7 +177,9 @@ fn check_holes(history: &History, model: &Model, plan: &Plan) -> Verdict {
         let flushed = model.flush_shards.get(&id).into_iter();
         let tags = flushed.flat_map(|&shard| plan.tags(shard).take(SLOTS_PER_SHARD));
         for key in tags.chain(call.ask.key().map(String::from)) {
-            let slot = cluster::slot_of(key.as_bytes());
+            // A pipeline has no hole anywhere in an undivided database.
+            let is_divided = !plan.database.is_undivided();
+            let slot = if is_divided { cluster::slot_of(key.as_bytes()) } else { 0 };
             let failed = failed.entry((call.connection, slot)).or_default();
             if model.effect_of(id).is_none() {
                 failed.extend(call.success().is_none().then_some(id));

@@ -69,7 +69,7 @@ pub fn judge(world: &World) -> Verdict<Tally> {
 }
 
 pub fn judge_history(history: &History, plan: &Plan) -> Verdict<Tally> {
-    let model = Model::replay(history)?;
+    let model = Model::replay(history, plan.database)?;
     redirects::check(history, &model, plan)?;
     contract::check(history, &model, plan)?;
     serial::check(history, &model, plan)?;

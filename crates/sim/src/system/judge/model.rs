@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bytes::Bytes;
-use cluster::{ShardId, shard_of, slot_of};
+use cluster::{Database, ShardId, founding_slots};
 use history::Command;
 use history::model::Keys;
 use order::Time;
@@ -52,14 +52,15 @@ pub struct Model {
     waiters: Vec<(usize, WriteId)>,
     /// Each time at which a write has parked, with the envelope.
     parkings: HashMap<WriteId, Vec<(Time, usize)>>,
+    database: Database,
     envelope: usize,
     shard: usize,
     stamp: Time,
 }
 
 impl Model {
-    pub fn replay(history: &History) -> Verdict<Model> {
-        let (mut model, mut by_text) = (Model::default(), HashMap::new());
+    pub fn replay(history: &History, database: Database) -> Verdict<Model> {
+        let (mut model, mut by_text) = (Model { database, ..Model::default() }, HashMap::new());
         let mut redirected: HashMap<Text, CallId> = HashMap::new();
         for (id, call) in history.calls.iter().enumerate() {
             let once = if let Ask::Once(id, _) = &call.ask { id.as_str() } else { "" };
@@ -217,8 +218,8 @@ impl Model {
         let ask = &history.calls[write].ask;
         let words: Vec<&str> = ask.writes()[0].split(' ').collect();
         if let Ask::Flush { .. } = ask {
-            let shard_of = |key: &str| shard_of(slot_of(key.as_bytes()), history.trails.len());
-            self.keys.flush(write, |key| shard_of(key) == ShardId(self.shard));
+            let owned = founding_slots(ShardId(self.shard), history.trails.len());
+            self.keys.flush(write, |key| owned.contains(self.database.slot_of(key.as_bytes())));
             return Some(Answer::Text("OK".into()));
         }
         if let Ask::Transaction { guard, commands } = ask {

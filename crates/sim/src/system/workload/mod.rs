@@ -90,7 +90,7 @@ impl Workload {
         // Large values split batches and fill windows.
         let largest_value = if is_rude && dice.chance(0.03) { 300 << 10 } else { 1 };
         let hoppers = (0..dice.pick(&[1, 2, 4])).map(|_| Hopper::default()).collect();
-        let has_one_shard = plan.shards == 1;
+        let has_one_shard = plan.shards == 1 || plan.database.is_undivided();
         Workload {
             dice,
             apps,
