@@ -58,3 +58,16 @@ A message arrives everywhere when its publisher gets the reply, since the commit
 `cluster --pubsub` adds publishers and subscribers to every seed. The judge takes what was published from the replicas'
 trails. It demands each message that falls inside a subscription, including one whose key a later read missed, and
 nothing twice, out of order or from before. With no fault it demands true counts and no disconnect.
+
+400 seeds were clean at the first try, with 764,000 messages received, so we checked that the judge can fail. We took out one rule
+at a time, and ran 24 seeds.
+
+| Taken out | Seeds that failed |
+|---|---|
+| Ranks | 20 |
+| Waiting for every shard before a release | 22 |
+| Refusing a poll that the tail no longer covers | 0 |
+| The commit wait on the time that an answer reaches | 0 |
+
+The last two need a gap that these short runs do not make, and a read within the clock's error. Each now has a test of its own in
+`crates/replica/tests/reads.rs`.

@@ -423,3 +423,51 @@ fn a_follower_learns_what_its_dollar_stood_for_and_is_told_once_when_its_stream_
     assert_eq!(after(4, "xadd s * a b"), []);
     assert_eq!(after(5, "rename other t"), [Err(7)]);
 }
+
+impl Shard {
+    /// Polls for published messages, and returns the answer that comes within a turn.
+    fn poll(&mut self, after: Time, floor: Time) -> Option<(usize, Time)> {
+        let read = Read { floor, poll: Some(wire::Poll { after: Some(after) }), ..Read::default() };
+        self.replicas[0].handle_request(self.now, LINK, Request::Read(read)).unwrap();
+        self.run(1);
+        let Answer { reply, valid_until, .. } = self.answer()?;
+        Some((wire::Messages::from_bytes(reply).unwrap().messages.len(), valid_until))
+    }
+}
+
+/// A subscription that began in the future would lose what a read after it can still miss.
+#[test]
+fn a_poll_is_answered_only_up_to_a_time_that_the_clock_has_reached() {
+    let mut shard = Shard::new(1);
+    shard.write_ahead();
+    let (began, floor) = (shard.now.cluster_time, shard.now.cluster_time + 2 * MILLISECOND);
+    assert!(shard.replicas[0].order().applied_time() > floor);
+    assert_eq!(shard.poll(began, floor), None);
+    shard.run(3);
+    assert!(shard.answer().is_some_and(|answer| answer.valid_until >= floor));
+}
+
+#[test]
+fn a_poll_is_refused_if_the_tail_has_lost_some_of_its_messages() {
+    let mut shard = Shard::new(1);
+    let began = shard.now.cluster_time;
+    shard.write(0, 1, &["publish c m"], None);
+    shard.run(20_000);
+    let (count, reached) = shard.poll(began, Time::ZERO).unwrap();
+    assert_eq!(count, 1);
+    shard.run(20_000);
+    assert_eq!(shard.poll(began, Time::ZERO), None);
+    assert!(matches!(shard.poll(reached, Time::ZERO), Some((0, _))));
+
+    // The same holds for a replica that skipped them by a snapshot.
+    let (snapshot, mut restarted) = (shard.replicas[0].snapshot(), Shard::new(1));
+    let config = order::Config::new(0, 1, 7);
+    let order = Order::recover(config, None, [order::founding_record(0, 1)], shard.now).unwrap();
+    let saved = Some((snapshot.keyspace, snapshot.tables));
+    restarted.replicas[0] = Replica::new(Config::new(0, 0..16384), order, saved);
+    restarted.replicas[0].set_clock(Proof::trusting(shard.now.mono, shard.now.cluster_time));
+    restarted.now = shard.now;
+    restarted.run(3000);
+    assert_eq!(restarted.poll(began, Time::ZERO), None);
+    assert!(restarted.poll(reached, Time::ZERO).is_some());
+}

@@ -25,7 +25,7 @@ pub struct Description {
     pub group: &'static str,
     pub syntax: &'static str,
     pub summary: &'static str,
-    /// `None` if it touches no data itself.
+    /// `None` if it touches no keys itself.
     pub access: Option<Access>,
     pub grows: bool,
     pub blocking: bool,
@@ -90,7 +90,7 @@ pub fn data_commands() -> impl Iterator<Item = Description> {
         },
         syntax: command.syntax,
         summary: command.summary,
-        access: Some(command.access),
+        access: (command.group != Group::PubSub).then_some(command.access),
         grows: command.grows,
         blocking: command.blocking,
         key_spec: match command.name {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use cluster::ShardId;
 use wire::{Messages, Poll, Publication, Read, Time};
 
-use crate::shards::{Answer, Handle, Shards, Ticket};
+use crate::shards::{Handle, ShardResult, Shards, Ticket};
 
 /// The `part` of a poll's ticket.
 pub const POLL: u32 = 0;
@@ -120,12 +120,14 @@ impl Feed {
         }
     }
 
-    pub fn take_answer(&mut self, now: Duration, shard: ShardId, number: u64, answer: Answer) {
+    pub fn take_result(&mut self, now: Duration, shard: ShardId, number: u64, result: ShardResult) {
         let Some(source) = self.sources.get_mut(&shard) else { return };
         let Some(open) = source.open.take_if(|open| open.number == number) else { return };
-        source.waiting_bytes += answer.reply.len();
-        // The shard is asked again, and if it goes on like this the feed stalls.
+        // No sound replica fails these. The shard is asked again, until the feed counts as stalled.
+        let ShardResult::Answered(answer) = result else { return };
+        let bytes = answer.reply.len();
         let Ok(Messages { messages }) = Messages::from_bytes(answer.reply) else { return };
+        source.waiting_bytes += bytes;
         source.waiting.extend(messages);
         if source.after.is_none() {
             self.began = self.began.max(answer.time);

@@ -29,7 +29,7 @@ use rustc_hash::FxHashMap;
 use wire::Time;
 
 use crate::event::ClientId;
-use crate::shards::{Completion, ShardResult, Shards};
+use crate::shards::{Completion, Shards};
 use census::{Census, Version};
 use feed::{Feed, POLL, Question};
 use routes::Routes;
@@ -179,13 +179,12 @@ impl PubSub {
         done: Completion,
         shards: &mut Shards,
     ) {
-        match (done.ticket.part, done.result) {
-            (POLL, ShardResult::Answered(answer)) => {
-                self.feed.take_answer(now, shard, done.ticket.command, answer);
-                self.release(shards);
-            }
-            (POLL, _) => unreachable!("a held read ends only with an answer"),
-            (_, result) => self.census.take_result(shard, done.ticket.command, result, shards),
+        let Completion { ticket, result } = done;
+        if ticket.part == POLL {
+            self.feed.take_result(now, shard, ticket.command, result);
+            self.release(shards);
+        } else {
+            self.census.take_result(shard, ticket.command, result, shards);
         }
     }
 
