@@ -7,7 +7,7 @@ use cluster::{Config, NodeId, ShardId};
 use serde::Serialize;
 
 use crate::overview::{Answer, describe_healing};
-use crate::report::{Activity, Phase, Replica, Report};
+use crate::report::{Activity, Founding, Phase, Replica, Report};
 use crate::shard::{Member, Shard, State};
 use crate::words;
 
@@ -32,6 +32,7 @@ pub enum Severity {
 #[serde(rename_all = "kebab-case")]
 pub enum Kind {
     DigestMismatch,
+    NotFormed,
     NoMajority,
     Stalled,
     MemoryFull,
@@ -79,6 +80,9 @@ impl Kind {
         match self {
             Kind::DigestMismatch => ("State differs from a peer's on",
                 "Keep the disks and logs for a bug report, then rebuild the odd one out from an empty disk."),
+            Kind::NotFormed => ("`waybill form` has not been run for",
+                "If the cluster is new, stop each node, run `waybill form` for it, and start it again. \
+                 If it ever held data, do not: bring back the nodes that have it, or see `waybill restore`."),
             Kind::NoMajority => ("No majority in",
                 "Writes are refused. Bring replicas back; if they are gone for good, see `waybill recover`."),
             Kind::Stalled => ("Nothing is being committed in",
@@ -178,6 +182,11 @@ impl Examiner<'_> {
                 let lag = shard.freshest().and_then(|replica| replica.lag_ms);
                 let detail = lag.map_or("ever".into(), |lag| format!("for {}", words::span(lag)));
                 return self.note(Kind::Stalled, subject, lag.unwrap_or(f64::MAX), detail);
+            }
+            None if shard.is_unformed() => {
+                let blank = shard.replicas().filter(|it| it.founding == Founding::Blank).count();
+                let detail = format!("{blank} of {count} replicas started with an empty folder");
+                return self.note(Kind::NotFormed, subject, 0.0, detail);
             }
             None => Kind::NoMajority,
             Some(0) if shard.sound() < count => Kind::OneFailureFromStopping,

@@ -94,6 +94,7 @@ pub struct Replica {
     pub shard: ShardId,
     pub lane: Lane,
     pub phase: Phase,
+    pub founding: Founding,
     pub boot: u64,
     pub hears_majority: bool,
     /// How far what it has applied trails its clock. `None` while it has applied nothing.
@@ -126,6 +127,18 @@ pub enum Phase {
     Running,
     Leaving,
     Retired,
+}
+
+/// Whether a replica's disk is part of a shard yet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Founding {
+    /// It is empty, and waits to copy its peers.
+    Blank,
+    /// `form` or `restore` has marked it, and it waits for the other founders.
+    Marked,
+    #[default]
+    Founded,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

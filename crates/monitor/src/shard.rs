@@ -7,7 +7,7 @@ use cluster::{Config, Lane, NodeId, ShardId};
 use serde::Serialize;
 
 use crate::overview::Answer;
-use crate::report::{Activity, LAG_MAX_MS, Peer, Phase, Replica};
+use crate::report::{Activity, Founding, LAG_MAX_MS, Peer, Phase, Replica};
 
 /// A shard in which no replica has applied anything this recent has stopped.
 const STALL_MS: f64 = 5000.0;
@@ -125,6 +125,15 @@ impl<'a> Shard<'a> {
 
     pub fn has_majority(&self) -> bool {
         self.replicas().any(|replica| replica.hears_majority) || self.sound() >= self.majority()
+    }
+
+    /// Whether it waits for `form`: as far as can be seen it has never run, and too few of its
+    /// disks are marked to found it.
+    pub fn is_unformed(&self) -> bool {
+        let count = |founding| self.replicas().filter(|it| it.founding == founding).count();
+        count(Founding::Founded) == 0
+            && count(Founding::Blank) > 0
+            && count(Founding::Marked) * 2 < self.members.len()
     }
 
     /// Whether it commits nothing although a majority is in touch.

@@ -91,6 +91,10 @@ pub struct Counters {
 pub struct Status {
     /// Where it is in its life.
     pub phase: Phase,
+    /// Whether its disk belongs to a founding of the shard.
+    pub is_founded: bool,
+    /// Whether an operator has marked its disk to found the shard.
+    pub is_marked: bool,
     /// The number of this boot.
     pub boot: u64,
     /// See [`Order::hears_majority`].
@@ -188,6 +192,8 @@ impl Order {
         let clock = self.clock(now);
         Status {
             phase: self.phase(),
+            is_founded: self.lineage.founding().is_some(),
+            is_marked: self.lineage.is_marked(),
             boot: self.boot().number,
             hears_majority: self.hears_majority(),
             is_slow: self.is_slow(),

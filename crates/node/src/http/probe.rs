@@ -158,6 +158,11 @@ impl Parts<'_> {
                 order::Phase::Leaving => report::Phase::Leaving,
                 order::Phase::Retired => report::Phase::Retired,
             },
+            founding: match (status.is_founded, status.is_marked) {
+                (true, _) => report::Founding::Founded,
+                (false, true) => report::Founding::Marked,
+                (false, false) => report::Founding::Blank,
+            },
             boot: status.boot,
             hears_majority: status.hears_majority,
             lag_ms: (status.applied_time > order::Time::ZERO).then(|| millis(status.lag)),

@@ -135,6 +135,10 @@ impl Lineage {
         self.founding.as_ref()
     }
 
+    pub fn is_marked(&self) -> bool {
+        self.mark.is_some()
+    }
+
     pub fn challenge(&self) -> Option<u64> {
         self.challenge.as_ref().map(|challenge| challenge.nonce)
     }
