@@ -27,7 +27,7 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-ROUND_TRIPS = ["us-east,us-west=60", "us-east,eu=80", "us-east,ap=150", "us-west,eu=140", "us-west,ap=100", "eu,ap=150"]
+ROUND_TRIPS = ["us-east:us-west=60", "us-east:eu=80", "us-east:ap=150", "us-west:eu=140", "us-west:ap=100", "eu:ap=150"]
 REDIS_PORT, RESULTS_PORT = 7379, 8379
 REDIS_SETTINGS = ["--save", "", "--protected-mode", "no", "--maxclients", "19000", "--tcp-backlog", "16384"]
 # One node's share of the fleet.

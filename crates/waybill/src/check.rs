@@ -14,8 +14,9 @@ use check::record::{self, MILLISECOND};
 use check::{Kind, Local, Redis, Remote, Report, Route};
 use clap::{Args, Subcommand};
 use lab::Login;
-use lab::local::RoundTrips;
 use lab::system::Interrupt;
+
+use crate::round_trips::RoundTripArgs;
 
 #[derive(Args)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -59,9 +60,8 @@ struct Whole {
     /// How the clients reach their keys
     #[arg(long, default_value = "both")]
     route: Route,
-    /// As for `waybill local up`
-    #[arg(long, value_name = "MS-OR-TABLE", default_value_t)]
-    rtt: RoundTrips,
+    #[command(flatten)]
+    rtt: RoundTripArgs,
     /// The cluster's first port [default: any free ones]
     #[arg(long)]
     port: Option<u16>,
@@ -156,7 +156,7 @@ impl Whole {
             seed,
             shards: self.shards,
             port: self.port,
-            rtt: self.rtt,
+            rtt: self.rtt.local()?,
             settings: self.set,
             clients: self.clients,
             route: self.route,

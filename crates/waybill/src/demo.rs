@@ -123,19 +123,19 @@ fn summarise(report: &Report) -> Result<()> {
         };
         println!("\nJobs that went in");
         row("acknowledged", jobs.pushed, "");
-        row("unacknowledged", jobs.unacknowledged, "the push was saved, but its reply never came");
+        row("unacknowledged", jobs.unacknowledged, "saved, but the push's reply never came");
         row("in all", jobs.pushed + jobs.unacknowledged, "");
         println!("Where they are");
         row("popped", jobs.popped, "");
         row("still queued", jobs.still_listed, "");
-        let note = format!("the pop's reply died with {VICTIM}; WB.UNCLAIMED names each");
+        let note = format!("reply lost with {VICTIM}; see WB.UNCLAIMED");
         row("unclaimed", jobs.in_doubt, &note);
         row("lost", jobs.lost, "");
         row("in all", total, "");
         println!("Handed out twice: {}", jobs.duplicated);
     }
     for trouble in report.wrong_examples.iter().chain(&report.warnings) {
-        println!("Warning: {trouble}");
+        println!("{}", textwrap::fill(&format!("Warning: {trouble}"), 80));
     }
     println!("{}", if report.failed { "FAILED: a promise was broken.\n" } else { "" });
     Ok(())

@@ -7,6 +7,8 @@ use anstream::println;
 use anyhow::{Context, Result, ensure};
 use node::init::{self, Login, Plan};
 
+use crate::round_trips::RoundTripArgs;
+
 #[derive(clap::Args)]
 pub struct Init {
     /// The folder to write cluster.toml and certs/ into
@@ -21,9 +23,8 @@ pub struct Init {
     /// By default one for each host of the largest region. It cannot be changed later
     #[arg(long, value_name = "N")]
     shards: Option<usize>,
-    /// The round trip between two regions, from which nodes know their nearest neighbours
-    #[arg(long, value_name = "A,B=MS", value_parser = round_trip)]
-    rtt: Vec<(String, String, u32)>,
+    #[command(flatten)]
+    rtt: RoundTripArgs,
     /// The client port. The next three are for other nodes, for HTTP and for cluster clients
     #[arg(long, default_value_t = 6379)]
     port: u16,
@@ -49,19 +50,17 @@ fn region(text: &str) -> Result<(String, Vec<String>)> {
     Ok((name.into(), hosts.split(',').map(String::from).collect()))
 }
 
-fn round_trip(text: &str) -> Result<(String, String, u32)> {
-    let parts = text.split_once('=').and_then(|(pair, ms)| Some((pair.split_once(',')?, ms)));
-    let ((from, to), ms) = parts.context("write it as us-east,eu=80")?;
-    Ok((from.into(), to.into(), ms.parse()?))
-}
-
 impl Init {
     pub fn run(self) -> Result<()> {
+        let names = Vec::from_iter(self.region.iter().map(|(name, _)| name.as_str()));
+        let links = self.rtt.among(&names)?.into_iter();
+        let round_trips =
+            links.map(|([a, b], ms)| (names[a].into(), names[b].into(), ms)).collect();
         let plan = Plan {
             cluster: self.cluster,
             regions: self.region,
             shards: self.shards,
-            round_trips: self.rtt,
+            round_trips,
             port: self.port,
             data: self.data,
             client_names: self.client_name,

@@ -8,10 +8,12 @@ use anstream::println;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use lab::Login;
-use lab::local::{self, Cluster, Fault, Options, REGIONS, RoundTrips, Server};
+use lab::local::{self, Cluster, Fault, Options, REGIONS, Server};
 use lab::system::Interrupt;
 use monitor::{Kind, Overview};
 use node::http::{SURVEY_TIMEOUT, survey};
+
+use crate::round_trips::RoundTripArgs;
 
 /// After every node takes writes, how long the rest of a start may take before it is reported.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -61,10 +63,8 @@ pub struct Up {
     /// The first of the 28 N + 6 ports to use, or 0 for any free ones [default: as last time, or 7000]
     #[arg(long, value_name = "P")]
     port: Option<u16>,
-    /// Round trips between regions: one number for all links (0 for no delay), six numbers (us-east
-    /// to us-west, eu, ap; us-west to eu, ap; eu to ap), or changes such as us-east:eu=90,eu:ap=200
-    #[arg(long, value_name = "MS-OR-TABLE", default_value_t)]
-    rtt: RoundTrips,
+    #[command(flatten)]
+    rtt: RoundTripArgs,
     /// A random extra on each round trip, of up to this much
     #[arg(long, value_name = "MS", default_value_t = 0)]
     jitter: u32,
@@ -138,7 +138,7 @@ impl Up {
             shards: self.shards,
             regions: self.regions,
             port: self.port,
-            rtt: self.rtt,
+            rtt: self.rtt.local()?,
             jitter_ms: self.jitter,
             settings,
             tls: self.tls,

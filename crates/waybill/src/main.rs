@@ -18,13 +18,15 @@ mod init;
 mod local;
 mod login;
 mod node;
+mod round_trips;
+mod serve;
 mod status;
 mod unclaimed;
 
 use std::process::ExitCode;
 
-use anstream::eprintln;
-use clap::{Parser, Subcommand};
+use anstream::{eprintln, print};
+use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -49,6 +51,8 @@ enum Command {
     /// See workers in four regions share one queue, and survive the loss of a region
     #[cfg(feature = "lab")]
     Demo(demo::Command),
+    /// Run one durable node for development, with no file to write
+    Serve(serve::Args),
     /// Run one node of a cluster
     Node(node::Args),
     /// Say what is wrong with a cluster, or whether a node can be stopped
@@ -63,6 +67,8 @@ enum Command {
     Certify(init::Certify),
     /// Read a password, and print a hash of it for the cluster file
     HashPassword,
+    /// Print a script that completes these commands in a shell
+    Completions { shell: clap_complete::Shell },
     /// Run a four-region cluster on this machine, and break it on purpose
     #[cfg(feature = "lab")]
     #[command(subcommand)]
@@ -90,6 +96,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Bench(command) => return command.run(),
         #[cfg(feature = "lab")]
         Command::Check(command) => return command.run(),
+        Command::Serve(serve) => return serve.run(),
         Command::Node(node) => return Ok(node.run()),
         Command::Status(status) => return Ok(status.run()),
         Command::Unclaimed(unclaimed) => unclaimed.run()?,
@@ -97,8 +104,15 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Data(command) => command.run()?,
         Command::Certify(certify) => certify.run()?,
         Command::HashPassword => init::hash_password()?,
+        Command::Completions { shell } => print_completions(shell),
         #[cfg(feature = "lab")]
         Command::Local(command) => command.run()?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn print_completions(shell: clap_complete::Shell) {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "waybill", &mut script);
+    print!("{}", String::from_utf8_lossy(&script));
 }

@@ -1,7 +1,7 @@
 //! `waybill node`: one process of a cluster.
 
 use std::io::{self, IsTerminal};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use clap::ValueEnum;
@@ -18,6 +18,12 @@ pub struct Args {
     /// Which of the file's nodes this is
     #[arg(long, value_name = "NODE")]
     name: String,
+    #[command(flatten)]
+    log: LogArgs,
+}
+
+#[derive(clap::Args)]
+pub struct LogArgs {
     /// error, warn, info or debug
     #[arg(long, value_name = "LEVEL", default_value = "info")]
     log_level: Level,
@@ -33,6 +39,12 @@ enum Format {
 
 impl Args {
     pub fn run(self) -> ExitCode {
+        self.log.run_node(&self.config, &self.name)
+    }
+}
+
+impl LogArgs {
+    pub fn run_node(&self, config: &Path, name: &str) -> ExitCode {
         let (writer, _flush_on_exit) =
             tracing_appender::non_blocking::NonBlockingBuilder::default()
                 // A full disk or a stuck pipe must cost log lines, never heartbeats.
@@ -46,7 +58,7 @@ impl Args {
             Format::Text => log.init(),
             Format::Json => log.json().flatten_event(true).init(),
         }
-        let Err(error) = node::run(&self.config, &self.name) else { return ExitCode::SUCCESS };
+        let Err(error) = node::run(config, name) else { return ExitCode::SUCCESS };
         tracing::error!("{error:#}");
         if error.is::<node::Retired>() { RETIRED.into() } else { ExitCode::FAILURE }
     }

@@ -26,20 +26,17 @@ pub struct ClusterFile {
     /// The cluster file
     #[arg(long, value_name = "FILE", required_unless_present = "dir", conflicts_with = "dir")]
     config: Option<PathBuf>,
-    /// The folder of a local cluster
+    /// The folder of `serve`, `init` or `local up`
     #[arg(long)]
     dir: Option<PathBuf>,
 }
 
 impl ClusterFile {
-    pub fn path(&self) -> Result<PathBuf> {
-        Ok(match &self.dir {
-            #[cfg(feature = "lab")]
-            Some(dir) => lab::local::Cluster::open(dir)?.config_path(),
-            #[cfg(not(feature = "lab"))]
+    pub fn path(&self) -> PathBuf {
+        match &self.dir {
             Some(dir) => dir.join("cluster.toml"),
             None => self.config.clone().expect("one of the two is required"),
-        })
+        }
     }
 }
 
@@ -80,7 +77,7 @@ impl Args {
     }
 
     fn ask(&self) -> Result<(String, u8)> {
-        let path = self.cluster.path()?;
+        let path = self.cluster.path();
         let (config, timeout) = (Config::load(&path)?, Duration::from_millis(self.timeout));
         ensure!(
             config.nodes.iter().any(|node| node.http.is_some()),

@@ -38,7 +38,7 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let config = Config::load(&self.cluster.path()?)?;
+        let config = Config::load(&self.cluster.path())?;
         let nodes = match &self.node {
             Some(name) => vec![config.node_id(name)?],
             None => nodes_to_try(&config),

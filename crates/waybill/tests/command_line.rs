@@ -18,3 +18,13 @@ fn a_closed_pipe_changes_neither_the_work_nor_the_exit_code() {
     assert!(folder.path().join("data/a-0").exists());
     assert_eq!(exit_code("form --config cluster.toml --name nobody"), Some(1));
 }
+
+#[test]
+fn bash_completes_subcommands_and_options() {
+    let script = r#"source <("$0" completions bash)
+        COMP_WORDS=(waybill sta); COMP_CWORD=1; _waybill waybill sta waybill; echo "${COMPREPLY[@]}"
+        COMP_WORDS=(waybill status --can); COMP_CWORD=2; _waybill waybill --can status
+        echo "${COMPREPLY[@]}""#;
+    let output = Command::new("bash").args(["-c", script, env!("CARGO_BIN_EXE_waybill")]).output();
+    assert_eq!(String::from_utf8(output.unwrap().stdout).unwrap(), "status\n--can-stop\n");
+}

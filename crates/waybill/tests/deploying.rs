@@ -80,6 +80,11 @@ impl Site {
         rustix::process::kill_process(pid, signal).unwrap();
     }
 
+    fn kill(&mut self, label: &str) {
+        self.signal(label, rustix::process::Signal::KILL);
+        self.exit_code(label);
+    }
+
     fn reload(&self, label: &str, expected: &str) {
         let count = self.log(label).matches(expected).count();
         self.signal(label, rustix::process::Signal::HUP);
@@ -141,7 +146,7 @@ fn set(client: &mut Client, key: &str) {
 #[test]
 fn init_gives_each_region_one_replica_of_each_shard() {
     let site = Site::init(1);
-    site.run("init --dir x --region a=h1,h2,h2 --region b=h3,::1 --shards 7 --rtt a,b=80").unwrap();
+    site.run("init --dir x --region a=h1,h2,h2 --region b=h3,::1 --shards 7 --rtt a:b=80").unwrap();
     let config = cluster::Config::load(&site.path("x/cluster.toml")).unwrap();
     assert_eq!(config.shard_count(), 7);
     for shard in 0..7 {
@@ -153,7 +158,7 @@ fn init_gives_each_region_one_replica_of_each_shard() {
         ("--dir y --region a=h1 --region b=h1", "a host is in one region"),
         ("--dir y --region a=h1 --region a=h2", "named twice"),
         ("--dir y --region a=h1,h2 --shards 1", "use 2 shards or more"),
-        ("--dir y --region a=h1 --rtt a,z=5", "no node is in region"),
+        ("--dir y --region a=h1 --rtt a:z=5", "no node is in region"),
     ] {
         let error = site.run(&format!("init {words}")).unwrap_err();
         assert!(error.contains(advice), "{error}");
@@ -182,6 +187,43 @@ fn init_and_status_say_what_a_layout_survives() {
     });
     assert!(status.starts_with("WARNING") && status.contains("No copy to spare"), "{status}");
     assert!(status.contains("1 copy: survives a restart"), "{status}");
+}
+
+#[test]
+fn status_names_form_when_it_was_forgotten() {
+    let mut site = Site::init(4);
+    let names = ["a-0", "b-0", "c-0", "d-0"];
+    let await_status = |site: &Site, phrase: &str| {
+        eventually(phrase, || {
+            let (Ok(text) | Err(text)) = site.run("status --config cluster.toml");
+            text.contains(phrase).then_some(text)
+        })
+    };
+    site.run("form --config cluster.toml --name a-0").unwrap();
+    names.iter().for_each(|name| site.start(name, "cluster.toml", name));
+    let status = await_status(&site, "3 of 4 replicas started with an empty folder");
+    assert!(status.contains("`waybill form` has not been run for 1 shard"), "{status}");
+
+    // The advice works.
+    for name in &names[1..] {
+        site.kill(name);
+    }
+    for name in &names[1..] {
+        site.run(&format!("form --config cluster.toml --name {name}")).unwrap();
+        site.start(name, "cluster.toml", name);
+    }
+    set(&mut site.connect(2, Some("app")), "k");
+
+    // It is not given while any replica that answers has data.
+    for name in &names[1..] {
+        site.kill(name);
+    }
+    for name in &names[1..] {
+        fs::remove_dir_all(site.path(&format!("data/{name}"))).unwrap();
+        site.start(name, "cluster.toml", name);
+    }
+    let status = await_status(&site, "b, c and d are starting");
+    assert!(!status.contains("waybill form"), "{status}");
 }
 
 #[test]

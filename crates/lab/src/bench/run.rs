@@ -261,10 +261,10 @@ fn collect(
 }
 
 fn progress(record: &Record, second: u32) -> String {
-    let mut line = format!("{:4} s", second + 1);
+    let mut line = format!("{:3} s", second + 1);
     if let Some(class) = record.main_class() {
         let row = |region| Row::new(record, class, region, second..second + 1);
-        line += &format!("{:9} {}s/s   p99 ms:", row(None).per_second, class.name());
+        line += &format!("{:8} {}s/s  p99 ms:", row(None).per_second, class.name());
         for region in &record.regions {
             line += &format!("  {region} {:>5}", show_ms(row(Some(region)).p99_ms));
         }

@@ -1,10 +1,8 @@
 //! The four regions, the round trips between them, and the faults on their links.
 
-use std::fmt;
-use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::proxy::Conditions;
@@ -26,43 +24,16 @@ impl RoundTrips {
     pub const fn uniform(ms: u32) -> RoundTrips {
         RoundTrips([ms; 6])
     }
+
+    /// `ends` are positions in [`REGIONS`], the lower first.
+    pub fn set(&mut self, ends: [usize; 2], ms: u32) {
+        self.0[LINKS.iter().position(|&link| link == ends).expect("there is such a link")] = ms;
+    }
 }
 
 impl Default for RoundTrips {
     fn default() -> RoundTrips {
         RoundTrips([60, 80, 150, 140, 100, 150])
-    }
-}
-
-impl fmt::Display for RoundTrips {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str(&self.0.map(|ms| ms.to_string()).join(","))
-    }
-}
-
-impl FromStr for RoundTrips {
-    type Err = anyhow::Error;
-
-    /// One number, six numbers, or changes to the default such as `us-east:eu=90,eu:ap=200`.
-    fn from_str(text: &str) -> Result<RoundTrips> {
-        let ms = |text: &str| {
-            text.trim().parse::<u32>().with_context(|| format!("\"{text}\" is not a number of ms"))
-        };
-        if !text.contains('=') {
-            return match text.split(',').map(ms).collect::<Result<Vec<_>>>()?[..] {
-                [all] => Ok(RoundTrips::uniform(all)),
-                [a, b, c, d, e, f] => Ok(RoundTrips([a, b, c, d, e, f])),
-                _ => bail!("give one round trip, or one for each of the six links"),
-            };
-        }
-        let mut table = RoundTrips::default();
-        for entry in text.split(',') {
-            let parts =
-                entry.split_once('=').and_then(|(link, ms)| Some((link.split_once(':')?, ms)));
-            let ((a, b), value) = parts.context("write each link as in us-east:eu=80")?;
-            table.0[link_between(a.trim(), b.trim())?.0] = ms(value)?;
-        }
-        Ok(table)
     }
 }
 
@@ -141,17 +112,6 @@ fn links_of(region: &str, other: Option<&str>) -> Result<Vec<(usize, usize)>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn round_trips_are_one_number_six_numbers_or_named_links() {
-        let parse = |text: &str| text.parse::<RoundTrips>().ok().map(|table| table.0);
-        assert_eq!(parse("0"), Some([0; 6]));
-        assert_eq!(parse("1,2,3,4,5,6"), Some([1, 2, 3, 4, 5, 6]));
-        assert_eq!(parse("ap:us-west=7"), Some([60, 80, 150, 140, 7, 150]));
-        for wrong in ["", "1,2", "eu:eu=1", "eu:mars=1", "eu=1", "-5"] {
-            assert_eq!(parse(wrong), None, "{wrong}");
-        }
-    }
 
     #[test]
     fn cuts_add_up() {

@@ -1,0 +1,115 @@
+//! `waybill serve`: a cluster of one node, for development.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anstream::println;
+use anyhow::{Context, Result, bail, ensure};
+use cluster::Config;
+use node::storage::{self, DataFolder};
+
+use crate::node::LogArgs;
+
+const NAME: &str = "dev";
+/// Tells this command's cluster file from one that somebody wrote, which must not be replaced.
+const HEADING: &str = "# `waybill serve` rewrites this file at each start. Use its --set option.";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where the data goes. It is there again at the next start
+    #[arg(long, default_value = "waybill-data")]
+    dir: PathBuf,
+    /// The client port. The next three are for backups, for HTTP and for cluster clients
+    #[arg(long, default_value_t = 6379, value_parser = clap::value_parser!(u16).range(1..=65532))]
+    port: u16,
+    /// The address to listen on. Beyond loopback it takes --password or --no-password
+    #[arg(long, value_name = "IP", default_value = "127.0.0.1")]
+    bind: IpAddr,
+    /// Make clients log in with this password
+    #[arg(long, env = "WAYBILL_PASSWORD", hide_env_values = true)]
+    password: Option<String>,
+    /// Let anyone who can reach the address read and change all data
+    #[arg(long, conflicts_with = "password")]
+    no_password: bool,
+    /// A line to add to the cluster file, such as 'limits.max_memory = "1 GiB"'; may be repeated
+    #[arg(long, value_name = "LINE")]
+    set: Vec<String>,
+    #[command(flatten)]
+    log: LogArgs,
+}
+
+impl Args {
+    pub fn run(self) -> Result<ExitCode> {
+        let path = self.prepare()?;
+        println!("One node, with its data in {}. Ctrl-C stops it.", self.dir.display());
+        let (client, http) = (self.reachable(0), self.reachable(2));
+        println!("  redis-cli -h {} -p {}\n  http://{http}", client.ip(), client.port());
+        Ok(self.log.run_node(&path, NAME))
+    }
+
+    /// Writes the cluster file, and founds the cluster if the folder is new.
+    fn prepare(&self) -> Result<PathBuf> {
+        let path = self.dir.join("cluster.toml");
+        let is_new = match fs::read_to_string(&path) {
+            Ok(text) if text.starts_with(HEADING) => false,
+            Ok(_) => bail!("{} is another cluster's file; name another --dir", path.display()),
+            Err(error) if error.kind() == ErrorKind::NotFound => true,
+            Err(error) => return Err(error).context(format!("cannot read {}", path.display())),
+        };
+        let text = self.cluster_file()?;
+        let mut config = Config::parse(&text).context("these options make no valid cluster")?;
+        config.nodes[0].data = self.dir.join(&config.nodes[0].data);
+        // Either way this fails while another process serves the folder, whose file must stay.
+        if is_new || !config.nodes[0].data.exists() {
+            storage::form(&config, NAME)?;
+        } else {
+            DataFolder::open(&config, NAME)?;
+        }
+        let draft = path.with_extension("draft");
+        fs::write(&draft, text)
+            .and_then(|()| fs::File::open(&draft)?.sync_all())
+            .and_then(|()| fs::rename(&draft, &path))
+            .and_then(|()| fs::File::open(&self.dir)?.sync_all())
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(path)
+    }
+
+    fn cluster_file(&self) -> Result<String> {
+        ensure!(
+            self.bind.is_loopback() || self.password.is_some() || self.no_password,
+            "anyone who can reach {} could read and change all data; set WAYBILL_PASSWORD, or \
+             add --no-password",
+            self.bind
+        );
+        let mut text = format!("{HEADING}\ncluster = \"{NAME}\"\n");
+        if self.no_password {
+            text += "security.trust_everyone_on_the_network = true\n";
+        }
+        text.extend(self.set.iter().map(|line| format!("{line}\n")));
+        let [client, http, cluster] =
+            [0, 2, 3].map(|it| SocketAddr::new(self.bind, self.port + it));
+        let (peer, announced) = (self.port + 1, self.reachable(3));
+        text += &format!(
+            "\n[[node]]\nname = \"{NAME}\"\nregion = \"local\"\nclient = \"{client}\"\n\
+             peer = \"127.0.0.1:{peer}\"\nhttp = \"{http}\"\ncluster = \"{cluster}\"\n\
+             cluster_announce = \"{announced}\"\ndata = \"data\"\nshards = [0]\n"
+        );
+        if let Some(password) = &self.password {
+            ensure!(!password.is_empty(), "the password is empty");
+            let hash = node::hash_password(password.as_bytes())?;
+            text += &format!(
+                "\n[[user]]\nname = \"default\"\nrole = \"admin\"\npassword_hash = {hash:?}\n"
+            );
+        }
+        Ok(text)
+    }
+
+    /// Where a client on this machine finds the port that is `offset` above the first.
+    fn reachable(&self, offset: u16) -> SocketAddr {
+        let ip = if self.bind.is_unspecified() { Ipv4Addr::LOCALHOST.into() } else { self.bind };
+        SocketAddr::new(ip, self.port + offset)
+    }
+}

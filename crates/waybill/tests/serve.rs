@@ -1,0 +1,71 @@
+//! `waybill serve`, from an empty folder.
+
+mod common;
+
+use std::fs;
+use std::process::{Child, Command, Stdio};
+
+use common::{WAYBILL, call, eventually};
+use lab::Client;
+use lab::local::free_ports;
+use resp::Reply;
+use tempfile::TempDir;
+
+/// Dropping it kills the process.
+struct Server(Child);
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+fn waybill(folder: &TempDir, words: &str) -> Command {
+    let mut command = Command::new(WAYBILL);
+    command.args(words.split(' ')).current_dir(folder).env_remove("WAYBILL_PASSWORD");
+    command
+}
+
+fn serve(folder: &TempDir, port: u16, options: &str) -> (Server, Client) {
+    let mut command = waybill(folder, &format!("serve --port {port}{options}"));
+    let server = Server(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    (server, eventually("a connection", || Client::connect(([127, 0, 0, 1], port).into()).ok()))
+}
+
+fn refusal(folder: &TempDir, words: &str) -> String {
+    let output = waybill(folder, words).output().unwrap();
+    assert!(!output.status.success());
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[test]
+fn its_data_outlives_a_kill_and_a_change_of_options() {
+    let (folder, port) = (TempDir::new().unwrap(), free_ports(1).unwrap());
+    let (server, mut client) = serve(&folder, port, "");
+    assert_eq!(call(&mut client, "RPUSH jobs a b"), Reply::Integer(2));
+    assert!(refusal(&folder, &format!("serve --port {}", port + 4)).contains("data folder"));
+    let status = waybill(&folder, "status --dir waybill-data").output().unwrap().stdout;
+    assert!(String::from_utf8(status).unwrap().contains("1 of 1 shard writable"));
+    drop(server);
+
+    let (server, mut client) = serve(&folder, port + 4, " --password hush");
+    assert!(call(&mut client, "LPOP jobs").is_error());
+    assert_eq!(call(&mut client, "AUTH hush"), Reply::OK);
+    assert_eq!(call(&mut client, "LPOP jobs"), Reply::bulk("a"));
+    drop(server);
+
+    let (_server, mut client) = serve(&folder, port, "");
+    assert_eq!(call(&mut client, "LPOP jobs"), Reply::bulk("b"));
+}
+
+#[test]
+fn it_neither_opens_up_by_accident_nor_replaces_a_real_cluster_file() {
+    let folder = TempDir::new().unwrap();
+    assert!(refusal(&folder, "serve --bind 0.0.0.0").contains("--no-password"));
+    assert!(refusal(&folder, "serve --set limits.max_memroy=1").contains("max_memroy"));
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
+
+    fs::write(folder.path().join("cluster.toml"), "mine").unwrap();
+    assert!(refusal(&folder, "serve --dir .").contains("another cluster's file"));
+    assert_eq!(fs::read_to_string(folder.path().join("cluster.toml")).unwrap(), "mine");
+}
