@@ -144,7 +144,9 @@ impl Answer {
             Reply::Nil | Reply::NilArray => Answer::Nil,
             Reply::Integer(number) => Answer::Number(number),
             Reply::Simple(text) => Answer::Text(text.into()),
-            Reply::Bulk(bytes) => Answer::Text(shorten(&String::from_utf8_lossy(&bytes))),
+            Reply::Bulk(bytes) | Reply::Double(bytes) => {
+                Answer::Text(shorten(&String::from_utf8_lossy(&bytes)))
+            }
             Reply::Array(items) => {
                 Answer::List(items.into_iter().map(|item| Answer::new(item, shorten)).collect())
             }

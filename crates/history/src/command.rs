@@ -1,5 +1,6 @@
 //! The Redis commands that the judges know: what each names, and how its reply is shaped.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use crate::Answer;
@@ -14,7 +15,8 @@ pub enum Effect {
     /// Sets or clears an expiry.
     Expire,
     Push,
-    /// From the left of the first list that has items.
+    /// From the first key that has items: from the left of a list, or the low end of a sorted set,
+    /// unless the verb says otherwise.
     Pop,
     /// From the left of one list to the right of another.
     Move,
@@ -23,14 +25,14 @@ pub enum Effect {
 }
 
 const VERBS: [(Effect, &[&str]); 10] = [
-    (Effect::Read, &["GET", "HGET", "MGET", "LLEN", "LRANGE"]),
+    (Effect::Read, &["GET", "HGET", "MGET", "LLEN", "LRANGE", "ZRANGE", "SORT_RO"]),
     (Effect::Increment, &["INCR", "HINCRBY"]),
     (Effect::Append, &["APPEND"]),
     (Effect::Set, &["SET"]),
     (Effect::Delete, &["DEL"]),
     (Effect::Expire, &["PEXPIRE", "PERSIST"]),
-    (Effect::Push, &["RPUSH", "LPUSH"]),
-    (Effect::Pop, &["LPOP", "BLPOP", "LMPOP"]),
+    (Effect::Push, &["RPUSH", "LPUSH", "ZADD", "SADD"]),
+    (Effect::Pop, &["LPOP", "BLPOP", "LMPOP", "BZPOPMIN", "BZPOPMAX", "ZMPOP", "SPOP"]),
     (Effect::Move, &["LMOVE", "BLMOVE"]),
     (Effect::Remove, &["LREM"]),
 ];
@@ -42,6 +44,8 @@ pub struct Command<'a> {
     pub keys: Vec<&'a str>,
     /// The string or the item that it stores or removes.
     pub value: Option<&'a str>,
+    /// The score that it gives a member of a sorted set.
+    pub score: Option<i64>,
     /// The most items that it may take.
     pub count: u8,
     /// The life that it gives its key.
@@ -59,11 +63,12 @@ impl<'a> Command<'a> {
         let (arguments, last) = (&words[1..], *words.last()?);
         let keys = match verb {
             "MGET" | "DEL" => arguments,
-            "BLPOP" => arguments.split_last()?.1,
-            "LMPOP" => arguments.get(1..=arguments.first()?.parse().ok()?)?,
+            "BLPOP" | "BZPOPMIN" | "BZPOPMAX" => arguments.split_last()?.1,
+            "LMPOP" | "ZMPOP" => arguments.get(1..=arguments.first()?.parse().ok()?)?,
             _ => arguments.get(..if effect == Effect::Move { 2 } else { 1 })?,
         };
         let value = match effect {
+            _ if verb == "ZADD" => Some(last),
             Effect::Append | Effect::Set | Effect::Push => arguments.get(1).copied(),
             _ => (effect == Effect::Remove).then_some(last),
         };
@@ -75,19 +80,35 @@ impl<'a> Command<'a> {
             effect,
             keys: keys.to_vec(),
             value,
-            count: last.parse().ok().filter(|_| matches!(verb, "LPOP" | "LMPOP")).unwrap_or(1),
+            score: arguments.get(1).filter(|_| verb == "ZADD").and_then(|it| it.parse().ok()),
+            count: last
+                .parse()
+                .ok()
+                .filter(|_| matches!(verb, "LPOP" | "LMPOP" | "ZMPOP"))
+                .unwrap_or(1),
             life: has_life.then(|| millis(1.0)).flatten(),
-            timeout: verb.starts_with("BL").then(|| millis(1e3)).flatten(),
+            timeout: verb.starts_with('B').then(|| millis(1e3)).flatten(),
         })
     }
 
     /// The reply of a pop or a move that took these items from this key.
-    pub(crate) fn reply(&self, key: &str, items: &[String]) -> Answer {
+    pub(crate) fn reply(
+        &self,
+        key: &str,
+        items: &[String],
+        scores: &HashMap<String, i64>,
+    ) -> Answer {
         let key = Answer::Text(key.into());
+        let scored = |item: &String| [item.clone(), scores[item].to_string()].map(Answer::Text);
+        let mut scored = items.iter().map(|item| Vec::from(scored(item)));
         let mut items: Vec<Answer> = items.iter().cloned().map(Answer::Text).collect();
         match self.verb {
             "BLPOP" => Answer::List(vec![key, items.remove(0)]),
             "LMPOP" => Answer::List(vec![key, Answer::List(items)]),
+            "BZPOPMIN" | "BZPOPMAX" => {
+                Answer::List([vec![key], scored.next().expect("it took one")].concat())
+            }
+            "ZMPOP" => Answer::List(vec![key, Answer::List(scored.map(Answer::List).collect())]),
             _ if self.count > 1 => Answer::List(items),
             _ => items.remove(0),
         }

@@ -51,7 +51,10 @@ pub struct Keys {
 
     now: Time,
     strings: HashMap<String, String>,
+    /// A set or sorted set is a list in the order of its members' scores, if any, and names.
     lists: HashMap<String, VecDeque<String>>,
+    /// The score that each member was last given. No two keys have a member in common.
+    scores: HashMap<String, i64>,
     /// The version that awaits each key, or `None` if its life is long.
     expiries: HashMap<String, Option<Version>>,
 }
@@ -103,6 +106,14 @@ impl Keys {
                 let had_expiry = self.expiries.remove(key).is_some();
                 self.reschedule(write, key, had_expiry)
             }
+            (Effect::Push, _) if matches!(command.verb, "ZADD" | "SADD") => {
+                self.scores.extend(command.score.map(|score| (value.into(), score)));
+                let members = self.lists.entry(key.into()).or_default();
+                let order = |member: &str| (self.scores.get(member), member.to_owned());
+                let place = members.partition_point(|member| order(member) < order(value));
+                members.insert(place, value.into());
+                Answer::Number(1)
+            }
             (Effect::Push, _) => {
                 let list = self.lists.entry(key.into()).or_default();
                 list.insert(if command.verb == "LPUSH" { 0 } else { list.len() }, value.into());
@@ -117,6 +128,20 @@ impl Keys {
         };
         command.keys.iter().for_each(|key| self.touch(write, key));
         Some(answer)
+    }
+
+    /// Runs an `SPOP` that is said to have drawn `drawn`. If that is no member, it draws another.
+    pub fn pop_member(&mut self, write: CallId, key: &str, drawn: Option<&Answer>) -> Answer {
+        let members = self.lists.entry(key.into()).or_default();
+        let place = members.iter().position(|it| drawn == Some(&Answer::Text(it.clone())));
+        let member = members.remove(place.unwrap_or(0));
+        self.took.extend(member.clone());
+        self.touch(write, key);
+        member.map_or(Answer::Nil, Answer::Text)
+    }
+
+    pub fn score(&self, member: &str) -> Option<i64> {
+        self.scores.get(member).copied()
     }
 
     pub fn flush(&mut self, write: CallId, is_in_shard: impl Fn(&str) -> bool) {
@@ -147,8 +172,11 @@ impl Keys {
 
     fn take(&mut self, command: &Command, key: &str) -> Answer {
         let list = self.lists.get_mut(key).expect("it is the source");
-        let items: Vec<String> = list.drain(..list.len().min(command.count.into())).collect();
-        let answer = command.reply(key, &items);
+        let items: Vec<String> = match command.verb {
+            "BZPOPMAX" => list.pop_back().into_iter().collect(),
+            _ => list.drain(..list.len().min(command.count.into())).collect(),
+        };
+        let answer = command.reply(key, &items, &self.scores);
         match command.effect {
             Effect::Move => self.lists.entry(command.keys[1].into()).or_default().extend(items),
             _ => self.took.extend(items),

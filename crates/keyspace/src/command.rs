@@ -3,7 +3,7 @@
 use crate::access::{Reader, Writer};
 use crate::audience::Audience;
 use crate::collections::position_of;
-use crate::commands::{TABLE, streams};
+use crate::commands::{TABLE, sort_destination, streams};
 use crate::errors;
 use crate::limits::{ARGUMENTS_MAX, KEY_BYTES_MAX, KEYS_MAX, POP_KEYS_MAX, REPLY_BYTES_MAX};
 use crate::meter::Meter;
@@ -116,6 +116,8 @@ pub enum KeySpec {
     DestinationAndCounted,
     /// The first half of what follows `STREAMS`.
     Streams,
+    /// The first argument, and any that `STORE` names.
+    Sort,
 }
 
 impl KeySpec {
@@ -123,6 +125,9 @@ impl KeySpec {
     pub fn keys(self, args: &[Bytes]) -> SmallVec<[&Bytes; 2]> {
         let (span, step) = match self {
             KeySpec::None => (0..0, 1),
+            KeySpec::Sort => {
+                return args.get(1).into_iter().chain(sort_destination(args)).collect();
+            }
             KeySpec::DestinationAndCounted => {
                 return args
                     .get(1)

@@ -422,6 +422,18 @@ fn random_members_are_fair_even_if_a_transaction_pops_and_adds_them_back() {
 }
 
 #[test]
+fn sort_goes_by_number_and_then_by_text() {
+    let mut keyspace = whole();
+    run(&mut keyspace, "rpush q 10 1.0 -inf 9 1 1e0", START);
+    let sorted = |line: &str| Reply::Array(words(line).into_iter().map(Reply::Bulk).collect());
+    assert_eq!(run(&mut keyspace, "sort q", START), sorted("-inf 1 1.0 1e0 9 10"));
+    assert_eq!(run(&mut keyspace, "sort q desc limit 1 2", START), sorted("9 1e0"));
+    assert!(run(&mut keyspace, "sort q by weight_*", START).is_error());
+    run(&mut keyspace, "rpush q x", START);
+    assert!(run(&mut keyspace, "sort q", START).is_error());
+}
+
+#[test]
 fn small_requests_cannot_cost_much() {
     let mut keyspace = whole();
     run(&mut keyspace, "setrange big 16777215 x", START);

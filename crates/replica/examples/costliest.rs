@@ -12,7 +12,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use keyspace::{Access, Command, Keyspace};
+use keyspace::{Access, Command, Group, Keyspace};
 use order::Time;
 use prost::Message;
 use rand::seq::IndexedRandom;
@@ -45,6 +45,14 @@ const VALUES: &[(&str, usize)] = &[
     ("hset medium field#*40000", 3),
     ("hset fat field# x:1000000", 50),
     ("hset packed field#*256", 1),
+    ("sadd crowd member#*20000", 150),
+    ("sadd club member#*20000", 2),
+    ("sadd giants x:1000000#*10", 5),
+    ("zadd ranking score#*10000", 200),
+    ("zadd league score#*10000", 2),
+    ("zadd tied tie#*10000", 200),
+    ("zadd titans 1 x:1000000#", 50),
+    ("zadd extremes 1.#e-300 member#", 10_000),
     ("set string x:16777216", 1),
     ("set text x:2000", 1),
     ("set number 1e4000", 1),
@@ -84,6 +92,38 @@ const KNOWN: &[(&str, Form)] = &[
     ("hset key# state queued", Form::Multi(30_000)),
     ("del key#*25000", Form::Alone),
     ("del long jobs heavy wide fat", Form::Alone),
+    ("sadd crowd other#*26000", Form::Alone),
+    ("srem crowd member#*26000", Form::Alone),
+    ("spop crowd 16000", Form::Alone),
+    ("spop crowd 25000", Form::Alone),
+    ("spop giants", Form::Multi(300)),
+    ("srandmember crowd -33000", Form::Alone),
+    ("smembers club", Form::Alone),
+    ("sinter club crowd", Form::Alone),
+    ("sdiff club crowd", Form::Alone),
+    ("sunion club giants", Form::Alone),
+    ("sunionstore new club", Form::Alone),
+    ("sort_ro club alpha", Form::Alone),
+    ("sort long", Form::Alone),
+    ("zadd tied score#*12500", Form::Alone),
+    ("zadd tied 1 other#", Form::Multi(9000)),
+    ("zincrby ranking 0.1 member#", Form::Pipeline),
+    ("zrem ranking member#*13000", Form::Alone),
+    ("zrem tied member#*13000", Form::Alone),
+    ("zpopmin ranking 10000", Form::Alone),
+    ("zpopmax titans 7", Form::Alone),
+    ("zremrangebyrank tied 0 16000", Form::Alone),
+    ("zremrangebyrank ranking 0 -30000", Form::Alone),
+    ("zrange ranking 0 25000 withscores", Form::Alone),
+    ("zrange ranking 0 95000", Form::Alone),
+    ("zrange extremes 0 5000 withscores", Form::Alone),
+    ("zrangestore new ranking 0 30000", Form::Alone),
+    ("zrandmember ranking -18000 withscores", Form::Alone),
+    ("zlexcount tied [member5 (member6", Form::Multi(20_000)),
+    ("zunion 1 league withscores", Form::Alone),
+    ("zunionstore new 1 league", Form::Alone),
+    ("zinterstore new 2 league ranking", Form::Alone),
+    ("del crowd ranking tied", Form::Alone),
     ("blpop absent#*1024 0", Form::Alone),
     ("flushall", Form::Alone),
 ];
@@ -97,6 +137,7 @@ enum Form {
 }
 
 /// Turns a line into arguments. `x:N` is N bytes, `word*N` is N words, and `#` is a new number.
+/// `score#` and `tie#` are each a score and a member: the first scattered, and the second all equal.
 #[derive(Default)]
 struct Expander {
     number: usize,
@@ -108,12 +149,23 @@ impl Expander {
         for word in line.split(' ') {
             let repeated = word.rsplit_once('*').and_then(|(it, n)| Some((it, n.parse().ok()?)));
             let (word, count) = repeated.unwrap_or((word, 1));
-            let length = word.strip_prefix("x:").and_then(|length| length.parse().ok());
+            let length =
+                word.strip_prefix("x:").and_then(|it| it.trim_end_matches('#').parse().ok());
             let filler = length.map(|length| Bytes::from(vec![b'x'; length]));
             for _ in 0..count {
                 self.number += usize::from(word.contains('#'));
-                let numbered = || word.replace('#', &self.number.to_string()).into();
-                args.push(filler.clone().unwrap_or_else(numbered));
+                let number = self.number.to_string();
+                match (word, &filler) {
+                    ("score#" | "tie#", _) => {
+                        let score = if word == "tie#" { 1.0 } else { (self.number as f64).sin() };
+                        args.extend([score.to_string().into(), format!("member{number}").into()]);
+                    }
+                    (_, Some(filler)) if word.ends_with('#') => {
+                        args.push([filler, number.as_bytes()].concat().into());
+                    }
+                    (_, Some(filler)) => args.push(filler.clone()),
+                    (_, None) => args.push(word.replace('#', &number).into()),
+                }
             }
         }
         args
@@ -206,12 +258,14 @@ fn report<'a>(keyspace: &Keyspace, requests: impl Iterator<Item = (&'a str, Form
 fn random_line(command: &Command, rng: &mut ChaCha8Rng) -> String {
     const KEYS: &str = "long empties jobs blocks heavy wide medium fat packed string text number \
         x:1000000 key# absent# new";
+    const SETS: &str = "crowd club giants ranking league tied titans extremes new";
+    const BOUNDS: &str = "-inf +inf 0 (0.01 0.99 1 - + [member5 (member51";
     const NUMBERS: &str = "0 1 -1 2 100 4000 25000 -100000 500000 4000000 16777215 -16777215 \
         9223372036854775807 1e-4000 1e4000";
-    const STRINGS: &str = "job absent field# field1 x:0 x:200 x:1000 x:5000 x:1000000 x:16777216 \
+    const STRINGS: &str = "job absent member# field# field1 x:0 x:200 x:1000 x:5000 x:1000000 x:16777216 \
         * *zz* *x*xxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxy";
     const NUMERIC: &str = "start stop end index count offset rank length seconds ms unix-seconds \
-        unix-ms increment decrement timeout numkeys cursor";
+        unix-ms increment decrement timeout numkeys cursor score weight";
     let mut line = command.name.to_string();
     let (mut is_skipping, mut is_repeating) = (false, false);
     let syntax = command.syntax.replace(" | ", "|");
@@ -223,6 +277,13 @@ fn random_line(command: &Command, rng: &mut ChaCha8Rng) -> String {
         let word = *choices.choose(rng).expect("there is one");
         let pool = match word {
             "..." => "",
+            "key" | "source" | "destination"
+                if matches!(command.group, Group::Set | Group::SortedSet)
+                    || rng.random_ratio(1, 8) =>
+            {
+                SETS
+            }
+            "min" | "max" => BOUNDS,
             "key" | "key1" | "key2" | "newkey" | "source" | "destination" => KEYS,
             "cursor" if rng.random() => "0",
             "numkeys" => "1",

@@ -143,7 +143,7 @@ fn info(command: Description) -> Reply {
         flags.into_iter().filter_map(|(flag, is_set)| is_set.then_some(Reply::simple(flag)));
     let (first, last, step) = match command.key_spec {
         KeySpec::Range { first, last, step } => (first as i64, last as i64, step as i64),
-        KeySpec::DestinationAndCounted => (1, 1, 1),
+        KeySpec::DestinationAndCounted | KeySpec::Sort => (1, 1, 1),
         KeySpec::None | KeySpec::Counted { .. } | KeySpec::Streams => (0, 0, 0),
     };
     let categories = categories(command).map(|name| Reply::Simple(format!("@{name}").into()));

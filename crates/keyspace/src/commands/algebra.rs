@@ -2,8 +2,8 @@
 //! sorted set whose scores are all one.
 
 use super::args::{self, at_least, integer, is};
-use super::sorted_sets::{self, assemble, listing};
-use super::{count, name_reply};
+use super::sorted_sets::{assemble, listing};
+use super::{count, name_reply, store};
 use crate::access::{Reader, Writer};
 use crate::command::Outcome;
 use crate::errors::{self, SYNTAX, WRONG_TYPE, error};
@@ -244,8 +244,8 @@ impl<'a> Expression<'a> {
     }
 }
 
-/// One member's share of a sort. Names are compared only when hashes or scores are equal.
-fn sorting_cost(name: &[u8]) -> usize {
+/// One member's share of a sort, which may compare its name once for each halving.
+pub fn sorting_cost(name: &[u8]) -> usize {
     cost::NEXT_ENTRY + 4 * cost::compare(name.len())
 }
 
@@ -262,13 +262,7 @@ pub fn store_set(db: &mut Writer, args: &[Bytes], operation: Operation) -> Outco
     let members = Expression::new(operation, &args[2..], false, meter, lookup)?.evaluate();
     let members = members.into_iter().map(|(name, _)| name.clone());
     let set: Set = members.take_while(|name| meter.charge(sorting_cost(name))).collect();
-    let (place, len) = (db.place(&args[1])?, set.len());
-    if len == 0 {
-        db.remove(place);
-    } else {
-        db.put_shared(place, Entry::of_set(db.label(place, None), set));
-    }
-    Ok(count(len))
+    store(db, &args[1], set.len(), |label| Entry::of_set(label, set))
 }
 
 pub fn sintercard(db: &mut Reader, args: &[Bytes]) -> Outcome {
@@ -305,7 +299,7 @@ pub fn store_sorted_set(db: &mut Writer, args: &[Bytes], operation: Operation) -
     let lookup = |key: &[u8]| Ok(view.get(view.place(key)?));
     let members = Expression::parse(operation, Purpose::Store, args, meter, lookup)?.evaluate();
     let set = assemble(members, meter);
-    sorted_sets::store(db, &args[1], set)
+    store(db, &args[1], set.len(), |label| Entry::of_sorted_set(label, set))
 }
 
 pub fn zintercard(db: &mut Reader, args: &[Bytes]) -> Outcome {

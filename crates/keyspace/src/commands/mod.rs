@@ -26,6 +26,7 @@ mod ranges;
 mod sample;
 mod scan;
 mod sets;
+mod sort;
 mod sorted_sets;
 pub(crate) mod streams;
 mod strings;
@@ -34,10 +35,14 @@ mod table;
 pub use glob::glob_matches;
 pub use keys::parse_database;
 pub use scan::cursor_slot;
+pub(crate) use sort::sort_destination;
 pub(crate) use table::TABLE;
 
+use crate::access::Writer;
+use crate::command::Outcome;
 use crate::meter::Meter;
-use crate::value::Blob;
+use crate::value::{Blob, Entry, Label};
+use bytes::Bytes;
 use resp::Reply;
 
 fn count(number: usize) -> Reply {
@@ -63,4 +68,18 @@ fn name_reply(name: &[u8], meter: &Meter) -> Reply {
 fn charge_members(meter: &Meter, mut costs: impl Iterator<Item = usize>) {
     meter.charge_request(costs.next().unwrap_or(0));
     _ = costs.all(|work| meter.charge(work));
+}
+
+/// Replaces whatever is at `key` with the result of a command, which has `len` elements and has been
+/// paid for. Replies with that number.
+fn store(db: &mut Writer, key: &Bytes, len: usize, make: impl FnOnce(Label) -> Entry) -> Outcome {
+    let place = db.place(key)?;
+    if len == 0 {
+        db.remove(place);
+    } else {
+        let entry = make(db.label(place, None));
+        db.effects.ready.extend(entry.kind().may_be_awaited().then(|| key.clone()));
+        db.put_shared(place, entry);
+    }
+    Ok(count(len))
 }

@@ -2,9 +2,9 @@
 //! first turned into a range of ranks.
 
 use super::args::{integer, is};
-use super::count;
 use super::lists::resolve_range;
 use super::sorted_sets::{self, assemble, listing, read};
+use super::{charge_members, count, store};
 use crate::access::{Reader, Writer};
 use crate::command::Outcome;
 use crate::errors::{SYNTAX, error};
@@ -187,7 +187,8 @@ pub fn zrangestore(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let query = Query::parse(&args[3..], None, true, meter)?;
     let source = db.get(db.place(&args[2])?).map(Entry::sorted_set).transpose()?;
     let copy = source.map(|set| assemble(set.range(query.ranks(set, meter), meter), meter));
-    sorted_sets::store(db, &args[1], copy.unwrap_or_default())
+    let copy = copy.unwrap_or_default();
+    store(db, &args[1], copy.len(), |label| Entry::of_sorted_set(label, copy))
 }
 
 pub fn count_range(db: &mut Reader, args: &[Bytes], by: By) -> Outcome {
@@ -213,6 +214,7 @@ pub fn remove_range(db: &mut Writer, args: &[Bytes], by: By) -> Outcome {
     } else {
         meter.expect(Excess::Work, gone.len().saturating_sub(1) * SortedSet::change_cost(b""));
         let names: Vec<Member> = set.range(gone, meter).map(|(name, _)| name.clone()).collect();
+        charge_members(meter, names.iter().map(|name| SortedSet::change_cost(name)));
         return sorted_sets::remove(db, place, &names);
     }
     Ok(count(gone.len()))

@@ -42,18 +42,6 @@ pub fn assemble<'a>(
     members.map(|(name, score)| (name.clone(), score)).collect()
 }
 
-/// Replaces whatever is at `key` with the result of a `STORE` command, and replies with its size.
-pub fn store(db: &mut Writer, key: &Bytes, set: SortedSet) -> Outcome {
-    let (place, len) = (db.place(key)?, set.len());
-    if len == 0 {
-        db.remove(place);
-    } else {
-        db.put_shared(place, Entry::of_sorted_set(db.label(place, None), set));
-        db.effects.ready.push(key.clone());
-    }
-    Ok(count(len))
-}
-
 /// The options of `ZADD`.
 #[derive(Clone, Copy, Default)]
 struct Conditions {
@@ -158,7 +146,10 @@ fn add(db: &mut Writer, args: &[Bytes], implied: Conditions) -> Outcome {
         });
     let members: SmallVec<[_; 4]> = members.collect::<Result<_, Reply>>()?;
     let place = db.place(&args[1])?;
-    charge_members(db.meter(), members.iter().map(|(name, _)| SortedSet::change_cost(name)));
+    charge_members(
+        db.meter(),
+        members.iter().map(|(name, _)| SortedSet::scattered_change_cost(name)),
+    );
     // The new score is not known yet, so an increment pays for the text of the costliest.
     db.charge_request(if conditions.increments { Score::TEXT_COST_MAX } else { 0 });
     let change = |set: &mut SortedSet| conditions.outcome(conditions.apply(set, &members)?);
@@ -173,12 +164,12 @@ fn add(db: &mut Writer, args: &[Bytes], implied: Conditions) -> Outcome {
 }
 
 pub fn zrem(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    charge_members(db.meter(), args[2..].iter().map(|name| SortedSet::scattered_change_cost(name)));
     remove(db, db.place(&args[1])?, &args[2..])
 }
 
-/// Removes members, and replies with how many there were.
+/// Removes members, and replies with how many there were. The caller pays.
 pub fn remove<T: AsRef<[u8]>>(db: &mut Writer, place: Place, names: &[T]) -> Outcome {
-    charge_members(db.meter(), names.iter().map(|name| SortedSet::change_cost(name.as_ref())));
     let removed = db.edit(place, |entry| {
         let set = entry.sorted_set_mut()?;
         let removed = names.iter().filter(|name| set.remove(name.as_ref())).count();

@@ -6,7 +6,7 @@ use super::member_pops::FROM_SORTED_SETS;
 use super::pops::FROM_LISTS;
 use super::ranges::By;
 use super::ranges::Direction::{Down, Up};
-use super::{algebra, member_pops, ranges, sets, sorted_sets};
+use super::{algebra, member_pops, ranges, sets, sort, sorted_sets};
 use super::{bitfield, bits, streams};
 use super::{counters, expiry, hashes, keys, lcs, lists, pops, scan, strings};
 use crate::audience::TopicKind::{Channel, ShardChannel};
@@ -367,6 +367,12 @@ pub static TABLE: &[Command] = &[
     read(Key, "scan", -2, scan::scan).keyless(Scope::Cursor)
         .doc("cursor [MATCH pattern] [COUNT count] [TYPE type]",
              "Walks the keys a page at a time."),
+    write(Key, "sort", -2, sort::sort).grows().at(KeySpec::Sort)
+        .doc("key [BY NOSORT] [LIMIT offset count] [GET #] [ASC | DESC] [ALPHA] [STORE destination]",
+             "Sorts the elements of a list, set or sorted set."),
+    read(Key, "sort_ro", -2, sort::sort_ro)
+        .doc("key [BY NOSORT] [LIMIT offset count] [GET #] [ASC | DESC] [ALPHA]",
+             "SORT without STORE, as a read."),
     read(Key, "touch", -2, keys::exists).each_key(Sum)
         .doc("key [key ...]", "The same as EXISTS: nothing is evicted, so no use is recorded."),
     read(Key, "ttl", 2, |db, args| expiry::ttl(db, args, Seconds))

@@ -41,6 +41,12 @@ impl SortedSet {
         4 * cost::LOOKUP + 8 * cost::compare(name.len())
     }
 
+    /// The same for a member that is given by name, and so may lie apart from all others that
+    /// change, in both trees.
+    pub fn scattered_change_cost(name: &[u8]) -> usize {
+        2 * cost::LOOKUP + SortedSet::change_cost(name)
+    }
+
     /// Finds nothing once the meter is exhausted.
     pub fn score(&self, name: &[u8], meter: &Meter) -> Option<Score> {
         meter.charge(lookup_cost(name)).then(|| self.unmetered_score(name))?

@@ -71,6 +71,7 @@ impl Redis {
             .args(["--proto-max-bulk-len", "16mb", "--unixsocket", "socket"])
             // Its large sorted sets keep the sign of a zero score. Its small ones, like ours, do not.
             .args(["--zset-max-listpack-entries", "100000", "--zset-max-listpack-value", "100000"])
+            .env("LC_ALL", "C")
             .current_dir(&folder)
             .stdout(Stdio::null())
             .spawn()
@@ -117,6 +118,13 @@ pub fn is_safe_for_redis(args: &[Bytes]) -> bool {
     }
     if name_of(args) == "lpos" {
         return !args.contains(&i64::MIN.to_string().into());
+    }
+    if name_of(args).starts_with("sort") {
+        // Its numeric sort fails if an earlier command met a number that was out of range.
+        return args.windows(2).any(|pair| {
+            pair[1] == "ALPHA"
+                && !matches!(&pair[0].to_ascii_uppercase()[..], b"BY" | b"GET" | b"STORE")
+        }) && args[1] != "ALPHA";
     }
     if compares_names(args) {
         return false;
@@ -199,6 +207,10 @@ fn agree(args: &[Bytes], theirs: &Reply, ours: &Reply) -> bool {
         }
         ("hgetall", Reply::Map(a), Reply::Map(b)) => sorted(a.iter()) == sorted(b.iter()),
         ("spop" | "randomkey" | "memory", a, b) => same_shape(a, b),
+        // The key may be a set, which has no order to keep.
+        ("sort" | "sort_ro", a @ Reply::Array(_), b) if args.iter().any(|it| it == "BY") => {
+            same_shape(a, b)
+        }
         (name, a, b) if is_draw(name) => same_shape(a, b),
         _ => false,
     }

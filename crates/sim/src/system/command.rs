@@ -37,6 +37,9 @@ pub struct Faults {
     /// Put every seed's workload in a database other than 0
     #[arg(long, conflicts_with = "pubsub", conflicts_with = "redirects")]
     database: bool,
+    /// Give every seed queues in sets and sorted sets
+    #[arg(long, conflicts_with_all = ["redirects", "pubsub", "database"])]
+    sets: bool,
     /// Go on after a seed fails, and list them all
     #[arg(long)]
     keep_going: bool,
@@ -54,6 +57,7 @@ impl Faults {
             Faults { redirects: true, .. } => Plan::favour_redirects,
             Faults { database: true, .. } => Plan::use_a_database,
             Faults { pubsub: true, .. } => Plan::add_subscribers,
+            Faults { sets: true, .. } => Plan::add_sets,
             _ => |_| {},
         };
         let is_traced = self.replay.is_some();

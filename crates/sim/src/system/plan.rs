@@ -46,6 +46,8 @@ pub struct Plan {
     pub subscribers: usize,
     /// Every connection selects this.
     pub database: Database,
+    /// Whether it keeps queues in sets and sorted sets, beside its lists.
+    pub has_sets: bool,
     pub max_memory: usize,
     pub max_outbox_bytes: usize,
     pub max_queued_bytes: usize,
@@ -88,6 +90,7 @@ impl Plan {
             routers: 0,
             subscribers: 0,
             database: Database::ZERO,
+            has_sets: false,
             max_memory: usize::MAX,
             max_outbox_bytes: usize::MAX,
             max_queued_bytes: usize::MAX,
@@ -131,6 +134,10 @@ impl Plan {
         self.routers = 4;
         self.is_packed = false;
         self.shards = self.shards.max(2);
+    }
+
+    pub fn add_sets(&mut self) {
+        self.has_sets = true;
     }
 
     pub fn add_subscribers(&mut self) {

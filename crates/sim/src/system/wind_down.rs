@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::history::{Ask, ConnectionId, Reads};
-use super::workload::{LISTS, SLOTS_PER_SHARD, STRINGS};
+use super::workload::{LISTS, SLOTS_PER_SHARD, STRINGS, members};
 use super::{Verdict, World, directory, promise};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -117,7 +117,13 @@ impl World {
             let ledgers = LISTS.map(|name| Ask::Unclaimed(format!("{tag}{name}")));
             let connection = self.net.dice.pick(&connections);
             self.run_until(10 * SECOND, |it| it.unanswered(connection) == 0)?;
-            self.send(connection, [strings, lists, ledgers].concat());
+            let mut asks = [strings, lists, ledgers].concat();
+            if plan.has_sets {
+                asks.extend(members::reads(&tag));
+                let names = [members::SORTED_SET, members::SET];
+                asks.extend(names.map(|name| Ask::Unclaimed(format!("{tag}{name}"))));
+            }
+            self.send(connection, asks);
         }
         self.run_until(10 * SECOND, |it| connections.iter().all(|&c| it.unanswered(c) == 0))?;
         for id in self.history.audit..self.history.calls.len() {

@@ -54,7 +54,17 @@ pub fn check(history: &History, model: &Model) -> Verdict<u64> {
     for (id, call) in history.calls.iter().enumerate() {
         let (Ask::Unclaimed(_), Some((_, listing))) = (&call.ask, call.success()) else { continue };
         for entry in listing.items() {
-            let [entry, name, _, _, mark] = entry.items() else { panic!("{entry} is no entry") };
+            let [entry, name, _, _, mark, origin @ ..] = entry.items() else {
+                panic!("{entry} is no entry")
+            };
+            let (listed, score) = (origin.get(1), model.keys.score(&name.to_string()));
+            let is_right = listed.map(ToString::to_string) == score.map(|it| it.to_string());
+            promise!(
+                "ledger",
+                is_right,
+                "{name} had the score {score:?}: {}",
+                history.describe(id)
+            );
             let item = items.entry(name.to_string()).or_default();
             item.entries += usize::from(id >= history.audit);
             if mark.to_string() == "undelivered" {

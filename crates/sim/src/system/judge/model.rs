@@ -13,6 +13,7 @@ use resp::Reply;
 use wire::Op;
 
 use crate::system::history::{Answer, Ask, Call, CallId};
+use crate::system::workload::members::SET;
 use crate::system::{History, Verdict, promise};
 
 /// A write is known by the first call that sent it. Only a `WB.ONCE` has more than one.
@@ -208,7 +209,8 @@ impl Model {
     }
 
     /// `None` if it blocks. The replica's `claimed` answer is believed only where the model cannot
-    /// know better: that a `WATCH` aborted, or that the ledger held some entry.
+    /// know better: that a `WATCH` aborted, that the ledger held some entry, or which member an
+    /// `SPOP` drew.
     fn run(
         &mut self,
         write: WriteId,
@@ -232,6 +234,9 @@ impl Model {
             let each = commands.iter().map(|it| self.keys.execute(write, it));
             return each.collect::<Option<_>>().map(Answer::List);
         }
+        if let ["SPOP", key] = words[..] {
+            return Some(self.keys.pop_member(write, key, claimed));
+        }
         let [verb @ ("WB.REQUEUE" | "WB.DROP"), key, id] = words[..] else {
             return self.keys.execute(write, &ask.writes()[0]);
         };
@@ -241,7 +246,12 @@ impl Model {
             self.revoked.extend(pops.max_by_key(|(_, effect)| effect.position).map(|it| *it.0));
             self.settled.push(item.clone());
             if verb == "WB.REQUEUE" {
-                self.keys.execute(write, &format!("LPUSH {key} {item}"));
+                let push = match self.keys.score(&item) {
+                    Some(score) => format!("ZADD {key} {score} {item}"),
+                    None if key.ends_with(SET) => format!("SADD {key} {item}"),
+                    None => format!("LPUSH {key} {item}"),
+                };
+                self.keys.execute(write, &push);
             }
         }
         claimed.cloned()

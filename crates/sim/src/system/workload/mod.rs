@@ -5,6 +5,7 @@
 //! keys are also deleted, flushed and given other expiries, so that their absence recurs.
 
 pub mod broadcast;
+pub mod members;
 mod routers;
 
 use std::collections::BTreeMap;
@@ -76,6 +77,7 @@ pub struct Workload {
     slowness: u32,
     /// A command may name keys of several slots.
     has_one_shard: bool,
+    has_sets: bool,
     largest_value: usize,
     number: u64,
     expiring: Vec<String>,
@@ -103,6 +105,7 @@ impl Workload {
             flushes_sent: 0,
             slowness,
             has_one_shard,
+            has_sets: plan.has_sets,
             largest_value,
             number: 0,
             expiring: Vec::new(),
@@ -260,6 +263,7 @@ impl Workload {
             6 | 7 => return self.transaction(&tag, None),
             8 => self.set_expiring(&tag),
             9 | 10 => self.push(&tag),
+            12 if self.prefers_members() => return self.pop_at_random(&tag),
             11 | 12 => self.pop(&tag),
             13 if self.dice.chance(0.1) => self.blocking_pop(),
             _ => self.append(&tag),
@@ -269,7 +273,7 @@ impl Workload {
 
     fn delete_or_expire(&mut self, tag: &str) -> Ask {
         let key = match self.dice.below(3) {
-            0 => format!("{tag}{}", self.dice.pick(&LISTS)),
+            0 => format!("{tag}{}", self.queue()),
             1 => self.string(),
             _ => self.recent_expiring().unwrap_or(format!("{tag}a")),
         };
@@ -308,6 +312,9 @@ impl Workload {
     }
 
     fn read(&mut self) -> Ask {
+        if self.prefers_members() && self.dice.chance(0.3) {
+            return members::reads(&self.tag())[self.dice.below(2)].clone();
+        }
         Ask::Read(match self.dice.below(8) {
             0 => format!("LRANGE {}{} 0 -1", self.tag(), self.dice.pick(&LISTS)),
             1 | 2 => format!("MGET {} {} {}", self.string(), self.string(), self.string()),
@@ -339,11 +346,17 @@ impl Workload {
     }
 
     fn push(&mut self, tag: &str) -> String {
+        if self.prefers_members() {
+            return self.add_member(tag);
+        }
         format!("RPUSH {tag}q i{}", self.next_number())
     }
 
     /// The second key never exists. It only makes the command unlike any other.
     fn pop(&mut self, tag: &str) -> String {
+        if self.prefers_members() {
+            return self.pop_members(tag);
+        }
         let (list, count) = (self.dice.pick(&LISTS), self.dice.pick(&[1, 1, 3]));
         format!("LMPOP 2 {tag}{list} {tag}{} LEFT COUNT {count}", self.next_number())
     }
@@ -351,6 +364,9 @@ impl Workload {
     fn blocking_pop(&mut self) -> String {
         let (tag, number) = (self.tag(), self.next_number());
         let timeout = self.dice.pick(&["0.020", "0.150", "0.600", "3.000"]);
+        if self.prefers_members() {
+            return self.wait_for_member(&tag, number, timeout);
+        }
         let other = if self.has_one_shard { self.tag() } else { tag.clone() };
         match self.dice.below(6) {
             0 | 1 => format!("BLMOVE {tag}q {other}r LEFT RIGHT {timeout}{number:07}"),
@@ -401,7 +417,7 @@ impl Workload {
                 asks.push(Ask::Once(format!("{key}{}", self.next_number()), command));
             }
         }
-        asks.push(Ask::Unclaimed(format!("{}{}", self.tag(), self.dice.pick(&LISTS))));
+        asks.push(Ask::Unclaimed(format!("{}{}", self.tag(), self.queue())));
         asks
     }
 
