@@ -17,7 +17,8 @@ use waybill_keyspace::{Effects, Keyspace, Meter, SlotBuilder, lookup};
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-const LOADS: &str = "queue tiny small expiring tagged jobs mixed mixed-hashes lists list hash";
+const LOADS: &str = "queue tiny small expiring tagged jobs mixed mixed-hashes lists list hash \
+    sets set sorted-sets sorted-set tied";
 static FILLER: [u8; 1 << 20] = [b'x'; 1 << 20];
 
 /// The command that writes item `n` of a load, and the one that reads it.
@@ -39,10 +40,16 @@ fn item(load: &str, n: usize) -> (Vec<Bytes>, Vec<Bytes>) {
         "lists" => ("rpush K V V V", 20, "lindex K 0"),
         "list" => ("rpush list V", 200, "lindex list 0"),
         "hash" => ("hset hash K V", 100, "hget hash K"),
+        "sets" => ("sadd K red green blue", 0, "sismember K red"),
+        "set" => ("sadd set K", 0, "sismember set K"),
+        "sorted-sets" => ("zadd K 1 red 2 green 3 blue", 0, "zrank K red"),
+        "sorted-set" => ("zadd sorted S K", 0, "zrank sorted K"),
+        "tied" => ("zadd sorted 0 K", 0, "zrank sorted K"),
         _ => panic!("the loads are: {LOADS}"),
     };
     let word = |word: &str| match word {
         "V" => Bytes::from_static(&FILLER[..size]),
+        "S" => (n.wrapping_mul(7919) % 1_000_003).to_string().into(),
         _ => word.replace('K', &format!("key:{n:012}")).into(),
     };
     (write.split(' ').map(word).collect(), read.split(' ').map(word).collect())

@@ -197,6 +197,32 @@ fn a_job_for_a_waiter_whose_node_died_is_listed_and_can_be_requeued_once() {
 }
 
 #[test]
+fn members_go_to_waiters_in_other_regions_and_keep_their_scores_if_a_node_dies() {
+    let cluster = TestCluster::start(1);
+    let mut producer = cluster.client("us-east");
+    let mut lowest = park(&cluster, "eu", "bzpopmin z 0", "z");
+    let mut highest = park(&cluster, "us-west", "bzpopmax z 0", "z");
+    call(&mut producer, "zadd z 1 low 9 high");
+    assert_eq!(items(lowest.receive().unwrap()), ["z", "low", "1"].map(Reply::bulk));
+    assert_eq!(items(highest.receive().unwrap()), ["z", "high", "9"].map(Reply::bulk));
+
+    let _doomed = park(&cluster, "ap", "bzpopmin z 0", "z");
+    cluster.kill("ap").unwrap();
+    call(&mut producer, "wb.once add zadd z 2.5 job");
+    // If the waiter's lease ran out first, the job is simply still there.
+    eventually("the job is back with its score", || {
+        for entry in items(call(&mut producer, "wb.unclaimed z")).into_iter().map(items) {
+            if let [Reply::Integer(id), job, ..] = &entry[..]
+                && text(job) == "job"
+            {
+                call(&mut producer, &format!("wb.requeue z {id}"));
+            }
+        }
+        (call(&mut producer, "zscore z job") == Reply::bulk("2.5")).then_some(())
+    });
+}
+
+#[test]
 fn once_runs_once_wherever_and_however_often_it_is_sent() {
     let cluster = TestCluster::start(2);
     let mut clients = REGIONS.map(|region| cluster.client(region));
