@@ -291,7 +291,7 @@ impl Client {
     /// Passes on to the pipeline what the client and its user have chosen.
     fn apply_profile(&mut self, config: &Config) {
         let Profile { hold, is_strict, allows_stale_reads, ref user, .. } = self.profile;
-        let is_stale_reader = config.stale_readers.iter().any(|name| name == user);
+        let is_stale_reader = config.users.iter().any(|it| it.stale_reads && it.name == *user);
         // A client that cannot send `WB.HOLD` may not survive a refused read either.
         let holds_reads = hold.is_none();
         let hold = hold.unwrap_or_else(|| config.holds.of(user));

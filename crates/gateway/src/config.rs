@@ -24,8 +24,6 @@ pub struct Config {
     pub requires_login: bool,
     /// What each user may do. The caller checks their passwords.
     pub users: Vec<cluster::User>,
-    /// The users who read on while this node is cut off.
-    pub stale_readers: Vec<String>,
     /// How long each user's commands wait out an outage, on a connection without `WB.HOLD`.
     pub holds: cluster::Holds,
     /// Bytes of unanswered commands above which new writes are refused.
@@ -83,7 +81,6 @@ impl Config {
             limits: resp::Limits::default(),
             requires_login: false,
             users: Vec::new(),
-            stale_readers: Vec::new(),
             holds: cluster::Holds::default(),
             max_queued_bytes: 256 << 20,
             max_held_bytes: 2 << 30,

@@ -284,11 +284,6 @@ impl Gateway {
         self.shared.server.config.users = users;
     }
 
-    /// Applies to connections that log in from now on.
-    pub fn set_stale_readers(&mut self, users: Vec<String>) {
-        self.shared.server.config.stale_readers = users;
-    }
-
     /// Applies to connections that are opened or log in from now on.
     pub fn set_holds(&mut self, holds: cluster::Holds) {
         self.shared.server.config.holds = holds;

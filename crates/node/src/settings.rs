@@ -38,14 +38,9 @@ pub fn gateway(config: &Config, me: NodeId) -> gateway::Config {
     gateway.busy_tick = gateway.busy_tick.max(turn_interval(config) * 3);
     gateway.directory = config.directory(me);
     gateway.users = config.users.clone();
-    gateway.stale_readers = stale_readers(config);
     gateway.holds = config.holds();
     gateway.requires_login = !config.users.is_empty();
     gateway
-}
-
-pub fn stale_readers(config: &Config) -> Vec<String> {
-    config.users.iter().filter(|user| user.stale_reads).map(|user| user.name.clone()).collect()
 }
 
 /// `WAYBILL_CORES` tells a node its share of a machine that it does not have to itself.

@@ -24,7 +24,6 @@ use crate::net::{Listener, ReadBuffer};
 use crate::passwords::Passwords;
 use crate::poller::{ACCEPTS_MAX, Source};
 use crate::reload::Reload;
-use crate::settings;
 
 /// What signals ask for.
 pub enum Command {
@@ -241,7 +240,6 @@ impl GatewayThread {
         let gateway = self.side.gateway_mut();
         gateway.review_users(now, &unchanged);
         gateway.set_users(config.users.clone());
-        gateway.set_stale_readers(settings::stale_readers(config));
         gateway.set_holds(config.holds());
         if let Some(directory) = config.directory(identity.me) {
             gateway.set_directory(directory);
