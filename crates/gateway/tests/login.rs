@@ -184,7 +184,9 @@ fn permissions_hold_however_the_command_is_wrapped() {
         let is_about_keys = !command.contains("PUB") && !command.contains("SUB");
         assert_eq!(confined(&[1]).send(&own).starts_with("-NOPERM"), is_about_keys, "{own}");
     }
-    for command in ["RANDOMKEY", "PSUBSCRIBE m*", "PSUBSCRIBE *my*", "MULTI\r\nKEYS my*"] {
+    for command in
+        ["RANDOMKEY", "PSUBSCRIBE m*", "PSUBSCRIBE *my*", "MULTI\r\nKEYS my*", "SELECT 1"]
+    {
         assert!(confined(&[0]).send(command).contains("-NOPERM"), "{command}");
     }
     let replies = confined(&[0]).send("WATCH other\r\nMULTI\r\nSET my 1\r\nEXEC");

@@ -348,7 +348,8 @@ fn a_reload_confines_a_user_to_its_keys_and_channels() {
     ["mine", "other"].into_iter().for_each(|key| set(&mut admin, key));
     call(&mut subscriber, "SUBSCRIBE other");
 
-    let confined = "name = \"app\"\nkeys = ['mi*']\nchannels = ['mi*']\ndatabases = [0]";
+    let confined =
+        "name = \"app\"\nkeys = ['mi*']\nchannels = ['mi*']\ndatabases = [0, 2]\nscripts = true";
     site.edit(|file| file.replace("name = \"app\"", confined));
     site.reload("a-0", "reloaded addresses");
     assert!(subscriber.receive().is_err());
@@ -358,11 +359,24 @@ fn a_reload_confines_a_user_to_its_keys_and_channels() {
     assert_error(call(&mut app, "GET other"), "NOPERM");
     assert_eq!(call(&mut app, "KEYS *"), mine);
     assert_eq!(call(&mut app, "SCAN 0"), Reply::Array(vec![Reply::bulk("0"), mine.clone()]));
+    for refused in ["call('get','other')", "call('publish','other','m')", "call('randomkey')"] {
+        let reply = format!("{:?}", call(&mut app, &format!("EVAL redis.{refused} 0")));
+        assert!(reply.contains("NOPERM"), "{reply}");
+    }
+    assert_eq!(call(&mut app, "EVAL return(redis.call('keys','*')) 0"), mine);
+    assert_eq!(call(&mut app, "EVAL_RO return(redis.call('keys','*')) 0"), mine);
+    assert_error(call(&mut app, "SELECT 1"), "NOPERM");
+    assert_eq!(call(&mut app, "SELECT 2"), Reply::OK);
+    set(&mut app, "mine");
+    assert_eq!(call(&mut app, "KEYS *"), mine);
     let mut viewer = site.connect(2, Some("viewer"));
     call(&mut viewer, "SUBSCRIBE other mine");
     eventually("the census", || (call(&mut app, "PUBSUB CHANNELS") == mine).then_some(()));
     let Reply::Array(users) = call(&mut admin, "ACL LIST") else { panic!("no list") };
-    assert!(users.contains(&Reply::bulk("user app on ~mi* &mi* db=0 +@all -@admin")), "{users:?}");
+    assert!(
+        users.contains(&Reply::bulk("user app on ~mi* &mi* db=0,2 +@all -@admin")),
+        "{users:?}"
+    );
 }
 
 /// Behind a balancer, the guesser's address is everyone's.

@@ -76,6 +76,13 @@ fn messages_reach_every_region_by_channel_pattern_and_shard_channel() {
         assert_eq!(next(&mut first), "message news kept");
     }
 
+    // So does a script, in any database.
+    assert_eq!(ask(&mut publisher, "select 2"), "OK");
+    let endless = "redis.call('publish','news','lost') while true do end";
+    assert!(publisher.call(&["eval", endless, "0"]).unwrap().is_error());
+    assert_eq!(ask(&mut publisher, "eval return(redis.call('publish','news','scripted')) 0"), "2");
+    assert_eq!(next(&mut first), "message news scripted");
+
     // What was published before UNSUBSCRIBE comes before its reply, and nothing after.
     ask(&mut publisher, "publish news last");
     assert_eq!(ask(&mut first, "unsubscribe"), "message news last");

@@ -17,6 +17,9 @@ pub struct Grant {
     /// The shard was at its memory limit.
     #[prost(bool, tag = "3")]
     pub is_full: bool,
+    /// Absent if the user may touch everything.
+    #[prost(message, optional, tag = "4")]
+    pub permissions: Option<cluster::Permissions>,
 }
 
 impl Grant {

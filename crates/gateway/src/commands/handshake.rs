@@ -37,6 +37,7 @@ pub fn echo(_: &mut Call, args: &[Bytes]) -> Handled {
 pub fn select(call: &mut Call, args: &[Bytes]) -> Handled {
     let profile = &mut *call.profile;
     let chosen = keyspace::parse_database(&args[1]).and_then(|database| {
+        super::permissions::check(profile, |guard, _| guard.check_database(database))?;
         let is_allowed = !database.is_undivided() || !profile.entrance.is_cluster();
         is_allowed.then_some(database).ok_or(Reply::error(SELECT_IN_CLUSTER))
     });

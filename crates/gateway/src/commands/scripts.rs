@@ -103,6 +103,7 @@ impl Needs {
             is_confined: !database.is_undivided() && map.shard_count() > 1,
             is_admin: call.profile.role() == Some(Role::Admin),
             is_full: false,
+            permissions: call.profile.permissions.as_deref().cloned(),
         };
         match ScriptCommand::parse(command.args()) {
             Ok(ScriptCommand::Eval(eval)) => {

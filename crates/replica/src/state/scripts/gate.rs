@@ -4,7 +4,7 @@ use bytes::Bytes;
 use cluster::{Database, slot_of};
 use keyspace::errors::NOT_INTEGER;
 use keyspace::limits::cost;
-use keyspace::{Access, Command, Group, Meter};
+use keyspace::{Access, Command, Group, Guard, Listing, Meter};
 use order::Time;
 use resp::Reply;
 use script::{Flags, Host};
@@ -87,7 +87,7 @@ impl<'a> Gate<'a> {
         } else if command.name == "xread" && asks_to_block(args) {
             Err("ERR xread command is not allowed with BLOCK option from scripts")
         } else if !self.is_permitted(command, args) {
-            Err("NOPERM The user executing the script can't run this command")
+            Err("NOPERM The user executing the script can't run this command with these arguments")
         } else if is_write && self.is_read_only {
             Err("ERR Write commands are not allowed from read-only scripts.")
         } else if command.grows && self.refuses_growth {
@@ -101,8 +101,14 @@ impl<'a> Gate<'a> {
         }
     }
 
-    fn is_permitted(&self, command: &Command, _args: &[Bytes]) -> bool {
-        self.grant.is_admin || command.access == Access::Read || command.scope.is_keyed()
+    fn is_permitted(&self, command: &Command, args: &[Bytes]) -> bool {
+        let has_role =
+            self.grant.is_admin || command.access == Access::Read || command.scope.is_keyed();
+        has_role && self.guard().is_none_or(|it| it.check(self.database, command, args).is_ok())
+    }
+
+    fn guard(&self) -> Option<Guard<'_>> {
+        Some(Guard::new(self.grant.permissions.as_ref()?, self.data.meter()))
     }
 
     fn stays_in_slot(&self, command: &Command, args: &[Bytes]) -> bool {
@@ -147,7 +153,13 @@ impl Host for Gate<'_> {
             return Reply::error(refusal);
         }
         self.refuses_growth &= command.access == Access::Read;
-        self.data.run(command, args)
+        let mut reply = self.data.run(command, args);
+        if let Some(guard) = self.guard()
+            && let Some(listing) = Listing::of(command, args)
+        {
+            guard.conceal(listing, &mut reply);
+        }
+        reply
     }
 
     fn permits(&self, args: &[Bytes]) -> Option<bool> {
