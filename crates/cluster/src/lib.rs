@@ -14,6 +14,7 @@ mod resilience;
 mod revision;
 mod security;
 mod settings;
+mod slot_map;
 mod slot_set;
 mod slots;
 mod validate;
@@ -28,8 +29,9 @@ pub use permissions::Permissions;
 pub use resilience::Resilience;
 pub use security::{Role, Security, User};
 pub use settings::{Limits, ReadProof, Storage, Tuning};
+pub use slot_map::SlotMap;
 pub use slot_set::{BadSlots, SlotSet};
-pub use slots::{ALL_SLOTS, SLOTS, SlotMap, founding_slots, shard_of, slot_of, slots_of};
+pub use slots::{ALL_SLOTS, SLOTS, founding_slots, shard_of, slot_of, slots_of};
 
 /// The most replicas that one shard may have.
 pub const REPLICAS_MAX: usize = 5;

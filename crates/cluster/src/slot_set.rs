@@ -20,6 +20,8 @@ pub struct SlotSet {
 pub struct BadSlots;
 
 impl SlotSet {
+    pub const EMPTY: &SlotSet = &SlotSet { bounds: Vec::new() };
+
     pub fn all() -> SlotSet {
         SlotSet::from(0..ALL_SLOTS as u16)
     }

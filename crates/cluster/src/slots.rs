@@ -57,37 +57,6 @@ pub fn founding_slots(shard: ShardId, shards: usize) -> SlotSet {
     databases.map(Database::slots).chain([slots_of(shard, shards)]).collect()
 }
 
-/// Says which shard owns each slot.
-#[derive(Clone, Debug)]
-pub struct SlotMap {
-    owners: Box<[u16]>,
-    shards: usize,
-}
-
-impl SlotMap {
-    /// Divides the slots among `shards` shards as [`founding_slots`] does.
-    pub fn even(shards: usize) -> SlotMap {
-        let mut owners = vec![0; ALL_SLOTS];
-        for shard in ShardId::all(shards) {
-            let slots = founding_slots(shard, shards);
-            slots.iter().for_each(|slot| owners[usize::from(slot)] = shard.0 as u16);
-        }
-        SlotMap { owners: owners.into(), shards }
-    }
-
-    pub fn shard_count(&self) -> usize {
-        self.shards
-    }
-
-    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
-        ShardId::all(self.shards)
-    }
-
-    pub fn owner(&self, slot: u16) -> ShardId {
-        ShardId(self.owners[usize::from(slot)].into())
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

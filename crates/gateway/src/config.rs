@@ -49,6 +49,10 @@ pub enum Rule {
     RedirectsStick,
     /// A redirect becomes a refusal if an earlier write to its slot fails before the reply is due.
     FailuresStopRedirects,
+    /// A write is held back if it could be ordered after its slot has been given away.
+    WarningsHoldWrites,
+    /// A write to a slot's new owner waits for the outcomes of those sent before the move was known.
+    MovedSlotsAwaitOutcomes,
 }
 
 /// The rules in force. Without the feature `mutations`, that is all of them.

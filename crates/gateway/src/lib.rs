@@ -7,6 +7,7 @@
 //! plan, topology, share  from a data command to ops for hash slots, and what cluster clients are told
 //! pipeline, pubsub       one connection's commands, in order; this node's subscribers
 //! shards                 sessions and links to the replicas
+//! courier                beside the pipelines: the steps of a move, on a replica's behalf
 //! ```
 //!
 //! `client` joins the layers for one connection, and this file joins the clients to the shards.
@@ -18,6 +19,7 @@ mod client;
 mod commands;
 mod config;
 mod connection;
+mod courier;
 mod event;
 mod latency;
 pub mod load;
@@ -50,6 +52,7 @@ pub use commands::{Attempt, Description, catalog};
 pub use config::{Config, Rule, Rules};
 pub use connection::Verdict;
 use connection::{PasswordCheck, Profile};
+use courier::{COURIER, Courier};
 pub use event::{ClientId, Entrance, Event, ReplicaId};
 pub use latency::{Histogram, Latencies};
 use pipeline::{Interruption, Pacer, Wait};
@@ -67,6 +70,7 @@ pub struct Gateway {
     shared: Shared,
     scheduler: Scheduler,
     unfinished: Unfinished,
+    courier: Courier,
     is_leaving: bool,
     last_advance: Duration,
     next_tick: Duration,
@@ -89,6 +93,7 @@ impl Gateway {
                 events: VecDeque::new(),
                 attempts: VecDeque::new(),
             },
+            courier: Courier::default(),
             is_leaving: false,
             last_advance: Duration::ZERO,
             next_tick: Duration::ZERO,
@@ -196,7 +201,18 @@ impl Gateway {
         if let Response::Grown(follower) = response {
             self.with_client(follower, |client, _| client.pipeline.note_growth());
         }
-        self.shared.shards.handle_response(now, replica, response, &mut self.completions);
+        let shards = &mut self.shared.shards;
+        match response {
+            Response::Holdings(holdings) => {
+                if shards.learn(now, replica.shard, holdings) {
+                    self.scheduler.wake_for_move();
+                }
+            }
+            Response::Errand(errand) => {
+                self.courier.accept(now, replica, errand, self.is_leaving, shards);
+            }
+            response => shards.handle_response(now, replica, response, &mut self.completions),
+        }
         self.deliver_completions(now, replica.shard);
     }
 
@@ -223,6 +239,7 @@ impl Gateway {
                 self.serve(now, id, local);
             }
         }
+        self.courier.advance(now, &mut self.shared.shards);
         while let Some(id) = self.unfinished.evict() {
             self.with_client(id, |client, _| client.evict(now));
         }
@@ -301,7 +318,8 @@ impl Gateway {
 
     /// The shards that own slots, as far as this gateway knows.
     pub fn owners(&self) -> Vec<ShardId> {
-        self.shared.shards.map().shards().collect()
+        let map = self.shared.shards.map();
+        self.shared.shards.ids().filter(|&shard| !map.slots(shard).is_empty()).collect()
     }
 
     /// Replaces the nodes to which cluster clients are sent. A directory cannot be taken away, since
@@ -322,7 +340,7 @@ impl Gateway {
 
     /// Every client is gone, and the shards know what became of their pops.
     pub fn has_left(&self) -> bool {
-        self.is_leaving && self.is_idle()
+        self.is_leaving && self.is_idle() && !self.courier.is_needed(&self.shared.shards)
     }
 
     /// It has no clients, and nothing outstanding at any shard.
@@ -389,6 +407,7 @@ impl Gateway {
         let lost = now.saturating_sub(self.next_tick + busy_tick);
         self.next_tick = now + IDLE_TICK;
         self.shared.server.sampler.tick(now);
+        self.courier.probe(now, self.scheduler.is_waiting_for_move(), &mut self.shared.shards);
         for shard in self.shared.shards.ids() {
             self.shared.shards.tick(now, shard, lost, &mut self.completions);
             self.deliver_completions(now, shard);
@@ -406,6 +425,10 @@ impl Gateway {
             }
             let taken = match self.clients.get_mut(&ticket.client) {
                 Some(client) => client.pipeline.take_result(now, ticket, result, shards),
+                None if ticket.client == COURIER => {
+                    self.courier.take_result(ticket, result, shards);
+                    continue;
+                }
                 None => Err(result),
             };
             match taken {
@@ -441,8 +464,9 @@ impl Gateway {
         }
         if let Some(tickets) = shards.steer(now, shard) {
             server.stats.resends += u64::from(!tickets.is_empty());
-            let ops = tickets.into_iter().map(|ticket| {
-                self.clients.get_mut(&ticket.client)?.pipeline.op_to_resend(now, ticket)
+            let ops = tickets.into_iter().map(|ticket| match ticket.client {
+                COURIER => self.courier.op_to_resend(ticket),
+                id => self.clients.get_mut(&id)?.pipeline.op_to_resend(now, ticket),
             });
             shards.resend(now, shard, ops.collect());
         }

@@ -42,20 +42,35 @@ pub enum Work {
         /// The shards that are another node's share, and those in which it has already run.
         skipped: Box<[ShardId]>,
         has_run: bool,
+        /// The slot map's epoch when it was last sent to all of them.
+        epoch: u32,
+    },
+    /// An op for one shard, whichever slots that owns.
+    At {
+        shard: ShardId,
+        op: Bytes,
     },
 }
 
 impl Work {
     /// The shard of each part.
     pub fn shards<'a>(&'a self, map: &'a SlotMap) -> impl Iterator<Item = ShardId> {
-        let (pieces, everywhere, skipped) = match self {
-            Work::Nothing => (&[][..], 0, &[][..]),
-            Work::One(piece) => (std::slice::from_ref(piece), 0, &[][..]),
-            Work::Split(pieces, _) => (&pieces[..], 0, &[][..]),
-            Work::Everywhere { skipped, .. } => (&[][..], map.shard_count(), &skipped[..]),
+        let (named, skipped) = match self {
+            Work::Everywhere { skipped, .. } => (map.shard_list(), &skipped[..]),
+            Work::At { shard, .. } => (std::slice::from_ref(shard), &[][..]),
+            _ => (&[][..], &[][..]),
         };
-        let owners = pieces.iter().map(|piece| map.owner(piece.slot));
-        owners.chain(ShardId::all(everywhere).filter(|shard| !skipped.contains(shard)))
+        let owners = self.pieces().iter().map(|piece| map.owner(piece.slot));
+        owners.chain(named.iter().copied().filter(|shard| !skipped.contains(shard)))
+    }
+
+    /// The ops that go wherever their slots are.
+    pub fn pieces(&self) -> &[Piece] {
+        match self {
+            Work::One(piece) => std::slice::from_ref(piece),
+            Work::Split(pieces, _) => pieces,
+            _ => &[],
+        }
     }
 
     /// As [`Work::shards`], for a caller that must let go of the map.
@@ -71,20 +86,26 @@ impl Work {
     pub fn op(&self, part: usize) -> Option<&Bytes> {
         match self {
             Work::Nothing => None,
-            Work::One(Piece { op, .. }) | Work::Everywhere { op, .. } => Some(op),
+            Work::One(Piece { op, .. }) | Work::At { op, .. } | Work::Everywhere { op, .. } => {
+                Some(op)
+            }
             Work::Split(pieces, _) => Some(&pieces[part].op),
         }
     }
 
     /// The shard that does all the work, if there is only one part.
     pub fn only_shard(&self, map: &SlotMap) -> Option<ShardId> {
-        if let Work::One(piece) = self { Some(map.owner(piece.slot)) } else { None }
+        match self {
+            Work::One(piece) => Some(map.owner(piece.slot)),
+            Work::At { shard, .. } => Some(*shard),
+            _ => None,
+        }
     }
 
     /// How the parts' replies make one, if there can be several.
     pub fn merge(&self) -> Option<Merge> {
         match self {
-            Work::Nothing | Work::One(_) => None,
+            Work::Nothing | Work::One(_) | Work::At { .. } => None,
             Work::Split(_, merge) | Work::Everywhere { merge, .. } => Some(*merge),
         }
     }
@@ -100,6 +121,7 @@ impl Work {
 }
 
 /// What a write may change.
+#[derive(Default)]
 pub struct Change {
     /// Absent if it may change several slots.
     pub slot: Option<u16>,
@@ -196,7 +218,7 @@ impl Plan {
         let stays = |it: &Special| {
             it.is_once || it.is_guarded || it.cursor_tag.is_some() || it.is_placeless
         };
-        !self.special.as_deref().is_some_and(stays)
+        matches!(self.work, Work::One(_)) && !self.special.as_deref().is_some_and(stays)
     }
 
     /// Turns the fingerprints of the keys that it writes into those of their database.
@@ -338,7 +360,7 @@ impl DataCommand {
     }
 
     fn spans_databases(&self) -> bool {
-        self.spec.is_some_and(|spec| spec.name == "flushall")
+        self.spec.is_some_and(Command::spans_databases)
     }
 
     fn grows(&self) -> bool {
@@ -380,9 +402,10 @@ impl Planner<'_> {
             _ if self.database.is_undivided() => self.first_slot(),
             Scope::Cursor => keyspace::cursor_slot(&command.args)?,
             Scope::Keys => self.confine(&command.keys())?.unwrap_or(0),
-            Scope::EachKey(merge) => match self.slot_in_one_shard(&command.keys()) {
-                Some(slot) => slot,
-                None => return Ok(Planned::Other(self.split(&command, merge))),
+            Scope::EachKey(merge) => match self.confine(&command.keys()) {
+                Ok(slot) => slot.unwrap_or(0),
+                // Even if one shard has them all now, it may not when the read is sent.
+                Err(_) => return Ok(Planned::Other(self.split(&command, merge))),
             },
         };
         if let Some(spec) = command.spec.filter(|spec| spec.blocking) {
@@ -513,10 +536,16 @@ impl Planner<'_> {
         let slot = self.is_confined(&command).then(|| self.first_slot());
         let change = Change { slot, keys: command.any_keys().collect(), grows: false, pops: false };
         let op = Op::Command(command.args).encode_in(self.database, self.protocol);
-        let work = if slot.is_some() || self.map.shard_count() == 1 {
+        let work = if slot.is_some() {
             Work::One(Piece { slot: self.first_slot(), op })
         } else {
-            Work::Everywhere { op, merge, skipped: Box::default(), has_run: false }
+            Work::Everywhere {
+                op,
+                merge,
+                skipped: Box::default(),
+                has_run: false,
+                epoch: self.map.epoch(),
+            }
         };
         Plan { work, change: command.is_write.then_some(change), special: None }
     }
@@ -548,13 +577,6 @@ impl Planner<'_> {
         } else {
             Err(Reply::error(CROSS_SLOT))
         }
-    }
-
-    /// The slot of the first key, if one shard owns them all.
-    fn slot_in_one_shard(&self, keys: &[&Bytes]) -> Option<u16> {
-        let mut slots = keys.iter().map(|key| slot_of(key));
-        let first = slots.next().unwrap_or(0);
-        slots.all(|slot| self.map.owner(slot) == self.map.owner(first)).then_some(first)
     }
 
     /// The slot by which a key is routed. The first slot of an undivided database stands for them

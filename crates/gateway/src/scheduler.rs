@@ -26,6 +26,8 @@ pub struct Scheduler {
     waiting: BTreeSet<(ShardId, Duration, ClientId)>,
     want_round: BTreeSet<ClientId>,
     in_round: Vec<ClientId>,
+    /// The clients that wait for a slot to change hands.
+    await_move: BTreeSet<ClientId>,
 }
 
 impl Scheduler {
@@ -35,6 +37,7 @@ impl Scheduler {
     }
 
     pub fn remove(&mut self, id: ClientId) {
+        self.await_move.remove(&id);
         let Some(Entry { timer, waiting, .. }) = self.entries.remove(&id) else { return };
         if let Some(due) = timer {
             self.timers.remove(&(due, id));
@@ -69,6 +72,11 @@ impl Scheduler {
         if matches!(wait, Wait::Round | Wait::TimeBound { wants_round: true, .. }) {
             self.want_round.insert(id);
         }
+        if wait == Wait::Move {
+            self.await_move.insert(id);
+        } else if !self.await_move.is_empty() {
+            self.await_move.remove(&id);
+        }
         // An earlier timer is left to fire. That is cheaper than moving it for every command.
         let due = match wait {
             Wait::Until(time) | Wait::Entries(time) => time.min(timeout),
@@ -102,6 +110,14 @@ impl Scheduler {
             self.entries.get_mut(id).expect("a waiter has its client").is_ready = true;
         }
         self.ready.splice(..0, waiters);
+    }
+
+    pub fn is_waiting_for_move(&self) -> bool {
+        !self.await_move.is_empty()
+    }
+
+    pub fn wake_for_move(&mut self) {
+        self.await_move.clone().into_iter().for_each(|id| self.wake(id));
     }
 
     /// The clients to serve now. One may be listed twice, so ask [`Scheduler::is_ready`] for each.

@@ -3,7 +3,7 @@
 //! A cluster client sends `SCAN`, `KEYS`, `DBSIZE` and `FLUSHALL` to every node, and adds up the answers.
 
 use bytes::Bytes;
-use cluster::{Database, ShardId, SlotMap, slot_of, slots_of};
+use cluster::{Database, SLOTS, ShardId, SlotMap, SlotSet, slot_of};
 use keyspace::Merge;
 use resp::{Protocol, Reply};
 use wire::Op;
@@ -47,12 +47,11 @@ impl Share<'_> {
         if cursor != 0 && cursor >> TAG_SHIFT != self.tag() {
             return Err(Reply::error(SHARE_CHANGED));
         }
-        let reached = self.map.owner(slot);
-        let Some(&shard) = self.shards.iter().find(|&&shard| shard >= reached) else {
+        let next = self.slots().range_from(slot).map(|range| range.start);
+        let Some(first_slot) = next.filter(|&next| usize::from(next) < SLOTS) else {
             return Err(Reply::Array(vec![Reply::bulk("0"), Reply::Array(Vec::new())]));
         };
-        let first_slot = slots_of(shard, self.map.shard_count()).start;
-        if shard != reached {
+        if first_slot != slot {
             args[1] = (u64::from(first_slot) << SLOT_SHIFT).to_string().into();
         }
         let special = Special { cursor_tag: Some(self.tag()), ..Special::default() };
@@ -60,9 +59,12 @@ impl Share<'_> {
         Ok(Planned::Other(Plan { special: Some(Box::new(special)), ..plan }))
     }
 
+    fn slots(&self) -> SlotSet {
+        self.shards.iter().flat_map(|&shard| self.map.slots(shard).ranges()).collect()
+    }
+
     fn tag(&self) -> u64 {
-        let bytes = Vec::from_iter(self.shards.iter().flat_map(|it| (it.0 as u16).to_le_bytes()));
-        u64::from(wire::fingerprint(&bytes) % 128)
+        u64::from(wire::fingerprint(self.slots().to_string().as_bytes()) % 128)
     }
 }
 

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use cluster::{Directory, SLOTS, ShardId, slots_of};
+use cluster::{Directory, SLOTS, ShardId, SlotMap, SlotSet};
 
 use crate::shards::{Health, Shards};
 
@@ -24,13 +24,17 @@ pub struct Topology<'a> {
     pub directory: &'a Directory,
     /// In the order of their slots.
     assignments: Vec<Assignment>,
-    shards: usize,
+    map: &'a SlotMap,
 }
 
 impl<'a> Topology<'a> {
-    pub fn new(directory: &'a Directory, shards: &Shards) -> Topology<'a> {
-        let health = Vec::from_iter(shards.map().shards().map(|it| shards.get(it).home().health()));
-        Topology { directory, assignments: assign(directory, &health), shards: health.len() }
+    pub fn new(directory: &'a Directory, shards: &'a Shards) -> Topology<'a> {
+        let health = Vec::from_iter(shards.iter().map(|shard| shard.home().health()));
+        Topology {
+            directory,
+            assignments: assign(directory, &health, shards.map()),
+            map: shards.map(),
+        }
     }
 
     pub fn assignments(&self) -> &[Assignment] {
@@ -50,19 +54,18 @@ impl<'a> Topology<'a> {
     /// The shards that this node answers for in `SCAN`, `KEYS` and their like. A cluster client adds
     /// up all nodes' answers, so a shard that is divided counts where its first slot is.
     pub fn own_shards(&self) -> Vec<ShardId> {
-        let count = self.shards;
-        let own = Vec::from_iter(self.slots_at(self.directory.me));
+        let own = SlotSet::from_iter(self.slots_at(self.directory.me));
         let is_own =
-            |shard: &ShardId| own.iter().any(|it| it.contains(&slots_of(*shard, count).start));
-        ShardId::all(count).filter(is_own).collect()
+            |shard: &ShardId| self.map.slots(*shard).first().is_some_and(|it| own.contains(it));
+        self.map.shards().filter(is_own).collect()
     }
 }
 
-fn assign(directory: &Directory, health: &[Health]) -> Vec<Assignment> {
+fn assign(directory: &Directory, health: &[Health], map: &SlotMap) -> Vec<Assignment> {
     // In a region that is cut off no home takes writes, and none gains by standing in for another.
     let best = health.iter().copied().max().unwrap_or(Health::Absent).max(Health::Readable);
     let fit_home = |shard: ShardId| directory.homes[shard].filter(|_| health[shard] == best);
-    let count = health.len();
+    let (count, hash_slots) = (health.len(), SlotSet::from(0..SLOTS as u16));
     let mut assignments: Vec<Assignment> = Vec::new();
     for shard in ShardId::all(count) {
         let nodes = match fit_home(shard) {
@@ -74,23 +77,26 @@ fn assign(directory: &Directory, health: &[Health]) -> Vec<Assignment> {
                 if nodes.is_empty() { vec![directory.me] } else { nodes }
             }
         };
-        let slots = slots_of(shard, count);
-        let border = |part: usize| slots.start + (slots.len() * part).div_ceil(nodes.len()) as u16;
-        for (part, &node) in nodes.iter().enumerate() {
-            let slots = border(part)..border(part + 1);
-            match assignments.last_mut() {
-                Some(last) if last.node == node || slots.is_empty() => last.slots.end = slots.end,
-                _ => assignments.push(Assignment { slots, node }),
-            }
+        for slots in map.slots(shard).intersection(&hash_slots).ranges() {
+            let border =
+                |part: usize| slots.start + (slots.len() * part).div_ceil(nodes.len()) as u16;
+            let share = |(part, &node)| Assignment { slots: border(part)..border(part + 1), node };
+            assignments
+                .extend(nodes.iter().enumerate().map(share).filter(|it| !it.slots.is_empty()));
         }
     }
+    assignments.sort_unstable_by_key(|it| it.slots.start);
+    assignments.dedup_by(|next, last| {
+        last.slots.end = if last.node == next.node { next.slots.end } else { last.slots.end };
+        last.node == next.node
+    });
     debug_assert_eq!(assignments.iter().map(|it| it.slots.len()).sum::<usize>(), SLOTS);
     assignments
 }
 
 #[cfg(test)]
 mod tests {
-    use cluster::{Home, Lane};
+    use cluster::{Home, Lane, slots_of};
 
     use super::Health::{Absent, Readable, Writable};
     use super::*;
@@ -99,7 +105,7 @@ mod tests {
     fn advertised(health: &[Health]) -> Vec<Vec<usize>> {
         let homes = (0..health.len()).map(|node| Some(Home { node, lane: Lane(0) })).collect();
         let directory = Directory { nodes: Vec::new(), me: 1, homes, hosted: vec![ShardId(1)] };
-        let assignments = assign(&directory, health);
+        let assignments = assign(&directory, health, &SlotMap::even(health.len()));
         let nodes_of = |shard| {
             let slots = slots_of(shard, health.len());
             let overlaps =

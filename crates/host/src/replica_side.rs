@@ -330,6 +330,9 @@ impl<H: HostedReplica> ReplicaSide<H> {
         self.links.insert(number, link);
         self.outputs.push_back(ReplicaOutput::Link(link, ToGateway::Opened));
         self.replica_mut(shard).handle_link_opened(now, number);
+        if matches!(link, Link::Local(_)) {
+            self.replica_mut(shard).note_own_link(number);
+        }
     }
 
     fn close(&mut self, link: Link) {

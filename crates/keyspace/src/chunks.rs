@@ -6,7 +6,7 @@
 //! checksums are the business of whoever stores or carries the chunks.
 //!
 //! ```text
-//! header  = version:1 slot:8 changed:8 removed:8 keys:8
+//! header  = version:1 slot:8 changed:8 removed:8 imported:8 keys:8
 //! key     = kind:1 name stamp:8 [expiry:8 (string | count:8)]    only the stamp if unchanged
 //! element = item | name value | member | member score:8          strings are framed
 //! ```
@@ -59,9 +59,10 @@ fn no_pieces<'a>() -> Pieces<'a> {
 pub(crate) fn encode(number: u16, slot: &Slot, since: u64) -> impl Iterator<Item = Vec<u8>> + Send {
     let mut header = vec![VERSION];
     put_numbers(
-        &[number.into(), slot.changed, slot.removed, slot.entries.len() as u64],
+        &[number.into(), slot.changed, slot.removed, slot.imported, slot.entries.len() as u64],
         &mut header,
     );
+    let since = if slot.imported < since { since } else { 0 };
     let mut entries = slot.entries.iter();
     let mut put_element = no_pieces();
     std::iter::from_fn(move || {
@@ -177,6 +178,10 @@ impl SlotBuilder {
         SlotBuilder { number: slot, base, slot: Slot::default(), keys: None, open: None }
     }
 
+    pub fn slot(&self) -> u16 {
+        self.number
+    }
+
     /// After an error the builder is of no further use.
     pub fn add(&mut self, mut chunk: &[u8]) -> Result<(), ChunkError> {
         if self.keys.is_none() {
@@ -208,6 +213,7 @@ impl SlotBuilder {
         }
         self.slot.changed = take_number(input)?;
         self.slot.removed = take_number(input)?;
+        self.slot.imported = take_number(input)?;
         self.keys = Some(take_number(input)?);
         Ok(())
     }

@@ -240,6 +240,11 @@ impl Command {
         self.group == Group::PubSub && self.access == Access::Write
     }
 
+    /// Whether it acts on every database, whichever one its connection has selected.
+    pub fn spans_databases(&self) -> bool {
+        self.name == "flushall"
+    }
+
     /// What a blocking command waits for its keys to become.
     pub fn awaits(&self) -> Kind {
         match self.group {

@@ -16,6 +16,8 @@ pub struct Slot {
     pub(crate) changed: u64,
     /// The stamp of every absent key. It is all that deleted keys leave behind.
     pub(crate) removed: u64,
+    /// When it last got keys from another shard. Their stamps are older than their presence here.
+    pub(crate) imported: u64,
 }
 
 /// The keys that expire, by the order time at which they are gone.

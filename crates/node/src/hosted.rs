@@ -30,7 +30,7 @@ impl Hosted {
 
     /// Whether its shard holds nothing that would be missed.
     pub fn is_drained(&self) -> bool {
-        self.replica.stats().keys == 0
+        self.replica.is_drained()
     }
 
     /// Takes in what the disk has finished.

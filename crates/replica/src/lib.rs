@@ -20,8 +20,11 @@ pub mod checkpoint;
 mod followers;
 mod intake;
 mod links;
+mod mover;
+mod moving;
 mod payload;
 mod reads;
+mod rules;
 mod salvage;
 mod state;
 mod tail;
@@ -39,10 +42,13 @@ use wire::{Found, Malformed, Question, Request, Reservation, Response, Status, T
 
 use intake::Intake;
 use links::Links;
+use moving::Moving;
 pub use payload::Payload;
 pub use reads::ReadWaits;
 use reads::{Reads, View};
+pub use rules::{Rule, Rules};
 pub use salvage::{Backup, Salvaged};
+pub use state::moves::{Departure, Phase as MovePhase};
 pub use state::{State, Step, StepKind, Tables, UnclaimedList};
 use tail::Tail;
 use timed_snapshots::TimedSnapshots;
@@ -87,13 +93,6 @@ pub struct Config {
     pub without: Option<Rule>,
 }
 
-/// The rules that the simulator takes out, one at a time, to show that it would notice.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Rule {
-    CommitWait,
-    ReadFloor,
-}
-
 impl Config {
     pub fn new(lane: usize, founding_slots: impl Into<SlotSet>) -> Config {
         Config {
@@ -110,14 +109,11 @@ impl Config {
         }
     }
 
-    #[cfg(feature = "mutations")]
-    fn keeps(&self, rule: Rule) -> bool {
-        self.without != Some(rule)
-    }
-
-    #[cfg(not(feature = "mutations"))]
-    fn keeps(&self, _: Rule) -> bool {
-        true
+    fn rules(&self) -> Rules {
+        #[cfg(feature = "mutations")]
+        return Rules::without(self.without);
+        #[cfg(not(feature = "mutations"))]
+        Rules::default()
     }
 }
 
@@ -166,6 +162,7 @@ pub struct Replica {
     reads: Reads,
     tail: Tail,
     links: Links,
+    moving: Moving,
     timed_snapshots: TimedSnapshots,
     /// What the gateways have been told.
     status: Status,
@@ -186,7 +183,8 @@ impl Replica {
         order.check_ops_with(payload::check);
         let (keyspace, tables) =
             saved.unwrap_or_else(|| (Keyspace::new(SlotSet::default()), Tables::default()));
-        let state = State::new(config.founding_slots.clone(), keyspace, tables);
+        let mut state = State::new(config.founding_slots.clone(), keyspace, tables);
+        state.rules = config.rules();
         #[cfg(feature = "mutations")]
         let state = state.without_session_restarts(config.without_session_restarts);
         Replica {
@@ -196,6 +194,7 @@ impl Replica {
             clock: Proof::default(),
             reads: Reads::new(&config),
             links: Links::default(),
+            moving: Moving::default(),
             timed_snapshots: TimedSnapshots::default(),
             status: Status::default(),
             clock_origin: Time::ZERO,
@@ -231,6 +230,7 @@ impl Replica {
 
     pub fn handle_link_opened(&mut self, now: Now, link: LinkId) {
         self.links.open(link);
+        self.links.send(link, Response::Holdings(self.holdings()));
         self.links.send(link, Response::Status(self.timed_status(now)));
     }
 
@@ -282,6 +282,7 @@ impl Replica {
                 self.links.attach(link, &attach);
                 self.links.send_outcomes(attach.session, &self.state.tables);
             }
+            Request::ErrandResult(result) => self.moving.handle_result(now, link, result),
             Request::Detach(()) => self.links.detach(link),
             Request::Ping(()) => self.links.send(link, Response::Pong(self.timed_status(now))),
         }
@@ -317,6 +318,7 @@ impl Replica {
         reads.end_turn(&mut view);
         self.send_answers();
         self.answer_polls(now);
+        self.drive_move(now);
         self.commit_wait_ends = self.end_of_commit_wait(now);
     }
 
@@ -324,7 +326,8 @@ impl Replica {
         if self.has_backlog || self.reads.has_backlog() {
             return Duration::ZERO;
         }
-        self.order.next_wake().min(self.intake.next_wake()).min(self.commit_wait_ends)
+        let own = self.intake.next_wake().min(self.moving.next_wake());
+        self.order.next_wake().min(own).min(self.commit_wait_ends)
     }
 
     pub fn poll_response(&mut self) -> Option<(LinkId, Response)> {
@@ -348,6 +351,8 @@ impl Replica {
         self.skip_due_snapshots();
         let replaced = self.state.replace(snapshot.keyspace, snapshot.tables);
         self.tail.skip_to(self.state.tables.stamp);
+        self.moving.forget_mover();
+        self.publish_holdings();
         self.links.send_all_outcomes(&self.state.tables);
         Some(replaced)
     }
@@ -361,11 +366,6 @@ impl Replica {
 
     pub fn has_left(&self) -> bool {
         self.phase == Phase::Leaving && self.order.has_left()
-    }
-
-    /// The slots that the shard owns, as of the last applied envelope.
-    pub fn owned_slots(&self) -> &SlotSet {
-        self.state.keyspace.owned()
     }
 
     pub fn used_bytes(&self) -> usize {
@@ -395,7 +395,7 @@ impl Replica {
     fn apply_commits(&mut self, now: Now) {
         let stop_at = self.state.ops_applied + APPLY_OPS;
         let (mut bytes, mut work) = (0, 0);
-        let waits = self.config.keeps(Rule::CommitWait);
+        let waits = self.state.rules.keeps(Rule::CommitWait);
         let earliest = if waits { self.clock.at(now.mono).earliest } else { Time::MAX };
         self.has_backlog = false;
         // `next_commit_time` skips the fillers that `order` writes for itself, which moves the
@@ -424,6 +424,7 @@ impl Replica {
                 self.state.ops_applied >= stop_at || bytes >= APPLY_BYTES || work >= APPLY_WORK;
         }
         self.take_due_snapshots();
+        self.publish_holdings();
         for session in self.state.take_notified() {
             self.links.send_outcomes(session, &self.state.tables);
         }
@@ -461,7 +462,10 @@ impl Replica {
     }
 
     fn send_answers(&mut self) {
-        for (link, response) in self.reads.take_responses() {
+        for (link, mut response) in self.reads.take_responses() {
+            if let Response::Elsewhere(elsewhere) = &mut response {
+                elsewhere.as_of = self.order.applied_time();
+            }
             self.links.send(link, response);
         }
     }
@@ -520,6 +524,10 @@ impl Replica {
         self.clock_origin = clock_origin;
         if status.term != self.status.term {
             self.intake.clear(&mut self.order);
+        }
+        if status.serving && !self.status.serving {
+            // A shard that was restored owns what it did long ago, and must say that this is news.
+            self.links.broadcast(Response::Holdings(self.holdings()));
         }
         self.status = status;
         self.links.broadcast(Response::Status(self.timed_status(now)));

@@ -56,6 +56,11 @@ impl Links {
         }
     }
 
+    /// `preferred` if it is open, or else the oldest open link.
+    pub fn open_or_any(&self, preferred: Option<LinkId>) -> Option<LinkId> {
+        preferred.filter(|link| self.open.contains_key(link)).or(self.open.keys().next().copied())
+    }
+
     pub fn any_attached(&self) -> bool {
         !self.attachments.is_empty()
     }

@@ -15,7 +15,9 @@ use clock::{Bounds, Proof};
 use cluster::Database;
 use order::{Now, Order, Time};
 use resp::{Protocol, Reply};
-use wire::{ANY_KEY, Answer, Found, Malformed, Op, Question, Read, Response, fingerprint_in};
+use wire::{
+    ANY_KEY, Answer, Elsewhere, Found, Malformed, Op, Question, Read, Response, fingerprint_in,
+};
 
 use crate::followers::Followers;
 use crate::state::{Footprint, State};
@@ -62,6 +64,8 @@ enum Obstacle {
     Horizon,
     /// The answer depends on a write, or an expiry, that takes effect at this time.
     Write(Time),
+    /// The shard does not own the slot, so no waiting will help.
+    Elsewhere,
 }
 
 struct Pending {
@@ -142,7 +146,7 @@ pub struct Reads {
 
 impl Reads {
     pub fn new(config: &Config) -> Reads {
-        let has_floor = config.keeps(Rule::ReadFloor);
+        let has_floor = config.rules().keeps(Rule::ReadFloor);
         Reads { needs_quorum: config.reads_need_quorum, has_floor, ..Reads::default() }
     }
 
@@ -295,6 +299,10 @@ impl Reads {
         };
         match result {
             Ok(found) => self.answer(&read, found, view),
+            Err(Obstacle::Elsewhere) => {
+                let elsewhere = Elsewhere { id: read.id, ..Elsewhere::default() };
+                self.responses.push((read.link, Response::Elsewhere(elsewhere)));
+            }
             Err(_) if !view.is_in_touch() => self.answer_stale(&read, view),
             Err(Obstacle::Quorum) => self.for_quorum.add(read.arrived, read),
             Err(Obstacle::Horizon) => self.for_horizon.add(floor, read),
@@ -344,7 +352,8 @@ impl Reads {
         }
         let wanted = if wants_validity { view.order.horizon() } else { floor };
         let unchanged_through = self.unchanged_through(database, op, floor, wanted, view)?;
-        let reading = view.state.read(database, op, floor, self.waits.answered);
+        let reading = view.state.read_if_owned(database, op, floor, self.waits.answered);
+        let reading = reading.ok_or(Obstacle::Elsewhere)?;
         self.spent += reading.work;
         // An expiry is a write at its time, so it has a commit wait too. Every other stamp had its
         // wait before it was applied.

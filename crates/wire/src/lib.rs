@@ -13,6 +13,7 @@ mod batch;
 mod ledger;
 mod local;
 mod message;
+mod moves;
 mod op;
 mod ops;
 mod pubsub;
@@ -27,6 +28,7 @@ pub use local::{Found, Question};
 pub use message::{
     Answer, Attach, Read, Request, Reservation, Reserve, Response, Status, Submit, TimeBound,
 };
+pub use moves::{ERRAND_LIFE, Elsewhere, Errand, ErrandResult, Holdings, MoveCommand, StartMove};
 pub use op::{Once, Op, OpDecoder, Watch, put_varint};
 pub use ops::{OpsWriter, push_op, split_ops};
 pub use pubsub::{

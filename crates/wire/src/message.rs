@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use prost::{Message, Oneof};
 
-use crate::{Batch, Malformed, Outcomes, Time};
+use crate::{Batch, Elsewhere, Errand, ErrandResult, Holdings, Malformed, Outcomes, Time};
 
 /// From a gateway to a replica.
 #[derive(Clone, PartialEq, Oneof)]
@@ -30,6 +30,8 @@ pub enum Request {
     /// batch.
     #[prost(uint64, tag = "8")]
     TimeBound(u64),
+    #[prost(message, tag = "16")]
+    ErrandResult(ErrandResult),
 }
 
 /// From a replica to a gateway.
@@ -68,6 +70,12 @@ pub enum Response {
     /// gateway's own node makes it.
     #[prost(message, tag = "15")]
     Progress(()),
+    #[prost(message, tag = "16")]
+    Holdings(Holdings),
+    #[prost(message, tag = "17")]
+    Elsewhere(Elsewhere),
+    #[prost(message, tag = "18")]
+    Errand(Errand),
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -202,13 +210,13 @@ pub struct Status {
 
 #[derive(Message)]
 struct RequestFrame {
-    #[prost(oneof = "Request", tags = "1, 2, 3, 4, 5, 6, 7, 8")]
+    #[prost(oneof = "Request", tags = "1, 2, 3, 4, 5, 6, 7, 8, 16")]
     request: Option<Request>,
 }
 
 #[derive(Message)]
 struct ResponseFrame {
-    #[prost(oneof = "Response", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 13, 14")]
+    #[prost(oneof = "Response", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 13, 14, 16, 17, 18")]
     response: Option<Response>,
 }
 

@@ -9,7 +9,7 @@ use cluster::Database;
 use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
 use resp::{Args, Protocol};
 
-use crate::{Malformed, Time};
+use crate::{Malformed, MoveCommand, Time};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Op {
@@ -31,6 +31,10 @@ pub enum Op {
         source: Bytes,
         is_pinned: bool,
     },
+    /// `WB.MOVE`.
+    Move(Box<MoveCommand>),
+    /// A step of a move, which only replicas make and read.
+    MoveStep(Bytes),
 }
 
 /// A transaction is aborted if this key has changed since this stamp.
@@ -58,6 +62,8 @@ const STAMP: u8 = 4;
 const CENSUS: u8 = 7;
 const SCRIPT: u8 = 5;
 const PINNED_SCRIPT: u8 = 6;
+const MOVE: u8 = 16;
+const MOVE_STEP: u8 = 17;
 const HAS_DATABASE: u8 = 0x40;
 const RESP3: u8 = 0x80;
 const FLAGS: u8 = HAS_DATABASE | RESP3;
@@ -98,6 +104,16 @@ impl Op {
                 out.push(version | CLAIM);
                 once.put(&mut out);
             }
+            Op::Move(command) => {
+                out.push(version | MOVE);
+                let mut encoded = Vec::new();
+                command.encode(&mut encoded);
+                put_string(&encoded, &mut out);
+            }
+            Op::MoveStep(step) => {
+                out.push(version | MOVE_STEP);
+                put_string(step, &mut out);
+            }
             Op::Stamp(key) => {
                 out.push(version | STAMP);
                 put_string(key, &mut out);
@@ -130,9 +146,9 @@ impl Op {
         }
     }
 
-    /// Whether these bytes hold an [`Op::Once`], without decoding them.
-    pub fn is_once(encoded: &[u8]) -> bool {
-        encoded.first().is_some_and(|tag| tag & !FLAGS == ONCE)
+    /// Whether these bytes hold an [`Op::Once`] or an [`Op::MoveStep`], without decoding them.
+    pub fn may_end_waits(encoded: &[u8]) -> bool {
+        encoded.first().is_some_and(|tag| matches!(tag & !FLAGS, ONCE | MOVE_STEP))
     }
 
     /// The strings in the result are slices of `input`.
@@ -156,6 +172,8 @@ impl Op {
             }
             ONCE => Op::Once(Once::get(input)?, get_args(input)?),
             CLAIM => Op::Claim(Once::get(input)?),
+            MOVE => Op::Move(Box::new(MoveCommand::decode(get_string(input)?)?)),
+            MOVE_STEP => Op::MoveStep(get_string(input)?),
             STAMP => Op::Stamp(get_string(input)?),
             CENSUS => Op::Census(prost::Message::decode(get_string(input)?)?),
             SCRIPT => Op::Script { source: get_string(input)?, is_pinned: false },
@@ -215,6 +233,12 @@ impl<'a> OpDecoder<'a> {
 }
 
 impl Once {
+    /// The slot whose shard sees every use of the id.
+    pub fn home_slot(&self) -> u16 {
+        let (database, with_user) = Database::of_qualified(&self.id);
+        database.slot_of(with_user.splitn(2, |&byte| byte == 0).last().unwrap_or_default())
+    }
+
     fn put(&self, out: &mut Vec<u8>) {
         put_string(&self.id, out);
         put_string(&self.digest, out);
@@ -311,6 +335,8 @@ mod tests {
             Op::Transaction { watches, commands: vec![args.clone(), args.clone()] },
             Op::Once(once.clone(), args),
             Op::Claim(once),
+            Op::Move(Box::new(MoveCommand::Cancel(()))),
+            Op::MoveStep("step".into()),
             Op::Stamp("key".into()),
             Op::Census(crate::Census { starts_over: true, topics: vec![Default::default()] }),
             Op::Script { source: "return 1".into(), is_pinned: true },
@@ -325,7 +351,8 @@ mod tests {
                 for database in Database::all() {
                     let encoded = op.encode_in(database, protocol);
                     assert_eq!(Op::database_of(&encoded), database);
-                    assert_eq!(Op::is_once(&encoded), matches!(op, Op::Once(..)));
+                    let may_end_waits = matches!(op, Op::Once(..) | Op::MoveStep(_));
+                    assert_eq!(Op::may_end_waits(&encoded), may_end_waits);
                     assert_eq!(Op::decode(encoded).unwrap(), (op.clone(), protocol));
                 }
             }

@@ -18,6 +18,9 @@ use crate::topology::Topology;
 const UNSETTLED: &str = "ERR a node of this region has just failed or come back, so the masters' \
     answers may not add up; try again later, or send this to any node's plain address";
 
+const MOVING: &str = "ERR slots are moving between shards, so the masters' answers may not add up; \
+    try again later, or send this to any node's plain address";
+
 pub struct Call<'a> {
     pub now: Duration,
     pub profile: &'a mut Profile,
@@ -44,6 +47,9 @@ impl Call<'_> {
         // While nodes and clients disagree on who stands in, the sum could leave out a whole shard.
         if !self.shards.iter().all(|shard| shard.home().is_settled(self.now)) {
             return Err(Reply::error(UNSETTLED));
+        }
+        if !self.shards.owners().is_settled(self.now) {
+            return Err(Reply::error(MOVING));
         }
         let shards = match slot_of_pattern(command.args()) {
             // Some clients ask only the node of that slot, even if its shard counts elsewhere.

@@ -12,6 +12,7 @@ mod guarantees;
 mod handshake;
 mod info;
 mod login;
+mod moves;
 mod permissions;
 mod scripts;
 mod subscriptions;

@@ -8,7 +8,7 @@ use keyspace::TopicKind::{Channel, Pattern, ShardChannel};
 use super::call::{Action, Call, Handled};
 use super::catalog::{self, Description};
 use super::subscriptions::{subscribe, unsubscribe};
-use super::{clients, cluster, guarantees, handshake, info, login, transaction};
+use super::{clients, cluster, guarantees, handshake, info, login, moves, transaction};
 
 type Run = fn(&mut Call, &[Bytes]) -> Handled;
 
@@ -116,6 +116,9 @@ pub const COMMANDS: &[LocalCommand] = &[
     row(OURS, "wb.hotkeys", 1, Refused, hot_keys).needs(Some(Role::Admin))
         .doc("", "Lists the keys that this node's clients name most, each with its database, its \
              slot, and its reads and writes a second."),
+    row(OURS, "wb.move", -2, Refused, moves::run).alone().needs(Some(Role::Admin))
+        .doc("<START from to slots [PACE bytes-per-second] | STATUS shard | CANCEL shard | OWNERS>",
+             "Moves slots from one shard to another."),
     row(OURS, "wb.once", -3, Refused, guarantees::once).keys(3, 3).needs(Some(Role::ReadWrite))
         .doc("id command [argument ...]", "Runs a write once, however often it is sent."),
     row(OURS, "wb.writes", 2, Refused, guarantees::writes).alone()

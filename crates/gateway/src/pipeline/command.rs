@@ -7,7 +7,7 @@
 //!        +-------- Queued <-------------------+
 //!        |            |                       |   if nothing behind it has taken effect
 //!        v            v                       |
-//!     Reading      Logged -----------------> Void
+//!     Reading      Logged -----------------> Void  also from Reading, if the slot has moved
 //!       |  ^          |  \                    ^
 //!       |  | outdated |   Parked ---> Cancelling  a blocking pop
 //!       v  |          v     /            |
@@ -345,6 +345,13 @@ impl Command {
         self.stage = Stage::Claiming(claims);
     }
 
+    /// It is being sent to the shards of a slot map with this epoch.
+    pub fn note_epoch(&mut self, current: u32) {
+        if let Work::Everywhere { has_run: false, epoch, .. } = &mut self.plan.work {
+            *epoch = current;
+        }
+    }
+
     pub fn start_reading(&mut self, parts: Parts) {
         assert!(matches!(self.stage, Stage::Queued));
         self.stage = Stage::Reading(parts);
@@ -471,7 +478,10 @@ impl Command {
 
     /// Makes it unsent again, unless it has failed or needed no shard.
     pub fn rewind(&mut self) {
-        if matches!(self.stage, Stage::Void | Stage::Applied(_)) {
+        if matches!(
+            self.stage,
+            Stage::Void | Stage::Applied(_) | Stage::Reading(_) | Stage::Read(_)
+        ) {
             self.stage = Stage::Queued;
         }
     }
@@ -551,7 +561,7 @@ impl Command {
         let is_whole = parts.answers().count() == parts.parts.len();
         let interruption = self.blocking.as_ref().map(|blocking| blocking.interruption);
         self.stage = match (&self.stage, interruption) {
-            (Stage::Reading(_), _) => Stage::Read(parts),
+            (Stage::Reading(_), _) if is_whole => Stage::Read(parts),
             _ if is_whole => Stage::Applied(parts),
             (_, Some(Interruption::Close)) => Stage::Cancelled,
             (_, Some(Interruption::Error)) => Stage::Replied(Reply::error(UNBLOCKED)),

@@ -52,6 +52,8 @@ pub enum Wait {
         wants_round: bool,
     },
     Round,
+    /// Its slot is changing hands.
+    Move,
     /// Held writes are being paced.
     Until(Duration),
     /// A blocking read waits for a stream to grow, and is read again at this time in any case.
@@ -67,6 +69,7 @@ impl Wait {
             Wait::Shard(_) => "shard",
             Wait::TimeBound { .. } => "time-bound",
             Wait::Round => "round",
+            Wait::Move => "move",
             Wait::Until(_) => "pacing",
             Wait::Entries(_) => "entries",
         }
@@ -107,7 +110,8 @@ impl Pipeline {
                 let needed = || self.shards_for_run(command, shards);
                 let is_queued = matches!(command.stage(), Stage::Queued);
                 let is_ready = needed().all(|shard| shards.get(shard).is_ready());
-                if !is_queued || !is_ready || awaits_healing(now, command, shards) {
+                let is_moving = self.await_move(now, command, true, shards).is_err();
+                if !is_queued || !is_ready || is_moving || awaits_healing(now, command, shards) {
                     break;
                 }
                 members.extend(needed());
@@ -155,12 +159,17 @@ impl Pipeline {
         pacer: &mut Pacer,
     ) -> Result<(), Wait> {
         let number = self.queue.cursor();
+        let is_logged = self.queue.at(number).plan().is_write() || !self.writes.is_idle();
+        if self.writes.is_idle() {
+            self.write_epoch = shards.map().epoch();
+        }
         let failure = self.reason_to_refuse(now, shards);
+        if failure.is_none() {
+            self.await_move(now, self.queue.at(number), is_logged, shards)?;
+        }
         match failure.or_else(|| self.reason_to_redirect(shards)) {
             Some(failure) => self.fail(now, number, failure, shards),
-            None if self.queue.at(number).plan().is_write() || !self.writes.is_idle() => {
-                self.send_logged(now, shards, pacer)?;
-            }
+            None if is_logged => self.send_logged(now, shards, pacer)?,
             None => self.send_read(now, shards)?,
         }
         Ok(())
@@ -180,13 +189,14 @@ impl Pipeline {
             && may_go
             && shards.get(shard).home().is_better()
         {
-            self.redirects.note(shard, number);
+            self.redirects.note(shard, work.pieces()[0].slot, number, command.waiting_since());
             return Some(Failure::Moved);
         }
         let is_behind =
             |shard| self.redirects.has_one_ahead(shard, number, command.waiting_since());
-        let must_stop =
-            work.shards(shards.map()).any(is_behind) && self.rules.keeps(Rule::RedirectsStick);
+        let old_owners = work.pieces().iter().filter_map(|it| self.redirects.shard_of(it.slot));
+        let must_stop = work.shards(shards.map()).chain(old_owners).any(is_behind)
+            && self.rules.keeps(Rule::RedirectsStick);
         must_stop.then_some(Failure::BehindRedirect)
     }
 
@@ -215,7 +225,10 @@ impl Pipeline {
             let read = Read { op: op_of(work, part).clone(), ..template.clone() };
             parts.push(shard, shards.read(now, shard, ticket, read, self.holds_reads()));
         }
-        self.queue.update(number, |command| command.start_reading(parts));
+        self.queue.update(number, |command| {
+            command.note_epoch(shards.map().epoch());
+            command.start_reading(parts);
+        });
         Ok(())
     }
 
@@ -242,7 +255,8 @@ impl Pipeline {
             return Some(failure);
         }
         let targets = || command.plan().work.shards(shards.map());
-        let out = targets().find(|&shard| !self.holds_writes() && shards.get(shard).is_out(now));
+        let is_out = |&shard: &ShardId| shards.get(shard).is_out(now) && shards.map().has(shard);
+        let out = targets().find(is_out).filter(|_| !self.holds_writes());
         if let Some(shard) = out {
             shards.get_mut(shard).note_demand(now);
             Some(Failure::Unavailable)
@@ -270,9 +284,7 @@ impl Pipeline {
         let target = command.plan().work.only_shard(shards.map());
         match command.stage() {
             Stage::NeedsClaim => {
-                return Err(self
-                    .shard_that_holds_up_claims(shards)
-                    .map_or(Wait::Results, Wait::Shard));
+                return Err(self.wait_of_claims(now, shards).unwrap_or(Wait::Results));
             }
             Stage::Claiming(..) => return Err(Wait::Results),
             _ => {}
@@ -320,11 +332,14 @@ impl Pipeline {
             parts.push(shard, Handle::Op(id));
             seq = id.seq;
         }
-        self.queue.update(number, |command| command.start_logging(parts));
+        self.queue.update(number, |command| {
+            command.note_epoch(shards.map().epoch());
+            command.start_logging(parts);
+        });
         seq
     }
 
-    fn write_floor(&self, shards: &Shards) -> Time {
+    pub(super) fn write_floor(&self, shards: &Shards) -> Time {
         shards.floor().max(self.doubt_floor).max(self.writes.floor())
     }
 
@@ -406,7 +421,7 @@ impl Pipeline {
 
     /// Claims change no key, so they need no place in the connection's order and all go at once.
     fn send_claims(&mut self, now: Duration, shards: &mut Shards) {
-        while self.shard_that_holds_up_claims(shards).is_none()
+        while self.wait_of_claims(now, shards).is_none()
             && let Some(number) = self.claims.pop_front()
         {
             let Some(plan) = self.unclaimed_plan(number) else { continue };
@@ -422,11 +437,17 @@ impl Pipeline {
         }
     }
 
-    /// A shard that cannot take the next command's claims now.
+    /// Why the next command's claims cannot be sent now, if they cannot.
     #[inline]
-    fn shard_that_holds_up_claims(&self, shards: &Shards) -> Option<ShardId> {
+    fn wait_of_claims(&self, now: Duration, shards: &Shards) -> Option<Wait> {
         let plan = self.unclaimed_plan(*self.claims.front()?)?;
-        plan.claim_shards(shards.map()).find(|&shard| !shards.get(shard).is_ready())
+        let claim = plan.special.as_ref()?.claim.as_ref();
+        if claim.is_some_and(|claim| shards.would_bounce(now, claim.slot, Some(Time::ZERO))) {
+            return Some(Wait::Move);
+        }
+        plan.claim_shards(shards.map())
+            .find(|&shard| !shards.get(shard).is_ready())
+            .map(Wait::Shard)
     }
 
     fn unclaimed_plan(&self, number: u64) -> Option<&Plan> {

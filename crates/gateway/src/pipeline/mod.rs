@@ -12,6 +12,7 @@
 //! write_order  writes that span shards
 //! abort        what follows a failed write
 //! redirects    what follows a `MOVED`
+//! moves        slots that change hands
 //! report       when such an error has left for its client
 //! pacing       writes that were held through an outage
 //! failure      the errors
@@ -22,6 +23,7 @@ mod command;
 mod dispatch;
 mod failure;
 mod following;
+mod moves;
 mod pacing;
 mod queue;
 mod read_order;
@@ -88,6 +90,8 @@ pub struct Pipeline {
     /// Reads outside the log and logged commands are never in flight together.
     reads: ReadOrder,
     writes: WriteOrder,
+    /// The slot map's epoch when no logged command was last in flight.
+    write_epoch: u32,
     abort: Option<Box<Abort>>,
     redirects: Redirects,
     quota: Quota,
@@ -117,6 +121,7 @@ impl Pipeline {
             queue: Queue::default(),
             reads: ReadOrder::default(),
             writes: WriteOrder::default(),
+            write_epoch: 0,
             abort: None,
             redirects: Redirects::default(),
             quota: Quota::default(),
@@ -228,8 +233,17 @@ impl Pipeline {
             return Err(result);
         };
         let is_read = !command.plan().is_write();
+        let is_outside_log = matches!(command.stage(), Stage::Reading(_));
+        let result = match Pipeline::review_coverage(command, result, shards) {
+            Ok(result) => result,
+            Err(failure) => {
+                self.fail(now, number, failure, shards);
+                return Ok(());
+            }
+        };
         match &result {
             _ if part >= FIRST_CLAIM => {}
+            ShardResult::Void { .. } if is_outside_log => {}
             // At once, since nothing may pass one part of a `FLUSHALL` while others are awaited.
             ShardResult::Void { .. } => self.writes.note_broken(),
             ShardResult::Unknown { lapses_at } => {
@@ -583,7 +597,9 @@ impl Pipeline {
         }
         let last_effect = (head + 1..cursor).rev().find(|&it| self.queue.at(it).may_have_effect());
         let Some(last_effect) = last_effect else {
+            (head..cursor).for_each(|number| self.abandon(number, shards));
             self.queue.rewind();
+            self.reads = ReadOrder::default();
             self.writes = WriteOrder::default();
             return;
         };

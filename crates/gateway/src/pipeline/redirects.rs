@@ -20,6 +20,8 @@ pub struct Redirects {
     untold: FxHashMap<ShardId, Untold>,
     /// By shard, when the last `MOVED` left, plus any time since for which the socket was not read.
     told: FxHashMap<ShardId, Duration>,
+    /// For each slot that has been redirected, the shard that had it then. It may have moved since.
+    shards: FxHashMap<u16, ShardId>,
 }
 
 /// The numbers of a shard's first and last redirected command, while the last one's reply has not left.
@@ -32,7 +34,13 @@ struct Untold {
 impl Redirects {
     /// The command with this number has been redirected. One that came back void can be redirected
     /// after a later one.
-    pub fn note(&mut self, shard: ShardId, number: u64) {
+    pub fn note(&mut self, shard: ShardId, slot: u16, number: u64, waiting_since: Duration) {
+        if self.untold.is_empty()
+            && self.told.values().all(|&at| waiting_since >= at + PIPELINE_LASTS)
+        {
+            self.shards.clear();
+        }
+        self.shards.insert(slot, shard);
         let known = self.untold.get(&shard);
         let first = known.map_or(number, |known| known.first.min(number));
         let last = known.map_or(number, |known| known.last.max(number));
@@ -57,6 +65,11 @@ impl Redirects {
         for at in self.told.values_mut().filter(|at| pause.start < **at + PIPELINE_LASTS) {
             *at += pause.end.saturating_sub(pause.start.max(*at));
         }
+    }
+
+    /// The shard under which the slot was last redirected.
+    pub fn shard_of(&self, slot: u16) -> Option<ShardId> {
+        self.shards.get(&slot).copied()
     }
 
     /// Whether a redirect for the shard is ahead of this command in its pipeline. `waiting_since` is

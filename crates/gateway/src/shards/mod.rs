@@ -4,6 +4,7 @@
 //! it back in a [`Completion`].
 //!
 //! ```text
+//! owners      which shard has each slot, and which slots are changing hands
 //! shard       chooses one shard's replica, and moves to another when that fails
 //! link        one connection to a replica, with its failure detector
 //! home        the replica to which cluster clients are sent, and its health
@@ -22,6 +23,7 @@ mod deliveries;
 mod grants;
 mod home;
 mod link;
+mod owners;
 mod reads;
 mod round;
 mod session;
@@ -37,13 +39,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::{Directory, Lane, ShardId, SlotMap};
-use wire::{Read, Request, Response, Time};
+use wire::{Holdings, Read, Request, Response, Time};
 
 use crate::config::Config;
 use crate::event::{Event, ReplicaId};
 pub use grants::COPY_LIFE;
 pub use home::Health;
 use link::Outbox;
+pub use owners::Owners;
 use round::Rounds;
 use session::Session;
 pub use session::Write;
@@ -52,7 +55,7 @@ pub use spread::{SpreadScripts, Spreading};
 pub use ticket::{Answer, Completion, Handle, ShardResult, Ticket};
 
 pub struct Shards {
-    map: SlotMap,
+    owners: Owners,
     shards: Vec<Shard>,
     /// Names this gateway's session with each shard.
     session: u64,
@@ -69,7 +72,7 @@ pub struct Shards {
 impl Shards {
     pub fn new(config: &Config, session: u64) -> Shards {
         let mut shards = Shards {
-            map: SlotMap::even(config.founding_shards),
+            owners: Owners::new(config.founding_shards),
             shards: Vec::new(),
             session,
             rounds: Rounds::new(config),
@@ -98,6 +101,8 @@ impl Shards {
                 self.shards[id].remove(now, &mut self.outbox);
             }
         }
+        let live = self.ids().filter(|&id| !config.nearest_lanes[id].is_empty());
+        self.owners.set_shards(self.shards.len(), live.collect());
     }
 
     pub fn set_homes(&mut self, directory: Option<&Directory>) {
@@ -118,7 +123,44 @@ impl Shards {
     }
 
     pub fn map(&self) -> &SlotMap {
-        &self.map
+        self.owners.map()
+    }
+
+    pub fn owners(&self) -> &Owners {
+        &self.owners
+    }
+
+    /// See [`Owners::learn`].
+    pub fn learn(&mut self, now: Duration, id: ShardId, holdings: Holdings) -> bool {
+        holdings.is_sound() && self.owners.learn(now, id, holdings)
+    }
+
+    /// Whether the slot's owner in the map would turn an op away. A write has a `floor`.
+    #[inline]
+    pub fn would_bounce(&self, now: Duration, slot: u16, floor: Option<Time>) -> bool {
+        !self.owners.is_steady()
+            && self.would_bounce_at(now, self.map().owner(slot), Some(slot), floor)
+    }
+
+    /// Likewise for an op on all keys, in every shard.
+    pub fn would_bounce_anywhere(&self, now: Duration, floor: Option<Time>) -> bool {
+        self.owners.has_unclaimed()
+            || self.ids().any(|id| self.would_bounce_at(now, id, None, floor))
+    }
+
+    fn would_bounce_at(
+        &self,
+        now: Duration,
+        id: ShardId,
+        slot: Option<u16>,
+        floor: Option<Time>,
+    ) -> bool {
+        self.owners.would_bounce(id, slot, floor.map(|it| it.max(self.get(id).next_time(now))))
+    }
+
+    /// Sends a request that belongs to no session and no read, if the link is up.
+    pub fn send(&mut self, replica: ReplicaId, request: Request) {
+        self.shards[replica.shard].send(replica.lane, request, &mut self.outbox);
     }
 
     pub fn scripts(&self) -> &SpreadScripts {
@@ -190,11 +232,16 @@ impl Shards {
         &mut self,
         now: Duration,
         replica: ReplicaId,
-        response: Response,
+        mut response: Response,
         completions: &mut Vec<Completion>,
     ) {
-        if let Response::Reserved(reservation) = &response {
-            self.rounds.note(replica.shard, reservation);
+        match &response {
+            Response::Reserved(reservation) => self.rounds.note(replica.shard, reservation),
+            // That replica is behind the map, so the map would only send the read to it again.
+            Response::Elsewhere(it) if self.owners.knows_later(replica.shard, it.as_of) => {
+                response = Response::Unanswerable(it.id);
+            }
+            _ => {}
         }
         let is_status = matches!(response, Response::Status(_) | Response::Pong(_));
         let (shard, outbox) = self.change(replica.shard);

@@ -130,6 +130,12 @@ impl Shard {
         self.write_link.map(|link| self.links[link].status()).filter(|status| status.serving)
     }
 
+    /// The order time that a write would get now, as far as that is known.
+    pub fn next_time(&self, now: Duration) -> Time {
+        let estimate = || self.write_link.map(|link| self.links[link].order_time(now) + self.rtt());
+        self.running().or_else(estimate).unwrap_or_default()
+    }
+
     pub fn is_full(&self) -> bool {
         self.is_open && self.write_link.is_some_and(|link| self.links[link].status().full)
     }
@@ -187,6 +193,11 @@ impl Shard {
             self.send_batch(now, self.write_link.expect("a ready shard has a write link"), outbox);
         }
         id
+    }
+
+    pub fn send(&mut self, lane: Lane, request: Request, outbox: &mut Outbox) {
+        let link = self.link_of(lane);
+        self.links[link].send(request, outbox);
     }
 
     pub fn abandon(&mut self, handle: Handle) {
@@ -289,6 +300,11 @@ impl Shard {
         match response {
             Response::Answer(it) => completions.extend(self.finish_read(it, ShardResult::Answered)),
             Response::Resume(it) => completions.extend(self.finish_read(it, ShardResult::Resume)),
+            Response::Elsewhere(elsewhere) => {
+                let result = ShardResult::Void { age: Duration::ZERO };
+                let ticket = self.reads.finish(elsewhere.id);
+                completions.extend(ticket.map(|ticket| Completion { ticket, result }));
+            }
             Response::Unanswerable(id) => self.reads.note_refusal(now, id, link),
             Response::Outcomes(outcomes) if outcomes.is_sound() => {
                 let clock = self.links[link].order_time(now);
@@ -300,7 +316,10 @@ impl Shard {
             Response::TimeBound(bound) => self.time_bounds.note(bound),
             // The link has taken what these say.
             Response::Status(_) | Response::Pong(_) | Response::Progress(()) => {}
-            Response::Reserved(_) | Response::Grown(_) => {}
+            Response::Reserved(_)
+            | Response::Grown(_)
+            | Response::Holdings(_)
+            | Response::Errand(_) => {}
         }
         // Nothing more may be written until the earlier batches have been sent again.
         self.is_open &= !self.must_resend;

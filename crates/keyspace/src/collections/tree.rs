@@ -224,6 +224,30 @@ impl<T: Named> Tree<T> {
         iter
     }
 
+    /// Calls `visit` with each position that either tree has, and its item in this tree and in
+    /// `other`. Leaves that they share are left out.
+    pub fn compare(&self, other: &Tree<T>, mut visit: impl FnMut(u64, Option<&T>, Option<&T>)) {
+        let (mut ours, mut theirs) = (self.iter(), other.iter());
+        let (mut left, mut right) = (ours.next(), theirs.next());
+        loop {
+            let order = match (left, right) {
+                (None, None) => return,
+                (Some(_), None) => Ordering::Less,
+                (None, Some(_)) => Ordering::Greater,
+                (Some((_, a)), Some((_, b))) if std::ptr::eq(a, b) => {
+                    (ours.cells, theirs.cells) = ([].iter(), [].iter());
+                    (left, right) = (ours.next(), theirs.next());
+                    continue;
+                }
+                (Some(a), Some(b)) => a.0.cmp(&b.0).then_with(|| a.1.name().cmp(b.1.name())),
+            };
+            let a = order.is_le().then(|| mem::replace(&mut left, ours.next())).flatten();
+            let b = order.is_ge().then(|| mem::replace(&mut right, theirs.next())).flatten();
+            let position = a.or(b).expect("one of them was taken").0;
+            visit(position, a.map(|it| it.1), b.map(|it| it.1));
+        }
+    }
+
     fn insert_below(&mut self, mut search: Search, item: T) -> Option<T> {
         let replaced = match &mut self.root {
             Node::Leaf(cells) => match search.find(warmed(cells)) {
@@ -469,6 +493,11 @@ mod tests {
                         model.iter().nth(rank).copied()
                     );
                     assert_same(&frozen.0, &frozen.1);
+                    let mut differing = Vec::new();
+                    tree.compare(&frozen.0, |position, new, old| {
+                        differing.extend(new.xor(old).map(|name| (position, *name)));
+                    });
+                    assert!(differing.iter().eq(model.symmetric_difference(&frozen.1)));
                     frozen = (tree.clone(), model.clone());
                 }
             }

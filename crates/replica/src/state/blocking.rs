@@ -141,7 +141,8 @@ impl State {
         // lease, as a pop does, and must be true.
         let timed_out = cancel.timed_out && self.has_lease(&waiter) && !self.is_owed_item(&waiter);
         if let (Op::Once(once, _), true) = (&op, timed_out) {
-            self.remember(identify(once), Some(&Reply::NilArray), None);
+            let key_slot = waiter.keys.first().map(|key| cluster::slot_of_qualified(key));
+            self.remember(identify(once, key_slot), Some(&Reply::NilArray), None);
         }
         let kind = if timed_out { StepKind::TimedOut } else { StepKind::Withdrawn };
         self.trail.record(self.tables.stamp, &waiter.op, || kind);

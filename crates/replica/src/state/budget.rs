@@ -60,6 +60,11 @@ impl Budget {
         self.work += work;
     }
 
+    /// Takes back the charges since [`Budget::work`] was this.
+    pub fn refund_to(&mut self, work: usize) {
+        self.work = work;
+    }
+
     #[inline]
     pub fn charge_op(&mut self, work: usize, op_bytes: usize) {
         self.work += work.saturating_sub(FREE_WORK + FREE_WORK_PER_BYTE * op_bytes);

@@ -7,10 +7,11 @@ use keyspace::{Access, Command, Excess, Group, Meter, Origin, Reading};
 use order::Time;
 use resp::{Protocol, Reply};
 use smallvec::SmallVec;
-use wire::{LedgerCommand, Malformed, Op, fingerprint};
+use wire::{LedgerCommand, Malformed, MoveCommand, Op, Outcome, fingerprint};
 
 use super::blocking::Parking;
 use super::outcomes::OutcomesBuilder;
+use super::placement::Placement;
 use super::{State, ledger, qualified};
 
 /// What a read depends on.
@@ -41,6 +42,20 @@ fn command_grows(args: &[Bytes]) -> bool {
 }
 
 impl State {
+    /// As [`State::read`], or `None` if the read belongs in another shard.
+    #[inline]
+    pub fn read_if_owned(
+        &self,
+        database: Database,
+        op: &Op,
+        time: Time,
+        salt: u64,
+    ) -> Option<Reading> {
+        let reading = self.read(database, op, time, salt);
+        let is_doubtful = reading.reply.is_error() || self.must_place_first(database, op);
+        (!is_doubtful || self.place(database, op) != Placement::Elsewhere).then_some(reading)
+    }
+
     /// Runs a read as of `time`. `salt` varies the answers of commands that pick at random.
     pub fn read(&self, database: Database, op: &Op, time: Time, salt: u64) -> Reading {
         let plain = |reply, stamp| Reading {
@@ -54,6 +69,9 @@ impl State {
             Op::Command(args) => args,
             Op::Stamp(key) if self.owns(database, key) => {
                 return plain(Reply::OK, self.keyspace.stamp(&database.qualify(key), time));
+            }
+            Op::Move(command) if **command == MoveCommand::Describe(()) => {
+                return plain(self.describe_moves(), self.tables.stamp);
             }
             _ => return plain(Reply::error("ERR not a read"), Time::ZERO),
         };
@@ -114,7 +132,8 @@ impl State {
         keys.into_iter().map(|key| wire::fingerprint_of_slot(cluster::slot_of(key)))
     }
 
-    /// Runs one op, and adds exactly one outcome to `out`.
+    /// Runs one op, and adds exactly one outcome to `out`. Returns false if the op belongs in another
+    /// shard, and so is void.
     pub(super) fn run_op(
         &mut self,
         session: u64,
@@ -122,13 +141,14 @@ impl State {
         decoded: &Decoded,
         parking: &Parking,
         out: &mut OutcomesBuilder,
-    ) {
+    ) -> bool {
         let mark = out.mark();
         let (op, protocol) = match decoded {
             Ok((op, protocol)) => (op, *protocol),
             Err(error) => {
                 Reply::error(format!("ERR {error}")).encode(Protocol::Resp2, &mut out.replies);
-                return out.push_reply(mark);
+                out.push_reply(mark);
+                return true;
             }
         };
         let database = Op::database_of(encoded);
@@ -140,13 +160,22 @@ impl State {
             _ => Meter::new(room),
         };
         let mut once_id = None;
+        let mut placement = if self.must_place_first(database, op) {
+            self.place(database, op)
+        } else {
+            Placement::Here
+        };
         let reply = match op {
+            _ if placement != Placement::Here => keyspace::errors::OTHER_SHARD,
             Op::Command(args) => {
                 // On a full shard, what a command stores is known only once it has run.
                 let attempt = self.begin(self.budget.is_full(used_bytes));
                 let mut reply = self.run_lone_command(args, encoded.len());
                 if let Err(excess) = self.finish(attempt) {
                     reply = excess.reply();
+                }
+                if reply.is_error() {
+                    placement = self.place(database, op);
                 }
                 reply
             }
@@ -160,11 +189,16 @@ impl State {
             Op::Census(census) => self.take_census(session, census),
             Op::Script { source, is_pinned } => self.keep_script(source, *is_pinned),
             Op::Stamp(_) => Reply::error("ERR not a write"),
+            Op::Move(command) => self.run_move_command(command),
+            Op::MoveStep(step) => self.run_move_step(step),
         };
         self.budget.charge_op(self.effects.meter.work(), encoded.len());
-        if !self.effects.blocked_on.is_empty() {
+        if placement == Placement::Elsewhere {
+            out.push_silent(Outcome::Void);
+            return false;
+        } else if !self.effects.blocked_on.is_empty() {
             self.park(session, encoded, op, parking, out);
-            return;
+            return true;
         }
         reply.encode(protocol, &mut out.replies);
         for (key, item, origin) in self.effects.taken.iter() {
@@ -178,6 +212,7 @@ impl State {
         self.effects.taken.clear();
         out.push_reply(mark);
         out.must_post_early |= once_id.is_some() && out.mark().receipts > mark.receipts;
+        true
     }
 
     #[inline]
@@ -204,7 +239,7 @@ impl State {
             LedgerCommand::List { key, count, after } => {
                 self.tables.ledger.list(&qualified(database, key), count, after)
             }
-            LedgerCommand::Keys => self.tables.ledger.list_keys(database),
+            LedgerCommand::Keys => self.tables.ledger.list_keys(database, self.keyspace.owned()),
             _ => unreachable!("the caller runs the writes"),
         };
         meter.charge_reply(&reply);

@@ -2,7 +2,7 @@
 //! them, or their gateway confirms the delivery after all.
 
 use bytes::Bytes;
-use cluster::Database;
+use cluster::{Database, SlotSet, slot_of_qualified};
 use imbl::OrdMap;
 use keyspace::{Kind, Origin};
 use order::Time;
@@ -65,6 +65,14 @@ impl Unclaimed {
             once: Bytes::copy_from_slice(&receipt.once),
             origin: receipt.origin,
         }
+    }
+
+    /// A copy that keeps no envelope in memory.
+    pub fn detached(&self) -> Unclaimed {
+        let [key, item, node, once] =
+            [&self.key, &self.item, &self.node, &self.once].map(|it| Bytes::copy_from_slice(it));
+        let undelivered = self.undelivered && once.is_empty();
+        Unclaimed { key, item, node, once, undelivered, ..self.clone() }
     }
 
     pub fn bytes(&self) -> usize {
@@ -144,6 +152,15 @@ impl Ledger {
         Some(entry)
     }
 
+    /// Removes one entry for the same item of the same `WB.ONCE` pop, and says whether there was one.
+    pub fn remove_alike(&mut self, entry: &Unclaimed) -> bool {
+        let once = &entry.once;
+        let ids = self.by_once.range((once.clone(), 0)..=(once.clone(), u64::MAX));
+        let is_alike = |it: &&Unclaimed| it.popped_at == entry.popped_at && it.item == entry.item;
+        let found = ids.filter_map(|((_, id), _)| self.get(&entry.key, *id)).find(is_alike);
+        found.map(|it| it.id).and_then(|id| self.remove(&entry.key, id)).is_some()
+    }
+
     pub fn mark_undelivered(&mut self, key: &Bytes, id: u64) {
         if let Some(entry) = self.entries.get_mut(&(key.clone(), id)) {
             entry.undelivered = entry.once.is_empty();
@@ -186,11 +203,12 @@ impl Ledger {
     }
 
     /// The reply to `WB.UNCLAIMED` with no key: pairs of a key and its number of entries.
-    pub fn list_keys(&self, database: Database) -> Reply {
+    pub fn list_keys(&self, database: Database, owned: &SlotSet) -> Reply {
         let mut bytes = 0;
         // A database's qualified keys are neighbours, and database 0's come first.
         let from_first = self.counts.range(super::qualified(database, b"")..);
         let own = from_first.take_while(|(key, _)| Database::of_qualified(key).0 == database);
+        let own = own.filter(|(key, _)| owned.contains(slot_of_qualified(key)));
         let fitting = own.take(LISTING_KEYS).take_while(|(key, _)| {
             let fits = bytes < LISTING_BYTES;
             bytes += key.len();

@@ -8,8 +8,10 @@ mod blocking;
 mod budget;
 mod execute;
 mod ledger;
+pub mod moves;
 mod once;
 mod outcomes;
+mod placement;
 mod pubsub;
 mod receipts;
 mod repeats;
@@ -38,7 +40,9 @@ use blocking::Parking;
 use budget::Budget;
 pub use execute::Footprint;
 use ledger::Ledger;
-pub use ledger::UnclaimedList;
+pub use ledger::{Unclaimed, UnclaimedList};
+use moves::Builders;
+pub use once::OnceExport;
 use once::OnceTable;
 use outcomes::OutcomesBuilder;
 use session::{Admission, Session};
@@ -46,8 +50,8 @@ pub use tables::Tables;
 use trail::Trail;
 pub use trail::{Step, StepKind};
 
-use crate::Stats;
 use crate::payload::Payload;
+use crate::{Rule, Rules, Stats};
 
 /// How often, in order time, the chores check leases, receipts and silent sessions.
 pub const CHORE_INTERVAL: Duration = Duration::from_millis(100);
@@ -79,15 +83,17 @@ pub struct State {
     pub trail: Trail,
     /// False only when the simulator takes the fix out.
     restarts_sessions: bool,
+    pub rules: Rules,
+    builders: Builders,
 }
 
 impl State {
     /// `founding` is what the shard owns if no envelope has been applied yet.
     pub fn new(founding: impl Into<SlotSet>, mut keyspace: Keyspace, mut tables: Tables) -> State {
         if tables.stamp == Time::ZERO {
-            tables.owned = founding.into();
+            tables.moves.owned = founding.into();
         }
-        keyspace.set_owned(tables.owned.clone(), tables.owned_since);
+        keyspace.set_owned(tables.moves.owned.clone(), tables.moves.owned_since);
         State {
             effects: Effects { audience: tables.audience.clone(), ..Effects::default() },
             keyspace,
@@ -100,6 +106,8 @@ impl State {
             ops_applied: 0,
             trail: Trail::default(),
             restarts_sessions: true,
+            rules: Rules::default(),
+            builders: Builders::default(),
         }
     }
 
@@ -110,8 +118,9 @@ impl State {
 
     pub fn replace(&mut self, mut keyspace: Keyspace, tables: Tables) -> (Keyspace, Tables) {
         use std::mem::replace;
-        keyspace.set_owned(tables.owned.clone(), tables.owned_since);
+        self.builders.clear();
         self.effects.audience = tables.audience.clone();
+        keyspace.set_owned(tables.moves.owned.clone(), tables.moves.owned_since);
         (replace(&mut self.keyspace, keyspace), replace(&mut self.tables, tables))
     }
 
@@ -157,6 +166,7 @@ impl State {
         assert!(self.effects.blocked_on.is_empty() && self.effects.published.is_empty());
         assert!(self.effects.undo.is_none() && self.tables_before.is_none());
         self.tables.check_invariants();
+        assert_eq!(self.keyspace.owned(), self.tables.moves.owned());
         for waiter in self.tables.waiters.iter() {
             for key in &waiter.keys {
                 let has_item = waiter.is_served_by(self.keyspace.kind_of(key, self.tables.stamp));
@@ -182,6 +192,7 @@ impl State {
         let backlog = has_backlog.then_some(self.tables.next_chores);
         let others = [self.keyspace.next_expiry(), self.tables.once.next_expiry(), backlog];
         let lapse = self.tables.audience.next_lapse().map(|(time, _)| time);
+        let lapse = lapse.into_iter().chain(self.tables.moves.next_chore());
         sessions.chain(others.into_iter().flatten()).chain(lapse).min().unwrap_or(Time::MAX)
     }
 
@@ -272,14 +283,18 @@ impl State {
             if op.is_empty() || is_stalled {
                 outcomes.push_silent(Outcome::Void);
             } else {
-                // A `WB.ONCE`, or a push that wakes waiters, may give an earlier op of this batch a
+                // A `WB.ONCE`, a move, or a push that wakes waiters, may give an earlier op of this batch a
                 // second outcome or take its items over. That op's first outcome must be in the
                 // outbox by then.
-                if outcomes.must_post_early && Op::is_once(op) {
+                if outcomes.must_post_early && Op::may_end_waits(op) {
                     is_outbox_full = self.post(session, &mut outcomes);
                 }
                 let (id, start) = (outcomes.next_op(), outcomes.replies.len());
-                self.run_op(session, op, decoded, &parking, &mut outcomes);
+                if !self.run_op(session, op, decoded, &parking, &mut outcomes) {
+                    // The slot may come back, and a later write to it must not pass this one then.
+                    is_stalled = self.rules.keeps(Rule::BounceStallsSession);
+                    continue;
+                }
                 if !self.effects.published.is_empty() {
                     self.keep_published(batch, id.index);
                 }
@@ -327,6 +342,7 @@ impl State {
 
     fn do_chores(&mut self) {
         let time = self.tables.stamp;
+        self.review_warning();
         self.keyspace.sweep(time, SWEEP_BUDGET);
         self.tables.once.forget_expired(time, SWEEP_BUDGET);
         if time < self.tables.next_chores {

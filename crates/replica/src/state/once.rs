@@ -5,12 +5,13 @@
 //! they expire, and an index finds an id's latest record. Changing a record appends a new one.
 //!
 //! ```text
-//! record = id:16 digest:4 expiry:5 flags:1 length:1 [session:8 number:8 time:8] reply
+//! record = id:16 digest:4 slots:4 expiry:5 flags:1 length:1 [session:8 number:8 time:8] reply
 //! ```
 
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
+use cluster::SlotSet;
 use imbl::{OrdMap, OrdSet, Vector};
 use order::Time;
 use prost::Message;
@@ -40,14 +41,27 @@ pub type OnceId = [u8; 16];
 /// Enough of a command's digest to notice an id that is used for another by mistake.
 pub type ShortDigest = [u8; 4];
 
-pub fn identify(once: &Once) -> (OnceId, ShortDigest) {
+/// The slot of a command's keys, and the slot of its id. A record follows each when it moves.
+pub type Slots = [u16; 2];
+
+#[derive(Clone, Copy)]
+pub struct Identity {
+    pub id: OnceId,
+    pub digest: ShortDigest,
+    pub slots: Slots,
+}
+
+/// `key_slot` is absent if the command is not known here, or has no keys.
+pub fn identify(once: &Once, key_slot: Option<u16>) -> Identity {
     let id = *Sha256::digest(&once.id).first_chunk().expect("the hash is longer");
-    (id, once.digest.first_chunk().copied().unwrap_or_default())
+    let (digest, home) = (once.digest.first_chunk().copied().unwrap_or_default(), once.home_slot());
+    Identity { id, digest, slots: [key_slot.unwrap_or(home), home] }
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct OnceRecord {
     pub digest: ShortDigest,
+    pub slots: Slots,
     /// The reply, in a form from which either protocol version can be made. It is empty if the id
     /// is only claimed here.
     pub reply: Bytes,
@@ -89,6 +103,7 @@ struct Packed<'a> {
     whole: &'a [u8],
     id: OnceId,
     digest: ShortDigest,
+    slots: Slots,
     expiry: Time,
     has_large_reply: bool,
     handover: Option<Handover>,
@@ -115,35 +130,33 @@ struct SavedReply {
 impl OnceTable {
     pub fn get(&self, id: &OnceId, time: Time) -> Option<OnceRecord> {
         let (_, packed) = self.find(id).filter(|(_, packed)| time < packed.expiry)?;
-        let reply = match packed.has_large_reply {
-            true => self.large_replies[id].clone(),
-            false => Bytes::copy_from_slice(packed.small_reply),
-        };
-        Some(OnceRecord { digest: packed.digest, reply, handover: packed.handover })
+        Some(packed.record(|| self.large_replies[id].clone()))
     }
 
     /// Remembers `record` for [`ONCE_WINDOW`] from `time`, in place of any other with this id.
     pub fn put(&mut self, id: &OnceId, record: OnceRecord, time: Time) {
+        self.put_until(id, record, time, time + ONCE_WINDOW);
+    }
+
+    /// Takes a record from [`OnceExport::next`]. It keeps its expiry, though it may be freed later.
+    pub fn import(&mut self, exported: &[u8], time: Time) -> Option<()> {
+        let packed = Packed::parse(exported)?;
+        let record = packed.record(|| Bytes::copy_from_slice(&exported[packed.whole.len()..]));
+        // A claim must not replace the reply that this shard has for the same id.
+        let adds = !record.reply.is_empty() || self.get(&packed.id, time).is_none();
+        if adds && time < packed.expiry {
+            self.put_until(&packed.id, record, time, packed.expiry);
+        }
+        Some(())
+    }
+
+    fn put_until(&mut self, id: &OnceId, record: OnceRecord, time: Time, expiry: Time) {
         // Each new record frees up to two expired ones, so that freeing keeps up however many
         // records one envelope makes.
         self.forget_expired(time, 2);
         self.forget_large_reply(id);
-        let is_large = record.reply.len() > SMALL_REPLY_BYTES;
-        let small_reply = if is_large { &[] } else { &record.reply[..] };
-        let expiry = (time + ONCE_WINDOW).nanos().saturating_add((1 << TICK_BITS) - 1);
-        let handover_flag = if record.handover.is_some() { HAS_HANDOVER } else { 0 };
-        let mut packed = Vec::with_capacity(64 + small_reply.len());
-        packed.put_slice(id);
-        packed.put_slice(&record.digest);
-        packed.put_uint(expiry >> TICK_BITS, TICK_BYTES);
-        packed.put_u8(handover_flag | if is_large { HAS_LARGE_REPLY } else { 0 });
-        packed.put_u8(small_reply.len() as u8);
-        if let Some(Handover { session, number, time }) = record.handover {
-            [session, number, time.nanos()].into_iter().for_each(|field| packed.put_u64(field));
-        }
-        packed.put_slice(small_reply);
-        self.append(id, &packed);
-        if is_large {
+        self.append(id, &record.pack(id, expiry));
+        if record.is_large() {
             self.keep_large_reply(*id, record.reply);
         }
     }
@@ -264,11 +277,92 @@ impl OnceTable {
     }
 }
 
+impl OnceRecord {
+    fn is_large(&self) -> bool {
+        self.reply.len() > SMALL_REPLY_BYTES
+    }
+
+    fn pack(&self, id: &OnceId, expiry: Time) -> Vec<u8> {
+        let small_reply = if self.is_large() { &[] } else { &self.reply[..] };
+        let expiry = expiry.nanos().saturating_add((1 << TICK_BITS) - 1);
+        let handover_flag = if self.handover.is_some() { HAS_HANDOVER } else { 0 };
+        let mut packed = Vec::with_capacity(64 + small_reply.len());
+        packed.put_slice(id);
+        packed.put_slice(&self.digest);
+        self.slots.into_iter().for_each(|slot| packed.put_u16(slot));
+        packed.put_uint(expiry >> TICK_BITS, TICK_BYTES);
+        packed.put_u8(handover_flag | if self.is_large() { HAS_LARGE_REPLY } else { 0 });
+        packed.put_u8(small_reply.len() as u8);
+        if let Some(Handover { session, number, time }) = self.handover {
+            [session, number, time.nanos()].into_iter().for_each(|field| packed.put_u64(field));
+        }
+        packed.put_slice(small_reply);
+        packed
+    }
+}
+
+/// Reads a table's log for a move, and goes on where it stopped as the log grows.
+pub struct OnceExport {
+    table: OnceTable,
+    next: Option<Address>,
+    /// Records that expire before this have been exported already.
+    least_expiry: Time,
+}
+
+impl OnceExport {
+    /// Leaves out the records that were made before `time`.
+    pub fn since(time: Time) -> OnceExport {
+        OnceExport { table: OnceTable::default(), next: None, least_expiry: time + ONCE_WINDOW }
+    }
+
+    /// Goes on in a later state of the same table.
+    pub fn extend(&mut self, tables: &super::Tables) {
+        self.table = tables.once.clone();
+        let head = self.table.head;
+        let is_kept = |it: &Address| {
+            (it.chunk.wrapping_sub(head.chunk) as i32, it.offset) >= (0, head.offset)
+        };
+        self.next = self.next.filter(is_kept).or(Some(head));
+    }
+
+    /// Looks at the next record, if there is one, and returns it if it moves with `slots`.
+    pub fn next(&mut self, slots: &SlotSet) -> Option<Option<Bytes>> {
+        let (table, next) = (&self.table, self.next.as_mut()?);
+        let position = next.chunk.wrapping_sub(table.head.chunk) as usize;
+        if usize::from(next.offset) == table.chunks.get(position)?.len() {
+            table.chunks.get(position + 1)?;
+            *next = Address { chunk: next.chunk.wrapping_add(1), offset: 0 };
+        }
+        let (address, packed) = (*next, table.read(*next));
+        next.offset += packed.whole.len() as u16;
+        let [has_keys, has_id] = packed.slots.map(|slot| slots.contains(slot));
+        let is_latest = || table.index.contains(&index_entry(&packed.id, address));
+        if !((has_keys || has_id) && packed.expiry >= self.least_expiry && is_latest()) {
+            return Some(None);
+        }
+        let mut record = packed.record(|| table.large_replies[&packed.id].clone());
+        if !has_keys {
+            (record.reply, record.handover) = (Bytes::new(), None);
+        }
+        let mut exported = record.pack(&packed.id, packed.expiry);
+        exported.extend_from_slice(if record.is_large() { &record.reply } else { &[] });
+        Some(Some(exported.into()))
+    }
+}
+
 impl<'a> Packed<'a> {
+    fn record(&self, large_reply: impl FnOnce() -> Bytes) -> OnceRecord {
+        let Packed { digest, slots, handover, small_reply, .. } = *self;
+        let reply =
+            if self.has_large_reply { large_reply() } else { Bytes::copy_from_slice(small_reply) };
+        OnceRecord { digest, slots, reply, handover }
+    }
+
     /// Reads the record at the start of `bytes`.
     fn parse(bytes: &'a [u8]) -> Option<Packed<'a>> {
         let (&id, rest) = bytes.split_first_chunk()?;
         let (&digest, mut rest) = rest.split_first_chunk()?;
+        let slots = [rest.try_get_u16().ok()?, rest.try_get_u16().ok()?];
         let expiry = Time::from_nanos(rest.try_get_uint(TICK_BYTES).ok()? << TICK_BITS);
         let flags = rest.try_get_u8().ok()?;
         let length = rest.try_get_u8().ok()?;
@@ -284,7 +378,7 @@ impl<'a> Packed<'a> {
         let small_reply = rest.split_off(..usize::from(length))?;
         let whole = &bytes[..bytes.len() - rest.len()];
         let has_large_reply = flags & HAS_LARGE_REPLY != 0;
-        Some(Packed { whole, id, digest, expiry, has_large_reply, handover, small_reply })
+        Some(Packed { whole, id, digest, slots, expiry, has_large_reply, handover, small_reply })
     }
 }
 
@@ -326,7 +420,7 @@ mod tests {
             assert_eq!(table.get(&id, time).as_ref(), alive.map(|(_, record)| record));
             let reply = vec![rng.random(); [0, 4, 255, 256][rng.random_range(0..4)]].into();
             let handover = rng.random_bool(0.3).then_some(Handover { session: 1, number: 2, time });
-            let record = OnceRecord { digest: rng.random(), reply, handover };
+            let record = OnceRecord { digest: rng.random(), slots: rng.random(), reply, handover };
             table.put(&id, record.clone(), time);
             model.insert(id, (time, record));
             table.check_invariants();

@@ -9,8 +9,9 @@ use wire::{Once, Outcome};
 use super::State;
 use super::budget::Shortage;
 use super::ledger::{self, Unclaimed};
-use super::once::{Handover, OnceId, OnceRecord, SMALL_REPLY_BYTES, ShortDigest, identify};
+use super::once::{Handover, Identity, OnceId, OnceRecord, SMALL_REPLY_BYTES, identify};
 use super::outcomes::OutcomesBuilder;
+use super::placement::Reach;
 
 const MISMATCH: &str = "ERR this WB.ONCE id was already used with another command";
 const REVOKED: &str = "ERR the item that this WB.ONCE id popped was not claimed, and has been \
@@ -31,7 +32,8 @@ impl State {
         op_bytes: usize,
         out: &mut OutcomesBuilder,
     ) -> (Reply, OnceId) {
-        let (id, digest) = identify(once);
+        let key_slot = Reach::of_command(self.effects.database, args).first_slot();
+        let identity @ Identity { id, digest, .. } = identify(once, key_slot);
         self.effects.meter.charge_request(RECORD_COST);
         let reply = match self.tables.once.get(&id, self.tables.stamp) {
             Some(record) if record.digest != digest => Reply::error(MISMATCH),
@@ -41,7 +43,7 @@ impl State {
                     self.remove_waiter(&earlier);
                     self.end_wait_silently(&earlier, Outcome::Superseded);
                 }
-                self.run_first(session, (id, digest), args, op_bytes)
+                self.run_first(session, identity, args, op_bytes)
             }
         };
         (reply, id)
@@ -49,7 +51,7 @@ impl State {
 
     /// Ties an id to its command, in a shard that will not run the command.
     pub(super) fn claim(&mut self, once: &Once) -> Reply {
-        let (id, digest) = identify(once);
+        let identity @ Identity { id, digest, .. } = identify(once, None);
         self.effects.meter.charge_request(RECORD_COST);
         match self.tables.once.get(&id, self.tables.stamp) {
             Some(record) if record.digest != digest => return Reply::error(MISMATCH),
@@ -57,7 +59,7 @@ impl State {
             _ if self.once_shortage() == Some(Shortage::AllReplies) => {
                 return Reply::error(NO_ROOM);
             }
-            _ => self.remember((id, digest), None, None),
+            _ => self.remember(identity, None, None),
         }
         Reply::OK
     }
@@ -65,7 +67,7 @@ impl State {
     /// Remembers an id's reply. Without a reply, it remembers only that the id is taken.
     pub(super) fn remember(
         &mut self,
-        (id, digest): (OnceId, ShortDigest),
+        Identity { id, digest, slots }: Identity,
         reply: Option<&Reply>,
         handover: Option<Handover>,
     ) {
@@ -75,7 +77,7 @@ impl State {
         }
         encoded.shrink_to_fit();
         self.budget.charge(encoded.len() / 2);
-        let record = OnceRecord { digest, reply: encoded.into(), handover };
+        let record = OnceRecord { digest, slots, reply: encoded.into(), handover };
         self.tables.once.put(&id, record, self.tables.stamp);
     }
 
@@ -87,14 +89,15 @@ impl State {
             // The id may have been forgotten since, and used for another pop.
             && record.handover.is_some_and(|handover| handover.time == entry.popped_at)
         {
-            self.remember((id, record.digest), Some(&Reply::error(REVOKED)), None);
+            let identity = Identity { id, digest: record.digest, slots: record.slots };
+            self.remember(identity, Some(&Reply::error(REVOKED)), None);
         }
     }
 
     fn run_first(
         &mut self,
         session: u64,
-        identity: (OnceId, ShortDigest),
+        identity: Identity,
         args: &[Bytes],
         op_bytes: usize,
     ) -> Reply {
@@ -139,6 +142,7 @@ impl State {
         if let Some(earlier) = record.handover {
             // This answer is now the one whose delivery settles the items.
             let mut receipts = self.tables.ledger.withdraw(id, earlier.time);
+            receipts.extend(self.tables.moves.withdraw(id, earlier.time));
             if let Some(session) = self.tables.sessions.get_mut(&earlier.session) {
                 receipts.extend(session.withdraw(id, earlier));
             }

@@ -267,6 +267,14 @@ impl Session {
         self.settling = (!is_finished).then_some(settlement);
     }
 
+    /// The unconfirmed items that were popped under `WB.ONCE` at or before `time`.
+    pub fn once_items(&self, time: Time) -> impl Iterator<Item = Unclaimed> {
+        self.receipts.iter().take_while(move |it| it.time <= time).flat_map(|receipts| {
+            let items = receipts.iter().filter(|receipt| !receipt.once.is_empty());
+            items.map(|receipt| Unclaimed::new(&receipt, receipts.time, &self.node, false))
+        })
+    }
+
     pub fn has_receipts(&self) -> bool {
         !self.receipts.is_empty()
     }

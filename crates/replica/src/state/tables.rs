@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cluster::SlotSet;
 use order::Time;
 use prost::Message;
 use wire::{Malformed, Op, Outcomes, Settlement};
 
 use super::ledger::{Ledger, Unclaimed};
+use super::moves::{Moves, SavedMoves};
 use super::once::{OnceTable, SavedOnceTable};
 use super::pubsub;
 use super::receipts::Receipts;
@@ -30,9 +30,7 @@ pub struct Tables {
     pub(super) wake_backlog: VecDeque<Bytes>,
     pub(super) ledger: Ledger,
     pub(super) once: OnceTable,
-    /// The shard's slots, and when it last gained or lost any. The keyspace is told of each change.
-    pub(super) owned: SlotSet,
-    pub(super) owned_since: Time,
+    pub(crate) moves: Moves,
     pub(super) audience: keyspace::Audience,
     pub(super) scripts: ScriptCache,
 }
@@ -58,9 +56,7 @@ struct SavedTables {
     #[prost(bytes = "bytes", repeated, tag = "9")]
     wake_backlog: Vec<Bytes>,
     #[prost(message, required, tag = "10")]
-    owned: SlotSet,
-    #[prost(message, required, tag = "11")]
-    owned_since: Time,
+    moves: SavedMoves,
     #[prost(message, repeated, tag = "18")]
     audience: Vec<pubsub::SavedListener>,
     #[prost(message, required, tag = "25")]
@@ -111,8 +107,7 @@ impl Tables {
             once: self.once.save(),
             scripts: self.scripts.save(),
             wake_backlog: self.wake_backlog.clone().into(),
-            owned: self.owned.clone(),
-            owned_since: self.owned_since,
+            moves: self.moves.save(),
             audience: pubsub::save(&self.audience),
         };
         saved.encode_to_vec()
@@ -149,10 +144,7 @@ impl Tables {
         tables.scripts = ScriptCache::load(saved.scripts)?;
         tables.once = OnceTable::load(saved.once)?;
         tables.wake_backlog = saved.wake_backlog.into();
-        if !saved.owned.is_sound() {
-            return Err(Malformed::Content("a damaged set of slots"));
-        }
-        (tables.owned, tables.owned_since) = (saved.owned, saved.owned_since);
+        tables.moves = Moves::load(saved.moves)?;
         tables.audience = pubsub::load(saved.audience);
         Ok(tables)
     }
@@ -169,6 +161,7 @@ impl Tables {
         self.waiters.check_invariants();
         self.ledger.check_invariants();
         self.once.check_invariants();
+        self.moves.check_invariants();
     }
 
     pub(crate) fn outcomes_after(

@@ -23,6 +23,8 @@ pub enum StepKind {
     TimedOut,
     /// It was parked, and its client has gone or its lease has lapsed.
     Withdrawn,
+    /// No client asked for this, and it has no op. The shard owns these slots from here on.
+    Owns(cluster::SlotSet),
 }
 
 /// A list of steps. It records nothing until [`Trail::take`] is first called.

@@ -1,6 +1,7 @@
 //! Draws a cluster, a workload and a schedule of faults from one seed.
 
 use std::collections::BTreeMap;
+use std::panic::UnwindSafe;
 use std::time::Duration;
 
 use anstream::println;
@@ -8,6 +9,7 @@ use order::LogRoom;
 use store::SimulatedDisk;
 
 use super::judge::{self, Tally};
+use super::rebalancer::Rebalancer;
 use super::workload::Workload;
 use super::workload::broadcast::Broadcasters;
 use super::{Crash, Plan, Side, Verdict, World, promise};
@@ -183,9 +185,12 @@ pub fn play_altered(
     workload.flushes = extras.pick(&[0.0, 0.0, 0.0, 0.0, 0.01, 0.1]);
     adversary.faults.extend(extras.chance(0.15).then_some(Fault::Replace));
     let mut broadcasters = Broadcasters::new(&world, weather == Stormy, Dice::new(!seed ^ 1 << 62));
+    let mut rebalancer =
+        world.plan().moves_slots.then(|| Rebalancer::new(Dice::new(extras.bits())));
     let end = world.now() + dice.millis(&[3000, 6000, 12_000]) * slowness;
     while world.now() < end {
         workload.poll(&mut world);
+        rebalancer.iter_mut().for_each(|rebalancer| rebalancer.poll(&mut world));
         broadcasters.poll(&mut world);
         match weather {
             Calm | Ticking => {}
@@ -211,7 +216,7 @@ pub fn run_altered(
     seed: u64,
     weather: Option<Weather>,
     is_traced: bool,
-    alter: fn(&mut Plan),
+    alter: impl FnOnce(&mut Plan) + UnwindSafe,
 ) -> Verdict<Tally> {
     let play = || play_altered(seed, weather, is_traced, alter);
     let verdict = std::panic::catch_unwind(|| judge::judge(&play()?));

@@ -40,6 +40,9 @@ pub struct Faults {
     /// Give every seed queues in sets and sorted sets
     #[arg(long, conflicts_with_all = ["redirects", "pubsub", "database"])]
     sets: bool,
+    /// Move slots between the shards throughout every seed
+    #[arg(long)]
+    moves: bool,
     /// Go on after a seed fails, and list them all
     #[arg(long)]
     keep_going: bool,
@@ -53,12 +56,18 @@ impl Faults {
         let seeds = self.replay.map_or(self.from..self.from + self.seeds, |seed| seed..seed + 1);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let (began, mut total, mut broken) = (Instant::now(), Tally::default(), BTreeMap::new());
-        let alter: fn(&mut Plan) = match self {
+        let choose_workload: fn(&mut Plan) = match self {
             Faults { redirects: true, .. } => Plan::favour_redirects,
             Faults { database: true, .. } => Plan::use_a_database,
             Faults { pubsub: true, .. } => Plan::add_subscribers,
             Faults { sets: true, .. } => Plan::add_sets,
             _ => |_| {},
+        };
+        let alter = |plan: &mut Plan| {
+            if self.moves {
+                plan.add_moves();
+            }
+            choose_workload(plan);
         };
         let is_traced = self.replay.is_some();
         let run = |seed| match adversary::run_altered(seed, self.weather, is_traced, alter) {

@@ -18,6 +18,7 @@ mod network;
 mod node;
 pub mod operator;
 pub mod plan;
+mod rebalancer;
 mod sockets;
 mod storage;
 mod wind_down;

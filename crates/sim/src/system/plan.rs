@@ -48,6 +48,8 @@ pub struct Plan {
     pub database: Database,
     /// Whether it keeps queues in sets and sorted sets, beside its lists.
     pub has_sets: bool,
+    /// An operator moves slots between the shards all the time.
+    pub moves_slots: bool,
     pub max_memory: usize,
     pub max_outbox_bytes: usize,
     pub max_queued_bytes: usize,
@@ -91,6 +93,7 @@ impl Plan {
             subscribers: 0,
             database: Database::ZERO,
             has_sets: false,
+            moves_slots: false,
             max_memory: usize::MAX,
             max_outbox_bytes: usize::MAX,
             max_queued_bytes: usize::MAX,
@@ -142,6 +145,11 @@ impl Plan {
 
     pub fn add_subscribers(&mut self) {
         self.subscribers = 3;
+    }
+
+    pub fn add_moves(&mut self) {
+        self.moves_slots = true;
+        self.shards = self.shards.max(2);
     }
 
     pub fn drift(&self, node: usize) -> Duration {
@@ -223,6 +231,17 @@ impl Plan {
         self.routers = 0;
     }
 
+    /// The tags of all the slots that clients use.
+    pub fn used_tags(&self) -> impl Iterator<Item = String> {
+        (0..self.shards).flat_map(|shard| self.tags(shard).take(super::workload::SLOTS_PER_SHARD))
+    }
+
+    /// Keys of one group are always in one shard. It is their shard, or their slot if slots move.
+    pub fn group_of(&self, key: &str) -> usize {
+        if self.moves_slots { cluster::slot_of(key.as_bytes()).into() } else { self.shard_of(key) }
+    }
+
+    /// The shard that is founded with the key's slot.
     pub fn shard_of(&self, key: &str) -> usize {
         let slot = self.database.slot_of(key.as_bytes());
         if !self.database.is_undivided() {

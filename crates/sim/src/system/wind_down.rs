@@ -1,7 +1,10 @@
 //! The end of every run: heal, demand progress, look at all the data, and see everything drain.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
+
+use replica::{Departure, Replica};
 
 use super::history::{Ask, ConnectionId, Reads};
 use super::workload::{LISTS, SLOTS_PER_SHARD, STRINGS, members};
@@ -41,6 +44,7 @@ impl World {
         // An idle link to a machine that lost power is found dead only when it is used.
         self.write_everywhere("probe");
         self.finish_calls()?;
+        self.finish_moves()?;
         self.expect_drained()?;
         self.audit()?;
         if self.history.connections.iter().any(|connection| connection.is_cluster) {
@@ -89,6 +93,25 @@ impl World {
         let is_idle = self.run_until(RECOVERY, is_idle)?;
         promise!("bounds", is_idle, "a gateway with no clients still has work");
         self.wait_until_whole()
+    }
+
+    fn finish_moves(&mut self) -> Verdict {
+        // The operator's slowest pace would take minutes over the slots that a flush has emptied.
+        let departures = self.replicas().filter_map(|(_, replica)| replica.departure());
+        let paced = departures.filter(|it| !it.has_ended() && it.pace > 0);
+        let hurry =
+            |it: &Departure| format!("WB.MOVE START {} {} {}", it.giver, it.taker, it.slots);
+        for command in BTreeSet::from_iter(paced.map(hurry)) {
+            let connection = self.connect(0, Reads::Linearizable, 10 * SECOND);
+            self.send(connection, vec![Ask::Setting(command)]);
+            self.run_until(11 * SECOND, |it| it.unanswered(connection) == 0)?;
+            self.hang_up(connection, false);
+        }
+        let is_moving = |it: &Replica| it.departure().is_some_and(|it| !it.has_ended());
+        let is_over = self.run_until(RECOVERY, |it| !it.replicas().any(|(_, it)| is_moving(it)))?;
+        let stuck = self.replicas().find(|(_, it)| is_moving(it)).map(|(_, it)| it.departure());
+        promise!("progress", is_over, "a move does not end: {stuck:?}");
+        Ok(())
     }
 
     /// Pops from an empty list in every shard, through a new connection to each node.
@@ -144,8 +167,10 @@ impl World {
             self.run_until(10 * SECOND, |it| it.unanswered(connection) == 0)?;
             self.hang_up(connection, false);
             let is_home = |(slots, advertised): &(Range<u16>, usize)| {
-                let mut shards = slots.clone().map(|slot| cluster::shard_of(slot, plan.shards));
-                shards.all(|shard| plan.host(shard.0, plan.region(node)) == *advertised)
+                let slots = cluster::SlotSet::from(slots.clone());
+                let mut owners =
+                    self.replicas().filter(|(_, it)| !it.owned_slots().is_disjoint(&slots));
+                owners.all(|(shard, _)| plan.host(shard, plan.region(node)) == *advertised)
             };
             let ranges = directory::ranges_of(&self.history.calls[id]);
             let is_fine = ranges.is_some_and(|ranges| ranges.iter().all(is_home));

@@ -345,7 +345,7 @@ impl World {
         let states: Vec<_> = self.replicas().map(|(shard, it)| (shard, it.snapshot())).collect();
         for (shard, snapshot) in states {
             let (keyspace, mut hasher) = (&snapshot.keyspace, DefaultHasher::new());
-            for tag in self.plan().tags(shard).take(super::workload::SLOTS_PER_SHARD) {
+            for tag in self.plan().used_tags() {
                 keyspace
                     .slot_digest(self.plan().database.slot_of(tag.as_bytes()))
                     .hash(&mut hasher);

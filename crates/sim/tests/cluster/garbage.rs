@@ -264,6 +264,9 @@ impl Message for Response {
     fn numbers(&mut self, _: &mut Dice) -> Vec<&mut u64> {
         match self {
             Response::Grown(it) => vec![it],
+            Response::Holdings(it) => vec![it.as_of.as_mut(), it.give_at.as_mut()],
+            Response::Elsewhere(it) => vec![&mut it.id, it.as_of.as_mut()],
+            Response::Errand(it) => vec![&mut it.id, it.floor.as_mut()],
             Response::Answer(it) | Response::Resume(it) => {
                 vec![&mut it.id, it.stamp.as_mut(), it.valid_until.as_mut()]
             }

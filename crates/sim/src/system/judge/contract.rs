@@ -3,12 +3,11 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use replica::StepKind;
+use replica::{Step, StepKind};
 
 use super::model::Model;
 use super::redirects;
 use crate::system::history::{Answer, Ask, Call, CallId};
-use crate::system::workload::SLOTS_PER_SHARD;
 use crate::system::{History, Plan, Verdict, promise};
 
 const ANSWER_WITHIN: Duration = Duration::from_millis(1500);
@@ -33,7 +32,9 @@ pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     check_retries(history, model)?;
     let steps = || history.trails.iter().flat_map(|trail| trail.values().flatten());
     let is_quiet = !history.has_faults && history.connections.iter().all(|it| !it.is_torn);
-    let withdrawn = steps().find(|step| is_quiet && step.kind == StepKind::Withdrawn);
+    let is_moved = |stamp| model.ownership.gives().any(|give| give == stamp);
+    let is_withdrawn = |step: &&Step| step.kind == StepKind::Withdrawn && !is_moved(step.stamp);
+    let withdrawn = steps().find(|step| is_quiet && is_withdrawn(step));
     promise!("waiters", withdrawn.is_none(), "one lost its place for no reason: {withdrawn:?}");
     Ok(())
 }
@@ -60,6 +61,9 @@ fn check_errors(history: &History, model: &Model, plan: &Plan) -> Verdict {
         }
         let is_allowed = match call.error_code() {
             None | Some("MOVED") => true,
+            // The operator acts on what one replica has applied, which may be out of date.
+            Some("BUSY" | "ERR") if is_about_move(call) => true,
+            Some("UNKNOWN") if is_about_move(call) => history.has_faults,
             Some("ERR") if model.is_revoked(id) => matches!(call.ask, Ask::Once(..)),
             Some("OOM") => plan.max_memory < usize::MAX,
             Some("TRYAGAIN") if is_dismissed_pop(history, call) => true,
@@ -74,6 +78,10 @@ fn check_errors(history: &History, model: &Model, plan: &Plan) -> Verdict {
         promise!("refusals", !is_refused, "applied {}", history.describe(*write));
     }
     Ok(())
+}
+
+fn is_about_move(call: &Call) -> bool {
+    matches!(&call.ask, Ask::Setting(command) if command.starts_with("WB.MOVE"))
 }
 
 /// A node that is stopping ends its blocked pops, and answers those in a pipeline with an error.
@@ -156,9 +164,13 @@ fn commits_ahead(history: &History, plan: &Plan, id: CallId, end: Duration) -> D
     for call in history.calls[..=id].iter().filter(is_ahead) {
         let words = call.ask.commands().join(" ");
         let mut shards =
-            words.split(' ').filter(|word| word.starts_with('{')).map(|key| plan.shard_of(key));
+            words.split(' ').filter(|word| word.starts_with('{')).map(|key| plan.group_of(key));
         let shard = shards.next().filter(|&first| shards.all(|other| other == first));
-        let commit = LONGEST_COMMIT + shard.and_then(detour).unwrap_or_default();
+        let detour = match plan.moves_slots {
+            true => (0..plan.shards).filter_map(detour).max(),
+            false => shard.and_then(detour),
+        };
+        let commit = LONGEST_COMMIT + detour.unwrap_or_default();
         commits += own;
         own = commit * u32::from(shard.is_none() || shard != last_shard);
         commits += commit * u32::from(matches!(call.ask, Ask::Once(..)));
@@ -174,8 +186,14 @@ fn check_holes(history: &History, model: &Model, plan: &Plan) -> Verdict {
         if call.ask.begins_strict_pipeline() {
             failed.retain(|&(connection, _), _| connection != call.connection);
         }
-        let flushed = model.flush_shards.get(&id).into_iter();
-        let tags = flushed.flat_map(|&shard| plan.tags(shard).take(SLOTS_PER_SHARD));
+        // A part of a `FLUSHALL` that never ran has no time, so it has slots only if none moves.
+        let time = model.effect_of(id).map(|(_, effect)| effect.stamp);
+        let time = time.or((!plan.moves_slots).then_some(order::Time::ZERO));
+        let flushed = model.flush_shards.get(&id).zip(time).into_iter();
+        let tags = flushed.flat_map(|(&shard, time)| {
+            let owned = model.ownership.at(shard, time);
+            plan.used_tags().filter(|tag| owned.contains(plan.database.slot_of(tag.as_bytes())))
+        });
         for key in tags.chain(call.ask.key().map(String::from)) {
             // A pipeline has no hole anywhere in an undivided database.
             let is_divided = !plan.database.is_undivided();

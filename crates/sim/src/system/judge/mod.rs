@@ -11,15 +11,20 @@ mod contract;
 mod jobs;
 mod messages;
 mod model;
+mod ownership;
 mod real_time;
 mod redirects;
 mod serial;
 mod sightings;
 
 use std::ops::AddAssign;
+use std::time::Duration;
 
 use super::{History, Plan, Verdict, World};
 use model::Model;
+
+/// With any clocks, news that is this old has had time to reach every region.
+const LONGEST_TRIP: Duration = Duration::from_secs(1);
 
 /// What a run came across, so that a run which tests nothing can be told from one that passes.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -41,6 +46,8 @@ pub struct Tally {
     pub rescheduled: u64,
     /// Published messages that subscribers received.
     pub messages: u64,
+    /// The times that a shard gave slots away.
+    pub gives: u64,
 }
 
 impl AddAssign for Tally {
@@ -58,6 +65,7 @@ impl AddAssign for Tally {
         self.retirements += other.retirements;
         self.deleted += other.deleted;
         self.flushed += other.flushed;
+        self.gives += other.gives;
         self.rescheduled += other.rescheduled;
         self.messages += other.messages;
     }
@@ -70,6 +78,7 @@ pub fn judge(world: &World) -> Verdict<Tally> {
 
 pub fn judge_history(history: &History, plan: &Plan) -> Verdict<Tally> {
     let model = Model::replay(history, plan.database)?;
+    ownership::check_coverage(history, &model)?;
     redirects::check(history, &model, plan)?;
     contract::check(history, &model, plan)?;
     serial::check(history, &model, plan)?;
@@ -88,6 +97,7 @@ pub fn judge_history(history: &History, plan: &Plan) -> Verdict<Tally> {
         flushed: model.keys.flushed,
         rescheduled: model.keys.rescheduled,
         messages: messages::check(history)?,
+        gives: model.ownership.gives().count() as u64,
         ..Tally::default()
     })
 }

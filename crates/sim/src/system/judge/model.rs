@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bytes::Bytes;
-use cluster::{Database, ShardId, founding_slots};
+use cluster::Database;
 use history::Command;
 use history::model::Keys;
 use order::Time;
@@ -12,6 +12,7 @@ use replica::{Step, StepKind};
 use resp::Reply;
 use wire::Op;
 
+use super::ownership::Ownership;
 use crate::system::history::{Answer, Ask, Call, CallId};
 use crate::system::workload::members::SET;
 use crate::system::{History, Verdict, promise};
@@ -40,6 +41,7 @@ pub struct Model {
     write_of: HashMap<CallId, WriteId>,
     pub effects: BTreeMap<WriteId, Effect>,
     pub keys: Keys,
+    pub ownership: Ownership,
     /// The shard of each part of a `FLUSHALL`.
     pub flush_shards: HashMap<CallId, usize>,
     /// Items that were taken off the ledger.
@@ -77,11 +79,16 @@ impl Model {
             }
         }
         let parts = model.assign_flushes(history, &by_text);
-        for (shard, trail) in history.trails.iter().enumerate() {
-            model.shard = shard;
-            let steps = trail.values().enumerate();
-            for (envelope, step) in steps.flat_map(|(n, all)| all.iter().map(move |it| (n, it))) {
-                model.envelope = envelope;
+        model.ownership = Ownership::of(history);
+        model.ownership.check()?;
+        // A key that moves is written in one shard after another, so the shards take turns by time.
+        let trails = history.trails.iter().enumerate();
+        let envelopes = trails.flat_map(|(shard, trail)| trail.iter().map(move |it| (it, shard)));
+        let mut envelopes = Vec::from_iter(envelopes);
+        envelopes.sort_by_key(|&((stamp, _), shard)| (stamp, shard));
+        for (envelope, ((_, steps), shard)) in envelopes.into_iter().enumerate() {
+            (model.shard, model.envelope) = (shard, envelope);
+            for step in steps {
                 // Whatever else is in the log changes no key.
                 let text = text(&step.op);
                 if let Some(&write) = by_text.get(&text) {
@@ -90,8 +97,8 @@ impl Model {
                     promise!("redirects", false, "it was in the log: {}", history.describe(id));
                 }
             }
-            model.keys.advance_to(u64::MAX);
         }
+        model.keys.advance_to(Time::MAX.nanos());
         model.compare_answers(history)?;
         Ok(model)
     }
@@ -146,11 +153,17 @@ impl Model {
         let (ask, described) = (&history.calls[write].ask, || history.describe(write));
         self.stamp = step.stamp;
         self.keys.advance_to(step.stamp.nanos());
+        // In the envelope that gives a slot away, writes may come before that.
+        let owned = [step.stamp, step.stamp.previous()].map(|it| self.ownership.at(self.shard, it));
+        let is_owned =
+            |key: &str| owned.iter().any(|it| it.contains(self.database.slot_of(key.as_bytes())));
+        promise!("one owner", ask.key().is_none_or(is_owned), "another shard ran {}", described());
         let was_waiting = self.waiters.iter().any(|&(_, waiter)| waiter == write);
         self.waiters.retain(|&(_, waiter)| waiter != write);
         let (reply, since) = match &step.kind {
             StepKind::Ran(reply) => (&reply[..], None),
             StepKind::Parked(since) => (&[][..], Some(*since)),
+            StepKind::Owns(_) => unreachable!("it has no op"),
             StepKind::TimedOut | StepKind::Withdrawn => {
                 promise!("waiters", was_waiting, "the wait of {} ended twice", described());
                 if step.kind == StepKind::TimedOut {
@@ -220,7 +233,7 @@ impl Model {
         let ask = &history.calls[write].ask;
         let words: Vec<&str> = ask.writes()[0].split(' ').collect();
         if let Ask::Flush { .. } = ask {
-            let owned = founding_slots(ShardId(self.shard), history.trails.len());
+            let owned = self.ownership.at(self.shard, self.stamp);
             self.keys.flush(write, |key| owned.contains(self.database.slot_of(key.as_bytes())));
             return Some(Answer::Text("OK".into()));
         }
@@ -291,6 +304,9 @@ impl Model {
 }
 
 fn text(op: &Bytes) -> Text {
+    if op.is_empty() {
+        return Text::default();
+    }
     let join = |args: &resp::Args| String::from_utf8_lossy(&args.join(&b' ')).into_owned();
     match Op::decode(op.clone()).expect("a gateway encoded it").0 {
         Op::Command(args) => (String::new(), vec![join(&args)]),

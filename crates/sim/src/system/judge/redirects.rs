@@ -36,8 +36,8 @@ pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
         if call.is_redirected() {
             let is_strict = strict_connections.contains(&call.connection);
             promise!("redirects", !is_strict, "it is strict: {}", history.describe(id));
-            check_target(history, plan, id, key)?;
-            redirected.insert((call.connection, plan.shard_of(key)), id);
+            check_target(history, model, plan, id, key)?;
+            redirected.insert((call.connection, plan.group_of(key)), id);
             let failures = is_write.then(|| failed.remove(&(call.connection, slot))).flatten();
             for earlier in failures.unwrap_or_default() {
                 let is_fine = !is_pipelined(&history.calls[earlier], call)
@@ -67,7 +67,7 @@ pub fn may_be_refused(history: &History, plan: &Plan, id: CallId) -> bool {
     let earlier = || history.calls[..id].iter().rev().filter(|it| it.connection == call.connection);
     if is_behind_redirect(call) {
         let shards = shards_of(call, plan);
-        let is_in_shard = |key| shards.contains(&plan.shard_of(key));
+        let is_in_shard = |key| plan.moves_slots || shards.contains(&plan.shard_of(key));
         let redirect =
             earlier().find(|it| it.is_redirected() && it.ask.first_key().is_some_and(is_in_shard));
         return redirect.is_some_and(|it| call.sent.saturating_sub(it.answered()) < REDIRECT_LASTS);
@@ -93,15 +93,23 @@ fn shards_of(call: &Call, plan: &Plan) -> BTreeSet<usize> {
         Ask::Once(_, command) => command.clone(),
         ask => ask.commands().join(" "),
     };
-    text.split(' ').filter(|word| word.starts_with('{')).map(|key| plan.shard_of(key)).collect()
+    text.split(' ').filter(|word| word.starts_with('{')).map(|key| plan.group_of(key)).collect()
 }
 
 /// A redirect names the key's home, and comes from another node. So there can be no second one.
-fn check_target(history: &History, plan: &Plan, id: CallId, key: &str) -> Verdict {
+fn check_target(history: &History, model: &Model, plan: &Plan, id: CallId, key: &str) -> Verdict {
     let (call, described) = (&history.calls[id], || history.describe(id));
     let connection = history.connections[call.connection];
     let must_stay = matches!(call.ask, Ask::Once(..) | Ask::Transaction { guard: Some(_), .. });
     promise!("redirects", connection.is_cluster && !must_stay, "it must stay: {}", described());
+    if plan.moves_slots {
+        let (slot, region) = (slot_of(key.as_bytes()), plan.region(connection.node));
+        let mut owners = (0..plan.shards).filter(|&shard| model.ownership.has_owned(shard, slot));
+        let is_home =
+            owners.any(|it| directory::redirect_of(call) == Some((slot, plan.host(it, region))));
+        promise!("redirects", is_home, "it was never its home: {}", described());
+        return Ok(());
+    }
     let shard = plan.shard_of(key);
     let home = plan.host(shard, plan.region(connection.node));
     let is_home = directory::redirect_of(call) == Some((slot_of(key.as_bytes()), home));

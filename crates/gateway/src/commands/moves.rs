@@ -1,0 +1,52 @@
+//! `WB.MOVE`, by which an operator moves slots between shards.
+
+use bytes::Bytes;
+use cluster::{ShardId, SlotSet};
+use resp::{Reply, parse_integer};
+use wire::{MoveCommand, Op, StartMove};
+
+use super::call::{Call, Handled};
+use crate::plan::{Change, Plan, Work};
+use crate::words::{help, is, misused};
+
+const VERBS: &[&str] =
+    &["CANCEL shard", "OWNERS", "START from to slots [PACE bytes-per-second]", "STATUS shard"];
+
+pub fn run(call: &mut Call, args: &[Bytes]) -> Handled {
+    let map = call.shards.map();
+    let shard = |word: &Bytes| {
+        let known = number(word).ok().map(|it| ShardId(it as usize)).filter(|&it| map.has(it));
+        known.ok_or(Reply::error("ERR this node knows no such shard"))
+    };
+    let (shard, command) = match &args[1..] {
+        [verb, from, to, slots, options @ ..] if is(verb, "start") => {
+            let pace = match options {
+                [] => 0,
+                [option, pace] if is(option, "pace") => number(pace)?,
+                _ => return Err(keyspace::errors::SYNTAX),
+            };
+            let slots = String::from_utf8_lossy(slots).parse::<SlotSet>();
+            let slots = slots.map_err(|mistake| Reply::error(format!("ERR {mistake}")))?;
+            let [giver, taker] = [shard(from)?, shard(to)?].map(|shard| shard.0 as u32);
+            (shard(from)?, MoveCommand::Start(StartMove { giver, taker, slots, pace }))
+        }
+        [verb, from] if is(verb, "cancel") => (shard(from)?, MoveCommand::Cancel(())),
+        [verb, from] if is(verb, "status") => (shard(from)?, MoveCommand::Describe(())),
+        [verb] if is(verb, "owners") => {
+            let row = |shard: ShardId| {
+                let slots = Reply::Bulk(map.slots(shard).to_string().into());
+                Reply::Array(vec![Reply::Integer(shard.0 as i64), slots])
+            };
+            return Ok(Reply::Array(map.shards().map(row).collect()).into());
+        }
+        [verb] if is(verb, "help") => return Ok(help("WB.MOVE", VERBS).into()),
+        _ => return Err(misused(args, VERBS)),
+    };
+    let change = (command != MoveCommand::Describe(())).then(Change::default);
+    let op = Op::Move(Box::new(command)).encode(call.profile.protocol);
+    Ok(Plan { work: Work::At { shard, op }, change, special: None }.into())
+}
+
+fn number(word: &[u8]) -> Result<u64, Reply> {
+    parse_integer(word).and_then(|it| it.try_into().ok()).ok_or(keyspace::errors::NOT_INTEGER)
+}

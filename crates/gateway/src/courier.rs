@@ -1,0 +1,122 @@
+//! The gateway's own traffic while slots move: the errands of a replica that drives a move, and
+//! reads that find out whether a move has ended.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cluster::ShardId;
+use resp::Protocol;
+use wire::{ANY_KEY, ERRAND_LIFE, Errand, ErrandResult, MoveCommand, Op, OpId, Read, Request};
+
+use crate::event::{ClientId, ReplicaId};
+use crate::shards::{Handle, ShardResult, Shards, Ticket, Write};
+
+/// Stands for the courier in a ticket. The ticket's command is the errand's number.
+pub const COURIER: ClientId = ClientId::MAX;
+
+/// Shards announce their holdings unasked, but an idle link does not notice that it has died. So
+/// when commands have waited this long for a move, every shard is sent a read.
+const PROBE_EVERY: Duration = Duration::from_millis(400);
+const PROBE: u64 = 0;
+
+/// Errands beyond this many fail at once. One driver has far fewer.
+const ERRANDS_MAX: usize = 4096;
+
+struct Job {
+    from: ReplicaId,
+    errand: Errand,
+    deadline: Duration,
+    /// Absent until it has been put in a batch.
+    sent: Option<OpId>,
+}
+
+impl Job {
+    fn shard(&self) -> ShardId {
+        ShardId(self.errand.shard as usize)
+    }
+}
+
+#[derive(Default)]
+pub struct Courier {
+    /// In the order in which they came.
+    jobs: BTreeMap<u64, Job>,
+    last_number: u64,
+    /// The shard of the last errand's replica.
+    last_giver: Option<ShardId>,
+    next_probe: Option<Duration>,
+}
+
+impl Courier {
+    /// A node that is leaving finishes a hand-over that has begun, but helps with no other.
+    pub fn accept(
+        &mut self,
+        now: Duration,
+        from: ReplicaId,
+        errand: Errand,
+        is_leaving: bool,
+        shards: &mut Shards,
+    ) {
+        let job = Job { from, errand, deadline: now + ERRAND_LIFE, sent: None };
+        let is_declined = is_leaving && !shards.owners().is_giving(from.shard);
+        if is_declined || !shards.map().has(job.shard()) || self.jobs.len() >= ERRANDS_MAX {
+            return report(job, None, shards);
+        }
+        self.last_giver = Some(from.shard);
+        self.last_number += 1;
+        self.jobs.insert(self.last_number, job);
+    }
+
+    /// Whether a hand-over would be held up if this node stopped now.
+    pub fn is_needed(&self, shards: &Shards) -> bool {
+        !self.jobs.is_empty() || self.last_giver.is_some_and(|it| shards.owners().is_giving(it))
+    }
+
+    /// Sends the errands that can go, in order, and fails those that are out of time.
+    pub fn advance(&mut self, now: Duration, shards: &mut Shards) {
+        for (_, job) in self.jobs.extract_if(.., |_, job| now >= job.deadline) {
+            job.sent.inspect(|&op| shards.get_mut(job.shard()).abandon(Handle::Op(op)));
+            report(job, None, shards);
+        }
+        for (&command, job) in self.jobs.iter_mut().filter(|(_, job)| job.sent.is_none()) {
+            if !shards.get(job.shard()).is_ready() {
+                shards.get_mut(job.shard()).note_demand(now);
+                continue;
+            }
+            let Errand { ref op, floor, stops_reads, .. } = job.errand;
+            let keys = if stops_reads { &[ANY_KEY][..] } else { &[] };
+            let ticket = Ticket { client: COURIER, command, part: 0 };
+            let write = Write { ticket, op, keys, floor, parked_at: None, rank: None };
+            job.sent = Some(shards.write(now, job.shard(), write));
+        }
+    }
+
+    /// Call it at every tick. `is_awaited` says that commands wait for a move.
+    pub fn probe(&mut self, now: Duration, is_awaited: bool, shards: &mut Shards) {
+        self.next_probe = is_awaited.then(|| self.next_probe.unwrap_or(now + PROBE_EVERY));
+        if self.next_probe.take_if(|due| now >= *due).is_none() {
+            return;
+        }
+        let op = Op::Move(Box::new(MoveCommand::Describe(()))).encode(Protocol::Resp2);
+        for shard in shards.map().shards() {
+            let ticket = Ticket { client: COURIER, command: PROBE, part: 0 };
+            shards.read(now, shard, ticket, Read { op: op.clone(), ..Read::default() }, false);
+        }
+    }
+
+    pub fn take_result(&mut self, ticket: Ticket, result: ShardResult, shards: &mut Shards) {
+        let reply =
+            if let ShardResult::Answered(answer) = result { Some(answer.reply) } else { None };
+        if let Some(job) = self.jobs.remove(&ticket.command) {
+            report(job, reply, shards);
+        }
+    }
+
+    pub fn op_to_resend(&self, ticket: Ticket) -> Option<Bytes> {
+        self.jobs.get(&ticket.command).map(|job| job.errand.op.clone())
+    }
+}
+
+fn report(job: Job, reply: Option<Bytes>, shards: &mut Shards) {
+    shards.send(job.from, Request::ErrandResult(ErrandResult { id: job.errand.id, reply }));
+}

@@ -1,0 +1,67 @@
+//! Keeps a connection's commands in order, and free of errors, while their slots change hands.
+
+use std::time::Duration;
+
+use super::Pipeline;
+use super::command::Command;
+use super::dispatch::Wait;
+use super::failure::Failure;
+use crate::config::Rule;
+use crate::plan::Work;
+use crate::shards::{ShardResult, Shards};
+
+impl Pipeline {
+    /// Succeeds unless a move keeps the command from being sent now, to the log if `is_logged`.
+    #[inline]
+    pub(super) fn await_move(
+        &self,
+        now: Duration,
+        command: &Command,
+        is_logged: bool,
+        shards: &Shards,
+    ) -> Result<(), Wait> {
+        if shards.owners().is_steady() && shards.map().epoch() == self.write_epoch {
+            return Ok(());
+        }
+        let (map, work) = (shards.map(), &command.plan().work);
+        let heeds = is_logged && self.rules.keeps(Rule::WarningsHoldWrites);
+        let floor = heeds.then(|| self.write_floor(shards));
+        let mut slots = work.pieces().iter().map(|piece| piece.slot);
+        let is_everywhere = matches!(work, Work::Everywhere { .. });
+        if slots.any(|slot| shards.would_bounce(now, slot, floor))
+            || is_everywhere && shards.would_bounce_anywhere(now, floor)
+        {
+            return Err(Wait::Move);
+        }
+        // An earlier write to the slot may be on its way to the old owner. If that turns it away,
+        // this one must not have taken effect in the new.
+        let has_moved = is_everywhere && map.epoch() > self.write_epoch
+            || work.pieces().iter().any(|piece| map.moved_in(piece.slot) > self.write_epoch);
+        if has_moved && !self.writes.is_idle() && self.rules.keeps(Rule::MovedSlotsAwaitOutcomes) {
+            return Err(Wait::Results);
+        }
+        Ok(())
+    }
+
+    /// Checks one shard's answer to a command for all shards, whose parts must cover each slot once.
+    pub(super) fn review_coverage(
+        command: &Command,
+        result: ShardResult,
+        shards: &Shards,
+    ) -> Result<ShardResult, Failure> {
+        let Work::Everywhere { has_run, epoch, .. } = command.plan().work else {
+            return Ok(result);
+        };
+        let has_changed = epoch != shards.map().epoch() || shards.owners().has_unclaimed();
+        match result {
+            // It ran at one time in some shards, and later in others. Slots may have passed from
+            // one kind to the other in between.
+            ShardResult::Answered(_) if has_changed && has_run => Err(Failure::Unknown),
+            // The slots may have gone to a shard that was not asked.
+            ShardResult::Answered(_) if has_changed && !command.plan().is_write() => {
+                Ok(ShardResult::Void { age: Duration::ZERO })
+            }
+            result => Ok(result),
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! Keeps the slot map up to date from what the shards say of themselves.
+//!
+//! The map is only a hint: a shard turns away whatever is not its own. But a write that is turned away
+//! can no longer keep its place among the writes to other shards. So commands wait here while their
+//! slots change hands, and are seldom turned away at all.
+
+use std::time::Duration;
+
+use cluster::{ShardId, SlotMap};
+use wire::{Holdings, Time};
+
+/// How much later than this gateway expects a write may be ordered, and still come before *give*.
+const MARGIN: Duration = Duration::from_millis(50);
+
+/// After a move, how long cluster clients may still be adding up answers from before it.
+const SUMS_LAST: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Default)]
+struct Report {
+    /// The latest that any of the shard's replicas has sent.
+    holdings: Option<Holdings>,
+    /// The map gives the shard slots that it says it does not own, or the shard has been removed.
+    has_unclaimed: bool,
+}
+
+pub struct Owners {
+    map: SlotMap,
+    reports: Vec<Report>,
+    /// No slot is unclaimed, or about to be.
+    is_steady: bool,
+    settles_at: Duration,
+}
+
+impl Owners {
+    pub fn new(founding_shards: usize) -> Owners {
+        let (map, reports) = (SlotMap::even(founding_shards), Vec::new());
+        Owners { map, reports, is_steady: true, settles_at: Duration::ZERO }
+    }
+
+    pub fn map(&self) -> &SlotMap {
+        &self.map
+    }
+
+    /// `live` are the shards that exist now, out of the `count` that ever have.
+    pub fn set_shards(&mut self, count: usize, live: Vec<ShardId>) {
+        self.map.set_shards(live);
+        self.reports.resize(count, Report::default());
+        ShardId::all(count).for_each(|shard| self.review(shard));
+        self.review_steadiness();
+    }
+
+    /// Returns whether commands that wait for a move should look again.
+    pub fn learn(&mut self, now: Duration, shard: ShardId, holdings: Holdings) -> bool {
+        if self.knows_later(shard, holdings.as_of) {
+            return false;
+        }
+        let (was_steady, mut gained) =
+            (self.is_steady, holdings.owned.difference(self.map.slots(shard)));
+        let known = self.reports[shard].holdings.replace(holdings.clone());
+        if known.is_some_and(|known| known.owned != holdings.owned) {
+            self.settles_at = now + SUMS_LAST;
+        }
+        let others = ShardId::all(if gained.is_empty() { 0 } else { self.reports.len() });
+        let losers = Vec::from_iter(others.filter(|&it| !self.map.slots(it).is_disjoint(&gained)));
+        // A slot has one owner at a time, so of two claims to it the later one counts.
+        for later in losers.iter().flat_map(|&loser| &self.reports[loser].holdings) {
+            if later.as_of > holdings.as_of {
+                gained = gained.difference(&later.owned);
+            }
+        }
+        self.map.assign(&gained, shard);
+        losers.into_iter().chain([shard]).for_each(|it| self.review(it));
+        self.review_steadiness();
+        !(was_steady && self.is_steady && gained.is_empty())
+    }
+
+    /// Whether it has heard what the shard owned after this time.
+    pub fn knows_later(&self, shard: ShardId, time: Time) -> bool {
+        self.reports[shard].holdings.as_ref().is_some_and(|known| known.as_of > time)
+    }
+
+    #[inline]
+    pub fn is_steady(&self) -> bool {
+        self.is_steady
+    }
+
+    /// Whether no slot is changing hands, or has lately.
+    pub fn is_settled(&self, now: Duration) -> bool {
+        self.is_steady && now >= self.settles_at
+    }
+
+    /// Whether the shard is about to give slots away, or waits to hear that they were taken.
+    pub fn is_giving(&self, shard: ShardId) -> bool {
+        self.reports[shard].holdings.as_ref().is_some_and(|it| !it.is_steady())
+    }
+
+    /// Whether some slot has no owner that this gateway knows of.
+    pub fn has_unclaimed(&self) -> bool {
+        self.reports.iter().any(|report| report.has_unclaimed)
+    }
+
+    /// Whether an op on `slot`, or on all of the shard's if that is absent, would be turned away.
+    /// A write has the `time` at which it can be expected to be ordered.
+    pub fn would_bounce(&self, shard: ShardId, slot: Option<u16>, time: Option<Time>) -> bool {
+        let Report { holdings, has_unclaimed } = &self.reports[shard];
+        let Some(holdings) = holdings.as_ref().filter(|_| self.map.has(shard)) else {
+            return *has_unclaimed;
+        };
+        let (is_gone, is_leaving) = match slot {
+            Some(slot) => (!holdings.owned.contains(slot), holdings.leaving.contains(slot)),
+            None => (holdings.is_handing_over, !holdings.leaving.is_empty()),
+        };
+        is_gone || is_leaving && time.is_some_and(|time| time + MARGIN >= holdings.give_at)
+    }
+
+    fn review(&mut self, shard: ShardId) {
+        let (report, mapped) = (&mut self.reports[shard], self.map.slots(shard));
+        if !self.map.has(shard) {
+            *report = Report { holdings: None, has_unclaimed: !mapped.is_empty() };
+        } else if let Some(holdings) = &report.holdings {
+            report.has_unclaimed = !mapped.is_subset(&holdings.owned);
+        }
+    }
+
+    fn review_steadiness(&mut self) {
+        let mut shards = ShardId::all(self.reports.len());
+        self.is_steady = !self.has_unclaimed() && !shards.any(|shard| self.is_giving(shard));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn owning(slots: &str, as_of: u64) -> Holdings {
+        let (owned, as_of) = (slots.parse().unwrap(), Time::from_nanos(as_of));
+        Holdings { owned, as_of, ..Holdings::default() }
+    }
+
+    #[test]
+    fn the_later_claim_to_a_slot_counts_in_whichever_order_the_two_are_heard() {
+        let reports = [(ShardId(0), owning("0-31743", 1)), (ShardId(1), owning("7", 2))];
+        for order in [[0, 1], [1, 0]] {
+            let mut owners = Owners::new(1);
+            owners.set_shards(2, vec![ShardId(0), ShardId(1)]);
+            for (shard, holdings) in order.map(|it| reports[it].clone()) {
+                owners.learn(Duration::ZERO, shard, holdings);
+            }
+            assert_eq!([6, 7].map(|slot| owners.map().owner(slot).0), [0, 1]);
+            assert!(owners.is_steady());
+        }
+    }
+
+    #[test]
+    fn a_removed_shards_slots_wait_until_another_claims_them() {
+        let mut owners = Owners::new(1);
+        owners.set_shards(2, vec![ShardId(1)]);
+        assert!(owners.would_bounce(ShardId(0), Some(7), None));
+        assert!(owners.learn(Duration::ZERO, ShardId(1), owning("0-31743", 1)));
+        assert!(owners.is_steady());
+    }
+}

@@ -1,0 +1,91 @@
+//! Copies a slot to another shard while it is being written: first whole, and then only what changed.
+
+use crate::chunks;
+use crate::collections::{Named, position_of};
+use crate::keyspace::Keyspace;
+use crate::slot::Slot;
+use bytes::Bytes;
+use timestamp::Time;
+
+/// A slot that has lost more keys than this has no patch, so that a patch's list of them is small.
+const REMOVED_BYTES_MAX: usize = 256 << 10;
+
+/// What turns one state of a slot into a later one.
+pub struct Patch {
+    /// The keys that were written, with the later slot's own stamps.
+    pub written: Slot,
+    pub removed: Vec<Bytes>,
+}
+
+type Encoder<'a> = Box<dyn Iterator<Item = Vec<u8>> + Send + 'a>;
+
+self_cell::self_cell!(
+    /// As [`Keyspace::slot_chunks`], but it keeps its slot, and so can be drained at leisure.
+    pub struct SlotChunks {
+        owner: Slot,
+        #[not_covariant]
+        dependent: Encoder,
+    }
+);
+
+impl Iterator for SlotChunks {
+    type Item = Vec<u8>;
+
+    fn next(&mut self) -> Option<Vec<u8>> {
+        self.with_dependent_mut(|_, encoder| encoder.next())
+    }
+}
+
+impl Slot {
+    /// The time of its last change of any kind.
+    pub fn changed(&self) -> Time {
+        Time::from_nanos(self.changed)
+    }
+
+    pub fn into_chunks(self, number: u16, since: Time) -> SlotChunks {
+        SlotChunks::new(self, |slot| Box::new(chunks::encode(number, slot, since.nanos())))
+    }
+
+    /// Its changes since it was `earlier`. Parts that the two still share are not looked at.
+    pub fn patch_from(&self, earlier: &Slot) -> Option<Patch> {
+        let mut written = Slot { removed: self.removed, ..Slot::default() };
+        let (mut removed, mut removed_bytes) = (Vec::new(), 0);
+        self.entries.compare(&earlier.entries, |position, new, old| match (new, old) {
+            (Some(new), old) if old.is_none_or(|old| old.label().stamp != new.label().stamp) => {
+                written.put(position, new.name(), new.clone());
+            }
+            (None, Some(old)) if removed_bytes <= REMOVED_BYTES_MAX => {
+                removed_bytes += size_of::<Bytes>() + old.name().len();
+                removed.push(Bytes::copy_from_slice(old.name()));
+            }
+            _ => {}
+        });
+        (removed_bytes <= REMOVED_BYTES_MAX).then_some(Patch { written, removed })
+    }
+}
+
+impl Keyspace {
+    /// Stores another shard's slot, which this one does not own yet. Its keys keep their stamps.
+    pub fn import_slot(&mut self, number: u16, slot: Slot, time: Time) {
+        let time = time.nanos();
+        assert!(!self.owns(number));
+        self.set_slot(number, Slot { changed: time, imported: time, ..slot });
+    }
+
+    /// Brings such a slot up to date.
+    pub fn import_patch(&mut self, number: u16, patch: Patch, time: Time) {
+        let time = time.nanos();
+        assert!(!self.owns(number));
+        self.change_slot(number, |slot| {
+            for key in &patch.removed {
+                if slot.entries.get(position_of(key), key).is_some() {
+                    slot.remove(position_of(key), key, 0, time);
+                }
+            }
+            for (position, entry) in patch.written.entries.iter() {
+                slot.put(position, entry.name(), entry.clone());
+            }
+            (slot.removed, slot.changed, slot.imported) = (patch.written.removed, time, time);
+        });
+    }
+}

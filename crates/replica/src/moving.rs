@@ -1,0 +1,96 @@
+//! Tells the gateways what the shard owns, and connects its [`Mover`] to one of them.
+
+use std::time::Duration;
+
+use cluster::SlotSet;
+use order::{Now, Time};
+use wire::{ErrandResult, Holdings, Response};
+
+use crate::mover::{Mover, View};
+use crate::{LinkId, Replica};
+
+#[derive(Default)]
+pub struct Moving {
+    /// When the holdings that the gateways were last sent came about.
+    published: Time,
+    /// The link of this node's own gateway.
+    own_link: Option<LinkId>,
+    /// The mover, and the link on which its errands go.
+    mover: Option<(Mover, LinkId)>,
+}
+
+impl Moving {
+    pub fn next_wake(&self) -> Duration {
+        self.mover.as_ref().map_or(Duration::MAX, |(mover, _)| mover.next_wake())
+    }
+
+    /// Call it when the state has been replaced, since a copy in progress refers to the old one.
+    pub fn forget_mover(&mut self) {
+        self.mover = None;
+    }
+
+    pub fn handle_result(&mut self, now: Now, link: LinkId, result: ErrandResult) {
+        if let Some((mover, _)) = self.mover.as_mut().filter(|(_, used)| *used == link) {
+            mover.handle_result(now.mono, result);
+        }
+    }
+}
+
+impl Replica {
+    /// Says which link leads to this node's own gateway. That is the one to run errands.
+    pub fn note_own_link(&mut self, link: LinkId) {
+        self.moving.own_link = Some(link);
+    }
+
+    /// The slots that the shard owns, as of the last applied envelope.
+    pub fn owned_slots(&self) -> &SlotSet {
+        self.state.keyspace.owned()
+    }
+
+    pub fn holdings(&self) -> Holdings {
+        self.state.tables.moves.holdings(self.order.applied_time())
+    }
+
+    /// The shard's last move as a giver.
+    pub fn departure(&self) -> Option<&crate::Departure> {
+        self.state.tables.moves.departure()
+    }
+
+    /// The memory of that move's slots that have been copied, and of all of them.
+    pub fn move_progress(&self) -> (usize, usize) {
+        self.state.move_progress()
+    }
+
+    /// Whether the shard owns nothing, and has nothing left that a gateway or a taker needs.
+    pub fn is_drained(&self) -> bool {
+        self.owned_slots().is_empty() && self.state.tables.moves.is_idle()
+    }
+
+    /// Call it before sending any outcome or answer, so that a gateway which is told to go
+    /// elsewhere already knows why.
+    pub(crate) fn publish_holdings(&mut self) {
+        let changed = self.state.tables.moves.changed();
+        if std::mem::replace(&mut self.moving.published, changed) != changed {
+            self.links.broadcast(Response::Holdings(self.holdings()));
+        }
+    }
+
+    pub(crate) fn drive_move(&mut self, now: Now) {
+        let departure = self.state.tables.moves.departure().filter(|it| !it.has_ended());
+        let is_fit =
+            || self.status.serving && self.order.hears_majority() && self.order.is_caught_up();
+        let link = departure.and_then(|_| self.links.open_or_any(self.moving.own_link));
+        let Some((departure, link)) = departure.zip(link).filter(|_| is_fit()) else {
+            return self.moving.forget_mover();
+        };
+        let (clock, applied) = (self.order.clock(now), self.order.applied_time());
+        let view = View { now: now.mono, clock, applied, state: &self.state, departure };
+        self.moving.mover.take_if(|(mover, used)| (mover.id(), *used) != (departure.id, link));
+        let new = || (Mover::new(&view, self.config.lane, self.state.rules), link);
+        let (mover, _) = self.moving.mover.get_or_insert_with(new);
+        mover.advance(&view);
+        while let Some(errand) = mover.poll_errand() {
+            self.links.send(link, Response::Errand(errand));
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! The safety rules that the simulator takes out, one at a time, to show that it would notice.
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Rule {
+    CommitWait,
+    ReadFloor,
+    /// A read of the giver at or above the time of *give* waits for it.
+    GiveStopsReads,
+    GiveDismissesWaiters,
+    /// What was written between the last pass and *give* is copied before *take*.
+    LastPassAfterGive,
+    /// A taker applies only the next parcel of the latest attempt.
+    ParcelsInOrder,
+    /// The giver frees the slots only once *take* has committed.
+    ReleaseAfterTake,
+    /// Slots that were given return to the giver only once the taker has committed a refusal.
+    RefusalBeforeReturn,
+    OnceRecordsMove,
+    /// A repeated `WB.ONCE` in the taker can take over an item that the giver handed out.
+    UnsettledItemsMove,
+    /// The giver passes on the items of pops that turn out to be in doubt after *give*.
+    GiverDrains,
+    /// A command on all keys does not run while some are between two shards.
+    KeylessWaitsForTake,
+    /// Nothing that was sent behind an op for another shard's slot is applied.
+    BounceStallsSession,
+}
+
+/// The rules in force. Without the feature `mutations`, that is all of them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Rules {
+    without: Option<Rule>,
+}
+
+impl Rules {
+    #[cfg(feature = "mutations")]
+    pub fn without(rule: Option<Rule>) -> Rules {
+        Rules { without: rule }
+    }
+
+    pub fn keeps(self, rule: Rule) -> bool {
+        !cfg!(feature = "mutations") || self.without != Some(rule)
+    }
+}

@@ -1,0 +1,157 @@
+//! A shard's part in moving slots, as giver and as taker. docs/moves.md explains the protocol.
+//!
+//! ```text
+//!   giver   Start ── Warn ── Give ───────────── Release ───────────── End
+//!   taker      Open ── Parcel … Parcel ── Parcel with Take ── Late … Late
+//! ```
+//!
+//! The steps are ordinary ops, which the giver's [`crate::mover`] sends. Any of them may be lost,
+//! repeated or late, or come from a replica that is behind, so each names its move and says what it
+//! expects. A step that does not fit does nothing.
+
+mod giver;
+mod steps;
+mod taker;
+
+use bytes::Bytes;
+use cluster::SlotSet;
+use order::Time;
+use prost::Message;
+use resp::Reply;
+use wire::{Holdings, Malformed};
+
+use super::State;
+pub use giver::{Departure, GIVE_WINDOW, Phase};
+pub use steps::*;
+pub(super) use taker::Builders;
+use taker::{Arrival, SavedArrival};
+
+/// What a shard owns, and the moves that it takes part in.
+#[derive(Clone, Default)]
+pub struct Moves {
+    /// The keyspace is told of each change to these two.
+    pub(super) owned: SlotSet,
+    pub(super) owned_since: Time,
+    /// When its [`Holdings`] last changed.
+    changed: Time,
+    /// Its last move as a giver. It has one at a time.
+    departure: Option<Departure>,
+    /// The last move from each giver. One that has ended is kept, to say how it did.
+    arrivals: Vec<Arrival>,
+}
+
+#[derive(Message)]
+pub(super) struct SavedMoves {
+    #[prost(message, required, tag = "1")]
+    owned: SlotSet,
+    #[prost(message, required, tag = "2")]
+    owned_since: Time,
+    #[prost(message, required, tag = "3")]
+    changed: Time,
+    #[prost(message, optional, tag = "4")]
+    departure: Option<Departure>,
+    #[prost(message, repeated, tag = "5")]
+    arrivals: Vec<SavedArrival>,
+}
+
+impl Moves {
+    pub fn owned(&self) -> &SlotSet {
+        &self.owned
+    }
+
+    pub fn departure(&self) -> Option<&Departure> {
+        self.departure.as_ref()
+    }
+
+    /// Differs whenever [`Moves::holdings`] would.
+    pub fn changed(&self) -> Time {
+        self.changed
+    }
+
+    /// Whether it has given slots away, and does not know yet whether they were taken.
+    #[inline]
+    pub fn is_handing_over(&self) -> bool {
+        self.departure.as_ref().is_some_and(|it| it.phase == Phase::Given as i32)
+    }
+
+    /// Whether no move, in or out, still needs this shard.
+    pub fn is_idle(&self) -> bool {
+        self.departure.as_ref().is_none_or(|it| it.has_ended())
+            && self.arrivals.iter().all(Arrival::has_ended)
+    }
+
+    pub fn holdings(&self, as_of: Time) -> Holdings {
+        let warned = self.departure.as_ref().filter(|it| it.give_at.is_some());
+        Holdings {
+            as_of,
+            owned: self.owned.clone(),
+            leaving: warned.map(|it| it.slots.clone()).unwrap_or_default(),
+            give_at: warned.and_then(|it| it.give_at).unwrap_or_default(),
+            is_handing_over: self.is_handing_over(),
+        }
+    }
+
+    /// When a warning lapses, if there is one.
+    pub(super) fn next_chore(&self) -> Option<Time> {
+        self.departure.as_ref()?.warning_ends()
+    }
+
+    pub(super) fn save(&self) -> SavedMoves {
+        SavedMoves {
+            owned: self.owned.clone(),
+            owned_since: self.owned_since,
+            changed: self.changed,
+            departure: self.departure.clone(),
+            arrivals: self.arrivals.iter().map(Arrival::save).collect(),
+        }
+    }
+
+    pub(super) fn load(saved: SavedMoves) -> Result<Moves, Malformed> {
+        let SavedMoves { owned, owned_since, changed, departure, arrivals } = saved;
+        let arrivals = Vec::from_iter(arrivals.into_iter().map(Arrival::load));
+        let is_sound = owned.is_sound()
+            && departure.as_ref().is_none_or(|it| it.slots.is_sound())
+            && arrivals.iter().all(|it| it.slots().is_sound());
+        let moves = Moves { owned, owned_since, changed, departure, arrivals };
+        is_sound.then_some(moves).ok_or(Malformed::Content("a damaged set of slots"))
+    }
+
+    /// No slot is in two roles at once.
+    pub(super) fn check_invariants(&self) {
+        let frozen = self.departure.iter().filter(|it| it.phase() == Phase::Given);
+        let staged = self.arrivals.iter().filter(|it| it.is_staging());
+        let mut used = self.owned.clone();
+        for slots in frozen.map(|it| &it.slots).chain(staged.map(Arrival::slots)) {
+            assert!(used.is_disjoint(slots));
+            used = used.union(slots);
+        }
+    }
+}
+
+impl State {
+    /// Runs a step of a move. A step for a taker is answered with its [`Standing`].
+    pub(super) fn run_move_step(&mut self, encoded: &Bytes) -> Reply {
+        let Ok(Step { id, giver, action: Some(action) }) = Step::decode(encoded.clone()) else {
+            return Reply::error("ERR a malformed step of a move");
+        };
+        let standing = match action {
+            Action::Open(slots) if slots.is_sound() => self.open_arrival(giver, id, slots),
+            Action::Open(_) => Standing::default(),
+            Action::Parcel(parcel) => self.receive_parcel(giver, id, parcel),
+            Action::Refuse(()) => self.refuse_arrival(giver, id),
+            Action::Late(late) => self.receive_late(giver, id, late),
+            own => {
+                self.advance_departure(id, own);
+                return Reply::OK;
+            }
+        };
+        Reply::Bulk(standing.encode_to_vec().into())
+    }
+
+    fn set_owned(&mut self, owned: SlotSet) {
+        let (moves, time) = (&mut self.tables.moves, self.tables.stamp);
+        self.trail.record(time, &[], || super::StepKind::Owns(owned.clone()));
+        self.keyspace.set_owned(owned.clone(), time);
+        (moves.owned, moves.owned_since, moves.changed) = (owned, time, time);
+    }
+}

@@ -1,0 +1,164 @@
+//! The steps of a move, as they are logged, and what a taker answers.
+
+use bytes::Bytes;
+use cluster::SlotSet;
+use order::Time;
+use prost::{Enumeration, Message, Oneof};
+
+use crate::state::ledger::Unclaimed;
+
+#[derive(Clone, Message)]
+pub struct Step {
+    /// Names the move among those of its giver. It is the order time of its start.
+    #[prost(message, required, tag = "1")]
+    pub id: Time,
+    #[prost(uint32, tag = "2")]
+    pub giver: u32,
+    #[prost(oneof = "Action", tags = "3, 4, 5, 6, 7, 8, 9, 10, 11")]
+    pub action: Option<Action>,
+}
+
+#[derive(Clone, Oneof)]
+pub enum Action {
+    // In the giver's log.
+    #[prost(message, tag = "3")]
+    Drive(Drive),
+    /// Tells the gateways to hold back writes that would be ordered after this time.
+    #[prost(message, tag = "4")]
+    Warn(Time),
+    #[prost(message, tag = "5")]
+    Give(()),
+    /// The taker has committed *take*.
+    #[prost(message, tag = "6")]
+    Release(()),
+    /// The taker has committed this last stage.
+    #[prost(enumeration = "Stage", tag = "7")]
+    End(i32),
+
+    // In the taker's log.
+    /// Begins an attempt at copying these slots, and ends any earlier one.
+    #[prost(message, tag = "8")]
+    Open(SlotSet),
+    #[prost(message, tag = "9")]
+    Parcel(Parcel),
+    /// Makes sure that the slots are never taken, unless they have been.
+    #[prost(message, tag = "10")]
+    Refuse(()),
+    #[prost(message, tag = "11")]
+    Late(Late),
+}
+
+/// Makes a replica the move's driver, or says that the driver is still getting somewhere.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Drive {
+    #[prost(uint32, tag = "1")]
+    pub lane: u32,
+    /// The slots below this one have been copied at least once.
+    #[prost(uint32, tag = "2")]
+    pub copied_below: u32,
+}
+
+#[derive(Clone, Message)]
+pub struct Parcel {
+    #[prost(uint64, tag = "1")]
+    pub attempt: u64,
+    /// Its number in its attempt, from 0.
+    #[prost(uint64, tag = "2")]
+    pub number: u64,
+    #[prost(message, repeated, tag = "3")]
+    pub chunks: Vec<SlotChunk>,
+    /// `WB.ONCE` records, as [`crate::state::once::OnceTable::export`] makes them.
+    #[prost(bytes = "bytes", repeated, tag = "4")]
+    pub records: Vec<Bytes>,
+    #[prost(message, repeated, tag = "5")]
+    pub unclaimed: Vec<Unclaimed>,
+    /// Items that were popped under `WB.ONCE`, and of whose delivery the giver has yet to hear.
+    #[prost(message, repeated, tag = "6")]
+    pub unsettled: Vec<Unclaimed>,
+    /// How far the copy has got once this parcel is applied.
+    #[prost(message, required, tag = "7")]
+    pub progress: Progress,
+    /// Present in the last parcel, which is *take*. It is the giver's last ledger id at *give*.
+    #[prost(uint64, optional, tag = "8")]
+    pub take: Option<u64>,
+}
+
+#[derive(Clone, Message)]
+pub struct SlotChunk {
+    #[prost(uint32, tag = "1")]
+    pub slot: u32,
+    #[prost(bytes = "bytes", tag = "2")]
+    pub chunk: Bytes,
+    /// It is its slot's last chunk, and the fields below say what the chunks together are.
+    #[prost(bool, tag = "3")]
+    pub is_last: bool,
+    /// They are the keys of a [`keyspace::Patch`], and not the whole slot.
+    #[prost(bool, tag = "4")]
+    pub is_patch: bool,
+    #[prost(bytes = "bytes", repeated, tag = "5")]
+    pub removed: Vec<Bytes>,
+}
+
+/// Lets any replica of the giver go on with a copy that another began. Its times are the giver's.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Progress {
+    /// The slots below `below` have every change up to `through`.
+    #[prost(message, required, tag = "1")]
+    pub through: Time,
+    #[prost(uint32, tag = "2")]
+    pub below: u32,
+    /// Nothing in the copy is newer than this.
+    #[prost(message, required, tag = "3")]
+    pub newest: Time,
+}
+
+impl Progress {
+    /// The value of `below` that covers all slots, and the `WB.ONCE` records too.
+    pub const ALL: u32 = u32::MAX;
+}
+
+/// Entries that the giver's ledger gained after *give*, from pops that came before it.
+#[derive(Clone, Message)]
+pub struct Late {
+    /// These are all such entries whose ids are above `after`, and at most `through`.
+    #[prost(uint64, tag = "1")]
+    pub after: u64,
+    #[prost(uint64, tag = "2")]
+    pub through: u64,
+    #[prost(message, repeated, tag = "3")]
+    pub entries: Vec<Unclaimed>,
+    /// There will be no more.
+    #[prost(bool, tag = "4")]
+    pub is_last: bool,
+}
+
+/// How far a move has got in its taker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
+pub enum Stage {
+    /// The taker does not know the move.
+    Unknown = 0,
+    Staging = 1,
+    Taken = 2,
+    /// It has the last of the late entries too.
+    Finished = 3,
+    /// It has not taken the slots, and never will.
+    Refused = 4,
+    /// Likewise, for lack of memory.
+    Full = 5,
+}
+
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Standing {
+    #[prost(enumeration = "Stage", tag = "1")]
+    pub stage: i32,
+    #[prost(uint64, tag = "2")]
+    pub attempt: u64,
+    /// How many parcels of that attempt it has applied.
+    #[prost(uint64, tag = "3")]
+    pub parcels: u64,
+    #[prost(message, required, tag = "4")]
+    pub progress: Progress,
+    /// It has the giver's ledger entries up to this id.
+    #[prost(uint64, tag = "5")]
+    pub ledger_through: u64,
+}

@@ -1,0 +1,297 @@
+//! The taker's side of a move.
+//!
+//! The copy is made in the keyspace itself, in slots that the shard does not own yet. It comes
+//! through the log like any write. So when *take* commits, the copy is on a majority of the disks,
+//! and is the same on every replica.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use cluster::SlotSet;
+use keyspace::{ChunkError, Patch, SlotBuilder};
+use order::Time;
+use prost::Message;
+
+use super::Moves;
+use super::steps::{Late, Parcel, Progress, SlotChunk, Stage, Standing};
+use crate::Rule;
+use crate::state::State;
+use crate::state::ledger::{Ledger, Unclaimed};
+use crate::state::once::OnceId;
+use crate::state::receipts::Receipt;
+
+/// By giver, what has been built of a slot whose chunks are still arriving. It is only a cache of
+/// [`Arrival::chunks`].
+pub type Builders = BTreeMap<u32, SlotBuilder>;
+
+/// A move, as its taker knows it.
+#[derive(Clone, Default)]
+pub struct Arrival {
+    giver: u32,
+    id: Time,
+    slots: SlotSet,
+    standing: Standing,
+    /// The chunks so far of a slot that takes several.
+    chunks: imbl::Vector<Bytes>,
+    /// The slots' ledger entries, until *take*.
+    unclaimed: Ledger,
+    /// See [`Parcel::unsettled`]. No client sees them. They are kept until the giver has drained.
+    unsettled: Ledger,
+}
+
+#[derive(Message)]
+pub struct SavedArrival {
+    #[prost(uint32, tag = "1")]
+    giver: u32,
+    #[prost(message, required, tag = "2")]
+    id: Time,
+    #[prost(message, required, tag = "3")]
+    slots: SlotSet,
+    #[prost(message, required, tag = "4")]
+    standing: Standing,
+    #[prost(bytes = "bytes", repeated, tag = "5")]
+    chunks: Vec<Bytes>,
+    #[prost(message, repeated, tag = "6")]
+    unclaimed: Vec<Unclaimed>,
+    #[prost(message, repeated, tag = "7")]
+    unsettled: Vec<Unclaimed>,
+    #[prost(uint64, tag = "8")]
+    last_unsettled_id: u64,
+}
+
+impl Arrival {
+    pub fn slots(&self) -> &SlotSet {
+        &self.slots
+    }
+
+    pub fn is_staging(&self) -> bool {
+        self.standing.stage() == Stage::Staging
+    }
+
+    pub fn has_ended(&self) -> bool {
+        !matches!(self.standing.stage(), Stage::Staging | Stage::Taken)
+    }
+
+    pub fn save(&self) -> SavedArrival {
+        SavedArrival {
+            giver: self.giver,
+            id: self.id,
+            slots: self.slots.clone(),
+            standing: self.standing,
+            chunks: self.chunks.iter().cloned().collect(),
+            unclaimed: self.unclaimed.iter().cloned().collect(),
+            unsettled: self.unsettled.iter().cloned().collect(),
+            last_unsettled_id: self.unsettled.last_id,
+        }
+    }
+
+    pub fn load(saved: SavedArrival) -> Arrival {
+        let SavedArrival { giver, id, slots, standing, chunks, .. } = saved;
+        let chunks = chunks.into();
+        let mut arrival = Arrival { giver, id, slots, standing, chunks, ..Arrival::default() };
+        saved.unclaimed.into_iter().for_each(|entry| arrival.unclaimed.restore(entry));
+        saved.unsettled.into_iter().for_each(|entry| arrival.unsettled.restore(entry));
+        arrival.unsettled.last_id = saved.last_unsettled_id;
+        arrival
+    }
+
+    /// The same move with nothing in its tables.
+    fn bare(&self, standing: Standing) -> Arrival {
+        let slots = self.slots.clone();
+        Arrival { giver: self.giver, id: self.id, slots, standing, ..Arrival::default() }
+    }
+}
+
+impl Moves {
+    /// As [`Ledger::withdraw`], for a pop that was answered by a giver.
+    pub(in crate::state) fn withdraw(&mut self, once: &OnceId, time: Time) -> Vec<Receipt> {
+        let taken = self.arrivals.iter_mut().filter(|it| it.standing.stage() == Stage::Taken);
+        taken.flat_map(|arrival| arrival.unsettled.withdraw(once, time)).collect()
+    }
+
+    fn position(&self, giver: u32, id: Time) -> Option<usize> {
+        self.arrivals.iter().position(|it| it.giver == giver && it.id == id)
+    }
+}
+
+impl State {
+    pub(super) fn open_arrival(&mut self, giver: u32, id: Time, slots: SlotSet) -> Standing {
+        let moves = &self.tables.moves;
+        if let Some(position) = moves.position(giver, id) {
+            return self.begin_attempt(position);
+        }
+        // Slots that come back must wait until they have finished leaving.
+        let mut departures = moves.departure.iter().filter(|it| !it.has_ended());
+        if departures.any(|it| !it.slots.is_disjoint(&slots)) {
+            return Standing::default();
+        }
+        let Some(position) = self.add_arrival(giver, id) else { return Standing::default() };
+        if !slots.is_disjoint(&self.tables.moves.owned) {
+            return self.tables.moves.arrivals[position].standing;
+        }
+        // Their last giver may have cancelled without telling this shard.
+        for other in 0..self.tables.moves.arrivals.len() {
+            if !self.tables.moves.arrivals[other].slots.is_disjoint(&slots) {
+                self.refuse(other, Stage::Refused);
+            }
+        }
+        let arrival = &mut self.tables.moves.arrivals[position];
+        arrival.slots = slots;
+        arrival.standing.set_stage(Stage::Staging);
+        self.begin_attempt(position)
+    }
+
+    pub(super) fn refuse_arrival(&mut self, giver: u32, id: Time) -> Standing {
+        let known = self.tables.moves.position(giver, id);
+        let position = known.or_else(|| self.add_arrival(giver, id));
+        position.map(|position| self.refuse(position, Stage::Refused)).unwrap_or_default()
+    }
+
+    pub(super) fn receive_parcel(&mut self, giver: u32, id: Time, parcel: Parcel) -> Standing {
+        let Some(position) = self.tables.moves.position(giver, id) else {
+            return Standing::default();
+        };
+        let Arrival { standing, .. } = self.tables.moves.arrivals[position];
+        let is_next = (parcel.attempt, parcel.number) == (standing.attempt, standing.parcels);
+        if standing.stage() != Stage::Staging || !is_next && self.rules.keeps(Rule::ParcelsInOrder)
+        {
+            return standing;
+        }
+        if self.budget.is_full(self.used_bytes()) {
+            return self.refuse(position, Stage::Full);
+        }
+        if self.unpack(position, &parcel).is_err() {
+            // The next attempt copies everything afresh.
+            self.tables.moves.arrivals[position].standing.progress = Progress::default();
+            return self.begin_attempt(position);
+        }
+        let arrival = &mut self.tables.moves.arrivals[position];
+        arrival.standing.parcels = parcel.number.saturating_add(1);
+        arrival.standing.progress = parcel.progress;
+        if let Some(last_ledger_id) = parcel.take {
+            self.take(position, last_ledger_id);
+        }
+        self.tables.moves.arrivals[position].standing
+    }
+
+    pub(super) fn receive_late(&mut self, giver: u32, id: Time, late: Late) -> Standing {
+        let Some(position) = self.tables.moves.position(giver, id) else {
+            return Standing::default();
+        };
+        let arrival = &mut self.tables.moves.arrivals[position];
+        let known = arrival.standing.ledger_through;
+        if arrival.standing.stage() != Stage::Taken || late.after > known {
+            return arrival.standing;
+        }
+        for entry in late.entries.iter().filter(|entry| entry.id > known) {
+            // Otherwise a repeat has taken the item over, and its own delivery decides.
+            if entry.once.is_empty() || arrival.unsettled.remove_alike(entry) {
+                self.tables.ledger.add(entry.detached());
+            }
+        }
+        arrival.standing.ledger_through = known.max(late.through);
+        if late.is_last {
+            *arrival = arrival.bare(Standing { stage: Stage::Finished as i32, ..arrival.standing });
+        }
+        arrival.standing
+    }
+
+    /// Records a move as refused, in place of its giver's last one. `None` if that is a later move.
+    fn add_arrival(&mut self, giver: u32, id: Time) -> Option<usize> {
+        if let Some(last) = self.tables.moves.arrivals.iter().position(|it| it.giver == giver) {
+            if self.tables.moves.arrivals[last].id > id {
+                return None;
+            }
+            self.refuse(last, Stage::Refused);
+            self.tables.moves.arrivals.remove(last);
+        }
+        let standing = Standing { stage: Stage::Refused as i32, ..Standing::default() };
+        let arrivals = &mut self.tables.moves.arrivals;
+        arrivals.push(Arrival { giver, id, standing, ..Arrival::default() });
+        Some(arrivals.len() - 1)
+    }
+
+    /// Turns away whatever is left of earlier attempts, and keeps the slots that they completed.
+    fn begin_attempt(&mut self, position: usize) -> Standing {
+        let arrival = &mut self.tables.moves.arrivals[position];
+        if arrival.is_staging() {
+            let attempt = arrival.standing.attempt + 1;
+            *arrival = arrival.bare(Standing { attempt, parcels: 0, ..arrival.standing });
+            self.builders.remove(&arrival.giver);
+        }
+        arrival.standing
+    }
+
+    /// Ends a move whose slots have not been taken, and frees the copy.
+    fn refuse(&mut self, position: usize, stage: Stage) -> Standing {
+        let arrival = &mut self.tables.moves.arrivals[position];
+        if arrival.is_staging() {
+            self.keyspace.forget_slots(&arrival.slots, self.tables.stamp);
+            self.builders.remove(&arrival.giver);
+            *arrival = arrival.bare(Standing { stage: stage as i32, ..arrival.standing });
+        }
+        arrival.standing
+    }
+
+    fn unpack(&mut self, position: usize, parcel: &Parcel) -> Result<(), ChunkError> {
+        parcel.chunks.iter().try_for_each(|chunk| self.unpack_chunk(position, chunk))?;
+        // A record does no harm before *take*, or without it: only its slot's owner consults it.
+        for record in &parcel.records {
+            let imported = self.tables.once.import(record, self.tables.stamp);
+            imported.ok_or(ChunkError::Damaged("a WB.ONCE record stops short"))?;
+        }
+        let arrival = &mut self.tables.moves.arrivals[position];
+        for entry in &parcel.unclaimed {
+            arrival.unclaimed.remove(&entry.key, entry.id);
+            arrival.unclaimed.restore(entry.detached());
+        }
+        parcel.unsettled.iter().for_each(|entry| _ = arrival.unsettled.add(entry.detached()));
+        Ok(())
+    }
+
+    fn unpack_chunk(&mut self, position: usize, piece: &SlotChunk) -> Result<(), ChunkError> {
+        let (arrival, time) = (&mut self.tables.moves.arrivals[position], self.tables.stamp);
+        let slot = u16::try_from(piece.slot).ok().filter(|&slot| arrival.slots.contains(slot));
+        let slot = slot.ok_or(ChunkError::Damaged("it is not a moving slot's"))?;
+        let cached = self.builders.remove(&arrival.giver).filter(|it| it.slot() == slot);
+        let mut builder = match cached {
+            Some(builder) => builder,
+            None => {
+                let mut builder = SlotBuilder::new(&self.keyspace, slot);
+                arrival.chunks.iter().try_for_each(|chunk| builder.add(chunk))?;
+                builder
+            }
+        };
+        builder.add(&piece.chunk)?;
+        if !piece.is_last {
+            arrival.chunks.push_back(piece.chunk.clone());
+            self.builders.insert(arrival.giver, builder);
+            return Ok(());
+        }
+        arrival.chunks.clear();
+        let built = builder.finish()?;
+        if piece.is_patch {
+            let patch = Patch { written: built, removed: piece.removed.clone() };
+            self.keyspace.import_patch(slot, patch, time);
+        } else {
+            self.keyspace.import_slot(slot, built, time);
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, position: usize, last_ledger_id: u64) {
+        let arrival = &mut self.tables.moves.arrivals[position];
+        arrival.standing.set_stage(Stage::Taken);
+        arrival.standing.ledger_through = last_ledger_id;
+        // Clients name entries by their ids. So those stay, and none is used again for the same list.
+        let ledger = &mut self.tables.ledger;
+        ledger.last_id = ledger.last_id.max(last_ledger_id);
+        for entry in std::mem::take(&mut arrival.unclaimed).iter() {
+            ledger.last_id = ledger.last_id.max(entry.id);
+            ledger.remove(&entry.key, entry.id);
+            ledger.restore(entry.clone());
+        }
+        let slots = arrival.slots.clone();
+        self.set_owned(self.tables.moves.owned.union(&slots));
+    }
+}

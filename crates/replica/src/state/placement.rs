@@ -1,0 +1,147 @@
+//! Decides whether an op belongs to this shard. A new kind of op says in [`reach`] what it touches.
+
+use bytes::Bytes;
+use cluster::{Database, SlotSet};
+use keyspace::{Group, Scope};
+use smallvec::SmallVec;
+use wire::{Grant, LedgerCommand, Op, ScriptCommand};
+
+use super::State;
+
+/// The slots that an op depends on.
+#[derive(Default)]
+pub struct Reach {
+    /// Those of its keys, without neighbouring repeats.
+    slots: SmallVec<[u16; 2]>,
+    /// It concerns keys that it does not name.
+    is_keyless: bool,
+    /// It needs all of database 0 in one shard.
+    is_unconfined: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Placement {
+    Here,
+    /// Its gateway must send it again, when it knows where to.
+    Elsewhere,
+    /// It was made for a cluster of one shard, and no one shard has all its keys any more.
+    Scattered,
+}
+
+pub fn reach(database: Database, op: &Op) -> Reach {
+    let mut reach = Reach::default();
+    match op {
+        Op::Command(args) | Op::Once(_, args) => reach.add_command(database, args),
+        Op::Transaction { watches, commands } => {
+            watches.iter().for_each(|watch| reach.add_key(database, &watch.key));
+            commands.iter().for_each(|args| reach.add_command(database, args));
+            reach.is_unconfined |= reach.is_keyless;
+        }
+        Op::Claim(once) => reach.add_slot(once.home_slot()),
+        Op::Stamp(key) => reach.add_key(database, key),
+        Op::Census(_) | Op::Script { .. } | Op::Move(_) | Op::MoveStep(_) => {}
+    }
+    reach
+}
+
+impl Reach {
+    pub fn of_command(database: Database, args: &[Bytes]) -> Reach {
+        let mut reach = Reach::default();
+        reach.add_command(database, args);
+        reach
+    }
+
+    pub fn first_slot(&self) -> Option<u16> {
+        self.slots.first().copied()
+    }
+
+    pub fn touches(&self, slots: &SlotSet) -> bool {
+        self.slots.iter().any(|&slot| slots.contains(slot))
+    }
+
+    fn add_command(&mut self, database: Database, args: &[Bytes]) {
+        let Some(command) = keyspace::lookup(&args[0]) else {
+            return match LedgerCommand::parse(args).and_then(Result::ok).map(|it| it.key()) {
+                Some(Some(key)) => self.add_key(database, key),
+                Some(None) => self.add_keyless(database),
+                None => {}
+            };
+        };
+        match command.scope {
+            _ if command.group == Group::Scripting => self.add_script(database, args),
+            _ if command.spans_databases() => self.is_keyless = true,
+            Scope::Cursor if !database.is_undivided() => {
+                keyspace::cursor_slot(args).into_iter().for_each(|slot| self.add_slot(slot));
+            }
+            scope if scope.is_keyed() => {
+                command.keys(args).into_iter().for_each(|key| self.add_key(database, key));
+            }
+            _ => self.add_keyless(database),
+        }
+    }
+
+    fn add_script(&mut self, database: Database, args: &[Bytes]) {
+        let Some((grant, sent)) = Grant::split_off(args) else { return };
+        let Ok(ScriptCommand::Eval(eval)) = ScriptCommand::parse(sent) else { return };
+        eval.keys.iter().for_each(|key| self.add_key(database, key));
+        match grant.is_confined {
+            true => {}
+            false if database.is_undivided() => self.add_slot(database.slots().start),
+            false => self.is_unconfined = true,
+        }
+    }
+
+    fn add_keyless(&mut self, database: Database) {
+        match database.is_undivided() {
+            true => self.add_slot(database.slots().start),
+            false => self.is_keyless = true,
+        }
+    }
+
+    fn add_key(&mut self, database: Database, key: &[u8]) {
+        self.add_slot(database.slot_of(key));
+    }
+
+    /// The first slot of an undivided database stands for them all.
+    fn add_slot(&mut self, slot: u16) {
+        let database = Database::of_slot(slot);
+        let slot = if database.is_undivided() { database.slots().start } else { slot };
+        if self.slots.last() != Some(&slot) {
+            self.slots.push(slot);
+        }
+    }
+}
+
+impl State {
+    /// A plain command on a key that is not owned fails without changing anything. So it need not
+    /// be placed before it runs, but only if it fails, and ordinary commands pay nothing.
+    #[inline]
+    pub(super) fn must_place_first(&self, database: Database, op: &Op) -> bool {
+        let Op::Command(args) = op else { return true };
+        let is_script = args[0].get(..4).is_some_and(|start| start.eq_ignore_ascii_case(b"eval"));
+        is_script
+            || self.tables.moves.is_handing_over()
+            || database.is_undivided() && !self.keyspace.owns(database.slots().start)
+    }
+
+    #[inline(never)]
+    pub(super) fn place(&self, database: Database, op: &Op) -> Placement {
+        let Reach { slots, is_keyless, is_unconfined } = reach(database, op);
+        let owned = self.keyspace.owned();
+        if is_keyless && matches!(op, Op::Command(_)) {
+            // Such a command runs in all shards at one time. Slots that are between two shards
+            // then would be seen by neither.
+            let waits = self.tables.moves.is_handing_over()
+                && self.rules.keeps(crate::Rule::KeylessWaitsForTake);
+            return if waits { Placement::Elsewhere } else { Placement::Here };
+        }
+        if is_unconfined && !SlotSet::from(Database::ZERO.slots()).is_subset(owned) {
+            return Placement::Scattered;
+        }
+        match slots[..] {
+            _ if slots.iter().all(|&slot| owned.contains(slot)) => Placement::Here,
+            [_] => Placement::Elsewhere,
+            _ => Placement::Scattered,
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Who owned each slot at each order time, as the replicas claim, and what follows from that.
+
+use std::collections::BTreeSet;
+
+use cluster::{ALL_SLOTS, ShardId, SlotSet, founding_slots};
+use order::Time;
+use replica::StepKind;
+
+use super::model::Model;
+use crate::system::history::Ask;
+use crate::system::rebalancer::LIST_MARKERS;
+use crate::system::{History, Verdict, promise};
+
+/// For each shard, what it has owned since each time.
+#[derive(Default)]
+pub struct Ownership(Vec<Vec<(Time, SlotSet)>>);
+
+impl Ownership {
+    pub fn of(history: &History) -> Ownership {
+        let shards = history.trails.len();
+        let changes = history.trails.iter().enumerate().map(|(shard, trail)| {
+            let changes = trail.values().flatten().filter_map(|step| match &step.kind {
+                StepKind::Owns(slots) => Some((step.stamp, slots.clone())),
+                _ => None,
+            });
+            [(Time::ZERO, founding_slots(ShardId(shard), shards))]
+                .into_iter()
+                .chain(changes)
+                .collect()
+        });
+        Ownership(changes.collect())
+    }
+
+    pub fn at(&self, shard: usize, time: Time) -> &SlotSet {
+        let changes = &self.0[shard];
+        &changes[changes.partition_point(|(since, _)| *since <= time) - 1].1
+    }
+
+    pub fn has_owned(&self, shard: usize, slot: u16) -> bool {
+        self.0[shard].iter().any(|(_, slots)| slots.contains(slot))
+    }
+
+    /// The times at which some shard gave slots away.
+    pub fn gives(&self) -> impl Iterator<Item = Time> {
+        let pairs = self.0.iter().flat_map(|changes| changes.windows(2));
+        pairs.filter(|pair| !pair[0].1.is_subset(&pair[1].1)).map(|pair| pair[1].0)
+    }
+
+    /// No slot ever has two owners, and in the end each has one.
+    pub fn check(&self) -> Verdict {
+        for &(time, _) in self.0.iter().flatten().chain([&(Time::MAX, SlotSet::default())]) {
+            let owned = || (0..self.0.len()).map(|shard| self.at(shard, time));
+            let all = SlotSet::from_iter(owned().flat_map(SlotSet::ranges));
+            let is_fine = owned().map(SlotSet::len).sum::<usize>() == all.len()
+                && (time < Time::MAX || all.len() == ALL_SLOTS);
+            promise!("one owner", is_fine, "at {time}: {:?}", Vec::from_iter(owned()));
+        }
+        Ok(())
+    }
+}
+
+/// A command on all keys neither misses nor doubles a slot that is moving.
+pub fn check_coverage(history: &History, model: &Model) -> Verdict {
+    let is_flush = |ask: &Ask| matches!(ask, Ask::Flush { .. });
+    let first_flush = history.calls.iter().find(|call| is_flush(&call.ask));
+    for (id, call) in history.calls.iter().enumerate() {
+        let Some((answered, answer)) = call.success() else { continue };
+        if matches!(call.ask, Ask::Flush { is_first: true, .. }) {
+            let parts = (id..id + history.trails.len()).filter_map(|part| model.effect_of(part));
+            let parts = Vec::from_iter(parts.map(|(_, it)| model.ownership.at(it.shard, it.stamp)));
+            let all = SlotSet::from_iter(parts.iter().flat_map(|it| it.ranges()));
+            let sizes = [all.len(), parts.iter().map(|it| it.len()).sum()];
+            promise!("coverage", sizes == [ALL_SLOTS; 2], "{parts:?}: {}", history.describe(id));
+        } else if matches!(&call.ask, Ask::Setting(command) if command == LIST_MARKERS) {
+            let listed = BTreeSet::from_iter(answer.items().iter().map(ToString::to_string));
+            let is_known = |earlier: &&crate::system::history::Call| {
+                earlier.success().is_some_and(|(at, _)| at + super::LONGEST_TRIP < call.sent)
+            };
+            let keys = history.calls.iter().filter(is_known).filter_map(|it| it.ask.key());
+            let is_whole = first_flush.is_some_and(|flush| flush.sent < answered)
+                || keys.filter(|key| key.ends_with("marker")).all(|key| listed.contains(key));
+            let is_fine = is_whole && listed.len() == answer.items().len();
+            promise!("coverage", is_fine, "{}", history.describe(id));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,118 @@
+//! What gateways and replicas tell each other about who owns which slots.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cluster::SlotSet;
+use prost::{Message, Oneof};
+
+use crate::{Malformed, Time};
+
+/// How long an [`Errand`] may take. Its replica then stops waiting, and its gateway gives it up.
+pub const ERRAND_LIFE: Duration = Duration::from_secs(2);
+
+/// What an operator asks of a shard.
+#[derive(Clone, PartialEq, Oneof)]
+pub enum MoveCommand {
+    #[prost(message, tag = "1")]
+    Start(StartMove),
+    #[prost(message, tag = "2")]
+    Cancel(()),
+    /// A read.
+    #[prost(message, tag = "3")]
+    Describe(()),
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct StartMove {
+    #[prost(uint32, tag = "1")]
+    pub giver: u32,
+    #[prost(uint32, tag = "2")]
+    pub taker: u32,
+    #[prost(message, required, tag = "3")]
+    pub slots: SlotSet,
+    /// The most bytes a second to copy. Zero is no limit.
+    #[prost(uint64, tag = "4")]
+    pub pace: u64,
+}
+
+#[derive(Message)]
+struct CommandFrame {
+    #[prost(oneof = "MoveCommand", tags = "1, 2, 3")]
+    command: Option<MoveCommand>,
+}
+
+impl MoveCommand {
+    pub(crate) fn decode(bytes: Bytes) -> Result<MoveCommand, Malformed> {
+        let command = CommandFrame::decode(bytes)?.command;
+        let sound =
+            command.filter(|it| !matches!(it, Self::Start(start) if !start.slots.is_sound()));
+        sound.ok_or(Malformed::Content("an unknown command about a move"))
+    }
+}
+
+/// What a shard owns. A replica sends this when a link opens, and ahead of anything that depends on
+/// a change in it.
+#[derive(Clone, PartialEq, Message)]
+pub struct Holdings {
+    /// The order time at which this was so.
+    #[prost(message, required, tag = "1")]
+    pub as_of: Time,
+    #[prost(message, required, tag = "2")]
+    pub owned: SlotSet,
+    /// The owned slots that it is about to give away, though not before `give_at`.
+    #[prost(message, required, tag = "3")]
+    pub leaving: SlotSet,
+    #[prost(message, required, tag = "4")]
+    pub give_at: Time,
+    /// It has given slots away, and does not know yet whether they were taken.
+    #[prost(bool, tag = "5")]
+    pub is_handing_over: bool,
+}
+
+impl Holdings {
+    pub fn is_sound(&self) -> bool {
+        self.owned.is_sound() && self.leaving.is_sound()
+    }
+
+    /// Whether no slot is about to change hands, or is doing so.
+    pub fn is_steady(&self) -> bool {
+        self.leaving.is_empty() && !self.is_handing_over
+    }
+}
+
+/// A replica's answer to a read of a slot that its shard does not own.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Elsewhere {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+    /// The order time up to which the replica has sent its [`Holdings`].
+    #[prost(message, required, tag = "2")]
+    pub as_of: Time,
+}
+
+/// An op that a replica asks a gateway to write for it, since only gateways have sessions.
+#[derive(Clone, PartialEq, Message)]
+pub struct Errand {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+    #[prost(uint32, tag = "2")]
+    pub shard: u32,
+    #[prost(bytes = "bytes", tag = "3")]
+    pub op: Bytes,
+    /// It must be ordered above this time.
+    #[prost(message, required, tag = "4")]
+    pub floor: Time,
+    /// Reads at or above its time must wait for it.
+    #[prost(bool, tag = "5")]
+    pub stops_reads: bool,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct ErrandResult {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+    /// Absent if the op failed. It may still take effect.
+    #[prost(bytes = "bytes", optional, tag = "2")]
+    pub reply: Option<Bytes>,
+}
