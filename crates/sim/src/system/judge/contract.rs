@@ -240,7 +240,8 @@ pub fn has_lapsed(history: &History, refused: CallId, later: &Call) -> bool {
         _ => None,
     };
     let writes = || history.calls[..refused].iter().filter(|call| !call.ask.writes().is_empty());
-    let errors = || writes().filter_map(error);
+    // A redirect cuts no pipeline, so it is not a cause.
+    let errors = || writes().filter(|it| it.error_code() != Some("MOVED")).filter_map(error);
     // An OOM that is a cause looks like one that is a consequence.
     let cause = errors().rfind(|&(at, is_consequence)| !is_consequence && at <= later.sent);
     let cause = cause.or_else(|| errors().next());
