@@ -18,6 +18,18 @@ fn the_order_holds_whatever_an_operator_does_between_the_faults() {
 }
 
 #[test]
+fn and_while_machines_are_replaced() {
+    use ordering::adversary::Options;
+    use ordering::operator::{Deed, run};
+
+    let options = Options { replacement: Some(0.3), ..Options::default() };
+    let run = |seed| run(seed, options, Deed::value_variants()).0;
+    if let Err((seed, violation)) = sweep(0..200, 2, run, drop) {
+        panic!("seed {seed} breaks {violation}");
+    }
+}
+
+#[test]
 fn gateways_that_run_across_a_founding_lose_no_job() {
     use system::operator::{Options, Tally, run};
 

@@ -71,6 +71,16 @@ impl World {
         self.machines.len() - 1
     }
 
+    /// Lets two machines trade their numbers.
+    pub(super) fn renumber(&mut self, one: usize, other: usize) {
+        self.machines.swap(one, other);
+        for (index, _) in self.agenda.values_mut().chain(&mut self.parked) {
+            if [one, other].contains(index) {
+                *index = one + other - *index;
+            }
+        }
+    }
+
     pub fn pause(&mut self, index: usize) {
         if let Some(process) = self.machines[index].awake() {
             process.backlog = Some(Vec::new());

@@ -5,6 +5,9 @@
 //! not belong to the shard's present founding is a *stray*: it must never take part, and the others
 //! must go on without it. The adversary then plays its scenes, and the operator empties the stray.
 //!
+//! With [`Options::replacement`], the scenes also replace machines. The old machine runs on, and may
+//! outlive a founding without having heard that it was replaced.
+//!
 //! The order knows nothing of the state, so a backup is just a time here.
 
 use std::time::Duration;
@@ -50,8 +53,8 @@ pub enum Deed {
 
 /// Runs one seed, whose deeds are drawn from `deeds`. Returns the verdict and any trace.
 pub fn run(seed: u64, options: Options, deeds: &[Deed]) -> (Result<Tally, Violation>, Vec<String>) {
-    // A replaced machine that outlives a founding would be a second stray.
-    let adversary = Adversary::new(seed, Options { replacement: Some(0.0), ..options });
+    let replacement = options.replacement.or(Some(0.0));
+    let adversary = Adversary::new(seed, Options { replacement, ..options });
     let mut operator = Operator {
         adversary,
         dice: Dice::new(!seed),
@@ -107,6 +110,9 @@ impl Operator {
 
     fn perform(&mut self, deed: Deed, victim: usize) -> Result<(), Violation> {
         let backup = self.dice.pick(&self.backups);
+        if !matches!(deed, Deed::Form | Deed::Restore | Deed::Recover) {
+            self.discard_replaced();
+        }
         match deed {
             Deed::Form => self.found(None, victim),
             Deed::Restore => self.found(Some(backup), victim),
@@ -164,8 +170,19 @@ impl Operator {
     fn found(&mut self, backup: Option<Time>, absent: usize) -> Result<(), Violation> {
         let lanes = self.lanes();
         let absent = (lanes >= 3 && self.dice.chance(0.7)).then_some(absent);
+        // Only a later generation in the cluster files, which the order does not see, keeps out a
+        // replaced machine that has never booted, or one that faces a single peer.
+        let unretired = self.unretired();
+        if lanes < 3 || !unretired.iter().all(|&it| self.has_booted(it)) {
+            self.discard_replaced();
+        }
+        let absent = absent.filter(|_| self.unretired().is_empty());
+        for index in lanes..self.world().machines.len() {
+            self.world().machines[index].is_stray = true;
+            self.world().crash(index);
+        }
         (0..lanes).for_each(|machine| self.stop(machine));
-        let disks = self.world().machines.iter().map(|machine| machine.disk.clone()).collect();
+        let disks = self.world().machines[..lanes].iter().map(|it| it.disk.clone()).collect();
         self.abandoned.push(disks);
         self.origin = backup;
         self.has_outdated_copies.clear();
@@ -282,7 +299,7 @@ impl Operator {
             self.check_no_one_retired()?;
             for (index, copies) in copies.into_iter().enumerate() {
                 let machine = &self.adversary.world.machines[index];
-                let deserves_trust = machine.process.is_none() && !machine.rebuilding;
+                let deserves_trust = machine.process.is_none() && !machine.rebuilding && !machine.replaced;
                 // No copy is kept of a stray or a trusted disk, which would come back unannounced.
                 if machine.is_stray || deed == Deed::TrustDisk {
                     self.adversary.backups[index] = copies;
@@ -291,13 +308,47 @@ impl Operator {
                     self.trust(index)?;
                 }
             }
+            self.adopt_replacement();
         }
         Ok(())
     }
 
+    /// Gives a new machine its lane's number, so that the replaced ones are those beyond the lanes.
+    fn adopt_replacement(&mut self) {
+        let machines = &self.adversary.world.machines;
+        if let Some(old) = machines[..self.lanes()].iter().position(|it| it.replaced) {
+            let new = machines.len() - 1;
+            self.world().renumber(old, new);
+            self.adversary.backups.swap(old, new);
+            self.has_outdated_copies.retain(|&machine| machine != old);
+        }
+    }
+
+    /// The replaced machines that do not know it. Each counts as a bad disk.
+    fn unretired(&self) -> Vec<usize> {
+        let world = &self.adversary.world;
+        let replaced = self.lanes()..world.machines.len();
+        replaced.filter(|&it| !world.has_retired(it)).collect()
+    }
+
+    fn has_booted(&self, machine: usize) -> bool {
+        self.adversary.world.recover(machine, 0).is_ok_and(|it| it.trusting_record().is_some())
+    }
+
+    /// A shard tolerates one bad disk at a time, so the operator destroys these before a mistake.
+    fn discard_replaced(&mut self) {
+        let lanes = self.lanes();
+        self.adversary.backups.truncate(lanes);
+        let world = self.world();
+        world.machines.truncate(lanes);
+        world.agenda.retain(|_, (to, _)| *to < lanes);
+        world.parked.retain(|(to, _)| *to < lanes);
+    }
+
     /// With four replicas or more, the others can even start while the stray runs.
     fn empty_strays(&mut self) -> Result<(), Violation> {
-        let Some(stray) = self.world().machines.iter().position(|it| it.is_stray) else {
+        let lanes = self.lanes();
+        let Some(stray) = self.world().machines[..lanes].iter().position(|it| it.is_stray) else {
             return Ok(());
         };
         if self.lanes() >= 4 {

@@ -274,7 +274,7 @@ impl World {
             return;
         };
         let link = self.links[source][self.machines[index].lane];
-        let source = self.machines.iter_mut().rfind(|machine| machine.lane == source);
+        let source = self.machines.iter_mut().find(|it| it.lane == source && !it.replaced);
         if let Some(source) = source.and_then(Machine::awake).filter(|_| link.blocked == 0) {
             let cut = Cut::decode(source.order.cut().encode()).expect("a cut survives encoding");
             source.order.retain_from(&cut, 0);
