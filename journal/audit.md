@@ -501,7 +501,7 @@ running node, a peer's folder copied to another node, files deleted from a folde
 |---|---|
 | The ledger's rule for late replies | **Too loose.** It demanded an entry only in runs with no fault, and a paused node is the case that it is for. It now always does, and 600 seeds pass |
 | The simulated operator, narrowed after three seeds failed | **Too loose, though only availability was lost.** With the old cases back, 118 of 7,000 seeds retired the one node that had an outdated disk, and 1 stopped three replicas until a stray disk was emptied. No safety check failed. Both are deeds again, which demand safety and the documented cure. 20,000 seeds pass |
-| The same operator drops messages that were in flight to a stopped process, and replaces no machine | The first is reasonable, since connections end with their process. Without it, 19 of 7,000 seeds failed, all in progress or retirement. Without the second, 789 failed, and 12 of those in a safety check. The simulated operator knows of only one machine for each lane, so these may all be its own mistakes, but that was not shown. **A new founding or a wrong disk during a replacement is untested** |
+| The same operator drops messages that were in flight to a stopped process, and replaces no machine | The first is reasonable, since connections end with their process. Without it, 19 of 7,000 seeds failed, all in progress or retirement. Without the second, 789 failed, and 12 of those in a safety check. The simulated operator knew of only one machine for each lane. It now follows replacements, and 12,000 seeds pass with them. It leaves out a replaced machine that has never booted or that faces a single peer, since only the cluster file's `generation` keeps those out (3 of 3,000 seeds failed with them), and it destroys a replaced machine before it makes a mistake with another disk. Seed 7029 found a real storm: an empty disk that heard two foundings from one lane doubled its hellos with every round trip |
 | A strict pipeline's excuse for running out of time, and the scripts' timings | As strict for the new bound. The system got weaker: four changes of shard could be too many, where it took seven. A later fix won some of that back |
 | A node that starts behind a lagging link may be slow by that lag | Looser, and true to `clocks.md`. The allowance outlasts the lag. Real-time order is still judged without it |
 | The clock's simulator counts `earliest` only up to the time on most disks, and the order across shards only where it is claimed | Narrower, and both are in `clocks.md`. Its wrong clocks were all in one region, so it could not find the clock bug above |

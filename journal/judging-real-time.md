@@ -75,10 +75,11 @@ Each judge keeps its own index of the calls. The simulator checks an order that 
 on the model. `check` sees no such order, and relies on the shape of its data to handle millions of operations.
 The audit still shares nothing, on purpose.
 
-## Two seeds that still fail
+## Two seeds that failed
 
-In cluster seed 500073 a write on the cluster address is applied behind a refused write to its slot. It was sent 1.26 s after the last `UNKNOWN` on its
-connection, and refusals end after a second on a connection that never pauses. But the judge allows for that limit and still objects. It is not traced.
+In cluster seed 500073 a write on the cluster address was applied behind a refused write to its slot. It was sent 1.26 s after the last `UNKNOWN` on its
+connection, and refusals end after a second on a connection that never pauses. The judge allows for that limit, but it took a later `MOVED` for a new
+cause of refusals, which a redirect is not. That was the judge's mistake, and it is fixed.
 
 In cluster seed 403679 every node restarts while all traffic to one region is 80 ms late. No node then knows that link's usual RTT, so that
 region's clock is 40 ms behind. A read there misses a write that another region acknowledged 18 ms before. That client changed region faster

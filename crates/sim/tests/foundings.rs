@@ -24,8 +24,11 @@ fn and_while_machines_are_replaced() {
 
     let options = Options { replacement: Some(0.3), ..Options::default() };
     let run = |seed| run(seed, options, Deed::value_variants()).0;
-    if let Err((seed, violation)) = sweep(0..200, 2, run, drop) {
-        panic!("seed {seed} breaks {violation}");
+    // In seed 7029 an empty disk hears two foundings from one lane, which once set off a storm.
+    for seeds in [0..200, 7029..7030] {
+        if let Err((seed, violation)) = sweep(seeds, 2, run, drop) {
+            panic!("seed {seed} breaks {violation}");
+        }
     }
 }
 

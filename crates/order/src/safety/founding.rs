@@ -301,8 +301,11 @@ impl Order {
         }
         if let (Life::Unfounded { next_hello }, Some(DiskState::Founded(_))) =
             (&mut self.life, &state)
+            && !matches!(self.lineage.outsiders[peer], Some(DiskState::Founded(_)))
         {
             // The peer may have had no founding to confirm when the last challenge reached it.
+            // A change between two foundings waits for the timer: two machines that claim one lane
+            // would each answer every hello, and so double the hellos with every round trip.
             *next_hello = Duration::ZERO;
         }
         self.lineage.outsiders[peer] = state;

@@ -299,7 +299,8 @@ impl Operator {
             self.check_no_one_retired()?;
             for (index, copies) in copies.into_iter().enumerate() {
                 let machine = &self.adversary.world.machines[index];
-                let deserves_trust = machine.process.is_none() && !machine.rebuilding && !machine.replaced;
+                let deserves_trust =
+                    machine.process.is_none() && !machine.rebuilding && !machine.replaced;
                 // No copy is kept of a stray or a trusted disk, which would come back unannounced.
                 if machine.is_stray || deed == Deed::TrustDisk {
                     self.adversary.backups[index] = copies;
