@@ -2,7 +2,7 @@
 //!
 //! - [`local`] runs a four-region cluster on one machine and injects faults into it.
 //! - [`proxy`] is the wide-area network between those regions.
-//! - [`bench`] puts load on any Redis-protocol server, and checks every answer.
+//! - [`bench`](mod@bench) puts load on any Redis-protocol server, and checks every answer.
 //!
 //! Nodes are child processes, reached only through their sockets.
 

@@ -3,11 +3,11 @@
 //! A general search for a serial order gives up at a handful of overlapping pops. The clients'
 //! data is shaped so that none is needed, and every check here is a sort and a sweep:
 //!
-//! - [`versions`]: each counter and log by itself, whose replies give the order of its writes.
-//! - [`queues`]: each item by name, and the four ways in which a queue can fail to be linearizable.
-//! - [`order`]: all keys together, as one graph of what must precede what.
-//! - [`real_time`]: which operations must follow the answers that came before they were sent.
-//! - [`pipelines`] and [`cuts`]: what is promised about failures.
+//! - `versions`: each counter and log by itself, whose replies give the order of its writes.
+//! - `queues`: each item by name, and the four ways in which a queue can fail to be linearizable.
+//! - `order`: all keys together, as one graph of what must precede what.
+//! - `real_time`: which operations must follow the answers that came before they were sent.
+//! - `pipelines` and `cuts`: what is promised about failures.
 //!
 //! A breach is reported only if no reading of the unanswered commands could excuse it.
 

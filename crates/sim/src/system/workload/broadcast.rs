@@ -1,4 +1,4 @@
-//! Publishers, and subscribers that come and go. All that they see goes into a [`Broadcasts`].
+//! Publishers, and subscribers that come and go. All that they see goes into a `Broadcasts`.
 //!
 //! Every message is a number of its own. Some are published in a transaction that also sets a key,
 //! which a new subscriber then reads, as Celery's clients do.
