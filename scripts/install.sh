@@ -15,12 +15,19 @@ need_rust() {
     exit 1
 }
 
+# Whether system packages may be installed. With no terminal, or in CI, there is nobody to ask.
+may_install() {
+    [ -t 0 ] && [ -z "${CI:-}" ] || return 0
+    local answer
+    read -r -p "Install $* with apt-get? [y/N] " answer
+    [[ $answer == [yY]* ]]
+}
+
 install_needed() {
     [ ${#missing_packages[@]} -eq 0 ] && return
     local apt=(env DEBIAN_FRONTEND=noninteractive apt-get -q)
     [ "$(id -u)" -eq 0 ] || apt=(sudo "${apt[@]}")
-    echo "Installing ${missing_packages[*]}"
-    if command -v apt-get >/dev/null && "${apt[@]}" update &&
+    if command -v apt-get >/dev/null && may_install "${missing_packages[@]}" && "${apt[@]}" update &&
         "${apt[@]}" install -y --no-install-recommends "${missing_packages[@]}"; then
         missing_packages=()
         return
