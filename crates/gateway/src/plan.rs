@@ -533,7 +533,9 @@ impl Planner<'_> {
     }
 
     pub fn everywhere(&self, command: DataCommand, merge: Merge) -> Plan {
-        let slot = self.is_confined(&command).then(|| self.first_slot());
+        // Every shard has the scripts, whatever the database.
+        let is_confined = self.is_confined(&command) && !command.is_scripting();
+        let slot = is_confined.then(|| self.first_slot());
         let change = Change { slot, keys: command.any_keys().collect(), grows: false, pops: false };
         let op = Op::Command(command.args).encode_in(self.database, self.protocol);
         let work = if slot.is_some() {
