@@ -363,6 +363,16 @@ fn a_reload_confines_a_user_to_its_keys_and_channels() {
         let reply = format!("{:?}", call(&mut app, &format!("EVAL redis.{refused} 0")));
         assert!(reply.contains("NOPERM"), "{reply}");
     }
+    let escape = "EVAL return(redis.call('del','other')) 0";
+    assert_error(call(&mut app, &format!("WB.ONCE id {escape}")), "NOPERM");
+    call(&mut app, "MULTI");
+    call(&mut app, escape);
+    assert!(format!("{:?}", call(&mut app, "EXEC")).contains("NOPERM"));
+    assert_eq!(call(&mut admin, "EXISTS other"), Reply::Integer(1));
+    assert_eq!(
+        call(&mut app, "EVAL return(redis.call('publish','mine','m')) 0"),
+        Reply::Integer(0)
+    );
     assert_eq!(call(&mut app, "EVAL return(redis.call('keys','*')) 0"), mine);
     assert_eq!(call(&mut app, "EVAL_RO return(redis.call('keys','*')) 0"), mine);
     assert_error(call(&mut app, "SELECT 1"), "NOPERM");
@@ -370,6 +380,7 @@ fn a_reload_confines_a_user_to_its_keys_and_channels() {
     set(&mut app, "mine");
     assert_eq!(call(&mut app, "KEYS *"), mine);
     let mut viewer = site.connect(2, Some("viewer"));
+    assert_error(call(&mut viewer, "EVAL_RO return(1) 0"), "NOPERM");
     call(&mut viewer, "SUBSCRIBE other mine");
     eventually("the census", || (call(&mut app, "PUBSUB CHANNELS") == mine).then_some(()));
     let Reply::Array(users) = call(&mut admin, "ACL LIST") else { panic!("no list") };
