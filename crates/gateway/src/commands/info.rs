@@ -114,9 +114,11 @@ pub fn config(call: &mut Call, args: &[Bytes]) -> Handled {
     }
 }
 
-/// Redis's settings that only tell it how to lay out values in memory. Setting one changes no reply
-/// there, and does nothing here. `CONFIG GET` does not list them, since they have no value.
-const LAYOUT_HINTS: &[&str] = &[
+/// Redis's settings that only tell it how to lay out values in memory, or how soon to answer `BUSY`
+/// during a script. Setting one does nothing here, where there is no such layout or reply.
+/// `CONFIG GET` does not list them, since they have no value.
+const HINTS: &[&str] = &[
+    "busy-reply-threshold",
     "hash-max-listpack-entries",
     "hash-max-listpack-value",
     "hash-max-ziplist-entries",
@@ -124,18 +126,21 @@ const LAYOUT_HINTS: &[&str] = &[
     "list-compress-depth",
     "list-max-listpack-size",
     "list-max-ziplist-size",
+    "lua-time-limit",
     "set-max-intset-entries",
+    "stream-node-max-bytes",
+    "stream-node-max-entries",
     "zset-max-listpack-entries",
     "zset-max-listpack-value",
     "zset-max-ziplist-entries",
     "zset-max-ziplist-value",
 ];
 
-/// Whether a `CONFIG SET` gives only layout hints, and values that the settings already have.
+/// Whether a `CONFIG SET` gives only hints, and values that the settings already have.
 fn changes_nothing(call: &Call, pairs: &[Bytes]) -> bool {
     let settings = settings(call);
     let is_idle = |[name, value]: &[Bytes; 2]| {
-        LAYOUT_HINTS.iter().any(|hint| is(name, hint))
+        HINTS.iter().any(|hint| is(name, hint))
             || settings.iter().any(|(setting, current)| is(name, setting) && is(value, current))
     };
     matches!(pairs.as_chunks(), (pairs @ [_, ..], []) if pairs.iter().all(is_idle))
