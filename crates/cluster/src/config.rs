@@ -77,6 +77,8 @@ pub struct Config {
     pub(crate) round_trips: BTreeMap<String, BTreeMap<String, u32>>,
     #[serde(default)]
     pub(crate) dial: BTreeMap<String, BTreeMap<String, Address>>,
+    #[serde(default)]
+    pub(crate) stop_scripts: Vec<crate::stopped_scripts::StopScripts>,
     /// For each shard, its nodes by lane. A removed shard has none.
     #[serde(skip)]
     pub(crate) hosts: Vec<Vec<NodeId>>,

@@ -17,6 +17,7 @@ mod settings;
 mod slot_map;
 mod slot_set;
 mod slots;
+mod stopped_scripts;
 mod validate;
 
 pub use address::Address;

@@ -61,6 +61,7 @@ pub(crate) fn check(config: &Config) -> Result<Vec<Vec<NodeId>>, Mistake> {
     crate::holds::check(config)?;
     let hosts = place_shards(config)?;
     check_revision(config, hosts.len())?;
+    crate::stopped_scripts::check(config, hosts.len())?;
     Ok(hosts)
 }
 

@@ -71,6 +71,12 @@ impl Reloader {
             security == old.security && new.users.is_empty() == old.users.is_empty(),
             "turning TLS or passwords on or off takes a restart"
         );
+        let is_unchanged =
+            |&shard: &ShardId| new.stopped_scripts(shard) == old.stopped_scripts(shard);
+        ensure!(
+            old.nodes[me].shards.iter().all(is_unchanged),
+            "a changed `stop_scripts` takes a restart, with all the shard's nodes down at once"
+        );
         crate::passwords::check_hashes(&new.users)?;
         if (&new.limits, &new.tuning, &new.storage) != (&old.limits, &old.tuning, &old.storage) {
             warn!("changed limits, tuning and storage settings take effect at the next start");

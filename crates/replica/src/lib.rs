@@ -49,7 +49,7 @@ use reads::{Reads, View};
 pub use rules::{Rule, Rules};
 pub use salvage::{Backup, Salvaged};
 pub use state::moves::{Departure, Phase as MovePhase};
-pub use state::{State, Step, StepKind, Tables, UnclaimedList};
+pub use state::{Oversight, State, Step, StepKind, Stopwatch, Tables, UnclaimedList, Watchdog};
 use tail::Tail;
 use timed_snapshots::TimedSnapshots;
 
@@ -82,6 +82,7 @@ pub struct Config {
     pub max_outbox_bytes: usize,
     /// The least time between two envelopes. A write to an idle lane does not wait.
     pub batch_interval: Duration,
+    pub scripts: Oversight,
     /// Breaks the rule that a session restarts when its shard has gone back to an earlier state.
     #[cfg(feature = "mutations")]
     pub without_session_restarts: bool,
@@ -101,6 +102,7 @@ impl Config {
             max_memory: usize::MAX,
             max_outbox_bytes: 256 << 20,
             batch_interval: Duration::from_millis(1),
+            scripts: Oversight::default(),
             #[cfg(feature = "mutations")]
             without_session_restarts: false,
             reads_need_quorum: false,
@@ -183,7 +185,8 @@ impl Replica {
         order.check_ops_with(payload::check);
         let (keyspace, tables) =
             saved.unwrap_or_else(|| (Keyspace::new(SlotSet::default()), Tables::default()));
-        let mut state = State::new(config.founding_slots.clone(), keyspace, tables);
+        let mut state = State::new(config.founding_slots.clone(), keyspace, tables)
+            .with_oversight(config.scripts.clone());
         state.rules = config.rules();
         #[cfg(feature = "mutations")]
         let state = state.without_session_restarts(config.without_session_restarts);

@@ -10,7 +10,7 @@
 //! - **A script that has run out cannot go on**, whatever it wraps itself in.
 //!
 //! The steps of the interpreter are counted, not timed, and a few of them are slow on huge strings.
-//! So a hostile script can still take very long. A [`Watchdog`] is told of that.
+//! So a hostile script can still take very long. [`Host::is_overdue`] lets a caller notice.
 //!
 //! `vm` is the only part with `unsafe` code: it owns the interpreter, and offers a safe view of its
 //! stack. `library` has all that a script can call, and `convert` turns replies into Lua values and
@@ -22,14 +22,12 @@ mod number;
 mod price;
 mod source;
 mod vm;
-mod watchdog;
 
 use bytes::Bytes;
 use resp::Reply;
 
 pub use price::{MEMORY_MAX, SOURCE_BYTES_MAX, compiling_price};
 pub use source::{Flags, Script, Sha};
-pub use watchdog::{Watchdog, set_watchdog};
 
 /// What a script runs against.
 pub trait Host {
@@ -42,6 +40,11 @@ pub trait Host {
     /// Counts work that has been done, in estimated nanoseconds. Returns how much more may be done,
     /// or `None` if the request has been stopped.
     fn charge(&mut self, work: usize) -> Option<usize>;
+
+    /// Asked every few hundred steps. `true` stops the script as if it had run out of work.
+    fn is_overdue(&mut self) -> bool {
+        false
+    }
 }
 
 /// One call's input.
@@ -52,14 +55,13 @@ pub struct Input<'a> {
     pub seed: u64,
 }
 
-/// The script ran out of work or memory, or its host or the watchdog stopped it. The caller must
-/// undo what it did.
+/// The script ran out of work or memory, or its host stopped it. The caller must undo what it did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stopped;
 
 /// Runs a script. Its own errors are replies like any other.
 pub fn run(script: &Script, input: &Input, host: &mut dyn Host) -> Result<Reply, Stopped> {
-    vm::with_fresh_state(Some(script.sha()), host, |lua| {
+    vm::with_fresh_state(host, |lua| {
         lua.charge(price::CALL)?;
         library::begin_call(lua, input)?;
         lua.push_native(library::note_error_position)?;

@@ -5,7 +5,7 @@ use std::thread;
 
 use bytes::Bytes;
 use resp::Reply;
-use waybill_script::{Host, Input, Script, Sha, Stopped, Watchdog, run, set_watchdog};
+use waybill_script::{Host, Input, Script, Stopped, run};
 
 const WORK: usize = 48_000_000;
 
@@ -302,21 +302,38 @@ fn any_value_can_be_an_error() {
     }
 }
 
+/// The C library's `pow` differs from ours in the last bit for about one pair in ten.
 #[test]
-fn a_watchdog_can_stop_a_script_whose_steps_are_slow() {
-    struct Impatient(usize);
-    impl Watchdog for Impatient {
-        fn begin(&mut self, _: Sha) {
-            self.0 = 0;
+fn the_power_operator_is_ours_too() {
+    let source = "for i = 1, 1e4 do
+            local x, y = math.random() * 100, math.random() * 20
+            if x ^ y ~= math.pow(x, y) then return i end
+        end
+        return 2 ^ 53 .. ' ' .. 10 ^ 15 - 999999999999999";
+    assert_eq!(eval(source), Ok(Reply::bulk("9.007199254741e+15 1")));
+}
+
+#[test]
+fn a_host_can_stop_a_script_whose_steps_are_slow() {
+    struct Impatient;
+    impl Host for Impatient {
+        fn call(&mut self, _: &[Bytes]) -> Reply {
+            Reply::OK
         }
 
-        fn must_stop(&mut self) -> bool {
-            self.0 += 1;
-            self.0 > 2
+        fn permits(&self, _: &[Bytes]) -> Option<bool> {
+            None
+        }
+
+        fn charge(&mut self, _: usize) -> Option<usize> {
+            Some(usize::MAX)
+        }
+
+        fn is_overdue(&mut self) -> bool {
+            true
         }
     }
-    set_watchdog(Some(Box::new(Impatient(0))));
-    assert_stopped(&[
-        "local a = ('x'):rep(4e6) while true do pcall(function() return a < a end) end",
-    ]);
+    let source = b"local a = ('x'):rep(4e6) while true do pcall(function() return a < a end) end";
+    let input = Input { keys: &[], arguments: &[], seed: 7 };
+    assert_eq!(run(&Script::compile(source).unwrap(), &input, &mut Impatient), Err(Stopped));
 }

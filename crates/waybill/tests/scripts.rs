@@ -186,6 +186,22 @@ fn a_script_that_was_sent_anywhere_runs_everywhere() {
         call(&mut near, "exec");
         shas.iter().for_each(|sha| run_everywhere(&mut far, sha));
     }
+
+    // They outlast a restart of every node, and come with the state to a replica that lost its disk.
+    cluster.kill("all").unwrap();
+    cluster.start("all").unwrap();
+    let mut far = patient_client(&cluster, "ap");
+    shas.iter().for_each(|sha| run_everywhere(&mut far, sha));
+    cluster.kill("ap").unwrap();
+    cluster.wipe("ap").unwrap();
+    cluster.start("ap").unwrap();
+    for node in cluster.nodes().unwrap().iter().filter(|node| node.region == "ap") {
+        let is_open =
+            || cluster.log(&node.name).rsplit("listening").next().unwrap().contains("opened");
+        eventually("a rebuild", || is_open().then_some(()));
+    }
+    let mut far = patient_client(&cluster, "ap");
+    shas.iter().for_each(|sha| run_everywhere(&mut far, sha));
     cluster.assert_replicas_agree();
 }
 
@@ -233,4 +249,60 @@ fn a_script_is_one_write_with_the_guarantees_of_any() {
         Reply::bulk("b")
     );
     assert_eq!(call(&mut other, "llen {q}:jobs"), Reply::Integer(1));
+}
+
+/// Each step compares megabytes, so this would use up its budget only after many minutes.
+const HOSTILE: &str = "local a = ('x'):rep(4e6) while true do local _ = a < a end";
+
+#[test]
+fn a_hostile_script_outside_the_log_is_cut_short() {
+    let cluster = TestCluster::start(1);
+    let mut client = patient_client(&cluster, "eu");
+    let sha = text(&say(&mut client, &["script", "load", HOSTILE]));
+    assert_fails(say(&mut client, &["evalsha_ro", &sha, "0"]), "ERR the script took too many");
+    assert_eq!(say(&mut client, &["set", "k", "1"]), Reply::OK);
+}
+
+/// Follows "Getting a shard past a hostile script" in docs/scripting.md.
+#[test]
+fn the_operator_gets_a_shard_past_a_hostile_script() {
+    let cluster = TestCluster::start(1);
+    let nodes = Vec::from_iter(cluster.nodes().unwrap().into_iter().map(|node| node.name));
+    let mut client = patient_client(&cluster, "eu");
+    let incr = ["eval", "return redis.call('incr', 'n')", "0"];
+    assert_eq!(say(&mut client, &incr), Reply::Integer(1));
+    let mut attacker = connect(&cluster, Protocol::Resp2);
+    attacker.send(&[command(&["eval", &format!("redis.call('del', 'n') {HOSTILE}"), "0"])]);
+
+    let stuck_at = |node: &String| {
+        let log = cluster.log(node);
+        let line = log.lines().rfind(|line| line.contains("script_slow"))?;
+        line.split(' ').find_map(|word| word.strip_prefix("at=")?.parse::<u64>().ok())
+    };
+    let from = eventually("a slow script", || nodes.iter().filter_map(stuck_at).max());
+    cluster.kill("all").unwrap();
+    assert!(nodes.iter().all(|node| !cluster.log(node).contains("script_ended")));
+    let before = std::fs::read_to_string(cluster.config_path()).unwrap();
+    let until = from + 1_000_000_000;
+    let after = format!("{before}\n[[stop_scripts]]\nshard = 0\nfrom = {from}\nuntil = {until}\n");
+    std::fs::write(cluster.config_path(), &after).unwrap();
+    ["us-east", "us-west", "eu"].into_iter().for_each(|region| cluster.start(region).unwrap());
+
+    // A replica that has missed the change is kept out.
+    std::fs::write(cluster.config_path(), before).unwrap();
+    cluster.start("ap").unwrap();
+    let is_refused = |node: &String| cluster.log(node).contains("differ in `stop_scripts`");
+    eventually("a refusal", || nodes.iter().any(is_refused).then_some(()));
+    cluster.kill("ap").unwrap();
+    std::fs::write(cluster.config_path(), after).unwrap();
+    cluster.start("ap").unwrap();
+
+    for (region, count) in [("ap", 2), ("us-east", 3)] {
+        let mut client = patient_client(&cluster, region);
+        let reply = eventually("the end of the span", || {
+            Some(say(&mut client, &incr)).filter(|it| !fails_with(it, "ERR the operator"))
+        });
+        assert_eq!(reply, Reply::Integer(count));
+    }
+    cluster.assert_replicas_agree();
 }

@@ -13,6 +13,7 @@ use order::{Now, Time};
 use replica::{Replica, Salvaged};
 
 use super::{FORMAT, Header, write_file, write_folder};
+use crate::settings;
 use crate::storage::{DataFolder, restart};
 
 pub struct Recovery {
@@ -25,13 +26,13 @@ pub struct Recovery {
 pub fn recover(config: &Config, name: &str, shard: ShardId, to: &Path) -> Result<Recovery> {
     let folder = DataFolder::open(config, name)?;
     let lane = folder.lane(shard)?;
-    let (hosts, slots) = (config.hosts(shard), config.founding_slots(shard));
+    let hosts = config.hosts(shard);
     let wall = Time::ZERO + SystemTime::UNIX_EPOCH.elapsed()?;
     let now = || Now { mono: Duration::ZERO, cluster_time: wall };
     let restarted =
         restart::read(&folder, shard, order::Config::new(lane.0, hosts.len(), 0), &now)?;
     let replica =
-        Replica::new(replica::Config::new(lane.0, slots), restarted.order, restarted.state);
+        Replica::new(settings::replica(config, shard, lane), restarted.order, restarted.state);
     let time = replica.order().clock(now());
     let Salvaged { snapshot, last_heard } = replica.salvage(hosts.len());
     ensure!(

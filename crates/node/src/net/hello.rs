@@ -58,6 +58,9 @@ pub struct Hello {
     /// A digest of the part of the placement that this link depends on.
     #[prost(fixed64, tag = "10")]
     pub link_placement: u64,
+    /// A digest of the shard's `stop_scripts` tables, or zero if it has none.
+    #[prost(fixed64, tag = "11")]
+    pub stopped_scripts: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -153,6 +156,7 @@ impl Identity {
             generation: self.config.nodes[self.me].generation,
             revision: self.config.revision,
             link_placement: link_placement(&self.config, self.me, channel),
+            stopped_scripts: stopped_scripts(&self.config, channel.shard),
         }
     }
 
@@ -201,6 +205,13 @@ impl Identity {
         }
         if matches!(kind, Kind::Live | Kind::Bulk) && !hosts(node) {
             return Err(format!("{} is not a peer in shard {shard}", hello.from).into());
+        }
+        // Two replicas that stop different scripts would make different states of one log.
+        if kind != Kind::Gateway && hello.stopped_scripts != stopped_scripts(&self.config, shard) {
+            let (from, to) = (&hello.from, &hello.to);
+            return Err(
+                format!("{from} and {to} differ in `stop_scripts` for shard {shard}").into()
+            );
         }
         Ok(Channel { kind, shard, node })
     }
@@ -256,6 +267,11 @@ fn link_placement(config: &Config, me: NodeId, channel: Channel) -> u64 {
     let hosts = shard.iter().flat_map(|&shard| config.hosts(shard));
     let nodes = BTreeSet::from_iter(hosts.copied().chain([me, channel.node]));
     digest(config, nodes.into_iter(), shard.into_iter())
+}
+
+fn stopped_scripts(config: &Config, shard: ShardId) -> u64 {
+    let bounds = config.stopped_scripts(shard).into_iter().flat_map(|it| [*it.start(), *it.end()]);
+    crc32fast::hash(&Vec::from_iter(bounds.flat_map(u64::to_le_bytes))).into()
 }
 
 fn digest(

@@ -45,6 +45,7 @@ use moves::Builders;
 pub use once::OnceExport;
 use once::OnceTable;
 use outcomes::OutcomesBuilder;
+pub use scripts::{Oversight, Stopwatch, Watchdog};
 use session::{Admission, Session};
 pub use tables::Tables;
 use trail::Trail;
@@ -75,6 +76,7 @@ pub struct State {
     tables_before: Option<(Ledger, OnceTable)>,
     /// The limits and the work of the envelope that is being applied.
     budget: Budget,
+    oversight: Oversight,
     /// The sessions that have new outcomes. Neither this nor the fields below are replicated.
     notified: Vec<u64>,
     /// What the last envelope published.
@@ -101,6 +103,7 @@ impl State {
             outcomes: OutcomesBuilder::default(),
             tables_before: None,
             budget: Budget::new(&Payload::default()),
+            oversight: Oversight::default(),
             notified: Vec::new(),
             publications: Vec::new(),
             ops_applied: 0,
@@ -109,6 +112,10 @@ impl State {
             rules: Rules::default(),
             builders: Builders::default(),
         }
+    }
+
+    pub fn with_oversight(self, oversight: Oversight) -> State {
+        State { oversight, ..self }
     }
 
     #[cfg(feature = "mutations")]

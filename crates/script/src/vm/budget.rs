@@ -40,6 +40,12 @@ impl<'a> Budget<'a> {
         self.is_stopped.set(true);
     }
 
+    pub fn stop_if_overdue(&self) {
+        if self.host.borrow_mut().is_overdue() {
+            self.stop();
+        }
+    }
+
     pub fn with_host<R>(&self, ask: impl FnOnce(&mut dyn Host) -> R) -> Result<R, Stopped> {
         self.settle()?;
         let answer = ask(*self.host.borrow_mut());

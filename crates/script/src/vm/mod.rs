@@ -22,7 +22,7 @@ use resp::Reply;
 
 use crate::library::{self, Settings};
 use crate::price::{self, MEMORY_MAX};
-use crate::{Host, Sha, Stopped, watchdog};
+use crate::{Host, Stopped};
 use arena::{Arena, Image};
 use budget::Budget;
 pub use native::{Guard, Native};
@@ -40,7 +40,6 @@ struct Context<'a> {
     budget: Budget<'a>,
     /// The innermost frame is Rust's, so an allocation must not fail.
     is_in_rust: Cell<bool>,
-    is_watched: bool,
     settings: Settings,
 }
 
@@ -73,9 +72,9 @@ impl Host for Unmetered {
 }
 
 impl<'a> Context<'a> {
-    fn new(arena: &'a Arena, host: &'a mut dyn Host, is_watched: bool) -> Context<'a> {
+    fn new(arena: &'a Arena, host: &'a mut dyn Host) -> Context<'a> {
         let (budget, settings) = (Budget::new(host), Settings::default());
-        Context { arena, budget, is_in_rust: Cell::new(true), is_watched, settings }
+        Context { arena, budget, is_in_rust: Cell::new(true), settings }
     }
 
     fn as_pointer(&self) -> *mut c_void {
@@ -97,7 +96,7 @@ impl<'a> Context<'a> {
 impl Machine {
     fn new() -> Machine {
         let (arena, mut host) = (Arena::new(), Unmetered);
-        let context = Context::new(&arena, &mut host, false);
+        let context = Context::new(&arena, &mut host);
         // SAFETY: the context outlives this use of the state, and no allocation here can fail.
         let state = unsafe {
             let state = ffi::lua_newstate(allocate, context.as_pointer());
@@ -117,15 +116,13 @@ impl Machine {
     }
 }
 
-/// Gives `work` a state that nothing has used. The watchdog is told of a `script`.
+/// Gives `work` a state that nothing has used.
 pub fn with_fresh_state<R>(
-    script: Option<Sha>,
     host: &mut dyn Host,
     work: impl FnOnce(&Lua) -> Result<R, Error>,
 ) -> Result<R, Stopped> {
-    script.into_iter().for_each(watchdog::begin);
     MACHINE.with_borrow_mut(|machine| {
-        let context = Context::new(&machine.arena, host, script.is_some());
+        let context = Context::new(&machine.arena, host);
         // SAFETY: the state is not used again before the next call has set its own context.
         let lua = unsafe {
             ffi::lua_setallocf(machine.state, allocate, context.as_pointer());
@@ -140,13 +137,20 @@ pub fn with_fresh_state<R>(
 
 /// Compiles a text, which is never taken for bytecode. The error is the compiler's message.
 pub fn compile(code: &[u8]) -> Result<Bytecode, String> {
-    let compiled = with_fresh_state(None, &mut Unmetered, |lua| {
+    let compiled = with_fresh_state(&mut Unmetered, |lua| {
         Ok(match lua.load_text(code, c"@user_script")? {
             true => Ok(Bytecode(lua.dump().into())),
             false => Err(String::from_utf8_lossy(lua.string(lua.top())?).into_owned()),
         })
     });
     compiled.unwrap_or_else(|Stopped| Err("not enough memory".into()))
+}
+
+/// Stands in for the C library's `pow`, which Lua calls for `^`. That one rounds differently from
+/// version to version, and even from one processor to another.
+#[unsafe(no_mangle)]
+extern "C" fn pow(base: f64, exponent: f64) -> f64 {
+    libm::pow(base, exponent)
 }
 
 /// Lua's allocator. Nothing is freed, and a block that shrinks stays where it is.
@@ -175,9 +179,7 @@ unsafe extern "C-unwind" fn count_steps(state: *mut ffi::lua_State, _: *mut ffi:
     // SAFETY: a hook runs during a call, and this frame owns nothing.
     unsafe {
         let context = Context::of(state);
-        if context.is_watched && watchdog::must_stop() {
-            context.budget.stop();
-        }
+        context.budget.stop_if_overdue();
         if context.budget.charge(STEPS_PER_HOOK as usize * price::STEP).is_err() {
             abort(state);
         }

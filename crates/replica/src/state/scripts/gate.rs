@@ -10,6 +10,8 @@ use resp::Reply;
 use script::{Flags, Host};
 use wire::{Eval, Grant};
 
+use super::Stopwatch;
+
 pub const FULL: &str = "OOM command not allowed when used memory > 'maxmemory'.";
 const FORBIDDEN: &str = "ERR This Redis command is not allowed from script";
 const WRONG_ARITY: &str = "ERR Wrong number of args calling Redis command from script";
@@ -46,6 +48,7 @@ pub struct Gate<'a> {
     /// As in Redis, a full shard refuses to add data only until the script's first write, so that
     /// workers can go on taking jobs.
     refuses_growth: bool,
+    stopwatch: Option<Stopwatch>,
 }
 
 impl<'a> Gate<'a> {
@@ -55,6 +58,7 @@ impl<'a> Gate<'a> {
         (eval, flags): (&Eval, Option<Flags>),
         grant: Grant,
         (database, time): (Database, Time),
+        stopwatch: Option<Stopwatch>,
     ) -> Result<Gate<'a>, Reply> {
         if let Some(Flags { is_read_only: false, allows_oom }) = flags {
             if eval.is_read_only {
@@ -75,6 +79,7 @@ impl<'a> Gate<'a> {
             is_read_only: eval.is_read_only || flags.is_some_and(|flags| flags.is_read_only),
             refuses_growth: grant.is_full && flags.is_none(),
             grant,
+            stopwatch,
         })
     }
 
@@ -173,6 +178,10 @@ impl Host for Gate<'_> {
     fn charge(&mut self, work: usize) -> Option<usize> {
         let meter = self.data.meter();
         meter.charge(work).then(|| meter.work_left())
+    }
+
+    fn is_overdue(&mut self) -> bool {
+        self.stopwatch.as_mut().is_some_and(|is_overdue| is_overdue())
     }
 }
 

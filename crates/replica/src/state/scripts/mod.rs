@@ -6,6 +6,7 @@
 
 mod cache;
 mod gate;
+mod oversight;
 
 use std::sync::Arc;
 
@@ -22,8 +23,10 @@ use wire::{Code, Eval, Grant, ScriptCommand};
 use super::State;
 pub use cache::{SavedScripts, ScriptCache};
 use gate::{Data, Gate};
+pub use oversight::{Oversight, Stopwatch, Watchdog};
 
 const NO_SCRIPT: Reply = error("NOSCRIPT No matching script. Please use EVAL.");
+const STOPPED: Reply = error("ERR the operator has stopped this shard's scripts, so nothing ran");
 const CACHE_FULL: Reply = error("OOM the loaded scripts take all their room; see SCRIPT FLUSH");
 
 /// A script is never seen running, since its replica does nothing else meanwhile.
@@ -82,6 +85,7 @@ impl State {
         let (grant, command) = parse(args)?;
         self.effects.meter.admit_script();
         match command {
+            ScriptCommand::Eval(_) if self.oversight.has_stopped(self.tables.stamp) => Err(STOPPED),
             ScriptCommand::Eval(eval) => {
                 let script = self.find_script(eval.code, &self.effects.meter)?;
                 let time = self.tables.stamp;
@@ -92,7 +96,8 @@ impl State {
                     self.effects.unshared_string = None;
                 }
                 let (at, salt) = ((self.effects.database, time), self.tables.scripts.count_call());
-                run(&script, &eval, grant, self, at, salt)
+                let stopwatch = self.oversight.watch_logged(script.sha(), time);
+                run(&script, &eval, grant, self, at, salt, stopwatch)
             }
             ScriptCommand::Load(source) => {
                 let script = self.find_script(Code::Source(source), &self.effects.meter)?;
@@ -121,7 +126,9 @@ impl State {
         let mut reader = Reader { keyspace, meter: &meter, at, salt, stamp, expires: Time::MAX };
         let (Ok(reply) | Err(reply)) = parse(args).and_then(|(grant, command)| match command {
             ScriptCommand::Eval(eval) if eval.is_read_only => {
-                run(&*self.find_script(eval.code, &meter)?, &eval, grant, &mut reader, at, salt)
+                let script = self.find_script(eval.code, &meter)?;
+                let stopwatch = self.oversight.watch_read(script.sha());
+                run(&script, &eval, grant, &mut reader, at, salt, stopwatch)
             }
             other => self.describe_scripts(other, &meter),
         });
@@ -196,9 +203,10 @@ fn run(
     data: &mut dyn Data,
     at: (Database, Time),
     salt: u64,
+    stopwatch: Option<Stopwatch>,
 ) -> Result<Reply, Reply> {
     let seed = wire::fingerprint([at.1.nanos(), salt].map(u64::to_le_bytes).as_flattened());
     let input = Input { keys: eval.keys, arguments: eval.arguments, seed: u64::from(seed) << 16 };
-    let mut gate = Gate::new(data, (eval, script.flags()), grant, at)?;
+    let mut gate = Gate::new(data, (eval, script.flags()), grant, at, stopwatch)?;
     script::run(script, &input, &mut gate).map_err(|_| data.meter().stop_script().reply())
 }
