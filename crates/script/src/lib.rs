@@ -61,12 +61,14 @@ pub struct Stopped;
 
 /// Runs a script. Its own errors are replies like any other.
 pub fn run(script: &Script, input: &Input, host: &mut dyn Host) -> Result<Reply, Stopped> {
+    // This may compile the script, which takes the interpreter too.
+    let bytecode = script.bytecode();
     vm::with_fresh_state(host, |lua| {
         lua.charge(price::CALL)?;
         library::begin_call(lua, input)?;
         lua.push_native(library::note_error_position)?;
         let handler = lua.top();
-        lua.load_bytecode(script.bytecode())?;
+        lua.load_bytecode(bytecode)?;
         if lua.call_protected(0, Some(1), Some(handler))? {
             convert::to_reply(lua, lua.top())
         } else {

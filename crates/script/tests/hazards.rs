@@ -261,6 +261,15 @@ fn addresses_show_alike() {
 }
 
 #[test]
+fn a_script_from_a_checkpoint_runs_as_one_that_was_just_compiled() {
+    let source = "return tostring({})";
+    let (script, mut meter) =
+        (Script::compiled_before(source.as_bytes()), Meter { left: Some(WORK) });
+    let result = run(&script.unwrap(), &Input { keys: &[], arguments: &[], seed: 7 }, &mut meter);
+    assert_eq!((result, meter.left), run_within(WORK, source));
+}
+
+#[test]
 fn the_work_is_counted_exactly() {
     let source = "local t = {} for i = 1, 3e4 do t[i % 100] = {i .. ''} end return 1";
     let (result, left) = same_everywhere(source);
