@@ -16,6 +16,7 @@ pub mod history;
 pub mod judge;
 pub mod keys;
 mod local;
+mod moves;
 pub mod record;
 mod remote;
 mod report;

@@ -12,6 +12,7 @@ use lab::system::Interrupt;
 use crate::clients::{Endpoints, Load, Route};
 use crate::faults::{Injector, Kind, Schedule, Shim};
 use crate::keys::Keys;
+use crate::moves::while_moving;
 use crate::record::{Entry, Recorder};
 use crate::remote::wait_until;
 use crate::settle::Survey;
@@ -50,6 +51,8 @@ pub struct Local {
     pub faults: Option<Vec<Kind>>,
     /// Each fault in each region, one at a time, however long that takes.
     pub tour: bool,
+    /// The clients' slots keep moving between the shards.
+    pub moves: bool,
     pub redis: Option<Redis>,
     pub interrupt: Interrupt,
 }
@@ -57,6 +60,7 @@ pub struct Local {
 impl Local {
     /// Calls `announce` as each episode of faults begins.
     pub fn run(&self, announce: &dyn Fn(&str)) -> Result<Report> {
+        ensure!(!self.moves || self.shards > 1, "slots can only move between two shards or more");
         fs::create_dir_all(&self.dir)?;
         ensure!(fs::read_dir(&self.dir)?.next().is_none(), "{:?} is not empty", self.dir);
         let record = self.dir.join("record.jsonl");
@@ -97,14 +101,17 @@ impl Local {
         };
         let injector = Injector::new(&cluster, &load, shim.as_ref(), self.rtt, &self.interrupt);
         let deadline = (!self.tour).then(|| Instant::now() + self.duration);
-        load.run(|| {
-            thread::sleep(WARM_UP);
+        let play_faults = || {
             let schedule = Schedule::new(self.seed, kinds.clone(), shards, self.tour);
             injector.play(schedule, deadline, announce)?;
             if let Some(deadline) = deadline.filter(|_| kinds.is_empty()) {
                 wait_until(deadline, &self.interrupt);
             }
             self.interrupt.check()
+        };
+        load.run(|| {
+            thread::sleep(WARM_UP);
+            if self.moves { while_moving(&load, play_faults) } else { play_faults() }
         })?;
         announce("reading the final state");
         let Load { nodes, keys, login, .. } = &load;

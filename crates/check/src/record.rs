@@ -27,6 +27,13 @@ pub enum Entry {
     Header(Header),
     Batch(Batch),
     Fault(Window),
+    /// It is recorded before it is asked for, and may then fail.
+    Move(Move),
+    /// A slot with keys was seen in another shard than before.
+    Arrival {
+        slot: u16,
+        shard: usize,
+    },
     /// A key as one node showed it, once the clients and the faults had stopped.
     Final(Final),
     /// The cluster did not recover, or a node stopped by itself or reported damage.
@@ -128,6 +135,16 @@ pub struct Window {
     pub wrong_clocks: Option<WrongClocks>,
     /// What the injector saw meanwhile.
     pub remark: String,
+}
+
+/// A move of slots between two shards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Move {
+    /// As in `0-99,200`.
+    pub slots: String,
+    pub from: usize,
+    pub to: usize,
+    pub at: Micros,
 }
 
 /// How many nodes' wall clocks a fault made wrong.

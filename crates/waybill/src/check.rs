@@ -52,6 +52,9 @@ struct Whole {
     /// No faults at all
     #[arg(long, conflicts_with_all = ["faults", "tour"])]
     calm: bool,
+    /// Meanwhile keep moving the clients' slots between the shards, and cancel some of the moves
+    #[arg(long, conflicts_with = "redis")]
+    moves: bool,
     #[arg(long, default_value_t = 3)]
     shards: usize,
     /// Clients of 23 kinds; a quarter as many again only pop, for the timings
@@ -163,6 +166,7 @@ impl Whole {
             duration: self.duration,
             faults: if self.calm { Some(Vec::new()) } else { self.faults },
             tour: self.tour,
+            moves: self.moves,
             redis: self.redis,
             interrupt: Interrupt::on_signals()?,
         };

@@ -8,20 +8,26 @@ use anstream::println;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use lab::Login;
-use lab::local::{self, Cluster, Fault, Options, REGIONS, Server};
+use lab::local::{self, Cluster, Fault, Options, REGIONS, Server, Size};
 use lab::system::Interrupt;
+use monitor::words::counted;
 use monitor::{Kind, Overview};
 use node::http::{SURVEY_TIMEOUT, survey};
 
 use crate::round_trips::RoundTripArgs;
+use crate::rebalance::{Pace, Session};
 
 /// After every node takes writes, how long the rest of a start may take before it is reported.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A resize goes on with a node down, so it waits less.
+const RESIZE_SETTLE_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Subcommand)]
 pub enum Command {
     /// Start a cluster, or resume the one in the folder
     Up(Up),
+    /// Add or remove shards or regions while the cluster runs, and return once it is balanced
+    Resize(Resize),
     /// Kill, pause or wipe nodes, or cut or slow the links between regions
     Fault {
         /// The cluster's folder
@@ -91,15 +97,49 @@ pub struct Up {
     login: Login,
 }
 
+#[derive(Args)]
+pub struct Resize {
+    /// The cluster's folder
+    #[arg(long)]
+    dir: PathBuf,
+    /// Shards, each with one node in each region [default: as now]
+    #[arg(long, value_name = "N", required_unless_present = "regions")]
+    shards: Option<usize>,
+    /// How many of the regions us-east, us-west, eu and ap to have [default: as now]
+    #[arg(long, value_name = "N")]
+    regions: Option<usize>,
+    #[command(flatten)]
+    pace: Pace,
+}
+
 impl Command {
     pub fn run(self) -> Result<()> {
         match self {
             Command::Up(up) => up.run(),
+            Command::Resize(resize) => resize.run(),
             Command::Fault { dir, fault } => Cluster::open(&dir)?.inject(&fault),
             Command::Down { dir } => Cluster::open(&dir)?.down(),
             Command::Proxy { dir, link } => local::run_proxy(&dir, link),
             Command::Keeper { dir } => local::run_keeper(&dir),
         }
+    }
+}
+
+impl Resize {
+    fn run(self) -> Result<()> {
+        let (began, cluster) = (Instant::now(), Cluster::open(&self.dir)?);
+        let size = Size {
+            shards: self.shards.unwrap_or(cluster.size().shards),
+            regions: self.regions.unwrap_or(cluster.size().regions),
+        };
+        cluster.resize(size, |credentials, surplus| {
+            settle(&cluster, &Interrupt::default(), RESIZE_SETTLE_TIMEOUT)?;
+            let config = cluster::Config::load(&cluster.config_path())?;
+            Session::open(&config, &credentials, self.pace)?.rebalance(surplus)
+        })?;
+        let (shards, regions) = (counted(size.shards, "shard"), counted(size.regions, "region"));
+        println!("It has {shards} in {regions}, after {:.1?}.", began.elapsed());
+        Ok(())
     }
 }
 
@@ -109,7 +149,7 @@ impl Up {
         let options = self.options()?;
         let cluster = Cluster::up(&options)?;
         if options.server == Server::Waybill {
-            settle(&cluster, &options.interrupt)?;
+            settle(&cluster, &options.interrupt, SETTLE_TIMEOUT)?;
         }
         welcome(&cluster, &options, began.elapsed())?;
         if options.detach {
@@ -151,10 +191,10 @@ impl Up {
 
 /// Waits until `waybill status` has nothing to say about the start. A node takes writes earlier than
 /// that, since they can go through another region's lane.
-fn settle(cluster: &Cluster, interrupt: &Interrupt) -> Result<()> {
+fn settle(cluster: &Cluster, interrupt: &Interrupt, timeout: Duration) -> Result<()> {
     let config = cluster::Config::load(&cluster.config_path())?;
     let nodes = Vec::from_iter(config.node_ids());
-    let deadline = Instant::now() + SETTLE_TIMEOUT;
+    let deadline = Instant::now() + timeout;
     lab::system::raise_file_limit();
     while !interrupt.is_raised() {
         let overview = Overview::new(&config, &survey(&config, &nodes, SURVEY_TIMEOUT)?);

@@ -18,6 +18,7 @@ mod init;
 mod local;
 mod login;
 mod node;
+mod rebalance;
 mod round_trips;
 mod serve;
 mod status;
@@ -57,6 +58,8 @@ enum Command {
     Node(node::Args),
     /// Say what is wrong with a cluster, or whether a node can be stopped
     Status(status::Args),
+    /// Even out the shards' size and load, or drain some of them, by moving slots
+    Rebalance(rebalance::Args),
     /// List the jobs whose pops may not have reached a worker, across the cluster
     Unclaimed(unclaimed::Args),
     /// Write a cluster file, certificates and first passwords for a list of regions and hosts
@@ -99,6 +102,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Serve(serve) => return serve.run(),
         Command::Node(node) => return Ok(node.run()),
         Command::Status(status) => return Ok(status.run()),
+        Command::Rebalance(rebalance) => rebalance.run()?,
         Command::Unclaimed(unclaimed) => unclaimed.run()?,
         Command::Init(init) => init.run()?,
         Command::Data(command) => command.run()?,

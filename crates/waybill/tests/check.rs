@@ -28,6 +28,7 @@ fn run(adjust: impl FnOnce(&mut Local)) -> Report {
         duration: Duration::from_secs(5),
         faults: None,
         tour: false,
+        moves: false,
         redis: None,
         interrupt: Default::default(),
     };

@@ -119,6 +119,9 @@ pub struct History {
     pub layout: Option<Keys>,
     pub knows_faults: bool,
     pub faults: Vec<Window>,
+    /// The slots that anyone has asked to move, so far.
+    pub moved: cluster::SlotSet,
+    pub arrivals: usize,
     pub notes: Vec<String>,
     pub oddities: Vec<(Oddity, String)>,
     pub clients: u32,
@@ -182,6 +185,8 @@ impl History {
                 self.interpret(&batch, line)?;
             }
             Entry::Fault(window) => self.faults.push(window),
+            Entry::Move(it) => self.moved = self.moved.union(&it.slots.parse()?),
+            Entry::Arrival { .. } => self.arrivals += 1,
             Entry::Final(end) => self.add_final(end),
             Entry::Incident(text) => self.oddities.push((Oddity::Incident, text)),
             Entry::Note(text) if !self.notes.contains(&text) => self.notes.push(text),
@@ -238,7 +243,16 @@ impl History {
     }
 
     pub fn shard(&self, op: &Op) -> usize {
-        cluster::shard_of(self.keys[op.key].slot, self.shards()).0
+        self.shard_of(self.keys[op.key].slot)
+    }
+
+    /// Two slots have the same number only if they have certainly been in one shard all along. So a
+    /// slot that may have moved counts as a shard of its own.
+    fn shard_of(&self, slot: u16) -> usize {
+        match self.moved.contains(slot) {
+            true => self.shards() + usize::from(slot),
+            false => cluster::shard_of(slot, self.shards()).0,
+        }
     }
 
     pub fn node(&self, op: &Op) -> &String {

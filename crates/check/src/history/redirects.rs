@@ -14,7 +14,8 @@ impl History {
         let (mut moved_shards, mut failed_slots) = (FxHashSet::default(), FxHashSet::default());
         for Call(ask, got, _) in &batch.calls {
             let slot = ask.first_key().map(|key| cluster::slot_of(key.as_bytes()));
-            let shard = slot.map(|slot| cluster::shard_of(slot, self.shards()));
+            let shard = slot.map(|slot| self.shard_of(slot));
+            let may_have_moved = slot.is_some_and(|slot| self.moved.contains(slot));
             let is_write = matches!(ask, Ask::Write(_) | Ask::Transaction { .. } | Ask::Once(..));
             let mut report = |oddity, why: &str| {
                 self.oddities.push((oddity, format!("{ask:?} got {got:?} {why}, line {line}")));
@@ -30,7 +31,9 @@ impl History {
             }
             match (batch.via, ask) {
                 (Via::Gateway, _) => report(Oddity::Reply, "on the plain address"),
-                (Via::Redirect, _) => report(Oddity::Reply, "from the node that it was sent to"),
+                (Via::Redirect, _) if !may_have_moved => {
+                    report(Oddity::Reply, "from the node that it was sent to")
+                }
                 (_, Ask::Once(..)) => report(Oddity::Reply, "under WB.ONCE"),
                 (_, Ask::Transaction { .. }) if is_watching => report(Oddity::Reply, "after WATCH"),
                 _ if is_write && failed_slots.contains(&slot) => {

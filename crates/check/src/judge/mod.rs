@@ -140,6 +140,9 @@ impl Judge<'_> {
         let least = regions.map(|region| self.count(|op| done(op) && history.region(op) == region));
         let least = least.min().unwrap_or(0);
         self.verdicts.saw(Promise::Saved, least, "writes in the quietest region", 50);
+        if !history.moved.is_empty() {
+            self.verdicts.saw(Promise::Saved, history.arrivals, "moves of a slot with keys", 1);
+        }
         if let Some(last) = history.faults.iter().map(|fault| fault.ended).max() {
             let after = self.count(|op| done(op) && op.answered > last);
             self.verdicts.saw(Promise::Recovery, history.faults.len(), "faults", 1);

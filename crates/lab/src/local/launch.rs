@@ -66,6 +66,7 @@ pub(super) fn plan(dir: &Path, options: &Options) -> Result<State> {
         layout,
         formed: false,
         joining: Vec::new(),
+        resizer_hash: None,
         nodes: BTreeMap::new(),
         helpers: BTreeMap::new(),
         faults: Faults::default(),
@@ -182,7 +183,7 @@ impl Cluster {
     }
 
     pub(super) fn write_cluster_file(&self, state: &State) -> Result<cluster::Config> {
-        state::replace(&self.config_path(), &state.layout.cluster_file(&state.id)?)?;
+        state::replace(&self.config_path(), &state.cluster_file()?)?;
         Ok(cluster::Config::load(&self.config_path())?)
     }
 

@@ -89,6 +89,11 @@ impl Layout {
         crate::system::cores() as f64 / self.nodes().count() as f64
     }
 
+    pub fn has_users(&self) -> bool {
+        let settings = self.settings.parse::<toml_edit::DocumentMut>().unwrap_or_default();
+        settings.get("user").is_some_and(|users| users.get(0).is_some())
+    }
+
     /// Whether several nodes share each core.
     pub fn is_crowded(&self) -> bool {
         self.cores_per_node() < 0.5

@@ -1,36 +1,64 @@
 //! Adds and removes the nodes and shards of a running local cluster, as an operator would.
 //!
-//! A resize is [`Cluster::extend`], then moving the slots, then [`Cluster::remove_surplus`]. Each
+//! A resize adds what the new size lacks, moves the slots, and removes what is then left over. Each
 //! step works from what the folder says, so it finishes what an interrupted one began.
 
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cluster::{Config, NodeId, ShardId};
+use monitor::Report;
 use node::http::{SURVEY_TIMEOUT, survey};
+use node::redis_client::Credentials;
 use rustix::process::Signal;
+use toml_edit::{DocumentMut, Item, Table, value};
 
 use super::layout::{Server, free_ports};
 use super::network::LINKS;
-use super::state::State;
+use super::process::Process;
+use super::state::{self, State};
 use super::{Cluster, GRACE, Size, launch, process};
 use crate::proxy;
 use crate::system::raise_file_limit;
 
-/// How long running nodes may take to adopt a revision.
-const RELOAD_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long running nodes may take over one step.
+const NODE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The admin that a cluster with users has while it is resized. Its password is stored nowhere.
+const RESIZER: &str = "waybill-local-resize";
 
 impl Cluster {
-    /// Adds the nodes and the empty shards that a cluster of this size lacks, and starts them.
-    /// Returns the shards that it has no place for.
-    pub fn extend(&self, size: Size) -> Result<Vec<ShardId>> {
+    /// Brings the cluster to this size. `rebalance` gets an admin's login and the shards to drain,
+    /// and must move the slots. A second resize of the same folder waits for the first.
+    pub fn resize(
+        &self,
+        size: Size,
+        rebalance: impl FnOnce(Credentials, &[ShardId]) -> Result<()>,
+    ) -> Result<()> {
         launch::check_size(size)?;
         raise_file_limit();
+        let _lock = state::lock_resizing(&self.dir)?;
+        let has_users = self.layout().has_users();
+        let password = has_users.then(|| format!("{:032x}", rand::random::<u128>()));
+        let hash = password.as_ref().map(|it| node::hash_password(it.as_bytes())).transpose()?;
+        let surplus = self.extend(size, hash)?;
+        let login = password.map(|password| (RESIZER.to_owned(), password));
+        let moved = rebalance(Credentials { login, authority: None }, &surplus)
+            .and_then(|()| self.await_drained(&surplus));
+        // After a failure, no shard is removed.
+        let finished = self.finish(moved.is_ok().then_some(size));
+        moved.and(finished)
+    }
+
+    /// Adds the nodes and the empty shards that a cluster of this size lacks, and starts them.
+    /// Returns the shards that it has no place for.
+    fn extend(&self, size: Size, resizer_hash: Option<String>) -> Result<Vec<ShardId>> {
         self.change(|state| {
             ensure!(state.layout.server == Server::Waybill, "Redis runs as one shard");
             ensure!(!state.helpers.is_empty(), "the cluster is down; use `waybill local up`");
             self.plan_extension(state, size)?;
+            state.set_resizer(resizer_hash);
             self.publish(state)
         })?;
         // The others go first, since they would refuse nodes that they do not know.
@@ -43,11 +71,12 @@ impl Cluster {
         })
     }
 
-    /// Removes the shards that a cluster of this size has no place for, and stops the nodes that
-    /// then host none. The shards must have been drained.
-    pub fn remove_surplus(&self, size: Size) -> Result<()> {
+    /// Removes the resizer's login, the drained shards that a cluster of this size has no place for,
+    /// and the nodes that then host none.
+    fn finish(&self, size: Option<Size>) -> Result<()> {
         self.change(|state| {
-            state.layout.placement.remove_surplus(size);
+            size.inspect(|&size| state.layout.placement.remove_surplus(size));
+            state.set_resizer(None);
             self.publish(state)
         })?;
         // Until every other node has done with them, the removed ones stay and serve their clients.
@@ -58,10 +87,21 @@ impl Cluster {
             removed.retain(|name, _| !staying.contains(name));
             process::end(&Vec::from_iter(removed.values().copied()), GRACE)?;
             for name in removed.keys() {
-                fs::remove_dir_all(self.data_dir(name))?;
+                self.empty_disk(name)?;
+                fs::remove_dir(self.data_dir(name))?;
                 state.nodes.remove(name);
             }
             Ok(())
+        })
+    }
+
+    /// A replica that is behind must catch up while it still has peers, or its node would refuse
+    /// the revision for ever.
+    fn await_drained(&self, shards: &[ShardId]) -> Result<()> {
+        let config = Config::load(&self.config_path())?;
+        self.await_nodes(&config, "has not drained its shard", |_, report| {
+            let mut surplus = report.replicas.iter().filter(|it| shards.contains(&it.shard));
+            !report.replicas.is_empty() && surplus.all(|replica| replica.is_drained)
         })
     }
 
@@ -93,28 +133,57 @@ impl Cluster {
     /// Has every running node take up the cluster file. One that is down will read it as it starts.
     fn reload(&self) -> Result<()> {
         let config = Config::load(&self.config_path())?;
-        let deadline = Instant::now() + RELOAD_TIMEOUT;
-        let mut behind = Vec::from_iter(config.node_ids());
+        self.await_nodes(&config, "does not take up the new cluster file", |process, report| {
+            let is_current = report.revision == config.revision;
+            if !is_current {
+                process.signal(Signal::HUP);
+            }
+            is_current
+        })
+    }
+
+    /// Asks each running node for reports until `is_done` accepts one.
+    fn await_nodes(
+        &self,
+        config: &Config,
+        complaint: &str,
+        is_done: impl Fn(Process, &Report) -> bool,
+    ) -> Result<()> {
+        let deadline = Instant::now() + NODE_TIMEOUT;
+        let mut awaited = Vec::from_iter(config.node_ids());
         loop {
-            let (answers, state) =
-                (survey(&config, &behind, SURVEY_TIMEOUT)?, State::require(&self.dir)?);
-            behind.retain(|&node| match (state.running(node.0), &answers[node]) {
-                (None, _) => false,
-                (_, Ok(report)) if report.revision == config.revision => false,
-                (Some(process), answer) => {
-                    // The signal would kill a process that has only just started.
-                    answer.iter().for_each(|_| process.signal(Signal::HUP));
-                    true
-                }
+            let answers = survey(config, &awaited, SURVEY_TIMEOUT)?;
+            let state = State::require(&self.dir)?;
+            awaited.retain(|&node| {
+                let is_done = |process| answers[node].as_ref().is_ok_and(|it| is_done(process, it));
+                !state.running(node.0).is_none_or(is_done)
             });
-            let Some(&NodeId(node)) = behind.first() else { return Ok(()) };
+            let Some(&NodeId(node)) = awaited.first() else { return Ok(()) };
             self.interrupt.check()?;
             if Instant::now() > deadline {
                 let name = state.layout.name(node);
-                let log = self.log_path(&name);
-                bail!("{name} does not take up the new cluster file; see {}", log.display());
+                bail!("{name} {complaint}; see {}", self.log_path(&name).display());
             }
             thread::sleep(Duration::from_millis(100));
         }
+    }
+}
+
+impl State {
+    fn set_resizer(&mut self, password_hash: Option<String>) {
+        self.layout.placement.revision += u32::from(self.resizer_hash != password_hash);
+        self.resizer_hash = password_hash;
+    }
+
+    pub(super) fn cluster_file(&self) -> Result<String> {
+        let file = self.layout.cluster_file(&self.id)?;
+        let Some(hash) = &self.resizer_hash else { return Ok(file) };
+        let mut file: DocumentMut = file.parse()?;
+        let users = file.remove("user").and_then(|users| users.into_array_of_tables().ok());
+        let mut users = users.context("the settings given to `waybill local up` have no users")?;
+        let fields = [("name", RESIZER), ("role", "admin"), ("password_hash", hash)];
+        users.push(Table::from_iter(fields.map(|(key, text)| (key, value(text)))));
+        file.insert("user", Item::ArrayOfTables(users));
+        Ok(file.to_string())
     }
 }

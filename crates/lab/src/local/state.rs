@@ -23,6 +23,9 @@ pub(super) struct State {
     pub formed: bool,
     /// The nodes that a resize has added, and has not yet marked.
     pub joining: Vec<usize>,
+    /// Of the password with which a resize is logged in, if the cluster has users.
+    #[serde(default)]
+    pub resizer_hash: Option<String>,
     /// By name.
     pub nodes: BTreeMap<String, Process>,
     /// The proxies and the keeper, by name.
@@ -73,7 +76,16 @@ impl State {
 
 /// Keeps other commands from changing the cluster until the returned file is dropped.
 pub(super) fn lock(dir: &Path) -> Result<File> {
-    let file = File::create(dir.join("local.lock"))?;
+    lock_file(&dir.join("local.lock"))
+}
+
+/// Keeps other resizes waiting, and no other command.
+pub(super) fn lock_resizing(dir: &Path) -> Result<File> {
+    lock_file(&dir.join("resize.lock"))
+}
+
+fn lock_file(path: &Path) -> Result<File> {
+    let file = File::create(path)?;
     file.lock()?;
     Ok(file)
 }

@@ -1,0 +1,122 @@
+//! `WB.MOVE`, through whichever node answers.
+
+use std::collections::BTreeMap;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use balance::Move;
+use cluster::{Config, NodeId, ShardId, SlotSet};
+use node::redis_client::{Credentials, RedisClient};
+use resp::Reply;
+
+/// How long one command is tried, through any outage.
+const PATIENCE: Duration = Duration::from_secs(120);
+/// The errors that another try would only repeat.
+const FINAL_ERRORS: [&str; 4] = ["ERR", "NOAUTH", "NOPERM", "WRONGPASS"];
+
+pub struct Admin<'a> {
+    config: &'a Config,
+    credentials: &'a Credentials,
+    /// The nodes to try, in turn.
+    nodes: Vec<NodeId>,
+    client: Option<RedisClient>,
+}
+
+/// What a shard owns, and its last move as a giver.
+pub struct Status {
+    pub owns: SlotSet,
+    /// Its `bytes` are zero once it has ended.
+    pub last: Move,
+    pub state: State,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum State {
+    /// The share of it that has been copied.
+    Running(f64),
+    Cancelling,
+    /// Also if there never was one.
+    Done,
+    Cancelled,
+    /// The taker had no room for it.
+    Full,
+}
+
+impl State {
+    pub fn has_ended(self) -> bool {
+        !matches!(self, State::Running(_) | State::Cancelling)
+    }
+}
+
+impl<'a> Admin<'a> {
+    pub fn new(config: &'a Config, credentials: &'a Credentials, nodes: Vec<NodeId>) -> Admin<'a> {
+        Admin { config, credentials, nodes, client: None }
+    }
+
+    /// For a move that is running, this only changes the pace.
+    pub fn start(&mut self, it: &Move, bytes_per_second: u64) -> Result<()> {
+        let (from, to, slots) = (it.from, it.to, &it.slots);
+        self.call(&format!("START {from} {to} {slots} PACE {bytes_per_second}")).map(drop)
+    }
+
+    pub fn cancel(&mut self, shard: ShardId) -> Result<()> {
+        self.call(&format!("CANCEL {shard}")).map(drop)
+    }
+
+    pub fn status(&mut self, shard: ShardId) -> Result<Status> {
+        let reply = self.call(&format!("STATUS {shard}"))?;
+        parse_status(shard, &reply).with_context(|| format!("WB.MOVE STATUS gave {reply:?}"))
+    }
+
+    /// Every `WB.MOVE` command may be sent twice.
+    fn call(&mut self, words: &str) -> Result<Reply> {
+        let command = Vec::from_iter(["WB.MOVE"].into_iter().chain(words.split(' ')));
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let problem = match self.connect().and_then(|client| client.call(&command)) {
+                Ok(reply) => return Ok(reply),
+                Err(problem) => problem,
+            };
+            let is_final = FINAL_ERRORS.iter().any(|code| problem.to_string().starts_with(code));
+            if is_final || Instant::now() > deadline {
+                let (verb, node) = (command[1], &self.config.nodes[self.nodes[0]].name);
+                return Err(problem.context(format!("WB.MOVE {verb} failed on {node}")));
+            }
+            self.client = None;
+            self.nodes.rotate_left(1);
+            thread::sleep(Duration::from_millis(100));
+        }
+    }
+
+    fn connect(&mut self) -> Result<&mut RedisClient> {
+        let client = match self.client.take() {
+            Some(client) => client,
+            None => RedisClient::connect(self.config, self.nodes[0], self.credentials)?,
+        };
+        Ok(self.client.insert(client))
+    }
+}
+
+fn parse_status(from: ShardId, reply: &Reply) -> Result<Status> {
+    let Reply::Array(words) = reply else { bail!("it is not an array") };
+    let mut fields = BTreeMap::new();
+    for pair in words.chunks(2) {
+        let [Reply::Bulk(name), Reply::Bulk(value)] = pair else { bail!("it is not of pairs") };
+        fields.insert(str::from_utf8(name)?, str::from_utf8(value)?);
+    }
+    let field = |name| fields.get(name).copied().with_context(|| format!("it lacks {name}"));
+    let (copied, bytes): (u64, u64) =
+        (field("copied_bytes")?.parse()?, field("total_bytes")?.parse()?);
+    let state = match (field("phase")?, field("last")?) {
+        ("idle", "cancelled") => State::Cancelled,
+        ("idle", "full") => State::Full,
+        ("idle", _) => State::Done,
+        ("cancelling", _) => State::Cancelling,
+        ("copying", _) => State::Running(copied as f64 / bytes.max(1) as f64),
+        _ => State::Running(1.0),
+    };
+    let (to, slots) = (field("to")?.parse()?, field("slots")?.parse()?);
+    let last = Move { from, to, slots, bytes, load: 0.0 };
+    Ok(Status { owns: field("owns")?.parse()?, last, state })
+}

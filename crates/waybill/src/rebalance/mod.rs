@@ -1,0 +1,222 @@
+//! `waybill rebalance`: evens out the shards, or drains some, by moving slots.
+//!
+//! It keeps no state. Each run waits for the moves that are under way, and then plans from what the
+//! shards own, so running it again resumes it.
+//!
+//! ```text
+//! survey   sizes and load, from the nodes' reports
+//! admin    the commands that start, cancel and show a move
+//! runner   one move after another, with a progress bar
+//! ```
+
+mod admin;
+mod runner;
+mod survey;
+
+use std::collections::BTreeMap;
+use std::thread;
+use std::time::Duration;
+
+use anstream::println;
+use anyhow::{Result, ensure};
+use balance::{Move, Plan};
+use bytesize::ByteSize;
+use cluster::{Config, Database, ShardId, SlotSet};
+use monitor::words::{self, bytes, count, counted};
+use node::http::{SURVEY_TIMEOUT, survey, survey_slots};
+use node::redis_client::Credentials;
+
+use self::admin::{Admin, State};
+use crate::login::LoginArgs;
+use crate::status::ClusterFile;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "The shards carry out each move themselves. If this command is stopped, the \
+    moves that have begun go on: run it again to do the rest, or with --cancel to end them."
+)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// Move all slots off these shards, so that they can be removed
+    #[arg(long, value_name = "SHARD,...", value_delimiter = ',')]
+    drain: Vec<ShardId>,
+    /// Only show the plan
+    #[arg(long)]
+    dry_run: bool,
+    /// Cancel the moves that are under way. Those that have ended stay done
+    #[arg(long, conflicts_with_all = ["drain", "dry_run"])]
+    cancel: bool,
+    #[command(flatten)]
+    pace: Pace,
+    #[command(flatten)]
+    login: LoginArgs,
+}
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct Pace {
+    /// The most that one shard sends or receives in a second, or 0 for no limit
+    #[arg(long, value_name = "BYTES", default_value = "32MiB")]
+    pace: ByteSize,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let (config, credentials) = (Config::load(&self.cluster.path())?, self.login.credentials());
+        let mut session = Session::open(&config, &credentials, self.pace)?;
+        if self.cancel {
+            return session.cancel();
+        } else if self.dry_run {
+            return session.preview(&self.drain);
+        }
+        session.rebalance(&self.drain)?;
+        if !self.drain.is_empty() {
+            println!("You may now remove {}.", words::shards(&self.drain));
+        }
+        Ok(())
+    }
+}
+
+pub struct Session<'a> {
+    config: &'a Config,
+    admin: Admin<'a>,
+    pace: u64,
+}
+
+impl<'a> Session<'a> {
+    pub fn open(config: &'a Config, credentials: &'a Credentials, pace: Pace) -> Result<Self> {
+        node::raise_file_limit();
+        let answers = survey(config, &Vec::from_iter(config.node_ids()), SURVEY_TIMEOUT)?;
+        let admin = Admin::new(config, credentials, survey::serving_nodes(config, &answers)?);
+        Ok(Session { config, admin, pace: pace.pace.0 })
+    }
+
+    /// Returns once the shards are balanced, and those in `draining` hold nothing.
+    pub fn rebalance(&mut self, draining: &[ShardId]) -> Result<()> {
+        let mut resumed = self.under_way()?;
+        resumed.retain(|(_, state)| *state != State::Cancelling);
+        let resumed = Vec::from_iter(resumed.into_iter().map(|(it, _)| it));
+        resumed.iter().for_each(|it| println!("Resuming the move of {}.", describe(it)));
+        runner::run(&mut self.admin, resumed, self.pace)?;
+        self.await_idle()?;
+        let plan = self.plan(draining)?;
+        runner::run(&mut self.admin, plan.moves, self.pace)?;
+        for &shard in draining {
+            let status = self.admin.status(shard)?;
+            let is_drained = status.owns.is_empty() && status.state.has_ended();
+            ensure!(is_drained, "someone else has moved slots to shard {shard}; run this again");
+        }
+        println!("The cluster is balanced.");
+        Ok(())
+    }
+
+    /// Shows the plan, or says why there is none, and changes nothing.
+    pub fn preview(&mut self, draining: &[ShardId]) -> Result<()> {
+        let under_way = self.under_way()?;
+        under_way.iter().for_each(|(it, _)| println!("Under way: {}.", describe(it)));
+        if under_way.is_empty() { self.plan(draining).map(drop) } else { Ok(()) }
+    }
+
+    fn cancel(&mut self) -> Result<()> {
+        let under_way = self.under_way()?;
+        for (it, _) in &under_way {
+            // A move that is past the point of no return ends by itself. The lines below say which.
+            let _ = self.admin.cancel(it.from);
+        }
+        self.await_idle()?;
+        for (it, _) in &under_way {
+            match it.slots.is_subset(&self.admin.status(it.from)?.owns) {
+                true => println!("Cancelled the move of {}.", describe(it)),
+                false => println!("Too late to cancel: moved {}.", describe(it)),
+            }
+        }
+        println!("No move is under way.");
+        Ok(())
+    }
+
+    fn under_way(&mut self) -> Result<Vec<(Move, State)>> {
+        let mut moves = Vec::new();
+        for shard in self.config.shard_ids() {
+            let status = self.admin.status(shard)?;
+            moves.extend((!status.state.has_ended()).then_some((status.last, status.state)));
+        }
+        Ok(moves)
+    }
+
+    fn await_idle(&mut self) -> Result<()> {
+        while !self.under_way()?.is_empty() {
+            thread::sleep(Duration::from_millis(200));
+        }
+        Ok(())
+    }
+
+    /// Makes a plan, and shows it. No move may be under way.
+    fn plan(&mut self, draining: &[ShardId]) -> Result<Plan> {
+        let config = self.config;
+        for &shard in draining {
+            ensure!(config.has_shard(shard), "the cluster file has no shard {shard}");
+        }
+        let mut owned = BTreeMap::new();
+        for shard in config.shard_ids() {
+            owned.insert(shard, self.admin.status(shard)?.owns);
+        }
+        let unowned = owned.values().fold(SlotSet::all(), |rest, owns| rest.difference(owns));
+        ensure!(unowned.is_empty(), "no shard in the cluster file owns slots {unowned} just now");
+        let answers = survey_slots(config, &Vec::from_iter(config.node_ids()))?;
+        let shards = survey::shards(config, &answers, owned, draining)?;
+        let plan = balance::plan(&shards)?;
+        show(&shards, &plan);
+        Ok(plan)
+    }
+}
+
+fn show(shards: &[balance::Shard], plan: &Plan) {
+    for (slots, shard) in &plan.alone {
+        println!("Shard {shard} is set aside for {}.", name(slots));
+    }
+    if plan.moves.is_empty() {
+        return println!("Nothing needs to move.");
+    }
+    let total = bytes(plan.moves.iter().map(|it| it.bytes).sum());
+    println!("The plan has {}, of {total} in all:", counted(plan.moves.len(), "move"));
+    plan.moves.iter().for_each(|it| println!("  {}", describe(it)));
+    println!("\nshard {:>24} {:>20}", "data, before and after", "load of a replica/s");
+    for shard in shards {
+        let (mut size, mut load) = (shard.used_bytes, shard.load);
+        for it in &plan.moves {
+            if it.to == shard.id {
+                (size, load) = (size + it.bytes, load + it.load);
+            } else if it.from == shard.id {
+                (size, load) = (size.saturating_sub(it.bytes), (load - it.load).max(0.0));
+            }
+        }
+        let sizes = format!("{} -> {}", bytes(shard.used_bytes), bytes(size));
+        let loads = format!("{} -> {}", count(shard.load), count(load));
+        println!("{:<5} {sizes:>24} {loads:>20}", shard.id);
+    }
+    println!();
+}
+
+fn describe(it: &Move) -> String {
+    format!("{} ({}) from shard {} to {}", name(&it.slots), bytes(it.bytes), it.from, it.to)
+}
+
+/// "2048 slots and databases 1, 5".
+fn name(slots: &SlotSet) -> String {
+    let plain = slots.intersection(&Database::ZERO.slots().into());
+    let databases = Database::all().skip(1).filter(|it| slots.contains(it.slots().start));
+    let databases = Vec::from_iter(databases.map(|it| it.to_string()));
+    let parts = [
+        match plain.len() {
+            0 => None,
+            1 => Some(format!("slot {plain}")),
+            many => Some(format!("{many} slots")),
+        },
+        match &databases[..] {
+            [] => None,
+            [only] => Some(format!("database {only}")),
+            many => Some(format!("databases {}", many.join(", "))),
+        },
+    ];
+    Vec::from_iter(parts.into_iter().flatten()).join(" and ")
+}

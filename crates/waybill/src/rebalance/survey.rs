@@ -1,0 +1,58 @@
+//! From the nodes' reports to what the planner needs to know.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use cluster::{Config, NodeId, ShardId, SlotSet};
+use monitor::load::{Load, Rate};
+use monitor::report::Replica;
+use monitor::{Answer, words};
+
+/// The nodes that serve. It is an error if any of them has another revision of the cluster file,
+/// since that one could not reach a new shard.
+pub fn serving_nodes(config: &Config, answers: &[Answer]) -> Result<Vec<NodeId>> {
+    let report = |node: NodeId| answers[node].as_ref().ok().filter(|it| !it.replicas.is_empty());
+    let serving = Vec::from_iter(config.node_ids().filter(|&node| report(node).is_some()));
+    ensure!(!serving.is_empty(), "no node answers on its HTTP port; see `waybill status`");
+    let mut stale = serving.clone();
+    stale.retain(|&node| report(node).is_some_and(|it| it.revision != config.revision));
+    ensure!(
+        stale.is_empty(),
+        "this is revision {} of the cluster file, and another is in use on {}; copy the latest \
+         file to every node, and reload them",
+        config.revision,
+        words::nodes(config, &stale)
+    );
+    Ok(serving)
+}
+
+/// `owned` has the slots of every shard.
+pub fn shards(
+    config: &Config,
+    answers: &[Answer],
+    owned: BTreeMap<ShardId, SlotSet>,
+    draining: &[ShardId],
+) -> Result<Vec<balance::Shard>> {
+    let load = Load::sum(answers);
+    let describe = |(id, slots): (ShardId, SlotSet)| {
+        let hosts = config.hosts(id);
+        let replicas = hosts.iter().filter_map(|&node| answers[node].as_ref().ok()?.replica(id));
+        let lag = |replica: &Replica| replica.lag_ms.unwrap_or(f64::MAX);
+        let freshest = replicas.clone().min_by(|a, b| lag(a).total_cmp(&lag(b)));
+        let freshest = freshest.with_context(|| format!("no replica of shard {id} answers"))?;
+        // Every replica applies a write, and only one answers a read.
+        let work = |rate: Rate| rate.writes + rate.reads / hosts.len() as f64;
+        let hot = load.slots.iter().filter(|hot| slots.contains(hot.slot));
+        Ok(balance::Shard {
+            id,
+            is_draining: draining.contains(&id),
+            max_bytes: replicas.map(|it| it.data.max_bytes).min().unwrap_or_default(),
+            used_bytes: freshest.data.used_bytes,
+            slot_bytes: freshest.slot_bytes.clone().unwrap_or_default(),
+            load: load.shards.get(&id).copied().map_or(0.0, work),
+            slot_loads: hot.map(|hot| (hot.slot, work(hot.rate))).collect(),
+            slots,
+        })
+    };
+    owned.into_iter().map(describe).collect()
+}
