@@ -8,7 +8,7 @@ use serde::Serialize;
 use crate::clocks::Clocks;
 use crate::findings::{self, Finding, Severity};
 use crate::load::Load;
-use crate::report::{Replica, Report, UnclaimedList};
+use crate::report::{Move, Replica, Report, UnclaimedList};
 use crate::shard::{Member, Shard, State};
 use crate::traffic::{Latencies, ReadWaits, Traffic};
 use crate::words;
@@ -34,6 +34,7 @@ pub struct Overview {
     pub unclaimed_lists: Vec<UnclaimedList>,
     pub clocks: Clocks,
     pub load: Load,
+    pub moves: Vec<Move>,
     pub regions: Vec<Region>,
     pub links: Vec<Link>,
     pub shards: Vec<ShardSummary>,
@@ -123,6 +124,7 @@ impl Overview {
             findings,
             clocks: Clocks::new(answers),
             load: Load::sum(answers).abridged(),
+            moves: shards.iter().filter_map(|shard| shard.freshest()?.giving).collect(),
         }
     }
 }

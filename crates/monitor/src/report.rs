@@ -110,6 +110,8 @@ pub struct Replica {
     pub slots: usize,
     /// Of each slot that holds anything. Only `GET /report/slots` has it.
     pub slot_bytes: Option<BTreeMap<u16, u64>>,
+    /// The move by which its shard is giving slots away.
+    pub giving: Option<Move>,
     /// Its shard holds nothing, and may be removed.
     pub is_drained: bool,
     /// The first few of the lists that have unclaimed jobs.
@@ -183,6 +185,29 @@ pub struct Data {
 /// How many keys a database has, and how many of those will expire.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct DatabaseKeys(pub u64, pub u64);
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Move {
+    pub from: ShardId,
+    pub to: ShardId,
+    pub slots: usize,
+    pub step: MoveStep,
+    pub copied_bytes: u64,
+    pub total_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum MoveStep {
+    #[default]
+    Copying,
+    /// The slots are paused.
+    HandingOver,
+    /// The taker serves the slots, and is being told what became of the last pops.
+    Finishing,
+    Cancelling,
+}
 
 /// A list that has unclaimed jobs. Its key is left out, since anyone may read a report.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ use std::fmt::{self, Write};
 use crate::findings::Severity;
 use crate::load::Hot;
 use crate::overview::{Overview, ShardSummary};
+use crate::report::{Move, MoveStep};
 use crate::shard::State;
 use crate::words::{bytes, count, counted, span};
 
@@ -53,6 +54,7 @@ impl Screen<'_> {
             return Ok(());
         }
         self.shards()?;
+        self.moves()?;
         self.hottest()
     }
 
@@ -261,6 +263,32 @@ impl Screen<'_> {
             ];
             let cells = cells.each_ref().map(String::as_str);
             writeln!(self.text, "{}", row(&shard.shard.to_string(), cells))?;
+        }
+        Ok(())
+    }
+
+    fn moves(&mut self) -> fmt::Result {
+        let (moves, margin) = (&self.overview.moves, self.margin);
+        let head = self.paint(BLUE, format!("{:margin$}", "moving"));
+        for &Move { from, to, slots, step, copied_bytes, total_bytes } in
+            moves.iter().take(SHARDS_LISTED)
+        {
+            let step = match step {
+                MoveStep::Copying => {
+                    format!("copied {} of {}", bytes(copied_bytes), bytes(total_bytes))
+                }
+                MoveStep::HandingOver => "handing over".into(),
+                MoveStep::Finishing => "finishing".into(),
+                MoveStep::Cancelling => "cancelling".into(),
+            };
+            writeln!(
+                self.text,
+                "{head}{} from shard {from} to {to}: {step}",
+                counted(slots, "slot")
+            )?;
+        }
+        if moves.len() > SHARDS_LISTED {
+            writeln!(self.text, "{head}and {} more", moves.len() - SHARDS_LISTED)?;
         }
         Ok(())
     }

@@ -13,6 +13,7 @@ use monitor::load::{Hot, Load, Rate};
 use monitor::report::{self, Activity, Report};
 use monitor::traffic::{Latencies, ReadWaits, Traffic};
 use order::{LaneState, Now};
+use replica::MovePhase;
 use tokio::sync::watch;
 
 use crate::hosted::Hosted;
@@ -173,6 +174,7 @@ impl Parts<'_> {
             data: self.data(hosted),
             slots: hosted.replica.owned_slots().intersection(&Database::ZERO.slots().into()).len(),
             slot_bytes: self.wants_slots.then(|| hosted.replica.slot_bytes().collect()),
+            giving: giving(hosted),
             is_drained: hosted.is_drained(),
             unclaimed_lists: unclaimed_lists(now, hosted),
             ordering: report::Ordering {
@@ -223,6 +225,24 @@ impl Parts<'_> {
             ops_applied: stats.ops_applied,
         }
     }
+}
+
+fn giving(hosted: &Hosted) -> Option<report::Move> {
+    let departure = hosted.replica.departure().filter(|it| !it.has_ended())?;
+    let (copied_bytes, total_bytes) = hosted.replica.move_progress();
+    Some(report::Move {
+        from: hosted.shard,
+        to: ShardId(departure.taker as usize),
+        slots: departure.slots.len(),
+        step: match departure.phase() {
+            MovePhase::Draining => report::MoveStep::Finishing,
+            _ if departure.is_cancelling => report::MoveStep::Cancelling,
+            MovePhase::Given => report::MoveStep::HandingOver,
+            _ => report::MoveStep::Copying,
+        },
+        copied_bytes: copied_bytes as u64,
+        total_bytes: total_bytes as u64,
+    })
 }
 
 fn unclaimed_lists(now: Now, hosted: &Hosted) -> Vec<report::UnclaimedList> {

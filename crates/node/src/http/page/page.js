@@ -240,6 +240,19 @@ function drawShards({ shards, load }) {
       percent(shard.used_bytes / Math.max(1, shard.max_bytes)), count(rate(shard).reads), count(rate(shard).writes)])));
 }
 
+function drawMoves({ moves }) {
+  byId('moves-section').hidden = moves.length === 0;
+  fill('moves', moves.slice(0, SHARD_ROWS).map(move => {
+    const isCopying = move.step === 'copying';
+    const done = percent(isCopying ? move.copied_bytes / Math.max(1, move.total_bytes) : 1);
+    return [
+      html('span', {}, `shard ${move.from} to ${move.to}`),
+      html('div', { class: 'bar', style: { '--done': done } }),
+      html('span', {}, done),
+      html('span', { class: 'quiet' }, `${move.slots} slots, ${isCopying ? bytes(move.total_bytes) : move.step.replace('-', ' ')}`)];
+  }));
+}
+
 function drawHottest({ load }) {
   const place = ({ slot }) => slot < 16384 ? `slot ${slot}` : `database ${1 + Math.floor((slot - 16384) / 1024)}`;
   const line = (what, hot) => row('td', [what, hot.shard, count(hot.rate.reads), count(hot.rate.writes)]);
@@ -276,8 +289,8 @@ function draw(cluster) {
   samples.push({ time, regions: cluster.regions, health: cluster.health });
   const isOld = sample => time - sample.time > HISTORY_MS || sample.regions.length !== cluster.regions.length;
   while (isOld(samples[0])) samples.shift();
-  [drawHeader, drawMap, drawLanes, drawShards, drawHottest, drawHealing, drawFindings, drawUnclaimed, drawClients,
-    drawWaits].forEach(part => part(cluster));
+  [drawHeader, drawMap, drawLanes, drawShards, drawMoves, drawHottest, drawHealing, drawFindings, drawUnclaimed,
+    drawClients, drawWaits].forEach(part => part(cluster));
   drawChart('throughput', 'ops_per_s', count, true);
   drawChart('latency', 'pop_p99_ms', span, false);
 }
