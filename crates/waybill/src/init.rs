@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anstream::println;
 use anyhow::{Context, Result, ensure};
-use node::init::{self, Login, Plan};
+use node::init::{self, Login, NewShards, Plan};
 
 use crate::round_trips::RoundTripArgs;
 
@@ -17,10 +17,20 @@ pub struct Init {
     /// The cluster's name. A random suffix is added, so that no two clusters share an id
     #[arg(long, value_name = "NAME", default_value = "waybill")]
     cluster: String,
+    #[command(flatten)]
+    shards: ShardArgs,
+    /// Another name by which clients reach the nodes, such as a balancer's
+    #[arg(long, value_name = "HOST")]
+    client_name: Vec<String>,
+}
+
+/// Where new shards go.
+#[derive(clap::Args)]
+pub struct ShardArgs {
     /// A region and its hosts, once for each region. A host that is named twice gets two nodes
     #[arg(long, value_name = "NAME=HOST,HOST,...", required = true, value_parser = region)]
     region: Vec<(String, Vec<String>)>,
-    /// By default one for each host of the largest region. It cannot be changed later
+    /// By default one for each host of the largest region
     #[arg(long, value_name = "N")]
     shards: Option<usize>,
     #[command(flatten)]
@@ -31,9 +41,6 @@ pub struct Init {
     /// Each node keeps its data in a folder of its own name under this one
     #[arg(long, value_name = "DIR", default_value = "/var/lib/waybill")]
     data: PathBuf,
-    /// Another name by which clients reach the nodes, such as a balancer's
-    #[arg(long, value_name = "HOST")]
-    client_name: Vec<String>,
 }
 
 #[derive(clap::Args)]
@@ -50,21 +57,21 @@ fn region(text: &str) -> Result<(String, Vec<String>)> {
     Ok((name.into(), hosts.split(',').map(String::from).collect()))
 }
 
-impl Init {
-    pub fn run(self) -> Result<()> {
-        let names = Vec::from_iter(self.region.iter().map(|(name, _)| name.as_str()));
-        let links = self.rtt.among(&names)?.into_iter();
+impl ShardArgs {
+    pub fn resolve(self) -> Result<NewShards> {
+        let ShardArgs { region, shards, rtt, port, data } = self;
+        let names = Vec::from_iter(region.iter().map(|(name, _)| name.as_str()));
+        let links = rtt.among(&names)?.into_iter();
         let round_trips =
             links.map(|([a, b], ms)| (names[a].into(), names[b].into(), ms)).collect();
-        let plan = Plan {
-            cluster: self.cluster,
-            regions: self.region,
-            shards: self.shards,
-            round_trips,
-            port: self.port,
-            data: self.data,
-            client_names: self.client_name,
-        };
+        Ok(NewShards { regions: region, count: shards, round_trips, port, data })
+    }
+}
+
+impl Init {
+    pub fn run(self) -> Result<()> {
+        let shards = self.shards.resolve()?;
+        let plan = Plan { cluster: self.cluster, shards, client_names: self.client_name };
         let (config, logins) = init::write(&plan, &self.dir)?;
         let (nodes, shards, dir) = (config.nodes.len(), config.shard_count(), self.dir.display());
         println!("Wrote {dir}/cluster.toml and {dir}/certs/: {nodes} nodes, {shards} shard(s).");

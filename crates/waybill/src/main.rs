@@ -21,6 +21,7 @@ mod node;
 mod rebalance;
 mod round_trips;
 mod serve;
+mod shards;
 mod status;
 mod unclaimed;
 
@@ -64,6 +65,10 @@ enum Command {
     Unclaimed(unclaimed::Args),
     /// Write a cluster file, certificates and first passwords for a list of regions and hosts
     Init(init::Init),
+    /// Add empty shards to a cluster file, on new hosts or on its nodes
+    AddShards(shards::Add),
+    /// Remove drained shards from a cluster file, and the nodes that host no others
+    RemoveShards(shards::Remove),
     #[command(flatten)]
     Data(data::Command),
     /// Issue a new certificate for one node
@@ -105,6 +110,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Rebalance(rebalance) => rebalance.run()?,
         Command::Unclaimed(unclaimed) => unclaimed.run()?,
         Command::Init(init) => init.run()?,
+        Command::AddShards(add) => add.run()?,
+        Command::RemoveShards(remove) => remove.run()?,
         Command::Data(command) => command.run()?,
         Command::Certify(certify) => certify.run()?,
         Command::HashPassword => init::hash_password()?,

@@ -71,7 +71,7 @@ impl Args {
         }
         session.rebalance(&self.drain)?;
         if !self.drain.is_empty() {
-            println!("You may now remove {}.", words::shards(&self.drain));
+            println!("`waybill remove-shards` can now remove {}.", words::shards(&self.drain));
         }
         Ok(())
     }

@@ -1,0 +1,72 @@
+//! `waybill init`: from a list of regions and hosts to a cluster file, certificates and passwords.
+//! Later revisions of that file are written in `revise`.
+
+mod placing;
+mod revise;
+
+use std::fmt::Write;
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use cluster::{Config, ShardId};
+
+pub use self::placing::NewShards;
+pub use self::revise::{add_shards, remove_shards};
+use crate::{certificates, hash_password};
+
+pub struct Plan {
+    pub cluster: String,
+    pub shards: NewShards,
+    /// More names for each certificate, such as a balancer's.
+    pub client_names: Vec<String>,
+}
+
+/// A first user. Its password is stored nowhere.
+pub struct Login {
+    pub name: &'static str,
+    pub role: &'static str,
+    pub password: String,
+}
+
+/// Writes `cluster.toml` and `certs/` into `folder`.
+pub fn write(plan: &Plan, folder: &Path) -> Result<(Config, Vec<Login>)> {
+    let path = folder.join("cluster.toml");
+    ensure!(!path.exists(), "{} already exists; name another folder", path.display());
+    let logins = [("admin", "admin"), ("app", "read-write"), ("viewer", "read-only")];
+    let logins = logins.map(|(name, role)| Login {
+        name,
+        role,
+        password: format!("{:032x}", rand::random::<u128>()),
+    });
+    let text = render(plan, &logins)?;
+    let mut config = Config::parse(&text).context("these arguments make no valid cluster")?;
+    config.security.certificates = Some(folder.join("certs"));
+    certificates::create(&config)?;
+    fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
+    Ok((Config::load(&path)?, logins.into()))
+}
+
+fn render(plan: &Plan, logins: &[Login]) -> Result<String> {
+    let mut text = format!(
+        "# The same file on every node. Never reorder or delete [[node]] tables.\n\
+         cluster = {:?}\nrevision = 1\nfounding_shards = {}\n\n\
+         [security]\ncertificates = \"certs\"\nclient_tls = true\n",
+        format!("{}-{:08x}", plan.cluster, rand::random::<u32>()),
+        plan.shards.count()
+    );
+    if !plan.client_names.is_empty() {
+        writeln!(text, "client_names = {:?}", plan.client_names)?;
+    }
+    for Login { name, role, password } in logins {
+        let hash = hash_password(password.as_bytes())?;
+        writeln!(text, "\n[[user]]\nname = {name:?}\nrole = {role:?}\npassword_hash = {hash:?}")?;
+    }
+    if !plan.shards.round_trips.is_empty() {
+        writeln!(text, "\n[round_trips]")?;
+    }
+    for (from, to, ms) in &plan.shards.round_trips {
+        writeln!(text, "{from:?}.{to:?} = {ms}")?;
+    }
+    Ok(text + &plan.shards.place(&[], ShardId(0))?.new_tables)
+}

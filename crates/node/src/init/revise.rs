@@ -1,0 +1,91 @@
+//! Writes the next revision of a cluster file, and keeps its comments and its other settings.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use cluster::{Config, NodeId, ShardId};
+use toml_edit::{Array, DocumentMut, Item, table, value};
+
+use super::NewShards;
+use crate::certificates;
+
+/// Adds empty shards, and issues the certificates of any new nodes. Returns the new file.
+pub fn add_shards(path: &Path, old: &Config, shards: &NewShards) -> Result<Config> {
+    let placed = shards.place(&old.nodes, old.next_shard())?;
+    let mut draft = Draft::open(path, old, &placed.new_tables)?;
+    for (node, gained) in placed.gains {
+        draft.shards_of(node)?.extend(gained.into_iter().map(|shard| shard as i64));
+    }
+    for (from, to, ms) in &shards.round_trips {
+        draft.file["round_trips"].or_insert(table())[from][to] = value(i64::from(*ms));
+    }
+    let mut new = draft.check()?;
+    new.security.certificates = old.security.certificates.clone();
+    if new.security.certificates.is_some() {
+        let mut added = new.node_ids().filter(|node| node.0 >= old.nodes.len());
+        added.try_for_each(|node| certificates::issue(&new, node))?;
+    }
+    draft.save()
+}
+
+/// Removes shards, and so the nodes that host no others. Returns the new file.
+pub fn remove_shards(path: &Path, old: &Config, shards: &[ShardId]) -> Result<Config> {
+    let mut draft = Draft::open(path, old, "")?;
+    for shard in old.shard_ids().filter(|shard| shards.contains(shard)) {
+        for &node in old.hosts(shard) {
+            let hosted = draft.shards_of(node)?;
+            hosted.retain(|it| it.as_integer() != Some(shard.0 as i64));
+            hosted.fmt();
+        }
+        list(draft.file["removed_shards"].or_insert(value(Array::new())))?.push(shard.0 as i64);
+    }
+    draft.check()?;
+    draft.save()
+}
+
+struct Draft<'a> {
+    path: &'a Path,
+    old: &'a Config,
+    file: DocumentMut,
+}
+
+impl<'a> Draft<'a> {
+    fn open(path: &'a Path, old: &'a Config, new_tables: &str) -> Result<Draft<'a>> {
+        let text = fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
+        let file = (text + new_tables).parse();
+        let mut file: DocumentMut = file.context("write each node as a [[node]] table")?;
+        file["revision"] = value(i64::from(old.revision) + 1);
+        file["founding_shards"].or_insert(value(old.founding_shards() as i64));
+        Ok(Draft { path, old, file })
+    }
+
+    fn shards_of(&mut self, node: NodeId) -> Result<&mut Array> {
+        let shards = self.file["node"].get_mut(node.0).and_then(|it| it.get_mut("shards"));
+        list(shards.context("the file has changed meanwhile")?)
+    }
+
+    fn check(&self) -> Result<Config> {
+        let new = Config::parse(&self.file.to_string());
+        let new = new.context("these arguments make no valid cluster")?;
+        new.check_follows(self.old).map_err(anyhow::Error::msg)?;
+        Ok(new)
+    }
+
+    /// A crash leaves the old file or the new one.
+    fn save(self) -> Result<Config> {
+        let (path, draft) = (self.path, self.path.with_extension("draft"));
+        ensure!(path != draft, "give the cluster file a name that ends in .toml");
+        // The copy has the file's permissions, which guard its password hashes.
+        let saved = fs::copy(path, &draft)
+            .and_then(|_| fs::write(&draft, self.file.to_string()))
+            .and_then(|()| fs::File::open(&draft)?.sync_all())
+            .and_then(|()| fs::rename(&draft, path));
+        saved.with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(Config::load(path)?)
+    }
+}
+
+fn list(item: &mut Item) -> Result<&mut Array> {
+    item.as_array_mut().context("the file has changed meanwhile")
+}
