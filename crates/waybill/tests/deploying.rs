@@ -166,6 +166,36 @@ fn init_gives_each_region_one_replica_of_each_shard() {
 }
 
 #[test]
+fn a_shard_on_a_new_host_and_on_old_nodes_takes_the_place_of_the_first() {
+    let mut site = Site::found(3);
+    let mut client = site.connect(2, Some("app"));
+    set(&mut client, "k");
+    site.edit(|file| file + "# A remark.\n");
+    let add = format!("add-shards --config cluster.toml --data data --port {}", site.port);
+    assert!(site.run(&format!("{add} --region a=b-0")).unwrap_err().contains("is in b"));
+    let regions = "--region a=a-0 --region b=b-0 --region d=127.0.0.5 --rtt a,d=5";
+    assert!(site.run(&format!("{add} {regions}")).unwrap().contains("form and start d-0"));
+    let password = &site.passwords["admin"];
+    let drain =
+        format!("rebalance --config cluster.toml --drain 0 --user admin --password {password}");
+    eventually("a refusal", || site.run(&drain).unwrap_err().contains("reload them").then_some(()));
+    ["a-0", "b-0", "c-0"].iter().for_each(|node| site.reload(node, "reloaded addresses"));
+    site.run("form --config cluster.toml --name d-0").unwrap();
+    site.start("d-0", "cluster.toml", "d-0");
+
+    let remove = "remove-shards --config cluster.toml 0";
+    assert!(site.run(remove).unwrap_err().contains("is not empty"));
+    site.run(&drain).unwrap();
+    assert!(eventually("every replica to be empty", || site.run(remove).ok()).contains("c-0"));
+    ["a-0", "b-0", "d-0"].iter().for_each(|node| site.reload(node, "reloaded addresses"));
+    site.reload("c-0", "removes this node");
+    assert_eq!(site.exit_code("c-0"), Some(0));
+    assert_eq!(call(&mut client, "INCR k"), Reply::Integer(2));
+    assert_eq!(call(&mut site.connect(5, Some("app")), "INCR k"), Reply::Integer(3));
+    assert!(fs::read_to_string(site.path("cluster.toml")).unwrap().contains("# A remark."));
+}
+
+#[test]
 fn init_and_status_say_what_a_layout_survives() {
     let site = Site::found(1);
     let mut regions = String::new();
