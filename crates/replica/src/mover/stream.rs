@@ -33,6 +33,8 @@ pub struct Stream {
     last_sent: Duration,
     /// When the pace allows the next parcel of the first pass.
     paced_until: Duration,
+    /// The pace from which that was reckoned.
+    pace: u64,
     /// The bytes of the latest pass and of the one before.
     pass_bytes: [usize; 2],
     /// A pass has been answered that was small, or not much smaller than the one before.
@@ -57,6 +59,7 @@ impl Stream {
             retry_at: Duration::ZERO,
             last_sent: Duration::ZERO,
             paced_until: Duration::ZERO,
+            pace: departure.pace,
             pass_bytes: [usize::MAX; 2],
             has_caught_up: false,
             has_sent_take: false,
@@ -93,6 +96,9 @@ impl Stream {
         if !self.exporter.is_in_pass() && (is_given || is_rested && may_begin_pass) {
             self.exporter.begin_pass(state, departure);
             self.pass_bytes = [0, self.pass_bytes[0]];
+        }
+        if std::mem::replace(&mut self.pace, departure.pace) < departure.pace {
+            self.paced_until = self.paced_until.min(now);
         }
         // Later passes must outrun the writes, so only the first is paced.
         let is_paced = !is_given && !self.exporter.has_base() && departure.pace > 0;
