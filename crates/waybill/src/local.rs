@@ -14,8 +14,8 @@ use monitor::words::counted;
 use monitor::{Kind, Overview};
 use node::http::{SURVEY_TIMEOUT, survey};
 
-use crate::round_trips::RoundTripArgs;
 use crate::rebalance::{Pace, Session};
+use crate::round_trips::RoundTripArgs;
 
 /// After every node takes writes, how long the rest of a start may take before it is reported.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);

@@ -173,7 +173,7 @@ fn a_shard_on_a_new_host_and_on_old_nodes_takes_the_place_of_the_first() {
     site.edit(|file| file + "# A remark.\n");
     let add = format!("add-shards --config cluster.toml --data data --port {}", site.port);
     assert!(site.run(&format!("{add} --region a=b-0")).unwrap_err().contains("is in b"));
-    let regions = "--region a=a-0 --region b=b-0 --region d=127.0.0.5 --rtt a,d=5";
+    let regions = "--region a=a-0 --region b=b-0 --region d=127.0.0.5 --rtt a:d=5";
     assert!(site.run(&format!("{add} {regions}")).unwrap().contains("form and start d-0"));
     let password = &site.passwords["admin"];
     let drain =
