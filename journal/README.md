@@ -68,6 +68,7 @@ stands, the entry's first line says what replaced it.
 - [catching-up.md](catching-up.md): a log copied three times, and a donor that was innocent
 - [rebuilding.md](rebuilding.md): a rebuild that never ended, and how much log a sender must keep
 - [backup-and-recovery.md](backup-and-recovery.md): backups at one point of the order, and recovery from one disk
+- [upgrades.md](upgrades.md): keeping a new command out of a shard until every replica has it
 - [foundings.md](foundings.md): naming a founding without a coordinator, and sessions that outlive one
 
 **Operating**

@@ -5,6 +5,7 @@ use crate::audience::Audience;
 use crate::collections::position_of;
 use crate::commands::{TABLE, sort_destination, streams};
 use crate::errors;
+use crate::level::Level;
 use crate::limits::{ARGUMENTS_MAX, KEY_BYTES_MAX, KEYS_MAX, POP_KEYS_MAX, REPLY_BYTES_MAX};
 use crate::meter::Meter;
 use crate::value::Kind;
@@ -36,6 +37,8 @@ pub struct Command {
     pub blocking: bool,
     pub key_spec: KeySpec,
     pub group: Group,
+    /// The level of the first release that had it.
+    pub level: Level,
     /// The arguments, as the reference shows them.
     pub syntax: &'static str,
     pub summary: &'static str,

@@ -11,7 +11,7 @@ use crate::envelope::Position;
 use crate::safety::founding::{Founding, Mark};
 use crate::{Error, MAX_NUMBER, Time, ensure};
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 1;
 
 pub(crate) fn encode(message: &impl prost::Message) -> Bytes {
     let mut bytes = Vec::with_capacity(1 + message.encoded_len());

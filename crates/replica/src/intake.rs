@@ -14,6 +14,7 @@ use prost::Message;
 use wire::{Batch, Malformed, RESERVATION_LIFE, Reserve, Submit};
 
 use crate::payload::{Payload, check_batch};
+use crate::state::Announcement;
 use crate::{Config, LinkId};
 
 /// Batches beyond this many bytes start another envelope, so that no envelope blocks a link for
@@ -145,6 +146,10 @@ impl Intake {
     /// Makes sure that an envelope is written soon, even an empty one.
     pub fn request_envelope(&mut self) {
         self.unstamped.get_or_insert_default();
+    }
+
+    pub fn announce(&mut self, announcement: Announcement) {
+        self.unstamped.get_or_insert_default().announcement = Some(announcement);
     }
 
     /// Drops every batch, reservation and request. Call it when a term ends.

@@ -36,7 +36,7 @@ use std::time::Duration;
 
 use clock::Proof;
 use cluster::SlotSet;
-use keyspace::Keyspace;
+use keyspace::{Keyspace, Level};
 use order::{Cut, Now, Order, Time};
 use wire::{Found, Malformed, Question, Request, Reservation, Response, Status, TimeBound};
 
@@ -48,6 +48,7 @@ pub use reads::ReadWaits;
 use reads::{Reads, View};
 pub use rules::{Rule, Rules};
 pub use salvage::{Backup, Salvaged};
+use state::Announcement;
 pub use state::moves::{Departure, Phase as MovePhase};
 pub use state::{Oversight, State, Step, StepKind, Stopwatch, Tables, UnclaimedList, Watchdog};
 use tail::Tail;
@@ -480,6 +481,11 @@ impl Replica {
         const BACKLOG: Duration = Duration::from_secs(1);
         if now.mono < self.next_chore_check {
             return;
+        }
+        let (lane, level) = (self.config.lane, Level::OF_THIS_BUILD);
+        if self.state.tables.levels.announced_by(lane) != level {
+            let lanes = self.order.status(now).lanes.len();
+            self.intake.announce(Announcement::new(lane, lanes, level));
         }
         let applied = self.order.applied_time();
         let overdue = applied.since(self.state.next_chore());

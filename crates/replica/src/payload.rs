@@ -7,6 +7,8 @@ use bytes::Bytes;
 use prost::Message;
 use wire::Batch;
 
+use crate::state::Announcement;
+
 /// The most that a batch may grow when its ops' shared prefixes are restored. A gateway's batches
 /// stay far below this.
 const REPEATED_BYTES_MAX: usize = 4 << 20;
@@ -23,6 +25,9 @@ pub struct Payload {
     /// The author's [`crate::Config::max_outbox_bytes`], which all replicas must agree on too.
     #[prost(uint64, optional, tag = "3")]
     pub outbox_limit: Option<u64>,
+    /// Present if the shard has yet to learn which release the author runs.
+    #[prost(message, optional, tag = "15")]
+    pub announcement: Option<Announcement>,
 }
 
 /// Checks a batch that a gateway has sent.
@@ -34,5 +39,8 @@ pub fn check_batch(batch: &Batch) -> Result<(), &'static str> {
 /// Checks the contents of an envelope that a peer has sent.
 pub fn check(payload: Bytes) -> Result<(), &'static str> {
     let payload = Payload::decode(payload).or(Err("something other than batches"))?;
+    if payload.announcement.is_some_and(|it| !it.is_sound()) {
+        return Err("an announcement for a lane that cannot exist");
+    }
     payload.batches.iter().try_for_each(check_batch)
 }

@@ -37,9 +37,8 @@ pub use folder::{Folder, FolderError, Identity};
 pub use log::{Log, Position};
 
 /// The version of every file format in this crate, and of what the records in them mean. Earlier
-/// ones are read too. Since 2, a logged op may leave out what it shares with the one before.
-/// Since 3, a logged batch may limit how long its pops can be served.
-pub const FORMAT: u32 = 3;
+/// ones are read too.
+pub const FORMAT: u32 = 1;
 
 const GARBAGE_DIVISOR: u64 = 16;
 

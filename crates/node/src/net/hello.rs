@@ -15,7 +15,7 @@ use sha2::{Digest, Sha256};
 use super::tls;
 
 /// The version of the protocols between nodes that this build speaks.
-const VERSION: u32 = 3;
+const VERSION: u32 = 1;
 /// The largest hello, and so the most that an unknown dialler can make this node buffer.
 pub const HELLO_BYTES_MAX: usize = 1024;
 

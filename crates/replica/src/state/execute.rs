@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use cluster::Database;
-use keyspace::{Access, Command, Excess, Group, Meter, Origin, Reading};
+use keyspace::{Access, Command, Excess, Group, Level, Meter, Origin, Reading};
 use order::Time;
 use resp::{Protocol, Reply};
 use smallvec::SmallVec;
@@ -13,6 +13,11 @@ use super::blocking::Parking;
 use super::outcomes::OutcomesBuilder;
 use super::placement::Placement;
 use super::{State, ledger, qualified};
+
+/// A gateway sends only the commands that it knows, so one that a shard lacks is of a later release.
+const NOT_EVERYWHERE: Reply = keyspace::errors::error(
+    "ERR this command is refused until every node of its shard has been upgraded",
+);
 
 /// What a read depends on.
 pub enum Footprint {
@@ -29,16 +34,13 @@ enum Target<'a> {
 type Decoded = Result<(Op, Protocol), Malformed>;
 
 /// Whether the op may add data.
-pub fn grows(op: &Decoded) -> bool {
+pub fn grows(level: Level, op: &Decoded) -> bool {
+    let command_grows = |args: &[Bytes]| level.lookup(&args[0]).is_some_and(|it| it.grows);
     match op {
         Ok((Op::Command(args) | Op::Once(_, args), _)) => command_grows(args),
         Ok((Op::Transaction { commands, .. }, _)) => commands.iter().any(|it| command_grows(it)),
         _ => false,
     }
-}
-
-fn command_grows(args: &[Bytes]) -> bool {
-    keyspace::lookup(&args[0]).is_some_and(|command| command.grows)
 }
 
 impl State {
@@ -272,7 +274,7 @@ impl State {
     /// would stop every replica at once, and again at each restart.
     #[inline(always)]
     fn resolve<'a>(&self, database: Database, args: &'a [Bytes]) -> Result<Target<'a>, Reply> {
-        if let Some(command) = keyspace::lookup(&args[0]) {
+        if let Some(command) = self.level().lookup(&args[0]) {
             return Ok(Target::Keyspace(command));
         }
         self.resolve_ledger(database, args)
@@ -283,12 +285,17 @@ impl State {
         database: Database,
         args: &'a [Bytes],
     ) -> Result<Target<'a>, Reply> {
-        let command = LedgerCommand::parse(args).ok_or(Reply::error("ERR unknown command"))??;
+        let command = LedgerCommand::parse(args).ok_or(NOT_EVERYWHERE)??;
         if command.key().is_none_or(|key| self.owns(database, key)) {
             Ok(Target::Ledger(command))
         } else {
             Err(keyspace::errors::OTHER_SHARD)
         }
+    }
+
+    #[inline]
+    pub(super) fn level(&self) -> Level {
+        self.tables.levels.in_force()
     }
 
     pub(super) fn owns(&self, database: Database, key: &[u8]) -> bool {

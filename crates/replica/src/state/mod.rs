@@ -8,6 +8,7 @@ mod blocking;
 mod budget;
 mod execute;
 mod ledger;
+mod levels;
 pub mod moves;
 mod once;
 mod outcomes;
@@ -41,6 +42,7 @@ use budget::Budget;
 pub use execute::Footprint;
 use ledger::Ledger;
 pub use ledger::{Unclaimed, UnclaimedList};
+pub use levels::Announcement;
 use moves::Builders;
 pub use once::OnceExport;
 use once::OnceTable;
@@ -92,6 +94,7 @@ pub struct State {
 impl State {
     /// `founding` is what the shard owns if no envelope has been applied yet.
     pub fn new(founding: impl Into<SlotSet>, mut keyspace: Keyspace, mut tables: Tables) -> State {
+        tables.levels.assert_supported();
         if tables.stamp == Time::ZERO {
             tables.moves.owned = founding.into();
         }
@@ -125,6 +128,7 @@ impl State {
 
     pub fn replace(&mut self, mut keyspace: Keyspace, tables: Tables) -> (Keyspace, Tables) {
         use std::mem::replace;
+        tables.levels.assert_supported();
         self.builders.clear();
         self.effects.audience = tables.audience.clone();
         keyspace.set_owned(tables.moves.owned.clone(), tables.moves.owned_since);
@@ -137,6 +141,10 @@ impl State {
         self.tables.stamp = time.max(self.tables.stamp.next());
         // Skipping what cannot be read would let replicas of different versions drift apart.
         let payload = Payload::decode(payload).expect("a committed envelope holds batches");
+        if let Some(announcement) = payload.announcement {
+            self.tables.levels.hear(announcement);
+            self.tables.levels.assert_supported();
+        }
         self.budget = Budget::new(&payload);
         self.effects.unshared_string = None;
         self.publications.clear();
@@ -286,7 +294,7 @@ impl State {
             self.ops_applied += 1;
             is_stalled |= is_outbox_full
                 || self.budget.is_spent()
-                || self.budget.is_full(self.used_bytes()) && execute::grows(decoded);
+                || self.budget.is_full(self.used_bytes()) && execute::grows(self.level(), decoded);
             if op.is_empty() || is_stalled {
                 outcomes.push_silent(Outcome::Void);
             } else {

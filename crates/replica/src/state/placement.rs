@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cluster::{Database, SlotSet};
-use keyspace::{Group, Scope};
+use keyspace::{Group, Level, Scope};
 use smallvec::SmallVec;
 use wire::{Grant, LedgerCommand, Op, ScriptCommand};
 
@@ -28,13 +28,13 @@ pub enum Placement {
     Scattered,
 }
 
-pub fn reach(database: Database, op: &Op) -> Reach {
+pub fn reach(level: Level, database: Database, op: &Op) -> Reach {
     let mut reach = Reach::default();
     match op {
-        Op::Command(args) | Op::Once(_, args) => reach.add_command(database, args),
+        Op::Command(args) | Op::Once(_, args) => reach.add_command(level, database, args),
         Op::Transaction { watches, commands } => {
             watches.iter().for_each(|watch| reach.add_key(database, &watch.key));
-            commands.iter().for_each(|args| reach.add_command(database, args));
+            commands.iter().for_each(|args| reach.add_command(level, database, args));
             reach.is_unconfined |= reach.is_keyless;
         }
         Op::Claim(once) => reach.add_slot(once.home_slot()),
@@ -45,9 +45,9 @@ pub fn reach(database: Database, op: &Op) -> Reach {
 }
 
 impl Reach {
-    pub fn of_command(database: Database, args: &[Bytes]) -> Reach {
+    pub fn of_command(level: Level, database: Database, args: &[Bytes]) -> Reach {
         let mut reach = Reach::default();
-        reach.add_command(database, args);
+        reach.add_command(level, database, args);
         reach
     }
 
@@ -59,8 +59,8 @@ impl Reach {
         self.slots.iter().any(|&slot| slots.contains(slot))
     }
 
-    fn add_command(&mut self, database: Database, args: &[Bytes]) {
-        let Some(command) = keyspace::lookup(&args[0]) else {
+    fn add_command(&mut self, level: Level, database: Database, args: &[Bytes]) {
+        let Some(command) = level.lookup(&args[0]) else {
             return match LedgerCommand::parse(args).and_then(Result::ok).map(|it| it.key()) {
                 Some(Some(key)) => self.add_key(database, key),
                 Some(None) => self.add_keyless(database),
@@ -126,7 +126,7 @@ impl State {
 
     #[inline(never)]
     pub(super) fn place(&self, database: Database, op: &Op) -> Placement {
-        let Reach { slots, is_keyless, is_unconfined } = reach(database, op);
+        let Reach { slots, is_keyless, is_unconfined } = reach(self.level(), database, op);
         let owned = self.keyspace.owned();
         if is_keyless && matches!(op, Op::Command(_)) {
             // Such a command runs in all shards at one time. Slots that are between two shards

@@ -9,6 +9,7 @@ use prost::Message;
 use wire::{Malformed, Op, Outcomes, Settlement};
 
 use super::ledger::{Ledger, Unclaimed};
+use super::levels::Levels;
 use super::moves::{Moves, SavedMoves};
 use super::once::{OnceTable, SavedOnceTable};
 use super::pubsub;
@@ -33,6 +34,7 @@ pub struct Tables {
     pub(crate) moves: Moves,
     pub(super) audience: keyspace::Audience,
     pub(super) scripts: ScriptCache,
+    pub(crate) levels: Levels,
 }
 
 #[derive(Message)]
@@ -61,6 +63,8 @@ struct SavedTables {
     audience: Vec<pubsub::SavedListener>,
     #[prost(message, required, tag = "25")]
     scripts: SavedScripts,
+    #[prost(message, required, tag = "15")]
+    levels: Levels,
 }
 
 #[derive(Message)]
@@ -106,6 +110,7 @@ impl Tables {
             last_ledger_id: self.ledger.last_id,
             once: self.once.save(),
             scripts: self.scripts.save(),
+            levels: self.levels.clone(),
             wake_backlog: self.wake_backlog.clone().into(),
             moves: self.moves.save(),
             audience: pubsub::save(&self.audience),
@@ -142,6 +147,7 @@ impl Tables {
         saved.ledger.into_iter().for_each(|entry| tables.ledger.restore(entry));
         tables.ledger.last_id = saved.last_ledger_id;
         tables.scripts = ScriptCache::load(saved.scripts)?;
+        tables.levels = saved.levels;
         tables.once = OnceTable::load(saved.once)?;
         tables.wake_backlog = saved.wake_backlog.into();
         tables.moves = Moves::load(saved.moves)?;

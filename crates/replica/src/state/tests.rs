@@ -83,7 +83,7 @@ impl Rig {
     /// Applies one envelope, and returns the outcomes that it gave `session`.
     fn apply(&mut self, session: u64, batches: Vec<Batch>) -> Vec<(Outcome, Reply)> {
         let received = self.received(session);
-        let payload = Payload { batches, memory_limit: self.memory_limit, outbox_limit: None };
+        let payload = Payload { batches, memory_limit: self.memory_limit, ..Payload::default() };
         self.time += Duration::from_micros(1);
         self.state.apply(self.time, payload.encode_to_vec().into());
         self.state.check_invariants();

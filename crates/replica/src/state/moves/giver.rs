@@ -243,7 +243,7 @@ impl State {
         // its timeout would call a list empty that this shard no longer has.
         let is_leaving = |encoded: &bytes::Bytes| {
             let (op, _) = Op::decode(encoded.clone()).expect("it has run before");
-            reach(Op::database_of(encoded), &op).touches(&departure.slots)
+            reach(self.level(), Op::database_of(encoded), &op).touches(&departure.slots)
         };
         let waiters = self.tables.waiters.iter().filter(|waiter| is_leaving(&waiter.op));
         let work = self.budget.work();

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use cluster::{Database, slot_of};
 use keyspace::errors::NOT_INTEGER;
 use keyspace::limits::cost;
-use keyspace::{Access, Command, Group, Guard, Listing, Meter};
+use keyspace::{Access, Command, Group, Guard, Level, Listing, Meter};
 use order::Time;
 use resp::Reply;
 use script::{Flags, Host};
@@ -34,6 +34,7 @@ const REFUSED: &[&str] = &[
 pub trait Data {
     fn run(&mut self, command: &'static Command, args: &[Bytes]) -> Reply;
     fn meter(&self) -> &Meter;
+    fn level(&self) -> Level;
 }
 
 pub struct Gate<'a> {
@@ -153,7 +154,7 @@ impl<'a> Gate<'a> {
 impl Host for Gate<'_> {
     fn call(&mut self, args: &[Bytes]) -> Reply {
         self.data.meter().charge(cost::ARGUMENT);
-        let Some(command) = keyspace::lookup(&args[0]) else { return self.emulate(args) };
+        let Some(command) = self.data.level().lookup(&args[0]) else { return self.emulate(args) };
         if let Err(refusal) = self.check(command, args) {
             return Reply::error(refusal);
         }
@@ -168,7 +169,7 @@ impl Host for Gate<'_> {
     }
 
     fn permits(&self, args: &[Bytes]) -> Option<bool> {
-        match keyspace::lookup(&args[0]) {
+        match self.data.level().lookup(&args[0]) {
             Some(command) => Some(self.is_permitted(command, args)),
             None if is_refused(&args[0]) => Some(false),
             None => EMULATED.iter().any(|name| is(&args[0], name)).then_some(true),

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use cluster::Database;
 use keyspace::errors::error;
 use keyspace::limits::cost;
-use keyspace::{Command, Excess, Keyspace, Meter, Reading, UndoLog};
+use keyspace::{Command, Excess, Keyspace, Level, Meter, Reading, UndoLog};
 use order::Time;
 use resp::Reply;
 use script::{Input, Script, Sha};
@@ -44,6 +44,7 @@ const HELP: [&str; 5] = [
 struct Reader<'a> {
     keyspace: &'a Keyspace,
     meter: &'a Meter,
+    level: Level,
     at: (Database, Time),
     salt: u64,
     stamp: Time,
@@ -63,6 +64,10 @@ impl Data for Reader<'_> {
     fn meter(&self) -> &Meter {
         self.meter
     }
+
+    fn level(&self) -> Level {
+        self.level
+    }
 }
 
 impl Data for State {
@@ -75,6 +80,10 @@ impl Data for State {
 
     fn meter(&self) -> &Meter {
         &self.effects.meter
+    }
+
+    fn level(&self) -> Level {
+        self.tables.levels.in_force()
     }
 }
 
@@ -123,7 +132,15 @@ impl State {
         let mut meter = Meter::default();
         meter.admit_script();
         let (keyspace, stamp) = (&self.keyspace, self.tables.stamp);
-        let mut reader = Reader { keyspace, meter: &meter, at, salt, stamp, expires: Time::MAX };
+        let mut reader = Reader {
+            keyspace,
+            meter: &meter,
+            level: self.level(),
+            at,
+            salt,
+            stamp,
+            expires: Time::MAX,
+        };
         let (Ok(reply) | Err(reply)) = parse(args).and_then(|(grant, command)| match command {
             ScriptCommand::Eval(eval) if eval.is_read_only => {
                 let script = self.find_script(eval.code, &meter)?;
