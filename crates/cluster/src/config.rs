@@ -136,7 +136,10 @@ impl Config {
         for node in &mut config.nodes {
             node.data = folder.join(&node.data);
         }
-        config.security.certificates = config.security.certificates.map(|path| folder.join(path));
+        let Security { certificates, http_password_file, .. } = &mut config.security;
+        for path in certificates.iter_mut().chain(http_password_file) {
+            *path = folder.join(&path);
+        }
         Ok(config)
     }
 

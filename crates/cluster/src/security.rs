@@ -17,7 +17,9 @@ pub struct Security {
     pub client_tls: bool,
     /// More names for each certificate that `init` or `certify` issues, such as a balancer's.
     pub client_names: Vec<String>,
-    /// Lets the HTTP port, which has no password, name the hottest keys.
+    /// A file with a password, without which the HTTP port answers only health checks.
+    pub http_password_file: Option<PathBuf>,
+    /// Lets the HTTP port, which has no TLS, name the hottest keys.
     pub show_hot_keys_over_http: bool,
     /// Lets a node listen beyond loopback without users or certificates.
     pub trust_everyone_on_the_network: bool,
@@ -28,8 +30,11 @@ pub struct Security {
 pub struct User {
     pub name: String,
     pub role: Role,
-    /// From `waybill hash-password`.
-    pub password_hash: String,
+    /// From `waybill hash-password`. Without it, no password logs this user in.
+    pub password_hash: Option<String>,
+    /// Logs a client in as this user if it shows a certificate from `waybill certify --user`.
+    #[serde(default)]
+    pub certificate_login: bool,
     /// Lets this user read on while a node is cut off, as if each connection had sent `READONLY`.
     #[serde(default)]
     pub stale_reads: bool,
@@ -52,7 +57,8 @@ impl User {
         User {
             name: name.into(),
             role,
-            password_hash: String::new(),
+            password_hash: None,
+            certificate_login: false,
             stale_reads: false,
             scripts: false,
             hold: None,
@@ -83,6 +89,12 @@ impl Config {
     pub fn certified_name(&self, node: NodeId) -> String {
         format!("{}.{}.waybill", self.nodes[node].name, self.cluster)
     }
+
+    /// What follows a user's name in the DNS name that its certificate must carry. Such a name has
+    /// one more dot than a node's, so neither can pass for the other.
+    pub fn certified_user_suffix(&self) -> String {
+        format!(".user.{}.waybill", self.cluster)
+    }
 }
 
 pub(crate) fn check(config: &Config) -> Result<(), Mistake> {
@@ -99,8 +111,16 @@ pub(crate) fn check(config: &Config) -> Result<(), Mistake> {
             return Err(mistake("name", format!("two users are named {}; rename one", user.name)));
         }
         crate::permissions::check(index, user)?;
+        if user.password_hash.is_none() && !user.certificate_login {
+            let message =
+                "this user cannot log in; add a password_hash, or certificate_login = true";
+            return Err(mistake("name", message.into()));
+        } else if user.certificate_login && !security.client_tls {
+            let message = "clients can show a certificate only with `client_tls` under [security]";
+            return Err(mistake("certificate_login", message.into()));
+        }
         // The value is not repeated: it may well be the password itself.
-        if !user.password_hash.starts_with("$argon2id$") {
+        if user.password_hash.as_ref().is_some_and(|hash| !hash.starts_with("$argon2id$")) {
             let message = "this is not an Argon2id hash; make one with `waybill hash-password`";
             return Err(mistake("password_hash", message.into()));
         }
@@ -120,6 +140,10 @@ fn check_certified_names(config: &Config) -> Result<(), Mistake> {
     let message = "this name goes into certificates; use lower-case letters, digits and inner '-'";
     if !fits(&config.cluster) {
         return Err(Mistake::new(&["cluster"], message));
+    }
+    if let Some(index) = config.users.iter().position(|it| it.certificate_login && !fits(&it.name))
+    {
+        return Err(Mistake::new(&["user", &index.to_string(), "name"], message));
     }
     match config.nodes.iter().position(|node| !fits(&node.name)) {
         Some(index) => Err(Mistake::in_node(index, "name", message)),

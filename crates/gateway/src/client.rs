@@ -288,6 +288,17 @@ impl Client {
         self.dismiss(now, false);
     }
 
+    /// See [`crate::Gateway::handle_certificate`].
+    pub fn show_certificate(&mut self, user: Option<&str>, server: &mut Server) {
+        let log_in =
+            |name| commands::log_in_by_certificate(&mut self.profile, &server.config, name);
+        if user.is_some_and(log_in) {
+            self.apply_profile(&server.config);
+        } else {
+            server.stats.wrong_certificates += 1;
+        }
+    }
+
     /// Passes on to the pipeline what the client and its user have chosen.
     fn apply_profile(&mut self, config: &Config) {
         let Profile { hold, is_strict, allows_stale_reads, ref user, .. } = self.profile;

@@ -277,6 +277,12 @@ impl Gateway {
         });
     }
 
+    /// The client has shown a TLS certificate, which proves it to be `user`, or nobody. This must come
+    /// before its first input.
+    pub fn handle_certificate(&mut self, id: ClientId, user: Option<&str>) {
+        self.with_client(id, |client, shared| client.show_certificate(user, &mut shared.server));
+    }
+
     /// Closes the connections of all users but these, and of those whose role has changed. The caller
     /// leaves out a user whose password or permissions have changed.
     pub fn review_users(&mut self, now: Duration, users: &[cluster::User]) {
@@ -350,6 +356,11 @@ impl Gateway {
 
     pub fn stats(&self) -> Stats {
         self.shared.server.stats
+    }
+
+    /// How often each command has been called, for those that have.
+    pub fn calls(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        self.shared.server.calls.iter()
     }
 
     pub fn load(&self) -> &load::Load {

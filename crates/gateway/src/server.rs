@@ -1,5 +1,6 @@
 //! What a gateway knows of its own node, for commands such as `INFO` to show.
 
+use crate::commands::CallCounts;
 use crate::config::Config;
 use crate::latency::Latencies;
 use crate::load::Sampler;
@@ -11,6 +12,7 @@ pub type NodeInfo = Vec<(&'static str, Vec<(String, String)>)>;
 pub struct Server {
     pub config: Config,
     pub stats: Stats,
+    pub calls: CallCounts,
     pub latencies: Latencies,
     pub sampler: Sampler,
     pub slow_log: SlowLog,
@@ -22,6 +24,7 @@ impl Server {
         Server {
             config,
             stats: Stats::default(),
+            calls: CallCounts::default(),
             latencies: Latencies::default(),
             sampler: Sampler::default(),
             slow_log: SlowLog::default(),
@@ -35,6 +38,10 @@ pub struct Stats {
     pub clients: usize,
     pub connections: u64,
     pub commands: u64,
+    /// Logins that were answered with `WRONGPASS`.
+    pub wrong_passwords: u64,
+    /// Client certificates that were invalid, or for no user who may log in by one.
+    pub wrong_certificates: u64,
     /// Commands that were answered with `TRYAGAIN` or `OOM`.
     pub refused: u64,
     /// Writes that were answered with `UNKNOWN`.

@@ -3,14 +3,14 @@
 use std::fmt;
 
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
+use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, prometheus_text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge, Histogram};
 use prometheus_client::registry::Registry;
 
 use crate::report::{Activity, Clock, Need, Peer, Phase, Replica, Report};
 use crate::traffic::{Latencies, ReadWaits};
 
-pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 /// In microseconds. Closest where commits between continents fall.
 const BOUNDS: [u64; 22] = [
@@ -108,6 +108,12 @@ const OF_PEER: &[Metric<Peer>] = &[
     ("peer_round_trip_seconds", Gauge, "The shortest recent round trip", |it| seconds(it.round_trip_ms)),
 ];
 
+#[rustfmt::skip]
+const EXPIRY: Metric<f64> =
+    ("certificate_expiry_timestamp_seconds", Gauge, "When a certificate in use expires", |it| *it);
+const CALLS: Metric<f64> = ("command_calls", Counter, "Commands received, by name", |it| *it);
+const FAILED_LOGINS: Metric<f64> = ("failed_logins", Counter, "Logins that were denied", |it| *it);
+
 fn flag(value: bool) -> f64 {
     value.into()
 }
@@ -122,7 +128,7 @@ pub fn encode(report: Report) -> String {
     let mut registry = Registry::with_prefix_and_labels("waybill", labels.into_iter());
     registry.register_collector(Box::new(report));
     let mut output = String::new();
-    text::encode(&mut output, &registry).expect("a string takes every write");
+    prometheus_text::encode(&mut output, &registry).expect("a string takes every write");
     output
 }
 
@@ -132,11 +138,21 @@ impl Collector for Report {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let node = [(Labels::new(), self)];
         encode_table(&mut encoder, OF_PROCESS, &node)?;
+        let only = &self.metrics;
+        let expiries = only.certificate_expiries.iter().map(|&(kind, time)| (kind, time as u64));
+        encode_by_label(&mut encoder, EXPIRY, "certificate", expiries)?;
         if matches!(self.activity, Activity::Recovering | Activity::Stalled) {
             // Counters that are not known must be absent: a zero would read as a reset.
             return Ok(());
         }
         encode_table(&mut encoder, OF_GATEWAY, &node)?;
+        encode_by_label(&mut encoder, CALLS, "command", only.calls.iter().copied())?;
+        let failed = [
+            ("password", only.wrong_passwords),
+            ("certificate", only.wrong_certificates),
+            ("http", only.wrong_http_passwords),
+        ];
+        encode_by_label(&mut encoder, FAILED_LOGINS, "method", failed)?;
         encode_table(&mut encoder, OF_READ_WAITS, &[(Labels::new(), &self.total.read_waits)])?;
         if let Some(clock) = &self.clock {
             encode_table(&mut encoder, OF_CLOCK, &[(Labels::new(), clock)])?;
@@ -182,8 +198,19 @@ fn encode_table<T>(
     Ok(())
 }
 
+fn encode_by_label(
+    encoder: &mut DescriptorEncoder,
+    metric: Metric<f64>,
+    label: &'static str,
+    values: impl IntoIterator<Item = (&'static str, u64)>,
+) -> fmt::Result {
+    let values = Vec::from_iter(values.into_iter().map(|(name, value)| (name, value as f64)));
+    let series = values.iter().map(|(name, value)| (vec![(label, name.to_string())], value));
+    encode_table(encoder, &[metric], &Vec::from_iter(series))
+}
+
 fn encode_histogram(mut series: MetricEncoder, latencies: &Latencies) -> fmt::Result {
-    let bounds = BOUNDS.iter().map(|&bound| bound as f64 / 1e6).chain([f64::MAX]);
+    let bounds = BOUNDS.iter().map(|&bound| bound as f64 / 1e6).chain([f64::INFINITY]);
     let mut buckets: Vec<(f64, u64)> = bounds.map(|bound| (bound, 0)).collect();
     for (fine, count) in &latencies.buckets {
         buckets[BOUNDS.partition_point(|bound| bound < fine)].1 += count;

@@ -34,6 +34,20 @@ pub struct Report {
     pub load: Load,
     /// Empty while it is recovering or stalled.
     pub replicas: Vec<Replica>,
+    #[serde(skip)]
+    pub metrics: MetricsOnly,
+}
+
+/// What `/metrics` shows, and no other node needs. Counts are since the process began.
+#[derive(Clone, Debug, Default)]
+pub struct MetricsOnly {
+    /// By command.
+    pub calls: Vec<(&'static str, u64)>,
+    pub wrong_passwords: u64,
+    pub wrong_certificates: u64,
+    pub wrong_http_passwords: u64,
+    /// Unix times, by what the certificate is for.
+    pub certificate_expiries: Vec<(&'static str, i64)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -15,8 +15,9 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use time::{Duration, OffsetDateTime};
 
-const AUTHORITY_DAYS: i64 = 20 * 365;
-const NODE_DAYS: i64 = 5 * 365;
+const AUTHORITY_DAYS: u16 = 20 * 365;
+/// How long a node's or a user's certificate lasts, unless the operator says otherwise.
+pub const USUAL_DAYS: u16 = 5 * 365;
 /// A node whose clock is behind must still accept a fresh certificate.
 const BACKDATED_DAYS: i64 = 7;
 
@@ -34,26 +35,43 @@ pub fn create(config: &Config) -> Result<()> {
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     let key = new_key()?;
     write_pair(folder, "ca", &params.self_signed(&key)?.pem(), &key)?;
-    config.node_ids().try_for_each(|node| issue(config, node))
+    config.node_ids().try_for_each(|node| issue(config, node, USUAL_DAYS))
 }
 
 /// Writes a new pair for one node, valid for its hosts and for the cluster's `client_names`.
-pub fn issue(config: &Config, node: NodeId) -> Result<()> {
-    let folder = folder(config)?;
-    let issuer = issuer(folder)?;
+pub fn issue(config: &Config, node: NodeId, days: u16) -> Result<()> {
     let (identity, node) = (config.certified_name(node), &config.nodes[node]);
     anyhow::ensure!(node.name != "ca", "a node named ca would overwrite the authority; rename it");
     let mut all = vec![identity.clone(), node.client.host().into(), node.peer.host().into()];
     all.extend(node.cluster_announce.iter().chain(&node.cluster).map(|it| it.host().into()));
     all.dedup();
     all.extend_from_slice(&config.security.client_names);
-    let mut params = params(&identity, all, NODE_DAYS)?;
+    let uses = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    sign(folder(config)?, &node.name, params(&identity, all, days)?, uses)
+}
+
+/// Writes `USER.user.pem` and `USER.user.key`, with which a client logs in as that user.
+pub fn issue_for_user(config: &Config, name: &str, days: u16) -> Result<()> {
+    anyhow::ensure!(
+        config.users.iter().any(|user| user.name == name && user.certificate_login),
+        "the cluster file has no [[user]] named \"{name}\" with certificate_login = true"
+    );
+    let params = params(name, [name.to_owned() + &config.certified_user_suffix()], days)?;
+    let uses = vec![ExtendedKeyUsagePurpose::ClientAuth];
+    sign(folder(config)?, &format!("{name}.user"), params, uses)
+}
+
+fn sign(
+    folder: &Path,
+    stem: &str,
+    mut params: CertificateParams,
+    uses: Vec<ExtendedKeyUsagePurpose>,
+) -> Result<()> {
     params.use_authority_key_identifier_extension = true;
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-    params.extended_key_usages =
-        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    params.extended_key_usages = uses;
     let key = new_key()?;
-    write_pair(folder, &node.name, &params.signed_by(&key, &issuer)?.pem(), &key)
+    write_pair(folder, stem, &params.signed_by(&key, &issuer(folder)?)?.pem(), &key)
 }
 
 /// Loads the authority that `ca.key` belongs to. During a change of authority, `ca.pem` holds two
@@ -85,23 +103,21 @@ fn folder(config: &Config) -> Result<&Path> {
     folder.context("the cluster file names no folder; set `certificates` under [security]")
 }
 
-fn params(subject: &str, names: impl Into<Vec<String>>, days: i64) -> Result<CertificateParams> {
+fn params(subject: &str, names: impl Into<Vec<String>>, days: u16) -> Result<CertificateParams> {
     let mut params = CertificateParams::new(names)?;
     params.distinguished_name.push(DnType::CommonName, subject);
     params.not_before = OffsetDateTime::now_utc() - Duration::days(BACKDATED_DAYS);
-    params.not_after = OffsetDateTime::now_utc() + Duration::days(days);
+    params.not_after = OffsetDateTime::now_utc() + Duration::days(days.into());
     Ok(params)
 }
 
 fn write_pair(folder: &Path, stem: &str, certificate: &str, key: &KeyPair) -> Result<()> {
-    for (extension, text, mode) in
-        [("key", &*key.serialize_pem(), 0o600), ("pem", certificate, 0o644)]
-    {
-        let path = folder.join(format!("{stem}.{extension}"));
-        let mut options = OpenOptions::new();
-        let file = options.write(true).create(true).truncate(true).mode(mode).open(&path);
-        file.and_then(|mut file| file.write_all(text.as_bytes()))
-            .with_context(|| format!("cannot write {}", path.display()))?;
-    }
-    Ok(())
+    write_file(&folder.join(format!("{stem}.key")), &key.serialize_pem(), 0o600)?;
+    write_file(&folder.join(format!("{stem}.pem")), certificate, 0o644)
+}
+
+pub(crate) fn write_file(path: &Path, text: &str, mode: u32) -> Result<()> {
+    let file = OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(path);
+    file.and_then(|mut file| file.write_all(text.as_bytes()))
+        .with_context(|| format!("cannot write {}", path.display()))
 }

@@ -101,10 +101,10 @@ impl Passwords {
         password: &[u8],
     ) -> Option<Verdict> {
         // An unknown name is tried against some other hash, so that it takes as long.
-        let Some(user) = self.user(name).or(self.users.first()) else {
+        let Some(hash) = self.user(name).into_iter().chain(&self.users).find_map(hash_of) else {
             return Some(Verdict::Denied);
         };
-        let guess = self.digest(&[name, password, user.password_hash.as_bytes()]);
+        let guess = self.digest(&[name, password, hash.as_bytes()]);
         if let Some(&role) = self.right.get(&guess) {
             return Some(Verdict::Granted(role));
         } else if self.wrong.contains(&guess) {
@@ -113,7 +113,7 @@ impl Passwords {
         let first = Waiting {
             from,
             user: self.user(name).cloned(),
-            job: Job { guess, password: password.to_vec(), hash: user.password_hash.clone() },
+            job: Job { guess, password: password.to_vec(), hash: hash.into() },
             clients: Vec::new(),
         };
         self.waiting.entry(guess).or_insert(first).clients.push(client);
@@ -166,8 +166,9 @@ impl Passwords {
         self.is_hashing = true;
     }
 
+    /// A user who has no password counts as unknown.
     fn user(&self, name: &[u8]) -> Option<&User> {
-        self.users.iter().find(|user| user.name.as_bytes() == name)
+        self.users.iter().find(|user| user.name.as_bytes() == name && user.password_hash.is_some())
     }
 
     fn digest(&self, parts: &[&[u8]]) -> Guess {
@@ -178,6 +179,10 @@ impl Passwords {
         }
         digest.finalize().into()
     }
+}
+
+fn hash_of(user: &User) -> Option<&str> {
+    user.password_hash.as_deref()
 }
 
 fn draw<T: Copy>(lots: Vec<T>) -> T {
@@ -201,8 +206,9 @@ fn spawn_hasher(
 
 pub fn check_hashes(users: &[User]) -> anyhow::Result<()> {
     for user in users {
+        let is_sound = |hash| PasswordHash::new(hash).is_ok_and(|hash| hash.hash.is_some());
         anyhow::ensure!(
-            PasswordHash::new(&user.password_hash).is_ok_and(|hash| hash.hash.is_some()),
+            hash_of(user).is_none_or(is_sound),
             "the password_hash of {} is damaged; make one with `waybill hash-password`",
             user.name
         );
@@ -221,7 +227,7 @@ mod tests {
     const GRANTED: Verdict = Verdict::Granted(Role::ReadWrite);
 
     fn app(password: &[u8]) -> [User; 1] {
-        let password_hash = hash_password(password).unwrap();
+        let password_hash = hash_password(password).ok();
         [User { password_hash, ..User::new("app", Role::ReadWrite) }]
     }
 

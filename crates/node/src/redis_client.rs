@@ -13,6 +13,8 @@ use crate::net::{Stream, tls};
 pub struct Credentials {
     /// A user and its password.
     pub login: Option<(String, String)>,
+    /// The files of a user's certificate and of its key.
+    pub certificate: Option<(PathBuf, PathBuf)>,
     /// The authority to trust, if the nodes show clients a certificate that is not the cluster's
     /// own.
     pub authority: Option<PathBuf>,
@@ -29,7 +31,7 @@ impl RedisClient {
         node: NodeId,
         credentials: &Credentials,
     ) -> Result<RedisClient> {
-        let tls = tls::dial_as_client(config, node, credentials.authority.as_deref())?;
+        let tls = tls::dial_as_client(config, node, credentials)?;
         let stream = Stream::connect(&config.nodes[node].client, tls)?;
         let mut client = RedisClient { stream };
         if let Some((user, password)) = &credentials.login {

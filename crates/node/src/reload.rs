@@ -64,9 +64,12 @@ impl Reloader {
         let (old, new, me) = (&self.running.config, &identity.config, identity.me);
         let own = cluster::Node { shards: old.nodes[me].shards.clone(), ..new.nodes[me].clone() };
         ensure!(own == old.nodes[me], "this node's own table changed; restart it instead");
-        // Only `certify` reads the client names.
-        let security =
-            Security { client_names: old.security.client_names.clone(), ..new.security.clone() };
+        // Only `certify` reads the client names, and the HTTP port follows each reload.
+        let security = Security {
+            client_names: old.security.client_names.clone(),
+            http_password_file: old.security.http_password_file.clone(),
+            ..new.security.clone()
+        };
         ensure!(
             security == old.security && new.users.is_empty() == old.users.is_empty(),
             "turning TLS or passwords on or off takes a restart"

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anstream::println;
 use anyhow::{Context, Result, ensure};
+use node::certificates;
 use node::init::{self, Login, NewShards, Plan};
 
 use crate::round_trips::RoundTripArgs;
@@ -22,6 +23,9 @@ pub struct Init {
     /// Another name by which clients reach the nodes, such as a balancer's
     #[arg(long, value_name = "HOST")]
     client_name: Vec<String>,
+    /// Give the HTTP port a password, in certs/http.password
+    #[arg(long)]
+    http_login: bool,
 }
 
 /// Where new shards go.
@@ -48,8 +52,15 @@ pub struct Certify {
     /// The cluster file, whose certificate folder must hold ca.key
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    #[arg(long, value_name = "NODE")]
-    name: String,
+    /// The node to issue it for
+    #[arg(long, value_name = "NODE", required_unless_present = "user", conflicts_with = "user")]
+    name: Option<String>,
+    /// Or the user, who must have certificate_login = true
+    #[arg(long)]
+    user: Option<String>,
+    /// How long it lasts
+    #[arg(long, default_value_t = certificates::USUAL_DAYS)]
+    days: u16,
 }
 
 fn region(text: &str) -> Result<(String, Vec<String>)> {
@@ -71,7 +82,12 @@ impl ShardArgs {
 impl Init {
     pub fn run(self) -> Result<()> {
         let shards = self.shards.resolve()?;
-        let plan = Plan { cluster: self.cluster, shards, client_names: self.client_name };
+        let plan = Plan {
+            cluster: self.cluster,
+            shards,
+            client_names: self.client_name,
+            http_login: self.http_login,
+        };
         let (config, logins) = init::write(&plan, &self.dir)?;
         let (nodes, shards, dir) = (config.nodes.len(), config.shard_count(), self.dir.display());
         println!("Wrote {dir}/cluster.toml and {dir}/certs/: {nodes} nodes, {shards} shard(s).");
@@ -81,6 +97,9 @@ impl Init {
             println!("  {name:<8}{role:<12}{password}");
         }
         println!("\nGive each host cluster.toml, certs/ca.pem, and its own NODE.pem and NODE.key.");
+        if plan.http_login {
+            println!("Each host needs {} too, as does your monitoring.", init::HTTP_PASSWORD_FILE);
+        }
         println!("Keep certs/ca.key off the hosts. Then on each, for example on the first:");
         let name = &config.nodes[0].name;
         println!("  waybill form --config cluster.toml --name {name}    # once, for a new cluster");
@@ -92,8 +111,13 @@ impl Init {
 impl Certify {
     pub fn run(self) -> Result<()> {
         let config = cluster::Config::load(&self.config)?;
-        node::certificates::issue(&config, config.node_id(&self.name)?)?;
-        println!("Wrote {0}.pem and {0}.key.", self.name);
+        if let Some(name) = &self.name {
+            certificates::issue(&config, config.node_id(name)?, self.days)?;
+            println!("Wrote {name}.pem and {name}.key.");
+        } else if let Some(user) = &self.user {
+            certificates::issue_for_user(&config, user, self.days)?;
+            println!("Wrote {user}.user.pem and {user}.user.key.");
+        }
         Ok(())
     }
 }

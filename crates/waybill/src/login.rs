@@ -12,6 +12,12 @@ pub struct LoginArgs {
     /// That user's password
     #[arg(long, env = "WAYBILL_PASSWORD", hide_env_values = true)]
     password: Option<String>,
+    /// A user's certificate, in place of a name and a password
+    #[arg(long, value_name = "FILE", requires = "key")]
+    cert: Option<PathBuf>,
+    /// That certificate's private key
+    #[arg(long, value_name = "FILE", requires = "cert")]
+    key: Option<PathBuf>,
     /// The authority of the nodes' NODE.client.pem certificates, if they have such
     #[arg(long, value_name = "FILE")]
     cacert: Option<PathBuf>,
@@ -20,6 +26,7 @@ pub struct LoginArgs {
 impl LoginArgs {
     pub fn credentials(&self) -> Credentials {
         let login = self.password.clone().map(|password| (self.user.clone(), password));
-        Credentials { login, authority: self.cacert.clone() }
+        let certificate = self.cert.clone().zip(self.key.clone());
+        Credentials { login, certificate, authority: self.cacert.clone() }
     }
 }

@@ -71,7 +71,7 @@ enum Command {
     RemoveShards(shards::Remove),
     #[command(flatten)]
     Data(data::Command),
-    /// Issue a new certificate for one node
+    /// Issue a new certificate for a node or a user
     Certify(init::Certify),
     /// Read a password, and print a hash of it for the cluster file
     HashPassword,

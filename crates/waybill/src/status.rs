@@ -97,7 +97,10 @@ impl Args {
         let answers = survey(&config, &Vec::from_iter(config.node_ids()), timeout)?;
         let mut overview = Overview::new(&config, &answers);
         let credentials = self.login.credentials();
-        if config.users.is_empty() || credentials.login.is_some() {
+        if config.users.is_empty()
+            || credentials.login.is_some()
+            || credentials.certificate.is_some()
+        {
             for key in overview.load.keys.iter_mut().filter(|key| key.name.is_none()) {
                 key.name = name_of(key, &config, &credentials);
             }

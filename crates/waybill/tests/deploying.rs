@@ -4,8 +4,8 @@ mod common;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::Write;
-use std::net::{SocketAddr, TcpListener};
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::thread;
@@ -27,13 +27,17 @@ struct Site {
 
 impl Site {
     fn init(regions: usize) -> Site {
+        Site::init_with(regions, "")
+    }
+
+    fn init_with(regions: usize, options: &str) -> Site {
         let (folder, port) = (TempDir::new().unwrap(), free_ports(1).unwrap());
         let mut site =
             Site { folder, port, passwords: BTreeMap::new(), processes: BTreeMap::new() };
         let hosts = ["a=127.0.0.2", "b=127.0.0.3", "c=127.0.0.4", "d=127.0.0.5"];
         let regions = hosts[..regions].join(" --region ");
         let printed = site.run(&format!(
-            "init --dir . --data data --port {port} --client-name balancer --region {regions}"
+            "init --dir . --data data --port {port} --client-name balancer --region {regions}{options}"
         ));
         for line in printed.unwrap().lines() {
             if let [user, _role, password] = line.split_whitespace().collect::<Vec<_>>()[..] {
@@ -44,7 +48,11 @@ impl Site {
     }
 
     fn found(regions: usize) -> Site {
-        let mut site = Site::init(regions);
+        Site::init(regions).form_and_start(regions)
+    }
+
+    fn form_and_start(self, regions: usize) -> Site {
+        let mut site = self;
         for name in &["a-0", "b-0", "c-0", "d-0"][..regions] {
             site.run(&format!("form --config cluster.toml --name {name}")).unwrap();
             site.start(name, "cluster.toml", name);
@@ -107,6 +115,36 @@ impl Site {
 
     fn address(&self, host: u8) -> SocketAddr {
         ([127, 0, 0, host], self.port).into()
+    }
+
+    /// The status code and the rest of what the first host's HTTP port answers.
+    fn get(&self, path: &str, header: &str) -> (u16, String) {
+        let address = ("127.0.0.2", self.port + 2);
+        let mut stream = eventually("the HTTP port", || TcpStream::connect(address).ok());
+        write!(stream, "GET {path} HTTP/1.1\r\nhost: test\r\n{header}\r\n").unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).unwrap();
+        (response[9..12].parse().unwrap(), response)
+    }
+
+    /// The value of the series of this name whose last label has this value.
+    fn metric(&self, name: &str, label: &str, header: &str) -> f64 {
+        let metrics = self.get("/metrics", header).1;
+        let mut series =
+            metrics.lines().filter(|line| line.starts_with(&format!("waybill_{name}{{")));
+        let value = series.find_map(|line| line.split_once(&format!("\"{label}\"}} ")));
+        value.expect(&metrics).1.parse().unwrap()
+    }
+
+    /// What redis-cli prints for these commands, if it shows the certificate `STEM.pem`.
+    fn redis_cli(&self, stem: &str, commands: &str) -> String {
+        let port = self.port;
+        let script = format!(
+            "printf '{commands}\\n' | redis-cli -h 127.0.0.2 -p {port} --tls --cacert certs/ca.pem \
+             --cert {stem}.pem --key {stem}.key 2>&1"
+        );
+        let output = Command::new("sh").args(["-c", &script]).current_dir(&self.folder).output();
+        String::from_utf8(output.unwrap().stdout).unwrap()
     }
 
     fn connect(&self, host: u8, user: Option<&str>) -> Client {
@@ -314,6 +352,92 @@ fn clients_need_tls_and_a_password_and_stay_within_their_role() {
 }
 
 #[test]
+fn a_certificate_logs_in_its_user_and_nobody_else() {
+    let site = Site::found(1);
+    set(&mut site.connect(2, Some("app")), "mine");
+    let table = "[[user]]\nname = 'worker'\nrole = 'read-write'\ncertificate_login = true\n\
+                 keys = ['mine']\n";
+    site.edit(|file| file + table);
+    site.reload("a-0", "reloaded addresses");
+    site.run("certify --config cluster.toml --user worker").unwrap();
+    let error = site.run("certify --config cluster.toml --user app").unwrap_err();
+    assert!(error.contains("certificate_login = true"), "{error}");
+
+    let worker = "certs/worker.user";
+    assert_eq!(site.redis_cli(worker, r"GET mine\nRESET\nACL WHOAMI"), "1\nRESET\nworker\n");
+    assert!(site.redis_cli(worker, "GET other").starts_with("NOPERM"));
+    let words = format!("unclaimed --config cluster.toml --cert {worker}.pem --key {worker}.key");
+    assert_eq!(site.run(&words).unwrap(), "No job is unclaimed.\n");
+    // Passwords go on working, but none fits a user who has no hash.
+    let mut client = site.connect(2, Some("app"));
+    assert_error(
+        call(&mut client, &format!("AUTH worker {}", site.passwords["admin"])),
+        "WRONGPASS",
+    );
+    assert_eq!(site.metric("failed_logins_total", "password", ""), 1.0);
+
+    // Each of these has all but one thing right: the name, the cluster, the authority or the date.
+    let file = fs::read_to_string(site.path("cluster.toml")).unwrap();
+    site.run("init --dir other --region a=h").unwrap();
+    fs::write(site.path("other/cluster.toml"), &file).unwrap();
+    site.run("certify --config other/cluster.toml --user worker").unwrap();
+    fs::write(site.path("sibling.toml"), file.replacen("cluster = \"", "cluster = \"x", 1))
+        .unwrap();
+    let is_refused = |stem: &str, sign: &str| {
+        let printed = site.redis_cli(stem, "GET mine");
+        assert!(printed.contains(sign) && !printed.starts_with('1'), "{stem}: {printed}");
+    };
+    is_refused("certs/a-0", "NOAUTH");
+    is_refused("other/certs/worker.user", "");
+    site.run("certify --config sibling.toml --user worker").unwrap();
+    is_refused(worker, "NOAUTH");
+    site.run("certify --config cluster.toml --user worker --days 0").unwrap();
+    eventually("the expiry", || (site.redis_cli(worker, "GET mine") != "1\n").then_some(()));
+    assert!(site.metric("failed_logins_total", "certificate", "") >= 4.0);
+
+    // Taking the right from the user takes it from the certificate.
+    site.run("certify --config cluster.toml --user worker").unwrap();
+    assert_eq!(site.redis_cli(worker, "GET mine"), "1\n");
+    let hash = file.lines().find(|line| line.starts_with("password_hash")).unwrap();
+    site.edit(|file| {
+        file.replace("certificate_login = true", hash) + &table.replace("worker", "w2")
+    });
+    site.reload("a-0", "reloaded addresses");
+    is_refused(worker, "NOAUTH");
+}
+
+#[test]
+fn the_http_port_can_require_a_password_and_says_when_certificates_expire() {
+    let site = Site::init_with(4, " --http-login").form_and_start(4);
+    eventually("a healthy cluster", || site.run("status --config cluster.toml").ok());
+    for path in ["/", "/metrics", "/report", "/report/slots", "/cluster", "/can-stop"] {
+        assert_eq!(site.get(path, "").0, 401, "{path}");
+    }
+    assert!(site.get("/", "").1.contains("www-authenticate: Basic"));
+    for path in ["/health", "/ready", "/ready/reads"] {
+        eventually(path, || (site.get(path, "").0 == 200).then_some(()));
+    }
+
+    // "me:correct horse battery", which is wrong until the nodes have reloaded.
+    let login = "authorization: Basic bWU6Y29ycmVjdCBob3JzZSBiYXR0ZXJ5\r\n";
+    assert_eq!(site.get("/metrics", login).0, 401);
+    fs::write(site.path("certs/http.password"), "short").unwrap();
+    site.reload("a-0", "needs at least 16 characters");
+    fs::write(site.path("certs/http.password"), "correct horse battery\n").unwrap();
+    site.run("certify --config cluster.toml --name a-0 --days 10").unwrap();
+    ["a-0", "b-0", "c-0", "d-0"].iter().for_each(|name| site.reload(name, "reloaded addresses"));
+    assert_eq!(site.metric("failed_logins_total", "http", login), 1.0);
+    eventually("the node to hear from the others", || {
+        site.get("/cluster", login).1.contains(r#""nodes_answering":4"#).then_some(())
+    });
+
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+    let expiry = |kind| site.metric("certificate_expiry_timestamp_seconds", kind, login);
+    let days_left = ["node", "authority"].map(|kind| ((expiry(kind) - now) / 86_400.0).round());
+    assert_eq!(days_left, [10.0, 20.0 * 365.0]);
+}
+
+#[test]
 fn listing_unclaimed_jobs_needs_a_login() {
     let site = Site::found(4);
     let words = "unclaimed --config cluster.toml --user viewer";
@@ -352,7 +476,8 @@ fn a_reload_changes_users_and_keeps_the_old_settings_if_it_is_wrong() {
 fn a_changed_password_ends_its_users_connections_and_no_others() {
     let mut site = Site::found(1);
     let users = cluster::Config::load(&site.path("cluster.toml")).unwrap().users;
-    let hash_of = |name| &users.iter().find(|user| user.name == name).unwrap().password_hash;
+    let hash_of =
+        |name| users.iter().find(|user| user.name == name).unwrap().password_hash.as_ref().unwrap();
     let [mut idle, mut blocked] = [(); 2].map(|()| site.connect(2, Some("app")));
     let mut admin = site.connect(2, Some("admin"));
     set(&mut idle, "k");

@@ -222,8 +222,16 @@ fn metrics_and_info_count_what_clients_did_and_show_none_of_it() {
     assert_eq!(counted, [1.0, 1.0]);
     assert_eq!(count(&after, "pop") + metric(&after, "parked_pops_total", ""), 3.0);
     // No pop can beat the network.
-    assert_eq!(metric(&after, "latency_seconds_bucket", r#"le="0.005",kind="pop""#), 0.0);
-    assert!(metric(&after, "latency_seconds_bucket", r#"le="60.0",kind="pop""#) >= 2.0);
+    assert_eq!(metric(&after, "latency_seconds_bucket", r#"kind="pop",le="0.005""#), 0.0);
+    assert!(metric(&after, "latency_seconds_bucket", r#"kind="pop",le="60""#) >= 2.0);
+
+    // The second of these is put off until the first is answered, and still counts once.
+    let mut socket = cluster.socket("eu-0");
+    socket.write_all(b"lpop hush-none\r\nREADONLY\r\nWB.UNCLAIMED\r\nQUIT\r\n").unwrap();
+    socket.read_to_end(&mut Vec::new()).unwrap();
+    let metrics = get(&cluster, "eu-0", "/metrics").1;
+    let calls = |name| metric(&metrics, "command_calls_total", &format!("\"{name}\""));
+    assert_eq!(["rpush", "lpop", "readonly", "wb.unclaimed"].map(calls), [1.0, 2.0, 1.0, 1.0]);
 
     let info = eventually("INFO to show the key", || {
         Some(text(&call(&mut client, "INFO"))).filter(|info| info.contains("db0:keys=1,"))

@@ -6,7 +6,7 @@ use resp::{Protocol, Reply};
 use super::call::{Action, Call, Handled};
 use super::clients::check_name;
 use super::info::REDIS_VERSION;
-use super::login::log_in;
+use super::login::{log_in, log_in_by_certificate};
 use crate::connection::Profile;
 use crate::words::{is, quote, wrong_arity};
 
@@ -55,7 +55,10 @@ pub fn select(call: &mut Call, args: &[Bytes]) -> Handled {
 pub fn reset(call: &mut Call, _: &[Bytes]) -> Handled {
     let Profile { id, peer, entrance, opened, .. } = *call.profile;
     let fresh = Profile::new(call.now, id, peer, entrance, call.server.config.requires_login);
-    *call.profile = Profile { opened, ..fresh };
+    let old = std::mem::replace(call.profile, Profile { opened, ..fresh });
+    if let Some(name) = old.certified_user {
+        log_in_by_certificate(call.profile, &call.server.config, &name);
+    }
     call.pubsub.remove(id);
     Ok(Action::BeginPipeline(Reply::simple("RESET")))
 }

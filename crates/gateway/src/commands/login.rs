@@ -5,6 +5,7 @@ use cluster::Role;
 use resp::{Args, Limits, Reply};
 
 use super::call::{Action, Attempt, Call, Handled};
+use crate::config::Config;
 use crate::connection::{Login, PasswordCheck, Profile, Verdict};
 use crate::words::{SYNTAX, quote};
 
@@ -46,6 +47,17 @@ pub fn auth(call: &mut Call, args: &[Bytes]) -> Handled {
     Ok(log_in(call, user, password, args)?.unwrap_or(Reply::OK.into()))
 }
 
+/// Logs the client in as the user whom its certificate names, if that user may log in so.
+pub fn log_in_by_certificate(profile: &mut Profile, config: &Config, name: &str) -> bool {
+    let user = config.users.iter().find(|user| user.name == name && user.certificate_login);
+    let Some(user) = user else { return false };
+    profile.permissions = user.permissions().map(Box::new);
+    profile.login = Login::Known(user.role);
+    profile.user = Bytes::copy_from_slice(name.as_bytes());
+    profile.certified_user = Some(name.into());
+    true
+}
+
 /// Returns an action if the password has yet to be checked, and the command `args` must run again.
 pub fn log_in(
     call: &mut Call,
@@ -81,6 +93,7 @@ pub fn log_in(
             Ok(None)
         }
         Verdict::Denied => {
+            call.server.stats.wrong_passwords += 1;
             Err(Reply::error("WRONGPASS invalid username-password pair or user is disabled."))
         }
         // A client that is logged in already could have writes behind this, and must not repeat them.

@@ -5,6 +5,7 @@
 
 mod acl;
 mod call;
+mod calls;
 mod catalog;
 pub mod clients;
 mod cluster;
@@ -27,8 +28,9 @@ use crate::connection::Transaction;
 use crate::plan::{DataCommand, Recognised};
 use crate::words::{is, unknown, wrong_arity};
 pub use call::{Action, Attempt, Call};
+pub use calls::CallCounts;
 pub use catalog::Description;
-pub use login::STRANGER_LIMITS;
+pub use login::{STRANGER_LIMITS, log_in_by_certificate};
 pub use table::catalog;
 use table::{COMMANDS, InMulti, LocalCommand};
 
@@ -52,6 +54,7 @@ pub fn interpret(call: &mut Call, args: Args, is_idle: bool) -> Action {
 
 #[inline]
 fn interpret_data(call: &mut Call, command: DataCommand) -> Action {
+    call.server.calls.note_data(&command);
     let allowed = login::authorize(call.profile, &command.args()[0], Some(command.role()));
     let listing = match allowed.and_then(|()| permissions::check_data(call.profile, &command)) {
         Ok(listing) => listing,
@@ -87,7 +90,7 @@ fn interpret_data(call: &mut Call, command: DataCommand) -> Action {
 
 /// An `Err` also spoils the open transaction.
 fn interpret_local(call: &mut Call, args: Args, is_idle: bool) -> Result<Action, Reply> {
-    let Some(command) = COMMANDS.iter().find(|it| is(&args[0], it.description.name)) else {
+    let Some(row) = COMMANDS.iter().position(|it| is(&args[0], it.description.name)) else {
         let is_across_databases = is(&args[0], "move") || is(&args[0], "swapdb");
         let error = login::refuse_stranger(call.profile)
             .or(is_across_databases.then_some(keyspace::errors::OTHER_DATABASE))
@@ -96,6 +99,20 @@ fn interpret_local(call: &mut Call, args: Args, is_idle: bool) -> Result<Action,
         let is_http = is(&args[0], "post") || is(&args[0], "host:");
         return if is_http { Ok(Action::Close(error)) } else { Err(error) };
     };
+    let handled = run_local(call, &COMMANDS[row], args, is_idle);
+    // A command that is put off comes here again.
+    if !matches!(handled, Ok(Action::Defer(_) | Action::CheckPassword(..))) {
+        call.server.calls.note_local(row);
+    }
+    handled
+}
+
+fn run_local(
+    call: &mut Call,
+    command: &LocalCommand,
+    args: Args,
+    is_idle: bool,
+) -> Result<Action, Reply> {
     login::authorize(call.profile, &args[0], command.role)?;
     if !keyspace::fits_arity(command.description.arity, &args) {
         return Err(refuse_arity(call, command));

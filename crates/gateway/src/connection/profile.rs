@@ -43,6 +43,8 @@ pub struct Profile {
     pub login: Login,
     pub password_check: PasswordCheck,
     pub user: Bytes,
+    /// The user whom its TLS certificate names, and to whom `RESET` returns it.
+    pub certified_user: Option<Box<str>>,
     /// Absent if the user may touch everything.
     pub permissions: Option<Box<Permissions>>,
     pub protocol: Protocol,
@@ -78,6 +80,7 @@ impl Profile {
             login: if requires_login { stranger } else { Login::Known(Role::Admin) },
             password_check: PasswordCheck::None,
             user: Bytes::new(),
+            certified_user: None,
             permissions: None,
             protocol: Protocol::default(),
             database: Database::ZERO,

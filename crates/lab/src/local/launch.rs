@@ -192,7 +192,11 @@ impl Cluster {
         let config = cluster::Config::load(&self.config_path())?;
         state.joining.retain(|&node| !state.layout.hosted(node).is_empty());
         for &node in state.joining.iter().filter(|_| state.layout.tls) {
-            node::certificates::issue(&config, cluster::NodeId(node))?;
+            node::certificates::issue(
+                &config,
+                cluster::NodeId(node),
+                node::certificates::USUAL_DAYS,
+            )?;
         }
         state.joining.chunks(32).try_for_each(|batch| self.form(state, batch))?;
         state.joining.clear();

@@ -44,7 +44,7 @@ impl Cluster {
         let hash = password.as_ref().map(|it| node::hash_password(it.as_bytes())).transpose()?;
         let surplus = self.extend(size, hash)?;
         let login = password.map(|password| (RESIZER.to_owned(), password));
-        let moved = rebalance(Credentials { login, authority: None }, &surplus)
+        let moved = rebalance(Credentials { login, ..Default::default() }, &surplus)
             .and_then(|()| self.await_drained(&surplus));
         // After a failure, no shard is removed.
         let finished = self.finish(moved.is_ok().then_some(size));

@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 
 use self::delivery::{Delivery, FIRST_LOOK, RESET_WINDOW};
 use crate::clock::Clock;
-use crate::net::tls::ClientTls;
+use crate::net::tls::{ClientTls, is_invalid_certificate};
 use crate::net::{ReadBuffer, Socket};
 use crate::poller::Source;
 
@@ -249,7 +249,19 @@ impl Clients {
             }
             return Ok(now);
         }
-        let input = client.socket.read(buffer)?;
+        let was_handshaking = client.socket.is_handshaking();
+        let input = client.socket.read(buffer).inspect_err(|error| {
+            if is_invalid_certificate(error) {
+                gateway.handle_certificate(id, None);
+            }
+        })?;
+        // Only the end of the handshake proves that the client has the certificate's key.
+        if was_handshaking
+            && let Some(session) = client.socket.tls().filter(|it| !it.is_handshaking())
+            && let (Some(tls), Some([certificate, ..])) = (&self.tls, session.peer_certificates())
+        {
+            gateway.handle_certificate(id, tls.user_of(certificate).as_deref());
+        }
         let now = self.clock.mono();
         if let Some(since) = client.unread_since.filter(|&since| now > since + FRESH_FOR) {
             gateway.handle_unread_since(id, since);

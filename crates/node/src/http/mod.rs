@@ -9,11 +9,13 @@
 //! reporter     completes that copy with rates and the allocator's figures
 //! server       the endpoints
 //! connections  which connection gives way when there are too many
+//! password     the port's optional login
 //! survey       asks other nodes for their reports
 //! page/        the live page
 //! ```
 
 mod connections;
+mod password;
 mod probe;
 mod reporter;
 mod server;
@@ -29,6 +31,7 @@ use tracing::info;
 
 use crate::clock::Clock;
 use crate::net::hello::Identity;
+pub use password::HttpPassword;
 pub(crate) use probe::{Probe, Sample};
 use reporter::Reporter;
 use server::Server;

@@ -117,6 +117,12 @@ fn gateway_report(now: Duration, config: &Config, gateway: &Gateway, is_leaving:
             read_waits: ReadWaits::default(),
         },
         load: load(config, gateway),
+        metrics: report::MetricsOnly {
+            calls: gateway.calls().collect(),
+            wrong_passwords: stats.wrong_passwords,
+            wrong_certificates: stats.wrong_certificates,
+            ..Default::default()
+        },
         ..Report::default()
     }
 }

@@ -1,13 +1,14 @@
-//! The endpoints. Anyone may call them, so connections, their time and the surveys that they can
+//! The endpoints. Unless the port has a password, anyone may call them, so connections, their time and the surveys that they can
 //! set off are all bounded.
 
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::Full;
+use hyper::header::{AUTHORIZATION, HeaderValue, WWW_AUTHENTICATE};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request, StatusCode};
@@ -30,6 +31,9 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// However many pages are open, this node surveys the cluster no more often.
 const OVERVIEW_LIFE: Duration = Duration::from_millis(500);
 
+/// Balancers and supervisors need no password for these.
+const HEALTH_CHECKS: [&str; 3] = ["/health", "/ready", "/ready/reads"];
+
 const TEXT: &str = "text/plain; charset=utf-8";
 const JSON: &str = "application/json";
 
@@ -44,6 +48,7 @@ pub struct Server {
     /// The last answer to `/can-stop`, and when its survey began. It is reused only for requests
     /// that came before then.
     verdict: Mutex<Option<(Instant, Response)>>,
+    wrong_passwords: AtomicU64,
 }
 
 impl Server {
@@ -53,6 +58,7 @@ impl Server {
             reporter,
             overview: Mutex::default(),
             verdict: Mutex::default(),
+            wrong_passwords: AtomicU64::new(0),
         })
     }
 
@@ -74,7 +80,11 @@ impl Server {
     async fn serve(&self, stream: TcpStream, has_asked: &AtomicBool) {
         let service = service_fn(|request: Request<_>| async move {
             has_asked.store(true, Ordering::Relaxed);
-            Ok::<_, Infallible>(self.answer(request.method(), request.uri().path()).await)
+            let path = request.uri().path();
+            Ok::<_, Infallible>(match self.admits(path, request.headers().get(AUTHORIZATION)) {
+                true => self.answer(request.method(), path).await,
+                false => ask_for_password(),
+            })
         });
         let connection = http1::Builder::new()
             .keep_alive(false)
@@ -85,6 +95,17 @@ impl Server {
             .serve_connection(TokioIo::new(stream), service);
         // A caller that is slow, malformed or gone is not worth logging.
         let _ = timeout(CONNECTION_TIMEOUT, connection).await;
+    }
+
+    fn admits(&self, path: &str, login: Option<&HeaderValue>) -> bool {
+        let identity = self.identity();
+        let Some(password) = &identity.http_password else { return true };
+        if HEALTH_CHECKS.contains(&path) || login.is_some_and(|login| password.admits(login)) {
+            return true;
+        }
+        // A browser always asks first without a password, which is no failed login.
+        self.wrong_passwords.fetch_add(login.is_some().into(), Ordering::Relaxed);
+        false
     }
 
     async fn answer(&self, method: &Method, path: &str) -> Response {
@@ -104,7 +125,10 @@ impl Server {
             }
             "/report/slots" => found(JSON, json(&self.reporter.report_with_slots().await)),
             "/metrics" => {
-                found(metrics::CONTENT_TYPE, metrics::encode(self.reporter.report().await).into())
+                let mut report = self.reporter.report().await;
+                report.metrics.wrong_http_passwords = self.wrong_passwords.load(Ordering::Relaxed);
+                report.metrics.certificate_expiries = self.identity().certificate_expiries.clone();
+                found(metrics::CONTENT_TYPE, metrics::encode(report).into())
             }
             "/health" => match self.reporter.report().await.activity {
                 Activity::Stalled => yes_or_no(Err("stalled".into())),
@@ -123,8 +147,9 @@ impl Server {
         if let Some((_, body)) = last.as_ref().filter(|(at, _)| asked < *at + OVERVIEW_LIFE) {
             return body.clone();
         }
-        let config = &self.identity().config;
-        let answers = ask_all(config, &Vec::from_iter(config.node_ids()), SURVEY_TIMEOUT).await;
+        let Identity { config, http_password, .. } = &*self.identity();
+        let nodes = Vec::from_iter(config.node_ids());
+        let answers = ask_all(config, http_password.as_ref(), &nodes, SURVEY_TIMEOUT).await;
         last.insert((Instant::now(), json(&Overview::new(config, &answers)))).1.clone()
     }
 
@@ -136,7 +161,9 @@ impl Server {
         }
         let (began, identity) = (Instant::now(), self.identity());
         let (config, me) = (&identity.config, [identity.me]);
-        let answers = ask_all(config, &StopVerdict::witnesses(config, &me), SURVEY_TIMEOUT).await;
+        let (password, nodes) =
+            (identity.http_password.as_ref(), StopVerdict::witnesses(config, &me));
+        let answers = ask_all(config, password, &nodes, SURVEY_TIMEOUT).await;
         let verdict = StopVerdict::new(config, &answers, &me);
         let status = if verdict.safe { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
         last.insert((began, respond(status, TEXT, verdict.to_string()))).1.clone()
@@ -145,6 +172,13 @@ impl Server {
     fn identity(&self) -> Arc<Identity> {
         self.identity.read().expect("no holder panics").clone()
     }
+}
+
+fn ask_for_password() -> Response {
+    let mut response = respond(StatusCode::UNAUTHORIZED, TEXT, "this port needs its password\n");
+    let challenge = HeaderValue::from_static(r#"Basic realm="Waybill", charset="UTF-8""#);
+    response.headers_mut().insert(WWW_AUTHENTICATE, challenge);
+    response
 }
 
 fn yes_or_no(outcome: Result<(), String>) -> Response {

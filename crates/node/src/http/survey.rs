@@ -14,22 +14,25 @@ use monitor::{Answer, Report};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 
+use super::HttpPassword;
+
 /// How long to wait for a report. It allows for two round trips around the world, and for the
 /// second after which a node reports itself stalled.
 pub const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 const REPORT_BYTES_MAX: usize = 4 << 20;
 
 /// Blocks until each of `nodes` has answered or `timeout` has passed. The result is by node.
-pub fn survey(config: &Config, nodes: &[NodeId], timeout: Duration) -> io::Result<Vec<Answer>> {
-    block_on(ask_all(config, nodes, timeout))
+pub fn survey(config: &Config, nodes: &[NodeId], timeout: Duration) -> Result<Vec<Answer>> {
+    block_on(ask_all(config, HttpPassword::load(config)?.as_ref(), nodes, timeout))
 }
 
 /// The same, with the size of every slot.
-pub fn survey_slots(config: &Config, nodes: &[NodeId]) -> io::Result<Vec<Answer>> {
-    block_on(ask_all_for("/report/slots", config, nodes, 2 * SURVEY_TIMEOUT))
+pub fn survey_slots(config: &Config, nodes: &[NodeId]) -> Result<Vec<Answer>> {
+    let password = HttpPassword::load(config)?;
+    block_on(ask_all_for("/report/slots", config, password.as_ref(), nodes, 2 * SURVEY_TIMEOUT))
 }
 
-fn block_on(asking: impl Future<Output = Vec<Answer>>) -> io::Result<Vec<Answer>> {
+fn block_on(asking: impl Future<Output = Vec<Answer>>) -> Result<Vec<Answer>> {
     let runtime = super::runtime()?;
     let answers = runtime.block_on(asking);
     // A name look-up may still hang.
@@ -37,13 +40,19 @@ fn block_on(asking: impl Future<Output = Vec<Answer>>) -> io::Result<Vec<Answer>
     Ok(answers)
 }
 
-pub(super) async fn ask_all(config: &Config, nodes: &[NodeId], timeout: Duration) -> Vec<Answer> {
-    ask_all_for("/report", config, nodes, timeout).await
+pub(super) async fn ask_all(
+    config: &Config,
+    password: Option<&HttpPassword>,
+    nodes: &[NodeId],
+    timeout: Duration,
+) -> Vec<Answer> {
+    ask_all_for("/report", config, password, nodes, timeout).await
 }
 
 async fn ask_all_for(
     path: &'static str,
     config: &Config,
+    password: Option<&HttpPassword>,
     nodes: &[NodeId],
     timeout: Duration,
 ) -> Vec<Answer> {
@@ -53,8 +62,9 @@ async fn ask_all_for(
         match config.nodes[index].http.clone() {
             None => answers[index] = Err("no `http` address in the cluster file".into()),
             Some(address) => {
+                let login = password.map(HttpPassword::header);
                 requests.spawn(async move {
-                    (index, tokio::time::timeout(timeout, ask(address, path)).await)
+                    (index, tokio::time::timeout(timeout, ask(address, path, login)).await)
                 });
             }
         }
@@ -74,10 +84,13 @@ async fn ask_all_for(
     answers
 }
 
-async fn ask(address: Address, path: &str) -> Result<Report> {
+async fn ask(address: Address, path: &str, login: Option<String>) -> Result<Report> {
     let stream = TcpStream::connect(address.as_str()).await?;
     let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
-    let request = Request::get(path).header("host", address.as_str());
+    let mut request = Request::get(path).header("host", address.as_str());
+    if let Some(login) = login {
+        request = request.header("authorization", login);
+    }
     let request = request.body(Empty::<Bytes>::new())?;
     let exchange = async move {
         let response = sender.send_request(request).await?;

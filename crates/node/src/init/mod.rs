@@ -15,11 +15,15 @@ pub use self::placing::NewShards;
 pub use self::revise::{add_shards, remove_shards};
 use crate::{certificates, hash_password};
 
+pub const HTTP_PASSWORD_FILE: &str = "certs/http.password";
+
 pub struct Plan {
     pub cluster: String,
     pub shards: NewShards,
     /// More names for each certificate, such as a balancer's.
     pub client_names: Vec<String>,
+    /// Give the HTTP port a password.
+    pub http_login: bool,
 }
 
 /// A first user. Its password is stored nowhere.
@@ -34,17 +38,20 @@ pub fn write(plan: &Plan, folder: &Path) -> Result<(Config, Vec<Login>)> {
     let path = folder.join("cluster.toml");
     ensure!(!path.exists(), "{} already exists; name another folder", path.display());
     let logins = [("admin", "admin"), ("app", "read-write"), ("viewer", "read-only")];
-    let logins = logins.map(|(name, role)| Login {
-        name,
-        role,
-        password: format!("{:032x}", rand::random::<u128>()),
-    });
+    let logins = logins.map(|(name, role)| Login { name, role, password: new_password() });
     let text = render(plan, &logins)?;
     let mut config = Config::parse(&text).context("these arguments make no valid cluster")?;
     config.security.certificates = Some(folder.join("certs"));
     certificates::create(&config)?;
+    if plan.http_login {
+        certificates::write_file(&folder.join(HTTP_PASSWORD_FILE), &new_password(), 0o600)?;
+    }
     fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
     Ok((Config::load(&path)?, logins.into()))
+}
+
+fn new_password() -> String {
+    format!("{:032x}", rand::random::<u128>())
 }
 
 fn render(plan: &Plan, logins: &[Login]) -> Result<String> {
@@ -57,6 +64,9 @@ fn render(plan: &Plan, logins: &[Login]) -> Result<String> {
     );
     if !plan.client_names.is_empty() {
         writeln!(text, "client_names = {:?}", plan.client_names)?;
+    }
+    if plan.http_login {
+        writeln!(text, "http_password_file = {HTTP_PASSWORD_FILE:?}")?;
     }
     for Login { name, role, password } in logins {
         let hash = hash_password(password.as_bytes())?;

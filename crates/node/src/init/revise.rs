@@ -24,7 +24,7 @@ pub fn add_shards(path: &Path, old: &Config, shards: &NewShards) -> Result<Confi
     new.security.certificates = old.security.certificates.clone();
     if new.security.certificates.is_some() {
         let mut added = new.node_ids().filter(|node| node.0 >= old.nodes.len());
-        added.try_for_each(|node| certificates::issue(&new, node))?;
+        added.try_for_each(|node| certificates::issue(&new, node, certificates::USUAL_DAYS))?;
     }
     draft.save()
 }

@@ -13,6 +13,7 @@ use prost::Message;
 use sha2::{Digest, Sha256};
 
 use super::tls;
+use crate::http::HttpPassword;
 
 /// The version of the protocols between nodes that this build speaks.
 const VERSION: u32 = 1;
@@ -124,13 +125,23 @@ pub struct Identity {
     pub config: Config,
     pub me: NodeId,
     pub tls: Option<tls::PeerTls>,
+    /// See [`tls::expiries`].
+    pub certificate_expiries: Vec<(&'static str, i64)>,
+    pub http_password: Option<HttpPassword>,
     placement: u64,
 }
 
 impl Identity {
     pub fn new(config: Config, me: NodeId) -> anyhow::Result<Identity> {
         let tls = tls::PeerTls::load(&config, me)?;
-        Ok(Identity { placement: placement(&config), config, me, tls })
+        Ok(Identity {
+            placement: placement(&config),
+            certificate_expiries: tls::expiries(&config, me),
+            http_password: HttpPassword::load(&config)?,
+            config,
+            me,
+            tls,
+        })
     }
 
     /// Panics unless `node` hosts `shard`, which [`Self::admit`] has checked for each link.

@@ -4,6 +4,8 @@
 //! of the node that it meant to reach, and the other end demands the name that the hello claims.
 //! So a certificate of another cluster is useless even if one authority signed both, and one node
 //! cannot vote as another.
+//!
+//! A user's certificate carries `USER.user.CLUSTER.waybill`, which is the name of no node.
 
 use std::io;
 use std::path::Path;
@@ -15,11 +17,15 @@ use rustls::client::verify_server_name;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
 use rustls::version::TLS13;
 use rustls::{
     ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection,
 };
+use x509_parser::extensions::GeneralName;
+use x509_parser::parse_x509_certificate;
+
+use crate::redis_client::Credentials;
 
 type Chain = Vec<CertificateDer<'static>>;
 
@@ -28,7 +34,10 @@ pub struct PeerTls {
     accepting: Arc<ServerConfig>,
 }
 
-pub struct ClientTls(Arc<ServerConfig>);
+pub struct ClientTls {
+    server: Arc<ServerConfig>,
+    user_suffix: String,
+}
 
 impl PeerTls {
     pub fn load(config: &Config, me: NodeId) -> Result<Option<PeerTls>> {
@@ -81,38 +90,86 @@ impl ClientTls {
         let has_own = folder.join(format!("{name}.client.pem")).exists();
         let stem = if has_own { format!("{name}.client") } else { name.clone() };
         let (chain, key) = read_pair(folder, &stem)?;
-        let server = ServerConfig::builder_with_provider(provider())
+        let asks_for_certificates = config.users.iter().any(|user| user.certificate_login);
+        let verifier = if asks_for_certificates {
+            let roots = Arc::new(read_roots(&folder.join("ca.pem"))?);
+            let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider());
+            verifier.allow_unauthenticated().build()?
+        } else {
+            WebPkiClientVerifier::no_client_auth()
+        };
+        let mut server = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
+            .with_client_cert_verifier(verifier)
             .with_single_cert(chain, key)
             .with_context(|| format!("{stem}.key does not fit {stem}.pem"))?;
-        Ok(Some(ClientTls(Arc::new(server))))
+        if asks_for_certificates {
+            // A resumed session would skip the check, and so outlive its certificate.
+            server.session_storage = Arc::new(NoServerSessionStorage {});
+            server.send_tls13_tickets = 0;
+        }
+        Ok(Some(ClientTls {
+            server: Arc::new(server),
+            user_suffix: config.certified_user_suffix(),
+        }))
     }
 
     pub fn accept(&self) -> io::Result<Connection> {
-        Ok(ServerConnection::new(self.0.clone()).map_err(io::Error::other)?.into())
+        Ok(ServerConnection::new(self.server.clone()).map_err(io::Error::other)?.into())
+    }
+
+    /// The user whom a client's certificate names. The handshake has verified the certificate.
+    pub fn user_of(&self, certificate: &CertificateDer) -> Option<String> {
+        let (_, parsed) = parse_x509_certificate(certificate).ok()?;
+        let names = &parsed.subject_alternative_name().ok()??.value.general_names;
+        names.iter().find_map(|name| match name {
+            GeneralName::DNSName(name) => name.strip_suffix(&self.user_suffix).map(String::from),
+            _ => None,
+        })
     }
 }
 
-/// A session with the client address of `node`, if that speaks TLS. Given an `authority`, it
+/// Whether a read failed because the other end showed a certificate that is not to be trusted.
+pub(crate) fn is_invalid_certificate(error: &io::Error) -> bool {
+    let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
+    matches!(cause, Some(rustls::Error::InvalidCertificate(_)))
+}
+
+/// For each file of certificates that the node uses, the Unix time at which the first expires.
+pub fn expiries(config: &Config, me: NodeId) -> Vec<(&'static str, i64)> {
+    let Some(folder) = &config.security.certificates else { return Vec::new() };
+    let name = &config.nodes[me].name;
+    let mut files = vec![("authority", "ca.pem".into()), ("node", format!("{name}.pem"))];
+    files.extend(config.security.client_tls.then(|| ("client-port", format!("{name}.client.pem"))));
+    let expiry = |certificate: &CertificateDer| {
+        Some(parse_x509_certificate(certificate).ok()?.1.validity().not_after.timestamp())
+    };
+    let first = |file| read_chain(&folder.join(file)).ok()?.iter().filter_map(expiry).min();
+    files.into_iter().filter_map(|(kind, file)| Some((kind, first(file)?))).collect()
+}
+
+/// A session with the client address of `node`, if that speaks TLS. Given an authority, it
 /// expects a certificate for the address's host, and otherwise the node's own.
 pub(crate) fn dial_as_client(
     config: &Config,
     node: NodeId,
-    authority: Option<&Path>,
+    credentials: &Credentials,
 ) -> Result<Option<Connection>> {
     let security = &config.security;
     let Some(folder) = security.certificates.as_ref().filter(|_| security.client_tls) else {
         return Ok(None);
     };
-    let (roots, name) = match authority {
+    let (roots, name) = match &credentials.authority {
         Some(path) => (read_roots(path)?, config.nodes[node].client.host().to_owned()),
         None => (read_roots(&folder.join("ca.pem"))?, config.certified_name(node)),
     };
     let client = ClientConfig::builder_with_provider(provider())
         .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots)
-        .with_no_client_auth();
+        .with_root_certificates(roots);
+    let client = match &credentials.certificate {
+        Some((chain, key)) => client.with_client_auth_cert(read_chain(chain)?, read_key(key)?)?,
+        None => client.with_no_client_auth(),
+    };
     Ok(Some(ClientConnection::new(Arc::new(client), name.try_into()?)?.into()))
 }
 
@@ -139,10 +196,12 @@ pub fn provider() -> Arc<CryptoProvider> {
 
 fn read_pair(folder: &Path, stem: &str) -> Result<(Chain, PrivateKeyDer<'static>)> {
     let chain = read_chain(&folder.join(format!("{stem}.pem")))?;
-    let path = folder.join(format!("{stem}.key"));
-    let key = PrivateKeyDer::from_pem_file(&path)
-        .with_context(|| format!("cannot read the private key {}", path.display()))?;
-    Ok((chain, key))
+    Ok((chain, read_key(&folder.join(format!("{stem}.key")))?))
+}
+
+fn read_key(path: &Path) -> Result<PrivateKeyDer<'static>> {
+    PrivateKeyDer::from_pem_file(path)
+        .with_context(|| format!("cannot read the private key {}", path.display()))
 }
 
 fn read_roots(path: &Path) -> Result<RootCertStore> {

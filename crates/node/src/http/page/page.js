@@ -1,5 +1,7 @@
 // Draws GET /cluster once a second. The node judges; this only draws, and remembers three minutes.
 
+// A browser refuses to fetch from a relative address if the page's own has a password in it.
+const CLUSTER_URL = new URL('cluster', location.origin + location.pathname);
 const INTERVAL_MS = 1000;
 const HISTORY_MS = 180_000;
 const SHARDS_IN_A_ROW = 64;
@@ -297,7 +299,7 @@ function draw(cluster) {
 
 async function refresh() {
   const began = performance.now();
-  const cluster = await fetch('cluster', { signal: AbortSignal.timeout(5000) })
+  const cluster = await fetch(CLUSTER_URL, { signal: AbortSignal.timeout(5000) })
     .then(response => response.json()).catch(() => null);
   setTimeout(refresh, INTERVAL_MS - (performance.now() - began));
   document.body.classList.toggle('stale', !cluster);

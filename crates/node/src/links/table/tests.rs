@@ -259,11 +259,26 @@ fn a_certificate_counts_only_for_its_own_node_and_cluster() {
     let mut rig = Rig::new(true);
     let mut impostor = Identity::new(rig.config.clone(), A).unwrap();
     let sibling = config("theirs", &rig.listener, Some(rig.folder.path()));
-    certificates::issue(&sibling, A).unwrap();
+    certificates::issue(&sibling, A, 1).unwrap();
     impostor.tls = Identity::new(sibling, A).unwrap().tls;
     assert_has(&rig.refusals_of(impostor), "the certificate is not that of a");
     let own_refusal = Identity::new(rig.config.clone(), A).err().unwrap().to_string();
     assert_has(&own_refusal, "is not for a.ours.waybill");
+}
+
+#[test]
+fn a_users_certificate_passes_for_no_node_even_of_the_same_name() {
+    let rig = Rig::new(true);
+    let (mut config, folder) = (rig.config.clone(), rig.folder.path());
+    let user = cluster::User::new("a", cluster::Role::Admin);
+    config.users.push(cluster::User { certificate_login: true, ..user });
+    certificates::issue_for_user(&config, "a", 1).unwrap();
+    for extension in ["pem", "key"] {
+        let [from, to] = ["a.user", "a"].map(|stem| folder.join(format!("{stem}.{extension}")));
+        fs::rename(from, to).unwrap();
+    }
+    // A node judges its own certificate by the rule that it applies to its peers'.
+    assert_has(&Identity::new(config, A).err().unwrap().to_string(), "is not for a.ours.waybill");
 }
 
 #[test]
