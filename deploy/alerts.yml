@@ -103,3 +103,12 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "A sync on {{ $labels.node }} takes {{ $value | humanizeDuration }}" }
+      - alert: WaybillCertificateExpiring
+        expr: waybill_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations: { summary: "The {{ $labels.certificate }} certificate on {{ $labels.node }} has {{ $value | humanizeDuration }} left" }
+      - alert: WaybillFailedLogins
+        expr: sum by (cluster, method) (rate(waybill_failed_logins_total[5m])) > 0.1
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Logins by {{ $labels.method }} keep failing" }

@@ -248,9 +248,12 @@ fn metrics_and_info_count_what_clients_did_and_show_none_of_it() {
     }
 
     let alerts = include_str!("../../../deploy/alerts.yml");
-    let words = alerts.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
+    let queries = [alerts, include_str!("../../../deploy/grafana.json")].concat();
+    let words = queries.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
     for name in words.filter(|word| word.starts_with("waybill_")) {
-        assert!(after.contains(&format!("\n{name}{{")), "an alert uses {name}, which is no metric");
+        // This cluster has no certificates, so their expiry is described but has no series.
+        let forms = [format!("\n{name}{{"), format!("\n# TYPE {name} gauge")];
+        assert!(forms.iter().any(|it| after.contains(it)), "a query uses {name}, which is no metric");
     }
 }
 

@@ -1,0 +1,4 @@
+apiVersion: v2
+name: waybill
+description: A Redis-compatible, durable store that every region can write
+version: 0.1.0

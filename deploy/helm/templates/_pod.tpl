@@ -1,0 +1,52 @@
+{{/* What a node's pod and its `form` job share. Each takes the root and a region. */}}
+
+{{- define "waybill.container" -}}
+image: {{ required "set `image` to the one that you built" .root.Values.image | quote }}
+securityContext:
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+  capabilities: { drop: [ALL] }
+volumeMounts:
+  - { name: config, mountPath: /etc/waybill, readOnly: true }
+  - { name: data, mountPath: /var/lib/waybill }
+{{- end }}
+
+{{- define "waybill.pod" -}}
+automountServiceAccountToken: false
+enableServiceLinks: false
+nodeSelector: {{ .region.nodeSelector | default dict | toJson }}
+securityContext:
+  runAsNonRoot: true
+  runAsUser: 10001
+  runAsGroup: 10001
+  fsGroup: 10001
+  fsGroupChangePolicy: OnRootMismatch
+  seccompProfile: { type: RuntimeDefault }
+{{- end }}
+
+{{- define "waybill.config" -}}
+name: config
+secret:
+  secretName: waybill-{{ .region.name }}
+  defaultMode: 288 # 0440
+  items:
+    - { key: cluster.toml, path: cluster.toml }
+    - { key: ca.pem, path: certs/ca.pem }
+    {{- if .root.Values.httpLogin }}
+    - { key: http.password, path: certs/http.password }
+    {{- end }}
+    {{- range $index := until (int .region.nodes) }}
+    {{- range $extension := list "pem" "key" }}
+    {{- $file := printf "%s-%d.%s" $.region.name $index $extension }}
+    - { key: {{ $file }}, path: certs/{{ $file }} }
+    {{- end }}
+    {{- end }}
+{{- end }}
+
+{{- define "waybill.claim" -}}
+accessModes: [ReadWriteOnce]
+resources: { requests: { storage: {{ .root.Values.storage.size }} } }
+{{- with .root.Values.storage.className }}
+storageClassName: {{ . | quote }}
+{{- end }}
+{{- end }}

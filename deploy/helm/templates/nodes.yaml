@@ -1,0 +1,93 @@
+{{- if not .Values.form }}
+# Gives each node the name NODE.waybill.NAMESPACE.svc.cluster.local. Nodes must find each other
+# before any of them is ready.
+apiVersion: v1
+kind: Service
+metadata:
+  name: waybill
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: { app.kubernetes.io/name: waybill }
+  ports:
+    - { name: peer, port: 6380 }
+    - { name: http, port: 6381 }
+    - { name: cluster, port: 6382 }
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: waybill
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: { app.kubernetes.io/name: waybill }
+{{- range $region := .Values.regions }}
+{{- $both := dict "root" $ "region" $region }}
+{{- $labels := dict "app.kubernetes.io/name" "waybill" "app.kubernetes.io/component" $region.name | toJson }}
+---
+# For the region's clients.
+apiVersion: v1
+kind: Service
+metadata:
+  name: waybill-{{ $region.name }}
+spec:
+  selector: {{ $labels }}
+  ports:
+    - { name: redis, port: 6379 }
+---
+# Its pods get the names that `waybill init` gives to the region's nodes.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ $region.name }}
+spec:
+  serviceName: waybill
+  replicas: {{ $region.nodes }}
+  podManagementPolicy: Parallel
+  # Rolling updates would run in all regions at once, and stop every replica of a shard together.
+  updateStrategy: { type: OnDelete }
+  selector:
+    matchLabels: {{ $labels }}
+  template:
+    metadata:
+      labels: {{ $labels }}
+    spec:
+      {{- include "waybill.pod" $both | nindent 6 }}
+      terminationGracePeriodSeconds: 15
+      affinity:
+        podAntiAffinity:
+          # One machine must not hold two replicas of a shard.
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: { app.kubernetes.io/name: waybill }
+                matchExpressions:
+                  - { key: app.kubernetes.io/component, operator: NotIn, values: [{{ $region.name }}] }
+      containers:
+        - name: waybill
+          args: [node, --config, /etc/waybill/cluster.toml, --name, $(NODE), --log-format, json]
+          env:
+            - { name: NODE, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+          ports:
+            - { name: redis, containerPort: 6379 }
+            - { name: peer, containerPort: 6380 }
+            - { name: http, containerPort: 6381 }
+            - { name: cluster, containerPort: 6382 }
+          readinessProbe:
+            httpGet: { path: /ready, port: http }
+            periodSeconds: 2
+            timeoutSeconds: 2
+          livenessProbe:
+            httpGet: { path: /health, port: http }
+            timeoutSeconds: 3
+            failureThreshold: 6
+          resources: {{ toJson $.Values.resources }}
+          {{- include "waybill.container" $both | nindent 10 }}
+      volumes:
+        - {{ include "waybill.config" $both | indent 10 | trim }}
+  volumeClaimTemplates:
+    - metadata: { name: data }
+      spec: {{- include "waybill.claim" $both | nindent 8 }}
+{{- end }}
+{{- end }}

@@ -1,0 +1,27 @@
+# docs/install.md has the steps, and the secret that each region needs.
+
+# Build it from deploy/container/Dockerfile, and push it to a registry of yours.
+image: ""
+
+# True for the first install of a new cluster, and never again. The chart then only makes the
+# volumes and runs `waybill form` on them. It starts no node, so this cannot be left on by mistake.
+form: false
+
+# The regions that run in this Kubernetes cluster, with the number of hosts that `waybill init` was
+# given for each. Give each a nodeSelector, such as {topology.kubernetes.io/zone: us-east-1a}.
+regions:
+  - { name: us-east, nodes: 1, nodeSelector: {} }
+  - { name: us-west, nodes: 1, nodeSelector: {} }
+  - { name: eu, nodes: 1, nodeSelector: {} }
+  - { name: ap, nodes: 1, nodeSelector: {} }
+
+# Set this if `waybill init` was given --http-login.
+httpLogin: false
+
+# These suit the default limits.max_memory of 8 GiB. See "Sizing" in docs/operations.md.
+resources:
+  requests: { cpu: 2, memory: 17Gi }
+  limits: { memory: 17Gi }
+storage:
+  size: 20Gi
+  className: ""
