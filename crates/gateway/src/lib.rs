@@ -15,6 +15,7 @@
 //! The caller feeds input, calls [`Gateway::advance`], and drains [`Gateway::poll_request`] and
 //! [`Gateway::poll_event`]. It calls `advance` again no later than [`Gateway::next_wake`].
 
+mod calls;
 mod client;
 mod commands;
 mod config;
@@ -45,6 +46,7 @@ use resp::Args;
 use rustc_hash::FxHashMap;
 use wire::{Request, Response};
 
+use calls::CallCounts;
 pub use client::ReadLocal;
 use client::{Client, Served, Shared};
 use commands::clients::{self, Intervention};
@@ -87,7 +89,7 @@ impl Gateway {
             unfinished: Unfinished::new(config.max_unfinished_bytes()),
             shared: Shared {
                 shards: Shards::new(&config, seed),
-                server: Server::new(config),
+                server: Server::new(config, CallCounts::new(catalog().map(|it| it.name))),
                 pacer: Pacer::default(),
                 pubsub: Default::default(),
                 events: VecDeque::new(),

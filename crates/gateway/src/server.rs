@@ -1,6 +1,6 @@
 //! What a gateway knows of its own node, for commands such as `INFO` to show.
 
-use crate::commands::CallCounts;
+use crate::calls::CallCounts;
 use crate::config::Config;
 use crate::latency::Latencies;
 use crate::load::Sampler;
@@ -20,11 +20,11 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn new(config: Config) -> Server {
+    pub fn new(config: Config, calls: CallCounts) -> Server {
         Server {
             config,
             stats: Stats::default(),
-            calls: CallCounts::default(),
+            calls,
             latencies: Latencies::default(),
             sampler: Sampler::default(),
             slow_log: SlowLog::default(),

@@ -253,7 +253,10 @@ fn metrics_and_info_count_what_clients_did_and_show_none_of_it() {
     for name in words.filter(|word| word.starts_with("waybill_")) {
         // This cluster has no certificates, so their expiry is described but has no series.
         let forms = [format!("\n{name}{{"), format!("\n# TYPE {name} gauge")];
-        assert!(forms.iter().any(|it| after.contains(it)), "a query uses {name}, which is no metric");
+        assert!(
+            forms.iter().any(|it| after.contains(it)),
+            "a query uses {name}, which is no metric"
+        );
     }
 }
 

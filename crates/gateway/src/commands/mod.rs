@@ -5,7 +5,6 @@
 
 mod acl;
 mod call;
-mod calls;
 mod catalog;
 pub mod clients;
 mod cluster;
@@ -28,7 +27,6 @@ use crate::connection::Transaction;
 use crate::plan::{DataCommand, Recognised};
 use crate::words::{is, unknown, wrong_arity};
 pub use call::{Action, Attempt, Call};
-pub use calls::CallCounts;
 pub use catalog::Description;
 pub use login::{STRANGER_LIMITS, log_in_by_certificate};
 pub use table::catalog;
@@ -54,7 +52,7 @@ pub fn interpret(call: &mut Call, args: Args, is_idle: bool) -> Action {
 
 #[inline]
 fn interpret_data(call: &mut Call, command: DataCommand) -> Action {
-    call.server.calls.note_data(&command);
+    call.server.calls.note(row_in_catalog(&command));
     let allowed = login::authorize(call.profile, &command.args()[0], Some(command.role()));
     let listing = match allowed.and_then(|()| permissions::check_data(call.profile, &command)) {
         Ok(listing) => listing,
@@ -88,6 +86,14 @@ fn interpret_data(call: &mut Call, command: DataCommand) -> Action {
     }
 }
 
+#[inline]
+fn row_in_catalog(command: &DataCommand) -> usize {
+    let row = command.spec().and_then(|spec| keyspace::commands().element_offset(spec));
+    // The catalog begins with that table. The few data commands that it lacks are rarely sent.
+    row.or_else(|| catalog().position(|it| is(&command.args()[0], it.name)))
+        .expect("the catalog has every command")
+}
+
 /// An `Err` also spoils the open transaction.
 fn interpret_local(call: &mut Call, args: Args, is_idle: bool) -> Result<Action, Reply> {
     let Some(row) = COMMANDS.iter().position(|it| is(&args[0], it.description.name)) else {
@@ -102,7 +108,8 @@ fn interpret_local(call: &mut Call, args: Args, is_idle: bool) -> Result<Action,
     let handled = run_local(call, &COMMANDS[row], args, is_idle);
     // A command that is put off comes here again.
     if !matches!(handled, Ok(Action::Defer(_) | Action::CheckPassword(..))) {
-        call.server.calls.note_local(row);
+        // These commands end the catalog.
+        call.server.calls.note(call.server.calls.rows() - COMMANDS.len() + row);
     }
     handled
 }

@@ -4,7 +4,9 @@
 const CLUSTER_URL = new URL('cluster', location.origin + location.pathname);
 const INTERVAL_MS = 1000;
 const HISTORY_MS = 180_000;
-const SHARDS_IN_A_ROW = 64;
+// The least width of a lane that shows a mark, and of one that shows words.
+const LANE_PX = 18;
+const ROOMY_LANE_PX = 190;
 const HEALING_ROWS = 4;
 const UNCLAIMED_ROWS = 8;
 const SHARD_ROWS = 10;
@@ -167,14 +169,15 @@ function drawChart(id, field, format, isStacked) {
 }
 
 function drawLanes({ regions, shards }) {
-  const isRoomy = shards.length <= 6;
-  const columns = Math.ceil(shards.length / Math.ceil(shards.length / SHARDS_IN_A_ROW));
+  const room = Math.max(LANE_PX, byId('lanes').clientWidth - 72);
+  const isRoomy = shards.length * ROOMY_LANE_PX <= room;
+  const columns = Math.ceil(shards.length / Math.ceil(shards.length / Math.floor(room / LANE_PX)));
   const blocks = [];
   for (let first = 0; first < shards.length; first += columns) {
     const block = shards.slice(first, first + columns);
     const heads = block.map(({ shard, spare }) => html('span', { class: spare === null ? 'quiet stopped' : 'quiet' },
       isRoomy ? `shard ${shard}${spare === null ? ' has stopped' : ''}`
-        : columns <= 30 || shard % 5 === 0 ? shard : spare === null ? '•' : ''));
+        : room / columns >= 30 || shard % 5 === 0 ? shard : spare === null ? '•' : ''));
     const rows = regions.map(region => [
       html('span', {}, region.name),
       block.map(shard => laneCell(shard, shard.lanes.find(lane => lane.region === region.name), isRoomy))]);
