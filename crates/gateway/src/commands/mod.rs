@@ -52,7 +52,9 @@ pub fn interpret(call: &mut Call, args: Args, is_idle: bool) -> Action {
 
 #[inline]
 fn interpret_data(call: &mut Call, command: DataCommand) -> Action {
-    call.server.calls.note(row_in_catalog(&command));
+    if let Some(row) = row_in_catalog(&command) {
+        call.server.calls.note(row);
+    }
     let allowed = login::authorize(call.profile, &command.args()[0], Some(command.role()));
     let listing = match allowed.and_then(|()| permissions::check_data(call.profile, &command)) {
         Ok(listing) => listing,
@@ -87,11 +89,10 @@ fn interpret_data(call: &mut Call, command: DataCommand) -> Action {
 }
 
 #[inline]
-fn row_in_catalog(command: &DataCommand) -> usize {
+fn row_in_catalog(command: &DataCommand) -> Option<usize> {
     let row = command.spec().and_then(|spec| keyspace::commands().element_offset(spec));
     // The catalog begins with that table. The few data commands that it lacks are rarely sent.
     row.or_else(|| catalog().position(|it| is(&command.args()[0], it.name)))
-        .expect("the catalog has every command")
 }
 
 /// An `Err` also spoils the open transaction.
