@@ -74,6 +74,7 @@ stands, the entry's first line says what replaced it.
 **Operating**
 
 - [tls-and-passwords.md](tls-and-passwords.md): binding links to a cluster, and checking passwords
+- [logins.md](logins.md): logging in by certificate, and a password for the HTTP port
 - [permissions.md](permissions.md): one guard for gateways and scripts, and filtering what `KEYS` shows
 - [crowding-out.md](crowding-out.md): idle sockets, password guessers and unfinished commands
 - [seeing.md](seeing.md): one picture of a cluster that has no centre
