@@ -171,6 +171,7 @@ impl Client {
                 break;
             }
         }
+        shared.server.errors.absorb(&mut self.output.errors);
         let id = self.profile.id;
         if !had_output && !self.output.unwritten().is_empty() {
             shared.events.push_back(Event::Output(id));

@@ -21,6 +21,7 @@ mod commands;
 mod config;
 mod connection;
 mod courier;
+mod error_counts;
 mod event;
 mod latency;
 pub mod load;

@@ -2,6 +2,7 @@
 
 use crate::calls::CallCounts;
 use crate::config::Config;
+use crate::error_counts::ErrorCounts;
 use crate::latency::Latencies;
 use crate::load::Sampler;
 use crate::slowlog::SlowLog;
@@ -13,6 +14,7 @@ pub struct Server {
     pub config: Config,
     pub stats: Stats,
     pub calls: CallCounts,
+    pub errors: ErrorCounts,
     pub latencies: Latencies,
     pub sampler: Sampler,
     pub slow_log: SlowLog,
@@ -25,6 +27,7 @@ impl Server {
             config,
             stats: Stats::default(),
             calls,
+            errors: ErrorCounts::default(),
             latencies: Latencies::default(),
             sampler: Sampler::default(),
             slow_log: SlowLog::default(),

@@ -13,7 +13,7 @@ use crate::words::{help, is, misused};
 /// The Redis whose replies we give. Clients choose their commands by it.
 pub const REDIS_VERSION: &str = "7.0.15";
 
-const SECTIONS: [&str; 9] = [
+const SECTIONS: [&str; 10] = [
     "Server",
     "Clients",
     "Memory",
@@ -21,6 +21,7 @@ const SECTIONS: [&str; 9] = [
     "Stats",
     "Replication",
     "CPU",
+    "Errorstats",
     "Cluster",
     "Keyspace",
 ];
@@ -40,6 +41,9 @@ pub fn info(call: &mut Call, args: &[Bytes]) -> Handled {
             if given.iter().all(|(other, _)| other != name) {
                 _ = write!(text, "{name}:{value}\r\n");
             }
+        }
+        for (code, count) in call.server.errors.by_code().filter(|_| section == "Errorstats") {
+            _ = write!(text, "errorstat_{code}:count={count}\r\n");
         }
         given.iter().for_each(|(name, value)| _ = write!(text, "{name}:{value}\r\n"));
     }
@@ -73,6 +77,7 @@ fn own_fields(section: &str, call: &Call) -> Vec<(&'static str, String)> {
         "Stats" => &[
             ("total_connections_received", &stats.connections),
             ("total_commands_processed", &stats.commands),
+            ("total_error_replies", &call.server.errors.total()),
             ("evicted_keys", &0),
             ("refused_commands", &stats.refused),
             ("unknown_outcomes", &stats.unknown),
@@ -91,7 +96,7 @@ fn own_fields(section: &str, call: &Call) -> Vec<(&'static str, String)> {
 }
 
 pub fn config(call: &mut Call, args: &[Bytes]) -> Handled {
-    const VERBS: &[&str] = &["GET pattern [pattern ...]"];
+    const VERBS: &[&str] = &["GET pattern [pattern ...]", "RESETSTAT"];
     match &args[1..] {
         [verb, patterns @ ..] if is(verb, "get") && !patterns.is_empty() => {
             let patterns =
@@ -108,6 +113,11 @@ pub fn config(call: &mut Call, args: &[Bytes]) -> Handled {
         }
         [verb, ..] if is(verb, "set") || is(verb, "rewrite") => {
             Err(Reply::error("ERR settings cannot be changed by command; edit the cluster file"))
+        }
+        // The other counters are also metrics, which must never fall.
+        [verb] if is(verb, "resetstat") => {
+            call.server.errors = Default::default();
+            Ok(Reply::OK.into())
         }
         [verb] if is(verb, "help") => Ok(help("CONFIG", VERBS).into()),
         _ => Err(misused(args, VERBS)),

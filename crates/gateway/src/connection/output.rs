@@ -9,6 +9,8 @@ use cluster::ShardId;
 use resp::{Protocol, Reply};
 use wire::ReceiptId;
 
+use crate::error_counts::ErrorCounts;
+
 /// A buffer that grew beyond this is given back once it is empty.
 const IDLE_BUFFER_BYTES: usize = 16 << 10;
 
@@ -50,6 +52,8 @@ pub struct Output {
     /// The client wants no replies, or not the next one. Notices are sent all the same.
     pub is_muted: bool,
     pub skips_reply: bool,
+    /// The errors that the node has not yet counted.
+    pub errors: ErrorCounts,
 }
 
 impl Output {
@@ -72,6 +76,9 @@ impl Output {
 
     /// Adds a reply.
     pub fn push_reply(&mut self, reply: &Reply, protocol: Protocol) {
+        if let Reply::Error(text) = reply {
+            self.errors.note(text.as_bytes());
+        }
         if !self.drops_reply() {
             reply.encode(protocol, &mut self.buffer);
         }
@@ -90,6 +97,9 @@ impl Output {
 
     /// Adds a reply that is already encoded. Gives `popped` back if the reply is dropped.
     pub fn push(&mut self, reply: &[u8], popped: Option<Popped>) -> Option<Popped> {
+        if let [b'-', text @ ..] = reply {
+            self.errors.note(text);
+        }
         if self.drops_reply() {
             return popped;
         }
