@@ -47,6 +47,19 @@ const STREAM_COMMANDS: &[&str] = &[
     "XREAD BLOCK 700 STREAMS {2}s $", "XREAD COUNT 1 STREAMS {0}s 0", "XREAD BLOCK 1 STREAMS {2}s 0",
 ];
 
+/// Sets, sorted sets, databases, messages and scripts. The long name is that of `return(1)`.
+#[rustfmt::skip]
+const LIBRARY_COMMANDS: &[&str] = &[
+    "SELECT 0", "SELECT 3", "SELECT 15", "FLUSHDB", "SADD {0}q a b", "SPOP {0}q", "ZADD {0}r 1 a 2 b",
+    "BZPOPMIN {0}r {0}q 0.02", "WB.ONCE {0}5 ZPOPMAX {0}r", "WB.REQUEUE {0}r 1", "SORT {0}q ALPHA STORE {0}r",
+    "SUBSCRIBE c", "PSUBSCRIBE c*", "UNSUBSCRIBE", "PUNSUBSCRIBE", "PUBLISH c m", "PUBSUB CHANNELS",
+    "SCRIPT LOAD return(1)", "SCRIPT FLUSH", "SCRIPT EXISTS 930269f31393d0be681588b6ab08dccee7d6bb67",
+    "EVALSHA 930269f31393d0be681588b6ab08dccee7d6bb67 1 {2}n", "EVALSHA_RO 930269f31393d0be681588b6ab08dccee7d6bb67 0",
+    "EVAL return(redis.call('lpop',KEYS[1])) 1 {0}q", "EVAL redis.call('rpush','{0}q','a')error() 1 {0}",
+    "EVAL redis.call('publish','c','m')redis.call('flushdb') 0", "EVAL_RO return(redis.call('keys','*')) 0",
+    "EVAL redis.call('del',KEYS[1])string.rep('x',1e9) 1 {0}r", "WB.ONCE {0}6 EVAL return(redis.call('spop',KEYS[1])) 1 {0}q",
+];
+
 /// Two nodes, with homes that need have nothing to do with what they host.
 fn any_directory(shards: usize, dice: &mut Dice) -> Directory {
     let listing = |name: &str| Listing {
@@ -73,7 +86,8 @@ struct Rig {
     odds: [f64; 3],
     /// The gateway has a cluster address, which most clients use.
     is_cluster: bool,
-    has_streams: bool,
+    /// More commands, which a third of the draws are from.
+    extra: Option<&'static [&'static str]>,
 }
 
 impl Rig {
@@ -96,7 +110,7 @@ impl Rig {
         let (gateway, replicas) =
             (Gateway::new(config, seed), ShardId::all(shards).map(replica).collect());
         let odds = [(); 3].map(|()| dice.pick(&[0.0, 0.02, 0.2]));
-        Rig { dice, now, gateway, replicas, clients: [0; 4], odds, is_cluster, has_streams: false }
+        Rig { dice, now, gateway, replicas, clients: [0; 4], odds, is_cluster, extra: None }
     }
 
     fn step(&mut self) {
@@ -153,8 +167,7 @@ impl Rig {
                 for _ in 0..self.dice.pick(&[1, 2, 6]) {
                     let is_special = self.is_cluster && self.dice.chance(0.25);
                     let commands = if is_special { CLUSTER_COMMANDS } else { COMMANDS };
-                    let is_stream = self.has_streams && self.dice.chance(0.3);
-                    let commands = if is_stream { STREAM_COMMANDS } else { commands };
+                    let commands = self.extra.filter(|_| self.dice.chance(0.3)).unwrap_or(commands);
                     let words: Vec<&str> = self.dice.pick(commands).split(' ').collect();
                     resp::encode_command(&words, &mut bytes);
                 }
@@ -293,23 +306,28 @@ impl Message for Response {
 
 #[test]
 fn bent_messages_stop_nobody() {
-    bend_messages(false, false);
+    bend_messages(false, None);
 }
 
 #[test]
 fn nor_do_they_on_the_cluster_address() {
-    bend_messages(true, false);
+    bend_messages(true, None);
 }
 
 #[test]
 fn nor_do_they_while_clients_follow_streams() {
-    bend_messages(true, true);
+    bend_messages(true, Some(STREAM_COMMANDS));
 }
 
-fn bend_messages(is_cluster: bool, has_streams: bool) {
+#[test]
+fn nor_do_they_with_sets_databases_messages_and_scripts() {
+    bend_messages(false, Some(LIBRARY_COMMANDS));
+}
+
+fn bend_messages(is_cluster: bool, extra: Option<&'static [&'static str]>) {
     let seeds = std::env::var("GARBAGE_SEEDS").map_or(400, |seeds| seeds.parse().unwrap());
     let run = |seed| {
-        let mut rig = Rig { has_streams, ..Rig::new(seed, is_cluster) };
+        let mut rig = Rig { extra, ..Rig::new(seed, is_cluster) };
         (0..1000).for_each(|_| rig.step());
         // Whatever was committed, a checkpoint of it must load.
         let tables = rig.replicas[0].0.snapshot().tables.encode();
