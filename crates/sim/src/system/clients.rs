@@ -132,7 +132,11 @@ impl World {
             let (id, commands) = (self.history.calls.len(), ask.commands());
             self.net.trace(|| format!("c{connection} sends #{id} {}", commands.join("; ")));
             for command in &commands {
-                resp::encode_command(&command.split(' ').collect::<Vec<_>>(), &mut bytes);
+                let words = match self.plan().has_scripts {
+                    true => super::workload::scripted::wrap(command),
+                    false => command.split(' ').collect(),
+                };
+                resp::encode_command(&words, &mut bytes);
             }
             self.clients[connection].expected.push_back((id, commands.len()));
             let sent = self.net.now;

@@ -40,6 +40,9 @@ pub struct Faults {
     /// Give every seed queues in sets and sorted sets
     #[arg(long, conflicts_with_all = ["redirects", "pubsub", "database"])]
     sets: bool,
+    /// Send some of every seed's writes from within scripts
+    #[arg(long, conflicts_with = "pubsub")]
+    scripts: bool,
     /// Move slots between the shards throughout every seed
     #[arg(long)]
     moves: bool,
@@ -66,6 +69,9 @@ impl Faults {
         let alter = |plan: &mut Plan| {
             if self.moves {
                 plan.add_moves();
+            }
+            if self.scripts {
+                plan.add_scripts();
             }
             choose_workload(plan);
         };

@@ -48,6 +48,8 @@ pub struct Plan {
     pub database: Database,
     /// Whether it keeps queues in sets and sorted sets, beside its lists.
     pub has_sets: bool,
+    /// Whether it sends some of its writes from within scripts.
+    pub has_scripts: bool,
     /// An operator moves slots between the shards all the time.
     pub moves_slots: bool,
     pub max_memory: usize,
@@ -93,6 +95,7 @@ impl Plan {
             subscribers: 0,
             database: Database::ZERO,
             has_sets: false,
+            has_scripts: false,
             moves_slots: false,
             max_memory: usize::MAX,
             max_outbox_bytes: usize::MAX,
@@ -137,6 +140,11 @@ impl Plan {
         self.routers = 4;
         self.is_packed = false;
         self.shards = self.shards.max(2);
+    }
+
+    /// A full shard refuses a script's command while the script runs, which the judge cannot follow.
+    pub fn add_scripts(&mut self) {
+        (self.has_scripts, self.has_sets, self.max_memory) = (true, true, usize::MAX);
     }
 
     pub fn add_sets(&mut self) {

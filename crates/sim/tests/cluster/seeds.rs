@@ -74,6 +74,16 @@ fn storms_break_no_promise_in_another_database() {
 }
 
 #[test]
+fn writes_from_scripts_keep_every_promise_in_storms() {
+    let mut total = Tally::default();
+    let run = |seed| adversary::run_altered(seed, Some(Weather::Stormy), false, Plan::add_scripts);
+    if let Err((seed, violation)) = sweep(0..12, 2, run, |tally| total += tally) {
+        panic!("with --scripts --weather stormy, seed {seed} breaks {violation}");
+    }
+    assert!(total.woken > 0 && total.unclaimed > 0, "{total:?}");
+}
+
+#[test]
 fn members_are_popped_once_and_accounted_for_in_storms() {
     let mut total = Tally::default();
     let run = |seed| adversary::run_altered(seed, Some(Weather::Stormy), false, Plan::add_sets);

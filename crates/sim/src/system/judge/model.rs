@@ -15,6 +15,7 @@ use wire::Op;
 use super::ownership::Ownership;
 use crate::system::history::{Answer, Ask, Call, CallId};
 use crate::system::workload::members::SET;
+use crate::system::workload::scripted;
 use crate::system::{History, Verdict, promise};
 
 /// A write is known by the first call that sent it. Only a `WB.ONCE` has more than one.
@@ -307,7 +308,9 @@ fn text(op: &Bytes) -> Text {
     if op.is_empty() {
         return Text::default();
     }
-    let join = |args: &resp::Args| String::from_utf8_lossy(&args.join(&b' ')).into_owned();
+    let join = |args: &resp::Args| {
+        String::from_utf8_lossy(&scripted::unwrap(args).join(&b' ')).into_owned()
+    };
     match Op::decode(op.clone()).expect("a gateway encoded it").0 {
         Op::Command(args) => (String::new(), vec![join(&args)]),
         Op::Transaction { commands, .. } => (String::new(), commands.iter().map(join).collect()),

@@ -7,6 +7,7 @@
 pub mod broadcast;
 pub mod members;
 mod routers;
+pub mod scripted;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
