@@ -30,6 +30,8 @@ stands, the entry's first line says what replaced it.
 - [small-print.md](small-print.md): waiters that keep their place, and strict pipelines
 - [leases.md](leases.md): why the gateway, and not the shard, says how long a parked pop lives
 - [pubsub.md](pubsub.md): messages from a tail that is not replicated, and counts from a census that is
+- [lua.md](lua.md): scripts that every replica runs, and getting past one that does not end
+- [sets-and-streams.md](sets-and-streams.md): new types from the old structures
 - [keyspace-structures.md](keyspace-structures.md): a B+ tree for keys, and packed blocks for lists
 - [redis-compatibility.md](redis-compatibility.md): matching Redis by asking it
 - [small-requests-large-costs.md](small-requests-large-costs.md): bounding what a short request can cause
