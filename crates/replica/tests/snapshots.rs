@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cluster::{Database, SlotSet};
 use keyspace::{Effects, Keyspace};
 use order::Time;
 use rand::{RngExt, SeedableRng};
@@ -31,11 +32,20 @@ impl History {
     }
 
     fn run(&mut self, command: &str) {
+        self.run_in(Database::ZERO, command);
+    }
+
+    fn run_in(&mut self, database: Database, command: &str) {
         let args: Vec<Bytes> = command.split(' ').map(|word| word.to_owned().into()).collect();
         let command = keyspace::lookup(&args[0]).unwrap();
         self.time += std::time::Duration::from_nanos(self.random.random_range(1..1_000_000));
         self.keyspace.sweep(self.time, 2);
-        self.keyspace.execute(command, &args, self.time, &mut Effects::default());
+        self.keyspace.execute(
+            command,
+            &args,
+            self.time,
+            &mut Effects { database, ..Effects::default() },
+        );
     }
 
     fn advance(&mut self, commands: usize) -> Snapshot {
@@ -113,6 +123,23 @@ fn a_checkpoint_is_incremental_across_a_restart_and_whole_for_a_state_from_elsew
     theirs.run("SET other 1");
     save(&mut recovered, &mut theirs);
     assert_eq!(digest(&open(&disk).checkpointer.load().unwrap().0), digest(&theirs.keyspace));
+}
+
+#[test]
+fn a_checkpoint_of_another_database_is_incremental_too() {
+    let (database, mut history) = (Database::new(7).unwrap(), History::new(0));
+    history.keyspace = Keyspace::new(SlotSet::all());
+    let mut recovered = open(&SimulatedDisk::default());
+    let mut save = |history: &mut History| {
+        let capture =
+            Capture { snapshot: history.advance(0), restated: Vec::new(), log_position: 0 };
+        recovered.checkpointer.save(capture, |_| {}).unwrap()
+    };
+    (0..5000).for_each(|key| history.run_in(database, &format!("SET {key} {key:0500}")));
+    let whole = save(&mut history);
+    history.run_in(database, "SET 1 changed");
+    let change = save(&mut history);
+    assert!(whole > 2_500_000 && change < whole / 10, "{change} of {whole}");
 }
 
 fn receive(
