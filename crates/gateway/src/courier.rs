@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::ShardId;
+use cluster::{Database, ShardId};
 use resp::Protocol;
 use wire::{ANY_KEY, ERRAND_LIFE, Errand, ErrandResult, MoveCommand, Op, OpId, Read, Request};
 
@@ -84,7 +84,8 @@ impl Courier {
                 continue;
             }
             let Errand { ref op, floor, stops_reads, .. } = job.errand;
-            let keys = if stops_reads { &[ANY_KEY][..] } else { &[] };
+            let databases = Database::all().filter(|_| stops_reads);
+            let keys = &Vec::from_iter(databases.map(|it| wire::fingerprint_in(it, ANY_KEY)));
             let ticket = Ticket { client: COURIER, command, part: 0 };
             let write = Write { ticket, op, keys, floor, parked_at: None, rank: None };
             job.sent = Some(shards.write(now, job.shard(), write));
