@@ -39,7 +39,8 @@ pub fn check(history: &History) -> Verdict<u64> {
 
 fn stamps(history: &History) -> Verdict<Stamps> {
     let mut stamps = Stamps::new();
-    for step in history.trails.iter().flat_map(|trail| trail.values().flatten()) {
+    let steps = history.trails.iter().flat_map(|trail| trail.values().flatten());
+    for step in steps.filter(|step| !matches!(step.kind, replica::StepKind::Owns(_))) {
         let last = match Op::decode(step.op.clone()).expect("a gateway encoded it").0 {
             Op::Command(args) => Some(args),
             Op::Transaction { mut commands, .. } => commands.pop(),
