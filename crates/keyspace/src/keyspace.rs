@@ -262,7 +262,7 @@ impl Keyspace {
     /// The slot as chunks of about 1 MiB, at least one, for a [`crate::SlotBuilder`]. Keys last
     /// changed before `since` go by name only, and the builder takes them from its base.
     pub fn slot_chunks(&self, slot: u16, since: Time) -> impl Iterator<Item = Vec<u8>> + Send {
-        chunks::encode(slot, self.slot(slot), since.nanos())
+        chunks::encode(slot, self.slot(slot), since.nanos(), None)
     }
 
     /// Equal for equal contents and stamps, whatever the history. Reads the whole slot.

@@ -22,7 +22,7 @@ type Encoder<'a> = Box<dyn Iterator<Item = Vec<u8>> + Send + 'a>;
 self_cell::self_cell!(
     /// As [`Keyspace::slot_chunks`], but it keeps its slot, and so can be drained at leisure.
     pub struct SlotChunks {
-        owner: Slot,
+        owner: (Slot, Option<Slot>),
         #[not_covariant]
         dependent: Encoder,
     }
@@ -42,8 +42,11 @@ impl Slot {
         Time::from_nanos(self.changed)
     }
 
-    pub fn into_chunks(self, number: u16, since: Time) -> SlotChunks {
-        SlotChunks::new(self, |slot| Box::new(chunks::encode(number, slot, since.nanos())))
+    /// If the builder's base is known to be `earlier`, only the changed parts of collections are sent.
+    pub fn into_chunks(self, number: u16, since: Time, earlier: Option<Slot>) -> SlotChunks {
+        SlotChunks::new((self, earlier), |(slot, earlier)| {
+            Box::new(chunks::encode(number, slot, since.nanos(), earlier.as_ref()))
+        })
     }
 
     /// Its changes since it was `earlier`. Parts that the two still share are not looked at.

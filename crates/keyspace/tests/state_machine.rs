@@ -539,3 +539,63 @@ fn a_command_that_the_guard_allows_neither_shows_nor_changes_another_key() {
     }
     assert!((10_000..35_000).contains(&allowed), "{allowed}");
 }
+
+/// Brings a taker's copy from `earlier` up to `giver`, as one pass of a move does. Returns the bytes sent.
+fn send_patch(giver: &Keyspace, earlier: &Keyspace, taker: &mut Keyspace, slot: u16) -> usize {
+    let base = earlier.clone_slot(slot);
+    let patch = giver.clone_slot(slot).patch_from(&base).unwrap();
+    let chunks = Vec::from_iter(patch.written.into_chunks(slot, Time::ZERO, Some(base)));
+    let mut builder = SlotBuilder::new(taker, slot);
+    chunks.iter().for_each(|chunk| builder.add(chunk).unwrap());
+    let patch = keyspace::Patch { written: builder.finish().unwrap(), removed: patch.removed };
+    taker.import_patch(slot, patch, giver.slot_changed(slot));
+    assert_eq!(taker.slot_digest(slot), giver.slot_digest(slot));
+    assert_eq!(taker.slot_bytes(slot), giver.slot_bytes(slot));
+    chunks.iter().map(Vec::len).sum()
+}
+
+#[test]
+fn patches_keep_a_copy_equal_through_any_commands() {
+    let slot = cluster::slot_of(b"t");
+    let mut generator = Generator::new(5, "{t}", true);
+    let (mut giver, mut taker) = (Keyspace::new(slot..slot + 1), Keyspace::new(0..0));
+    let mut earlier = giver.clone();
+    for step in 0..30_000 {
+        execute(&mut giver, &generator.command().1, START + step * MS / 3);
+        if generator.rng.random_ratio(1, 10) {
+            send_patch(&giver, &earlier, &mut taker, slot);
+            earlier = giver.clone();
+        }
+    }
+}
+
+#[test]
+fn a_patch_of_a_large_collection_holds_little_more_than_its_changes() {
+    let slot = cluster::slot_of(b"t");
+    let queue = ["rpush {t} newN", "lpop {t}", "lpush {t} newN", "rpop {t}", "lset {t} 9 N"];
+    let kinds: [(&str, &[&str]); 5] = [
+        ("rpush {t} N", &queue),
+        ("xadd {t} * f N", &["xadd {t} * f newN", "xtrim {t} maxlen 19950"]),
+        ("hset {t} N old", &["hset {t} newN v", "hset {t} N new", "hdel {t} 1N"]),
+        ("sadd {t} N", &["sadd {t} newN", "spop {t}"]),
+        ("zadd {t} 1 N", &["zadd {t} 2 newN", "zadd {t} 3 N", "zpopmin {t}"]),
+    ];
+    for (fill, changes) in kinds {
+        let (mut giver, mut taker) = (Keyspace::new(slot..slot + 1), Keyspace::new(0..0));
+        let (mut earlier, mut time) = (giver.clone(), START);
+        let mut play = |giver: &mut Keyspace, line: &str, number: usize| {
+            time += MS;
+            assert!(!run(giver, &line.replace('N', &format!("{number:040}")), time).is_error());
+        };
+        (0..20_000).for_each(|number| play(&mut giver, fill, number));
+        let whole = send_patch(&giver, &earlier, &mut taker, slot);
+        for round in 0..3 {
+            earlier = giver.clone();
+            for number in round * 100..round * 100 + 100 {
+                changes.iter().for_each(|line| play(&mut giver, line, number));
+            }
+            let sent = send_patch(&giver, &earlier, &mut taker, slot);
+            assert!(sent < whole / 10, "{sent} of {whole} bytes after `{fill}`");
+        }
+    }
+}

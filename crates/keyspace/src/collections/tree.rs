@@ -226,7 +226,11 @@ impl<T: Named> Tree<T> {
 
     /// Calls `visit` with each position that either tree has, and its item in this tree and in
     /// `other`. Leaves that they share are left out.
-    pub fn compare(&self, other: &Tree<T>, mut visit: impl FnMut(u64, Option<&T>, Option<&T>)) {
+    pub fn compare<'a>(
+        &'a self,
+        other: &'a Tree<T>,
+        mut visit: impl FnMut(u64, Option<&'a T>, Option<&'a T>),
+    ) {
         let (mut ours, mut theirs) = (self.iter(), other.iter());
         let (mut left, mut right) = (ours.next(), theirs.next());
         loop {

@@ -136,6 +136,21 @@ impl Table {
         fields.take_while(|&(_, field)| charge_field(field, meter))
     }
 
+    /// Calls `visit` with each field in which the two differ, and its value in this one.
+    pub fn compare<'a>(
+        &'a self,
+        earlier: &'a Table,
+        mut visit: impl FnMut(&'a [u8], Option<&'a [u8]>),
+    ) {
+        self.fields.compare(&earlier.fields, |_, new, old| {
+            let [value, old_value] = [new, old].map(|it| it.map(|it| it.parts().1.as_slice()));
+            let is_same = |(a, b): (&[u8], &[u8])| std::ptr::eq(a, b) || a == b;
+            if !value.zip(old_value).is_some_and(is_same) {
+                visit(new.or(old).expect("one has it").name(), value);
+            }
+        });
+    }
+
     /// Returns whether the field is new.
     pub fn insert(&mut self, name: &[u8], value: &[u8]) -> bool {
         let field = Field::new(name, value);

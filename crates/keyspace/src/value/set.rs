@@ -57,6 +57,13 @@ impl Set {
         self.members.iter().reading_ahead().map(|(_, member)| member.name())
     }
 
+    /// Calls `visit` with each member that only one of the two has, and whether this one does.
+    pub fn compare<'a>(&'a self, earlier: &'a Set, mut visit: impl FnMut(&'a [u8], bool)) {
+        self.members.compare(&earlier.members, |_, new, old| {
+            new.xor(old).inspect(|member| visit(&member[..], new.is_some()));
+        });
+    }
+
     /// Returns whether the member is new.
     pub fn insert(&mut self, member: Member) -> bool {
         let is_new = self.members.insert(position_of(&member), &member, member.clone()).is_none();

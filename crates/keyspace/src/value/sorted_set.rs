@@ -115,6 +115,19 @@ impl SortedSet {
         members.take_while(|_| meter.charge(cost::NEXT_ENTRY))
     }
 
+    /// Calls `visit` with each member in which the two differ, and its score in this one.
+    pub fn compare<'a>(
+        &'a self,
+        earlier: &'a Self,
+        mut visit: impl FnMut(&'a [u8], Option<Score>),
+    ) {
+        self.by_name.compare(&earlier.by_name, |_, new, old| {
+            if new.map(|it| it.1.position()) != old.map(|it| it.1.position()) {
+                visit(new.or(old).expect("they differ").name(), new.map(|it| it.1));
+            }
+        });
+    }
+
     /// Adds a member or changes its score.
     pub fn insert(&mut self, member: Member, score: Score) {
         // Negative zero is stored as zero, as it is in a small sorted set of Redis.

@@ -159,18 +159,22 @@ impl Stream {
         self.marks.added = self.marks.added.wrapping_add(1);
     }
 
-    /// Appends one of the [`Stream::items`] of a stream with the same marks. Returns false if it is
+    /// Adds one of the [`Stream::items`] of a stream with the same marks. Returns false if it is
     /// malformed or out of order.
-    pub fn restore(&mut self, item: &[u8]) -> bool {
+    pub fn restore(&mut self, end: End, item: &[u8]) -> bool {
         let Some(mut rest) = item.get(ID_BYTES..) else { return false };
         let strings = std::iter::from_fn(|| framing::take(&mut rest)).count();
         let id = Record(item).id();
         let is_sound = rest.is_empty()
             && strings.is_multiple_of(2)
             && id <= self.marks.last_id
-            && id > self.unmetered().next_back().map_or(StreamId::MIN, Record::id);
+            && id > StreamId::MIN
+            && match end {
+                End::Left => self.unmetered().next().is_none_or(|first| id < first.id()),
+                End::Right => self.unmetered().next_back().is_none_or(|last| id > last.id()),
+            };
         if is_sound {
-            self.items.push(End::Right, item);
+            self.items.push(end, item);
         }
         is_sound
     }
@@ -184,6 +188,11 @@ impl Stream {
             self.marks.last_deleted = self.marks.last_deleted.max(id);
         }
         is_deleted
+    }
+
+    /// Drops the newest entries, which no command does.
+    pub fn trim_newest(&mut self, count: usize) {
+        self.items.trim(End::Right, count);
     }
 
     /// Drops the oldest entries.

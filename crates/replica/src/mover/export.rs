@@ -152,9 +152,9 @@ impl Exporter {
         let (ending, chunks) = match base.and_then(|base| slot.patch_from(base)) {
             Some(patch) => (
                 SlotChunk { is_patch: true, removed: patch.removed, ..whole },
-                patch.written.into_chunks(number, Time::ZERO),
+                patch.written.into_chunks(number, Time::ZERO, base.cloned()),
             ),
-            None => (whole, slot.clone().into_chunks(number, since)),
+            None => (whole, slot.clone().into_chunks(number, since, base.cloned())),
         };
         Some((ending, chunks.peekable()))
     }

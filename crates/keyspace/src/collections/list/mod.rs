@@ -3,6 +3,7 @@
 //! Packing saves an allocation for each item. Grouping bounds what the first write after a
 //! snapshot copies: the row of groups and one group, about a thousand pointers for 2 GB of items.
 
+mod overlap;
 mod sorted;
 
 use super::End;

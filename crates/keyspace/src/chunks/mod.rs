@@ -7,9 +7,11 @@
 //!
 //! ```text
 //! header  = version:1 slot:8 changed:8 removed:8 imported:8 keys:8
-//! key     = kind:1 name stamp:8 [expiry:8 (string | count:8)]    only the stamp if unchanged
+//! key     = kind:1 name stamp:8 [expiry:8 (string | count:8 | edited)]    only the stamp if unchanged
 //! element = item | name value | member | member score:8          strings are framed
 //! ```
+
+mod edits;
 
 use crate::collections::{End, List, Named, framing, position_of};
 use crate::keyspace::Keyspace;
@@ -30,6 +32,8 @@ const PACKED_HASH: u8 = 3;
 const TABLE: u8 = 4;
 const SET: u8 = 5;
 const SORTED_SET: u8 = 6;
+/// See [`edits`]. Only a move sends this.
+const EDITED: u8 = 8;
 
 /// Chunks that do not make a slot.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -56,7 +60,13 @@ fn no_pieces<'a>() -> Pieces<'a> {
     Box::new(|_| false)
 }
 
-pub(crate) fn encode(number: u16, slot: &Slot, since: u64) -> impl Iterator<Item = Vec<u8>> + Send {
+/// A collection that `earlier` has too goes as edits of that.
+pub(crate) fn encode<'a>(
+    number: u16,
+    slot: &'a Slot,
+    since: u64,
+    earlier: Option<&'a Slot>,
+) -> impl Iterator<Item = Vec<u8>> + Send {
     let mut header = vec![VERSION];
     put_numbers(
         &[number.into(), slot.changed, slot.removed, slot.imported, slot.entries.len() as u64],
@@ -69,8 +79,9 @@ pub(crate) fn encode(number: u16, slot: &Slot, since: u64) -> impl Iterator<Item
         let mut chunk = std::mem::take(&mut header);
         while chunk.len() < CHUNK_BYTES {
             if !put_element(&mut chunk) {
-                let Some((_, entry)) = entries.next() else { break };
-                put_element = put_key(entry, since, &mut chunk);
+                let Some((position, entry)) = entries.next() else { break };
+                let earlier = earlier.and_then(|slot| slot.entries.get(position, entry.name()));
+                put_element = put_key(entry, since, earlier, &mut chunk);
             }
         }
         (!chunk.is_empty()).then_some(chunk)
@@ -78,11 +89,18 @@ pub(crate) fn encode(number: u16, slot: &Slot, since: u64) -> impl Iterator<Item
 }
 
 /// Writes a key's own piece, and returns the elements that must follow it.
-fn put_key<'a>(entry: &'a Entry, since: u64, out: &mut Vec<u8>) -> Pieces<'a> {
+fn put_key<'a>(
+    entry: &'a Entry,
+    since: u64,
+    earlier: Option<&'a Entry>,
+    out: &mut Vec<u8>,
+) -> Pieces<'a> {
+    let earlier = earlier.filter(|earlier| edits::is_possible(entry, earlier));
     let label = entry.label();
     let kind = match entry.value() {
         // Strictly before: the base may hold only some of the writes that share the time `since`.
         _ if label.stamp < since => UNCHANGED,
+        _ if earlier.is_some() => EDITED,
         Value::String(_) => STRING,
         Value::List(_) => LIST,
         Value::Stream(_) => STREAM,
@@ -98,6 +116,9 @@ fn put_key<'a>(entry: &'a Entry, since: u64, out: &mut Vec<u8>) -> Pieces<'a> {
         return no_pieces();
     }
     put_numbers(&[label.expiry.unwrap_or(NO_EXPIRY)], out);
+    if let Some(earlier) = earlier {
+        return edits::put(entry, earlier, out);
+    }
     match entry.value() {
         Value::String(string) => {
             put_string(string.as_slice(), out);
@@ -157,6 +178,8 @@ struct OpenKey {
     stamp: u64,
     expiry: Option<u64>,
     missing: u64,
+    /// What arrives is edits of `elements`.
+    is_edited: bool,
     elements: Elements,
 }
 
@@ -236,24 +259,37 @@ impl SlotBuilder {
                     .put(Entry::of_string(Label { key, stamp, expiry }, take_string(input)?));
             }
             LIST => Elements::List(List::default()),
-            STREAM => Elements::Stream(take_empty_stream(input)?),
+            STREAM => {
+                let mut stream = Stream::default();
+                stream.set_marks(take_marks(input)?);
+                Elements::Stream(stream)
+            }
+            EDITED => edits::begin(self.base.entries.get(position_of(key), key), input)?,
             PACKED_HASH => Elements::Packed(Vec::new()),
             TABLE => Elements::Table(Table::default()),
             SET => Elements::Set(Set::default()),
             SORTED_SET => Elements::SortedSet(SortedSet::default()),
             _ => return Err(ChunkError::Damaged("a key has an unknown type")),
         };
-        let missing = take_number(input)?;
-        self.read_elements(OpenKey { key: key.to_vec(), stamp, expiry, missing, elements }, input)
+        let (missing, is_edited) = (take_number(input)?, kind == EDITED);
+        self.read_elements(
+            OpenKey { key: key.to_vec(), stamp, expiry, missing, is_edited, elements },
+            input,
+        )
     }
 
     fn read_elements(&mut self, mut open: OpenKey, input: &mut &[u8]) -> Result<(), ChunkError> {
         while open.missing > 0 && !input.is_empty() {
+            open.missing -= 1;
+            if open.is_edited {
+                edits::apply(&mut open.elements, input)?;
+                continue;
+            }
             let first = take_string(input)?;
             match &mut open.elements {
                 Elements::List(list) => list.push(End::Right, first),
                 Elements::Stream(stream) => {
-                    if !stream.restore(first) {
+                    if !stream.restore(End::Right, first) {
                         return Err(ChunkError::Damaged("a stream's entry is malformed"));
                     }
                 }
@@ -262,7 +298,6 @@ impl SlotBuilder {
                 Elements::Set(set) => _ = set.insert(first.into()),
                 Elements::SortedSet(set) => set.insert(first.into(), take_score(input)?),
             }
-            open.missing -= 1;
         }
         if open.missing > 0 {
             self.open = Some(open);
@@ -293,13 +328,12 @@ impl SlotBuilder {
     }
 }
 
-fn take_empty_stream(input: &mut &[u8]) -> Result<Stream, ChunkError> {
-    let (mut stream, mut numbers) = (Stream::default(), [0; 5]);
+fn take_marks(input: &mut &[u8]) -> Result<StreamMarks, ChunkError> {
+    let mut numbers = [0; 5];
     for number in &mut numbers {
         *number = take_number(input)?;
     }
-    stream.set_marks(StreamMarks::from_numbers(numbers));
-    Ok(stream)
+    Ok(StreamMarks::from_numbers(numbers))
 }
 
 fn take_byte(input: &mut &[u8]) -> Result<u8, ChunkError> {
