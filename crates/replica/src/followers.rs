@@ -38,6 +38,12 @@ impl Followers {
         all.map(|(_, link, follower)| (link, follower)).collect()
     }
 
+    /// Forgets all followers, and returns them.
+    pub fn take_all(&mut self) -> BTreeSet<(LinkId, u64)> {
+        let all = [&mut self.recent, &mut self.earlier].into_iter().flat_map(std::mem::take);
+        all.map(|(_, link, follower)| (link, follower)).collect()
+    }
+
     /// Forgets those that would have asked again by now if they were still waiting.
     pub fn forget_departed(&mut self, now: Duration) {
         if now >= self.next_turnover {

@@ -72,6 +72,9 @@ impl Replica {
         let changed = self.state.tables.moves.changed();
         if std::mem::replace(&mut self.moving.published, changed) != changed {
             self.links.broadcast(Response::Holdings(self.holdings()));
+            if self.state.tables.moves.is_handing_over() {
+                self.reads.dismiss_followers();
+            }
         }
     }
 

@@ -237,6 +237,12 @@ impl Reads {
         self.responses.extend(followers.map(|(link, follower)| (link, Response::Grown(follower))));
     }
 
+    /// Tells all followers to read again, since their streams may grow in another shard from now on.
+    pub fn dismiss_followers(&mut self) {
+        let followers = self.followers.take_all().into_iter();
+        self.responses.extend(followers.map(|(link, follower)| (link, Response::Grown(follower))));
+    }
+
     /// The time on the cluster's clock at which a waiting read may become answerable.
     pub fn next_due(&self) -> Option<Time> {
         self.for_write.lowest()
