@@ -41,6 +41,11 @@ struct Reservation {
     expires: Duration,
 }
 
+/// The `max_memory` from which [`Intake::new`] has made this [`Payload::memory_limit`].
+pub fn max_memory_behind(memory_limit: usize) -> usize {
+    memory_limit.saturating_sub(MEMORY_SLACK) / 9 * 8
+}
+
 pub struct Intake {
     interval: Duration,
     memory_limit: Option<u64>,

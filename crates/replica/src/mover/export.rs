@@ -4,22 +4,26 @@
 //! attempt has already brought. Each later pass sends what has changed since the one before. The
 //! pass that begins after *give* is the last, and ends with *take*.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::iter::Peekable;
 
 use bytes::Bytes;
 use cluster::SlotSet;
 use keyspace::{Slot, SlotChunks};
 use order::Time;
+use script::Sha;
 
-use crate::state::moves::{Departure, Parcel, Phase, Progress, SlotChunk};
+use crate::state::moves::{Departure, MovedScript, Parcel, Phase, Progress, SlotChunk};
 use crate::state::{OnceExport, State, Unclaimed};
 use crate::{Rule, Rules};
 
 /// A parcel is closed at about this size or work, so that neither making nor applying it takes long.
 const PARCEL_BYTES: usize = 128 << 10;
-const PARCEL_SLOTS: usize = 256;
+const PARCEL_SLOTS: usize = 2048;
 const PARCEL_RECORDS: usize = 8192;
+
+/// Compiling even the shortest script counts as this many bytes of a parcel.
+const SCRIPT_OVERHEAD: usize = 1024;
 
 pub struct Exporter {
     slots: SlotSet,
@@ -28,6 +32,8 @@ pub struct Exporter {
     /// The slots as the last pass found them. Empty before the first has ended.
     base: Vec<Slot>,
     records: OnceExport,
+    /// The scripts of earlier passes, each with whether it was pinned.
+    sent_scripts: BTreeSet<(Sha, bool)>,
     pass: Option<Pass>,
     rules: Rules,
 }
@@ -39,6 +45,7 @@ struct Pass {
     snapshot: Vec<(u16, Slot)>,
     begun: usize,
     current: Option<(SlotChunk, Peekable<SlotChunks>)>,
+    scripts: Vec<MovedScript>,
     last: Option<LastPass>,
 }
 
@@ -54,7 +61,15 @@ impl Exporter {
     pub fn new(slots: SlotSet, progress: Progress, rules: Rules) -> Exporter {
         let since = if progress.below == Progress::ALL { progress.through } else { Time::ZERO };
         let records = OnceExport::since(since);
-        Exporter { slots, progress, base: Vec::new(), records, pass: None, rules }
+        Exporter {
+            slots,
+            progress,
+            base: Vec::new(),
+            records,
+            sent_scripts: BTreeSet::new(),
+            pass: None,
+            rules,
+        }
     }
 
     pub fn is_in_pass(&self) -> bool {
@@ -82,7 +97,13 @@ impl Exporter {
         let time = state.tables.stamp;
         self.records.extend(&state.tables);
         self.progress.newest = time;
-        self.pass = Some(Pass { time, snapshot, begun, current: None, last });
+        let scripts = state.tables.scripts.iter();
+        let scripts =
+            scripts.filter(|(script, pin)| self.sent_scripts.insert((script.sha(), *pin)));
+        let scripts = scripts
+            .map(|(it, is_pinned)| MovedScript { source: it.source().clone(), is_pinned })
+            .collect();
+        self.pass = Some(Pass { time, snapshot, begun, current: None, scripts, last });
     }
 
     /// A parcel that adds nothing.
@@ -95,6 +116,7 @@ impl Exporter {
         let mut pass = self.pass.take().expect("a pass has begun");
         let (mut parcel, mut room) = (Parcel::default(), PARCEL_BYTES);
         let is_over = self.add_slots(&mut pass, &mut parcel, &mut room)
+            && add_scripts(&mut pass.scripts, &mut parcel, &mut room)
             && self.add_records(&mut parcel, &mut room)
             && pass.last.as_mut().is_none_or(|last| {
                 take_entries(&mut last.unclaimed, &mut parcel.unclaimed, &mut room)
@@ -171,6 +193,15 @@ impl Exporter {
         }
         false
     }
+}
+
+/// Returns whether no script is left to send.
+fn add_scripts(scripts: &mut Vec<MovedScript>, parcel: &mut Parcel, room: &mut usize) -> bool {
+    while let Some(script) = scripts.pop_if(|_| *room > 0) {
+        *room = room.saturating_sub(script.source.len() + SCRIPT_OVERHEAD);
+        parcel.scripts.push(script);
+    }
+    scripts.is_empty()
 }
 
 /// Moves as many entries as there is room for. Returns whether that was all of them.

@@ -5,6 +5,7 @@
 
 use keyspace::limits::WORK_MAX;
 
+use crate::intake::max_memory_behind;
 use crate::payload::Payload;
 
 /// Past this much work the rest of an envelope's ops are void, and their gateways send them again.
@@ -83,6 +84,11 @@ impl Budget {
     #[inline]
     pub fn is_full(&self, used_bytes: usize) -> bool {
         used_bytes > self.memory_limit
+    }
+
+    /// A move stops here, short of `max_memory`, so that its copy gets no write of the taker refused.
+    pub fn is_nearly_full(&self, used_bytes: usize) -> bool {
+        used_bytes > max_memory_behind(self.memory_limit) / 16 * 15
     }
 
     /// The bytes that an op may add to the state.

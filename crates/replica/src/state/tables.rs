@@ -33,7 +33,7 @@ pub struct Tables {
     pub(super) once: OnceTable,
     pub(crate) moves: Moves,
     pub(super) audience: keyspace::Audience,
-    pub(super) scripts: ScriptCache,
+    pub(crate) scripts: ScriptCache,
     pub(crate) levels: Levels,
 }
 

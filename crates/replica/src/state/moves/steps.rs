@@ -81,6 +81,17 @@ pub struct Parcel {
     /// Present in the last parcel, which is *take*. It is the giver's last ledger id at *give*.
     #[prost(uint64, optional, tag = "8")]
     pub take: Option<u64>,
+    /// A shard that was added to the cluster lacks the scripts that came before it.
+    #[prost(message, repeated, tag = "9")]
+    pub scripts: Vec<MovedScript>,
+}
+
+#[derive(Clone, Message)]
+pub struct MovedScript {
+    #[prost(bytes = "bytes", tag = "1")]
+    pub source: Bytes,
+    #[prost(bool, tag = "2")]
+    pub is_pinned: bool,
 }
 
 #[derive(Clone, Message)]

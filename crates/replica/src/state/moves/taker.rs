@@ -157,13 +157,15 @@ impl State {
         {
             return standing;
         }
-        if self.budget.is_full(self.used_bytes()) {
-            return self.refuse(position, Stage::Full);
-        }
         if self.unpack(position, &parcel).is_err() {
             // The next attempt copies everything afresh.
             self.tables.moves.arrivals[position].standing.progress = Progress::default();
             return self.begin_attempt(position);
+        }
+        // A slot that is still arriving is not in the keyspace yet.
+        let chunks = self.tables.moves.arrivals.iter().flat_map(|arrival| &arrival.chunks);
+        if self.budget.is_nearly_full(self.used_bytes() + chunks.map(Bytes::len).sum::<usize>()) {
+            return self.refuse(position, Stage::Full);
         }
         let arrival = &mut self.tables.moves.arrivals[position];
         arrival.standing.parcels = parcel.number.saturating_add(1);
@@ -235,6 +237,7 @@ impl State {
 
     fn unpack(&mut self, position: usize, parcel: &Parcel) -> Result<(), ChunkError> {
         parcel.chunks.iter().try_for_each(|chunk| self.unpack_chunk(position, chunk))?;
+        self.import_scripts(&parcel.scripts, parcel.progress.newest);
         // A record does no harm before *take*, or without it: only its slot's owner consults it.
         for record in &parcel.records {
             let imported = self.tables.once.import(record, self.tables.stamp);

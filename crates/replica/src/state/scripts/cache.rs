@@ -35,6 +35,7 @@ pub struct ScriptCache {
     pinned_bytes: usize,
     removals: u64,
     calls: u64,
+    flushed_at: Time,
 }
 
 /// Pinned scripts leave no room for another.
@@ -48,6 +49,8 @@ pub struct SavedScripts {
     removals: u64,
     #[prost(uint64, tag = "3")]
     calls: u64,
+    #[prost(message, required, tag = "4")]
+    flushed_at: Time,
 }
 
 #[derive(Message)]
@@ -85,8 +88,22 @@ impl ScriptCache {
         Ok(())
     }
 
-    pub fn flush(&mut self) {
-        *self = ScriptCache { removals: self.removals + 1, calls: self.calls, ..Self::default() };
+    pub fn flush(&mut self, time: Time) {
+        *self = ScriptCache {
+            removals: self.removals + 1,
+            calls: self.calls,
+            flushed_at: time,
+            ..Self::default()
+        };
+    }
+
+    pub fn flushed_at(&self) -> Time {
+        self.flushed_at
+    }
+
+    /// Each script, and whether it is pinned.
+    pub fn iter(&self) -> impl Iterator<Item = (&Script, bool)> {
+        self.entries.values().map(|entry| (&*entry.script, entry.last_used.is_none()))
     }
 
     /// Numbers the calls, so that two in one envelope draw different random numbers.
@@ -104,13 +121,18 @@ impl ScriptCache {
             source: entry.script.source().clone(),
             last_used: entry.last_used,
         });
-        SavedScripts { scripts: scripts.collect(), removals: self.removals, calls: self.calls }
+        SavedScripts {
+            scripts: scripts.collect(),
+            removals: self.removals,
+            calls: self.calls,
+            flushed_at: self.flushed_at,
+        }
     }
 
     pub fn load(saved: SavedScripts) -> Result<ScriptCache, Malformed> {
         const DAMAGED: Malformed = Malformed::Content("a damaged script");
-        let SavedScripts { scripts, removals, calls } = saved;
-        let mut cache = ScriptCache { removals, calls, ..ScriptCache::default() };
+        let SavedScripts { scripts, removals, calls, flushed_at } = saved;
+        let mut cache = ScriptCache { removals, calls, flushed_at, ..ScriptCache::default() };
         for SavedScript { source, last_used } in scripts {
             let script = Arc::new(Script::compiled_before(&source).or(Err(DAMAGED))?);
             if cache.get(script.sha()).is_some() || cache.bytes + weight(&script) > CACHE_BYTES {

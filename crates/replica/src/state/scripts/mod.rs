@@ -21,6 +21,7 @@ use script::{Input, Script, Sha};
 use wire::{Code, Eval, Grant, ScriptCommand};
 
 use super::State;
+use super::moves::MovedScript;
 pub use cache::{SavedScripts, ScriptCache};
 use gate::{Data, Gate};
 pub use oversight::{Oversight, Stopwatch, Watchdog};
@@ -114,7 +115,7 @@ impl State {
                 Ok(Reply::bulk(script.sha().to_string()))
             }
             ScriptCommand::Flush => {
-                self.tables.scripts.flush();
+                self.tables.scripts.flush(self.tables.stamp);
                 Ok(Reply::OK)
             }
             other => self.describe_scripts(other, &self.effects.meter),
@@ -160,6 +161,21 @@ impl State {
         match script.map(|script| self.tables.scripts.keep(&script, pins, self.tables.stamp)) {
             Ok(Err(_)) if pins => CACHE_FULL,
             _ => Reply::OK,
+        }
+    }
+
+    /// Takes the scripts that a giver had at `time`, unless `SCRIPT FLUSH` has run here since.
+    pub(super) fn import_scripts(&mut self, scripts: &[MovedScript], time: Time) {
+        if time < self.tables.scripts.flushed_at() {
+            return;
+        }
+        for moved in scripts {
+            // Its parcel's size bounds the work, and no script may be left out for lack of budget.
+            let mut meter = Meter::default();
+            meter.admit_script();
+            if let Ok(script) = self.find_script(Code::Source(&moved.source), &meter) {
+                _ = self.tables.scripts.keep(&script, moved.is_pinned, self.tables.stamp);
+            }
         }
     }
 
