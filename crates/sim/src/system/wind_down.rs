@@ -44,7 +44,6 @@ impl World {
         // An idle link to a machine that lost power is found dead only when it is used.
         self.write_everywhere("probe");
         self.finish_calls()?;
-        self.finish_moves()?;
         self.expect_drained()?;
         self.audit()?;
         if self.history.connections.iter().any(|connection| connection.is_cluster) {
@@ -86,6 +85,8 @@ impl World {
             }
             self.hang_up(connection, false);
         }
+        // A move is work for some gateway, so none need be idle before it has ended.
+        self.finish_moves()?;
         let is_idle = |world: &World| {
             let mut processes = world.nodes.iter().filter_map(|node| node.process.as_ref());
             processes.all(|process| process.gateway_side.gateway().is_idle())
