@@ -1,5 +1,7 @@
 //! The simulator can fail: with any one rule removed, some seed breaks a promise.
 
+#[path = "cluster/hand_overs.rs"]
+mod hand_overs;
 #[path = "cluster/large_write.rs"]
 mod large_write;
 
@@ -131,4 +133,26 @@ fn cluster_clients_notice_if_a_write_is_redirected_behind_one_that_fails() {
         gateway::Rule::FailuresStopRedirects,
         "redirects behind failures",
     );
+}
+
+#[test]
+fn a_hand_over_breaks_a_promise_without_the_rule_that_it_needs() {
+    use hand_overs::*;
+    use replica::Rule::*;
+
+    let without = |rule| Plan { replica_without: Some(rule), ..plan() };
+    let unwarned = Plan { gateway_without: Some(gateway::Rule::WarningsHoldWrites), ..plan() };
+    let verdicts = [
+        repeat_after_the_move(without(OnceRecordsMove)),
+        parked_pops(without(GiveDismissesWaiters)),
+        pipelines(without(LastPassAfterGive)),
+        pipelines(unwarned),
+        pop_in_doubt(without(GiverDrains)),
+        once_pop_in_doubt(without(UnsettledItemsMove)),
+        cancel_just_after_give(without(RefusalBeforeReturn)),
+        taker_fails_at_give(without(ReleaseAfterTake)),
+    ];
+    let broken = verdicts.map(|verdict| verdict.err().map(|violation| violation.promise));
+    println!("{broken:?}");
+    assert!(!broken.contains(&None), "{broken:?}");
 }

@@ -3,8 +3,10 @@
 
 mod clocks;
 mod garbage;
+mod hand_overs;
 mod in_doubt;
 mod large_write;
+mod moves;
 mod planted;
 mod promises;
 mod pubsub;

@@ -1,0 +1,109 @@
+//! What goes along when slots move, and how long clients wait meanwhile.
+
+use std::time::Duration;
+
+use replica::{Departure, MovePhase};
+use resp::Reply;
+use waybill_sim::system::Plan;
+use waybill_sim::system::history::ConnectionId;
+
+use crate::hand_overs::{plan, reach, start};
+use crate::script::{Script, millis};
+
+fn call(script: &mut Script, node: usize, command: String) -> Reply {
+    let connection = script.connect_raw(node);
+    script.send_raw(connection, &[command]);
+    next_reply(script, connection).1
+}
+
+fn next_reply(script: &mut Script, connection: ConnectionId) -> (Duration, Reply) {
+    for _ in 0..5000 {
+        if let Some(reply) = script.take_raw(connection).pop() {
+            return reply;
+        }
+        script.wait(1);
+    }
+    panic!("no reply");
+}
+
+/// Pushes items of 50 KB on a list.
+fn fill(script: &mut Script, key: &str, items: usize) {
+    for _ in 0..items / 20 {
+        let connection = script.connect_raw(0);
+        script.send_raw(connection, &vec![format!("RPUSH {key} {}", "x".repeat(50_000)); 20]);
+        script.wait(200);
+    }
+}
+
+#[test]
+fn a_large_busy_queue_moves_with_one_short_wait_and_none_for_other_slots() {
+    let mut script = Script::new(plan());
+    let tags = Vec::from_iter(script.plan().tags(0).take(2).chain([script.tag(1)]));
+    fill(&mut script, &format!("{}large", tags[0]), 400);
+    start(&mut script, &tags[0]);
+    let (mut sent, mut longest) = (Vec::new(), [Duration::ZERO; 3]);
+    for step in 0..1000 {
+        let (connection, tag) = (script.connect_raw(step % 8), step % 3);
+        script.send_raw(connection, &[format!("RPUSH {}large item", tags[tag])]);
+        sent.push((connection, tag, script.now()));
+        script.wait(7);
+    }
+    assert!(script.replicas().any(|(_, it)| it.departure().is_some_and(Departure::has_ended)));
+    for (connection, tag, sent) in sent {
+        let (answered, reply) = next_reply(&mut script, connection);
+        assert!(!reply.is_error(), "{reply:?}");
+        longest[tag] = longest[tag].max(answered - sent);
+    }
+    println!("{longest:?}");
+    assert!(longest[0] <= millis(500) && longest[1].max(longest[2]) <= millis(250), "{longest:?}");
+}
+
+#[test]
+fn a_taker_gets_the_scripts_that_it_lacks() {
+    let mut script = Script::new(plan());
+    let tag = script.tag(0);
+    (4..8).for_each(|node| script.cut(0, node));
+    call(&mut script, 0, format!("SET {}a 1", plan().tags(1).next().unwrap()));
+    assert_eq!(call(&mut script, 0, format!("EVAL \"return 1\" 1 {tag}a")), Reply::Integer(1));
+    script.heal();
+    script.wait(2000);
+    let by_name = |tag| format!("EVALSHA e0e1f9fabfc9d4800c877a703b823ac0578ff8db 1 {tag}a");
+    let takers_own = by_name(script.tag(1));
+    assert!(format!("{:?}", call(&mut script, 1, takers_own)).contains("NOSCRIPT"));
+    start(&mut script, &tag);
+    reach(&mut script, Departure::has_ended).unwrap();
+    assert_eq!(call(&mut script, 1, by_name(tag)), Reply::Integer(1));
+}
+
+#[test]
+fn a_blocked_xread_hears_of_the_first_entry_in_the_taker_at_once() {
+    let mut script = Script::new(plan());
+    let tag = script.tag(0);
+    // Their own repeats then fall at all times.
+    let readers = [(); 5].map(|()| {
+        let reader = script.connect_raw(1);
+        script.send_raw(reader, &[format!("XREAD BLOCK 0 STREAMS {tag}s $")]);
+        script.wait(100);
+        reader
+    });
+    start(&mut script, &tag);
+    reach(&mut script, |it| it.phase() == MovePhase::Given).unwrap();
+    assert_eq!(call(&mut script, 1, format!("XADD {tag}s 1-1 f v")), Reply::bulk("1-1"));
+    let added = script.now();
+    for reader in readers {
+        let (answered, reply) = next_reply(&mut script, reader);
+        assert!(format!("{reply:?}").contains("1-1") && answered < added + millis(20), "{reply:?}");
+    }
+}
+
+#[test]
+fn a_taker_without_room_refuses_the_slots_and_the_giver_keeps_them() {
+    let mut script = Script::new(Plan { max_memory: 5 << 20, ..plan() });
+    let keys = [0, 1].map(|shard| format!("{}large", script.tag(shard)));
+    keys.iter().for_each(|key| fill(&mut script, key, 60));
+    start(&mut script, &keys[0]);
+    reach(&mut script, |it| it.phase() == MovePhase::NoRoom).unwrap();
+    for key in keys {
+        assert_eq!(call(&mut script, 2, format!("RPUSH {key} item")), Reply::Integer(61));
+    }
+}
