@@ -21,21 +21,23 @@ class Library:
     folder: str
     work: str
     produce: str
+    features: str
 
 
 def python_library(name, work, environment="python"):
     programs = f"{{tools}}/{environment}/bin"
-    return Library("python", f"{programs}/{work}", f"{programs}/python with_{name}.py")
+    python = f"{programs}/python"
+    return Library("python", f"{programs}/{work}", f"{python} with_{name}.py", f"{python} features_{name}.py")
 
 
 # Each has the database of its position, from 1.
 LIBRARIES = {
-    "sidekiq": Library("sidekiq", "sidekiq --require ./jobs.rb --concurrency 10", "ruby jobs.rb"),
-    "bullmq": Library("bullmq", "node jobs.mjs work", "node jobs.mjs produce"),
+    "sidekiq": Library("sidekiq", "sidekiq --require ./jobs.rb --concurrency 10", "ruby jobs.rb", "ruby features.rb"),
+    "bullmq": Library("bullmq", "node jobs.mjs work", "node jobs.mjs produce", "node features.mjs"),
     "celery": python_library("celery", "celery --app with_celery worker --concurrency 2 --hostname {region}"),
     "rq": python_library("rq", "rq worker --with-scheduler --url {url}"),
     "dramatiq": python_library("dramatiq", "dramatiq with_dramatiq --processes 1 --threads 10"),
-    "asynq": Library("asynq", "{tools}/asynq work", "{tools}/asynq produce"),
+    "asynq": Library("asynq", "{tools}/asynq work", "{tools}/asynq produce", "{tools}/asynq features"),
     "huey": python_library("huey", "huey_consumer with_huey.huey --workers 10"),
     "arq": python_library("arq", "arq with_arq.Worker", environment="arq"),
 }
@@ -87,6 +89,20 @@ class Fleet:
                 stdout=log,
                 stderr=log,
                 start_new_session=True,
+            )
+
+    def try_features(self, near, far):
+        """Runs the library's features program, with its client in one region and its worker in another."""
+        library = LIBRARIES[self.name]
+        near, far = (f"redis://{self.addresses[region]}/{self.database}" for region in (near, far))
+        with open(self.folder / "features.log", "a") as log:
+            return subprocess.run(
+                library.features.format(tools=self.tools).split(),
+                cwd=HERE / library.folder,
+                env=os.environ | {"REDIS_URL": near, "WORKER_URL": far, "PYTHONDONTWRITEBYTECODE": "1"},
+                stdout=subprocess.PIPE,
+                stderr=log,
+                text=True,
             )
 
     def start_everywhere(self, role):

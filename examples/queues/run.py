@@ -66,6 +66,13 @@ def speed(fleet):
     return f"{(len(middle) - 1) / (middle[-1] - middle[0]):.1f} jobs a second; all {len(times)} ran once"
 
 
+def features(fleet):
+    run = fleet.try_features("us-east", "ap")
+    if run.returncode:
+        raise Failure(f"not every feature works\n{run.stdout}")
+    return ", ".join(line.removeprefix("ok ") for line in run.stdout.splitlines())
+
+
 def run_apart(trial, fleet):
     with fleet:
         try:
@@ -79,7 +86,7 @@ def main():
     parser.add_argument("--waybill", required=True, help="the program")
     parser.add_argument("--cluster", type=Path, required=True, help="the folder of `waybill local up`")
     parser.add_argument("--tools", type=Path, required=True, help="where the libraries are installed")
-    parser.add_argument("trial", choices=["once", "speed", "faults"])
+    parser.add_argument("trial", choices=["once", "features", "speed", "faults"])
     parser.add_argument("libraries", nargs="+", choices=LIBRARIES)
     options = parser.parse_args()
     # The last node of each region, so that most databases are on another node than their clients'.
@@ -89,8 +96,8 @@ def main():
         fleets = [Fleet(name, addresses, options.tools, Path(folder)) for name in options.libraries]
         if options.trial == "faults":
             return faults.drill(fleets, options.waybill, options.cluster)
-        trial, at_once = (once, len(fleets)) if options.trial == "once" else (speed, 1)
-        with ThreadPoolExecutor(at_once) as pool:
+        trial = {"once": once, "features": features, "speed": speed}[options.trial]
+        with ThreadPoolExecutor(len(fleets) if trial is once else 1) as pool:
             for fleet, result in zip(fleets, pool.map(lambda fleet: run_apart(trial, fleet), fleets)):
                 print(f"{fleet.name:9} {result}", flush=True)
 

@@ -1,4 +1,4 @@
-// Asynq: `go run . work` or `go run . produce`. ../README.md describes the job.
+// Asynq: `go run . work`, `produce` or `features`. ../README.md describes the job.
 package main
 
 import (
@@ -54,6 +54,9 @@ func main() {
 	redis, err := asynq.ParseRedisURI(os.Getenv("REDIS_URL"))
 	if err != nil {
 		log.Fatal(err)
+	}
+	if len(os.Args) > 1 && os.Args[1] == "features" {
+		tryFeatures(redis)
 	}
 	if len(os.Args) > 1 && os.Args[1] == "work" {
 		soon := func(int, error, *asynq.Task) time.Duration { return time.Second }

@@ -17,6 +17,8 @@ async def perform(context, name):
 
 class Worker:
     functions = [perform]
+    # The nearest workers win every race for a job until they are full, and these jobs take no time.
+    max_jobs = 1
     redis_settings = RedisSettings.from_dsn(job.URL)
 
 
