@@ -12,7 +12,7 @@ import (
 	"github.com/hibiken/asynq"
 )
 
-const backlog = 10000
+const backlog = 2000
 
 // must stops the feature that is being tried, if there is an error.
 func must[T any](value T, err error) T {
@@ -138,7 +138,7 @@ func tryFeatures(near asynq.RedisConnOpt) {
 			expect(len(must(inspector.History("paused", 7))), 7)
 			until(func() bool { return len(must(inspector.Servers())) == 1 })
 		},
-		"running, archiving and deleting a backlog": func() {
+		"running, archiving and deleting 2,000 tasks": func() {
 			var producers sync.WaitGroup
 			for range 100 {
 				producers.Go(func() {

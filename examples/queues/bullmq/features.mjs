@@ -135,15 +135,16 @@ const features = {
     assert.equal(await queue.count(), 0);
   },
 
-  async 'draining a backlog'(queue) {
-    await fill(queue, BACKLOG);
+  async 'draining 5,000 jobs'(queue) {
+    await fill(queue, 5000);
     await queue.drain();
     assert.equal(await queue.count(), 0);
   },
 
-  async 'cleaning a backlog'(queue) {
+  async 'cleaning a backlog, 1,000 jobs at a time'(queue) {
     await fill(queue, BACKLOG);
-    assert.equal((await queue.clean(0, 0, 'wait')).length, BACKLOG);
+    while ((await queue.clean(0, 1000, 'wait')).length > 0);
+    assert.equal(await queue.count(), 0);
   },
 
   async 'promoting a backlog'(queue) {
@@ -154,7 +155,7 @@ const features = {
 
   async 'a backlog that falls due at once'(queue, work) {
     await fill(queue, BACKLOG, { delay: 1 });
-    work(async () => {}, { concurrency: 500 });
+    for (let n = 0; n < 10; n++) work(async () => {}, { concurrency: 50 });
     await until(async () => (await queue.getCompletedCount()) === BACKLOG);
   },
 

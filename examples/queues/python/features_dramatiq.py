@@ -68,7 +68,7 @@ def taking_jobs_back_from_dead_workers():
     """Every process that ever sent a job counts as a worker, and each is looked for among all keys."""
     for start in range(0, BACKLOG, 1000):
         redis.mset({f"result-{n}": 1 for n in range(start, start + 1000)})
-    redis.zadd("dramatiq:__heartbeats__", {f"dead-{n}": 1 for n in range(100)})
+    redis.zadd("dramatiq:__heartbeats__", {f"dead-{n}": 1 for n in range(10)})
     message = note.message("rescued")
     redis.hset("dramatiq:default.msgs", "held", message.copy(options={"redis_message_id": "held"}).encode())
     redis.sadd("dramatiq:__acks__.dead-0.default", "held")

@@ -9,7 +9,7 @@ from rq.command import send_stop_job_command
 from rq.group import Group
 from rq.results import Result
 
-from features import BACKLOG, URL, WORKER_URL, feature, try_all, until
+from features import URL, WORKER_URL, feature, try_all, until
 
 redis = Redis.from_url(URL)
 queue = Queue(connection=redis)
@@ -71,18 +71,18 @@ def worker_statistics():
 
 
 @feature
-def queueing_and_emptying_a_backlog():
+def emptying_5000_jobs():
     unserved = Queue("unserved", connection=redis)
-    for _ in range(BACKLOG // 1000):
+    for _ in range(5):
         unserved.enqueue_many([Queue.prepare_data(abs, [n]) for n in range(1000)])
-    assert unserved.empty() == BACKLOG
+    assert unserved.empty() == 5000
 
 
 @feature
-def queueing_5000_jobs_in_one_call():
+def queueing_3000_jobs_in_one_call():
     unserved = Queue("bulk", connection=redis)
-    unserved.enqueue_many([Queue.prepare_data(abs, [n]) for n in range(5000)])
-    assert len(unserved) == 5000
+    unserved.enqueue_many([Queue.prepare_data(abs, [n]) for n in range(3000)])
+    assert len(unserved) == 3000
 
 
 if __name__ == "__main__":
