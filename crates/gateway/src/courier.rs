@@ -87,7 +87,7 @@ impl Courier {
             let databases = Database::all().filter(|_| stops_reads);
             let keys = &Vec::from_iter(databases.map(|it| wire::fingerprint_in(it, ANY_KEY)));
             let ticket = Ticket { client: COURIER, command, part: 0 };
-            let write = Write { ticket, op, keys, floor, parked_at: None, rank: None };
+            let write = Write { keys, floor, ..Write::keyless(ticket, op) };
             job.sent = Some(shards.write(now, job.shard(), write));
         }
     }

@@ -159,6 +159,8 @@ pub struct Special {
     pub listing: Option<Listing>,
     /// It may publish a message.
     pub publishes: bool,
+    /// It runs a script that may write.
+    pub runs_script: bool,
     /// Any shard could run it, so a cluster client is not sent elsewhere for it.
     pub is_placeless: bool,
 }
@@ -186,6 +188,10 @@ impl Plan {
 
     pub fn publishes(&self) -> bool {
         self.special.as_ref().is_some_and(|special| special.publishes)
+    }
+
+    pub fn runs_script(&self) -> bool {
+        self.special.as_ref().is_some_and(|special| special.runs_script)
     }
 
     /// Whether some ops must succeed before its work is sent.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use order::{Now, Order, Time};
 use prost::Message;
-use wire::{Batch, Malformed, RESERVATION_LIFE, Reserve, Submit};
+use wire::{Malformed, RESERVATION_LIFE, Reserve, Submit};
 
 use crate::payload::{Payload, check_batch};
 use crate::state::Announcement;
@@ -53,6 +53,7 @@ pub struct Intake {
     /// The next envelope, which has no time yet.
     unstamped: Option<Payload>,
     unstamped_bytes: usize,
+    unstamped_scripts: usize,
     /// Envelopes that have their times, and wait to be appended.
     stamped: BTreeMap<Time, Payload>,
     reservations: BTreeMap<LinkId, Reservation>,
@@ -86,6 +87,7 @@ impl Intake {
             outbox_limit: config.max_outbox_bytes as u64,
             unstamped: None,
             unstamped_bytes: 0,
+            unstamped_scripts: 0,
             stamped: BTreeMap::new(),
             reservations: BTreeMap::new(),
             askers: BTreeMap::new(),
@@ -106,7 +108,7 @@ impl Intake {
         check_batch(&submit.batch).map_err(Malformed::Content)?;
         observe(now, submit.at.unwrap_or(submit.floor), order)?;
         let Some(time) = submit.at else {
-            self.push(now, submit.batch, order);
+            self.push(now, submit, order);
             return Ok(true);
         };
         if self.reservations.get(&link).is_none_or(|reservation| time <= reservation.time) {
@@ -160,7 +162,7 @@ impl Intake {
     /// Drops every batch, reservation and request. Call it when a term ends.
     pub fn clear(&mut self, order: &mut Order) {
         self.unstamped = None;
-        self.unstamped_bytes = 0;
+        (self.unstamped_bytes, self.unstamped_scripts) = (0, 0);
         self.stamped.clear();
         self.reservations.clear();
         self.askers.clear();
@@ -201,13 +203,15 @@ impl Intake {
         expiries.chain(has_work.then_some(self.next_append)).min().unwrap_or(Duration::MAX)
     }
 
-    fn push(&mut self, now: Now, batch: Batch, order: &mut Order) {
+    fn push(&mut self, now: Now, submit: Submit, order: &mut Order) {
+        let Submit { batch, scripts, .. } = submit;
+        self.unstamped_scripts += scripts as usize;
         self.unstamped_bytes += batch.encoded_len() + batch.repeated_bytes();
         self.unstamped.get_or_insert_default().batches.push(batch);
         if self.unstamped_bytes >= HURRY_BYTES {
             self.next_append = self.next_append.min(self.next_hurried_append);
         }
-        if self.unstamped_bytes >= ENVELOPE_BYTES {
+        if self.unstamped_bytes + self.unstamped_scripts * Submit::SCRIPT_BYTES >= ENVELOPE_BYTES {
             self.stamp(now, order);
             self.limit_promises(order);
         }
@@ -217,7 +221,7 @@ impl Intake {
         if let Some(payload) = self.unstamped.take() {
             let time = order.clock(now).next();
             order.observe(time);
-            self.unstamped_bytes = 0;
+            (self.unstamped_bytes, self.unstamped_scripts) = (0, 0);
             let previous = self.stamped.insert(time, payload);
             assert!(previous.is_none(), "the clock is above every stamped envelope");
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use order::{Now, Order, Time};
 use waybill_replica::{Config, Replica};
-use wire::{Attach, Batch, Op, Request, Response, Submit, push_op};
+use wire::{Attach, Batch, Grant, Op, Outcome, Request, Response, Submit, push_op};
 
 /// Runs the replica for a while on a disk that syncs at once, and returns what it says.
 fn run(replica: &mut Replica, now: &mut Now, millis: u32) -> Vec<Response> {
@@ -19,8 +19,7 @@ fn run(replica: &mut Replica, now: &mut Now, millis: u32) -> Vec<Response> {
     std::iter::from_fn(|| replica.poll_response()).map(|(_, response)| response).collect()
 }
 
-#[test]
-fn a_write_is_ordered_above_its_floor_even_if_the_clock_falls_back_before_it_is_stamped() {
+fn start() -> (Replica, Now) {
     let mut now = Now { mono: Duration::ZERO, cluster_time: Time::from_nanos(1 << 60) };
     let order =
         Order::recover(order::Config::new(0, 1, 1), None, [order::founding_record(0, 1)], now);
@@ -28,14 +27,19 @@ fn a_write_is_ordered_above_its_floor_even_if_the_clock_falls_back_before_it_is_
     replica.set_clock(clock::Proof::trusting(now.mono, now.cluster_time));
     replica.handle_link_opened(now, 1);
     run(&mut replica, &mut now, 3000);
+    (replica, now)
+}
 
+#[test]
+fn a_write_is_ordered_above_its_floor_even_if_the_clock_falls_back_before_it_is_stamped() {
+    let (mut replica, mut now) = start();
     let ahead = Now { cluster_time: now.cluster_time + Duration::from_millis(50), ..now };
     let floor = ahead.cluster_time.previous();
     let mut ops = Vec::new();
     let increment = Op::Command(["incr", "a"].into_iter().map(Into::into).collect());
     push_op(&mut ops, &increment.encode(resp::Protocol::Resp2));
     let batch = Batch { seq: 1, base: 1, born: floor, deadline: Time::MAX, ..Batch::default() };
-    let submit = Submit { batch: Batch { ops: ops.into(), ..batch }, floor, at: None };
+    let submit = Submit { batch: Batch { ops: ops.into(), ..batch }, floor, at: None, scripts: 0 };
     for request in [Request::Attach(Attach::default()), Request::Submit(submit)] {
         replica.handle_request(ahead, 1, request).unwrap();
     }
@@ -45,4 +49,31 @@ fn a_write_is_ordered_above_its_floor_even_if_the_clock_falls_back_before_it_is_
         _ => None,
     });
     assert!(time > Some(floor), "{time:?} is not above {floor}");
+}
+
+#[test]
+fn a_burst_of_scripts_is_spread_over_envelopes_so_that_none_is_void() {
+    const BATCHES: u64 = 20;
+    const SCRIPTS: u32 = 100;
+    let (mut replica, mut now) = start();
+    let grant = Grant::default();
+    let words = ["eval", "for i = 1, 8000 do end", "0"].map(Into::into);
+    let eval = Op::Command(words.into_iter().chain([grant.to_argument()]).collect());
+    let mut ops = Vec::new();
+    (0..SCRIPTS).for_each(|_| push_op(&mut ops, &eval.encode(resp::Protocol::Resp2)));
+
+    replica.handle_request(now, 1, Request::Attach(Attach::default())).unwrap();
+    for seq in 1..=BATCHES {
+        let (born, deadline, ops) = (now.cluster_time, Time::MAX, ops.clone().into());
+        let batch = Batch { seq, base: 1, born, deadline, ops, ..Batch::default() };
+        let submit = Submit { batch, floor: Time::ZERO, at: None, scripts: SCRIPTS };
+        replica.handle_request(now, 1, Request::Submit(submit)).unwrap();
+    }
+
+    let mut ran = 0;
+    for response in run(&mut replica, &mut now, 500) {
+        let Response::Outcomes(outcomes) = response else { continue };
+        ran += outcomes.iter().filter(|it| it.1 == Outcome::Replied && it.2 == "$-1\r\n").count();
+    }
+    assert_eq!(ran as u64, BATCHES * u64::from(SCRIPTS));
 }

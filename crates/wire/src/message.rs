@@ -135,6 +135,16 @@ pub struct Submit {
     /// link's reservation.
     #[prost(message, optional, tag = "3")]
     pub at: Option<Time>,
+    /// How many of the batch's ops run scripts.
+    #[prost(uint32, tag = "4")]
+    pub scripts: u32,
+}
+
+impl Submit {
+    /// An op that runs a script counts for this many more bytes in a batch, a window and an
+    /// envelope. Their sizes are meant to bound their work, and a script does far more than its size
+    /// suggests. An envelope with too much work voids the rest, which must wait for another commit.
+    pub const SCRIPT_BYTES: usize = 2 << 10;
 }
 
 /// Asks for a session's outcomes, from the one after `received`.

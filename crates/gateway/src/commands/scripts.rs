@@ -32,7 +32,7 @@ pub struct Needs {
     /// Fingerprints that cover all that they may write.
     areas: Vec<u32>,
     texts: BTreeMap<Sha, Text>,
-    may_publish: bool,
+    may_write: bool,
     /// The request's own shard will take the texts from it, since no `WATCH` or id can prevent that.
     is_sure_to_run: bool,
 }
@@ -113,7 +113,7 @@ impl Needs {
                 let area =
                     if grant.is_confined { slot.map(fingerprint_of_slot) } else { Some(ANY_KEY) };
                 self.areas.extend(area.filter(|_| !eval.is_read_only));
-                self.may_publish |= !eval.is_read_only;
+                self.may_write |= !eval.is_read_only;
                 if let Code::Source(source) = eval.code {
                     self.add_text(call, source, false);
                 }
@@ -130,8 +130,9 @@ impl Needs {
             change.slot = None;
         }
         change.keys.extend(self.areas);
-        if self.may_publish {
-            plan.special.get_or_insert_default().publishes = true;
+        if self.may_write {
+            let special = plan.special.get_or_insert_default();
+            (special.publishes, special.runs_script) = (true, true);
         }
         if self.texts.is_empty() {
             return Ok(plan.into());

@@ -24,7 +24,7 @@ use bytes::Bytes;
 use cluster::ShardId;
 use resp::Reply;
 use smallvec::SmallVec;
-use wire::{ONCE_WINDOW, Time, WAITER_LEASE};
+use wire::{ONCE_WINDOW, Submit, Time, WAITER_LEASE};
 
 use super::failure::Failure;
 use super::following::Following;
@@ -259,9 +259,11 @@ impl Command {
         parts.answers().next().map(|(_, answer)| &answer.reply)
     }
 
-    /// The memory that it holds for the request, which does not change while it is queued.
+    /// The memory that it holds for the request, and more for a script. This does not change while
+    /// it is queued.
     pub fn request_bytes(&self) -> usize {
-        size_of::<Command>() + self.plan.bytes()
+        let surcharge = if self.plan.runs_script() { Submit::SCRIPT_BYTES } else { 0 };
+        size_of::<Command>() + self.plan.bytes() + surcharge
     }
 
     pub fn reply_bytes(&self) -> usize {

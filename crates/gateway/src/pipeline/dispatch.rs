@@ -323,12 +323,14 @@ impl Pipeline {
         let keys = command.plan().change.as_ref().map_or(&[][..], |change| &change.keys);
         let (floor, parked_at) = (self.write_floor(shards), command.parked_at());
         let rank = (is_in_run && command.plan().publishes()).then(|| shards.next_rank());
+        let runs_script = command.plan().runs_script();
         let (mut parts, mut seq) = (Parts::default(), 0);
         let work = &command.plan().work;
         for (part, shard) in (0..).zip(work.shard_list(shards.map())) {
             let op = op_of(work, part);
             let ticket = Ticket { client: self.client, command: number, part };
-            let id = shards.write(now, shard, Write { ticket, op, keys, floor, parked_at, rank });
+            let write = Write { ticket, op, keys, floor, parked_at, rank, runs_script };
+            let id = shards.write(now, shard, write);
             parts.push(shard, Handle::Op(id));
             seq = id.seq;
         }

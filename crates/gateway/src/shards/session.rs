@@ -42,12 +42,14 @@ pub struct Write<'a> {
     pub parked_at: Option<Time>,
     /// Present if it is part of a run and may publish. See [`wire::Rank`].
     pub rank: Option<u64>,
+    pub runs_script: bool,
 }
 
 impl Write<'_> {
     /// An op that changes no key, and needs no place in any connection's order.
     pub fn keyless(ticket: Ticket, op: &[u8]) -> Write<'_> {
-        Write { ticket, op, keys: &[], floor: Time::ZERO, parked_at: None, rank: None }
+        let floor = Time::ZERO;
+        Write { ticket, op, keys: &[], floor, parked_at: None, rank: None, runs_script: false }
     }
 }
 
@@ -63,6 +65,7 @@ struct OpenBatch {
     ranks: Vec<wire::Rank>,
     floor: Time,
     bytes: usize,
+    scripts: u32,
     /// The order time of its first copy. A shard that has forgotten the session refuses old batches.
     born: Time,
     /// When the first copy was sent, and in which attempt.
@@ -183,6 +186,10 @@ impl Session {
         }
         next.floor = next.floor.max(write.floor);
         next.bytes += write.op.len() + OP_BYTES;
+        if write.runs_script {
+            next.bytes += Submit::SCRIPT_BYTES;
+            next.scripts += 1;
+        }
         self.next_ops.push(write.op);
         OpId { seq: next.seq, index }
     }
@@ -277,7 +284,7 @@ impl Session {
         }
         let mut batch = self.header(now, clock, must_settle);
         self.waiters.fill(now, clock, &mut batch);
-        Some(Submit { batch, floor: Time::ZERO, at: None })
+        Some(Submit { batch, floor: Time::ZERO, at: None, scripts: 0 })
     }
 
     pub fn receive(
@@ -414,7 +421,7 @@ impl Session {
         let ranks = self.open[position].ranks.clone();
         let batch = Batch { seq, born, deadline, ops, repeats, keys, places, ranks, ..header };
         self.deadlines.add(now, deadline);
-        Submit { batch, floor, at: None }
+        Submit { batch, floor, at: None, scripts: self.open[position].scripts }
     }
 
     fn header(&mut self, now: Duration, clock: Time, settle: bool) -> Batch {

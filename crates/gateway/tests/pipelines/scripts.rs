@@ -134,7 +134,7 @@ fn describe(request: &Request) -> Option<String> {
             let reason = if cancel.timed_out { "timeout" } else { "withdrawal" };
             format!("{reason} of the pop in batch {}", cancel.op.seq)
         }
-        Request::Submit(Submit { batch, floor, at }) => {
+        Request::Submit(Submit { batch, floor, at, .. }) => {
             let ops: Vec<_> = split_ops(&batch.whole_ops()).map(describe_op).collect();
             let time = at.map_or_else(|| format!("above {floor}"), |time| format!("at {time}"));
             let place =

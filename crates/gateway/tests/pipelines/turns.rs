@@ -1,4 +1,4 @@
-//! Who goes first when a shard's window is full.
+//! What fills a shard's window, and who goes first when it is full.
 
 use std::time::Duration;
 
@@ -35,4 +35,19 @@ fn clients_take_turns_at_a_full_window_whichever_connected_first() {
         order += &sent(&mut rig);
     }
     assert!(order.starts_with("ab") && order.rfind('a') > order.find('c'), "{order}");
+}
+
+#[test]
+fn small_scripts_fill_batches_and_the_window_by_their_number() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    rig.send(client, &format!("EVALSHA {} 1 {FIRST}\r\n", "0".repeat(40)).repeat(5000));
+    rig.advance();
+    let requests = std::iter::from_fn(|| rig.gateway.poll_request());
+    let counts = Vec::from_iter(requests.filter_map(|(_, request)| match request {
+        Request::Submit(submit) => Some(submit.scripts),
+        _ => None,
+    }));
+    assert!(counts.iter().all(|&count| count <= 128), "{counts:?}");
+    assert!((1000..=2048).contains(&counts.iter().sum::<u32>()), "{counts:?}");
 }
