@@ -9,9 +9,10 @@ from rq.command import send_stop_job_command
 from rq.group import Group
 from rq.results import Result
 
-from features import URL, WORKER_URL, feature, try_all, until
+from features import PATIENCE, URL, WORKER_URL, feature, try_all, until
 
-redis = Redis.from_url(URL)
+# Waiting for a result blocks for longer than the 5 s after which redis-py would give up.
+redis = Redis.from_url(URL, socket_timeout=PATIENCE)
 queue = Queue(connection=redis)
 
 
