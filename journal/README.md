@@ -23,6 +23,7 @@ stands, the entry's first line says what replaced it.
 - [gateway-layers.md](gateway-layers.md): the gateway in layers, and answering within 1.5 s
 - [cluster-address.md](cluster-address.md): letting clients route, with no agreement on who is alive
 - [databases.md](databases.md): databases as more slots, and a hold that the operator sets
+- [queue-libraries.md](queue-libraries.md): what eight job-queue libraries taught, and why a script counts for more than its size
 - [sessions-not-op-ids.md](sessions-not-op-ids.md): exactly once by numbered batches
 - [runs-across-shards.md](runs-across-shards.md): one time for a pipeline that spans shards
 - [stamps.md](stamps.md): rounds that kept failing at 60 shards, and asking one replica instead

@@ -23,6 +23,15 @@ may_install() {
     [[ $answer == [yY]* ]]
 }
 
+# Current clients need newer toolchains than some distributions have. CI must not skip any.
+# has_version NAME FOUND NEEDED
+has_version() {
+    printf '%s\n' "$3" "$2" | sort --check=quiet --version-sort && return
+    echo "SKIPPED: this example needs $1 $3, and $2 is installed." >&2
+    [ -z "${CI:-}" ] || exit 1
+    return 1
+}
+
 install_needed() {
     [ ${#missing_packages[@]} -eq 0 ] && return
     local apt=(env DEBIAN_FRONTEND=noninteractive apt-get -q)

@@ -1,0 +1,45 @@
+# What eight job-queue libraries taught
+
+**Decision.** The libraries run unchanged, in a database other than 0. A script counts as 2 KiB more than its size wherever a size is
+meant to bound work. The limit on one script's work stays, though it refuses some whole-queue calls. This stands.
+
+## What we expected, and what happened
+
+We expected missing commands and differences in Lua. There were none: the list of needs had been made by watching the libraries under `MONITOR`,
+and seven of eight ran plain, delayed and retried jobs at the first try. So we wrote a program for each library's other features,
+ran it against Redis 7.0 to check the program, and then against Waybill. Every failure came from time or from size.
+
+## A burst of scripts got `TRYAGAIN` on a healthy cluster
+
+BullMQ's `addBulk` is a pipeline with one script for each job. Without a hold, 2,000 jobs could fail part-way.
+
+Batches, windows and envelopes were all bounded in bytes, on the assumption that an op's work is in proportion to its size. A call of a script has a few
+hundred bytes and does the work of dozens of commands. So thousands fell into one envelope, whose budget voided all but about the
+first thousand. The gateway sent the rest again, one commit later, and a command may be sent only in its first 700 ms.
+
+| Option | 5,000 jobs passed | 10,000 passed | 10,000 took |
+|---|---|---|---|
+| As it was | 1 of 3 | 0 of 3 | |
+| Scripts count for more in batches and envelopes | 3 of 3 | 2 of 3 | 1.4 to 2.2 s |
+| **The same, and in the window and a connection's queue** | 3 of 3 | 3 of 3 | 1.3 to 2.3 s |
+
+The three builds ran in turn on a one-shard cluster, on 32 cores at a load of 96 to 147, so the times say little. In two earlier pairs of runs on the same
+busy machine, the old build failed from 2,000 jobs up. The chosen one failed once at 10,000, and both refused about two fifths of 5,000 separate
+`add` calls made at once. The middle option was never committed. It leaves a client's scripts no backpressure until there are many thousands.
+
+The 2 KiB is an estimate that fits scripts of up to about 80 µs. Costlier ones are still voided and sent again.
+
+## Whole-queue scripts meet the meter
+
+BullMQ's `drain` and `clean`, RQ's `empty` and Asynq's `RunAll...` walk a whole queue in one script, and are refused somewhere between 2,000 and 10,000 jobs.
+Redis stalls instead. A higher limit would only move the edge, and would stall every replica, so the limit stays and each library's page gives the sizes.
+
+Dramatiq's case is worse, and is not solved. Its maintenance runs `KEYS` once for each dead worker. If that is refused, the script is rolled back, the dead
+workers stay, and every later attempt is refused too. A database of its own avoids it. An index of keys by prefix would cure it, at a cost to every write.
+
+## Slow writes change what a library does
+
+- **arq starves far regions.** Its workers race for each job with `WATCH`, and the nearest win. Our first trial waited three minutes for eu and ap to run a job.
+- **BullMQ can lose its own locks.** A worker fills its slots one write at a time before it runs anything. With 500 slots it had finished no job after a minute, and then failed
+  with a lock mismatch. We first took this for a livelock in Waybill.
+- **Gaps between two writes are a thousand times wider.** Sidekiq and Huey remove a due job with a script and then push it. The ledger covers pops, so it cannot cover that.
