@@ -40,9 +40,11 @@ workers stay, and every later attempt is refused too. A database of its own avoi
 ## Slow writes change what a library does
 
 - **arq starves far regions.** Its workers race for each job with `WATCH`, and the nearest win. Our first trial waited three minutes for eu and ap to run a job.
-- **A Celery worker can starve on its way back.** In two of three runs of the fault trial, the worker in the region that had been cut off ran nothing in the 40 s after the heal.
+- **A Celery worker can starve on its way back.** In two of three runs of the fault trial with its default settings, the worker in the region that had been cut off ran nothing in the 40 s after the heal.
   We suspected a held `BRPOP` that was never answered, and could not repeat it with all workers in one region. With busy workers elsewhere, its stack showed
   it retrying a `WATCH` of the hash that all workers share. Redis's rules require those aborts, so the cure is a setting of Celery's: one hash for each worker.
 - **BullMQ can lose its own locks.** A worker fills its slots one write at a time before it runs anything. With 500 slots it had finished no job after a minute, and then failed
   with a lock mismatch. We first took this for a livelock in Waybill.
-- **Gaps between two writes are a thousand times wider.** Sidekiq and Huey remove a due job with a script and then push it. The ledger covers pops, so it cannot cover that.
+- **Gaps between two writes are a thousand times wider.** Sidekiq and Huey remove a due job with a script and then push it. The ledger covers only pops.
+  Of the three fault trials that reached their count, one lost a delayed Sidekiq job that fell due as its region was killed. Giving a receipt to whatever a script both removes and returns would
+  close the half of that gap in which the reply is lost. That has not been built.
