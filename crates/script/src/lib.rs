@@ -28,6 +28,7 @@ use resp::Reply;
 
 pub use price::{MEMORY_MAX, SOURCE_BYTES_MAX, compiling_price};
 pub use source::{Flags, Script, Sha};
+use vm::Value;
 
 /// What a script runs against.
 pub trait Host {
@@ -55,7 +56,8 @@ pub struct Input<'a> {
     pub seed: u64,
 }
 
-/// The script ran out of work or memory, or its host stopped it. The caller must undo what it did.
+/// The script ran out of work, memory or stack, or its host stopped it. The caller must undo what it
+/// did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stopped;
 
@@ -71,6 +73,9 @@ pub fn run(script: &Script, input: &Input, host: &mut dyn Host) -> Result<Reply,
         lua.load_bytecode(bytecode)?;
         if lua.call_protected(0, Some(1), Some(handler))? {
             convert::to_reply(lua, lua.top())
+        } else if matches!(lua.last(), Value::String(text) if text.ends_with(b"stack overflow")) {
+            // Endless recursion ends in an ordinary error of Lua's, which would undo nothing.
+            Err(vm::Error::Stopped)
         } else {
             convert::to_error_reply(lua, lua.top(), script.sha())
         }

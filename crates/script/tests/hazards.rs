@@ -161,13 +161,12 @@ fn nothing_catches_the_end_of_the_budget() {
 #[test]
 fn deep_recursion_or_nesting_is_an_error() {
     let nested = "local t = {} for i = 1, 5000 do t = {t} end";
-    assert_fails("local function f() return 1 + f() end return f()", "stack overflow");
-    assert_fails("local function f() return (('x'):gsub('.', f)) end f()", "stack overflow");
-    assert_fails("local function f() coroutine.wrap(f)() end f()", "stack overflow");
-    assert_fails(
+    assert_stopped(&[
+        "local function f() return 1 + f() end return f()",
+        "local function f() return (('x'):gsub('.', f)) end f()",
+        "local function f() coroutine.wrap(f)() end f()",
         "return setmetatable({}, {__index = function(t, k) return t[k] end}).x",
-        "overflow",
-    );
+    ]);
     assert_fails(&format!("return {}1", "(".repeat(100_000)), "too many syntax levels");
     assert_fails(&format!("{nested} return cjson.encode(t)"), "excessive nesting");
     assert_fails("return cjson.decode(('['):rep(1e6))", "too many nested");

@@ -221,9 +221,11 @@ fn a_script_is_one_write_with_the_guarantees_of_any() {
     assert_fails(say(&mut client, &["eval", "return 1", "2", "a", "b"]), "CROSSSLOT");
 
     // One that does not end changes nothing.
-    let endless = "redis.call('del', '{q}:count') while true do end";
-    assert_fails(say(&mut client, &["eval", endless, "1", "{q}"]), "ERR the script took too many");
-    assert_eq!(call(&mut other, "get {q}:count"), Reply::bulk("30"));
+    for rest in ["while true do end", "local function f() f() end f()", "string.rep('x', 1e9)"] {
+        let endless = format!("redis.call('del', '{{q}}:count') {rest}");
+        assert_fails(say(&mut client, &["eval", &endless, "1", "{q}"]), "ERR the script took too");
+        assert_eq!(call(&mut other, "get {q}:count"), Reply::bulk("30"));
+    }
 
     // Its push wakes a waiter.
     std::thread::scope(|scope| {
