@@ -14,6 +14,7 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 enum Command {
     Cluster(system::command::Faults),
     Foundings(system::command::Foundings),
+    Scale(system::scale::Scale),
     Order(ordering::command::Faults),
     Latency(ordering::command::Latency),
 }
@@ -22,6 +23,7 @@ fn main() -> ExitCode {
     match Command::parse() {
         Command::Cluster(command) => command.run(),
         Command::Foundings(command) => command.run(),
+        Command::Scale(command) => command.run(),
         Command::Order(command) => command.run(),
         Command::Latency(command) => command.run(),
     }

@@ -19,6 +19,7 @@ mod node;
 pub mod operator;
 pub mod plan;
 mod rebalancer;
+pub mod scale;
 mod sockets;
 mod storage;
 mod wind_down;

@@ -18,6 +18,9 @@ const RECOVERY: Duration = Duration::from_secs(25);
 /// The longest pause of an ordinary run. One that is under way goes on into the recovery.
 const PAUSE_MAX: Duration = Duration::from_secs(7);
 
+/// In a larger cluster than this, only a sample of the nodes writes to every shard.
+const WRITERS_MAX: usize = 64;
+
 /// Longer than any table remembers anything.
 const LEAP: i64 = 3 * 86_400 * 1_000_000_000;
 
@@ -51,6 +54,13 @@ impl World {
         }
         self.compare_states()?;
         self.expect_drained()
+    }
+
+    /// The end of a run without faults that is too large to wait until every table has drained.
+    pub(super) fn wind_down_briefly(&mut self) -> Verdict {
+        self.finish_calls()?;
+        self.audit()?;
+        self.compare_states()
     }
 
     fn end_holdups(&mut self) {
@@ -125,7 +135,7 @@ impl World {
             self.send(connection, pops.collect());
             connection
         };
-        (0..plan.nodes()).map(write).collect()
+        (0..plan.nodes()).step_by(plan.nodes().div_ceil(WRITERS_MAX)).map(write).collect()
     }
 
     /// Has every node write to every shard, then reads all lists, strings and ledgers.

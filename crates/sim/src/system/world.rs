@@ -41,6 +41,15 @@ pub struct World {
     pub(super) strays: BTreeSet<usize>,
     pub transfers: u64,
     pub retirements: u64,
+    pub(super) traffic: Traffic,
+}
+
+/// How many messages have been delivered to nodes, by kind.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Traffic {
+    pub peer: u64,
+    pub clock: u64,
+    pub link: u64,
 }
 
 impl World {
@@ -58,6 +67,7 @@ impl World {
             strays: BTreeSet::new(),
             transfers: 0,
             retirements: 0,
+            traffic: Traffic::default(),
         };
         if world.plan().drifts.iter().any(|drift| !drift.is_zero()) {
             world.history.clocks = Clocks::Faulty;
@@ -343,9 +353,10 @@ impl World {
     /// Holds each replica's state against what any other had at the same position.
     pub fn compare_states(&mut self) -> Verdict {
         let states: Vec<_> = self.replicas().map(|(shard, it)| (shard, it.snapshot())).collect();
+        let tags = Vec::from_iter(self.plan().used_tags());
         for (shard, snapshot) in states {
             let (keyspace, mut hasher) = (&snapshot.keyspace, DefaultHasher::new());
-            for tag in self.plan().used_tags() {
+            for tag in &tags {
                 keyspace
                     .slot_digest(self.plan().database.slot_of(tag.as_bytes()))
                     .hash(&mut hasher);
@@ -366,7 +377,8 @@ impl World {
 
     /// The processes that hear what is sent to a node's replicas.
     fn listeners(&self, node: usize) -> Vec<ProcessId> {
-        let known = self.nodes.iter().filter(|it| it.forgotten_until <= self.net.now);
+        let machines = [&self.nodes[node]].into_iter().chain(&self.nodes[self.plan().nodes()..]);
+        let known = machines.filter(|it| it.forgotten_until <= self.net.now);
         known.filter_map(|it| Some(it.process.as_ref()?.id)).filter(|id| id.node == node).collect()
     }
 
@@ -377,6 +389,12 @@ impl World {
     }
 
     fn deliver(&mut self, id: ProcessId, input: Input) {
+        match input {
+            Input::Peer { .. } => self.traffic.peer += 1,
+            Input::Clock { .. } => self.traffic.clock += 1,
+            Input::Link(..) => self.traffic.link += 1,
+            _ => {}
+        }
         let machine = self.machine_of(id);
         let node = &mut self.nodes[machine];
         match (node.process.as_mut().filter(|process| process.id == id), input) {

@@ -113,6 +113,10 @@ impl Workload {
         }
     }
 
+    pub fn add_apps(&mut self, count: usize, now: Duration) {
+        self.apps.extend((0..count).map(|_| App { lines: vec![], moves_at: now, onces: vec![] }));
+    }
+
     /// Lets every application act on what it has heard.
     pub fn poll(&mut self, world: &mut World) {
         let mut apps = std::mem::take(&mut self.apps);
