@@ -39,6 +39,8 @@ Both times the plan gave the hot queue's slot a shard to itself. In the first ru
 
 - **A resumed move did not speed up.** A test killed a resize that ran at one byte a second, and ran it again at the default pace. The driver had already worked out when the old pace
   allowed its next parcel, and slept on. The simulator hurries its slow moves by lifting the limit altogether, which took another path. A raised pace now ends the wait.
+- **A node refused for ever to remove a drained shard.** Its gateway was idle, and the taker's replica in its region was down, so it never heard who had the slots now. A node that is
+  about to refuse a revision now asks every shard first.
 - **A test assumed that a hold prevents every refusal.** When a busy machine gets a lane sealed, part of a pipeline across shards is refused even so. The test now sends those writes again.
 
 ## Large clusters

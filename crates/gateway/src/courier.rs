@@ -95,9 +95,13 @@ impl Courier {
     /// Call it at every tick. `is_awaited` says that commands wait for a move.
     pub fn probe(&mut self, now: Duration, is_awaited: bool, shards: &mut Shards) {
         self.next_probe = is_awaited.then(|| self.next_probe.unwrap_or(now + PROBE_EVERY));
-        if self.next_probe.take_if(|due| now >= *due).is_none() {
-            return;
+        if self.next_probe.take_if(|due| now >= *due).is_some() {
+            Courier::probe_now(now, shards);
         }
+    }
+
+    /// Sends every shard a read. Whichever replica answers has announced its holdings first.
+    pub fn probe_now(now: Duration, shards: &mut Shards) {
         let op = Op::Move(Box::new(MoveCommand::Describe(()))).encode(Protocol::Resp2);
         for shard in shards.map().shards() {
             let ticket = Ticket { client: COURIER, command: PROBE, part: 0 };

@@ -331,6 +331,13 @@ impl Gateway {
         self.shared.shards.ids().filter(|&shard| !map.slots(shard).is_empty()).collect()
     }
 
+    /// Brings [`Gateway::owners`] up to date soon. An idle gateway does not hear of a move to a shard
+    /// whose nearest replica is down.
+    pub fn refresh_owners(&mut self, now: Duration) {
+        Courier::probe_now(now, &mut self.shared.shards);
+        self.next_tick = self.next_tick.min(now);
+    }
+
     /// Replaces the nodes to which cluster clients are sent. A directory cannot be taken away, since
     /// the cluster address stays open until the node restarts.
     pub fn set_directory(&mut self, directory: cluster::Directory) {

@@ -7,6 +7,8 @@
 use std::mem::ManuallyDrop;
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cluster::{Security, ShardId};
@@ -18,6 +20,9 @@ use crate::net::tls::ClientTls;
 use crate::serve::{Command, SharedReplicas};
 use crate::settings;
 use crate::storage::{DataFolder, Hooks};
+
+/// Enough for a gateway to dial a replica in another region, and hear what its shard owns.
+const REFRESH_TIME: Duration = Duration::from_millis(1500);
 
 pub struct Reloader {
     pub path: PathBuf,
@@ -93,9 +98,17 @@ impl Reloader {
         if removed.is_empty() {
             return Ok(());
         }
-        let (sender, owners) = mpsc::channel();
-        send(Command::ListOwners(sender));
-        let owners = owners.recv().context("the node is stopping")?;
+        let list_owners = || {
+            let (sender, owners) = mpsc::channel();
+            send(Command::ListOwners(sender));
+            owners.recv().context("the node is stopping")
+        };
+        let mut owners = list_owners()?;
+        if removed.iter().any(|shard| owners.contains(shard)) {
+            send(Command::RefreshOwners);
+            thread::sleep(REFRESH_TIME);
+            owners = list_owners()?;
+        }
         let side = self.replicas.lock();
         for shard in removed {
             let hosted = side.hosted().iter().find(|hosted| hosted.shard == *shard);

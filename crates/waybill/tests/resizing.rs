@@ -173,3 +173,17 @@ fn a_killed_resize_can_be_cancelled_or_resumed_and_one_that_would_not_fit_is_ref
     assert_eq!(cluster.nodes().unwrap().len(), 6);
     assert_eq!(call(&mut client, "DBSIZE"), Reply::Integer(900));
 }
+
+/// The gateway of eu-1 has never had a client. So with eu-0 down, it has no link on which to hear
+/// that shard 0 has gained slots.
+#[test]
+fn a_shard_is_removed_while_a_node_that_would_take_its_slots_is_down() {
+    let cluster = TestCluster::start_with(1, |options| options.regions = Some(3));
+    let mut client = patient(&cluster, "us-east-0");
+    fill(&mut client, 100, 10);
+    run(&cluster, "local resize --shards 3").unwrap();
+    cluster.inject(&Fault::Kill { target: "eu-0".into() }).unwrap();
+    run(&cluster, "local resize --shards 2").unwrap();
+    assert_eq!(cluster.nodes().unwrap().len(), 6);
+    assert_eq!(call(&mut patient(&cluster, "eu-1"), "DBSIZE"), Reply::Integer(100));
+}

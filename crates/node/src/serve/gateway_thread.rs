@@ -30,6 +30,7 @@ pub enum Command {
     Leave,
     /// Send back the shards that own slots, as far as the gateway knows.
     ListOwners(mpsc::Sender<Vec<ShardId>>),
+    RefreshOwners,
     Reload(Reload),
 }
 
@@ -225,6 +226,7 @@ impl GatewayThread {
                 self.side.leave(now);
             }
             Command::ListOwners(sender) => drop(sender.send(self.side.gateway().owners())),
+            Command::RefreshOwners => self.side.gateway_mut().refresh_owners(now),
             Command::Reload(reload) => self.reload(now, reload),
         }
     }
