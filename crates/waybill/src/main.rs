@@ -13,6 +13,7 @@ mod check;
 mod data;
 #[cfg(feature = "lab")]
 mod demo;
+mod import;
 mod init;
 #[cfg(feature = "lab")]
 mod local;
@@ -72,6 +73,9 @@ enum Command {
     #[command(flatten)]
     Data(data::Command),
     /// Issue a new certificate for a node or a user
+    /// Copy a running Redis or Redis Cluster into a cluster, and verify the copy
+    Import(Box<import::Args>),
+    /// Issue a new certificate for one node
     Certify(init::Certify),
     /// Read a password, and print a hash of it for the cluster file
     HashPassword,
@@ -108,6 +112,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Node(node) => return Ok(node.run()),
         Command::Status(status) => return Ok(status.run()),
         Command::Rebalance(rebalance) => rebalance.run()?,
+        Command::Import(import) => return import.run(),
         Command::Unclaimed(unclaimed) => unclaimed.run()?,
         Command::Init(init) => init.run()?,
         Command::AddShards(add) => add.run()?,

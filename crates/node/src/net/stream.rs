@@ -47,9 +47,14 @@ impl Stream {
     pub(super) fn new(socket: TcpStream, tls: Option<Connection>) -> io::Result<Stream> {
         socket.set_nonblocking(false)?;
         socket.set_nodelay(true)?;
-        socket.set_read_timeout(Some(IO_TIMEOUT))?;
-        socket.set_write_timeout(Some(IO_TIMEOUT))?;
-        Ok(Stream { socket, tls })
+        let stream = Stream { socket, tls };
+        stream.set_timeout(IO_TIMEOUT)?;
+        Ok(stream)
+    }
+
+    pub(crate) fn set_timeout(&self, timeout: Duration) -> io::Result<()> {
+        self.socket.set_read_timeout(Some(timeout))?;
+        self.socket.set_write_timeout(Some(timeout))
     }
 
     fn write_frame(&mut self, body: &[u8]) -> io::Result<()> {

@@ -148,6 +148,28 @@ pub fn expiries(config: &Config, me: NodeId) -> Vec<(&'static str, i64)> {
     files.into_iter().filter_map(|(kind, file)| Some((kind, first(file)?))).collect()
 }
 
+/// For dialling a server that is no node, such as a Redis to import from.
+pub struct ForeignTls(Arc<ClientConfig>);
+
+impl ForeignTls {
+    /// `identity` is a certificate and its key, for a server that asks for them.
+    pub fn load(authority: &Path, identity: Option<(&Path, &Path)>) -> Result<ForeignTls> {
+        let builder = ClientConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(read_roots(authority)?);
+        Ok(ForeignTls(Arc::new(match identity {
+            Some((chain, key)) => builder
+                .with_client_auth_cert(read_chain(chain)?, read_key(key)?)
+                .with_context(|| format!("{} does not fit {}", key.display(), chain.display()))?,
+            None => builder.with_no_client_auth(),
+        })))
+    }
+
+    pub(crate) fn dial(&self, host: &str) -> Result<Connection> {
+        Ok(ClientConnection::new(self.0.clone(), host.to_owned().try_into()?)?.into())
+    }
+}
+
 /// A session with the client address of `node`, if that speaks TLS. Given an authority, it
 /// expects a certificate for the address's host, and otherwise the node's own.
 pub(crate) fn dial_as_client(

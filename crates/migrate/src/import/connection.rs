@@ -1,0 +1,140 @@
+//! A pipelined connection to either server, and what its failures mean.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use node::redis_client::RedisClient;
+use resp::Reply;
+
+/// Longer than Waybill is asked to hold a write.
+const TIMEOUT: Duration = Duration::from_secs(45);
+
+pub type Result<T> = std::result::Result<T, Failure>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    /// The same work may succeed on new connections.
+    #[error("{0}")]
+    Passing(String),
+    /// The import must stop.
+    #[error("{0}")]
+    Lasting(String),
+}
+
+pub struct Connection {
+    client: RedisClient,
+    /// What to call the server in an error.
+    server: String,
+}
+
+impl Connection {
+    pub fn new(connected: anyhow::Result<RedisClient>, server: String) -> Result<Connection> {
+        let mut client = connected.map_err(|error| match error.downcast_ref::<io::Error>() {
+            Some(_) => Failure::Passing(format!("cannot reach {server}: {error:#}")),
+            None => Failure::Lasting(format!("{server}: {error:#}")),
+        })?;
+        client.set_timeout(TIMEOUT).map_err(|error| Failure::Lasting(error.to_string()))?;
+        Ok(Connection { client, server })
+    }
+
+    pub fn send(&mut self, args: &[&[u8]]) {
+        self.client.queue(args);
+    }
+
+    pub fn flush(&mut self) -> Result<()> {
+        self.client.flush().map_err(|error| self.broken(error))
+    }
+
+    /// The next reply. It is an error reply only if that concerns its command alone.
+    pub fn receive(&mut self) -> Result<Reply> {
+        let reply = self.client.receive().map_err(|error| self.broken(error))?;
+        self.screen(reply)
+    }
+
+    /// The next reply, of a command that has no good reason to fail.
+    pub fn expect(&mut self) -> Result<Reply> {
+        match self.receive()? {
+            Reply::Error(error) => Err(Failure::Lasting(format!("{}: {error}", self.server))),
+            reply => Ok(reply),
+        }
+    }
+
+    pub fn call(&mut self, args: &[&[u8]]) -> Result<Reply> {
+        self.send(args);
+        self.expect()
+    }
+
+    /// The reply to a command that the server may lack or forbid. `None` for any error reply.
+    pub fn probe(&mut self, args: &[&[u8]]) -> Result<Option<Reply>> {
+        self.send(args);
+        let reply = self.client.receive().map_err(|error| self.broken(error))?;
+        Ok(Some(reply).filter(|reply| !reply.is_error()))
+    }
+
+    /// Turns an error reply into a failure, unless it concerns its command alone.
+    pub fn screen(&self, reply: Reply) -> Result<Reply> {
+        let Reply::Error(error) = &reply else { return Ok(reply) };
+        let text = format!("{}: {error}", self.server);
+        match error.split(' ').next().unwrap_or_default() {
+            "ERR" | "WRONGTYPE" | "EXECABORT" => Ok(reply),
+            "TRYAGAIN" | "UNKNOWN" | "LOADING" | "BUSY" | "CLUSTERDOWN" | "MASTERDOWN" => {
+                Err(Failure::Passing(text))
+            }
+            "MOVED" | "ASK" => Err(Failure::Lasting(format!(
+                "{text}; its slots are moving or it has failed over, so import again when it has \
+                 settled"
+            ))),
+            _ => Err(Failure::Lasting(text)),
+        }
+    }
+
+    /// The server's clock, in Unix milliseconds.
+    pub fn time(&mut self) -> Result<i64> {
+        let [seconds, micros] = fixed(self.call(&[b"TIME"])?)?;
+        Ok(integer(seconds)?.saturating_mul(1000).saturating_add(integer(micros)? / 1000))
+    }
+
+    fn broken(&self, error: io::Error) -> Failure {
+        Failure::Passing(format!("{}: {error}", self.server))
+    }
+}
+
+pub fn unexpected(reply: &Reply) -> Failure {
+    let shown: String = format!("{reply:?}").chars().take(200).collect();
+    Failure::Lasting(format!("an unexpected reply: {shown}"))
+}
+
+pub fn array(reply: Reply) -> Result<Vec<Reply>> {
+    match reply {
+        Reply::Array(elements) => Ok(elements),
+        other => Err(unexpected(&other)),
+    }
+}
+
+pub fn fixed<const N: usize>(reply: Reply) -> Result<[Reply; N]> {
+    array(reply)?.try_into().map_err(|elements| unexpected(&Reply::Array(elements)))
+}
+
+pub fn bulk(reply: Reply) -> Result<Bytes> {
+    match reply {
+        Reply::Bulk(bytes) => Ok(bytes),
+        other => Err(unexpected(&other)),
+    }
+}
+
+pub fn strings(reply: Reply) -> Result<Vec<Bytes>> {
+    array(reply)?.into_iter().map(bulk).collect()
+}
+
+pub fn text(reply: Reply) -> Result<String> {
+    Ok(String::from_utf8_lossy(&bulk(reply)?).into_owned())
+}
+
+pub fn integer(reply: Reply) -> Result<i64> {
+    match &reply {
+        Reply::Integer(number) => Ok(*number),
+        Reply::Bulk(digits) => resp::parse_integer(digits).ok_or_else(|| unexpected(&reply)),
+        other => Err(unexpected(other)),
+    }
+}

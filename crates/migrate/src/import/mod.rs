@@ -1,0 +1,333 @@
+//! Copies a running Redis or Redis Cluster, as a client of both sides.
+//!
+//! An import keeps no record of how far it has got. It compares each key with Waybill's, and writes
+//! it only if it must, and then whole or not at all. So a second run goes on where the first one
+//! stopped, and the verification is the same pass without the writes.
+//!
+//! ```text
+//! mod         the stages, and the workers that share each
+//! pass        the verdict on each key
+//! read        pages of a key, from either server
+//! write       staging keys, and their renaming
+//! value       comparing two values
+//! source      the masters of a Redis, and their databases
+//! links       a worker's connections, and trying again
+//! ```
+
+mod connection;
+mod links;
+mod pass;
+mod read;
+mod report;
+mod source;
+mod value;
+mod write;
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Mutex, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::ensure;
+use bytes::Bytes;
+use cluster::Database;
+
+use connection::{Connection, Result, integer};
+use links::Links;
+pub use links::Target;
+use pass::{Outcome, Pass, Verdict, Writes};
+pub use report::{Name, Report, Sample};
+use source::{Inventory, Masters};
+pub use source::{Pair, Source};
+
+/// How many keys a worker takes at a time. It writes them in one pipeline.
+const BATCH_KEYS: &[u8] = b"4096";
+
+const PROGRESS_EVERY: Duration = Duration::from_millis(250);
+
+/// Clocks that are more milliseconds apart than this are worth a warning.
+const SKEW_MAX: u64 = 5000;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Mode {
+    /// Writes only the keys that Waybill lacks.
+    Add,
+    /// Also replaces the keys that differ, and deletes those that Redis lacks.
+    Mirror,
+    /// Writes nothing.
+    Verify,
+}
+
+pub struct Import {
+    pub source: Source,
+    pub target: Target,
+    /// The one database to copy. Otherwise each that has keys goes to the one with its number.
+    pub only: Option<Pair>,
+    pub mode: Mode,
+    pub workers: usize,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Stage {
+    Copying,
+    Verifying,
+}
+
+pub struct Progress {
+    pub stage: Stage,
+    /// The keys that the stage has dealt with, and those that Redis had at the start.
+    pub keys: u64,
+    pub total_keys: u64,
+    pub copied_bytes: u64,
+}
+
+impl Import {
+    pub fn run(&self, show: &mut dyn FnMut(Progress)) -> anyhow::Result<Report> {
+        let inventory = Inventory::take(&self.source, self.only)?;
+        let report = Report {
+            also_left_out: inventory.left_out.clone(),
+            warnings: self.warnings(&inventory)?,
+            ..Report::default()
+        };
+        let report = Mutex::new(report);
+        let stages = match self.mode {
+            Mode::Add => &[(Stage::Copying, Writes::Missing), (Stage::Verifying, Writes::None)][..],
+            Mode::Mirror => &[(Stage::Copying, Writes::All), (Stage::Verifying, Writes::None)],
+            Mode::Verify => &[(Stage::Verifying, Writes::None)],
+        };
+        for &(stage, writes) in stages {
+            let max_value = self.target.config.limits.max_value;
+            let pass = Pass { writes, source_has: inventory.abilities, max_value };
+            let (inventory, report, keys) = (&inventory, &report, AtomicU64::new(0));
+            Run { import: self, inventory, stage, pass, report, keys }.complete(show)?;
+        }
+        ensure!(
+            Masters::discover(&self.source)? == inventory.masters,
+            "the Redis Cluster's slots moved meanwhile, so keys may have been missed; import again"
+        );
+        Ok(report.into_inner().expect("no worker has panicked"))
+    }
+
+    fn warnings(&self, inventory: &Inventory) -> Result<Vec<String>> {
+        let mut warnings = Vec::new();
+        let mut target = self.target.connect(0, self.only.map_or(Database::ZERO, |it| it.to))?;
+        let skew = self.source.connect(&self.source.address, 0)?.time()?.abs_diff(target.time()?);
+        if skew > SKEW_MAX {
+            warnings.push(format!(
+                "The clocks of Redis and Waybill are {} s apart, and keys expire by Waybill's.",
+                skew / 1000
+            ));
+        }
+        let is_copied = |database| inventory.pairs.iter().any(|pair| pair.to == database);
+        for database in Database::all().filter(|&it| self.only.is_none() && !is_copied(it)) {
+            // The user may be confined to some databases.
+            if target.probe(&[b"SELECT", database.to_string().as_bytes()])?.is_none() {
+                continue;
+            }
+            let keys = target.probe(&[b"DBSIZE"])?.map_or(Ok(0), integer)?;
+            warnings.extend((keys > 0).then(|| {
+                format!(
+                    "Database {database} is empty in Redis, and was left alone. Waybill has {keys} \
+                     keys in it."
+                )
+            }));
+        }
+        Ok(warnings)
+    }
+}
+
+/// One database of one master.
+#[derive(Clone, Copy)]
+struct Part {
+    master: usize,
+    pair: Pair,
+}
+
+/// Hands out the keys of some parts, a batch at a time. It takes the parts in turn.
+struct Scan(Mutex<VecDeque<(Part, u64)>>);
+
+impl Scan {
+    fn of(parts: impl Iterator<Item = Part>) -> Scan {
+        Scan(Mutex::new(parts.map(|part| (part, 0)).collect()))
+    }
+
+    /// `side` chooses which of the two servers to scan.
+    fn next(
+        &self,
+        links: &mut Links,
+        side: impl for<'a> Fn((&'a mut Connection, &'a mut Connection)) -> &'a mut Connection,
+    ) -> Result<Option<(Part, Vec<Bytes>)>> {
+        let mut cursors = self.0.lock().expect("no worker has panicked");
+        let Some((part, cursor)) = cursors.pop_front() else { return Ok(None) };
+        let cursor = cursor.to_string();
+        let (keys, next) = links.persevere(|links| {
+            let server = side(links.open(part.master, part.pair)?);
+            read::parse_scan(server.call(&[b"SCAN", cursor.as_bytes(), b"COUNT", BATCH_KEYS])?)
+        })?;
+        // Behind the other masters of its database, so that they share the load.
+        let place = cursors.iter().take_while(|(other, _)| other.pair == part.pair).count();
+        next.into_iter().for_each(|cursor| cursors.insert(place, (part, cursor)));
+        Ok(Some((part, keys)))
+    }
+}
+
+/// One stage of an import.
+struct Run<'a> {
+    import: &'a Import,
+    inventory: &'a Inventory,
+    stage: Stage,
+    pass: Pass,
+    report: &'a Mutex<Report>,
+    keys: AtomicU64,
+}
+
+impl Run<'_> {
+    fn complete(&self, show: &mut dyn FnMut(Progress)) -> Result<()> {
+        let pairs = self.inventory.pairs.iter().copied();
+        // This goes first, since what it deletes makes room.
+        let scan = Scan::of(pairs.clone().map(|pair| Part { master: 0, pair }));
+        self.share(show, |links| {
+            let Some((part, keys)) = scan.next(links, |(_, target)| target)? else {
+                return Ok(false);
+            };
+            self.sweep(links, part.pair, &keys).map(|()| true)
+        })?;
+
+        let masters = 0..self.inventory.masters.addresses.len();
+        let scan = Scan::of(
+            pairs.flat_map(|pair| masters.clone().map(move |master| Part { master, pair })),
+        );
+        let large = Mutex::new(Vec::new());
+        self.share(show, |links| {
+            let Some((part, keys)) = scan.next(links, |(source, _)| source)? else {
+                return Ok(false);
+            };
+            let outcomes = links.persevere(|links| {
+                let (source, target) = links.open(part.master, part.pair)?;
+                self.pass.small_keys(source, target, &keys)
+            })?;
+            let found = self.record(part.pair, outcomes).into_iter().map(|key| (part, key));
+            large.lock().expect("no worker has panicked").extend(found);
+            Ok(true)
+        })?;
+
+        self.share(show, |links| {
+            let next = large.lock().expect("no worker has panicked").pop();
+            let Some((part, key)) = next else { return Ok(false) };
+            let outcomes = links.persevere(|links| {
+                let (source, target) = links.open(part.master, part.pair)?;
+                self.pass.large_key(source, target, &key)
+            })?;
+            self.record(part.pair, outcomes);
+            Ok(true)
+        })
+    }
+
+    /// Has every worker call `step` until it returns false, or until one of them fails.
+    fn share(
+        &self,
+        show: &mut dyn FnMut(Progress),
+        step: impl Fn(&mut Links) -> Result<bool> + Sync,
+    ) -> Result<()> {
+        let Import { source, target, workers, .. } = self.import;
+        let (has_failed, (failures, failed)) = (AtomicBool::new(false), mpsc::channel());
+        thread::scope(|scope| {
+            for turn in 0..*workers {
+                let (step, has_failed, failures) = (&step, &has_failed, failures.clone());
+                scope.spawn(move || {
+                    let mut links = Links::new(source, &self.inventory.masters, target, turn);
+                    while !has_failed.load(Relaxed) {
+                        match step(&mut links) {
+                            Ok(true) => {}
+                            Ok(false) => return,
+                            Err(failure) => {
+                                has_failed.store(true, Relaxed);
+                                failures.send(failure).expect("the receiver outlives the workers");
+                            }
+                        }
+                    }
+                });
+            }
+            drop(failures);
+            loop {
+                let heard = failed.recv_timeout(PROGRESS_EVERY);
+                show(self.progress());
+                match heard {
+                    Ok(failure) => return Err(failure),
+                    Err(mpsc::RecvTimeoutError::Disconnected) => return Ok(()),
+                    Err(mpsc::RecvTimeoutError::Timeout) => {}
+                }
+            }
+        })
+    }
+
+    fn progress(&self) -> Progress {
+        Progress {
+            stage: self.stage,
+            keys: self.keys.load(Relaxed),
+            total_keys: self.inventory.keys,
+            copied_bytes: self.report().copied_bytes,
+        }
+    }
+
+    fn report(&self) -> std::sync::MutexGuard<'_, Report> {
+        self.report.lock().expect("no worker has panicked")
+    }
+
+    /// Deals with those of Waybill's `keys` that Redis lacks.
+    fn sweep(&self, links: &mut Links, pair: Pair, keys: &[Bytes]) -> Result<()> {
+        let (Import { mode, .. }, Inventory { masters, .. }) = (self.import, self.inventory);
+        let (stale, extra) = links.persevere(|links| {
+            let mut absent = Vec::new();
+            for master in 0..masters.addresses.len() {
+                let theirs = keys.iter().filter(|key| masters.of(key) == master).collect();
+                absent.extend(pass::absent(links.open(master, pair)?.0, theirs)?);
+            }
+            let (staging, mut extra): (Vec<_>, Vec<_>) =
+                absent.into_iter().partition(|key| write::is_staging_key(key));
+            let is_mirror = self.pass.writes == Writes::All;
+            let stale = if is_mirror { std::mem::take(&mut extra) } else { Vec::new() };
+            if *mode != Mode::Verify {
+                pass::delete(links.open(0, pair)?.1, staging.iter().chain(&stale))?;
+            }
+            Ok((stale, extra))
+        })?;
+        let mut report = self.report();
+        report.deleted += stale.len() as u64;
+        let sample = if *mode == Mode::Mirror { &mut report.different } else { &mut report.extra };
+        for key in extra.into_iter().filter(|_| self.stage == Stage::Verifying) {
+            sample.add(Name { database: pair.from, key }, "is only in Waybill");
+        }
+        Ok(())
+    }
+
+    /// Adds outcomes to the report, and returns the keys that are too large to have one yet.
+    fn record(&self, pair: Pair, outcomes: Vec<Outcome>) -> Vec<Bytes> {
+        let (mut report, mut large) = (self.report(), Vec::new());
+        let count = outcomes.len();
+        for Outcome { key, verdict, groups } in outcomes {
+            let name = Name { database: pair.from, key };
+            match verdict {
+                Verdict::Large => large.push(name.key.clone()),
+                Verdict::LeftOut(reason) => drop(report.left_out.insert(name.clone(), reason)),
+                Verdict::Copied { bytes } => {
+                    report.copied += 1;
+                    report.copied_bytes += bytes as u64;
+                }
+                _ if self.stage == Stage::Copying => {}
+                Verdict::Same => report.same += 1,
+                Verdict::Differs(_) if groups == 0 && report.left_out.contains_key(&name) => {}
+                Verdict::Differs(how) => report.different.add(name.clone(), how),
+                Verdict::Gone => {}
+            }
+            if groups > 0 {
+                let reason =
+                    format!("its {groups} consumer groups; Waybill takes only its entries");
+                report.left_out.entry(name).or_insert(reason);
+            }
+        }
+        self.keys.fetch_add((count - large.len()) as u64, Relaxed);
+        large
+    }
+}

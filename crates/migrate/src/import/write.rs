@@ -1,0 +1,291 @@
+//! Writes keys to Waybill so that each appears whole, or not at all.
+//!
+//! A collection is built under a *staging key* in its own slot, and then renamed. No write adds to
+//! the real key. So one that is repeated, or that lands long after its connection broke, cannot
+//! double an item.
+
+use std::collections::VecDeque;
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use cluster::{SLOTS, slot_of};
+use keyspace::Kind;
+use resp::Reply;
+
+use super::connection::{Connection, Failure, Result, array, integer};
+use super::read::{PAGE_BYTES, PAGE_ITEMS, Whole};
+use super::value::{Head, Item, Marks, size_of};
+
+const STAGING: &str = "}waybill-import:";
+
+/// A staging key expires this many seconds after its last piece, in case the import has died.
+const STAGING_LIFE: &[u8] = b"900";
+
+/// How much of one large key may await its commit.
+const PIECES_IN_FLIGHT: usize = 32;
+const BYTES_IN_FLIGHT: usize = 8 << 20;
+
+/// For each slot, a number that hashes to it.
+static TAGS: LazyLock<Vec<u32>> = LazyLock::new(|| {
+    let (mut tags, mut missing) = (vec![0; SLOTS], SLOTS);
+    let mut number = 0;
+    while missing > 0 {
+        number += 1;
+        let tag = &mut tags[usize::from(slot_of(number.to_string().as_bytes()))];
+        if *tag == 0 {
+            (*tag, missing) = (number, missing - 1);
+        }
+    }
+    tags
+});
+
+fn staging_key(key: &[u8], attempt: u64) -> Vec<u8> {
+    format!("{{{}{STAGING}{attempt:x}", TAGS[usize::from(slot_of(key))]).into_bytes()
+}
+
+pub fn is_staging_key(key: &[u8]) -> bool {
+    let parts = str::from_utf8(key).ok().and_then(|it| it.strip_prefix('{')?.split_once(STAGING));
+    parts.is_some_and(|(tag, attempt)| {
+        tag.parse::<u32>().is_ok() && u64::from_str_radix(attempt, 16).is_ok()
+    })
+}
+
+/// `Err` has Waybill's reason for refusing a key.
+pub type Written = std::result::Result<(), String>;
+
+/// The replies that one `SET` or transaction has yet to get.
+pub struct Pending {
+    /// Those before the last, which is that of `EXEC`.
+    queued: usize,
+}
+
+impl Pending {
+    pub fn finish(self, target: &mut Connection) -> Result<Written> {
+        Ok(match self.outcome(target)? {
+            // The staging key was given an expiry that had passed.
+            Err(error) if error == "ERR no such key" => Ok(()),
+            outcome => outcome.map(drop),
+        })
+    }
+
+    /// The replies of the transaction's commands, or the first error.
+    fn outcome(self, target: &mut Connection) -> Result<std::result::Result<Vec<Reply>, String>> {
+        let mut replies =
+            (0..=self.queued).map(|_| target.receive()).collect::<Result<Vec<_>>>()?;
+        let mut results = Vec::new();
+        if let Some(exec) = replies.pop_if(|last| matches!(last, Reply::Array(_))) {
+            results =
+                array(exec)?.into_iter().map(|it| target.screen(it)).collect::<Result<_>>()?;
+        }
+        Ok(match replies.iter().chain(&results).find(|reply| reply.is_error()) {
+            Some(Reply::Error(error)) => Err(error.to_string()),
+            _ => Ok(results),
+        })
+    }
+}
+
+/// Sends a value in one write. Unless `replace` is set, it does nothing if the key exists.
+pub fn send_whole(target: &mut Connection, key: &[u8], value: &Whole, replace: bool) -> Pending {
+    if value.head.kind == Kind::String {
+        let expiry = value.head.expiry.map(|expiry| expiry.to_string());
+        let mut set = vec![b"SET", key, &value.items[0][0]];
+        set.extend((!replace).then_some(&b"NX"[..]));
+        set.extend(expiry.iter().flat_map(|expiry| [b"PXAT", expiry.as_bytes()]));
+        target.send(&set);
+        return Pending { queued: 0 };
+    }
+    let staging = staging_key(key, 0);
+    let mut transaction = Transaction::open(target, &staging);
+    transaction.add(value.head.kind, &value.items);
+    transaction.publish(key, value.head, value.marks.as_ref(), value.items.is_empty(), replace)
+}
+
+/// A large key on its way, in pieces.
+pub struct Upload<'a> {
+    key: &'a Bytes,
+    head: Head,
+    /// No other attempt uses it, so it gets no late piece of theirs.
+    staging: Vec<u8>,
+    /// Each with its size.
+    in_flight: VecDeque<(Pending, usize)>,
+    /// How many items the committed pieces have added.
+    added: i64,
+    written: Written,
+}
+
+impl<'a> Upload<'a> {
+    pub fn new(key: &'a Bytes, head: Head) -> Upload<'a> {
+        let staging = staging_key(key, rand::random::<u64>() | 1);
+        Upload { key, head, staging, in_flight: VecDeque::new(), added: 0, written: Ok(()) }
+    }
+
+    pub fn refuse(&mut self, reason: String) {
+        self.written = self.written.clone().and(Err(reason));
+    }
+
+    pub fn add(&mut self, target: &mut Connection, mut items: &[Item]) -> Result<()> {
+        while !items.is_empty() && self.written.is_ok() {
+            let mut bytes = 0;
+            let fits = |item: &&Item| {
+                let has_room = bytes < PAGE_BYTES;
+                bytes += size_of(std::slice::from_ref(item));
+                has_room
+            };
+            let (piece, rest) =
+                items.split_at(items.iter().take(PAGE_ITEMS).take_while(fits).count());
+            items = rest;
+            let mut transaction = Transaction::open(target, &self.staging);
+            transaction.add(self.head.kind, piece);
+            transaction.on_staging(b"EXPIRE", &[STAGING_LIFE]);
+            self.in_flight.push_back((transaction.commit(), size_of(piece)));
+            if matches!(self.head.kind, Kind::List | Kind::Stream) {
+                self.added += piece.len() as i64;
+            }
+            target.flush()?;
+            while self.in_flight.len() > PIECES_IN_FLIGHT
+                || self.in_flight.iter().map(|(_, bytes)| bytes).sum::<usize>() > BYTES_IN_FLIGHT
+            {
+                self.await_piece(target)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the key its value, once every piece has committed.
+    pub fn finish(
+        mut self,
+        target: &mut Connection,
+        marks: Option<&Marks>,
+        replace: bool,
+    ) -> Result<Written> {
+        while self.await_piece(target)? {}
+        if let Err(reason) = self.written.clone() {
+            return self.abandon(target).map(|()| Err(reason));
+        }
+        let length: &[u8] = match self.head.kind {
+            Kind::List => b"LLEN",
+            Kind::Hash => b"HLEN",
+            Kind::Set => b"SCARD",
+            Kind::SortedSet => b"ZCARD",
+            Kind::Stream => b"XLEN",
+            Kind::String => unreachable!("a string has one piece"),
+        };
+        if integer(target.call(&[length, &self.staging])?)? != self.added {
+            let why = "a staging key expired or was deleted; is another import running?";
+            return Err(Failure::Passing(why.into()));
+        }
+        let mut transaction = Transaction::open(target, &self.staging);
+        transaction.on_staging(b"PERSIST", &[]);
+        transaction.publish(self.key, self.head, marks, self.added == 0, replace).finish(target)
+    }
+
+    pub fn abandon(mut self, target: &mut Connection) -> Result<()> {
+        while self.await_piece(target)? {}
+        target.call(&[b"DEL", &self.staging]).map(drop)
+    }
+
+    /// Returns false if none was in flight.
+    fn await_piece(&mut self, target: &mut Connection) -> Result<bool> {
+        let Some((piece, _)) = self.in_flight.pop_front() else { return Ok(false) };
+        match (piece.outcome(target)?, self.head.kind) {
+            (Err(reason), _) => self.refuse(reason),
+            (Ok(_), Kind::List | Kind::Stream) => {}
+            // A scan may have brought some of its items before, so only Waybill can count them.
+            (Ok(results), _) => {
+                self.added += integer(results.into_iter().next().unwrap_or(Reply::Nil))?;
+            }
+        }
+        Ok(true)
+    }
+}
+
+struct Transaction<'a> {
+    target: &'a mut Connection,
+    staging: &'a [u8],
+    queued: usize,
+}
+
+impl<'a> Transaction<'a> {
+    fn open(target: &'a mut Connection, staging: &'a [u8]) -> Transaction<'a> {
+        target.send(&[b"MULTI"]);
+        Transaction { target, staging, queued: 1 }
+    }
+
+    fn on_staging(&mut self, command: &[u8], args: &[&[u8]]) {
+        self.target.send(&[&[command, self.staging], args].concat());
+        self.queued += 1;
+    }
+
+    fn add(&mut self, kind: Kind, items: &[Item]) {
+        let (command, items_each): (&[u8], _) = match kind {
+            Kind::List => (b"RPUSH", usize::MAX),
+            Kind::Hash => (b"HSET", usize::MAX),
+            Kind::Set => (b"SADD", usize::MAX),
+            Kind::SortedSet => (b"ZADD", usize::MAX),
+            Kind::Stream => (b"XADD", 1),
+            Kind::String => unreachable!("a string needs no staging"),
+        };
+        for items in items.chunks(items_each) {
+            self.on_staging(command, &Vec::from_iter(items.iter().flatten().map(|it| &it[..])));
+        }
+    }
+
+    /// Ends the transaction by making the staging key the real one.
+    fn publish(
+        mut self,
+        key: &[u8],
+        head: Head,
+        marks: Option<&Marks>,
+        is_empty: bool,
+        replace: bool,
+    ) -> Pending {
+        if let Some(Marks { last_id, history, .. }) = marks {
+            if is_empty {
+                // Without groups, only this makes a stream that has no entries.
+                self.on_staging(b"XADD", &[b"MAXLEN", b"0", b"0-1", b"", b""]);
+            }
+            match history {
+                Some((added, deleted)) => self.on_staging(
+                    b"XSETID",
+                    &[
+                        last_id,
+                        b"ENTRIESADDED",
+                        added.to_string().as_bytes(),
+                        b"MAXDELETEDID",
+                        deleted,
+                    ],
+                ),
+                None => self.on_staging(b"XSETID", &[last_id]),
+            }
+        }
+        if let Some(expiry) = head.expiry {
+            self.on_staging(b"PEXPIREAT", &[expiry.to_string().as_bytes()]);
+        }
+        if replace {
+            self.on_staging(b"RENAME", &[key]);
+        } else {
+            self.on_staging(b"RENAMENX", &[key]);
+            self.on_staging(b"DEL", &[]);
+        }
+        self.commit()
+    }
+
+    fn commit(self) -> Pending {
+        self.target.send(&[b"EXEC"]);
+        Pending { queued: self.queued }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_staging_key_is_in_the_slot_of_any_key() {
+        for key in [&b""[..], b"jobs", b"{a}b", b"{}", b"a}b{", b"\xFF\x00{\r\n"] {
+            let staging = staging_key(key, 0xbeef);
+            assert_eq!(slot_of(&staging), slot_of(key));
+            assert!(is_staging_key(&staging) && !is_staging_key(key));
+        }
+    }
+}

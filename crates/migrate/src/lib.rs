@@ -1,0 +1,3 @@
+//! Moves data between Redis and a cluster. docs/migrating.md is the guide.
+
+pub mod import;

@@ -1,0 +1,207 @@
+//! `waybill import` and `waybill export`, against real Redis servers and a real Redis Cluster.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod contents;
+mod redis;
+
+use std::process::{Command, Output, Stdio};
+
+use common::{TestCluster, WAYBILL, call, eventually};
+use contents::{assert_same, contents, fill, push_numbers, run};
+use redis::{Redis, RedisCluster};
+use resp::Reply;
+
+fn import(cluster: &TestCluster, port: u16, rest: &str) -> Command {
+    let mut command = Command::new(WAYBILL);
+    command.args(["import", "--from", &format!("127.0.0.1:{port}"), "--connections", "4", "--dir"]);
+    command.arg(cluster.dir()).args(rest.split_whitespace()).env_remove("REDISCLI_AUTH");
+    command
+}
+
+/// Checks the exit code, and that each of `texts` was printed.
+fn assert_says(mut command: Command, code: i32, texts: &[&str]) {
+    assert_said(command.output().unwrap(), code, texts);
+}
+
+fn assert_said(Output { status, stdout, stderr }: Output, code: i32, texts: &[&str]) {
+    let said = String::from_utf8([stderr, stdout].concat()).unwrap();
+    assert_eq!(status.code(), Some(code), "{said}");
+    texts.iter().for_each(|text| assert!(said.contains(text), "expected \"{text}\" in: {said}"));
+}
+
+#[test]
+fn every_type_in_every_database_is_copied_over_tls_and_what_is_not_is_named() {
+    let cluster = TestCluster::start_with(2, |options| options.tls = true);
+    let certs = cluster.authority_path().parent().unwrap().display().to_string();
+    let redis = Redis::start(|port| {
+        format!(
+            "--tls-port {} --tls-ca-cert-file {certs}/ca.pem --tls-cert-file {certs}/eu-0.pem \
+             --tls-key-file {certs}/eu-0.key --databases 32 \
+             --user reader on >secret ~* +@read +@connection +info +time +function|list",
+            port + 1
+        )
+    });
+    let mut source = redis.client();
+    for database in [0, 15] {
+        run(&mut source, &format!("SELECT {database}"));
+        fill(&mut source, true);
+    }
+    for database in 1..15 {
+        run(&mut source, &format!("SELECT {database}"));
+        fill(&mut source, false);
+    }
+    let tls = format!(
+        "--from-cacert {certs}/ca.pem --from-cert {certs}/ap-0.pem --from-key {certs}/ap-0.key \
+         --from-user reader --from-password"
+    );
+    let import = |rest: &str| import(&cluster, redis.port + 1, &format!("{tls} {rest}"));
+    assert_says(import("wrong"), 1, &["WRONGPASS"]);
+    assert_says(import("secret"), 0, &["Different: 0", "Left out: 0"]);
+    assert_same(&contents(&mut cluster.client("ap"), 16), &contents(&mut source, 16));
+
+    for command in [
+        "SELECT 20",
+        "SET far away",
+        "SELECT 0",
+        "SETRANGE giant 16777216 x",
+        "XADD work 1-1 a b",
+        "XGROUP CREATE work workers 0",
+    ] {
+        run(&mut source, command);
+    }
+    let library = "#!lua name=mine\nredis.register_function('f', function() return 1 end)";
+    assert!(!source.call(&["FUNCTION", "LOAD", library]).unwrap().is_error());
+    let named = [
+        "Left out: db 0 \"giant\": it has a string of 16777217 bytes",
+        "Left out: db 0 \"work\": its 1 consumer groups",
+        "Left out: database 20, with 1 keys",
+        "Left out: 1 function libraries",
+        "Copied 1 keys",
+    ];
+    assert_says(import("secret"), 3, &named);
+    assert_says(import("secret --db 20 --to-db 7"), 3, &["Copied 1 keys"]);
+    let mut client = cluster.client("eu");
+    assert_eq!(call(&mut client, "XLEN work"), Reply::Integer(1));
+    call(&mut client, "SELECT 7");
+    assert_eq!(call(&mut client, "GET far"), Reply::bulk("away"));
+}
+
+#[test]
+fn an_import_that_is_killed_or_loses_its_nodes_doubles_nothing() {
+    let cluster = TestCluster::start(2);
+    let redis = Redis::start(|_| String::new());
+    let (mut source, mut client) = (redis.client(), cluster.client("ap"));
+    fill(&mut source, false);
+    push_numbers(&mut source, "jobs", 600_000);
+    // Waybill is paused as soon as the list is seen half built, so the import cannot finish first.
+    let mut interrupt = |then: &dyn Fn(std::process::Child) -> Option<Output>| {
+        loop {
+            let stagings = |client: &mut _| match call(client, "KEYS *waybill-import:*") {
+                Reply::Array(keys) => keys,
+                other => panic!("{other:?}"),
+            };
+            let before = stagings(&mut client);
+            let mut command = import(&cluster, redis.port, "");
+            let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+            let has_ended = eventually("a staging key", || {
+                let is_new = stagings(&mut client).iter().any(|key| !before.contains(key));
+                if is_new { Some(false) } else { child.try_wait().unwrap().map(|_| true) }
+            });
+            cluster.pause("us-east").unwrap();
+            if !has_ended && call(&mut client, "EXISTS jobs") == Reply::Integer(0) {
+                return then(child);
+            }
+            cluster.resume("us-east").unwrap();
+            assert!(child.wait().unwrap().success());
+            call(&mut client, "DEL jobs");
+        }
+    };
+
+    // The paused nodes still have the dead import's last pieces, and go on with them.
+    interrupt(&|mut child| {
+        child.kill().and_then(|()| child.wait()).unwrap();
+        cluster.resume("us-east").unwrap();
+        cluster.wait_ready("us-east").unwrap();
+        None
+    });
+    let output = interrupt(&|child| {
+        cluster.kill("us-east").unwrap();
+        child.wait_with_output().ok()
+    });
+    assert_said(output.unwrap(), 0, &["Copied 1 keys", "Different: 0"]);
+    assert_same(&contents(&mut client, 1), &contents(&mut source, 1));
+    assert_says(import(&cluster, redis.port, ""), 0, &["Copied 0 keys"]);
+}
+
+/// This Redis lacks the commands that Redis 6, or a hosted service, would.
+#[test]
+fn differences_are_found_and_only_a_mirror_changes_what_waybill_has() {
+    let cluster = TestCluster::start(2);
+    let redis = Redis::start(|_| {
+        "--rename-command PEXPIRETIME EXACT --rename-command MEMORY HIDDEN".to_owned()
+    });
+    let (mut source, mut client) = (redis.client(), cluster.client("ap"));
+    fill(&mut source, true);
+    assert_says(import(&cluster, redis.port, "--verify-only"), 1, &["is missing from Waybill"]);
+    assert_eq!(call(&mut client, "DBSIZE"), Reply::Integer(0));
+    assert_says(import(&cluster, redis.port, ""), 0, &[]);
+
+    let changes = [
+        ("SET string other", "\"string\" has another value"),
+        ("PERSIST expiring:list", "\"expiring:list\" has another expiry"),
+        ("EXPIRE expiring:string 90000", "\"expiring:string\" has another expiry"),
+        ("SET set 1", "\"set\" has another type"),
+        ("LMOVE list list LEFT RIGHT", "\"list\" has another value"),
+        ("LSET huge:list 12345 other", "\"huge:list\" has another value"),
+        ("HSET huge:hash 77 other", "\"huge:hash\" has another value"),
+        ("ZINCRBY huge:zset 0.5 77", "\"huge:zset\" has another value"),
+        ("XSETID stream 99-0", "\"stream\" has another value"),
+        ("RPUSH popped job", "\"popped\" is only in Waybill"),
+    ];
+    for (change, _) in changes {
+        assert!(!call(&mut client, change).is_error());
+    }
+    let changed = contents(&mut client, 1);
+    assert_says(import(&cluster, redis.port, ""), 1, &changes.map(|(_, finding)| finding));
+    assert_same(&contents(&mut client, 1), &changed);
+
+    call(&mut client, "SELECT 3");
+    call(&mut client, "SET unrelated 1");
+    let said = ["Copied 9 keys", "deleted 1", "Database 3 is empty in Redis"];
+    assert_says(import(&cluster, redis.port, "--mirror"), 0, &said);
+    assert_eq!(call(&mut client, "GET unrelated"), Reply::bulk("1"));
+    let copy = contents(&mut client, 1);
+    for (name, (value, expiry)) in &copy {
+        let key = &name.1[..];
+        let Reply::Integer(exact) = source.call(&[b"EXACT", key]).unwrap() else { panic!() };
+        assert!(expiry.abs_diff(exact) <= 2000, "{name:?}");
+        assert!(*value == contents::value(&mut source, key), "{name:?}");
+    }
+    assert_eq!(run(&mut source, "DBSIZE"), Reply::Integer(copy.len() as i64));
+}
+
+#[test]
+fn a_redis_cluster_is_copied_from_any_of_its_nodes_unless_its_slots_are_moving() {
+    let (cluster, redis) = (TestCluster::start(2), RedisCluster::start());
+    let original = Redis::start(|_| String::new());
+    fill(&mut original.client(), true);
+    redis.load_from(&original);
+    let import = |rest| {
+        import(
+            &cluster,
+            redis.nodes[1].port,
+            &format!("--from-password {} {rest}", redis::PASSWORD),
+        )
+    };
+
+    let taker = common::text(&run(&mut redis.nodes[1].client(), "CLUSTER MYID"));
+    run(&mut redis.nodes[0].client(), &format!("CLUSTER SETSLOT 1 MIGRATING {taker}"));
+    assert_says(import(""), 1, &["is moving slots"]);
+    run(&mut redis.nodes[0].client(), "CLUSTER SETSLOT 1 STABLE");
+
+    let mut client = cluster.client("ap");
+    (0..9).for_each(|number| drop(call(&mut client, &format!("SET stale:{number} 1"))));
+    assert_says(import("--mirror"), 0, &["deleted 9"]);
+    assert_same(&contents(&mut client, 1), &redis.contents());
+}

@@ -1,0 +1,105 @@
+//! Real Redis servers, which end with the test.
+
+use std::process::{Child, Command, Stdio};
+
+use lab::local::free_ports;
+use lab::{Client, Login};
+use tempfile::TempDir;
+
+use crate::common::{eventually, text};
+use crate::contents::{Contents, contents, run};
+
+/// That of the Redis Cluster.
+pub const PASSWORD: &str = "shared-secret";
+
+pub struct Redis {
+    /// The next few are free for it too.
+    pub port: u16,
+    login: Login,
+    process: Child,
+    _folder: TempDir,
+}
+
+impl Redis {
+    /// `settings` is given the port.
+    pub fn start(settings: impl FnOnce(u16) -> String) -> Redis {
+        let (port, folder) = (free_ports(1).unwrap(), TempDir::new().unwrap());
+        let settings = settings(port);
+        let process = Command::new("redis-server")
+            .args(["--bind", "127.0.0.1", "--port", &port.to_string(), "--save", ""])
+            .args(settings.split_whitespace())
+            .current_dir(&folder)
+            .stdout(Stdio::null())
+            .spawn()
+            .expect("this test needs redis-server, which scripts/test installs");
+        let password = settings.contains(PASSWORD).then(|| PASSWORD.to_owned());
+        let login = Login { password, ..Login::default() };
+        let mut redis = Redis { port, login, process, _folder: folder };
+        eventually("redis-server to start", || {
+            assert!(redis.process.try_wait().unwrap().is_none(), "redis-server has exited");
+            redis.connect()?.call(&["PING"]).ok().filter(|reply| !reply.is_error())
+        });
+        redis
+    }
+
+    pub fn client(&self) -> Client {
+        self.connect().unwrap()
+    }
+
+    fn connect(&self) -> Option<Client> {
+        Client::connect_as(([127, 0, 0, 1], self.port).into(), &self.login).ok()
+    }
+}
+
+impl Drop for Redis {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+/// Three masters, of which the first has two ranges of slots.
+pub struct RedisCluster {
+    pub nodes: [Redis; 3],
+}
+
+impl RedisCluster {
+    pub fn start() -> RedisCluster {
+        let settings = |port| {
+            format!("--cluster-enabled yes --cluster-port {} --requirepass {PASSWORD}", port + 1)
+        };
+        let nodes = [(); 3].map(|()| Redis::start(settings));
+        let first = nodes[0].port;
+        let ranges = ["0 3000 15001 16383", "3001 9000", "9001 15000"];
+        for (epoch, (node, ranges)) in (1..).zip(nodes.iter().zip(ranges)) {
+            let mut client = node.client();
+            run(&mut client, &format!("CLUSTER SET-CONFIG-EPOCH {epoch}"));
+            run(&mut client, &format!("CLUSTER ADDSLOTSRANGE {ranges}"));
+        }
+        for node in &nodes[1..] {
+            run(&mut node.client(), &format!("CLUSTER MEET 127.0.0.1 {first} {}", first + 1));
+        }
+        for node in &nodes {
+            let is_ok = || text(&run(&mut node.client(), "CLUSTER INFO")).contains("state:ok");
+            eventually("the Redis Cluster to form", || is_ok().then_some(()));
+        }
+        RedisCluster { nodes }
+    }
+
+    /// Copies database 0 of a lone Redis, as docs/migrating.md says to.
+    pub fn load_from(&self, redis: &Redis) {
+        let [to, from] = [self.nodes[0].port, redis.port].map(|port| format!("127.0.0.1:{port}"));
+        let output = Command::new("redis-cli")
+            .args(["--cluster", "import", &to, "--cluster-from", &from, "--cluster-copy"])
+            .args(["--cluster-replace", "-a", PASSWORD])
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+
+    pub fn contents(&self) -> Contents {
+        let parts = self.nodes.each_ref().map(|node| contents(&mut node.client(), 1));
+        assert!(parts.iter().all(|part| !part.is_empty()));
+        parts.into_iter().flatten().collect()
+    }
+}
