@@ -28,6 +28,7 @@ mod guard;
 mod keyspace;
 mod level;
 pub mod limits;
+mod listing;
 mod meter;
 mod patch;
 mod reaper;
@@ -45,12 +46,13 @@ pub use commands::{cursor_slot, glob_matches, parse_database};
 pub use guard::{Guard, Listing};
 pub use keyspace::{KeyCounts, Keyspace, Lineage};
 pub use level::Level;
+pub use listing::{Contents, Elements, Listed};
 pub use meter::{Excess, Meter};
 pub use patch::{Patch, SlotChunks};
 pub use slot::Slot;
 pub use taken::{Origin, Taken};
 pub use undo::UndoLog;
-pub use value::{Kind, Score};
+pub use value::{Kind, Record, Score, StreamId, StreamMarks};
 
 /// All the causal metadata that a key has: the order time of its last change.
 pub const STAMP_BYTES: usize = size_of::<timestamp::Time>();

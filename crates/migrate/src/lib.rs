@@ -1,3 +1,4 @@
 //! Moves data between Redis and a cluster. docs/migrating.md is the guide.
 
+pub mod export;
 pub mod import;

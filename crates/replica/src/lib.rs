@@ -19,6 +19,7 @@
 pub mod checkpoint;
 mod followers;
 mod intake;
+mod layout;
 mod links;
 mod mover;
 mod moving;
@@ -41,6 +42,7 @@ use order::{Cut, Now, Order, Time};
 use wire::{Found, Malformed, Question, Request, Reservation, Response, Status, TimeBound};
 
 use intake::Intake;
+pub use layout::{Layout, Share};
 use links::Links;
 use moving::Moving;
 pub use payload::Payload;
@@ -49,6 +51,7 @@ use reads::{Reads, View};
 pub use rules::{Rule, Rules};
 pub use salvage::{Backup, Salvaged};
 use state::Announcement;
+pub use state::moves::Claims;
 pub use state::moves::{Departure, Phase as MovePhase};
 pub use state::{Oversight, State, Step, StepKind, Stopwatch, Tables, UnclaimedList, Watchdog};
 use tail::Tail;

@@ -6,13 +6,15 @@ use cluster::SlotSet;
 use order::{Now, Time};
 use wire::{ErrandResult, Holdings, Response};
 
+use crate::layout::FOUNDING_SPREAD;
 use crate::mover::{Mover, View};
 use crate::{LinkId, Replica};
 
 #[derive(Default)]
 pub struct Moving {
-    /// When the holdings that the gateways were last sent came about.
-    published: Time,
+    /// When the holdings that the gateways were last sent came about, and whether they were sent
+    /// by a restored shard that had reached the present.
+    published: (Time, bool),
     /// The link of this node's own gateway.
     own_link: Option<LinkId>,
     /// The mover, and the link on which its errands go.
@@ -69,8 +71,13 @@ impl Replica {
     /// Call it before sending any outcome or answer, so that a gateway which is told to go
     /// elsewhere already knows why.
     pub(crate) fn publish_holdings(&mut self) {
-        let changed = self.state.tables.moves.changed();
-        if std::mem::replace(&mut self.moving.published, changed) != changed {
+        let moves = &self.state.tables.moves;
+        // Until it runs, a restored shard speaks as of its backup. Gateways that kept running know
+        // later holdings, and so ignore those.
+        let has_resumed =
+            moves.is_restored() && self.order.applied_time() > moves.changed() + FOUNDING_SPREAD;
+        let news = (moves.changed(), has_resumed);
+        if std::mem::replace(&mut self.moving.published, news) != news {
             self.links.broadcast(Response::Holdings(self.holdings()));
             if self.state.tables.moves.is_handing_over() {
                 self.reads.dismiss_followers();

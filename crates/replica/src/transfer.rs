@@ -165,6 +165,8 @@ fn plan(snapshot: &Snapshot, stripe: Stripe, since: &[Time]) -> Vec<Run> {
 pub struct Receiver {
     keyspace: Keyspace,
     stripe: Stripe,
+    /// The slots whose chunks are thrown away.
+    unwanted: SlotSet,
     since: Vec<Time>,
     stream: Option<Stream>,
 }
@@ -185,13 +187,19 @@ impl Receiver {
     /// A receiver of some slots, for [`Receiver::add_stripe`].
     pub fn of_stripe(stripe: Stripe) -> Receiver {
         let keyspace = Keyspace::new(SlotSet::all());
-        Receiver { since: vec![Time::ZERO; ALL_SLOTS], keyspace, stripe, stream: None }
+        let (since, unwanted) = (vec![Time::ZERO; ALL_SLOTS], SlotSet::default());
+        Receiver { since, keyspace, stripe, unwanted, stream: None }
+    }
+
+    /// A receiver of a whole stream that leaves all but `slots` empty.
+    pub fn keeping(slots: SlotSet) -> Receiver {
+        Receiver { unwanted: SlotSet::all().difference(&slots), ..Receiver::empty() }
     }
 
     /// A receiver that has the replica's own state.
     pub fn on_top_of(base: Snapshot) -> Receiver {
         let since = vec![base.cut.time(); ALL_SLOTS];
-        Receiver { since, keyspace: base.keyspace, stripe: Stripe::WHOLE, stream: None }
+        Receiver { since, keyspace: base.keyspace, ..Receiver::empty() }
     }
 
     /// For each slot, the time up to which this has all changes.
@@ -218,7 +226,9 @@ impl Receiver {
             (Piece::Chunk(chunk), Some(mut stream)) => {
                 let slot = stream.uncovered.clone().next().ok_or(Error::OutOfPlace)?;
                 let begin = || SlotBuilder::new(&self.keyspace, slot);
-                stream.builder.get_or_insert_with(begin).add(&chunk).map_err(malformed)?;
+                if !self.unwanted.contains(slot) {
+                    stream.builder.get_or_insert_with(begin).add(&chunk).map_err(malformed)?;
+                }
                 stream
             }
             (Piece::Digest(covered), Some(stream)) => self.cover(stream, covered)?,
@@ -250,7 +260,8 @@ impl Receiver {
         if let Some(builder) = stream.builder.take() {
             self.keyspace.set_slot(first, builder.finish().map_err(malformed)?);
         }
-        if digest(&self.keyspace, slots.iter().copied()) != covered.digest {
+        let is_wanted = !self.unwanted.contains(first);
+        if is_wanted && digest(&self.keyspace, slots.iter().copied()) != covered.digest {
             return Err(Error::Mismatch(first));
         }
         slots.into_iter().for_each(|slot| self.since[usize::from(slot)] = stream.cut.time());

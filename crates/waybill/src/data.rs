@@ -24,18 +24,23 @@ pub enum Command {
         to: PathBuf,
     },
     /// Fill a stopped node's folder from a backup, in place of `form`; run it for every node
+    ///
+    /// The cluster may have any number of shards. The slots are divided evenly among them.
     Restore {
         #[command(flatten)]
         node: Node,
         /// The folder that `backup` or `recover` wrote
         #[arg(long, value_name = "FOLDER")]
         from: PathBuf,
-        /// Only this one of the node's shards
-        #[arg(long)]
-        shard: Option<ShardId>,
+        /// Restore only these shards, and give them the slots that the running ones do not own
+        #[arg(long, value_name = "N[,N...]", value_delimiter = ',')]
+        shard: Vec<ShardId>,
         /// Set aside the data that the node has now
         #[arg(long)]
         replace: bool,
+        /// Let slots that the folder does not hold begin with no keys
+        #[arg(long)]
+        accept_loss: bool,
     },
     /// Save what a stopped survivor holds of a shard that has lost its majority for good
     ///
@@ -99,10 +104,11 @@ impl Command {
                     to.display()
                 );
             }
-            Command::Restore { node: Node { config, name }, from, shard, replace } => {
-                let restored =
-                    backup::restore(&Config::load(&config)?, &name, &from, shard, replace)?;
-                restored.iter().for_each(print_restored);
+            Command::Restore { node: Node { config, name }, from, shard, replace, accept_loss } => {
+                let (config, name, from) = (&Config::load(&config)?, &name[..], from.as_path());
+                let restore =
+                    backup::Restore { config, name, from, only: &shard, replace, accept_loss };
+                restore.run()?.iter().for_each(|restored| print_restored(restored, config));
                 println!(
                     "Start the nodes once all replicas are stopped and restored from this same \
                      folder. To mend one node, do not restore it: start it with an empty folder."
@@ -127,9 +133,16 @@ impl Command {
     }
 }
 
-fn print_restored(restored: &backup::Restored) {
-    let backup::Restored { shard, time, keys, set_aside } = restored;
+fn print_restored(restored: &backup::Restored, config: &Config) {
+    let backup::Restored { shard, time, slots, keys, bytes, set_aside } = restored;
     println!("Restored shard {shard}: {keys} keys, going on from {}.", date(time.nanos()));
+    println!("Its slots: {}.", if slots.is_empty() { "none".into() } else { slots.to_string() });
+    if *bytes > config.limits.max_memory {
+        let size = bytesize::ByteSize(*bytes as u64);
+        println!(
+            "Its {size} are more than limits.max_memory. Raise that, or it will refuse writes."
+        );
+    }
     if let Some(path) = set_aside {
         println!("Its earlier files are in {}.", path.display());
     }
@@ -152,10 +165,12 @@ If there is another survivor, recover it too, and use the one with the later tim
   1. Make sure that no replica of shard {shard} runs, and that the lost ones never will.
   2. On every node of the shard, new machines included, run
        waybill restore --config FILE --name NODE --shard {shard} --from FOLDER --replace
-  3. Start those nodes."
+  3. Start those nodes.
+If other shards are lost too, recover each, put all the files in one folder, and in step 2 name
+all those shards, as in --shard 0,1,2."
     );
 }
 
-fn date(time: u64) -> impl std::fmt::Display {
+pub fn date(time: u64) -> impl std::fmt::Display {
     humantime::format_rfc3339_millis(SystemTime::UNIX_EPOCH + Duration::from_nanos(time))
 }

@@ -13,6 +13,7 @@ mod check;
 mod data;
 #[cfg(feature = "lab")]
 mod demo;
+mod export;
 mod import;
 mod init;
 #[cfg(feature = "lab")]
@@ -75,6 +76,8 @@ enum Command {
     /// Issue a new certificate for a node or a user
     /// Copy a running Redis or Redis Cluster into a cluster, and verify the copy
     Import(Box<import::Args>),
+    /// Write a cluster's keys, or a backup's, as an RDB file that Redis starts from
+    Export(export::Args),
     /// Issue a new certificate for one node
     Certify(init::Certify),
     /// Read a password, and print a hash of it for the cluster file
@@ -112,6 +115,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Node(node) => return Ok(node.run()),
         Command::Status(status) => return Ok(status.run()),
         Command::Rebalance(rebalance) => rebalance.run()?,
+        Command::Export(export) => export.run()?,
         Command::Import(import) => return import.run(),
         Command::Unclaimed(unclaimed) => unclaimed.run()?,
         Command::Init(init) => init.run()?,

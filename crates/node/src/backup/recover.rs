@@ -12,7 +12,7 @@ use cluster::{Config, ShardId};
 use order::{Now, Time};
 use replica::{Replica, Salvaged};
 
-use super::{FORMAT, Header, write_file, write_folder};
+use super::folder::{Header, write_folder, write_shard};
 use crate::settings;
 use crate::storage::{DataFolder, restart};
 
@@ -40,10 +40,9 @@ pub fn recover(config: &Config, name: &str, shard: ShardId, to: &Path) -> Result
         "{folder} holds nothing of shard {shard}"
     );
 
-    let shards = config.shard_count() as u64;
-    let header = Header { format: FORMAT, shard: shard.0 as u64, shards, time };
+    let header = Header::new(shard, &[], time, snapshot.tables.claims());
     let mut pieces = replica::transfer::pieces(&snapshot, &[]);
-    write_folder(to, |to| write_file(to, header, || pieces.next().context("no end")))?;
+    write_folder(to, |to| write_shard(to, &header, || pieces.next().context("no end")))?;
     let names = hosts.iter().map(|&node| config.nodes[node].name.clone());
     Ok(Recovery {
         keys: snapshot.keyspace.key_count(),

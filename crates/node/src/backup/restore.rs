@@ -1,86 +1,123 @@
-//! Makes a stopped node a founding member of a cluster that begins with a backup's state.
+//! Makes a stopped node a founding member of shards that begin with a backup's state.
 
-use std::fs::File;
-use std::io::BufReader;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use cluster::{Config, ShardId};
+use cluster::{Config, ShardId, SlotSet};
 use order::Time;
-use replica::Backup;
 use replica::checkpoint::Recovered;
-use replica::transfer::Receiver;
+use replica::{Backup, Layout, Share};
 use store::Disk;
 
-use super::{FORMAT, Header, file_of};
+use super::folder::Saved;
+use super::running::Running;
 use crate::storage::DataFolder;
-use crate::transfer::message;
+
+pub struct Restore<'a> {
+    pub config: &'a Config,
+    /// The node whose folder is filled.
+    pub name: &'a str,
+    pub from: &'a Path,
+    /// The shards that are being restored while the others keep running. Empty for a whole cluster.
+    pub only: &'a [ShardId],
+    /// Whether to set aside the data that the node has.
+    pub replace: bool,
+    /// Whether slots that the backup does not hold may begin empty.
+    pub accept_loss: bool,
+}
 
 pub struct Restored {
     pub shard: ShardId,
     pub time: Time,
+    pub slots: SlotSet,
     pub keys: usize,
+    pub bytes: usize,
     /// Where the files went that the shard had before.
     pub set_aside: Option<PathBuf>,
 }
 
-/// Restores the shard `only`, or else every shard that the node hosts. A shard that already has
-/// data here is refused, unless `replace` is set.
-pub fn restore(
-    config: &Config,
-    name: &str,
-    from: &Path,
-    only: Option<ShardId>,
-    replace: bool,
-) -> Result<Vec<Restored>> {
-    let folder = DataFolder::open(config, name)?;
-    let shards = only.map_or(folder.shards().to_vec(), |shard| vec![shard]);
-    let mut staged = Vec::new();
-    for shard in shards {
-        folder.lane(shard)?;
-        let has_data = !folder.files.shard(shard.0)?.list()?.is_empty();
-        ensure!(
-            replace || !has_data,
-            "{folder} already holds shard {shard}; use an empty folder, or add --replace to set \
-             that data aside"
-        );
-        let path = file_of(from, shard);
-        let backup = read(&folder, shard, &path)
-            .with_context(|| format!("cannot restore from {}", path.display()))?;
-        let (time, keys) = (backup.time, backup.snapshot.keyspace.key_count());
-        stage(&folder, backup)?;
-        staged.push((Restored { shard, time, keys, set_aside: None }, has_data));
-    }
-    // Nothing is replaced until every file has proved sound.
-    let adopt = |(restored, has_data): (Restored, bool)| {
-        let set_aside = has_data.then(|| folder.files.keep_aside(restored.shard.0)).transpose()?;
-        folder.files.adopt_staged(restored.shard.0)?;
-        Ok(Restored { set_aside, ..restored })
-    };
-    staged.into_iter().map(adopt).collect()
-}
-
-fn read(folder: &DataFolder, shard: ShardId, path: &Path) -> Result<Backup> {
-    let mut input = BufReader::with_capacity(1 << 20, File::open(path)?);
-    let header: Header = message::read(&mut input)?;
-    let shards = folder.config().shard_count();
-    ensure!(
-        header.format == FORMAT,
-        "it has format {}, and this release reads {FORMAT}",
-        header.format
-    );
-    ensure!(
-        (header.shard, header.shards) == (shard.0 as u64, shards as u64),
-        "it holds shard {} of {}, not shard {shard} of {shards}; the new cluster needs the same \
-         number of shards",
-        header.shard,
-        header.shards
-    );
-    let mut receiver = Receiver::empty();
-    loop {
-        if let Some(snapshot) = receiver.add(message::read_piece(&mut input)?)? {
-            return Ok(Backup { shard: shard.0, time: header.time, snapshot });
+impl Restore<'_> {
+    /// Restores those of the shards that the node hosts.
+    pub fn run(&self) -> Result<Vec<Restored>> {
+        let folder = DataFolder::open(self.config, self.name)?;
+        for &shard in self.only {
+            ensure!(self.config.has_shard(shard), "the cluster file has no shard {shard}");
         }
+        let mut hosted = folder.shards().to_vec();
+        hosted.retain(|shard| self.only.is_empty() || self.only.contains(shard));
+        ensure!(!hosted.is_empty(), "{} hosts none of the shards {:?}", self.name, self.only);
+        let has_data =
+            |shard: ShardId| anyhow::Ok(!folder.files.shard(shard.0)?.list()?.is_empty());
+        for &shard in &hosted {
+            ensure!(
+                self.replace || !has_data(shard)?,
+                "{folder} already holds shard {shard}; use an empty folder, or add --replace to set \
+                 that data aside"
+            );
+        }
+        let saved = Saved::open(self.from)?;
+        let shares = match self.only {
+            [] => self.even_shares(&saved.layout, &hosted)?,
+            _ => self.shares_beside_others(&saved.layout, &hosted)?,
+        };
+
+        let mut staged = Vec::new();
+        for (shard, share) in hosted.into_iter().zip(shares) {
+            ensure!(
+                self.accept_loss || share.lost.is_empty(),
+                "shard {shard} must own slots {}, which {} does not hold. They may have moved after \
+                 it was saved, or be another saved shard's, whose files you can put in the same \
+                 folder. To begin those slots with no keys, add --accept-loss",
+                share.lost,
+                self.from.display()
+            );
+            let backup = (share.assemble(saved.time, |source, slots| saved.read(source, slots)))
+                .with_context(|| format!("cannot restore from {}", self.from.display()))?;
+            let keyspace = &backup.snapshot.keyspace;
+            let (time, keys, bytes) = (backup.time, keyspace.key_count(), keyspace.used_bytes());
+            stage(&folder, backup)?;
+            staged.push(Restored { shard, time, slots: share.slots, keys, bytes, set_aside: None });
+        }
+        // Nothing is replaced until every file has proved sound.
+        let adopt = |restored: Restored| {
+            let shard = restored.shard;
+            let set_aside =
+                has_data(shard)?.then(|| folder.files.keep_aside(shard.0)).transpose()?;
+            folder.files.adopt_staged(shard.0)?;
+            Ok(Restored { set_aside, ..restored })
+        };
+        staged.into_iter().map(adopt).collect()
+    }
+
+    /// Divides the slots among the cluster file's shards, as a new cluster would.
+    fn even_shares(&self, layout: &Layout, hosted: &[ShardId]) -> Result<Vec<Share>> {
+        let slots_of = |shard| {
+            let rank =
+                self.config.shard_ids().position(|it| it == shard).expect("it is in the file");
+            cluster::founding_slots(ShardId(rank), self.config.shard_count())
+        };
+        for (shard, claims) in self.find_others(hosted)?.claims()? {
+            ensure!(
+                claims.owned == slots_of(shard),
+                "shard {shard} is running, and its slots have moved, so some slots would have two \
+                 owners or none. To restore the whole cluster, first stop all its nodes. To \
+                 restore only some shards, name them with --shard"
+            );
+        }
+        Ok(hosted.iter().map(|&shard| layout.share(shard, slots_of(shard))).collect())
+    }
+
+    fn shares_beside_others(&self, layout: &Layout, hosted: &[ShardId]) -> Result<Vec<Share>> {
+        let running = self.find_others(self.only)?.all().and_then(|it| it.claims()).context(
+            "cannot tell which slots the other shards own. Each must be running, or else be named \
+             in --shard and restored from this same folder",
+        )?;
+        Ok(hosted.iter().map(|&shard| layout.share_beside(shard, self.only, &running)).collect())
+    }
+
+    fn find_others(&self, except: &[ShardId]) -> Result<Running> {
+        let others = Vec::from_iter(self.config.shard_ids().filter(|it| !except.contains(it)));
+        Running::find(self.config, self.config.node_id(self.name)?, &others)
     }
 }
 

@@ -16,7 +16,7 @@ const MOST_FRAME_BYTES: u32 = 1 << 30;
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Request {
-    #[prost(oneof = "Ask", tags = "1, 2, 3, 4, 5, 6")]
+    #[prost(oneof = "Ask", tags = "1, 2, 3, 4, 5, 6, 7")]
     pub ask: Option<Ask>,
 }
 
@@ -25,7 +25,7 @@ pub enum Ask {
     /// The present state, as pieces.
     #[prost(message, tag = "1")]
     Changes(Changes),
-    /// The state at exactly this time, which must still lie ahead, as pieces.
+    /// The state at exactly this time, which must still lie ahead, as its claims and then pieces.
     #[prost(message, tag = "2")]
     StateAt(Time),
     #[prost(message, tag = "3")]
@@ -37,6 +37,9 @@ pub enum Ask {
     /// Some slots of the present state, as pieces. The same link may then ask for another stripe.
     #[prost(message, tag = "6")]
     Stripe(Stripe),
+    /// As `StateAt`, without the pieces.
+    #[prost(message, tag = "7")]
+    ClaimsAt(Time),
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -70,6 +73,8 @@ pub struct Answer {
     pub digests: Vec<Digests>,
     #[prost(uint64, tag = "19")]
     pub state_bytes: u64,
+    #[prost(message, optional, tag = "20")]
+    pub claims: Option<replica::Claims>,
 }
 
 /// The digests of a replica's state at `time`.

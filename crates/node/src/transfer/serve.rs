@@ -71,7 +71,11 @@ impl Acceptor {
     fn answer(&self, link: &mut Link) -> anyhow::Result<()> {
         match message::read::<Request>(link)?.ask {
             Some(Ask::Changes(changes)) => self.lend(link, changes),
-            Some(Ask::StateAt(time)) => self.send_state_at(link, time),
+            Some(Ask::StateAt(time)) => {
+                let snapshot = self.send_claims_at(link, time)?;
+                self.send_state(link, snapshot, &[], drop)
+            }
+            Some(Ask::ClaimsAt(time)) => self.send_claims_at(link, time).map(drop),
             Some(Ask::Clock(())) => {
                 let clock = self.host.remote.call(|turn| {
                     let order = turn.replica.order();
@@ -132,14 +136,18 @@ impl Acceptor {
         outcome
     }
 
-    fn send_state_at(&self, link: &mut Link, time: Time) -> anyhow::Result<()> {
+    /// Waits for the state at `time`, sends its claims, and returns it.
+    fn send_claims_at(&self, link: &mut Link, time: Time) -> anyhow::Result<Snapshot> {
         let remote = &self.host.remote;
         let awaited =
             remote.call(move |turn| turn.storage.loans.snapshot_at(turn.replica, time))?;
         let began = Instant::now();
         while began.elapsed() < MOST_WAIT_FOR_A_TIME {
             match awaited.recv_timeout(Duration::from_secs(1)) {
-                Ok(snapshot) => return self.send_state(link, snapshot, &[], drop),
+                Ok(snapshot) => {
+                    let claims = Some(snapshot.tables.claims());
+                    return send(link, Answer { claims, ..Answer::default() }).map(|()| snapshot);
+                }
                 Err(RecvTimeoutError::Timeout) => send(link, Answer::default())?,
                 Err(RecvTimeoutError::Disconnected) => bail!("this replica is past that time"),
             }

@@ -21,6 +21,8 @@ use crate::state::moves::{
     Action, Departure, Drive, GIVE_WINDOW, Late, Phase, Stage, Standing, Step,
 };
 use crate::{Rule, Rules};
+#[cfg(test)]
+pub(crate) use export::Exporter;
 use stream::Stream;
 
 /// How often a driver looks whether time has made a step due.

@@ -15,6 +15,7 @@ mod outcomes;
 mod placement;
 mod pubsub;
 mod receipts;
+mod regroup;
 mod repeats;
 mod rollback;
 mod scripts;

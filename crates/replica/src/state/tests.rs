@@ -9,6 +9,8 @@ use wire::{Cancel, Doubt, ONCE_WINDOW, Once, ReceiptId, Settlement, push_op};
 
 use super::*;
 
+mod restoring;
+
 const MIB: usize = 1 << 20;
 const SECOND: Duration = Duration::from_secs(1);
 

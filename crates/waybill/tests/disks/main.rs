@@ -7,4 +7,5 @@ mod catch_up;
 mod common;
 mod damage;
 mod foundings;
+mod regrouping;
 mod rig;

@@ -84,7 +84,7 @@ pub fn fill(client: &mut Client, with_huge_keys: bool) {
         client.queue(&["XADD", "huge:stream", &id, &format!("f{}", number / 70 % 2), &id]);
     }
     (0..5000).for_each(|_| assert!(!client.receive().unwrap().is_error()));
-    for length in [63, 64, 4095, 4096, 16_383, 16_384, 3 << 20] {
+    for length in [63, 64, 125, 126, 4095, 4096, 16_377, 16_378, 16_383, 16_384, 3 << 20] {
         let long = "x".repeat(length);
         run(client, &format!("RPUSH huge:items {long}"));
         run(client, &format!("XADD huge:entries {length}-0 field {long}"));

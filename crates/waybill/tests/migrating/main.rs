@@ -30,8 +30,23 @@ fn assert_said(Output { status, stdout, stderr }: Output, code: i32, texts: &[&s
     texts.iter().for_each(|text| assert!(said.contains(text), "expected \"{text}\" in: {said}"));
 }
 
+/// A Redis that has started from an export, and has checked the file as strictly as it can.
+fn exported(cluster: &TestCluster) -> Redis {
+    let file = cluster.dir().join("dump.rdb");
+    let export = || {
+        let mut command = Command::new(WAYBILL);
+        command.args(["export", "--name", "eu-0", "--config"]).arg(cluster.config_path());
+        command.arg("--to").arg(&file);
+        command
+    };
+    assert_says(export(), 0, &["Wrote "]);
+    assert_says(export(), 1, &["exists already"]);
+    let folder = cluster.dir().display();
+    Redis::start(|_| format!("--dir {folder} --sanitize-dump-payload yes"))
+}
+
 #[test]
-fn every_type_in_every_database_is_copied_over_tls_and_what_is_not_is_named() {
+fn every_type_in_every_database_is_copied_over_tls_and_back_and_what_is_not_is_named() {
     let cluster = TestCluster::start_with(2, |options| options.tls = true);
     let certs = cluster.authority_path().parent().unwrap().display().to_string();
     let redis = Redis::start(|port| {
@@ -59,6 +74,8 @@ fn every_type_in_every_database_is_copied_over_tls_and_what_is_not_is_named() {
     assert_says(import("wrong"), 1, &["WRONGPASS"]);
     assert_says(import("secret"), 0, &["Different: 0", "Left out: 0"]);
     assert_same(&contents(&mut cluster.client("ap"), 16), &contents(&mut source, 16));
+
+    assert_same(&contents(&mut exported(&cluster).client(), 16), &contents(&mut source, 16));
 
     for command in [
         "SELECT 20",
@@ -204,4 +221,16 @@ fn a_redis_cluster_is_copied_from_any_of_its_nodes_unless_its_slots_are_moving()
     (0..9).for_each(|number| drop(call(&mut client, &format!("SET stale:{number} 1"))));
     assert_says(import("--mirror"), 0, &["deleted 9"]);
     assert_same(&contents(&mut client, 1), &redis.contents());
+
+    for node in &redis.nodes {
+        run(&mut node.client(), "FLUSHALL");
+    }
+    redis.load_from(&exported(&cluster));
+    // `redis-cli` copies the time that a key has left, which shifts its expiry a little.
+    let [back, original] =
+        [redis.contents(), contents(&mut original.client(), 1)].map(|mut all| {
+            all.values_mut().for_each(|(_, expiry)| *expiry = expiry.signum());
+            all
+        });
+    assert_same(&back, &original);
 }

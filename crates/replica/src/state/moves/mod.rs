@@ -9,6 +9,7 @@
 //! repeated or late, or come from a replica that is behind, so each names its move and says what it
 //! expects. A step that does not fit does nothing.
 
+mod claims;
 mod giver;
 mod steps;
 mod taker;
@@ -21,6 +22,7 @@ use resp::Reply;
 use wire::{Holdings, Malformed};
 
 use super::State;
+pub use claims::Claims;
 pub use giver::{Departure, GIVE_WINDOW, Phase};
 pub use steps::*;
 pub(super) use taker::Builders;
@@ -38,6 +40,8 @@ pub struct Moves {
     departure: Option<Departure>,
     /// The last move from each giver. One that has ended is kept, to say how it did.
     arrivals: Vec<Arrival>,
+    /// The shard was founded on a backup, perhaps with other slots than the gateways know of.
+    is_restored: bool,
 }
 
 #[derive(Message)]
@@ -52,6 +56,8 @@ pub(super) struct SavedMoves {
     departure: Option<Departure>,
     #[prost(message, repeated, tag = "5")]
     arrivals: Vec<SavedArrival>,
+    #[prost(bool, tag = "15")]
+    is_restored: bool,
 }
 
 impl Moves {
@@ -103,16 +109,17 @@ impl Moves {
             changed: self.changed,
             departure: self.departure.clone(),
             arrivals: self.arrivals.iter().map(Arrival::save).collect(),
+            is_restored: self.is_restored,
         }
     }
 
     pub(super) fn load(saved: SavedMoves) -> Result<Moves, Malformed> {
-        let SavedMoves { owned, owned_since, changed, departure, arrivals } = saved;
+        let SavedMoves { owned, owned_since, changed, departure, arrivals, is_restored } = saved;
         let arrivals = Vec::from_iter(arrivals.into_iter().map(Arrival::load));
         let is_sound = owned.is_sound()
             && departure.as_ref().is_none_or(|it| it.slots.is_sound())
             && arrivals.iter().all(|it| it.slots().is_sound());
-        let moves = Moves { owned, owned_since, changed, departure, arrivals };
+        let moves = Moves { owned, owned_since, changed, departure, arrivals, is_restored };
         is_sound.then_some(moves).ok_or(Malformed::Content("a damaged set of slots"))
     }
 

@@ -12,8 +12,9 @@ use keyspace::{ChunkError, Patch, SlotBuilder};
 use order::Time;
 use prost::Message;
 
-use super::Moves;
+use super::claims::ArrivalClaim;
 use super::steps::{Late, Parcel, Progress, SlotChunk, Stage, Standing};
+use super::{Departure, Moves};
 use crate::Rule;
 use crate::state::State;
 use crate::state::ledger::{Ledger, Unclaimed};
@@ -95,6 +96,34 @@ impl Arrival {
         arrival
     }
 
+    pub fn claim(&self) -> ArrivalClaim {
+        let Arrival { giver, id, standing, .. } = *self;
+        ArrivalClaim { giver, id, slots: self.slots.clone(), standing }
+    }
+
+    /// A move as it stands just after *take*.
+    pub fn taken(departure: &Departure) -> Arrival {
+        let Departure { giver, id, last_ledger_id: ledger_through, .. } = *departure;
+        let standing =
+            Standing { stage: Stage::Taken as i32, ledger_through, ..Standing::default() };
+        Arrival { giver, id, slots: departure.slots.clone(), standing, ..Arrival::default() }
+    }
+
+    pub fn has_taken(&self, departure: &Departure) -> bool {
+        (self.giver, self.id) == (departure.giver, departure.id)
+            && matches!(self.standing.stage(), Stage::Taken | Stage::Finished)
+    }
+
+    /// Adds to `ledger` those of the giver's entries that this shard does not have yet.
+    fn add_late(&mut self, entries: &[Unclaimed], ledger: &mut Ledger) {
+        for entry in entries.iter().filter(|entry| entry.id > self.standing.ledger_through) {
+            // Otherwise a repeat has taken the item over, and its own delivery decides.
+            if entry.once.is_empty() || self.unsettled.remove_alike(entry) {
+                ledger.add(entry.detached());
+            }
+        }
+    }
+
     /// The same move with nothing in its tables.
     fn bare(&self, standing: Standing) -> Arrival {
         let slots = self.slots.clone();
@@ -107,6 +136,19 @@ impl Moves {
     pub(in crate::state) fn withdraw(&mut self, once: &OnceId, time: Time) -> Vec<Receipt> {
         let taken = self.arrivals.iter_mut().filter(|it| it.standing.stage() == Stage::Taken);
         taken.flat_map(|arrival| arrival.unsettled.withdraw(once, time)).collect()
+    }
+
+    /// Takes all that a saved giver's ledger has of the slots that it gave, when both are restored.
+    pub(in crate::state) fn receive_last_entries(
+        &mut self,
+        departure: &Departure,
+        entries: &[Unclaimed],
+        ledger: &mut Ledger,
+    ) {
+        let mut unfinished = self.arrivals.iter_mut().filter(|it| !it.has_ended());
+        if let Some(arrival) = unfinished.find(|it| it.has_taken(departure)) {
+            arrival.add_late(entries, ledger);
+        }
     }
 
     fn position(&self, giver: u32, id: Time) -> Option<usize> {
@@ -185,12 +227,7 @@ impl State {
         if arrival.standing.stage() != Stage::Taken || late.after > known {
             return arrival.standing;
         }
-        for entry in late.entries.iter().filter(|entry| entry.id > known) {
-            // Otherwise a repeat has taken the item over, and its own delivery decides.
-            if entry.once.is_empty() || arrival.unsettled.remove_alike(entry) {
-                self.tables.ledger.add(entry.detached());
-            }
-        }
+        arrival.add_late(&late.entries, &mut self.tables.ledger);
         arrival.standing.ledger_through = known.max(late.through);
         if late.is_last {
             *arrival = arrival.bare(Standing { stage: Stage::Finished as i32, ..arrival.standing });

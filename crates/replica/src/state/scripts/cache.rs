@@ -106,6 +106,13 @@ impl ScriptCache {
         self.entries.values().map(|entry| (&*entry.script, entry.last_used.is_none()))
     }
 
+    /// Adds another shard's scripts, as far as there is room.
+    pub fn absorb(&mut self, other: &ScriptCache) {
+        for Entry { script, last_used } in other.entries.values() {
+            _ = self.keep(script, last_used.is_none(), last_used.unwrap_or_default());
+        }
+    }
+
     /// Numbers the calls, so that two in one envelope draw different random numbers.
     pub fn count_call(&mut self) -> u64 {
         self.calls += 1;

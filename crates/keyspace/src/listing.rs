@@ -1,0 +1,56 @@
+//! A slot's keys and their values, for writing them in another system's format.
+
+use timestamp::Time;
+
+use crate::Keyspace;
+use crate::value::{Record, StreamMarks, Value};
+
+pub struct Listed<'a> {
+    pub key: &'a [u8],
+    /// The last Unix millisecond in which the key is alive.
+    pub expiry: Option<u64>,
+    pub contents: Contents<'a>,
+}
+
+/// How many elements there are, and the elements.
+pub type Elements<'a, T> = (usize, Box<dyn Iterator<Item = T> + 'a>);
+
+pub enum Contents<'a> {
+    String(&'a [u8]),
+    List(Elements<'a, &'a [u8]>),
+    Set(Elements<'a, &'a [u8]>),
+    Hash(Elements<'a, (&'a [u8], &'a [u8])>),
+    SortedSet(Elements<'a, (&'a [u8], f64)>),
+    Stream(Elements<'a, Record<'a>>, StreamMarks),
+}
+
+impl Keyspace {
+    /// The keys of a slot that are alive at `time`, whether or not the slot is owned.
+    pub fn list_slot(&self, slot: u16, time: Time) -> impl Iterator<Item = Listed<'_>> {
+        let entries = self.slot(slot).entries.iter().map(|(_, entry)| entry);
+        entries.filter(move |entry| entry.label().is_alive(time.nanos())).map(|entry| {
+            let label = entry.label();
+            Listed { key: label.key, expiry: label.expiry, contents: contents(entry.value()) }
+        })
+    }
+}
+
+fn contents(value: Value) -> Contents {
+    match value {
+        Value::String(string) => Contents::String(string.as_slice()),
+        Value::List(list) => Contents::List((list.len(), Box::new(list.unmetered()))),
+        Value::Set(set) => Contents::Set((set.len(), Box::new(set.unmetered()))),
+        Value::Hash(hash) => {
+            let fields = hash.unmetered().map(|(name, value)| (name, value.as_slice()));
+            Contents::Hash((hash.len(), Box::new(fields)))
+        }
+        Value::SortedSet(set) => {
+            let members = set.unmetered_range(0..set.len());
+            let members = members.map(|(name, score)| (&name[..], score.get()));
+            Contents::SortedSet((set.len(), Box::new(members)))
+        }
+        Value::Stream(stream) => {
+            Contents::Stream((stream.len(), Box::new(stream.unmetered())), stream.marks())
+        }
+    }
+}

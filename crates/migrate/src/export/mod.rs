@@ -1,0 +1,57 @@
+//! Writes a backup as an RDB file, from which `redis-server` starts.
+
+mod listpack;
+mod rdb;
+
+use std::fs::{self, File, OpenOptions};
+use std::io::BufWriter;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use cluster::Database;
+use node::backup::Saved;
+
+use rdb::Rdb;
+
+#[derive(Default)]
+pub struct Exported {
+    pub keys: u64,
+    pub bytes: u64,
+    /// The ledger's entries, for which Redis has no place.
+    pub unclaimed: usize,
+}
+
+/// Writes the new file `to`, which appears only once it is complete. It holds one shard in memory
+/// at a time.
+pub fn export(backup: &Saved, to: &Path) -> Result<Exported> {
+    let missing = backup.layout.missing();
+    ensure!(missing.is_empty(), "this is only part of a cluster: it lacks slots {missing}");
+    ensure!(!to.exists(), "{} exists already; name a new file", to.display());
+    let to = std::path::absolute(to)?;
+    let partial = to.with_added_extension("partial");
+    let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&partial);
+    let file = file.with_context(|| format!("cannot create {}", partial.display()))?;
+    let exported = write(backup, &file).inspect_err(|_| drop(fs::remove_file(&partial)))?;
+    fs::rename(&partial, &to)?;
+    File::open(to.parent().context("the file has no folder")?)?.sync_all()?;
+    Ok(exported)
+}
+
+fn write(backup: &Saved, file: &File) -> Result<Exported> {
+    let (mut rdb, mut exported) =
+        (Rdb::begin(BufWriter::with_capacity(1 << 20, file))?, Exported::default());
+    for (&shard, slots) in backup.layout.held() {
+        let snapshot = backup.read(shard, slots)?;
+        exported.unclaimed += snapshot.tables.unclaimed_in(slots).count();
+        for slot in slots.iter() {
+            for listed in snapshot.keyspace.list_slot(slot, backup.time) {
+                rdb.add(Database::of_slot(slot), listed)?;
+                exported.keys += 1;
+            }
+        }
+    }
+    rdb.finish()?;
+    file.sync_all()?;
+    Ok(Exported { bytes: file.metadata()?.len(), ..exported })
+}

@@ -1,0 +1,163 @@
+//! Redis's snapshot format, in version 10, which Redis 7.0 and later read.
+//!
+//! Each type is written in its plainest form, and Redis packs it as it loads it. Only a stream has
+//! no plain form.
+
+use std::io::{Result, Write};
+
+use cluster::Database;
+use crc::{CRC_64_REDIS, Crc, Digest, Table};
+use keyspace::{Contents, Elements, Listed, Record, StreamId, StreamMarks};
+
+use super::listpack::Listpack;
+
+const EXPIRY: u8 = 0xFC;
+const SELECT: u8 = 0xFE;
+const END: u8 = 0xFF;
+
+/// A stream's node is closed at the sizes at which Redis closes its own.
+const NODE_ENTRIES: usize = 100;
+const NODE_BYTES: usize = 4096;
+
+static CHECKSUM: Crc<u64, Table<16>> = Crc::<u64, Table<16>>::new(&CRC_64_REDIS);
+
+pub struct Rdb<W> {
+    output: W,
+    checksum: Digest<'static, u64, Table<16>>,
+    database: Option<Database>,
+}
+
+impl<W: Write> Rdb<W> {
+    pub fn begin(output: W) -> Result<Rdb<W>> {
+        let mut rdb = Rdb { output, checksum: CHECKSUM.digest(), database: None };
+        rdb.bytes(b"REDIS0010")?;
+        Ok(rdb)
+    }
+
+    pub fn add(&mut self, database: Database, listed: Listed) -> Result<()> {
+        if self.database.replace(database) != Some(database) {
+            self.bytes(&[SELECT, database.number()])?;
+        }
+        if let Some(expiry) = listed.expiry {
+            self.bytes(&[EXPIRY])?;
+            self.bytes(&expiry.to_le_bytes())?;
+        }
+        self.bytes(&[match listed.contents {
+            Contents::String(_) => 0,
+            Contents::List(_) => 1,
+            Contents::Set(_) => 2,
+            Contents::Hash(_) => 4,
+            Contents::SortedSet(_) => 5,
+            Contents::Stream(..) => 19,
+        }])?;
+        self.string(listed.key)?;
+        match listed.contents {
+            Contents::String(string) => self.string(string),
+            Contents::List(items) | Contents::Set(items) => self.each(items, Self::string),
+            Contents::Hash(fields) => self.each(fields, |rdb, (name, value)| {
+                rdb.string(name)?;
+                rdb.string(value)
+            }),
+            Contents::SortedSet(members) => self.each(members, |rdb, (name, score)| {
+                rdb.string(name)?;
+                rdb.bytes(&score.to_le_bytes())
+            }),
+            Contents::Stream((_, records), marks) => self.stream(&Vec::from_iter(records), marks),
+        }
+    }
+
+    pub fn finish(mut self) -> Result<()> {
+        self.bytes(&[END])?;
+        self.output.write_all(&self.checksum.finalize().to_le_bytes())?;
+        self.output.flush()
+    }
+
+    fn each<T>(
+        &mut self,
+        (count, mut elements): Elements<T>,
+        write: impl Fn(&mut Self, T) -> Result<()>,
+    ) -> Result<()> {
+        self.number(count as u64)?;
+        elements.try_for_each(|element| write(self, element))
+    }
+
+    fn stream(&mut self, records: &[Record], marks: StreamMarks) -> Result<()> {
+        let (mut entries, mut bytes) = (0, 0);
+        let nodes = Vec::from_iter(records.split_inclusive(|record| {
+            entries += 1;
+            bytes += record.strings().map(<[u8]>::len).sum::<usize>();
+            let is_full = entries == NODE_ENTRIES || bytes >= NODE_BYTES;
+            if is_full {
+                (entries, bytes) = (0, 0);
+            }
+            is_full
+        }));
+        self.number(nodes.len() as u64)?;
+        for node in nodes {
+            let first = node[0].id();
+            self.string([first.millis(), first.sequence()].map(u64::to_be_bytes).as_flattened())?;
+            self.string(&stream_node(node))?;
+        }
+        self.number(records.len() as u64)?;
+        let first_id = records.first().map_or(StreamId::MIN, |record| record.id());
+        for id in [marks.last_id, first_id, marks.last_deleted] {
+            self.number(id.millis())?;
+            self.number(id.sequence())?;
+        }
+        self.number(marks.added)?;
+        // Its consumer groups.
+        self.number(0)
+    }
+
+    fn string(&mut self, string: &[u8]) -> Result<()> {
+        self.number(string.len() as u64)?;
+        self.bytes(string)
+    }
+
+    /// The first two bits say how wide the number is.
+    fn number(&mut self, number: u64) -> Result<()> {
+        if number < 1 << 6 {
+            self.bytes(&[number as u8])
+        } else if number < 1 << 14 {
+            self.bytes(&(number as u16 | 0x4000).to_be_bytes())
+        } else if let Ok(number) = u32::try_from(number) {
+            self.bytes(&[0x80])?;
+            self.bytes(&number.to_be_bytes())
+        } else {
+            self.bytes(&[0x81])?;
+            self.bytes(&number.to_be_bytes())
+        }
+    }
+
+    fn bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        self.checksum.update(bytes);
+        self.output.write_all(bytes)
+    }
+}
+
+/// A node begins with the first entry's field names. An entry that has the same ones omits them.
+fn stream_node(records: &[Record]) -> Vec<u8> {
+    const SAME_FIELDS: i64 = 2;
+    let (first, mut pack) = (records[0].id(), Listpack::new());
+    let names = Vec::from_iter(records[0].strings().step_by(2));
+    // The live entries, and the deleted ones.
+    [records.len() as i64, 0, names.len() as i64].into_iter().for_each(|it| pack.integer(it));
+    names.iter().for_each(|name| pack.string(name));
+    pack.integer(0);
+    for record in records {
+        let is_alike = record.strings().step_by(2).eq(names.iter().copied());
+        let before = pack.len();
+        pack.integer(if is_alike { SAME_FIELDS } else { 0 });
+        pack.integer(record.id().millis().wrapping_sub(first.millis()) as i64);
+        pack.integer(record.id().sequence().wrapping_sub(first.sequence()) as i64);
+        if is_alike {
+            record.strings().skip(1).step_by(2).for_each(|value| pack.string(value));
+        } else {
+            pack.integer(record.strings().count() as i64 / 2);
+            record.strings().for_each(|string| pack.string(string));
+        }
+        // Lets Redis walk backward.
+        pack.integer((pack.len() - before) as i64);
+    }
+    pack.finish()
+}

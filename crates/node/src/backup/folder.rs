@@ -1,0 +1,154 @@
+//! The files of a backup.
+//!
+//! Each saved shard has two. `shard-N.backup` has the frames that a peer would get in a transfer, and
+//! `shard-N.slots` a small header that says which slots those hold. So a node needs all the headers,
+//! but only the data of the slots that it is given.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{BufReader, BufWriter, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use cluster::{ShardId, SlotSet};
+use order::Time;
+use prost::Message;
+use replica::transfer::{Piece, Receiver};
+use replica::{Claims, Layout, Snapshot};
+
+use crate::transfer::message;
+
+const FORMAT: u32 = 2;
+
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct Header {
+    #[prost(uint32, tag = "1")]
+    format: u32,
+    #[prost(uint64, tag = "2")]
+    shard: u64,
+    /// The shards that were saved together with it. Empty if it was recovered from a survivor.
+    #[prost(uint64, repeated, tag = "5")]
+    together: Vec<u64>,
+    /// The order time from which a cluster founded on this state goes on.
+    #[prost(message, required, tag = "4")]
+    time: Time,
+    #[prost(message, required, tag = "6")]
+    claims: Claims,
+}
+
+impl Header {
+    pub fn new(shard: ShardId, together: &[ShardId], time: Time, claims: Claims) -> Header {
+        let together = together.iter().map(|it| it.0 as u64).collect();
+        Header { format: FORMAT, shard: shard.0 as u64, together, time, claims }
+    }
+
+    fn shard(&self) -> ShardId {
+        ShardId(self.shard as usize)
+    }
+}
+
+fn file_of(folder: &Path, shard: ShardId, extension: &str) -> PathBuf {
+    folder.join(format!("shard-{shard}.{extension}"))
+}
+
+/// Calls `fill` to write a folder, which then appears at `path` whole or not at all.
+pub(super) fn write_folder<T>(path: &Path, fill: impl FnOnce(&Path) -> Result<T>) -> Result<T> {
+    ensure!(!path.exists(), "{} exists already; name a new folder", path.display());
+    let path = std::path::absolute(path)?.components().collect::<PathBuf>();
+    let partial = path.with_added_extension("partial");
+    let created = fs::DirBuilder::new().mode(0o700).create(&partial);
+    created.with_context(|| format!("cannot create {}", partial.display()))?;
+    let filled = fill(&partial).inspect_err(|_| drop(fs::remove_dir_all(&partial)))?;
+    File::open(&partial)?.sync_all()?;
+    fs::rename(&partial, &path)?;
+    File::open(path.parent().context("the folder has no parent")?)?.sync_all()?;
+    Ok(filled)
+}
+
+/// Writes the header, and the pieces up to the stream's end. Returns the size of those.
+pub(super) fn write_shard(
+    folder: &Path,
+    header: &Header,
+    mut next: impl FnMut() -> Result<Piece>,
+) -> Result<u64> {
+    let mut slots = File::create(file_of(folder, header.shard(), "slots"))?;
+    message::write(&mut slots, header)?;
+    slots.sync_all()?;
+
+    let file = File::create(file_of(folder, header.shard(), "backup"))?;
+    let mut output = BufWriter::with_capacity(1 << 20, &file);
+    // This copy shows that the two files belong together.
+    message::write(&mut output, header)?;
+    let mut is_last = false;
+    while !is_last {
+        let piece = next()?;
+        is_last = matches!(piece, Piece::End(_));
+        message::write_piece(&mut output, piece)?;
+    }
+    output.flush()?;
+    file.sync_all()?;
+    Ok(file.metadata()?.len())
+}
+
+/// A folder that `backup` wrote, or that holds the files of one or more runs of `recover`.
+pub struct Saved {
+    folder: PathBuf,
+    headers: BTreeMap<ShardId, Header>,
+    pub layout: Layout,
+    /// The latest of its shards' times.
+    pub time: Time,
+}
+
+impl Saved {
+    pub fn open(folder: &Path) -> Result<Saved> {
+        let headers = read_headers(folder)
+            .with_context(|| format!("cannot read a backup in {}", folder.display()))?;
+        let claims = headers.iter().map(|(&shard, header)| (shard, header.claims.clone()));
+        let time = headers.values().map(|header| header.time).max().expect("there is a header");
+        Ok(Saved { folder: folder.into(), layout: Layout::new(claims.collect()), headers, time })
+    }
+
+    /// One saved shard's tables, and the contents of `slots`.
+    pub fn read(&self, shard: ShardId, slots: &SlotSet) -> Result<Snapshot> {
+        let path = file_of(&self.folder, shard, "backup");
+        let read = || {
+            let mut input = BufReader::with_capacity(1 << 20, File::open(&path)?);
+            let header: Header = message::read(&mut input)?;
+            ensure!(header == self.headers[&shard], "it is not from the same backup as the rest");
+            let mut receiver = Receiver::keeping(slots.clone());
+            loop {
+                if let Some(snapshot) = receiver.add(message::read_piece(&mut input)?)? {
+                    return Ok(snapshot);
+                }
+            }
+        };
+        read().with_context(|| format!("cannot read {}", path.display()))
+    }
+}
+
+fn read_headers(folder: &Path) -> Result<BTreeMap<ShardId, Header>> {
+    let mut headers = BTreeMap::new();
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        if path.extension().is_none_or(|extension| extension != "slots") {
+            continue;
+        }
+        let name = path.display();
+        let header: Header = message::read(&mut File::open(&path)?).context(name.to_string())?;
+        let format = header.format;
+        ensure!(format == FORMAT, "{name} has format {format}, and this release reads {FORMAT}");
+        ensure!(header.claims.is_sound(), "{name} is damaged");
+        ensure!(path == file_of(folder, header.shard(), "slots"), "{name} has been renamed");
+        headers.insert(header.shard(), header);
+    }
+    ensure!(!headers.is_empty(), "it has no shard-N.slots file, as a backup of this release does");
+    let mut backed_up = headers.values().filter(|header| !header.together.is_empty());
+    if let Some(first) = backed_up.next() {
+        ensure!(backed_up.all(|it| it.time == first.time), "it mixes the files of two backups");
+        for shard in first.together.iter().map(|&shard| ShardId(shard as usize)) {
+            ensure!(headers.contains_key(&shard), "shard-{shard}.slots is missing");
+        }
+    }
+    Ok(headers)
+}

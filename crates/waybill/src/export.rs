@@ -1,0 +1,63 @@
+//! `waybill export`: writes a cluster's keys as a file that Redis starts from.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anstream::println;
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use cluster::Config;
+use migrate::export::{Exported, export};
+use node::backup::{self, Saved};
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "The file is of one point in the order of writes. Redis 7.0 or later reads it."
+)]
+pub struct Args {
+    /// A folder that `backup` wrote
+    #[arg(
+        long,
+        value_name = "FOLDER",
+        required_unless_present = "config",
+        conflicts_with = "config"
+    )]
+    from: Option<PathBuf>,
+    /// Or the file of a running cluster, which is first backed up beside the output
+    #[arg(long, value_name = "FILE", requires = "name")]
+    config: Option<PathBuf>,
+    /// The node whose certificate and nearest replicas that backup uses
+    #[arg(long, value_name = "NODE", requires = "config")]
+    name: Option<String>,
+    /// A new file, such as dump.rdb
+    #[arg(long, value_name = "FILE")]
+    to: PathBuf,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let Some((config, name)) = self.config.zip(self.name) else {
+            return write(&self.from.expect("it is required without --config"), &self.to);
+        };
+        ensure!(!self.to.exists(), "{} exists already; name a new file", self.to.display());
+        let folder = self.to.with_added_extension("backup");
+        backup::take(&Config::load(&config)?, &name, &folder)?;
+        let written = write(&folder, &self.to);
+        fs::remove_dir_all(&folder)?;
+        written
+    }
+}
+
+fn write(folder: &Path, to: &Path) -> Result<()> {
+    let saved = Saved::open(folder)?;
+    let Exported { keys, bytes, unclaimed } = export(&saved, to)?;
+    let (date, size) = (crate::data::date(saved.time.nanos()), ByteSize(bytes));
+    println!("Wrote {keys} keys as of {date} to {} ({size}).", to.display());
+    if unclaimed > 0 {
+        println!(
+            "Left out: {unclaimed} unclaimed jobs, which are in no list. To keep them, see `waybill \
+             unclaimed`, send WB.REQUEUE for each, and export again."
+        );
+    }
+    Ok(())
+}
