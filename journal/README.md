@@ -72,6 +72,7 @@ stands, the entry's first line says what replaced it.
 - [rebuilding.md](rebuilding.md): a rebuild that never ended, and how much log a sender must keep
 - [backup-and-recovery.md](backup-and-recovery.md): backups at one point of the order, and recovery from one disk
 - [upgrades.md](upgrades.md): keeping a new command out of a shard until every replica has it
+- [moving-data.md](moving-data.md): importing from Redis, and restoring slots that have moved
 - [foundings.md](foundings.md): naming a founding without a coordinator, and sessions that outlive one
 
 **Operating**
