@@ -73,12 +73,11 @@ enum Command {
     RemoveShards(shards::Remove),
     #[command(flatten)]
     Data(data::Command),
-    /// Issue a new certificate for a node or a user
     /// Copy a running Redis or Redis Cluster into a cluster, and verify the copy
     Import(Box<import::Args>),
     /// Write a cluster's keys, or a backup's, as an RDB file that Redis starts from
     Export(export::Args),
-    /// Issue a new certificate for one node
+    /// Issue a new certificate for a node or a user
     Certify(init::Certify),
     /// Read a password, and print a hash of it for the cluster file
     HashPassword,
