@@ -196,7 +196,9 @@ fn some_shards_are_restored_with_the_slots_that_the_running_ones_do_not_own() {
     complete_move(&mut admin, 0, 1, "3300");
     complete_move(&mut admin, 1, 0, "7365");
     set_both(&mut admin, "later");
-    begin_move(&mut admin, "0 1 0-3000 PACE 1");
+    // More than a parcel, in slot 3168, so that this move cannot end.
+    assert_eq!(call(&mut admin, &format!("SET f {}", "x".repeat(300 << 10))), Reply::OK);
+    begin_move(&mut admin, "0 1 0-3299 PACE 1");
     eventually("the copy to begin", || {
         (status(&mut admin, 0, "copied_bytes") != "0").then_some(())
     });
@@ -215,7 +217,7 @@ fn some_shards_are_restored_with_the_slots_that_the_running_ones_do_not_own() {
     assert_one_owner_each(&mut admin, 3);
     assert_eq!(["GET c", "GET b"].map(|get| text(&call(&mut admin, get))), ["saved", "later"]);
     assert_has(&mut admin, 0..500);
-    complete_move(&mut admin, 0, 1, "0-3000");
+    complete_move(&mut admin, 0, 1, "0-3299");
     assert_has(&mut admin, 0..500);
 
     // Two shards are lost, and each has one survivor.

@@ -11,6 +11,8 @@ use crate::common::eventually;
 const EXPIRY: &str = "4102444800123";
 const HUGE_ITEMS: usize = 20_000;
 
+pub const NASTY_KEY: &[u8] = b"\xFF\x03\r\n\0";
+
 /// By database and key: the type and then all its strings, and the expiry.
 pub type Contents = BTreeMap<(usize, Vec<u8>), (Vec<Vec<u8>>, i64)>;
 
@@ -68,7 +70,7 @@ pub fn fill(client: &mut Client, with_huge_keys: bool) {
     run(client, "XGROUP CREATE unused group $ MKSTREAM");
     run(client, "XGROUP DESTROY unused group");
     let bytes = Vec::from_iter(0..=u8::MAX);
-    for key in [&b""[..], b"\xFF\x03\r\n\0", b"{}", b"}{a", b"{tag}1"] {
+    for key in [&b""[..], NASTY_KEY, b"\xFF\r\n", b"{}", b"}{a", b"{tag}1"] {
         send(client, &[b"RPUSH", key, &bytes, key]);
     }
     if !with_huge_keys {

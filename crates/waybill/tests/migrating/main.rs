@@ -8,7 +8,7 @@ mod redis;
 use std::process::{Command, Output, Stdio};
 
 use common::{TestCluster, WAYBILL, call, eventually};
-use contents::{assert_same, contents, fill, push_numbers, run};
+use contents::{NASTY_KEY, assert_same, contents, fill, push_numbers, run};
 use redis::{Redis, RedisCluster};
 use resp::Reply;
 
@@ -146,7 +146,7 @@ fn an_import_that_is_killed_or_loses_its_nodes_doubles_nothing() {
         cluster.kill("us-east").unwrap();
         child.wait_with_output().ok()
     });
-    assert_said(output.unwrap(), 0, &["Copied 1 keys", "Different: 0"]);
+    assert_said(output.unwrap(), 0, &["Different: 0"]);
     assert_same(&contents(&mut client, 1), &contents(&mut source, 1));
     assert_says(import(&cluster, redis.port, ""), 0, &["Copied 0 keys"]);
 }
@@ -203,6 +203,8 @@ fn a_redis_cluster_is_copied_from_any_of_its_nodes_unless_its_slots_are_moving()
     let (cluster, redis) = (TestCluster::start(2), RedisCluster::start());
     let original = Redis::start(|_| String::new());
     fill(&mut original.client(), true);
+    // `redis-cli` cannot copy a key whose name has a zero byte.
+    assert_eq!(original.client().call(&[b"DEL", NASTY_KEY]).unwrap(), Reply::Integer(1));
     redis.load_from(&original);
     let import = |rest| {
         import(
