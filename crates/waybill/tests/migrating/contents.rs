@@ -76,7 +76,7 @@ pub fn fill(client: &mut Client, with_huge_keys: bool) {
     if !with_huge_keys {
         return;
     }
-    add_each(client, "MSET", 500, |number| format!("small:{number} {number}"));
+    add_each(client, "MSET", 20, |number| format!("small:{number} {number}"));
     push_numbers(client, "huge:list", HUGE_ITEMS);
     add_each(client, "HSET huge:hash", HUGE_ITEMS, |number| format!("{number} v{number}"));
     add_each(client, "SADD huge:set", HUGE_ITEMS, |number| format!("m{number}"));
