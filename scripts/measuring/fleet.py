@@ -35,8 +35,15 @@ KEYS, CONNECTIONS, RATE = 166_667, 150, 8_333
 WARMUP, DRAIN = 3, 2
 # Between two runs, the next one connects and the last one's jobs are accounted for.
 GAP = 11
-# For each system under test: its list of servers, and the route to them.
-SYSTEMS = {"direct": ("nodes.json", "direct"), "gateway": ("nodes.json", "gateway"), "redis": ("redis.json", "partitioned")}
+# For each system under test: its list of servers, the route to them, and whether a machine's clients
+# are spread over the nodes of its region or stay with the node of that name, which is their own.
+SYSTEMS = {
+    "direct": ("nodes.json", "direct", "region"),
+    "split": ("nodes.json", "direct --hot-through-gateways", "region"),
+    "gateway": ("nodes.json", "gateway", "region"),
+    "sidecar": ("nodes.json", "gateway", "name"),
+    "redis": ("redis.json", "partitioned", "region"),
+}
 
 
 def plan(options):
@@ -164,9 +171,9 @@ class Machine:
     def admin(self):
         sys.exit(subprocess.call(self.waybill(*self.options.args)))
 
-    def bench(self, servers, route, part, *more):
+    def bench(self, servers, route, reach, part, *more):
         keys = self.options.keys * len(self.nodes)
-        share = ["--only", self.node["name"], "--part", part, "--route", route]
+        share = ["--only", self.node[reach], "--part", part, "--route", *route.split()]
         return self.waybill("bench", "mixed", "--quiet", "--keys", keys, *share, *more, servers=servers)
 
     def preload(self):
@@ -174,7 +181,7 @@ class Machine:
         for system in self.options.systems:
             servers, loaders = {"waybill": ("nodes.json", self.nodes), "redis": ("redis.json", self.neighbours)}[system]
             began, part = time.monotonic(), f"{loaders.index(self.node)}/{len(loaders)}"
-            subprocess.run(self.bench(servers, "partitioned", part, "--preload", "only"), check=True)
+            subprocess.run(self.bench(servers, "partitioned", "name", part, "--preload", "only"), check=True)
             if self.index == 0:
                 print(f"{system} loaded in {time.monotonic() - began:.0f} s")
 
@@ -201,6 +208,7 @@ class Machine:
                 name, start = f"{options.name}.{turn}", first + turn * period
                 load = ["--preload", "no", "--connections", CONNECTIONS * count, "--rate", int(rate or RATE) * count]
                 load += ["--warmup", WARMUP, "--duration", options.duration, "--drain", DRAIN, "--start-at", start]
+                load += ["--hot-tag", self.tag_for(options.hot_shard)]
                 load += ["--record", self.results / f"{name}.record", *shlex.split(options.bench)]
                 command = self.bench(*SYSTEMS[system], f"{self.index}/{count}", *load)
                 generator = subprocess.Popen(command, stdout=subprocess.DEVNULL)
@@ -211,6 +219,10 @@ class Machine:
         if self.index == 0:
             for turn in range(len(runs)):
                 self.summarise(f"{options.name}.{turn}")
+
+    def tag_for(self, shard):
+        shard_of = lambda tag: binascii.crc_hqx(tag.encode(), 0) % 16384 * len(self.neighbours) // 16384
+        return next(tag for tag in map(str, range(100_000)) if shard_of(tag) == shard)
 
     def finish(self, generator, name, costs):
         generator.wait()
@@ -256,11 +268,9 @@ class Machine:
         self.publish(f"{name}.report", report)
         print(describe(name, report), flush=True)
 
-    def hot_shard(self):
-        """Prints when a run's measurement begins, and which shard has its hot list."""
-        start = int(self.collect(self.nodes[0], f"{self.options.name}.start"))
-        slot = binascii.crc_hqx(f"bench:{start:x}:jobs".encode(), 0) % 16384
-        print(start + WARMUP, slot * len(self.neighbours) // 16384)
+    def begins(self):
+        """Prints when a run's measurement begins, for timing its faults."""
+        print(int(self.collect(self.nodes[0], f"{self.options.name}.start")) + WARMUP)
 
     def show(self):
         """Prints the results of a `run` again, on the first machine."""
@@ -337,8 +347,9 @@ def main():
     step.add_argument("--rounds", type=int, default=1)
     step.add_argument("--duration", type=int, default=15)
     step.add_argument("--lead", type=int, default=GAP, help="seconds for all machines to get ready")
+    step.add_argument("--hot-shard", type=int, default=0, help="the shard that has the hot list (default: %(default)s)")
     step.add_argument("--bench", default="--hot-queue", help="more for `waybill bench` (default: %(default)s)")
-    steps.add_parser("hot-shard", help=Machine.hot_shard.__doc__).add_argument("name")
+    steps.add_parser("begins", help=Machine.begins.__doc__).add_argument("name")
     steps.add_parser("show", help=Machine.show.__doc__).add_argument("name")
     step = steps.add_parser("phases", help=Machine.phases.__doc__)
     step.add_argument("name", help="as `run` printed it")

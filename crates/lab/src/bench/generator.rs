@@ -164,6 +164,7 @@ impl<'a, L: Load> Generator<'a, L> {
             self.pool.redial(Instant::now());
         }
         self.pool.close();
+        self.pool.now = clock();
         self.handle_answers();
         self.report();
         let account = std::mem::take(&mut self.pool.account);

@@ -111,6 +111,12 @@ pub struct Plan {
     /// Jobs in the hot queue at the start [default: a second's worth, plus two for each pop in flight]
     #[arg(long, help_heading = "Queues")]
     pub backlog: Option<u64>,
+    /// A hash tag for the hot queue's list, so that runs which are compared use the same shard
+    #[arg(long, value_name = "TAG", help_heading = "Queues")]
+    pub hot_tag: Option<String>,
+    /// On the direct route, send only the hot queue's workers and producers through gateways
+    #[arg(long, help_heading = "Queues")]
+    pub hot_through_gateways: bool,
     /// Lists that dispatch, and mixed apart from its hot queue, use
     #[arg(long, default_value_t = 32, help_heading = "Queues", value_parser = value_parser!(u32).range(1..))]
     pub lists: u32,

@@ -151,11 +151,18 @@ impl<Op> Pool<Op> {
     }
 
     /// Ends every connection. A pop that is still parked has not failed, so it gets no answer.
+    ///
+    /// Each is read once more first. A generator that lags has replies that this host acknowledged
+    /// long ago, and the servers count their jobs as delivered.
     pub fn close(&mut self) {
-        self.connections
-            .iter_mut()
-            .for_each(|connection| connection.close(&mut self.inbox.answers));
-        self.inbox.answers.retain(|(request, _)| request.kind != Kind::Parked);
+        for connection in &mut self.connections {
+            // After an error, whatever was not read has an unknown outcome, as it should.
+            let _ = connection.receive(&mut self.buffer, true, &mut self.inbox);
+            connection.close(&mut self.inbox.answers);
+        }
+        let Inbox { answers, moved } = &mut self.inbox;
+        answers.extend(moved.drain(..).map(|(sent, _)| (sent.request, Err(Failure::Refused))));
+        answers.retain(|(request, outcome)| request.kind != Kind::Parked || outcome.is_ok());
     }
 
     pub fn handle_event(&mut self, event: &Event) {
@@ -324,5 +331,45 @@ pub(super) fn job_in(reply: &Reply, job_bytes: usize) -> Option<Job> {
         Reply::Bulk(item) => Job::read(item, job_bytes),
         Reply::Array(pair) if pair.len() == 2 => job_in(&pair[1], job_bytes),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::TcpListener;
+
+    use mio::{Events, Poll};
+
+    use super::*;
+    use crate::Login;
+
+    /// The servers count such a job as delivered, so dropping it would look as if they had lost it.
+    #[test]
+    fn a_reply_that_has_arrived_by_the_close_is_counted() {
+        let server = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (addr, login) = (server.local_addr().unwrap(), Login::default());
+        let endpoint =
+            Endpoint { addr, map: None, only_key: None, login, region: 0, greeting: Vec::new() };
+        let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(1));
+        let mut pool = Pool::new(vec![endpoint], None, poll.registry().try_clone().unwrap(), 0);
+        pool.dial(0);
+        let (mut socket, _) = server.accept().unwrap();
+        for _ in 0..2 {
+            pool.send(
+                Request { connection: 0, due: 0, kind: Kind::Write, op: () },
+                &[b"LPOP", b"q"],
+            );
+        }
+        pool.flush();
+        socket.read_exact(&mut [0; 42]).unwrap();
+        socket.write_all(b"$3\r\njob\r\n").unwrap();
+        while !events.iter().any(Event::is_readable) {
+            poll.poll(&mut events, None).unwrap();
+        }
+
+        pool.close();
+        assert!(matches!(pool.next_answer(), Some((_, Ok(Reply::Bulk(job)))) if job == "job"));
+        assert!(matches!(pool.next_answer(), Some((_, Err(Failure::Unknown)))));
     }
 }

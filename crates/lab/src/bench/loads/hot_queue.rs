@@ -6,6 +6,7 @@ use super::{Arrivals, Resting, Setting, Share, length};
 use crate::bench::connection::{Answer, Endpoint, Kind, Request};
 use crate::bench::generator::Load;
 use crate::bench::jobs::{Job, JobIds};
+use crate::bench::plan::Route;
 use crate::bench::pool::Pool;
 use crate::bench::tally::{Class, Micros};
 
@@ -43,7 +44,10 @@ impl HotQueue {
             (share.part.of(plan.workers.into()), setting.producers(share.part));
         let (worker_count, producer_count) = (length(&workers), length(&producers));
         let mut endpoints = setting.queue_endpoints(workers, producers);
-        endpoints.iter_mut().for_each(|endpoint| endpoint.only_key = Some(setting.hot_list()));
+        for endpoint in &mut endpoints {
+            endpoint.only_key = Some(setting.hot_list());
+            endpoint.map.take_if(|_| plan.hot_through_gateways && plan.route == Route::Direct);
+        }
         let producers = worker_count..worker_count + producer_count;
         let pace = if plan.closed {
             let of_region = |region| {

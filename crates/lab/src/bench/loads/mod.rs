@@ -61,7 +61,10 @@ impl Setting<'_> {
     }
 
     pub fn hot_list(&self) -> String {
-        format!("bench:{:x}:jobs", self.run)
+        match &self.plan.hot_tag {
+            Some(tag) => format!("bench:{:x}:{{{tag}}}:jobs", self.run),
+            None => format!("bench:{:x}:jobs", self.run),
+        }
     }
 
     /// The lists of `dispatch` or `mixed`. Each has a hash tag, to share with its jobs in progress.
