@@ -6,6 +6,7 @@ use crate::liveness::pace::Pace;
 use crate::liveness::start_delay::StartDelay;
 use crate::message::Message;
 use crate::order::Order;
+use crate::safety::lane::Lane;
 use crate::status::Event;
 use crate::{Now, Time};
 
@@ -77,7 +78,8 @@ impl Order {
 
         self.peers[me].lateness = self.straggler.report(now, me, self.disk.waiting(now));
         let (was_slow, reports) = (self.is_slow(), self.lateness_reports());
-        self.straggler.review(now, &self.config, &reports, self.lanes[me].is_closed());
+        let closed = std::array::from_fn(|it| self.lanes.get(it).is_none_or(Lane::is_closed));
+        self.straggler.review(now, &self.config, &reports, closed);
         if self.is_slow() != was_slow {
             self.emit(if was_slow { Event::NoLongerSlow } else { Event::Slow });
         }

@@ -92,7 +92,7 @@ impl Straggler {
         now: Duration,
         config: &Config,
         reports: &[Option<Report>; MAX_REPLICAS],
-        is_lane_closed: bool,
+        closed_lanes: [bool; MAX_REPLICAS],
     ) {
         // After a long stall of its own, a replica hears no one until it has read its backlog.
         if reports.iter().flatten().count() < config.majority() {
@@ -103,10 +103,12 @@ impl Straggler {
             worst.record(now, lateness.unwrap_or_default());
         }
         let mine = lateness[config.me].unwrap_or_default();
-        let is_out = self.is_me || is_lane_closed;
+        let is_out = self.is_me || closed_lanes[config.me];
         // When all replicas share an overloaded machine, each is the worst in turn. So a replica
         // gives up its lane only if the others have been far better for several seconds.
         let is_healthy = |&peer: &usize| match lateness[peer] {
+            // A peer that is being rebuilt is late for nothing, and yet cannot take my place.
+            Some(_) if closed_lanes[peer] && !self.is_me => false,
             Some(theirs) if is_out => theirs <= mine / 2,
             Some(_) => self.worst[peer].get(now) <= mine / 3,
             // A straggler that has just woken has not heard from everyone yet.
@@ -157,4 +159,23 @@ fn agreed_lateness(reports: &[Option<Report>; MAX_REPLICAS], replica: usize) -> 
     let findings = peers.filter_map(|peer| Some(reports[peer]?[replica]));
     let most = findings.clone().count() / 2 + 1;
     Some(disk.max(nth_highest(findings, most)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_replica_keeps_its_lane_while_another_is_closed() {
+        let mut report = Report::default();
+        report[0] = LATENESS_MAX;
+        let reports = std::array::from_fn(|it| (it < 4).then_some(report));
+        let gives_up_lane = |closed: Option<usize>| {
+            let mut straggler = Straggler::default();
+            let closed_lanes = std::array::from_fn(|it| Some(it) == closed);
+            straggler.review(MEMORY, &Config::new(0, 4, 0), &reports, closed_lanes);
+            straggler.is_me
+        };
+        assert_eq!([None, Some(2)].map(gives_up_lane), [true, false]);
+    }
 }
