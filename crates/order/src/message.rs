@@ -77,6 +77,9 @@ pub(crate) struct Heartbeat {
     /// chunks.
     #[prost(message, optional, tag = "4")]
     pub chunks_after: Option<Position>,
+    /// How far the author has applied the order.
+    #[prost(message, required, tag = "5")]
+    pub applied: Time,
 }
 
 /// What a heartbeat says about one lane and its owner.

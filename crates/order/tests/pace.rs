@@ -113,6 +113,32 @@ fn a_lane_reopens_only_once_its_owner_has_worked_off_its_backlog() {
     assert!(shard.lag_millis(SLOW) <= shard.lag_millis(1) + 5, "{}", shard.lag_millis(SLOW));
 }
 
+#[test]
+fn a_replica_that_applies_too_slowly_knows_it_until_it_has_made_that_up() {
+    let left_behind =
+        |shard: &Shard| Vec::from_iter(shard.replicas.iter().map(Order::is_left_behind));
+    let mut shard = Shard::start(10);
+    shard.slow_applies = 0;
+    shard.run(800);
+    assert_eq!(left_behind(&shard), [false, false, false, true]);
+    shard.slow_applies = 2;
+    shard.run(400);
+    assert_eq!(left_behind(&shard), [false, false, false, true]);
+    shard.run(500);
+    assert_eq!(left_behind(&shard), [false; 4]);
+    assert!(shard.replicas.iter().all(|order| order.open_term() == Some(1)));
+}
+
+#[test]
+fn no_replica_is_left_behind_in_a_shard_that_stands_still() {
+    let mut shard = Shard::start(10);
+    shard.replicas.iter_mut().for_each(|order| order.limit_log(NO_ROOM));
+    for _ in 0..2000 {
+        shard.step();
+        assert!(!shard.replicas.iter().any(Order::is_left_behind));
+    }
+}
+
 /// What arrives during the first fetches is more than a replica sets aside.
 #[test]
 fn a_replica_catches_up_with_a_lane_that_writes_faster_than_it_can_set_aside() {

@@ -522,7 +522,7 @@ impl Replica {
             serving,
             term: order.open_term().filter(|_| takes_writes),
             leaving: self.phase != Phase::Running,
-            slow: order.is_slow(),
+            slow: order.is_slow() || order.is_left_behind(),
             full: self.state.used_bytes() >= self.config.max_memory,
             scripts: self.state.scripts_status(),
             ..Status::default()

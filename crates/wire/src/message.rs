@@ -205,7 +205,7 @@ pub struct Status {
     /// The shard is at its memory limit.
     #[prost(bool, tag = "4")]
     pub full: bool,
-    /// It keeps falling behind its peers, so reads are better sent to one of them.
+    /// It keeps falling behind its peers, so commands are better sent to one of them.
     #[prost(bool, tag = "7")]
     pub slow: bool,
     /// The order time that it would give a batch now.

@@ -109,6 +109,11 @@ impl Link {
         self.status.term.is_some() && !self.is_silent
     }
 
+    /// Among the replicas that take writes, those with the least of this are used.
+    pub fn reluctance(&self) -> u8 {
+        if self.status.leaving { 2 } else { self.status.slow.into() }
+    }
+
     /// An estimate of the order time that the replica would give a batch now.
     pub fn order_time(&self, now: Duration) -> Time {
         self.status.clock + now.saturating_sub(self.status_heard)

@@ -1,6 +1,6 @@
 //! A gateway's view of one shard: which replica to use, and what is outstanding there.
 //!
-//! Reads go to the nearest replica that keeps pace, and writes to the nearest whose lane is open.
+//! Commands go to the nearest replica that keeps pace, and writes also need its lane to be open.
 //! Only the nearest is kept connected. The others are dialled when it falters while there is work.
 
 use std::time::Duration;
@@ -357,7 +357,7 @@ impl Shard {
         self.dial(now, outbox);
         self.reads.retry(&mut self.links, outbox);
         let open = (0..self.links.len()).filter(|&link| self.links[link].takes_writes());
-        let best = open.min_by_key(|&link| self.links[link].status().leaving);
+        let best = open.min_by_key(|&link| self.links[link].reluctance());
         let is_detour = best.is_some_and(|best| best > 0);
         self.detoured_since = is_detour.then(|| self.detoured_since.unwrap_or(now));
         let Some(best) = best else {
@@ -484,7 +484,7 @@ impl Shard {
         }
         let nearest = &self.links[0];
         let is_leaving = nearest.status().leaving;
-        let is_fine = nearest.takes_writes() && !is_leaving && !nearest.is_late(now);
+        let is_fine = nearest.takes_writes() && nearest.reluctance() == 0 && !nearest.is_late(now);
         if !is_fine && self.is_busy() || is_leaving || self.reads.has_stranded() {
             self.last_demand = Some(now);
         }

@@ -2,6 +2,9 @@
 //!
 //! There are three grades. A replica that has *caught up* serves reads. One that is *current* may
 //! have an open lane. One that *keeps pace* is as prompt as the network allows.
+//!
+//! Those compare a replica with the clock, so in a failover or an overload they fail everywhere at
+//! once. A replica is *left behind* only if a peer does better, and its gateways gain by going there.
 
 use std::time::Duration;
 
@@ -22,16 +25,27 @@ const PACE_SLACK: Duration = Duration::from_millis(30);
 const OUTRUN_BY: Duration = Duration::from_millis(500);
 /// A replica that has caught up counts as such until it is this far behind.
 const FALLEN_BEHIND: Duration = Duration::from_secs(3);
+/// How much more a peer must have applied for this replica to be left behind, and to remain so. The
+/// first is well above the cost of a detour, and well below the time that a client waits.
+const LEFT_BEHIND_FROM: Duration = Duration::from_millis(500);
+const LEFT_BEHIND_UNTIL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Pace {
     has_caught_up: bool,
+    is_left_behind: bool,
 }
 
 impl Pace {
     pub fn reviewed(self, order: &Order) -> Pace {
         let is_still_close = || order.apply_lag() < FALLEN_BEHIND && !order.repair.is_stranded();
-        Pace { has_caught_up: order.is_current() || (self.has_caught_up && is_still_close()) }
+        let allowed = if self.is_left_behind { LEFT_BEHIND_UNTIL } else { LEFT_BEHIND_FROM };
+        let reach = order.applied_time() + allowed;
+        Pace {
+            has_caught_up: order.is_current() || (self.has_caught_up && is_still_close()),
+            is_left_behind: (order.config.others())
+                .any(|peer| order.peers[peer].applied > reach && order.is_present(peer)),
+        }
     }
 }
 
@@ -39,6 +53,12 @@ impl Order {
     /// Whether this replica has started and is not far behind the majority, as last heard.
     pub fn is_caught_up(&self) -> bool {
         self.is_started() && self.pace.has_caught_up
+    }
+
+    /// Whether a peer has applied far more than this replica, which lacks the bandwidth or the CPU
+    /// to follow. Its lane delays no one and stays open, but it answers its own writes late.
+    pub fn is_left_behind(&self) -> bool {
+        self.pace.is_left_behind
     }
 
     /// Whether this replica is close enough behind the majority for others to wait on its lane.

@@ -56,7 +56,8 @@ impl Order {
         }
         let (records, chunks_after) = self.fill_heartbeat(unsent);
         let lanes = (0..self.config.replicas).map(|lane| self.report(lane)).collect();
-        let heartbeat = Heartbeat { time, lanes, hurry, chunks_after };
+        let heartbeat =
+            Heartbeat { time, lanes, hurry, chunks_after, applied: self.applied_time() };
         self.post(self.pack(None, Some(Body::Heartbeat(heartbeat)), records));
         if let Some(after) = chunks_after {
             self.config.others().for_each(|peer| self.send_unasked(peer, me, after));
@@ -117,6 +118,7 @@ impl Order {
                 peer.rtts[lane] = report.rtt;
                 peer.lateness[lane] = Duration::from_millis(report.lateness.into());
             }
+            peer.applied = heartbeat.applied;
             peer.knows_my_seal =
                 heartbeat.lanes[me].seal.is_some_and(|it| it.term == self.lanes[me].top);
         }

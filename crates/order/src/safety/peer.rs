@@ -34,6 +34,8 @@ pub(crate) struct Peer {
     pub rtts: [u32; MAX_REPLICAS],
     /// The lateness of each replica, as the peer measures it.
     pub lateness: Report,
+    /// How far the peer has applied the order.
+    pub applied: Time,
     /// Whether the peer knows the seal of my lane's highest term.
     pub knows_my_seal: bool,
     /// One bit for each replica that the peer does not hear directly.
