@@ -170,6 +170,10 @@ impl Session {
         &mut self.deliveries
     }
 
+    pub fn note_direct_write(&mut self, now: Duration) {
+        self.window.note_direct_write(now);
+    }
+
     /// Batches take another path from now on, so their past latency is no guide.
     pub fn forget_path(&mut self) {
         self.window.forget_path();
@@ -381,7 +385,8 @@ impl Session {
     fn give_up_oldest(&mut self, now: Duration, lapses_at: Time, done: &mut Vec<Completion>) {
         report_unknown(self.open[0].awaited(), lapses_at, done);
         self.waiters.give_up_batch(self.base());
-        self.close_oldest(now);
+        let oldest = self.open.pop_front().expect("a batch is open");
+        self.window.give_up(oldest.bytes, now);
     }
 
     /// Outcomes come in order, so an op that has its first one can only be in the oldest batch.

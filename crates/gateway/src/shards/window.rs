@@ -4,6 +4,10 @@
 //! make all of them late: they expire, are sent again, and end as `UNKNOWN`. So once commits take
 //! much longer than the quickest one seen, the window shrinks to what the shard is getting through,
 //! and the excess waits in its own gateway, where it can still be refused for certain.
+//!
+//! Commits are also slow when a machine or a link is, and a smaller window then only refuses writes.
+//! So the window has a least size. That is one gateway's share of what a shard can always take, and a
+//! gateway to which a whole region's cluster clients are sent gets the region's share.
 
 use std::time::Duration;
 
@@ -14,6 +18,7 @@ const QUEUEING: Duration = Duration::from_millis(150);
 const MEMORY: Duration = Duration::from_secs(10);
 
 const LEAST_BYTES: usize = 256 << 10;
+const REGION_LEAST_BYTES: usize = 2 << 20;
 const FIRST_BYTES: usize = 4 << 20;
 const MOST_BYTES: usize = 48 << 20;
 
@@ -25,6 +30,8 @@ pub struct Window {
     span_began: Duration,
     /// Batches sent before the last shrinking say nothing about its effect.
     shrunk: Duration,
+    /// Until when the gateway counts as writing for its whole region.
+    direct_until: Duration,
 }
 
 impl Default for Window {
@@ -35,6 +42,7 @@ impl Default for Window {
             quickest: [Duration::MAX; 2],
             span_began: Duration::ZERO,
             shrunk: Duration::ZERO,
+            direct_until: Duration::ZERO,
         }
     }
 }
@@ -69,16 +77,32 @@ impl Window {
         if took > allowed && sent >= self.shrunk {
             // By Little's law, this much in flight would have taken `allowed`.
             let fitting = in_flight as f64 * allowed.div_duration_f64(took);
-            self.limit = self.limit.min(fitting as usize).max(LEAST_BYTES);
-            self.shrunk = now;
+            self.shrink_to(fitting as usize, now);
         } else if took + QUEUEING / 2 <= allowed && self.limit < FIRST_BYTES.max(in_flight * 2) {
             self.limit = (self.limit + bytes).min(MOST_BYTES);
         }
     }
 
+    /// A batch got no answer in time. It may still be queued on the link, so sending as much again
+    /// would make that late too. How long it was waited for says nothing about the path.
+    pub fn give_up(&mut self, bytes: usize, now: Duration) {
+        self.in_flight -= bytes;
+        self.shrink_to(0, now);
+    }
+
     /// Batches take another path from now on.
     pub fn forget_path(&mut self) {
         self.quickest = [Duration::MAX; 2];
+    }
+
+    pub fn note_direct_write(&mut self, now: Duration) {
+        self.direct_until = now + MEMORY;
+    }
+
+    fn shrink_to(&mut self, bytes: usize, now: Duration) {
+        let least = if now < self.direct_until { REGION_LEAST_BYTES } else { LEAST_BYTES };
+        self.limit = self.limit.min(bytes.max(least));
+        self.shrunk = now;
     }
 }
 
@@ -112,6 +136,49 @@ mod tests {
             }
         }
         (busy.div_duration_f64(end - start), slowest)
+    }
+
+    #[test]
+    fn slow_commits_leave_more_room_to_a_gateway_that_writes_for_its_region() {
+        let room_after_slow_commits = |is_direct| {
+            let (mut window, mut now) = (Window::default(), Duration::ZERO);
+            if is_direct {
+                window.note_direct_write(now);
+            }
+            for took in [COMMIT, COMMIT * 4] {
+                window.open(BATCH);
+                window.close(BATCH, now, now + took, true);
+                now += took;
+            }
+            window.limit
+        };
+        assert_eq!([false, true].map(room_after_slow_commits), [LEAST_BYTES, REGION_LEAST_BYTES]);
+    }
+
+    /// The link takes twice as long for a first window as a batch is waited for.
+    #[test]
+    fn a_link_that_is_too_narrow_for_the_first_window_is_not_kept_clogged() {
+        let patience = Duration::from_millis(1400);
+        let service = patience * 2 / (FIRST_BYTES / BATCH) as u32;
+        let mut window = Window::default();
+        let mut flying = VecDeque::new();
+        let (mut now, mut free, mut last_given_up) = Default::default();
+        while now < Duration::from_secs(30) {
+            while window.has_room(0) {
+                window.open(BATCH);
+                free = Duration::max(free, now) + service;
+                flying.push_back((now, free + COMMIT));
+            }
+            let (sent, answered) = flying.pop_front().unwrap();
+            now = answered.min(sent + patience);
+            if now < answered {
+                window.give_up(BATCH, now);
+                last_given_up = now;
+            } else {
+                window.close(BATCH, sent, now, true);
+            }
+        }
+        assert!(last_given_up < Duration::from_secs(5), "{last_given_up:?}");
     }
 
     #[test]
