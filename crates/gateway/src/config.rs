@@ -39,7 +39,23 @@ pub struct Config {
     /// Limits that the node and the replicas enforce. They are here for `CONFIG GET`.
     pub max_clients: usize,
     pub max_memory: usize,
+    pub upload_sizes: UploadSizes,
     pub rules: Rules,
+}
+
+/// Which writes are sent in fragments. Only the simulator changes these.
+#[derive(Clone, Copy, Debug)]
+pub struct UploadSizes {
+    /// The longest op that is sent whole.
+    pub whole_bytes_max: usize,
+    /// This is more than a heartbeat carries, so a fragment takes the bulk link and delays none.
+    pub fragment_bytes: usize,
+}
+
+impl Default for UploadSizes {
+    fn default() -> UploadSizes {
+        UploadSizes { whole_bytes_max: 2 << 20, fragment_bytes: 132 << 10 }
+    }
 }
 
 /// The rules that the simulator takes out, one at a time, to show that it would notice.
@@ -93,6 +109,7 @@ impl Config {
             busy_tick: Duration::from_millis(10),
             max_clients: 0,
             max_memory: 0,
+            upload_sizes: UploadSizes::default(),
             rules: Rules::default(),
         }
     }

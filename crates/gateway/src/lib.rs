@@ -52,7 +52,7 @@ pub use client::ReadLocal;
 use client::{Client, Served, Shared};
 use commands::clients::{self, Intervention};
 pub use commands::{Attempt, Description, catalog};
-pub use config::{Config, Rule, Rules};
+pub use config::{Config, Rule, Rules, UploadSizes};
 pub use connection::Verdict;
 use connection::{PasswordCheck, Profile};
 use courier::{COURIER, Courier};

@@ -163,6 +163,10 @@ pub struct Special {
     pub runs_script: bool,
     /// Any shard could run it, so a cluster client is not sent elsewhere for it.
     pub is_placeless: bool,
+    /// Its op is sent in fragments.
+    pub is_large: bool,
+    /// The latest order time at which a reference to that op expires, if one does so by itself.
+    pub expires: wire::Time,
 }
 
 #[derive(Default)]
@@ -192,6 +196,19 @@ impl Plan {
 
     pub fn runs_script(&self) -> bool {
         self.special.as_ref().is_some_and(|special| special.runs_script)
+    }
+
+    #[inline]
+    pub fn is_large(&self) -> bool {
+        self.special.as_ref().is_some_and(|special| special.is_large)
+    }
+
+    /// Has a write sent in fragments if its op is longer than this.
+    #[inline]
+    pub fn upload_above(&mut self, bytes: usize) {
+        if matches!(&self.work, Work::One(piece) if piece.op.len() > bytes) && self.is_write() {
+            self.special_mut().is_large = true;
+        }
     }
 
     /// Whether some ops must succeed before its work is sent.

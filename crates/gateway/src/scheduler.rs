@@ -79,7 +79,7 @@ impl Scheduler {
         }
         // An earlier timer is left to fire. That is cheaper than moving it for every command.
         let due = match wait {
-            Wait::Until(time) | Wait::Entries(time) => time.min(timeout),
+            Wait::Until(time) | Wait::Upload(time) | Wait::Entries(time) => time.min(timeout),
             _ => timeout,
         };
         if due < entry.timer.unwrap_or(Duration::MAX) {

@@ -18,6 +18,7 @@ mod op;
 mod ops;
 mod pubsub;
 mod scripts;
+mod upload;
 
 pub use batch::{
     ANY_KEY, Batch, Cancel, Doubt, OpId, Outcome, Outcomes, Place, ReceiptId, Settlement,
@@ -36,6 +37,7 @@ pub use pubsub::{
 };
 pub use scripts::{Code, Eval, Grant, ScriptCommand, ScriptsStatus};
 pub use timestamp::Time;
+pub use upload::{Fragment, Reference, UPLOAD_LIFE, UploadId};
 
 use std::time::Duration;
 

@@ -35,6 +35,9 @@ pub enum Op {
     Move(Box<MoveCommand>),
     /// A step of a move, which only replicas make and read.
     MoveStep(Bytes),
+    Fragment(Box<crate::Fragment>),
+    /// Stands for the op that has been sent in fragments.
+    Uploaded(crate::Reference),
 }
 
 /// A transaction is aborted if this key has changed since this stamp.
@@ -62,6 +65,8 @@ const STAMP: u8 = 4;
 const CENSUS: u8 = 7;
 const SCRIPT: u8 = 5;
 const PINNED_SCRIPT: u8 = 6;
+const FRAGMENT: u8 = 12;
+const UPLOADED: u8 = 13;
 const MOVE: u8 = 16;
 const MOVE_STEP: u8 = 17;
 const HAS_DATABASE: u8 = 0x40;
@@ -113,6 +118,15 @@ impl Op {
             Op::MoveStep(step) => {
                 out.push(version | MOVE_STEP);
                 put_string(step, &mut out);
+            }
+            Op::Fragment(fragment) => {
+                out.push(version | FRAGMENT);
+                prost::Message::encode_length_delimited(fragment, &mut out)
+                    .expect("a vector grows");
+            }
+            Op::Uploaded(reference) => {
+                out.push(version | UPLOADED);
+                put_string(&prost::Message::encode_to_vec(reference), &mut out);
             }
             Op::Stamp(key) => {
                 out.push(version | STAMP);
@@ -174,6 +188,8 @@ impl Op {
             CLAIM => Op::Claim(Once::get(input)?),
             MOVE => Op::Move(Box::new(MoveCommand::decode(get_string(input)?)?)),
             MOVE_STEP => Op::MoveStep(get_string(input)?),
+            FRAGMENT => Op::Fragment(prost::Message::decode(get_string(input)?)?),
+            UPLOADED => Op::Uploaded(prost::Message::decode(get_string(input)?)?),
             STAMP => Op::Stamp(get_string(input)?),
             CENSUS => Op::Census(prost::Message::decode(get_string(input)?)?),
             SCRIPT => Op::Script { source: get_string(input)?, is_pinned: false },
@@ -337,6 +353,8 @@ mod tests {
             Op::Claim(once),
             Op::Move(Box::new(MoveCommand::Cancel(()))),
             Op::MoveStep("step".into()),
+            Op::Fragment(Box::new(crate::Fragment { bytes: "op".into(), ..Default::default() })),
+            Op::Uploaded(crate::Reference { expires: Some(Time::MAX), ..Default::default() }),
             Op::Stamp("key".into()),
             Op::Census(crate::Census { starts_over: true, topics: vec![Default::default()] }),
             Op::Script { source: "return 1".into(), is_pinned: true },

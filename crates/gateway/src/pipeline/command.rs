@@ -42,6 +42,11 @@ const UNBLOCKED: &str = "UNBLOCKED client unblocked via CLIENT UNBLOCK";
 
 /// Where the number of a part is expected, a command's claims are numbered from here.
 pub const FIRST_CLAIM: u32 = 1 << 31;
+/// And the fragments of its op from here, up to its claims.
+pub const FIRST_FRAGMENT: u32 = 1 << 30;
+
+/// A large write is refused if it has less time than this left to commit, once it is uploaded.
+const LAST_COMMIT: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
 pub enum Stage {
@@ -313,6 +318,21 @@ impl Command {
         self.deadline.saturating_sub(COPY_LIFE)
     }
 
+    /// The last moment at which it may leave the queue. A large write can go later than
+    /// [`Command::send_by`], with an expiry of its own, which would not end a parked pop's lease.
+    pub fn leave_by(&self) -> Duration {
+        if self.plan.is_large() && self.blocking.is_none() {
+            self.deadline.saturating_sub(LAST_COMMIT)
+        } else {
+            self.send_by()
+        }
+    }
+
+    /// No copy of it that was sent after [`Command::send_by`] takes effect after this order time.
+    pub fn expiry(&self) -> Time {
+        self.plan.special.as_ref().map_or(Time::ZERO, |special| special.expires)
+    }
+
     /// Whether a copy sent now could be applied when a repeat through another node has been forgotten.
     pub fn may_outlive_its_id(&self, now: Duration) -> bool {
         self.plan.is_once() && now + COPY_LIFE > self.repeatable_since + ONCE_WINDOW
@@ -384,6 +404,12 @@ impl Command {
     pub fn restart(&mut self, now: Duration, patience: Duration) {
         if self.has_waited() {
             (self.began, self.deadline) = (now, now + patience);
+        }
+    }
+
+    pub fn note_expiry(&mut self, expires: Option<Time>) {
+        if let (Some(special), Some(expires)) = (&mut self.plan.special, expires) {
+            special.expires = special.expires.max(expires);
         }
     }
 

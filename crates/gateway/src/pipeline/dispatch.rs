@@ -56,6 +56,8 @@ pub enum Wait {
     Move,
     /// Held writes are being paced.
     Until(Duration),
+    /// The fragments of a large write are being paced.
+    Upload(Duration),
     /// A blocking read waits for a stream to grow, and is read again at this time in any case.
     Entries(Duration),
 }
@@ -71,6 +73,7 @@ impl Wait {
             Wait::Round => "round",
             Wait::Move => "move",
             Wait::Until(_) => "pacing",
+            Wait::Upload(_) => "upload",
             Wait::Entries(_) => "entries",
         }
     }
@@ -78,13 +81,14 @@ impl Wait {
 
 impl Pipeline {
     pub fn dispatch(&mut self, now: Duration, shards: &mut Shards, pacer: &mut Pacer) -> Wait {
-        self.waits_for_window = false;
+        (self.waits_for_window, self.waits_for_shard) = (false, false);
         self.send_claims(now, shards);
         while let Some(command) = self.queue.get(self.queue.cursor()) {
             let sent =
                 if command.is_unsent() { self.send_next(now, shards, pacer) } else { Ok(()) };
             if let Err(wait) = sent {
                 self.waits_for_window = matches!(wait, Wait::Shard(it) if shards.get(it).is_open());
+                self.waits_for_shard = matches!(wait, Wait::Shard(_)) && !self.waits_for_window;
                 return wait;
             }
             self.queue.advance_cursor();
@@ -265,7 +269,7 @@ impl Pipeline {
         } else if command.may_outlive_its_id(now) {
             Some(Failure::OutlivedId)
         } else {
-            (now > command.send_by()).then(|| self.reason_for_lateness(command, shards))
+            (now > command.leave_by()).then(|| self.reason_for_lateness(command, shards))
         }
     }
 
@@ -288,6 +292,9 @@ impl Pipeline {
             }
             Stage::Claiming(..) => return Err(Wait::Results),
             _ => {}
+        }
+        if let Some(shard) = target.filter(|_| command.plan().is_large()) {
+            self.await_upload(now, shard, shards)?;
         }
         // Shards share no commit, so a fault could void one shard's writes and not a later one's.
         let changes_shard = target.is_none() || target != self.writes.last_shard();
@@ -322,6 +329,8 @@ impl Pipeline {
     /// Puts the next command in its shards' batches. Returns the seq of the last of those.
     fn write_parts(&mut self, now: Duration, is_in_run: bool, shards: &mut Shards) -> u64 {
         let number = self.queue.cursor();
+        let is_large = self.queue.at(number).plan().is_large();
+        let reference = is_large.then(|| self.finish_upload(now, shards));
         let command = self.queue.at(number);
         let keys = command.plan().change.as_ref().map_or(&[][..], |change| &change.keys);
         let (floor, parked_at) = (self.write_floor(shards), command.parked_at());
@@ -330,7 +339,7 @@ impl Pipeline {
         let (mut parts, mut seq) = (Parts::default(), 0);
         let work = &command.plan().work;
         for (part, shard) in (0..).zip(work.shard_list(shards.map())) {
-            let op = op_of(work, part);
+            let op = reference.as_ref().unwrap_or_else(|| op_of(work, part));
             let ticket = Ticket { client: self.client, command: number, part };
             let write = Write { ticket, op, keys, floor, parked_at, rank, runs_script };
             let id = shards.write(now, shard, write);

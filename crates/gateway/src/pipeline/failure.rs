@@ -17,6 +17,8 @@ pub enum Failure {
     BehindRedirect,
     /// A strict pipeline did not get as far as this command in time.
     OutOfTime,
+    /// A large write was being uploaded, but too slowly.
+    SlowUpload,
     /// A `WB.ONCE` has waited for as long as ids are remembered.
     OutlivedId,
     Unreadable,
@@ -82,6 +84,10 @@ impl Failure {
             Failure::OutOfTime => {
                 "not applied: this strict pipeline ran out of time; each change of shard takes a \
                  commit, so send fewer at once or allow longer with WB.HOLD"
+            }
+            Failure::SlowUpload => {
+                "not applied: this large write did not reach the other regions in time; allow longer \
+                 with WB.HOLD, or send less at once"
             }
             Failure::OutlivedId => {
                 "not applied: it has waited for longer than WB.ONCE remembers an id"

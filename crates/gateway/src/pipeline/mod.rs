@@ -13,6 +13,7 @@
 //! abort        what follows a failed write
 //! redirects    what follows a `MOVED`
 //! moves        slots that change hands
+//! uploads      large writes, which go in fragments
 //! report       when such an error has left for its client
 //! pacing       writes that were held through an outage
 //! failure      the errors
@@ -29,6 +30,7 @@ mod queue;
 mod read_order;
 mod redirects;
 mod report;
+mod uploads;
 mod write_order;
 
 use std::collections::VecDeque;
@@ -40,13 +42,13 @@ use keyspace::limits::REPLY_BYTES_MAX;
 use resp::Reply;
 use wire::Time;
 
-use crate::config::{Config, Rule, Rules};
+use crate::config::{Config, Rule, Rules, UploadSizes};
 use crate::event::ClientId;
 use crate::plan::{Plan, Work};
 use crate::shards::{Handle, ShardResult, Shards, Ticket};
 pub use abort::PAUSE;
 use abort::{Abort, HOLD_ERROR_FOR};
-use command::{ANSWER_WITHIN, FIRST_CLAIM};
+use command::{ANSWER_WITHIN, FIRST_CLAIM, FIRST_FRAGMENT};
 pub use command::{Arrival, Command, Interruption, Parts, Stage};
 pub use dispatch::Wait;
 pub use failure::Failure;
@@ -56,13 +58,15 @@ use queue::Queue;
 use read_order::{Positions, ReadOrder};
 use redirects::Redirects;
 pub use report::Traffic;
+use uploads::Upload;
 use write_order::WriteOrder;
 
 /// No more is parsed while this much is unanswered.
 const QUEUE_BYTES: usize = 32 << 20;
 
-/// Parsing also stops while this much waits for a shard that works, but has too much in flight. A
-/// command's deadline runs from when it is parsed, so a bulk load would otherwise time itself out.
+/// Parsing also stops while this much waits for a shard that works, but has too much in flight or
+/// is being sent a large write. A command's deadline runs from when it is parsed, so a bulk load would
+/// otherwise time itself out.
 const BACKPRESSURE_BYTES: usize = 2 << 20;
 
 /// What a client has chosen for its connection.
@@ -95,6 +99,8 @@ pub struct Pipeline {
     abort: Option<Box<Abort>>,
     redirects: Redirects,
     quota: Quota,
+    sizes: UploadSizes,
+    upload: Option<Box<Upload>>,
     /// The commands whose claims are still to be sent.
     claims: VecDeque<u64>,
     /// Only commands below this number may join the coming run, since they came before its round.
@@ -104,6 +110,8 @@ pub struct Pipeline {
     last_read: Duration,
     /// The next command's shard takes writes, but has no room for it yet.
     waits_for_window: bool,
+    /// The next command's shard takes no writes.
+    waits_for_shard: bool,
     /// The highest order time that this connection has been shown. A stale read must still include
     /// every write up to it. Other commands use the node's floor, which is never lower.
     floor: Time,
@@ -125,11 +133,14 @@ impl Pipeline {
             abort: None,
             redirects: Redirects::default(),
             quota: Quota::default(),
+            sizes: config.upload_sizes,
+            upload: None,
             claims: VecDeque::new(),
             run_end: 0,
             last_logged: Duration::ZERO,
             last_read: Duration::ZERO,
             waits_for_window: false,
+            waits_for_shard: false,
             floor: Time::ZERO,
             doubt_floor: Time::ZERO,
         }
@@ -162,7 +173,8 @@ impl Pipeline {
             node_has_room_to_hold
         } else {
             // Once a write has failed, the rest of its pipeline is owed a prompt answer too.
-            let pushes_back = self.waits_for_window && !self.is_aborting();
+            let is_uploading = last.plan().is_large() && !self.waits_for_shard;
+            let pushes_back = (self.waits_for_window || is_uploading) && !self.is_aborting();
             self.queue.bytes() < QUEUE_BYTES
                 && !(pushes_back && self.queue.unsent_bytes() >= BACKPRESSURE_BYTES)
         };
@@ -196,7 +208,8 @@ impl Pipeline {
     }
 
     #[inline]
-    pub fn push(&mut self, plan: Plan, arrival: Arrival) {
+    pub fn push(&mut self, mut plan: Plan, arrival: Arrival) {
+        plan.upload_above(self.sizes.whole_bytes_max);
         let has_claim = plan.has_claims();
         let number = self.queue.push(Command::planned(plan, arrival, self.patience()));
         if has_claim {
@@ -225,10 +238,15 @@ impl Pipeline {
     pub fn take_result(
         &mut self,
         now: Duration,
-        Ticket { command: number, part, .. }: Ticket,
+        ticket: Ticket,
         result: ShardResult,
         shards: &mut Shards,
     ) -> Result<(), ShardResult> {
+        let Ticket { command: number, part, .. } = ticket;
+        if (FIRST_FRAGMENT..FIRST_CLAIM).contains(&part) {
+            self.take_fragment_result(ticket, result);
+            return Ok(());
+        }
         let Some(command) = self.queue.get(number).filter(|it| it.awaits(part)) else {
             return Err(result);
         };
@@ -266,12 +284,16 @@ impl Pipeline {
 
     /// The op to put in a new copy of its batch, or `None` for a blank.
     pub fn op_to_resend(&mut self, now: Duration, ticket: Ticket) -> Option<Bytes> {
+        if (FIRST_FRAGMENT..FIRST_CLAIM).contains(&ticket.part) {
+            return self.fragment(ticket);
+        }
         let command = self.queue.get(ticket.command).filter(|it| it.awaits(ticket.part))?;
         if let Some(index) = ticket.part.checked_sub(FIRST_CLAIM) {
             return command.plan().claim_op(index as usize).cloned();
         }
         let is_in_time = now <= command.send_by() && !command.may_outlive_its_id(now);
-        let op = command.plan().work.op(ticket.part as usize).cloned();
+        let reference = command.plan().is_large().then(|| self.reference(ticket.command, None));
+        let op = reference.or_else(|| command.plan().work.op(ticket.part as usize).cloned());
         op.filter(|_| self.writes.allow_resend(ticket.command, is_in_time))
     }
 
@@ -291,6 +313,7 @@ impl Pipeline {
                 for (shard, _) in command.handles() {
                     self.doubt_floor = self.doubt_floor.max(shards.get_mut(shard).lapsed_by(now));
                 }
+                self.doubt_floor = self.doubt_floor.max(command.expiry());
                 Failure::Unknown
             } else {
                 self.reason_for_lateness(command, shards)
@@ -389,7 +412,7 @@ impl Pipeline {
         let timeouts = [
             awaits_pause.then(|| now + PAUSE / 2),
             head.filter(|head| !head.is_answered()).map(Command::deadline),
-            next.map(|next| next.send_by() + Duration::from_nanos(1)),
+            next.map(|next| next.leave_by() + Duration::from_nanos(1)),
             self.queue.last().and_then(Command::interruption_due),
         ];
         timeouts.into_iter().flatten().min().unwrap_or(Duration::MAX)
@@ -503,11 +526,11 @@ impl Pipeline {
     /// The failure of a command that could not be sent or answered in time.
     fn reason_for_lateness(&self, command: &Command, shards: &Shards) -> Failure {
         let mut targets = command.plan().work.shards(shards.map());
-        if self.policy.is_strict
-            && command.is_unsent()
-            && targets.all(|shard| shards.get(shard).is_open())
-        {
+        let was_too_slow = command.is_unsent() && targets.all(|shard| shards.get(shard).is_open());
+        if was_too_slow && self.policy.is_strict {
             Failure::OutOfTime
+        } else if was_too_slow && command.plan().is_large() {
+            Failure::SlowUpload
         } else if command.plan().is_write() {
             Failure::Unavailable
         } else {

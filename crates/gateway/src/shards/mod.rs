@@ -11,6 +11,7 @@
 //! reads       the reads that are on their way
 //! session     numbered batches of ops, each of which the shard applies exactly once
 //!   window      backpressure: how much may be in flight
+//!   upload_window  the same for the fragments of large ops
 //!   waiters     parked pops and their lease
 //!   deliveries  which popped items have reached their clients
 //!   grants      until when the shard may still act on what was sent
@@ -31,6 +32,7 @@ mod shard;
 mod spread;
 mod ticket;
 mod time_bounds;
+mod upload_window;
 mod waiters;
 mod window;
 
@@ -215,6 +217,12 @@ impl Shards {
     pub fn write(&mut self, now: Duration, id: ShardId, write: Write) -> wire::OpId {
         let (shard, outbox) = self.change(id);
         shard.write(now, write, outbox)
+    }
+
+    /// For a fragment that [`Shard::admit_fragment`] has just admitted.
+    pub fn write_fragment(&mut self, now: Duration, id: ShardId, write: Write) {
+        let (shard, outbox) = self.change(id);
+        shard.write_fragment(now, write, outbox);
     }
 
     /// See [`wire::Rank`].

@@ -15,6 +15,7 @@ use wire::{
 use super::deliveries::Deliveries;
 use super::grants::{COPY_LIFE, Grants};
 use super::ticket::{Answer, Completion, ShardResult, Ticket};
+use super::upload_window::UploadWindow;
 use super::waiters::Waiters;
 use super::window::Window;
 
@@ -64,8 +65,10 @@ struct OpenBatch {
     cancels: Vec<Cancel>,
     ranks: Vec<wire::Rank>,
     floor: Time,
+    /// Its size in the window, which leaves out a fragment.
     bytes: usize,
     scripts: u32,
+    has_fragment: bool,
     /// The order time of its first copy. A shard that has forgotten the session refuses old batches.
     born: Time,
     /// When the first copy was sent, and in which attempt.
@@ -89,6 +92,7 @@ pub struct Session {
     /// Batches that are sent and not fully answered. Their seqs are consecutive.
     open: VecDeque<OpenBatch>,
     window: Window,
+    upload_window: UploadWindow,
     deadlines: Grants,
     waiters: Waiters,
     deliveries: Deliveries,
@@ -114,6 +118,7 @@ impl Session {
             next_ops: OpsWriter::default(),
             open: VecDeque::new(),
             window: Window::default(),
+            upload_window: UploadWindow::default(),
             deadlines: Grants::new(COPY_LIFE),
             waiters: Waiters::new(),
             deliveries: Deliveries::default(),
@@ -177,6 +182,7 @@ impl Session {
     /// Batches take another path from now on, so their past latency is no guide.
     pub fn forget_path(&mut self) {
         self.window.forget_path();
+        self.upload_window.forget_path();
     }
 
     pub fn push(&mut self, write: Write) -> OpId {
@@ -196,6 +202,18 @@ impl Session {
         }
         self.next_ops.push(write.op);
         OpId { seq: next.seq, index }
+    }
+
+    pub fn admit_fragment(&mut self, now: Duration, needed: Duration) -> Result<(), Duration> {
+        self.upload_window.open(now, needed)
+    }
+
+    /// A fragment has a window of its own, so that it takes no room from other clients' writes.
+    pub fn push_fragment(&mut self, write: Write) {
+        assert!(!std::mem::replace(&mut self.next.has_fragment, true), "a fragment ends its batch");
+        let bytes = self.next.bytes;
+        self.push(write);
+        self.next.bytes = bytes;
     }
 
     /// The op's sender no longer waits for it, so later copies leave it out.
@@ -361,6 +379,8 @@ impl Session {
         let seqs = self.open.iter().chain([&self.next]).map(|batch| batch.seq);
         assert!(seqs.eq(self.base()..=self.next.seq), "open batches are consecutive");
         assert_eq!(self.window.in_flight(), self.open.iter().map(|batch| batch.bytes).sum());
+        let fragments = self.open.iter().filter(|batch| batch.has_fragment).count();
+        assert_eq!(self.upload_window.in_flight() as usize, fragments);
     }
 
     /// The shard has gone back to an earlier state. Gives up on the ops that it will never answer.
@@ -404,7 +424,11 @@ impl Session {
 
     fn close_oldest(&mut self, now: Duration) {
         let oldest = self.open.pop_front().expect("a batch is open");
-        self.window.close(oldest.bytes, oldest.sent, now, oldest.attempt == self.attempt);
+        let was_sent_once = oldest.attempt == self.attempt;
+        self.window.close(oldest.bytes, oldest.sent, now, was_sent_once);
+        if oldest.has_fragment {
+            self.upload_window.close(oldest.sent, now, was_sent_once);
+        }
     }
 
     fn may_settle(&self, now: Duration) -> bool {

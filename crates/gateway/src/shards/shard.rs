@@ -136,6 +136,11 @@ impl Shard {
         self.running().or_else(estimate).unwrap_or_default()
     }
 
+    /// The order time that the replica which takes writes is at, from which copies get their deadlines.
+    pub fn order_time(&self, now: Duration) -> Time {
+        self.write_link.map_or(Time::ZERO, |link| self.links[link].order_time(now))
+    }
+
     pub fn is_full(&self) -> bool {
         self.is_open && self.write_link.is_some_and(|link| self.links[link].status().full)
     }
@@ -193,6 +198,18 @@ impl Shard {
             self.send_batch(now, self.write_link.expect("a ready shard has a write link"), outbox);
         }
         id
+    }
+
+    /// Succeeds if a fragment of a large op may be sent now, and otherwise says when to ask again.
+    /// `needed` is the time between fragments at which that op would just meet its deadline.
+    pub fn admit_fragment(&mut self, now: Duration, needed: Duration) -> Result<(), Duration> {
+        self.session.admit_fragment(now, needed)
+    }
+
+    /// The shard must be ready. A fragment ends its batch.
+    pub fn write_fragment(&mut self, now: Duration, write: Write, outbox: &mut Outbox) {
+        self.session.push_fragment(write);
+        self.send_batch(now, self.write_link.expect("a ready shard has a write link"), outbox);
     }
 
     pub fn send(&mut self, lane: Lane, request: Request, outbox: &mut Outbox) {

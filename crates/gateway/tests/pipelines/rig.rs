@@ -53,6 +53,13 @@ impl Rig {
         Rig::with(Config { directory: Some(directory), ..config })
     }
 
+    /// It sends every write whole, however large.
+    pub fn without_uploads() -> Rig {
+        let mut config = Config::new(NodeId(0), "node".into(), vec![vec![Lane(0), Lane(1)]; 2]);
+        config.upload_sizes.whole_bytes_max = usize::MAX;
+        Rig::with(config)
+    }
+
     fn with(config: Config) -> Rig {
         let gateway = Gateway::new(config, 1);
         let mut rig = Rig { gateway, now: Duration::ZERO, submits: Vec::new() };

@@ -21,7 +21,7 @@ fn sent(rig: &mut Rig) -> String {
 #[test]
 fn clients_take_turns_at_a_full_window_whichever_connected_first() {
     const BYTES: usize = 10 << 20;
-    let mut rig = Rig::new();
+    let mut rig = Rig::without_uploads();
     let clients = ["a", "b", "c"].map(|letter| (rig.client(), letter));
     for (client, letter) in clients {
         let value = letter.repeat(BYTES);

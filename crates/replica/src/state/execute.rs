@@ -190,7 +190,7 @@ impl State {
             Op::Claim(once) => self.claim(once),
             Op::Census(census) => self.take_census(session, census),
             Op::Script { source, is_pinned } => self.keep_script(source, *is_pinned),
-            Op::Stamp(_) => Reply::error("ERR not a write"),
+            Op::Stamp(_) | Op::Fragment(_) | Op::Uploaded(_) => Reply::error("ERR not a write"),
             Op::Move(command) => self.run_move_command(command),
             Op::MoveStep(step) => self.run_move_step(step),
         };

@@ -25,6 +25,7 @@ mod tables;
 mod tests;
 mod trail;
 mod transaction;
+mod uploads;
 mod waiters;
 
 use std::collections::btree_map::Entry;
@@ -36,7 +37,10 @@ use cluster::SlotSet;
 use keyspace::{Effects, Keyspace};
 use order::Time;
 use prost::Message;
-use wire::{Batch, Op, OpDecoder, OpId, Outcome, Response, SESSION_LIFE, WAITER_LEASE, split_ops};
+use resp::{Protocol, Reply};
+use wire::{
+    Batch, Fragment, Op, OpDecoder, OpId, Outcome, Response, SESSION_LIFE, WAITER_LEASE, split_ops,
+};
 
 use blocking::Parking;
 use budget::Budget;
@@ -209,6 +213,7 @@ impl State {
         let others = [self.keyspace.next_expiry(), self.tables.once.next_expiry(), backlog];
         let lapse = self.tables.audience.next_lapse().map(|(time, _)| time);
         let lapse = lapse.into_iter().chain(self.tables.moves.next_chore());
+        let lapse = lapse.chain(self.tables.uploads.next_expiry());
         sessions.chain(others.into_iter().flatten()).chain(lapse).min().unwrap_or(Time::MAX)
     }
 
@@ -291,13 +296,26 @@ impl State {
         let mut is_stalled = false;
         let mut decoder = OpDecoder::new(&ops);
         for op in split_ops(&ops) {
-            let decoded = decoder.decode(op);
+            let (mut op, mut decoded) = (op, decoder.decode(op));
             self.ops_applied += 1;
-            is_stalled |= is_outbox_full
-                || self.budget.is_spent()
-                || self.budget.is_full(self.used_bytes()) && execute::grows(self.level(), decoded);
+            is_stalled |= is_outbox_full || self.budget.is_spent();
+            let uploaded;
+            if let (Ok((Op::Uploaded(reference), _)), false) = (decoded, is_stalled) {
+                match self.tables.uploads.take(session, reference, self.tables.stamp) {
+                    Some(whole) => {
+                        uploaded = (Op::decode(whole.clone()), whole);
+                        (decoded, op) = (&uploaded.0, &uploaded.1);
+                    }
+                    // Its gateway will send it again, and no later write may pass it meanwhile.
+                    None => is_stalled = true,
+                }
+            }
+            is_stalled |=
+                self.budget.is_full(self.used_bytes()) && execute::grows(self.level(), decoded);
             if op.is_empty() || is_stalled {
                 outcomes.push_silent(Outcome::Void);
+            } else if let Ok((Op::Fragment(fragment), _)) = decoded {
+                self.keep_fragment(session, fragment, &mut outcomes);
             } else {
                 // A `WB.ONCE`, a move, or a push that wakes waiters, may give an earlier op of this batch a
                 // second outcome or take its items over. That op's first outcome must be in the
@@ -338,6 +356,14 @@ impl State {
         }
     }
 
+    fn keep_fragment(&mut self, session: u64, fragment: &Fragment, out: &mut OutcomesBuilder) {
+        let is_full = self.budget.is_full(self.used_bytes());
+        let held = self.tables.uploads.add(session, fragment, self.tables.stamp, is_full);
+        let mark = out.mark();
+        Reply::Integer(held as i64).encode(Protocol::Resp2, &mut out.replies);
+        out.push_reply(mark);
+    }
+
     /// Puts outcomes in a session's outbox, and returns whether that is now full.
     fn post(&mut self, id: u64, outcomes: &mut OutcomesBuilder) -> bool {
         self.notified.push(id);
@@ -365,6 +391,7 @@ impl State {
             return;
         }
         self.tables.next_chores = time + CHORE_INTERVAL;
+        self.tables.uploads.forget_expired(time);
         let mut silent = Vec::new();
         self.tables.sessions.retain(|&id, session| {
             session.resume_settling(&mut self.tables.ledger, &mut self.budget);

@@ -40,6 +40,7 @@ pub fn reach(level: Level, database: Database, op: &Op) -> Reach {
         Op::Claim(once) => reach.add_slot(once.home_slot()),
         Op::Stamp(key) => reach.add_key(database, key),
         Op::Census(_) | Op::Script { .. } | Op::Move(_) | Op::MoveStep(_) => {}
+        Op::Fragment(_) | Op::Uploaded(_) => {}
     }
     reach
 }

@@ -16,6 +16,7 @@ use super::pubsub;
 use super::receipts::Receipts;
 use super::scripts::{SavedScripts, ScriptCache};
 use super::session::{Counters, Overdue, Session};
+use super::uploads::{SavedUpload, Uploads};
 use super::waiters::{Waiter, Waiters};
 
 /// Cloning is cheap: the large parts are shared until they change.
@@ -35,6 +36,7 @@ pub struct Tables {
     pub(super) audience: keyspace::Audience,
     pub(crate) scripts: ScriptCache,
     pub(crate) levels: Levels,
+    pub(super) uploads: Uploads,
 }
 
 #[derive(Message)]
@@ -65,6 +67,8 @@ struct SavedTables {
     scripts: SavedScripts,
     #[prost(message, required, tag = "15")]
     levels: Levels,
+    #[prost(message, repeated, tag = "13")]
+    uploads: Vec<SavedUpload>,
 }
 
 #[derive(Message)]
@@ -111,6 +115,7 @@ impl Tables {
             once: self.once.save(),
             scripts: self.scripts.save(),
             levels: self.levels.clone(),
+            uploads: self.uploads.save(),
             wake_backlog: self.wake_backlog.clone().into(),
             moves: self.moves.save(),
             audience: pubsub::save(&self.audience),
@@ -148,6 +153,7 @@ impl Tables {
         tables.ledger.last_id = saved.last_ledger_id;
         tables.scripts = ScriptCache::load(saved.scripts)?;
         tables.levels = saved.levels;
+        tables.uploads = Uploads::load(saved.uploads);
         tables.once = OnceTable::load(saved.once)?;
         tables.wake_backlog = saved.wake_backlog.into();
         tables.moves = Moves::load(saved.moves)?;
@@ -158,7 +164,11 @@ impl Tables {
     /// The memory taken by the tables that clients can make grow.
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.ledger.bytes() + self.once.bytes() + self.waiters.bytes() + self.audience.bytes()
+        self.ledger.bytes()
+            + self.once.bytes()
+            + self.waiters.bytes()
+            + self.audience.bytes()
+            + self.uploads.bytes()
     }
 
     pub(super) fn check_invariants(&self) {
@@ -167,6 +177,7 @@ impl Tables {
         self.waiters.check_invariants();
         self.ledger.check_invariants();
         self.once.check_invariants();
+        self.uploads.check_invariants();
         self.moves.check_invariants();
     }
 

@@ -46,6 +46,9 @@ pub struct Faults {
     /// Move slots between the shards throughout every seed
     #[arg(long)]
     moves: bool,
+    /// Send all but the shortest writes in fragments. Use it with --weather stormy
+    #[arg(long)]
+    uploads: bool,
     /// Go on after a seed fails, and list them all
     #[arg(long)]
     keep_going: bool,
@@ -74,6 +77,9 @@ impl Faults {
                 plan.add_scripts();
             }
             choose_workload(plan);
+            if self.uploads {
+                plan.shrink_uploads();
+            }
         };
         let is_traced = self.replay.is_some();
         let run = |seed| match adversary::run_altered(seed, self.weather, is_traced, alter) {

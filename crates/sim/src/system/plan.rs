@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cluster::{Database, ShardId};
+use gateway::UploadSizes;
 
 use crate::bandwidth::Bandwidth;
 use crate::dice::Dice;
@@ -55,6 +56,8 @@ pub struct Plan {
     pub max_memory: usize,
     pub max_outbox_bytes: usize,
     pub max_queued_bytes: usize,
+    /// Which writes go in fragments. None does unless a test asks for it.
+    pub upload_sizes: UploadSizes,
     /// Applied envelopes kept for absent peers. When this is small they need state transfers.
     pub retained_bytes: usize,
     pub checkpoint_every: Duration,
@@ -100,6 +103,7 @@ impl Plan {
             max_memory: usize::MAX,
             max_outbox_bytes: usize::MAX,
             max_queued_bytes: usize::MAX,
+            upload_sizes: UploadSizes { whole_bytes_max: usize::MAX, ..UploadSizes::default() },
             retained_bytes: 1 << 20,
             checkpoint_every: Duration::from_secs(5),
             #[cfg(feature = "mutations")]
@@ -149,6 +153,13 @@ impl Plan {
 
     pub fn add_sets(&mut self) {
         self.has_sets = true;
+    }
+
+    /// Has the workload's longer writes sent in a few fragments each. These are paced as if they had
+    /// their full size, so a long pipeline can run out of time, which only stormy weather excuses.
+    pub fn shrink_uploads(&mut self) {
+        let whole_bytes_max = [20, 30, 45][self.nodes() % 3];
+        self.upload_sizes = UploadSizes { whole_bytes_max, fragment_bytes: 16 };
     }
 
     pub fn add_subscribers(&mut self) {

@@ -34,6 +34,12 @@ pub fn play(plan: Plan) -> Verdict {
 }
 
 #[test]
+fn an_upload_succeeds_over_slow_links_through_a_cut() {
+    let plan = Plan { upload_sizes: Default::default(), ..Plan::new(1, 4) };
+    play(plan).unwrap_or_else(|broken| panic!("{:.500}", broken.to_string()));
+}
+
+#[test]
 fn a_large_write_succeeds_over_slow_links_through_a_cut() {
     play(Plan::new(1, 4)).unwrap_or_else(|broken| panic!("{:.500}", broken.to_string()));
 }

@@ -14,3 +14,4 @@ mod redirects;
 mod regressions;
 mod script;
 mod seeds;
+mod uploads;

@@ -94,6 +94,17 @@ fn members_are_popped_once_and_accounted_for_in_storms() {
 }
 
 #[test]
+fn storms_break_no_promise_when_writes_go_in_fragments() {
+    let mut total = Tally::default();
+    let run =
+        |seed| adversary::run_altered(seed, Some(Weather::Stormy), false, Plan::shrink_uploads);
+    if let Err((seed, violation)) = sweep(0..20, 2, run, |tally| total += tally) {
+        panic!("with --uploads --weather stormy, seed {seed} breaks {violation}");
+    }
+    assert!(![total.woken, total.repeats, total.unknown].contains(&0), "{total:?}");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let story = || {
         let history = adversary::play(5, Some(Weather::Stormy), false).unwrap().history;

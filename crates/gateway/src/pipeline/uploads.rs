@@ -1,0 +1,133 @@
+//! Sends a large write's op in fragments, so that other clients' writes go between them.
+//!
+//! The fragments change no key and need no place in the connection's order. The write itself is a
+//! small reference to them, which follows the last one without waiting for its commit. If any was
+//! lost, the reference comes back void, and the write is sent again like any other.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cluster::ShardId;
+use resp::{Protocol, Reply};
+use wire::{Fragment, Op, Reference, Time, UploadId};
+
+use super::Pipeline;
+use super::command::FIRST_FRAGMENT;
+use super::dispatch::Wait;
+use crate::shards::{ShardResult, Shards, Ticket, Write};
+
+/// How far the connection's next command has been uploaded. The shard checks all of this itself.
+pub struct Upload {
+    number: u64,
+    shard: ShardId,
+    sent_bytes: usize,
+    /// What the shard last said that it has.
+    held_bytes: usize,
+    in_flight: usize,
+    /// A fragment was not kept, so neither will those behind it be.
+    has_gap: bool,
+}
+
+impl Pipeline {
+    /// Sends what it may of the next command, which is large. Succeeds once that is all of it.
+    pub(super) fn await_upload(
+        &mut self,
+        now: Duration,
+        shard: ShardId,
+        shards: &mut Shards,
+    ) -> Result<(), Wait> {
+        let number = self.queue.cursor();
+        let new =
+            Upload { number, shard, sent_bytes: 0, held_bytes: 0, in_flight: 0, has_gap: false };
+        let known = self.upload.take().filter(|it| (it.number, it.shard) == (number, shard));
+        let mut upload = known.unwrap_or_else(|| Box::new(new));
+        let sent = self.send_fragments(now, &mut upload, shards);
+        self.upload = Some(upload);
+        sent
+    }
+
+    fn send_fragments(
+        &self,
+        now: Duration,
+        upload: &mut Upload,
+        shards: &mut Shards,
+    ) -> Result<(), Wait> {
+        let Upload { number, shard, .. } = *upload;
+        if upload.has_gap && upload.in_flight > 0 {
+            return Err(Wait::Results);
+        } else if std::mem::take(&mut upload.has_gap) {
+            upload.sent_bytes = upload.held_bytes;
+        }
+        let total = self.queue.at(number).plan().work.op(0).map_or(0, Bytes::len);
+        while upload.sent_bytes < total {
+            if !shards.get(shard).is_ready() {
+                return Err(Wait::Shard(shard));
+            }
+            // Of the uploads that wait for the same moment, the one with least left is woken first.
+            // If they took turns, an overload would make all of them too late.
+            let left = (total - upload.sent_bytes).div_ceil(self.sizes.fragment_bytes) as u32;
+            let needed = self.queue.at(number).leave_by().saturating_sub(now) / left;
+            let admission = shards.get_mut(shard).admit_fragment(now, needed);
+            admission.map_err(|due| Wait::Upload(due + Duration::from_nanos(left.into())))?;
+            let index = upload.sent_bytes / self.sizes.fragment_bytes;
+            let part = FIRST_FRAGMENT + index as u32;
+            let ticket = Ticket { client: self.client, command: number, part };
+            let op = self.fragment(ticket).expect("the command is unsent");
+            shards.write_fragment(now, shard, Write::keyless(ticket, &op));
+            upload.sent_bytes = (index + 1) * self.sizes.fragment_bytes;
+            upload.in_flight += 1;
+        }
+        Ok(())
+    }
+
+    /// The op for a fragment's ticket, unless its command has been answered.
+    pub(super) fn fragment(&self, ticket: Ticket) -> Option<Bytes> {
+        let command = self.queue.get(ticket.command).filter(|it| !it.is_answered())?;
+        let whole = command.plan().work.op(0)?;
+        let offset = (ticket.part - FIRST_FRAGMENT) as usize * self.sizes.fragment_bytes;
+        let fragment = Fragment {
+            id: self.upload_id(ticket.command),
+            total: whole.len() as u64,
+            offset: offset as u64,
+            bytes: whole.slice(offset..whole.len().min(offset + self.sizes.fragment_bytes)),
+        };
+        Some(Op::Fragment(Box::new(fragment)).encode(Protocol::Resp2))
+    }
+
+    pub(super) fn take_fragment_result(&mut self, ticket: Ticket, result: ShardResult) {
+        let Some(upload) = self.upload.as_mut().filter(|it| it.number == ticket.command) else {
+            return;
+        };
+        if let ShardResult::Answered(answer) = result
+            && let Ok(Some((Reply::Integer(held), _))) = Reply::decode(&answer.reply)
+        {
+            upload.held_bytes = usize::try_from(held).unwrap_or(0);
+        }
+        let offset = (ticket.part - FIRST_FRAGMENT) as usize * self.sizes.fragment_bytes;
+        upload.has_gap |= upload.held_bytes <= offset;
+        upload.sent_bytes = upload.sent_bytes.max(upload.held_bytes);
+        // The result may be of an earlier upload of the command, to the slot's former owner.
+        upload.in_flight = upload.in_flight.saturating_sub(1);
+    }
+
+    /// The op that runs the next command, all of whose fragments have been sent.
+    ///
+    /// An upload may take so long that a whole copy's life no longer fits before the command's
+    /// deadline. The reference then expires at that deadline by itself.
+    pub(super) fn finish_upload(&mut self, now: Duration, shards: &Shards) -> Bytes {
+        let Upload { number, shard, .. } = *self.upload.take().expect("it has just been sent");
+        let command = self.queue.at(number);
+        let left = command.deadline().saturating_sub(now);
+        let expires = (now > command.send_by()).then(|| shards.get(shard).order_time(now) + left);
+        self.queue.update(number, |command| command.note_expiry(expires));
+        self.reference(number, expires)
+    }
+
+    pub(super) fn reference(&self, number: u64, expires: Option<Time>) -> Bytes {
+        Op::Uploaded(Reference { id: self.upload_id(number), expires }).encode(Protocol::Resp2)
+    }
+
+    fn upload_id(&self, number: u64) -> UploadId {
+        UploadId { client: self.client, command: number }
+    }
+}

@@ -1,0 +1,124 @@
+//! Paces the fragments of large ops, so that they use the links but do not queue on them.
+//!
+//! Whatever queues ahead of a write delays it. So fragments are spread evenly over the time of a
+//! commit, and their number grows only while their commits are about as quick as the quickest.
+//!
+//! A queue shows one commit after it began, and by then it is as long as the last growth was fast.
+//! So the window grows slowly, unless the op would otherwise come near its deadline.
+
+use std::time::Duration;
+
+/// The delay that fragments may add to a commit. The window grows while they add less than half.
+const QUEUEING: Duration = Duration::from_millis(20);
+
+/// An op is *hurried* while its pace would use more than an eighth of the time that it has left.
+const HURRY_FACTOR: u32 = 8;
+
+/// The first window in fragments, and what each prompt commit adds to it.
+const FIRST: f64 = 4.0;
+const GROWTH: f64 = 0.0625;
+const HURRIED_FIRST: f64 = 8.0;
+const HURRIED_GROWTH: f64 = 2.0;
+
+/// This keeps fragments just below the rate at which a replica sends envelopes to three peers.
+const SPACING_MIN: Duration = Duration::from_micros(1100);
+
+/// A sender that is woken this late still catches up.
+const SLACK: Duration = Duration::from_millis(5);
+
+/// Stands in for the time of a commit until one has been seen.
+const USUAL_COMMIT: Duration = Duration::from_millis(120);
+
+/// After so long without a fragment, the links may have changed, and the window starts anew.
+const MEMORY: Duration = Duration::from_secs(10);
+
+pub struct UploadWindow {
+    in_flight: u32,
+    limit: f64,
+    /// The quickest commit since nothing was last in flight. What the shard's other load adds to a
+    /// commit is thus not taken for the fragments' own queue.
+    quickest: Duration,
+    is_quickest_stale: bool,
+    is_hurried: bool,
+    next_send: Duration,
+    /// Fragments sent before the last shrinking say nothing about its effect.
+    shrunk: Option<Duration>,
+}
+
+impl Default for UploadWindow {
+    fn default() -> UploadWindow {
+        UploadWindow {
+            in_flight: 0,
+            limit: FIRST,
+            quickest: USUAL_COMMIT,
+            is_quickest_stale: true,
+            is_hurried: false,
+            next_send: Duration::ZERO,
+            shrunk: None,
+        }
+    }
+}
+
+impl UploadWindow {
+    pub fn in_flight(&self) -> u32 {
+        self.in_flight
+    }
+
+    /// Counts a fragment that is sent now, or says when to ask again. `needed` is the time between
+    /// fragments at which its op would just meet its deadline.
+    pub fn open(&mut self, now: Duration, needed: Duration) -> Result<(), Duration> {
+        if self.in_flight == 0 {
+            self.is_quickest_stale = true;
+            if now >= self.next_send + MEMORY {
+                *self = UploadWindow::default();
+            }
+        }
+        if now >= self.next_send && self.in_flight >= self.limit as u32 {
+            self.next_send = now + SLACK / 2;
+        }
+        if now < self.next_send {
+            return Err(self.next_send);
+        }
+        self.is_hurried = self.spacing() * HURRY_FACTOR > needed;
+        if self.is_hurried && self.shrunk.is_none() {
+            self.limit = self.limit.max(HURRIED_FIRST);
+        }
+        self.next_send = self.next_send.max(now.saturating_sub(SLACK)) + self.spacing();
+        self.in_flight += 1;
+        Ok(())
+    }
+
+    /// A fragment that was sent more than once halves the window, since a queue can be what got its
+    /// lane sealed, and each copy crosses the links anew.
+    pub fn close(&mut self, sent: Duration, now: Duration, was_sent_once: bool) {
+        let in_flight = f64::from(self.in_flight);
+        self.in_flight -= 1;
+        if !was_sent_once {
+            if Some(sent) >= self.shrunk {
+                (self.limit, self.shrunk) = ((self.limit / 2.0).max(1.0), Some(now));
+            }
+            return;
+        }
+        let took = now.saturating_sub(sent);
+        if std::mem::take(&mut self.is_quickest_stale) || took < self.quickest {
+            self.quickest = took;
+        }
+        let allowed = self.quickest + QUEUEING;
+        if took > allowed && Some(sent) >= self.shrunk {
+            // By Little's law, this much in flight would have taken `allowed`.
+            self.limit = (self.limit.min(in_flight) * allowed.div_duration_f64(took)).max(1.0);
+            self.shrunk = Some(now);
+        } else if took + QUEUEING / 2 <= allowed && self.limit <= in_flight * 3.0 {
+            self.limit += if self.is_hurried { HURRIED_GROWTH } else { GROWTH };
+        }
+    }
+
+    /// Fragments take another path from now on.
+    pub fn forget_path(&mut self) {
+        self.is_quickest_stale = true;
+    }
+
+    fn spacing(&self) -> Duration {
+        self.quickest.div_f64(self.limit).max(SPACING_MIN)
+    }
+}

@@ -1,0 +1,46 @@
+//! A large op goes to its shard in fragments, between other writes. A small op that refers to them
+//! then takes its place in the order.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use prost::Message;
+
+use crate::Time;
+
+/// How long a shard keeps an upload after its last fragment.
+pub const UPLOAD_LIFE: Duration = Duration::from_secs(5);
+
+/// Names an op within its session. The same name always stands for the same bytes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Message)]
+pub struct UploadId {
+    #[prost(uint64, tag = "1")]
+    pub client: u64,
+    #[prost(uint64, tag = "2")]
+    pub command: u64,
+}
+
+/// A stretch of an encoded op. It may be lost or repeated. The shard answers with the number of
+/// bytes that it has of that op.
+#[derive(Clone, PartialEq, Message)]
+pub struct Fragment {
+    #[prost(message, required, tag = "1")]
+    pub id: UploadId,
+    /// The length of the whole op.
+    #[prost(uint64, tag = "2")]
+    pub total: u64,
+    #[prost(uint64, tag = "3")]
+    pub offset: u64,
+    #[prost(bytes = "bytes", tag = "4")]
+    pub bytes: Bytes,
+}
+
+/// Runs an op that has been uploaded. It is void if the shard does not have all of that op.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Reference {
+    #[prost(message, required, tag = "1")]
+    pub id: UploadId,
+    /// It is also void if it is ordered after this time.
+    #[prost(message, optional, tag = "2")]
+    pub expires: Option<Time>,
+}
