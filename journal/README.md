@@ -35,6 +35,7 @@ stands, the entry's first line says what replaced it.
 - [sets-and-streams.md](sets-and-streams.md): new types from the old structures
 - [keyspace-structures.md](keyspace-structures.md): a B+ tree for keys, and packed blocks for lists
 - [redis-compatibility.md](redis-compatibility.md): matching Redis by asking it
+- [uploads.md](uploads.md): a large write goes in paced fragments, and commits as a reference
 - [small-requests-large-costs.md](small-requests-large-costs.md): bounding what a short request can cause
 - [metering.md](metering.md): one meter for every request, in place of marking costly commands
 - [once-records.md](once-records.md): packing `WB.ONCE` records, and a repeated pop after a requeue

@@ -3,6 +3,7 @@
 **Decision.** No message between replicas is large. A beat carries at most 128 KiB of envelopes, and the
 rest goes over the bulk link in 32 KiB chunks. Every deadline is for the next chunk, never for a whole
 transfer. State transfers and replies to gateways follow the same rule: bytes that arrive show life.
+This stands, but a large write is no longer one envelope: [uploads.md](uploads.md) has since built the third option below.
 
 ## The problem
 
@@ -68,7 +69,9 @@ Chunks to all peers share one pace of 400 MiB/s, which is 60 ms for three copies
 In the simulator, a 60 MB write on 5 MB/s links takes 12.4 to 12.6 s, crosses each link once, and gets no lane
 sealed. 30,000 seeds of `order --narrow` were clean. With the rule `pieces` removed, seed 59 stopped the shard.
 
-## What remains
+## What remained
+
+Uploads have since dealt with all of these, for writes of more than 2 MiB.
 
 - Writes behind a large one wait until it has reached a majority.
 - A gateway sends an unanswered write again after a cut or a seal, and each copy crosses the links in

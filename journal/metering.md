@@ -86,9 +86,8 @@ The meter is not free. In 150 alternating runs of `costliest ordinary`, the medi
 
 ## What is left
 
-A write of tens of megabytes misses the 100 ms, though applying it does not. Later writes wait while it is sent to the
-other regions and synced, and copying it into an envelope can silence its node for long enough to be suspected. The cure
-would be to ship a large value ahead of its place in the order.
+A write of tens of megabytes missed the 100 ms, though applying it did not. It is now [uploaded](uploads.md) ahead of its
+place in the order. A `DEL` of more than 25,000 keys is still refused.
 
 The meter bounds one request, and one envelope. It does not share a shard fairly among many costly requests. Cancelling
 blocked pops is counted but never put off, so thousands of clients that each wait on hundreds of keys, and leave

@@ -38,15 +38,6 @@ def push(mebibytes, items):
     return encode("RPUSH", "big", *[b"x" * (mebibytes * MIB // items)] * items)
 
 
-def delete(keys):
-    return encode("DEL", *(f"key:{number}" for number in range(keys)))
-
-
-def fill(keys):
-    pairs = lambda start: (word for number in range(start, start + 1000) for word in (f"key:{number}", 1))
-    return [encode("MSET", *pairs(start)) for start in range(0, keys, 1000)]
-
-
 HOLD = encode("WB.HOLD", 60_000)
 # For each name: the cap on the links to eu and ap, what is sent beforehand, and the request.
 CASES = {
@@ -57,7 +48,6 @@ CASES = {
     "slow-push-unheld": (5_000_000, lambda: ([], push(20, 4))),
     "get": (None, lambda: ([HOLD, encode("SET", "big", b"x" * 60 * MIB)], encode("GET", "big"))),
     "pop": (None, lambda: ([HOLD, push(60, 1)], encode("LPOP", "big"))),
-    "delete": (None, lambda: ([HOLD, *fill(100_000)], delete(100_000))),
 }
 
 
