@@ -57,3 +57,6 @@ and 842 after.
 - A write that is too large for its links and has no hold is hurried until it is refused. In the simulator, with earlier
   constants, that held others up for 130 to 460 ms, where the whole envelope had taken 1.4 s or more.
 - On slow links only uploads of a few seconds were measured. A longer one will probe the link's limit now and then.
+- The window takes any jitter for a queue. On 32 cores at a load of about 110, a `SET` of 16 MiB took 1.24 s, and a push
+  of 63 MiB was refused.
+- Of several uploads through one node, the one with least left goes first. Under a lasting overload, others can starve.
