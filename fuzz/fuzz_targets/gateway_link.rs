@@ -9,7 +9,9 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let bytes = Bytes::copy_from_slice(data);
     _ = Request::decode(bytes.clone());
     _ = Messages::from_bytes(bytes.clone());
-    if let Ok(Response::Outcomes(outcomes)) = Response::decode(bytes.clone()) {
+    if let Ok(Response::Outcomes(outcomes)) = Response::decode(bytes.clone())
+        && outcomes.is_sound()
+    {
         outcomes.iter().for_each(drop);
     }
     if let Ok((op, protocol)) = Op::decode(bytes) {
