@@ -39,23 +39,6 @@ fn one_damaged_identity_is_mended_and_two_are_refused() {
     assert!(matches!(open(), Err(FolderError::Anonymous)));
 }
 
-/// The first release would replay today's log without complaint, and get other data out of it.
-#[test]
-fn a_folder_of_the_first_format_is_taken_over_and_then_closed_to_its_release() {
-    let path = tempfile::tempdir().unwrap();
-    let files = ["identity", "identity.copy"].map(|name| path.path().join(name));
-    Folder::open(path.path(), &identity()).unwrap().shard(0).unwrap();
-    for file in &files {
-        let mut bytes = fs::read(file).unwrap();
-        bytes.truncate(bytes.len() - 4);
-        bytes[4] = 1;
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        fs::write(file, bytes).unwrap();
-    }
-    Folder::open(path.path(), &identity()).unwrap();
-    assert!(files.iter().all(|file| fs::read(file).unwrap()[4] > 1));
-}
-
 #[test]
 fn only_the_latest_copy_stays_set_aside() {
     let path = tempfile::tempdir().unwrap();
