@@ -45,7 +45,7 @@ impl fmt::Display for StreamId {
     }
 }
 
-/// One entry of a stream. (An [`super::Entry`] is a key with its value.)
+/// One entry of a stream. (An `super::Entry` is a key with its value.)
 #[derive(Clone, Copy)]
 pub struct Record<'a>(&'a [u8]);
 
