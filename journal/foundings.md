@@ -83,3 +83,9 @@ Three other failures were the simulated operator going beyond what the protocol 
 | Without `founding-identity`, four replicas | The first seed fails, for each of `form`, `restore`, `recover`, a restore on one node, and a wrong folder |
 | Without session restarts | An acknowledged job vanishes within the first 19 seeds, for each of `form`, `restore`, `recover`, and disks put back |
 | The three failures above, on real processes | 30 of 30 keys are kept, the healthy replicas take writes, and 0 of 200 jobs vanish |
+
+## A judge that forgot too much
+
+When the operator puts the old disks back, the simulator's judge ignored every reply from before that. In seed 68 a job was delivered just before the
+shard stopped, and its push was acknowledged only after the disks had come back, so the judge saw an acknowledged job that nobody had. It now
+ignores only the replies of the abandoned founding, and holds the shard to all that it answered before. 2,000 seeds pass.

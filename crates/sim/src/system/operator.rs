@@ -6,6 +6,7 @@
 //! lost, none is handed out twice, and no client is left waiting.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use clap::ValueEnum;
@@ -83,7 +84,8 @@ pub fn run(seed: u64, options: Options) -> Verdict<Tally> {
     if options.trace {
         world.trace();
     }
-    let mut operator = Operator { world, dice, tag, clients: Vec::new(), since: Duration::ZERO };
+    let mut operator =
+        Operator { world, dice, tag, clients: Vec::new(), abandoned: Range::default() };
     operator.play(options.deed.unwrap_or(deed))
 }
 
@@ -92,8 +94,8 @@ struct Operator {
     dice: Dice,
     tag: String,
     clients: Vec<ConnectionId>,
-    /// When the shard last went back to an earlier state. Earlier replies promise nothing.
-    since: Duration,
+    /// The part of the shard's past that the operator has thrown away. Replies in it promise nothing.
+    abandoned: Range<Duration>,
 }
 
 impl Operator {
@@ -115,7 +117,7 @@ impl Operator {
         self.judge()
     }
 
-    fn lanes(&self) -> std::ops::Range<usize> {
+    fn lanes(&self) -> Range<usize> {
         0..self.world.plan().regions
     }
 
@@ -145,6 +147,8 @@ impl Operator {
             Deed::PutBack => {
                 self.stop_shard()?;
                 let disks = Vec::from_iter(self.lanes().map(|it| self.world.copy_disks(it)));
+                // These disks come back, and with them all that was answered so far.
+                self.abandoned.start = self.world.now();
                 self.found(Some(&backup));
                 self.work()?;
                 self.stop_shard()?;
@@ -225,7 +229,7 @@ impl Operator {
     }
 
     fn start_shard(&mut self) {
-        self.since = self.world.now();
+        self.abandoned.end = self.world.now();
         self.lanes().for_each(|node| self.world.start(node));
     }
 
@@ -320,7 +324,7 @@ impl Operator {
                 continue;
             };
             match (command.split(' ').collect::<Vec<_>>().as_slice(), answer) {
-                _ if at < self.since => {}
+                _ if self.abandoned.contains(&at) => {}
                 (["RPUSH", _, job], _) => acknowledged.push(job.to_string()),
                 (["LPOP", ..], Answer::Text(job)) => delivered.push(job.clone()),
                 (["BLPOP", ..], Answer::List(reply)) => delivered.push(reply[1].to_string()),
