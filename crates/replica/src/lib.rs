@@ -87,9 +87,6 @@ pub struct Config {
     /// The least time between two envelopes. A write to an idle lane does not wait.
     pub batch_interval: Duration,
     pub scripts: Oversight,
-    /// Breaks the rule that a session restarts when its shard has gone back to an earlier state.
-    #[cfg(feature = "mutations")]
-    pub without_session_restarts: bool,
     /// Makes every read also wait until a majority has echoed a heartbeat, so that it relies on no
     /// clock.
     pub reads_need_quorum: bool,
@@ -107,8 +104,6 @@ impl Config {
             max_outbox_bytes: 256 << 20,
             batch_interval: Duration::from_millis(1),
             scripts: Oversight::default(),
-            #[cfg(feature = "mutations")]
-            without_session_restarts: false,
             reads_need_quorum: false,
             #[cfg(feature = "mutations")]
             without: None,
@@ -192,8 +187,6 @@ impl Replica {
         let mut state = State::new(config.founding_slots.clone(), keyspace, tables)
             .with_oversight(config.scripts.clone());
         state.rules = config.rules();
-        #[cfg(feature = "mutations")]
-        let state = state.without_session_restarts(config.without_session_restarts);
         Replica {
             tail: Tail::new(state.tables.stamp),
             state,

@@ -4,6 +4,8 @@
 pub enum Rule {
     CommitWait,
     ReadFloor,
+    /// A session restarts when its shard has gone back to an earlier state.
+    SessionsRestart,
     /// A read of the giver at or above the time of *give* waits for it.
     GiveStopsReads,
     GiveDismissesWaiters,

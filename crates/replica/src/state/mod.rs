@@ -90,8 +90,6 @@ pub struct State {
     publications: Vec<wire::Publication>,
     pub ops_applied: u64,
     pub trail: Trail,
-    /// False only when the simulator takes the fix out.
-    restarts_sessions: bool,
     pub rules: Rules,
     builders: Builders,
 }
@@ -116,7 +114,6 @@ impl State {
             publications: Vec::new(),
             ops_applied: 0,
             trail: Trail::default(),
-            restarts_sessions: true,
             rules: Rules::default(),
             builders: Builders::default(),
         }
@@ -124,11 +121,6 @@ impl State {
 
     pub fn with_oversight(self, oversight: Oversight) -> State {
         State { oversight, ..self }
-    }
-
-    #[cfg(feature = "mutations")]
-    pub fn without_session_restarts(self, is_without: bool) -> State {
-        State { restarts_sessions: !is_without, ..self }
     }
 
     pub fn replace(&mut self, mut keyspace: Keyspace, tables: Tables) -> (Keyspace, Tables) {
@@ -259,7 +251,7 @@ impl State {
             }
             unknown.insert(Session::new(&batch));
         }
-        if self.restarts_sessions && self.tables.restart_if_rolled_back(&batch) {
+        if self.rules.keeps(Rule::SessionsRestart) && self.tables.restart_if_rolled_back(&batch) {
             self.notified.push(batch.session);
         }
         let session = self.tables.sessions.get_mut(&batch.session).expect("it was just made");

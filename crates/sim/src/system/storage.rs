@@ -123,9 +123,10 @@ impl Hosted {
             reads_need_quorum: net.plan.reads_need_quorum,
             batch_interval,
             #[cfg(feature = "mutations")]
-            without_session_restarts: net.plan.without_session_restarts,
-            #[cfg(feature = "mutations")]
-            without: net.plan.replica_without,
+            without: match net.plan.without_session_restarts {
+                true => Some(replica::Rule::SessionsRestart),
+                false => net.plan.replica_without,
+            },
             ..replica::Config::new(lane, slots)
         };
         let mut replica = Replica::new(config, order, saved);
