@@ -478,11 +478,7 @@ impl Replica {
         if now.mono < self.next_chore_check {
             return;
         }
-        let (lane, level) = (self.config.lane, Level::OF_THIS_BUILD);
-        if self.state.tables.levels.announced_by(lane) != level {
-            let lanes = self.order.status(now).lanes.len();
-            self.intake.announce(Announcement::new(lane, lanes, level));
-        }
+        self.announce_level(now);
         let applied = self.order.applied_time();
         let overdue = applied.since(self.state.next_chore());
         let is_behind = overdue > BACKLOG;
@@ -491,6 +487,15 @@ impl Replica {
             self.intake.request_envelope();
         }
         self.next_chore_check = now.mono + state::CHORE_INTERVAL / if is_behind { 10 } else { 1 };
+    }
+
+    /// Tells the shard which release this replica runs, unless the applied state already says so.
+    fn announce_level(&mut self, now: Now) {
+        let (lane, level) = (self.config.lane, Level::OF_THIS_BUILD);
+        if self.state.tables.levels.announced_by(lane) != level {
+            let lanes = self.order.status(now).lanes.len();
+            self.intake.announce(Announcement::new(lane, lanes, level));
+        }
     }
 
     fn continue_leaving(&mut self, now: Now) {

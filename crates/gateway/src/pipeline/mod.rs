@@ -479,7 +479,6 @@ impl Pipeline {
         assert!(self.reads.is_idle(self.queue.head()) || self.writes.is_idle());
     }
 
-    /// How long a command may go unanswered.
     /// Reads wait for each other in a window, so a long pipeline of them gets more time for as long as
     /// it makes progress. That must not delay the answer to a write behind them.
     fn extend_reads(&mut self, now: Duration) {
@@ -493,6 +492,7 @@ impl Pipeline {
         }
     }
 
+    /// How long a command may go unanswered.
     fn patience(&self) -> Duration {
         ANSWER_WITHIN.max(self.policy.hold)
     }

@@ -2,8 +2,8 @@
 //!
 //! The shard's nodes host no other shard, so most gateways outlive the founding. Clients push and
 //! pop numbered jobs throughout. The ordinary judge cannot follow a shard that goes back in time, so
-//! this one asks only what must hold afterwards: no job that is acknowledged after the founding is
-//! lost, none is handed out twice, and no client is left waiting.
+//! this one asks only what must hold afterwards: no acknowledged job is lost unless the operator
+//! threw that part of the past away, none is handed out twice, and no client is left waiting.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
