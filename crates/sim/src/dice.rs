@@ -12,6 +12,13 @@ impl Dice {
         Dice(ChaCha8Rng::seed_from_u64(seed))
     }
 
+    /// Dice that share nothing with the seed's other dice, so that using them changes no other draw.
+    pub fn named(seed: u64, name: &str) -> Dice {
+        let mut dice = Dice::new(seed);
+        dice.0.set_stream(wire::fingerprint(name.as_bytes()).into());
+        dice
+    }
+
     pub fn bits(&mut self) -> u64 {
         self.0.random()
     }

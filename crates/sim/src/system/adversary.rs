@@ -12,7 +12,7 @@ use super::judge::{self, Tally};
 use super::rebalancer::Rebalancer;
 use super::workload::Workload;
 use super::workload::broadcast::Broadcasters;
-use super::{Crash, Plan, Side, Verdict, World, promise};
+use super::{Crash, Features, Plan, Side, Verdict, World, promise};
 use crate::Violation;
 use crate::dice::Dice;
 
@@ -121,7 +121,7 @@ fn most_skew(plan: &Plan, node: usize) -> i64 {
     if plan.region(node) == 1 && plan.regions > 2 { 86_400_000 } else { 20_000 }
 }
 
-/// Runs one seed up to its judgement.
+/// Runs one seed up to its judgement, with no features.
 pub fn play(seed: u64, weather: Option<Weather>, is_traced: bool) -> Verdict<World> {
     play_altered(seed, weather, is_traced, |_| {})
 }
@@ -218,8 +218,25 @@ pub fn run_altered(
     is_traced: bool,
     alter: impl FnOnce(&mut Plan) + UnwindSafe,
 ) -> Verdict<Tally> {
-    let play = || play_altered(seed, weather, is_traced, alter);
-    let verdict = std::panic::catch_unwind(|| judge::judge(&play()?));
+    without_panics(|| judge::judge(&play_altered(seed, weather, is_traced, alter)?))
+}
+
+/// Runs and judges a seed with exactly these features. Also returns those that it exercised.
+pub fn run_with(
+    seed: u64,
+    weather: Option<Weather>,
+    is_traced: bool,
+    features: Features,
+) -> Verdict<(Tally, Features)> {
+    without_panics(|| {
+        let world = play_altered(seed, weather, is_traced, |plan| features.add_to(plan))?;
+        let tally = judge::judge(&world)?;
+        Ok((tally, Features::exercised(&world, &tally)))
+    })
+}
+
+fn without_panics<T>(run: impl FnOnce() -> Verdict<T> + UnwindSafe) -> Verdict<T> {
+    let verdict = std::panic::catch_unwind(run);
     verdict.unwrap_or_else(|_| Err(Violation { promise: "no panics", detail: "see above".into() }))
 }
 

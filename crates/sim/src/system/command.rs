@@ -7,8 +7,9 @@ use std::time::Instant;
 use anstream::println;
 use clap::Args;
 
-use super::Plan;
+use super::Features;
 use super::adversary::{self, Weather};
+use super::features::Coverage;
 use super::judge::Tally;
 use super::operator::{self, Deed};
 use crate::seeds::sweep;
@@ -28,27 +29,11 @@ pub struct Faults {
     /// [default: each seed chooses]
     #[arg(long, value_enum)]
     weather: Option<Weather>,
-    /// Give every seed cluster clients, and several nodes in each region
+    #[command(flatten)]
+    forced: Features,
+    /// Give every seed the forced features and no others
     #[arg(long)]
-    redirects: bool,
-    /// Give every seed publishers and subscribers
-    #[arg(long, conflicts_with = "redirects")]
-    pubsub: bool,
-    /// Put every seed's workload in a database other than 0
-    #[arg(long, conflicts_with = "pubsub", conflicts_with = "redirects")]
-    database: bool,
-    /// Give every seed queues in sets and sorted sets
-    #[arg(long, conflicts_with_all = ["redirects", "pubsub", "database"])]
-    sets: bool,
-    /// Send some of every seed's writes from within scripts
-    #[arg(long, conflicts_with = "pubsub")]
-    scripts: bool,
-    /// Move slots between the shards throughout every seed
-    #[arg(long)]
-    moves: bool,
-    /// Send all but the shortest writes in fragments. Use it with --weather stormy
-    #[arg(long)]
-    uploads: bool,
+    only: bool,
     /// Go on after a seed fails, and list them all
     #[arg(long)]
     keep_going: bool,
@@ -62,47 +47,36 @@ impl Faults {
         let seeds = self.replay.map_or(self.from..self.from + self.seeds, |seed| seed..seed + 1);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let (began, mut total, mut broken) = (Instant::now(), Tally::default(), BTreeMap::new());
-        let choose_workload: fn(&mut Plan) = match self {
-            Faults { redirects: true, .. } => Plan::favour_redirects,
-            Faults { database: true, .. } => Plan::use_a_database,
-            Faults { pubsub: true, .. } => Plan::add_subscribers,
-            Faults { sets: true, .. } => Plan::add_sets,
-            _ => |_| {},
-        };
-        let alter = |plan: &mut Plan| {
-            if self.moves {
-                plan.add_moves();
-            }
-            if self.scripts {
-                plan.add_scripts();
-            }
-            choose_workload(plan);
-            if self.uploads {
-                plan.shrink_uploads();
-            }
-        };
+        let mut coverage = Coverage::default();
+        let features =
+            |seed| if self.only { self.forced } else { self.forced | Features::draw(seed) };
         let is_traced = self.replay.is_some();
-        let run = |seed| match adversary::run_altered(seed, self.weather, is_traced, alter) {
+        let run = |seed| match adversary::run_with(seed, self.weather, is_traced, features(seed)) {
             Err(violation) if self.keep_going => {
-                println!("seed {seed} breaks {violation}");
+                println!("seed {seed} ({:?}) breaks {violation}", features(seed));
                 Ok(Err(violation.promise))
             }
-            verdict => verdict.map(Ok),
+            verdict => verdict.map(|(tally, exercised)| Ok((tally, features(seed), exercised))),
         };
         let collect = |result| match result {
-            Ok(tally) => total += tally,
+            Ok((tally, drawn, exercised)) => {
+                total += tally;
+                coverage.add(drawn, exercised);
+            }
             Err(promise) => *broken.entry(promise).or_insert(0) += 1,
         };
         match sweep(seeds, self.threads.unwrap_or(cores), run, collect) {
             Ok(()) if broken.is_empty() => {
-                println!("clean in {:.0?}: {total:?}", began.elapsed());
+                println!("{coverage}\nclean in {:.0?}: {total:?}", began.elapsed());
                 return ExitCode::SUCCESS;
             }
             Ok(()) => {
-                println!("broken in {:.0?}: {broken:?}; the rest: {total:?}", began.elapsed())
+                let took = began.elapsed();
+                println!("{coverage}\nbroken in {took:.0?}: {broken:?}; the rest: {total:?}");
             }
             Err((seed, violation)) => {
-                println!("seed {seed} breaks {violation}\nsee why with --replay {seed}");
+                let flags = features(seed);
+                println!("seed {seed} breaks {violation}\nsee why with --replay {seed} {flags:?}");
             }
         }
         ExitCode::FAILURE

@@ -12,6 +12,7 @@ pub mod adversary;
 mod clients;
 pub mod command;
 mod directory;
+pub mod features;
 pub mod history;
 pub mod judge;
 mod network;
@@ -26,6 +27,7 @@ mod wind_down;
 pub mod workload;
 mod world;
 
+pub use features::{Feature, Features};
 pub use history::History;
 pub use node::{Crash, Side};
 pub use plan::Plan;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use cluster::{Database, ShardId};
 use gateway::UploadSizes;
 
+use super::Features;
 use crate::bandwidth::Bandwidth;
 use crate::dice::Dice;
 
@@ -41,6 +42,8 @@ pub struct Plan {
     pub skews: Vec<(usize, i64)>,
     /// Every read also waits for a round of heartbeats.
     pub reads_need_quorum: bool,
+    /// Those that the seed has drawn, or was given.
+    pub features: Features,
     /// How many Redis Cluster clients the seeded workload has, beside its plain ones.
     pub routers: usize,
     /// How many subscribers it has. With any, it has publishers too.
@@ -94,6 +97,7 @@ impl Plan {
             drifts: Vec::new(),
             skews: Vec::new(),
             reads_need_quorum: false,
+            features: Features::NONE,
             routers: 0,
             subscribers: 0,
             database: Database::ZERO,
@@ -148,7 +152,7 @@ impl Plan {
 
     /// A full shard refuses a script's command while the script runs, which the judge cannot follow.
     pub fn add_scripts(&mut self) {
-        (self.has_scripts, self.has_sets, self.max_memory) = (true, true, usize::MAX);
+        (self.has_scripts, self.max_memory) = (true, usize::MAX);
     }
 
     pub fn add_sets(&mut self) {

@@ -2,6 +2,7 @@
 //! proof that the judge can say no, and garbage at every door.
 
 mod clocks;
+mod features;
 mod garbage;
 mod hand_overs;
 mod in_doubt;

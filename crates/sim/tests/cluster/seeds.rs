@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use waybill_sim::seeds::sweep;
-use waybill_sim::system::Plan;
 use waybill_sim::system::adversary::{self, Weather};
 use waybill_sim::system::judge::Tally;
+use waybill_sim::system::{Feature, Features, Plan};
 
 fn run(seeds: Range<u64>, weather: Weather) -> Tally {
     let mut total = Tally::default();
@@ -76,7 +76,8 @@ fn storms_break_no_promise_in_another_database() {
 #[test]
 fn writes_from_scripts_keep_every_promise_in_storms() {
     let mut total = Tally::default();
-    let run = |seed| adversary::run_altered(seed, Some(Weather::Stormy), false, Plan::add_scripts);
+    let add = |plan: &mut Plan| Features::from([Feature::Scripts, Feature::Sets]).add_to(plan);
+    let run = |seed| adversary::run_altered(seed, Some(Weather::Stormy), false, add);
     if let Err((seed, violation)) = sweep(0..12, 2, run, |tally| total += tally) {
         panic!("with --scripts --weather stormy, seed {seed} breaks {violation}");
     }

@@ -1,0 +1,237 @@
+//! What a seed's clients and operators use, beside strings and lists.
+//!
+//! Each feature is drawn with dice of its own, so a new one leaves the other draws of a seed as
+//! they were. To add one, give it a variant, and say what it does to the [`Plan`] and how to tell
+//! that a run has exercised it. Its flag, its draws and its line in the summary follow from that.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::BitOr;
+
+use clap::{Arg, ArgAction, ArgMatches, ValueEnum};
+use replica::{Step, StepKind};
+
+use super::history::Answer;
+use super::judge::Tally;
+use super::{Plan, World};
+use crate::dice::Dice;
+
+/// They change the plan in this order, so one that depends on the number of nodes comes late.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum Feature {
+    /// Move slots between the shards all the time
+    Moves,
+    /// Send some writes from within scripts
+    Scripts,
+    /// Add cluster clients, and give each region several nodes
+    Redirects,
+    /// Put the plain clients in a database other than 0
+    Database,
+    /// Add publishers and subscribers
+    Pubsub,
+    /// Keep queues in sets and sorted sets too
+    Sets,
+    /// Send all but the shortest writes in fragments
+    Uploads,
+}
+
+impl Feature {
+    pub fn all() -> impl Iterator<Item = Feature> + Clone {
+        Feature::value_variants().iter().copied()
+    }
+
+    /// Dice for whatever the feature draws in one seed.
+    pub fn dice(self, seed: u64) -> Dice {
+        Dice::named(seed, &self.to_string())
+    }
+
+    fn add_to(self, plan: &mut Plan) {
+        match self {
+            Feature::Moves => plan.add_moves(),
+            Feature::Scripts => plan.add_scripts(),
+            Feature::Redirects => plan.favour_redirects(),
+            Feature::Database => plan.use_a_database(),
+            Feature::Pubsub => plan.add_subscribers(),
+            Feature::Sets => plan.add_sets(),
+            Feature::Uploads => plan.shrink_uploads(),
+        }
+    }
+
+    /// Whether the feature had some effect in a run. To have been asked for is not enough.
+    fn is_exercised(self, world: &World, tally: &Tally) -> bool {
+        match self {
+            Feature::Moves => tally.gives > 0,
+            Feature::Scripts => has_run(world, |op| op.windows(4).any(|word| word == b"EVAL")),
+            Feature::Redirects => tally.redirected > 0,
+            Feature::Database => has_answered(world, "SELECT") && tally.writes > 0,
+            Feature::Pubsub => tally.messages > 0,
+            Feature::Sets => has_answered(world, "ZMPOP") || has_answered(world, "BZPOP"),
+            Feature::Uploads => {
+                has_run(world, |op| op.len() > world.plan().upload_sizes.whole_bytes_max)
+            }
+        }
+    }
+}
+
+/// Whether some shard has run such an op.
+fn has_run(world: &World, is_such: impl Fn(&[u8]) -> bool) -> bool {
+    let mut steps = world.history.trails.iter().flat_map(|trail| trail.values().flatten());
+    steps.any(|Step { kind, op, .. }| matches!(kind, StepKind::Ran(_)) && is_such(op))
+}
+
+/// Whether a command that starts so has been answered with something other than nil or an error.
+fn has_answered(world: &World, start: &str) -> bool {
+    world.history.calls.iter().any(|call| {
+        call.success().is_some_and(|(_, answer)| *answer != Answer::Nil)
+            && call.ask.commands().iter().any(|command| command.starts_with(start))
+    })
+}
+
+impl fmt::Display for Feature {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(self.to_possible_value().expect("none is skipped").get_name())
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Features(u32);
+
+/// How many features a seed has. With all at once, the subtle ones would never get a chance.
+#[derive(Clone, Copy)]
+enum Mix {
+    None,
+    One,
+    /// Each has a chance of this many in a hundred.
+    Share(u64),
+}
+
+impl Features {
+    pub const NONE: Features = Features(0);
+
+    /// The features that a seed has by default.
+    pub fn draw(seed: u64) -> Features {
+        use Mix::*;
+        let mixes = [None, One, One, Share(25), Share(25), Share(50), Share(50), Share(90)];
+        let roll = |feature: &Feature| Dice::named(seed, &format!("has {feature}")).bits();
+        match Dice::named(seed, "mix").pick(&mixes) {
+            None => Features::NONE,
+            One => Feature::all().min_by_key(roll).into_iter().collect(),
+            Share(percent) => Feature::all().filter(|it| roll(it) % 100 < percent).collect(),
+        }
+    }
+
+    pub fn contains(self, feature: Feature) -> bool {
+        self.0 >> feature as u32 & 1 == 1
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = Feature> {
+        Feature::all().filter(move |&feature| self.contains(feature))
+    }
+
+    pub fn add_to(self, plan: &mut Plan) {
+        plan.features = plan.features | self;
+        self.iter().for_each(|feature| feature.add_to(plan));
+    }
+
+    /// Those of a run's features that had some effect.
+    pub fn exercised(world: &World, tally: &Tally) -> Features {
+        world.plan().features.iter().filter(|it| it.is_exercised(world, tally)).collect()
+    }
+}
+
+impl FromIterator<Feature> for Features {
+    fn from_iter<T: IntoIterator<Item = Feature>>(features: T) -> Features {
+        Features(features.into_iter().fold(0, |bits, feature| bits | 1 << feature as u32))
+    }
+}
+
+impl<const N: usize> From<[Feature; N]> for Features {
+    fn from(features: [Feature; N]) -> Features {
+        features.into_iter().collect()
+    }
+}
+
+impl BitOr for Features {
+    type Output = Features;
+
+    fn bitor(self, other: Features) -> Features {
+        Features(self.0 | other.0)
+    }
+}
+
+/// As the flags that give exactly these.
+impl fmt::Debug for Features {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("--only")?;
+        self.iter().try_for_each(|feature| write!(f, " --{feature}"))
+    }
+}
+
+/// One flag for each feature.
+impl clap::Args for Features {
+    fn augment_args(command: clap::Command) -> clap::Command {
+        command.args(Feature::all().map(|feature| {
+            let value = feature.to_possible_value().expect("none is skipped");
+            let name: &'static str = feature.to_string().leak();
+            Arg::new(name)
+                .long(name)
+                .help(value.get_help().cloned().unwrap_or_default())
+                .help_heading("Features to force on every seed")
+                .action(ArgAction::SetTrue)
+        }))
+    }
+
+    fn augment_args_for_update(command: clap::Command) -> clap::Command {
+        Features::augment_args(command)
+    }
+}
+
+impl clap::FromArgMatches for Features {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Features, clap::Error> {
+        Ok(Feature::all().filter(|feature| matches.get_flag(&feature.to_string())).collect())
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        *self = *self | Features::from_arg_matches(matches)?;
+        Ok(())
+    }
+}
+
+/// In how many runs of a sweep each feature was drawn, and in how many it was exercised.
+#[derive(Default)]
+pub struct Coverage(BTreeMap<Feature, Runs>);
+
+#[derive(Clone, Copy, Default)]
+struct Runs {
+    drawn: u64,
+    exercised: u64,
+    /// Exercised, with no other feature drawn.
+    alone: u64,
+}
+
+impl Coverage {
+    pub fn add(&mut self, drawn: Features, exercised: Features) {
+        for feature in drawn.iter() {
+            let runs = self.0.entry(feature).or_default();
+            runs.drawn += 1;
+            runs.exercised += u64::from(exercised.contains(feature));
+            runs.alone += u64::from(exercised == drawn && drawn == [feature].into());
+        }
+    }
+
+    /// The features that no run has exercised.
+    pub fn missed(&self) -> Vec<Feature> {
+        Feature::all().filter(|it| self.0.get(it).is_none_or(|runs| runs.exercised == 0)).collect()
+    }
+}
+
+impl fmt::Display for Coverage {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:<16} {:>7} {:>10} {:>7}", "feature", "drawn", "exercised", "alone")?;
+        Feature::all().try_for_each(|feature| {
+            let Runs { drawn, exercised, alone } =
+                self.0.get(&feature).copied().unwrap_or_default();
+            write!(f, "\n{feature:<16} {drawn:>7} {exercised:>10} {alone:>7}")
+        })
+    }
+}
