@@ -460,6 +460,7 @@ impl Client {
                 let question =
                     Question { op: &op, database, floor: shards.floor(), arrived: arrival.now };
                 if self.pipeline.is_empty()
+                    && !self.pipeline.is_behind_redirect(slot, arrival)
                     && let Some(found) = local(shards.map().owner(slot), question)
                     && found.valid_until >= found.stamp
                 {

@@ -63,6 +63,8 @@ impl Default for UploadSizes {
 pub enum Rule {
     /// Nothing of its shard is served behind a redirected command.
     RedirectsStick,
+    /// Nor does this node's own replica answer a read behind it, once the slot has moved here.
+    RedirectsStopLocalReads,
     /// A redirect becomes a refusal if an earlier write to its slot fails before the reply is due.
     FailuresStopRedirects,
     /// A write is held back if it could be ordered after its slot has been given away.

@@ -395,6 +395,16 @@ impl Pipeline {
         self.redirects.discount(pause);
     }
 
+    /// Whether a command that has just arrived would pass one for its slot that got `MOVED`. The
+    /// slot may have moved to this node's own shard since.
+    #[inline]
+    pub fn is_behind_redirect(&self, slot: u16, arrival: Arrival) -> bool {
+        self.redirects.shard_of(slot).is_some_and(|shard| {
+            self.redirects.has_one_ahead(shard, self.queue.tail(), arrival.waiting_since)
+                && self.rules.keeps(Rule::RedirectsStopLocalReads)
+        })
+    }
+
     pub fn has_untold_redirects(&self) -> bool {
         self.redirects.has_untold()
     }

@@ -68,6 +68,7 @@ impl Redirects {
     }
 
     /// The shard under which the slot was last redirected.
+    #[inline]
     pub fn shard_of(&self, slot: u16) -> Option<ShardId> {
         self.shards.get(&slot).copied()
     }
