@@ -22,6 +22,8 @@ pub enum Rule {
     UnsettledItemsMove,
     /// The giver passes on the items of pops that turn out to be in doubt after *give*.
     GiverDrains,
+    /// A late confirmation deletes no ledger entry of a slot that has been away since.
+    SessionsForgetMovedEntries,
     /// A command on all keys does not run while some are between two shards.
     KeylessWaitsForTake,
     /// Nothing that was sent behind an op for another shard's slot is applied.

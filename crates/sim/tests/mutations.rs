@@ -141,12 +141,14 @@ fn a_hand_over_breaks_a_promise_without_the_rule_that_it_needs() {
     use replica::Rule::*;
 
     let without = |rule| Plan { replica_without: Some(rule), ..plan() };
-    let unwarned = Plan { gateway_without: Some(gateway::Rule::WarningsHoldWrites), ..plan() };
+    let gateways_without = |rule| Plan { gateway_without: Some(rule), ..plan() };
     let verdicts = [
         repeat_after_the_move(without(OnceRecordsMove)),
         parked_pops(without(GiveDismissesWaiters)),
         pipelines(without(LastPassAfterGive)),
-        pipelines(unwarned),
+        pipelines(gateways_without(gateway::Rule::WarningsHoldWrites)),
+        local_read_behind_a_redirect(gateways_without(gateway::Rule::RedirectsStopLocalReads)),
+        confirmation_after_a_move_back(without(SessionsForgetMovedEntries)),
         pop_in_doubt(without(GiverDrains)),
         once_pop_in_doubt(without(UnsettledItemsMove)),
         cancel_just_after_give(without(RefusalBeforeReturn)),

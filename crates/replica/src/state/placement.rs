@@ -31,7 +31,8 @@ pub enum Placement {
 pub fn reach(level: Level, database: Database, op: &Op) -> Reach {
     let mut reach = Reach::default();
     match op {
-        Op::Command(args) | Op::Once(_, args) => reach.add_command(level, database, args),
+        Op::Command(args) => reach.add_command(level, database, args),
+        Op::Once(_, args) => reach = Reach::of_once(level, database, args),
         Op::Transaction { watches, commands } => {
             watches.iter().for_each(|watch| reach.add_key(database, &watch.key));
             commands.iter().for_each(|args| reach.add_command(level, database, args));
@@ -46,9 +47,18 @@ pub fn reach(level: Level, database: Database, op: &Op) -> Reach {
 }
 
 impl Reach {
-    pub fn of_command(level: Level, database: Database, args: &[Bytes]) -> Reach {
+    /// A command under `WB.ONCE` always has a slot, since its repeats must find its record. If it
+    /// names no key, that is the slot by which gateways route it.
+    pub fn of_once(level: Level, database: Database, args: &[Bytes]) -> Reach {
         let mut reach = Reach::default();
         reach.add_command(level, database, args);
+        if reach.slots.is_empty() {
+            let is_publish = level.lookup(&args[0]).is_some_and(|it| it.group == Group::PubSub);
+            match args.get(1).filter(|_| is_publish) {
+                Some(channel) => reach.add_key(database, channel),
+                None => reach.add_slot(database.slots().start),
+            }
+        }
         reach
     }
 

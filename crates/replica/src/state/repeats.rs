@@ -32,7 +32,7 @@ impl State {
         op_bytes: usize,
         out: &mut OutcomesBuilder,
     ) -> (Reply, OnceId) {
-        let key_slot = Reach::of_command(self.level(), self.effects.database, args).first_slot();
+        let key_slot = Reach::of_once(self.level(), self.effects.database, args).first_slot();
         let identity @ Identity { id, digest, .. } = identify(once, key_slot);
         self.effects.meter.charge_request(RECORD_COST);
         let reply = match self.tables.once.get(&id, self.tables.stamp) {

@@ -275,6 +275,13 @@ impl Session {
         })
     }
 
+    /// Gives up its say over the overdue items of these slots, whose entries have gone to another
+    /// shard. Their ids may name other items by the time the slots come back.
+    pub fn forget_overdue(&mut self, slots: &cluster::SlotSet) {
+        let stays = |overdue: &Overdue| !slots.contains(cluster::slot_of_qualified(&overdue.key));
+        Arc::make_mut(&mut self.overdue).retain(stays);
+    }
+
     pub fn has_receipts(&self) -> bool {
         !self.receipts.is_empty()
     }

@@ -41,6 +41,14 @@ pub fn start(world: &mut World, tag: &str) {
     send(world, 0, Ask::Setting(format!("WB.MOVE START 0 1 {slot}")));
 }
 
+/// Moves the tag's slot from `giver` to the other shard, and waits for the end of that.
+pub fn move_from(world: &mut World, giver: usize, tag: &str) -> Verdict {
+    let slot = cluster::slot_of(tag.as_bytes());
+    ask(world, 0, Ask::Setting(format!("WB.MOVE START {giver} {} {slot}", 1 - giver)))?;
+    reach(world, |it| it.giver as usize == giver && it.slots.contains(slot) && it.has_ended())?;
+    world.run_for(SECOND / 2)
+}
+
 /// Runs until some replica of the giver has got so far.
 pub fn reach(world: &mut World, is_so: impl Fn(&Departure) -> bool) -> Verdict {
     let is_so = |world: &World| world.replicas().any(|(_, it)| it.departure().is_some_and(&is_so));
@@ -126,6 +134,51 @@ pub fn once_pop_in_doubt(plan: Plan) -> Verdict {
     lose_a_reply(plan, |pop| Ask::Once("{0}3".into(), pop))
 }
 
+/// A node is paused before it can confirm two pops. The taker gives the second one's entry another
+/// id, and its old id to the entry of another job. The node wakes when the slot is back.
+pub fn confirmation_after_a_move_back(plan: Plan) -> Verdict {
+    let (mut world, tag) = found(plan)?;
+    let stays = world.plan().tags(0).nth(1).unwrap();
+    ask(&mut world, 1, Ask::Write(format!("RPUSH {stays}q i1")))?;
+    ask(&mut world, 1, Ask::Write(format!("RPUSH {tag}q i2")))?;
+    ask(&mut world, 1, Ask::Write(format!("RPUSH {tag}q i3")))?;
+    let pop = |tag: &str, name| Ask::Write(format!("LMPOP 2 {tag}q {tag}{name} LEFT COUNT 1"));
+    let worker = world.connect(7, Reads::Linearizable, Duration::ZERO);
+    world.send(worker, vec![pop(&stays, 4), pop(&tag, 5)]);
+    world.run_until(SECOND, |it| it.unanswered(worker) == 0)?;
+    world.pause(7, 0, 18 * SECOND);
+    let wakes = world.now() + 18 * SECOND;
+    move_from(&mut world, 0, &tag)?;
+    let dying = send(&mut world, 1, pop(&tag, 6));
+    world.run_for(SECOND / 30)?;
+    world.hang_up(dying, true);
+    world.run_for(SECOND)?;
+    move_from(&mut world, 1, &tag)?;
+    assert!(world.now() < wakes);
+    world.run_for(wakes - world.now() + 2 * SECOND)?;
+    end(world)
+}
+
+/// A cluster client is sent away, and the slot then moves to its node's own shard. The read behind
+/// it has waited for a blocking pop, so it finds the connection idle.
+pub fn local_read_behind_a_redirect(plan: Plan) -> Verdict {
+    let (mut world, tag) = found(plan)?;
+    let own = world.plan().tags(1).next().unwrap();
+    let client = world.connect_to_cluster(4, Duration::ZERO);
+    world.run_for(4 * SECOND)?;
+    start(&mut world, &tag);
+    approach_give(&mut world, SECOND / 2)?;
+    let asks = vec![
+        Ask::Write(format!("APPEND {tag}a 1,")),
+        Ask::Write(format!("BLPOP {own}q {own}2 1")),
+        Ask::Read(format!("GET {tag}a")),
+    ];
+    let first = world.send(client, asks).start;
+    world.run_for(2 * SECOND)?;
+    assert!(world.history.calls[first].is_redirected());
+    end(world)
+}
+
 pub fn cancel_just_after_give(plan: Plan) -> Verdict {
     let (mut world, tag) = found(plan)?;
     ask(&mut world, 1, Ask::Write(format!("APPEND {tag}a 1,")))?;
@@ -156,6 +209,8 @@ fn no_scene_breaks_a_promise() {
         pipelines,
         pop_in_doubt,
         once_pop_in_doubt,
+        confirmation_after_a_move_back,
+        local_read_behind_a_redirect,
         cancel_just_after_give,
         taker_fails_at_give,
     ];

@@ -7,7 +7,7 @@ use resp::Reply;
 use waybill_sim::system::Plan;
 use waybill_sim::system::history::ConnectionId;
 
-use crate::hand_overs::{plan, reach, start};
+use crate::hand_overs::{move_from, plan, reach, start};
 use crate::script::{Script, millis};
 
 fn call(script: &mut Script, node: usize, command: String) -> Reply {
@@ -106,4 +106,28 @@ fn a_taker_without_room_refuses_the_slots_and_the_giver_keeps_them() {
     for key in keys {
         assert_eq!(call(&mut script, 2, format!("RPUSH {key} item")), Reply::Integer(61));
     }
+}
+
+/// Such a command is routed by its channel, or else by the first slot. The id's slot stays.
+#[test]
+fn a_write_that_names_no_key_is_not_repeated_under_its_id_after_a_move() {
+    let mut script = Script::new(plan());
+    let [channel, id] = [0, 1].map(|nth| script.plan().tags(0).nth(nth).unwrap());
+    let first_slot =
+        (0..).map(|it| format!("{it}")).find(|it| cluster::slot_of(it.as_bytes()) == 0);
+    let subscriber = script.connect_raw(2);
+    script.send_raw(subscriber, &[format!("SUBSCRIBE {channel}")]);
+    next_reply(&mut script, subscriber);
+    let commands = [
+        format!("WB.ONCE {id}1 PUBLISH {channel} plain"),
+        format!("WB.ONCE {id}2 EVAL \"return redis.call('publish',ARGV[1],'m')\" 0 {channel}"),
+    ];
+    for moved in [None, Some(channel.clone()), first_slot] {
+        moved.inspect(|tag| move_from(&mut script, 0, tag).unwrap());
+        for command in &commands {
+            assert_eq!(call(&mut script, 1, command.clone()), Reply::Integer(1));
+        }
+    }
+    script.wait(1000);
+    assert_eq!(script.take_raw(subscriber).len(), 2);
 }

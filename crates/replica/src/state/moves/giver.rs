@@ -263,7 +263,13 @@ impl State {
         };
         match phase {
             Phase::Given => self.set_owned(self.tables.moves.owned.union(&departure.slots)),
-            Phase::Draining => self.forget_entries(&departure.slots, u64::MAX),
+            Phase::Draining => {
+                self.forget_entries(&departure.slots, u64::MAX);
+                if self.rules.keeps(Rule::SessionsForgetMovedEntries) {
+                    let sessions = self.tables.sessions.values_mut();
+                    sessions.for_each(|session| session.forget_overdue(&departure.slots));
+                }
+            }
             _ => {}
         }
         departure.set_phase(ending);
