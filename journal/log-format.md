@@ -52,6 +52,8 @@ The slowest append waits for about one whole flush, so we flush every 4 MiB. A r
 best of all, until we saw that the two-second run ended before its first flush. It was removed.
 
 ## The receipt
+The watermark, below, replaced it.
+
 A bad last frame is usually taken for a torn one and dropped. But if it was synced and then lost a
 bit, that drops an acknowledged write in silence. With peers this is only an old disk; a lone
 replica would lose data. Syncing a second time to mark the end would double the cost, so after each
@@ -60,6 +62,26 @@ append that marker, which is wrong: a power cut could lose it and keep the next 
 looks like damage. Letting the next frame overwrite it removes the case.
 
 What is left: a bit that flips in the last frame, after a power cut that also lost the receipt.
+
+## The watermark
+An independent review deleted the newest segment of a `waybill serve`, and then cut it short. Both times it started with keys missing and
+no error. We knew of the first case: the test of missing files skipped the last segment, saying that no file could show its loss. The
+receipt could not help, since it lay in the very bytes that were lost.
+
+| Option | Finds a missing segment | Finds one cut short | Cost |
+|---|---|---|---|
+| End each segment with a pointer to the next | Yes, unless it is the only one | No | One more sync for each segment |
+| Give each segment its full size at once | No | Yes | The zeroes that we declined above |
+| Move the receipt to a file of its own | Yes | Yes | The same unsynced write as the receipt |
+
+We built only the last. The file `watermark` holds the position that was last synced, and a log that ends below it is damaged. It
+does the receipt's job too, so empty frames are gone. A missing or damaged watermark counts as zero. That also gives the operator of a lone
+replica a way to accept the loss, with no new flag.
+
+What is left: a power cut can leave the watermark behind by as long as the kernel keeps a dirty page, which is 30 s by default. If the
+log's end is lost as well, those writes go unnoticed. So does a whole folder that is put back.
+
+Two tests had imitated a torn write by cutting off synced bytes, which is now the bug's own case. They put the earlier watermark back too.
 
 ## A failed sync, then a restart
 Linux marks pages clean when their write-back fails. A restarted process reads them from the cache,

@@ -6,6 +6,7 @@
 //! ```text
 //! log-0000000000000000   segments, named for the log position at which they begin
 //! log-0000000004000123
+//! watermark              how far the log is known to have been synced
 //! spare-0000000000000000 a replaced segment, waiting to be written over
 //! pack-0000000000000007  the checkpoint's parts, many to a file, never changed once written
 //! manifest               where each part lies, and the position from which the log is still needed

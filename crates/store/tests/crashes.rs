@@ -174,7 +174,7 @@ fn assert_intact_or_damaged(disk: &SimulatedDisk, writer: &Writer) -> bool {
     false
 }
 
-/// The last append included: its receipt shows that it was not torn.
+/// The last append included: the watermark shows that it was not torn.
 #[test]
 fn a_flipped_bit_is_reported_unless_nothing_uses_it() {
     let mut reported = 0;
@@ -193,15 +193,34 @@ fn a_flipped_bit_is_reported_unless_nothing_uses_it() {
 fn a_missing_file_is_reported() {
     for seed in 0..50 {
         let (disk, writer) = filled(seed);
-        let names = disk.list().unwrap();
-        // Without its last segment a log is simply older, which no file can show.
-        let last_segment = names.iter().rfind(|name| name.starts_with("log"));
-        for name in names.iter().filter(|name| Some(*name) != last_segment) {
+        for name in disk.list().unwrap() {
             let disk = disk.copy();
-            disk.remove(name).unwrap();
+            disk.remove(&name).unwrap();
             assert_intact_or_damaged(&disk, &writer);
         }
     }
+}
+
+#[test]
+fn a_file_cut_short_is_reported_unless_nothing_uses_its_end() {
+    for seed in 0..10 {
+        let (disk, writer) = filled(seed);
+        for name in disk.list().unwrap() {
+            for size in (0..disk.open(&name).unwrap().size().unwrap()).step_by(14) {
+                let disk = disk.copy();
+                disk.open(&name).unwrap().truncate(size).unwrap();
+                assert_intact_or_damaged(&disk, &writer);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_log_that_is_gone_altogether_is_not_taken_for_a_new_one() {
+    let disk = SimulatedDisk::default();
+    recover(&disk).unwrap().0.log.append(&[vec![1; 900].into()]).unwrap();
+    disk.remove("log-0000000000000000").unwrap();
+    assert!(matches!(recover(&disk), Err(Error::Damaged { .. })));
 }
 
 #[test]
@@ -235,7 +254,10 @@ fn a_torn_tail_is_dropped_and_mentioned() {
     let (mut opened, _) = recover(&disk).unwrap();
     opened.log.append(&[vec![1; 900].into()]).unwrap();
     assert!(!recover(&disk.copy()).unwrap().0.torn_tail);
+    // An append that is torn never gets as far as raising the watermark.
+    let watermark = disk.read("watermark").unwrap();
     opened.log.append(&[vec![2; 900].into()]).unwrap();
+    disk.open("watermark").unwrap().write_at(0, &watermark).unwrap();
     let mut file = disk.open(&disk.list().unwrap()[0]).unwrap();
     file.truncate(file.size().unwrap() - 100).unwrap();
     let (opened, _) = recover(&disk).unwrap();

@@ -65,6 +65,7 @@ impl Args {
         // Either way this fails while another process serves the folder, whose file must stay.
         if is_new || !config.nodes[0].data.exists() {
             storage::form(&config, NAME)?;
+            println!("There is no data in {} yet, so it starts empty.", self.dir.display());
         } else {
             DataFolder::open(&config, NAME)?;
         }

@@ -59,6 +59,30 @@ fn its_data_outlives_a_kill_and_a_change_of_options() {
 }
 
 #[test]
+fn it_refuses_to_start_without_the_end_of_its_log_until_the_loss_is_accepted() {
+    let (folder, port) = (TempDir::new().unwrap(), free_ports(1).unwrap());
+    let (server, mut client) = serve(&folder, port, "");
+    assert_eq!(call(&mut client, "SET kept early"), Reply::OK);
+    assert_eq!(call(&mut client, "SET lost the-last-value"), Reply::OK);
+    drop(server);
+
+    let shard = folder.path().join("waybill-data/data/shard-0");
+    let segment = shard.join("log-0000000000000000");
+    let bytes = fs::read(&segment).unwrap();
+    let cut = bytes.windows(14).position(|window| window == b"the-last-value").unwrap();
+    let words = format!("serve --port {port}");
+    fs::remove_file(&segment).unwrap();
+    assert!(refusal(&folder, &words).contains("bytes are missing"));
+    fs::write(&segment, &bytes[..cut]).unwrap();
+    assert!(refusal(&folder, &words).contains("deleting the shard's file `watermark`"));
+
+    fs::remove_file(shard.join("watermark")).unwrap();
+    let (_server, mut client) = serve(&folder, port, "");
+    assert_eq!(call(&mut client, "EXISTS kept"), Reply::Integer(1));
+    assert_eq!(call(&mut client, "EXISTS lost"), Reply::Integer(0));
+}
+
+#[test]
 fn it_neither_opens_up_by_accident_nor_replaces_a_real_cluster_file() {
     let folder = TempDir::new().unwrap();
     assert!(refusal(&folder, "serve --bind 0.0.0.0").contains("--no-password"));

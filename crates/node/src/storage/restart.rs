@@ -41,7 +41,8 @@ pub(super) fn restart(
     if config.replicas == 1 {
         bail!(
             "{damage}. This is the shard's only replica, so its files are left as they are: mend \
-             them, or move the folder away and use `waybill restore`"
+             them, or move the folder away and use `waybill restore`. If only the log's end is \
+             lost, deleting the shard's file `watermark` starts it without those writes"
         );
     }
     let aside = folder.files.set_aside(shard.0)?;

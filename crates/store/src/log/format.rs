@@ -74,7 +74,7 @@ impl Segment {
         (fields.get_u32_le() == header_checksum(position, &header[..20])).then_some(found)
     }
 
-    /// The body of the frame at `position`, if all of it is sound. A receipt's body is empty.
+    /// The body of the frame at `position`, if all of it is sound.
     pub fn frame_body(self, file: &Bytes, position: Position) -> Option<Bytes> {
         let header = self.frame_header(file, position)?;
         let start = self.offset_of(position) as usize + FRAME_HEADER_BYTES;

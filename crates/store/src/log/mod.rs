@@ -1,9 +1,8 @@
 //! The write-ahead log: batches of records, each one frame and one sync.
 //!
 //! A frame is written only after the one before it is durable, so at most the last can be torn, and
-//! any sound frame header proves that everything before it was synced. After each sync we also
-//! leave an empty frame, the **receipt**, where the next frame will go. It costs no sync, and lets
-//! recovery tell a flipped bit in the last batch from a torn one.
+//! any sound frame header proves that everything before it was synced. For the last frame, the
+//! [`watermark`] gives that proof.
 //!
 //! Segments that a checkpoint has replaced become **spares**, and are written over. Their blocks and
 //! cached pages exist already, which makes a busy log about twice as fast. A frame is sound only at
@@ -11,6 +10,7 @@
 
 mod format;
 mod replay;
+mod watermark;
 
 use std::io;
 use std::sync::Arc;
@@ -19,9 +19,10 @@ use bytes::Bytes;
 
 use crate::disk::{Disk, File, list_numbered, numbered};
 use crate::{Error, Options, Result};
-use format::{FRAME_HEADER_BYTES, Segment};
+use format::Segment;
 use replay::Tail;
 pub(crate) use replay::replay;
+use watermark::Watermark;
 
 const PREFIX: &str = "log";
 const SPARE_PREFIX: &str = "spare";
@@ -33,13 +34,19 @@ pub type Position = u64;
 pub struct Log {
     disk: Arc<dyn Disk>,
     options: Options,
+    head: Head,
+    watermark: Watermark,
+    end: Position,
+    buffer: Vec<u8>,
+    failed: bool,
+}
+
+/// The segment that is being appended to.
+struct Head {
     segment: Segment,
     name: String,
     file: Box<dyn File>,
     file_bytes: u64,
-    end: Position,
-    buffer: Vec<u8>,
-    failed: bool,
 }
 
 impl Log {
@@ -51,13 +58,13 @@ impl Log {
             return Ok(());
         }
         self.failed = true;
-        if self.end - self.segment.start >= self.options.segment_bytes {
-            *self = Log { failed: true, ..Log::begin(self.disk.clone(), self.options, self.end)? };
+        if self.end - self.head.segment.start >= self.options.segment_bytes {
+            self.head = Head::begin(&*self.disk, self.options, self.end)?;
         }
         self.write_frame(records)?;
-        self.file.sync().map_err(Error::io("sync", &self.name))?;
+        self.head.sync()?;
         self.failed = false;
-        self.leave_receipt();
+        self.watermark.raise(self.end);
         Ok(())
     }
 
@@ -72,7 +79,54 @@ impl Log {
         options: Options,
         tail: Option<&Tail>,
     ) -> Result<Log> {
-        let Some(tail) = tail else { return Log::begin(disk, options, 0) };
+        let (head, end) = match tail {
+            Some(tail) => (Head::reopen(&*disk, tail)?, tail.end),
+            None => (Head::begin(&*disk, options, 0)?, 0),
+        };
+        let watermark = Watermark::open(&*disk, end)?;
+        Ok(Log { disk, options, head, watermark, end, buffer: Vec::new(), failed: false })
+    }
+
+    fn write_frame(&mut self, records: &[Bytes]) -> Result<()> {
+        let head = &mut self.head;
+        let offset = head.segment.offset_of(self.end);
+        head.segment.encode_frame(self.end, records, &mut self.buffer);
+        let frame_bytes = self.buffer.len();
+        // Syncing a file that grew also commits the file system's journal. Small frames avoid that
+        // by growing it in steps; for large ones the zeroes would cost more than they save.
+        let grows = offset + frame_bytes as u64 > head.file_bytes;
+        if grows && frame_bytes <= self.options.zero_ahead_bytes / 8 {
+            self.buffer.resize(self.options.zero_ahead_bytes, 0);
+        }
+        // Whoever shares the disk waits for about one whole sync, and a replica that is catching up
+        // logs hundreds of megabytes at once. The frame still counts only when all of it is there.
+        let step = self.options.flush_bytes;
+        for (index, piece) in (0..).zip(self.buffer.chunks(step as usize)) {
+            if index > 0 {
+                head.sync()?;
+            }
+            let at = offset + index * step;
+            head.file.write_at(at, piece).map_err(Error::io("write", &head.name))?;
+        }
+        head.file_bytes = head.file_bytes.max(offset + self.buffer.len() as u64);
+        self.end += frame_bytes as u64;
+        Ok(())
+    }
+}
+
+impl Head {
+    /// Makes a segment. Its header is durable before any frame follows it.
+    fn begin(disk: &dyn Disk, options: Options, start: Position) -> Result<Head> {
+        let segment = Segment { start, salt: options.salt ^ start };
+        let name = numbered(PREFIX, start);
+        let spare = list_numbered(disk, SPARE_PREFIX)?.pop();
+        let (file, file_bytes) =
+            make_segment(disk, &name, segment, spare).map_err(Error::io("create", &name))?;
+        Ok(Head { segment, name, file, file_bytes })
+    }
+
+    /// Opens the last segment, and cuts off whatever follows its last sound frame.
+    fn reopen(disk: &dyn Disk, tail: &Tail) -> Result<Head> {
         let name = numbered(PREFIX, tail.segment.start);
         let mut file = disk.open(&name).map_err(Error::io("open", &name))?;
         let file_bytes = tail.segment.offset_of(tail.end);
@@ -82,53 +136,11 @@ impl Log {
             .and_then(|()| file.truncate(file_bytes))
             .and_then(|()| file.sync())
             .map_err(Error::io("repair the end of", &name))?;
-        let (segment, end, buffer) = (tail.segment, tail.end, Vec::new());
-        let mut log =
-            Log { disk, options, segment, name, file, file_bytes, end, buffer, failed: false };
-        log.leave_receipt();
-        Ok(log)
+        Ok(Head { segment: tail.segment, name, file, file_bytes })
     }
 
-    /// Makes a segment. Its header is durable before any frame follows it.
-    fn begin(disk: Arc<dyn Disk>, options: Options, start: Position) -> Result<Log> {
-        let segment = Segment { start, salt: options.salt ^ start };
-        let name = numbered(PREFIX, start);
-        let spare = list_numbered(&*disk, SPARE_PREFIX)?.pop();
-        let (file, file_bytes) =
-            make_segment(&*disk, &name, segment, spare).map_err(Error::io("create", &name))?;
-        let (end, buffer) = (start, Vec::new());
-        Ok(Log { disk, options, segment, name, file, file_bytes, end, buffer, failed: false })
-    }
-
-    fn write_frame(&mut self, records: &[Bytes]) -> Result<()> {
-        let offset = self.segment.offset_of(self.end);
-        self.segment.encode_frame(self.end, records, &mut self.buffer);
-        let frame_bytes = self.buffer.len();
-        // Syncing a file that grew also commits the file system's journal. Small frames avoid that
-        // by growing it in steps; for large ones the zeroes would cost more than they save.
-        let grows = offset + (frame_bytes + FRAME_HEADER_BYTES) as u64 > self.file_bytes;
-        if grows && frame_bytes <= self.options.zero_ahead_bytes / 8 {
-            self.buffer.resize(self.options.zero_ahead_bytes, 0);
-        }
-        // Whoever shares the disk waits for about one whole sync, and a replica that is catching up
-        // logs hundreds of megabytes at once. The frame still counts only when all of it is there.
-        let step = self.options.flush_bytes;
-        for (index, piece) in (0..).zip(self.buffer.chunks(step as usize)) {
-            if index > 0 {
-                self.file.sync().map_err(Error::io("sync", &self.name))?;
-            }
-            let at = offset + index * step;
-            self.file.write_at(at, piece).map_err(Error::io("write", &self.name))?;
-        }
-        self.file_bytes = self.file_bytes.max(offset + self.buffer.len() as u64);
-        self.end += frame_bytes as u64;
-        Ok(())
-    }
-
-    fn leave_receipt(&mut self) {
-        self.segment.encode_frame(self.end, &[], &mut self.buffer);
-        // Nothing depends on the receipt, and the next append will meet the same error.
-        let _ = self.file.write_at(self.segment.offset_of(self.end), &self.buffer);
+    fn sync(&mut self) -> Result<()> {
+        self.file.sync().map_err(Error::io("sync", &self.name))
     }
 }
 

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use super::format::{FRAME_HEADER_BYTES, SEGMENT_HEADER_BYTES, Segment, split_records};
+use super::watermark::{self, Watermark};
 use super::{PREFIX, Position};
 use crate::disk::{Disk, list_numbered, numbered};
 use crate::{Error, Result};
@@ -24,11 +25,32 @@ pub(crate) struct Tail {
 
 /// Reads every record from the checkpoint's position on, or from the beginning if there is none.
 pub(crate) fn replay(disk: &dyn Disk, checkpoint: Option<Position>) -> Result<Replay> {
+    let synced = Watermark::read(disk)?;
     let mut starts = list_numbered(disk, PREFIX)?;
     // A checkpoint vouches for the one segment that it continues in, however empty that is.
-    if starts.len() > 1 || (starts == [0] && checkpoint.is_none()) {
+    let is_vouched_for = starts.len() == 1 && (starts != [0] || checkpoint.is_some());
+    if !is_vouched_for && starts.last() >= Some(&synced) {
         discard_stillborn_segment(disk, &mut starts)?;
     }
+    let replay = read_segments(disk, &starts, checkpoint)?;
+    let end = replay.tail.as_ref().map_or(0, |tail| tail.end);
+    if end < synced {
+        let problem = format!(
+            "its last {} bytes are missing or changed, though the file `{}` shows that they were \
+             synced",
+            synced - end,
+            watermark::NAME
+        );
+        return Err(Error::damaged("the log", problem));
+    }
+    Ok(replay)
+}
+
+fn read_segments(
+    disk: &dyn Disk,
+    starts: &[Position],
+    checkpoint: Option<Position>,
+) -> Result<Replay> {
     let mut replay = Replay { records: Vec::new(), tail: None };
     if starts.is_empty() && checkpoint.is_none() {
         return Ok(replay);
@@ -75,7 +97,7 @@ fn read_segment(
         return Err(Error::damaged(name, "it ends before the checkpoint's position"));
     }
     let (mut last, mut end) = (from, from);
-    while let Some(body) = segment.frame_body(&file, end).filter(|body| !body.is_empty()) {
+    while let Some(body) = segment.frame_body(&file, end) {
         (last, end) = (end, end + (FRAME_HEADER_BYTES + body.len()) as u64);
         split_records(body, records).ok_or_else(|| Error::damaged(name, "a frame is malformed"))?;
     }
@@ -85,7 +107,7 @@ fn read_segment(
         let problem = format!("the frame at byte {offset} was synced, but fails its checksum");
         return Err(Error::damaged(name, problem));
     }
-    let torn = segment.frame_header(&file, end).is_some_and(|header| header.body_bytes > 0);
+    let torn = segment.frame_header(&file, end).is_some();
     let last_write = file.slice(segment.offset_of(last) as usize..offset);
     Ok(Tail { segment, end, last_write, torn })
 }

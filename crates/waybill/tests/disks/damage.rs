@@ -1,6 +1,7 @@
 //! Files that are torn, changed, out of room, or someone else's.
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 
@@ -23,15 +24,34 @@ fn all_nodes_come_back_from_their_checkpoints_with_a_short_log() {
     assert_holds_alone(&cluster, "ap", 0..5000);
 }
 
-#[test]
-fn a_torn_log_tail_is_dropped_and_fetched_again() {
-    let cluster = start(1, "");
-    fill(&cluster, "eu", 0..500);
-    cluster.kill("eu").unwrap();
-    let segment = files(&cluster.data_dir("eu-0"), "log").pop().unwrap();
+fn cut_log_short_in_value_400(data: &Path) {
+    let segment = files(data, "log").pop().unwrap();
     let mut bytes = fs::read(&segment).unwrap();
     bytes.truncate(bytes.windows(10).rposition(|window| window == b"000000400,").unwrap());
     fs::write(&segment, bytes).unwrap();
+}
+
+#[test]
+fn a_log_that_lost_its_synced_end_is_repaired_from_peers() {
+    let cluster = start(1, "");
+    fill(&cluster, "eu", 0..500);
+    cluster.kill("eu").unwrap();
+    cut_log_short_in_value_400(&cluster.data_dir("eu-0"));
+    start_again(&cluster, "eu");
+    assert_holds_alone(&cluster, "eu", 0..500);
+    assert!(cluster.log("eu-0").contains("is damaged"));
+}
+
+#[test]
+fn a_torn_log_tail_is_dropped_and_fetched_again() {
+    let cluster = start(1, "");
+    // A write that is torn was never synced, so the watermark is still below it.
+    let watermark = files(&cluster.data_dir("eu-0"), "watermark").pop().unwrap();
+    let below = fs::read(&watermark).unwrap();
+    fill(&cluster, "eu", 0..500);
+    cluster.kill("eu").unwrap();
+    cut_log_short_in_value_400(&cluster.data_dir("eu-0"));
+    fs::write(watermark, below).unwrap();
     start_again(&cluster, "eu");
     assert_holds_alone(&cluster, "eu", 0..500);
     assert!(cluster.log("eu-0").contains("dropped the end of the log"));
