@@ -100,15 +100,18 @@ impl Ask {
     /// The key by which a cluster client routes it.
     pub fn first_key(&self) -> Option<&str> {
         match self {
+            Ask::Read(command) if command.starts_with("XREAD") => command.split(' ').nth_back(1),
             Ask::Read(command) => command.split(' ').nth(1),
             Ask::Watch(key) | Ask::Unclaimed(key) => Some(key),
             _ => self.key(),
         }
     }
 
-    /// For a blocking pop, how long it asks to wait. Zero is for ever.
+    /// For a command that blocks, how long it asks to wait. Zero is for ever.
     pub fn timeout(&self) -> Option<Duration> {
-        Command::parse(self.writes().first()?)?.timeout
+        let command =
+            if let Ask::Read(command) = self { command } else { self.writes().first()? };
+        Command::parse(command)?.timeout
     }
 }
 
@@ -149,6 +152,10 @@ impl Answer {
             }
             Reply::Array(items) => {
                 Answer::List(items.into_iter().map(|item| Answer::new(item, shorten)).collect())
+            }
+            Reply::Map(pairs) => {
+                let pair = |(key, value)| Answer::new(Reply::Array(vec![key, value]), shorten);
+                Answer::List(pairs.into_iter().map(pair).collect())
             }
             Reply::Error(text) => Answer::Error(text.into()),
             other => Answer::Text(format!("{other:?}")),

@@ -22,10 +22,14 @@ pub enum Effect {
     Move,
     /// Takes an item out of a list by its value.
     Remove,
+    /// Adds entries to a stream, or drops some.
+    Stream,
 }
 
-const VERBS: [(Effect, &[&str]); 10] = [
+const VERBS: [(Effect, &[&str]); 12] = [
     (Effect::Read, &["GET", "HGET", "MGET", "LLEN", "LRANGE", "ZRANGE", "SORT_RO"]),
+    (Effect::Read, &["XRANGE", "XLEN", "XREAD"]),
+    (Effect::Stream, &["XADD", "XTRIM", "XDEL"]),
     (Effect::Increment, &["INCR", "HINCRBY"]),
     (Effect::Append, &["APPEND"]),
     (Effect::Set, &["SET"]),
@@ -63,6 +67,7 @@ impl<'a> Command<'a> {
         let (arguments, last) = (&words[1..], *words.last()?);
         let keys = match verb {
             "MGET" | "DEL" => arguments,
+            "XREAD" => arguments.last_chunk::<2>()?.split_at(1).0,
             "BLPOP" | "BZPOPMIN" | "BZPOPMAX" => arguments.split_last()?.1,
             "LMPOP" | "ZMPOP" => arguments.get(1..=arguments.first()?.parse().ok()?)?,
             _ => arguments.get(..if effect == Effect::Move { 2 } else { 1 })?,
@@ -87,7 +92,12 @@ impl<'a> Command<'a> {
                 .filter(|_| matches!(verb, "LPOP" | "LMPOP" | "ZMPOP"))
                 .unwrap_or(1),
             life: has_life.then(|| millis(1.0)).flatten(),
-            timeout: verb.starts_with('B').then(|| millis(1e3)).flatten(),
+            timeout: match arguments {
+                ["BLOCK", time, ..] if verb == "XREAD" => {
+                    time.parse().ok().map(Duration::from_millis)
+                }
+                _ => verb.starts_with('B').then(|| millis(1e3)).flatten(),
+            },
         })
     }
 

@@ -8,6 +8,7 @@ mod call;
 mod command;
 pub mod graph;
 pub mod model;
+pub mod stream;
 
 pub use call::{Answer, Ask, CallId, Outcome};
 pub use command::{Command, Effect};

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
+use crate::stream::{Stream, parse_id};
 use crate::{Answer, CallId, Command, Effect};
 
 /// Nanoseconds since the Unix epoch.
@@ -53,6 +54,10 @@ pub struct Keys {
     strings: HashMap<String, String>,
     /// A set or sorted set is a list in the order of its members' scores, if any, and names.
     lists: HashMap<String, VecDeque<String>>,
+    /// Unlike a list, a stream can exist and be empty.
+    streams: HashMap<String, Stream>,
+    /// For each key that has been a stream, what it held in each of its `versions`.
+    stream_versions: HashMap<String, Vec<Stream>>,
     /// The score that each member was last given. No two keys have a member in common.
     scores: HashMap<String, i64>,
     /// The version that awaits each key, or `None` if its life is long.
@@ -72,6 +77,10 @@ impl Keys {
         for (key, gone) in self.expiries.extract_if(is_due) {
             self.strings.remove(&key);
             self.lists.remove(&key);
+            self.streams.remove(&key);
+            if let Some(streams) = self.stream_versions.get_mut(&key) {
+                streams.push(Stream::default());
+            }
             self.versions.entry(key).or_default().extend(gone);
         }
     }
@@ -140,12 +149,42 @@ impl Keys {
         member.map_or(Answer::Nil, Answer::Text)
     }
 
+    /// Runs a write to a stream. Of its `claimed` answer, only the millisecond of a new id is believed.
+    pub fn change_stream(&mut self, write: CallId, text: &str, claimed: Option<&Answer>) -> Answer {
+        let words = Vec::from_iter(text.split(' '));
+        let (key, count) = (words[1], |count: usize| Answer::Number(count as i64));
+        let length = words.get(3).filter(|_| words[2] == "MAXLEN").and_then(|it| it.parse().ok());
+        let length = length.unwrap_or(usize::MAX);
+        let answer = match (&words[..], self.streams.get_mut(key)) {
+            (&["XADD", .., field, value], _) => {
+                let stream = self.streams.entry(key.into()).or_default();
+                let id = stream.add(claimed.and_then(|it| parse_id(&it.to_string())), field, value);
+                stream.trim(length);
+                id
+            }
+            (_, None) => count(0),
+            (["XDEL", _, ids @ ..], Some(stream)) => {
+                count(stream.delete(&Vec::from_iter(ids.iter().filter_map(|id| parse_id(id)))))
+            }
+            (_, Some(stream)) => count(stream.trim(length)),
+        };
+        let earlier = self.versions.get(key).map_or(1, Vec::len);
+        self.stream_versions.entry(key.into()).or_insert_with(|| vec![Stream::default(); earlier]);
+        self.touch(write, key);
+        answer
+    }
+
+    /// What the key held in each of its `versions`. Empty if it has never been a stream.
+    pub fn streams_of(&self, key: &str) -> &[Stream] {
+        self.stream_versions.get(key).map_or(&[], Vec::as_slice)
+    }
+
     pub fn score(&self, member: &str) -> Option<i64> {
         self.scores.get(member).copied()
     }
 
     pub fn flush(&mut self, write: CallId, is_in_shard: impl Fn(&str) -> bool) {
-        let keys = self.strings.keys().chain(self.lists.keys());
+        let keys = self.strings.keys().chain(self.lists.keys()).chain(self.streams.keys());
         for key in keys.filter(|key| is_in_shard(key)).cloned().collect::<Vec<_>>() {
             self.flushed += u64::from(self.remove(&key));
             self.touch(write, &key);
@@ -162,12 +201,17 @@ impl Keys {
         match (self.strings.get(key), self.lists.get(key).filter(|list| !list.is_empty())) {
             (Some(string), _) => Answer::Text(string.clone()),
             (_, Some(list)) => Answer::List(list.iter().cloned().map(Answer::Text).collect()),
-            _ => Answer::Nil,
+            _ => match self.streams.get(key) {
+                Some(stream) => Answer::List(stream.entries().cloned().collect()),
+                None => Answer::Nil,
+            },
         }
     }
 
     fn remove(&mut self, key: &str) -> bool {
-        self.strings.remove(key).is_some() | self.lists.remove(key).is_some_and(|it| !it.is_empty())
+        self.strings.remove(key).is_some()
+            | self.streams.remove(key).is_some()
+            | self.lists.remove(key).is_some_and(|it| !it.is_empty())
     }
 
     fn take(&mut self, command: &Command, key: &str) -> Answer {
@@ -209,7 +253,7 @@ impl Keys {
 
     fn touch(&mut self, write: CallId, key: &str) {
         let (now, absent) = (fingerprint(&self.value(key)), fingerprint(&Answer::Nil));
-        if now == absent {
+        if now == absent && !self.streams.contains_key(key) {
             self.expiries.remove(key);
         }
         let first = || vec![Version { cause: Cause::Nothing, since: 0, fingerprint: absent }];
@@ -218,6 +262,10 @@ impl Keys {
         // Nobody may see the middle of a transaction.
         versions.pop_if(|last| last.writer() == Some(write));
         versions.push(Version { cause: Cause::Write(write), since: self.now, fingerprint: now });
+        if let Some(streams) = self.stream_versions.get_mut(key) {
+            streams.truncate(versions.len() - 1);
+            streams.push(self.streams.get(key).cloned().unwrap_or_default());
+        }
         if has_changed {
             self.note_change(write, key);
         }

@@ -13,6 +13,7 @@ use super::network::{Event, ProcessId};
 use super::node::Input;
 use super::sockets::Up;
 use super::workload::broadcast::is_message;
+use super::workload::large;
 
 /// One way, between a client and its node.
 pub const DELAY: Duration = Duration::from_micros(200);
@@ -81,7 +82,8 @@ impl World {
         let id = self.dial(node, entrance, reads, hold);
         let database = self.plan().database;
         let settings = [
-            database.is_undivided().then(|| format!("SELECT {database}")),
+            (database.is_undivided() && entrance == Entrance::Plain)
+                .then(|| format!("SELECT {database}")),
             self.net.dice.chance(0.3).then(|| "HELLO 3".into()),
             (reads == Reads::ReadOnly).then(|| "READONLY".into()),
             (!hold.is_zero()).then(|| format!("WB.HOLD {}", hold.as_millis())),
@@ -136,7 +138,8 @@ impl World {
                     true => super::workload::scripted::wrap(command),
                     false => command.split(' ').collect(),
                 };
-                resp::encode_command(&words, &mut bytes);
+                let words = Vec::from_iter(words.into_iter().map(large::inflate));
+                resp::encode_command(&Vec::from_iter(words.iter().map(|it| &**it)), &mut bytes);
             }
             self.clients[connection].expected.push_back((id, commands.len()));
             let sent = self.net.now;
@@ -216,7 +219,7 @@ impl World {
             }
             client.expected.front_mut().expect("no reply comes unasked").1 -= 1;
             while let Some((id, _)) = client.expected.pop_front_if(|(_, left)| *left == 0) {
-                let answer = Answer::new(reply.clone(), str::to_owned);
+                let answer = Answer::new(reply.clone(), large::deflate);
                 self.net.trace(|| format!("c{connection} gets #{id} {answer}"));
                 self.history.calls[id].answer = Some((now, answer));
             }

@@ -31,6 +31,10 @@ pub enum Feature {
     Pubsub,
     /// Keep queues in sets and sorted sets too
     Sets,
+    /// Add to streams, trim them, read them and follow them
+    Streams,
+    /// Now and then write a value of up to several megabytes
+    LargeValues,
     /// Send all but the shortest writes in fragments
     Uploads,
 }
@@ -53,6 +57,8 @@ impl Feature {
             Feature::Database => plan.use_a_database(),
             Feature::Pubsub => plan.add_subscribers(),
             Feature::Sets => plan.add_sets(),
+            Feature::Streams => {}
+            Feature::LargeValues => plan.upload_sizes = Default::default(),
             Feature::Uploads => plan.shrink_uploads(),
         }
     }
@@ -66,6 +72,8 @@ impl Feature {
             Feature::Database => has_answered(world, "SELECT") && tally.writes > 0,
             Feature::Pubsub => tally.messages > 0,
             Feature::Sets => has_answered(world, "ZMPOP") || has_answered(world, "BZPOP"),
+            Feature::Streams => has_answered(world, "XREAD BLOCK"),
+            Feature::LargeValues => has_run(world, |op| op.len() > 1 << 20),
             Feature::Uploads => {
                 has_run(world, |op| op.len() > world.plan().upload_sizes.whole_bytes_max)
             }

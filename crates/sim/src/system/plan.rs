@@ -5,7 +5,7 @@ use std::time::Duration;
 use cluster::{Database, ShardId};
 use gateway::UploadSizes;
 
-use super::Features;
+use super::{Feature, Features};
 use crate::bandwidth::Bandwidth;
 use crate::dice::Dice;
 
@@ -17,6 +17,9 @@ const ROUND_TRIPS: [[u64; 5]; 5] = [
     [150, 100, 150, 0, 110],
     [120, 150, 130, 110, 0],
 ];
+
+/// Begins the tags of cluster clients, if the plain clients are in another database.
+const APART: &str = "{c";
 
 const INSIDE_A_REGION: Duration = Duration::from_micros(100);
 
@@ -48,7 +51,7 @@ pub struct Plan {
     pub routers: usize,
     /// How many subscribers it has. With any, it has publishers too.
     pub subscribers: usize,
-    /// Every connection selects this.
+    /// Every connection to a plain address selects this.
     pub database: Database,
     /// Whether it keeps queues in sets and sorted sets, beside its lists.
     pub has_sets: bool,
@@ -150,9 +153,8 @@ impl Plan {
         self.shards = self.shards.max(2);
     }
 
-    /// A full shard refuses a script's command while the script runs, which the judge cannot follow.
     pub fn add_scripts(&mut self) {
-        (self.has_scripts, self.max_memory) = (true, usize::MAX);
+        self.has_scripts = true;
     }
 
     pub fn add_sets(&mut self) {
@@ -164,6 +166,9 @@ impl Plan {
     pub fn shrink_uploads(&mut self) {
         let whole_bytes_max = [20, 30, 45][self.nodes() % 3];
         self.upload_sizes = UploadSizes { whole_bytes_max, fragment_bytes: 16 };
+        if self.features.contains(Feature::LargeValues) {
+            self.upload_sizes.fragment_bytes = UploadSizes::default().fragment_bytes;
+        }
     }
 
     pub fn add_subscribers(&mut self) {
@@ -248,15 +253,41 @@ impl Plan {
         lanes
     }
 
-    /// Puts the workload in a database that is whole on one shard. Cluster clients cannot select one.
+    /// Puts the plain clients in a database that is whole on one shard. Cluster clients cannot select
+    /// one, so any that were asked for stay in database 0, with tags of their own.
     pub fn use_a_database(&mut self) {
         self.database = Database::new(self.nodes() % 15 + 1).expect("it is below 16");
-        self.routers = 0;
+        if !self.features.contains(Feature::Redirects) {
+            self.routers = 0;
+        }
+    }
+
+    pub fn database_of(&self, key: &str) -> Database {
+        if key.starts_with(APART) { Database::ZERO } else { self.database }
+    }
+
+    /// The slot in which a key is stored.
+    pub fn slot_of(&self, key: &str) -> u16 {
+        self.database_of(key).slot_of(key.as_bytes())
     }
 
     /// The tags of all the slots that clients use.
     pub fn used_tags(&self) -> impl Iterator<Item = String> {
+        self.plain_tags().chain(self.tags_apart())
+    }
+
+    pub fn plain_tags(&self) -> impl Iterator<Item = String> {
         (0..self.shards).flat_map(|shard| self.tags(shard).take(super::workload::SLOTS_PER_SHARD))
+    }
+
+    /// The tags that cluster clients use in place of the plain clients', if they cannot share those.
+    pub fn tags_apart(&self) -> impl Iterator<Item = String> {
+        let is_apart = self.database.is_undivided() && self.routers > 0;
+        (0..self.shards).filter(move |_| is_apart).flat_map(move |shard| {
+            let tags = (0..).map(|number| format!("{APART}{number}}}"));
+            tags.filter(move |tag| self.shard_of(tag) == shard)
+                .take(super::workload::SLOTS_PER_SHARD)
+        })
     }
 
     /// Keys of one group are always in one shard. It is their shard, or their slot if slots move.
@@ -266,8 +297,8 @@ impl Plan {
 
     /// The shard that is founded with the key's slot.
     pub fn shard_of(&self, key: &str) -> usize {
-        let slot = self.database.slot_of(key.as_bytes());
-        if !self.database.is_undivided() {
+        let slot = self.slot_of(key);
+        if !self.database_of(key).is_undivided() {
             return cluster::shard_of(slot, self.shards).0;
         }
         let owns =
@@ -280,5 +311,11 @@ impl Plan {
         let has_none = self.database.is_undivided() && self.shard_of("") != shard;
         let numbers = 0..if has_none { 0 } else { u32::MAX };
         numbers.map(|number| format!("{{{number}}}")).filter(move |tag| self.shard_of(tag) == shard)
+    }
+}
+
+impl Default for Plan {
+    fn default() -> Plan {
+        Plan::new(1, 1)
     }
 }

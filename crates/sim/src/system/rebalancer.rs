@@ -42,7 +42,7 @@ impl Rebalancer {
 
     pub fn poll(&mut self, world: &mut World) {
         if !std::mem::replace(&mut self.has_markers, true) {
-            let tags = world.plan().used_tags();
+            let tags = world.plan().plain_tags();
             self.send(
                 1,
                 tags.map(|tag| Ask::Write(format!("APPEND {tag}marker 0,"))).collect(),
@@ -81,14 +81,17 @@ impl Rebalancer {
         self.send(0, vec![Ask::Setting(command)], world);
     }
 
-    /// All that the shard owns, or some of the slots in use with a few of their neighbours.
+    /// All that the shard owns, or some of the slots in use with a few of their neighbours. A database
+    /// other than 0 moves whole.
     fn pick_slots(&mut self, owned: &SlotSet, world: &World) -> SlotSet {
         let used = world.plan().used_tags().map(|tag| slot_of(tag.as_bytes()));
         let picked = Vec::from_iter(used.filter(|_| self.dice.chance(0.5)));
         let some =
             picked.into_iter().map(|slot| slot - self.dice.pick(&[0, slot.min(300)])..slot + 1);
         let some = SlotSet::from_iter(some).intersection(&Database::ZERO.slots().into());
-        let some = some.intersection(owned);
+        let database = world.plan().database;
+        let whole = (database.is_undivided() && self.dice.chance(0.5)).then(|| database.slots());
+        let some = SlotSet::from_iter(some.ranges().chain(whole)).intersection(owned);
         if some.is_empty() || self.dice.chance(0.1) { owned.clone() } else { some }
     }
 

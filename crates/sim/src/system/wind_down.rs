@@ -7,8 +7,8 @@ use std::time::Duration;
 use replica::{Departure, Replica};
 
 use super::history::{Ask, ConnectionId, Reads};
-use super::workload::{LISTS, SLOTS_PER_SHARD, STRINGS, members};
-use super::{Verdict, World, directory, promise};
+use super::workload::{LISTS, STRINGS, members, streams};
+use super::{Feature, Verdict, World, directory, promise};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -145,7 +145,7 @@ impl World {
         self.history.audit = self.history.calls.len();
         let plan = self.plan().clone();
         let connections = self.write_everywhere("audit");
-        for tag in (0..plan.shards).flat_map(|shard| plan.tags(shard).take(SLOTS_PER_SHARD)) {
+        for tag in plan.used_tags() {
             let strings = STRINGS.map(|name| Ask::Read(format!("GET {tag}{name}")));
             let lists = LISTS.map(|name| Ask::Read(format!("LRANGE {tag}{name} 0 -1")));
             let ledgers = LISTS.map(|name| Ask::Unclaimed(format!("{tag}{name}")));
@@ -156,6 +156,10 @@ impl World {
                 asks.extend(members::reads(&tag));
                 let names = [members::SORTED_SET, members::SET];
                 asks.extend(names.map(|name| Ask::Unclaimed(format!("{tag}{name}"))));
+            }
+            asks.extend(plan.features.contains(Feature::Streams).then(|| streams::read_all(&tag)));
+            if plan.database_of(&tag) != plan.database {
+                asks.insert(0, Ask::Setting(format!("SELECT {}", plan.database_of(&tag))));
             }
             self.send(connection, asks);
         }

@@ -357,9 +357,7 @@ impl World {
         for (shard, snapshot) in states {
             let (keyspace, mut hasher) = (&snapshot.keyspace, DefaultHasher::new());
             for tag in &tags {
-                keyspace
-                    .slot_digest(self.plan().database.slot_of(tag.as_bytes()))
-                    .hash(&mut hasher);
+                keyspace.slot_digest(self.plan().slot_of(tag)).hash(&mut hasher);
             }
             (keyspace.key_count(), keyspace.used_bytes()).hash(&mut hasher);
             snapshot.tables.encode().hash(&mut hasher);

@@ -3,6 +3,7 @@
 
 mod clocks;
 mod features;
+mod full_shards;
 mod garbage;
 mod hand_overs;
 mod in_doubt;
@@ -15,4 +16,5 @@ mod redirects;
 mod regressions;
 mod script;
 mod seeds;
+mod streams;
 mod uploads;

@@ -192,15 +192,16 @@ fn check_holes(history: &History, model: &Model, plan: &Plan) -> Verdict {
         let flushed = model.flush_shards.get(&id).zip(time).into_iter();
         let tags = flushed.flat_map(|(&shard, time)| {
             let owned = model.ownership.at(shard, time);
-            plan.used_tags().filter(|tag| owned.contains(plan.database.slot_of(tag.as_bytes())))
+            plan.used_tags().filter(|tag| owned.contains(plan.slot_of(tag)))
         });
         for key in tags.chain(call.ask.key().map(String::from)) {
             // A pipeline has no hole anywhere in an undivided database.
-            let is_divided = !plan.database.is_undivided();
-            let slot = if is_divided { cluster::slot_of(key.as_bytes()) } else { 0 };
+            let database = plan.database_of(&key);
+            let slot =
+                if database.is_undivided() { database.slots().start } else { plan.slot_of(&key) };
             let failed = failed.entry((call.connection, slot)).or_default();
             if model.effect_of(id).is_none() {
-                failed.extend(call.success().is_none().then_some(id));
+                failed.extend((call.success().is_none() && !model.is_starved(id)).then_some(id));
             } else if model.is_sole(id) {
                 failed.drain(..).try_for_each(|earlier| check_passing(history, earlier, id))?;
             }
@@ -259,7 +260,8 @@ fn check_strict_pipelines(history: &History, model: &Model) -> Verdict {
         }
         let Some(missing) = first_missing.get_mut(&call.connection) else { continue };
         if model.effect_of(id).is_none() {
-            let is_missing = !call.ask.writes().is_empty() && call.success().is_none();
+            let is_missing =
+                !call.ask.writes().is_empty() && call.success().is_none() && !model.is_starved(id);
             *missing = missing.or(is_missing.then_some(id));
         } else if let Some(missing) = missing.filter(|_| model.is_sole(id)) {
             let (first, second) = (history.describe(missing), history.describe(id));

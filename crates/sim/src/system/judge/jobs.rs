@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::model::Model;
 use crate::system::history::{Ask, Call};
+use crate::system::workload::large;
 use crate::system::{History, Verdict, promise};
 
 /// A reply that comes this long after its command was sent, plus the hold, may have been discarded.
@@ -35,13 +36,19 @@ struct Item {
 /// Returns the number of entries that the ledgers have had.
 pub fn check(history: &History, model: &Model) -> Verdict<u64> {
     let mut items: BTreeMap<String, Item> = BTreeMap::new();
+    let is_large = |call: &&Call| call.ask.writes().iter().any(|it| large::is_named_in(it));
+    let large_calls = Vec::from_iter(history.calls.iter().filter(is_large));
     for (&write, effect) in &model.effects {
         let calls = || model.attempts[&write].iter().map(|&call| &history.calls[call]);
         for item in &effect.took {
             let item = items.entry(item.clone()).or_default();
             let is_torn = calls().any(|call| history.connections[call.connection].is_torn);
             item.lost += usize::from(calls().all(|call| call.success().is_none()));
-            let may_be_late = calls().any(|it| is_later(history, it, LATE_AFTER - ARRIVAL_ERROR));
+            let may_be_late = calls().any(|it| {
+                let limit =
+                    (LATE_AFTER - ARRIVAL_ERROR).saturating_sub(unread_for(it, &large_calls));
+                is_later(history, it, limit)
+            });
             item.doubtful += usize::from(history.has_faults || is_torn || may_be_late);
             // A repeat of a `WB.ONCE` withdraws its entry, and a blocking pop has its timeout too.
             let is_plain =
@@ -84,6 +91,13 @@ pub fn check(history: &History, model: &Model) -> Verdict<u64> {
         promise!("ledger", called_undelivered.len() <= lost, "{name} was delivered: {}", pop());
     }
     Ok(items.values().map(|item| item.entries as u64).sum())
+}
+
+/// A large write that must wait stops its node from reading. What comes behind it may then, for all
+/// that the node knows, have been in the socket since that write came.
+fn unread_for(call: &Call, large_calls: &[&Call]) -> Duration {
+    let is_ahead = |it: &&&Call| it.connection == call.connection && it.answered() > call.sent;
+    large_calls.iter().find(is_ahead).map_or(Duration::ZERO, |it| call.sent.saturating_sub(it.sent))
 }
 
 /// Whether the call was answered more than `limit` after it was sent, beyond its connection's hold.

@@ -16,6 +16,7 @@ mod real_time;
 mod redirects;
 mod serial;
 mod sightings;
+mod streams;
 
 use std::ops::AddAssign;
 use std::time::Duration;
@@ -77,11 +78,12 @@ pub fn judge(world: &World) -> Verdict<Tally> {
 }
 
 pub fn judge_history(history: &History, plan: &Plan) -> Verdict<Tally> {
-    let model = Model::replay(history, plan.database)?;
+    let model = Model::replay(history, plan)?;
     ownership::check_coverage(history, &model)?;
     redirects::check(history, &model, plan)?;
     contract::check(history, &model, plan)?;
     serial::check(history, &model, plan)?;
+    streams::check(history, &model)?;
     let count = |code| history.calls.iter().filter(|it| it.error_code() == Some(code)).count();
     Ok(Tally {
         runs: 1,

@@ -4,9 +4,8 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bytes::Bytes;
-use cluster::Database;
-use history::Command;
 use history::model::Keys;
+use history::{Command, Effect as Kind};
 use order::Time;
 use replica::{Step, StepKind};
 use resp::Reply;
@@ -15,8 +14,8 @@ use wire::Op;
 use super::ownership::Ownership;
 use crate::system::history::{Answer, Ask, Call, CallId};
 use crate::system::workload::members::SET;
-use crate::system::workload::scripted;
-use crate::system::{History, Verdict, promise};
+use crate::system::workload::{large, scripted};
+use crate::system::{History, Plan, Verdict, promise};
 
 /// A write is known by the first call that sent it. Only a `WB.ONCE` has more than one.
 pub type WriteId = CallId;
@@ -49,6 +48,8 @@ pub struct Model {
     pub settled: Vec<String>,
     /// The pops that took those items. A repeat of one must get an error.
     revoked: HashSet<WriteId>,
+    /// The writes that a script stood for, and that a full shard has refused inside that script.
+    starved: HashSet<WriteId>,
     pub woken: u64,
     pub repeats: u64,
 
@@ -56,15 +57,16 @@ pub struct Model {
     waiters: Vec<(usize, WriteId)>,
     /// Each time at which a write has parked, with the envelope.
     parkings: HashMap<WriteId, Vec<(Time, usize)>>,
-    database: Database,
+    plan: Plan,
     envelope: usize,
     shard: usize,
     stamp: Time,
 }
 
 impl Model {
-    pub fn replay(history: &History, database: Database) -> Verdict<Model> {
-        let (mut model, mut by_text) = (Model { database, ..Model::default() }, HashMap::new());
+    pub fn replay(history: &History, plan: &Plan) -> Verdict<Model> {
+        let (mut model, mut by_text) =
+            (Model { plan: plan.clone(), ..Model::default() }, HashMap::new());
         let mut redirected: HashMap<Text, CallId> = HashMap::new();
         for (id, call) in history.calls.iter().enumerate() {
             let once = if let Ask::Once(id, _) = &call.ask { id.as_str() } else { "" };
@@ -145,6 +147,11 @@ impl Model {
         self.write_of.get(&call).is_some_and(|write| self.revoked.contains(write))
     }
 
+    /// Whether the call's script ran and met a full shard. That is its own error, and cuts no pipeline.
+    pub fn is_starved(&self, call: CallId) -> bool {
+        self.write_of.get(&call).is_some_and(|write| self.starved.contains(write))
+    }
+
     /// Whether the call is the only one that sent its write.
     pub fn is_sole(&self, call: CallId) -> bool {
         self.write_of.get(&call).is_some_and(|write| self.attempts[write].len() == 1)
@@ -156,8 +163,7 @@ impl Model {
         self.keys.advance_to(step.stamp.nanos());
         // In the envelope that gives a slot away, writes may come before that.
         let owned = [step.stamp, step.stamp.previous()].map(|it| self.ownership.at(self.shard, it));
-        let is_owned =
-            |key: &str| owned.iter().any(|it| it.contains(self.database.slot_of(key.as_bytes())));
+        let is_owned = |key: &str| owned.iter().any(|it| it.contains(self.plan.slot_of(key)));
         promise!("one owner", ask.key().is_none_or(is_owned), "another shard ran {}", described());
         let was_waiting = self.waiters.iter().any(|&(_, waiter)| waiter == write);
         self.waiters.retain(|&(_, waiter)| waiter != write);
@@ -183,8 +189,14 @@ impl Model {
                 return Ok(());
             }
         }
-        let claimed =
-            Reply::decode(reply).ok().flatten().map(|(reply, _)| Answer::new(reply, str::to_owned));
+        let claimed = Reply::decode(reply)
+            .ok()
+            .flatten()
+            .map(|(reply, _)| Answer::new(reply, large::deflate));
+        if self.starves(&ask.writes()[0], claimed.as_ref()) {
+            self.starved.insert(write);
+            return Ok(());
+        }
         match self.run(write, history, claimed.as_ref()) {
             Some(answer) => self.conclude(write, answer),
             None => self.park(write, since, history)?,
@@ -222,9 +234,35 @@ impl Model {
         self.effects.insert(write, Effect { shard, position, stamp: self.stamp, answer, took });
     }
 
+    /// Whether the command may have met a full shard inside a script, as its `claimed` answer says.
+    fn starves(&self, command: &str, claimed: Option<&Answer>) -> bool {
+        let grows = |it: Command| {
+            matches!(it.effect, Kind::Append | Kind::Set | Kind::Push) || it.verb == "XADD"
+        };
+        claimed.is_some_and(|it| it.code() == Some("OOM"))
+            && self.plan.has_scripts
+            && self.plan.max_memory < usize::MAX
+            && Command::parse(command).is_some_and(grows)
+    }
+
+    fn execute(
+        &mut self,
+        write: WriteId,
+        command: &str,
+        claimed: Option<&Answer>,
+    ) -> Option<Answer> {
+        if self.starves(command, claimed) {
+            claimed.cloned()
+        } else if command.starts_with('X') {
+            Some(self.keys.change_stream(write, command, claimed))
+        } else {
+            self.keys.execute(write, command)
+        }
+    }
+
     /// `None` if it blocks. The replica's `claimed` answer is believed only where the model cannot
-    /// know better: that a `WATCH` aborted, that the ledger held some entry, or which member an
-    /// `SPOP` drew.
+    /// know better: that a `WATCH` aborted, that the ledger held some entry, which member an `SPOP`
+    /// drew, the millisecond of a stream's id, or that a script met a full shard.
     fn run(
         &mut self,
         write: WriteId,
@@ -235,7 +273,7 @@ impl Model {
         let words: Vec<&str> = ask.writes()[0].split(' ').collect();
         if let Ask::Flush { .. } = ask {
             let owned = self.ownership.at(self.shard, self.stamp);
-            self.keys.flush(write, |key| owned.contains(self.database.slot_of(key.as_bytes())));
+            self.keys.flush(write, |key| owned.contains(self.plan.slot_of(key)));
             return Some(Answer::Text("OK".into()));
         }
         if let Ask::Transaction { guard, commands } = ask {
@@ -245,14 +283,15 @@ impl Model {
             if guard.is_some_and(|get| self.has_changed(write, &history.calls[get], history)) {
                 return Some(Answer::Text("an abort: the watched key has changed".into()));
             }
-            let each = commands.iter().map(|it| self.keys.execute(write, it));
+            let mut claims = claimed.map_or(&[][..], Answer::items).iter();
+            let each = commands.iter().map(|it| self.execute(write, it, claims.next()));
             return each.collect::<Option<_>>().map(Answer::List);
         }
         if let ["SPOP", key] = words[..] {
             return Some(self.keys.pop_member(write, key, claimed));
         }
         let [verb @ ("WB.REQUEUE" | "WB.DROP"), key, id] = words[..] else {
-            return self.keys.execute(write, &ask.writes()[0]);
+            return self.execute(write, &ask.writes()[0], claimed);
         };
         if claimed == Some(&Answer::Number(1)) {
             let item = listed_item(history, key, id);
@@ -309,7 +348,8 @@ fn text(op: &Bytes) -> Text {
         return Text::default();
     }
     let join = |args: &resp::Args| {
-        String::from_utf8_lossy(&scripted::unwrap(args).join(&b' ')).into_owned()
+        let words = scripted::unwrap(args).iter();
+        Vec::from_iter(words.map(|word| large::deflate(&String::from_utf8_lossy(word)))).join(" ")
     };
     match Op::decode(op.clone()).expect("a gateway encoded it").0 {
         Op::Command(args) => (String::new(), vec![join(&args)]),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use history::Command;
 use history::model::{Cause, Version, fingerprint};
+use history::stream::{Part, Stream};
 
 use super::model::{Model, WriteId};
 use crate::system::history::{Answer, Ask, CallId};
@@ -30,6 +31,7 @@ impl Sighting<'_> {
 pub fn sightings<'a>(history: &'a History, model: &'a Model) -> Verdict<Vec<Sighting<'a>>> {
     // Each place comes with the time at which the last of the writes up to there was sent.
     let mut places: HashMap<(&str, u64), Vec<(usize, Duration)>> = HashMap::new();
+    let mut sendings: HashMap<&str, Vec<Duration>> = HashMap::new();
     let mut made: HashMap<WriteId, Vec<(&str, usize)>> = HashMap::new();
     for (key, versions) in &model.keys.versions {
         let mut sent = Duration::ZERO;
@@ -38,6 +40,7 @@ pub fn sightings<'a>(history: &'a History, model: &'a Model) -> Verdict<Vec<Sigh
                 made.entry(write).or_default().push((key, place));
                 sent = sent.max(history.calls[write].sent);
             }
+            sendings.entry(key).or_default().push(sent);
             places.entry((key, version.fingerprint)).or_default().push((place, sent));
         }
     }
@@ -50,10 +53,13 @@ pub fn sightings<'a>(history: &'a History, model: &'a Model) -> Verdict<Vec<Sigh
         let values = values_read(&call.ask, answer);
         promise!("answers", values.is_some(), "misshapen: {}", history.describe(id));
         for (key, value) in values.into_iter().flatten().map(|(key, it)| (key, fingerprint(it))) {
-            if !model.keys.versions.contains_key(key) && value == fingerprint(&Answer::Nil) {
+            let is_nothing = value == fingerprint(&Answer::Nil) || *answer == Answer::Number(0);
+            if !model.keys.versions.contains_key(key) && is_nothing {
                 continue;
             }
-            let places = places.get(&(key, value)).map_or(&[][..], Vec::as_slice);
+            let partial = places_of_part(&call.ask, answer, key, model, &sendings);
+            let whole = || places.get(&(key, value)).map_or(&[][..], Vec::as_slice);
+            let places = partial.as_deref().unwrap_or_else(whole);
             let places = &places[..places.partition_point(|&(_, sent)| sent < answered)];
             promise!("answers", !places.is_empty(), "{key} had not held {}", history.describe(id));
             let least = passed.get(&(call.connection, key)).copied().unwrap_or(0);
@@ -68,6 +74,21 @@ pub fn sightings<'a>(history: &'a History, model: &'a Model) -> Verdict<Vec<Sigh
         }
     }
     Ok(all)
+}
+
+/// For a read that shows only a part of a stream, the places of the versions that have that part.
+fn places_of_part(
+    ask: &Ask,
+    answer: &Answer,
+    key: &str,
+    model: &Model,
+    sendings: &HashMap<&str, Vec<Duration>>,
+) -> Option<Vec<(usize, Duration)>> {
+    let Ask::Read(command) = ask else { return None };
+    let (part, absent) = (Part::of(command, answer)?, Stream::default());
+    let streams = model.keys.streams_of(key);
+    let places = sendings.get(key).into_iter().flatten().copied().enumerate();
+    Some(places.filter(|&(place, _)| streams.get(place).unwrap_or(&absent).has(&part)).collect())
 }
 
 /// Each key of a read, with what it held.

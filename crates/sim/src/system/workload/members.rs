@@ -19,11 +19,11 @@ impl Workload {
     }
 
     pub(super) fn add_member(&mut self, tag: &str) -> String {
-        let number = self.next_number();
+        let member = self.new_value("m");
         if self.dice.chance(0.2) {
-            return format!("SADD {tag}{SET} m{number}");
+            return format!("SADD {tag}{SET} {member}");
         }
-        format!("ZADD {tag}{SORTED_SET} {} m{number}", self.dice.pick(&[-7, 0, 0, 3, 20]))
+        format!("ZADD {tag}{SORTED_SET} {} {member}", self.dice.pick(&[-7, 0, 0, 3, 20]))
     }
 
     /// As with lists, the second key only makes the command unlike any other.

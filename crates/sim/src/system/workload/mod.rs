@@ -5,16 +5,19 @@
 //! keys are also deleted, flushed and given other expiries, so that their absence recurs.
 
 pub mod broadcast;
+pub mod large;
 pub mod members;
 mod routers;
 pub mod scripted;
+pub mod streams;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use self::large::LargeValues;
 use self::routers::Router;
-use super::World;
 use super::history::{Ask, CallId, ConnectionId, Reads};
+use super::{Feature, World};
 use crate::dice::Dice;
 
 pub const SLOTS_PER_SHARD: usize = 2;
@@ -61,12 +64,24 @@ struct Hopper {
     next: Option<(usize, Duration)>,
 }
 
+/// The keys that some clients share.
+#[derive(Default)]
+struct Keys {
+    tags: Vec<String>,
+    /// A command may name keys of several slots.
+    has_one_shard: bool,
+    expiring: Vec<String>,
+}
+
 pub struct Workload {
     dice: Dice,
     apps: Vec<App>,
     hoppers: Vec<Hopper>,
     routers: Vec<Router>,
-    tags: Vec<String>,
+    /// Those of the client whose turn it is.
+    keys: Keys,
+    /// Those of the other kind of client, if plain and cluster clients are in different databases.
+    other_keys: Option<Keys>,
     /// Clients hang up in the middle of their calls.
     is_rude: bool,
     /// The share of a pipeline's commands that delete a key or change its expiry.
@@ -76,12 +91,11 @@ pub struct Workload {
     flushes_sent: usize,
     /// Stretches the pauses between calls.
     slowness: u32,
-    /// A command may name keys of several slots.
-    has_one_shard: bool,
     has_sets: bool,
+    stream_ids: Option<streams::Ids>,
+    large_values: Option<LargeValues>,
     largest_value: usize,
     number: u64,
-    expiring: Vec<String>,
 }
 
 impl Workload {
@@ -91,25 +105,31 @@ impl Workload {
         let app = |_| App { lines: Vec::new(), moves_at: world.now(), onces: vec![] };
         let apps = (0..dice.pick(&[2, 4, 8])).map(app).collect();
         // Large values split batches and fill windows.
-        let largest_value = if is_rude && dice.chance(0.03) { 300 << 10 } else { 1 };
+        let is_padded =
+            is_rude && dice.chance(0.03) && !plan.features.contains(Feature::LargeValues);
+        let largest_value = if is_padded { 300 << 10 } else { 1 };
         let hoppers = (0..dice.pick(&[1, 2, 4])).map(|_| Hopper::default()).collect();
         let has_one_shard = plan.shards == 1 || plan.database.is_undivided();
+        let apart = Keys { tags: plan.tags_apart().collect(), ..Keys::default() };
+        let has = |feature| plan.features.contains(feature);
         Workload {
+            large_values: has(Feature::LargeValues)
+                .then(|| LargeValues::new(Dice::new(dice.bits()))),
+            stream_ids: has(Feature::Streams).then(Default::default),
             dice,
             apps,
             hoppers,
             routers: (0..plan.routers).map(|_| Router::default()).collect(),
-            tags,
+            keys: Keys { tags, has_one_shard, expiring: Vec::new() },
+            other_keys: (!apart.tags.is_empty()).then_some(apart),
             is_rude,
             deletes: 0.0,
             flushes: 0.0,
             flushes_sent: 0,
             slowness,
-            has_one_shard,
             has_sets: plan.has_sets,
             largest_value,
             number: 0,
-            expiring: Vec::new(),
         }
     }
 
@@ -119,6 +139,8 @@ impl Workload {
 
     /// Lets every application act on what it has heard.
     pub fn poll(&mut self, world: &mut World) {
+        self.stream_ids.iter_mut().for_each(|ids| ids.hear(&world.history));
+        self.large_values.iter_mut().for_each(|values| values.advance(world.now()));
         let mut apps = std::mem::take(&mut self.apps);
         for app in &mut apps {
             let is_broken = app.lines.iter().any(|line| !world.is_open(line.connection));
@@ -138,8 +160,16 @@ impl Workload {
         hoppers.iter_mut().for_each(|hopper| self.hop(hopper, world));
         self.hoppers = hoppers;
         let mut routers = std::mem::take(&mut self.routers);
+        self.swap_keys();
         routers.iter_mut().for_each(|router| self.route(router, world));
+        self.swap_keys();
         self.routers = routers;
+    }
+
+    fn swap_keys(&mut self) {
+        if let Some(other) = &mut self.other_keys {
+            std::mem::swap(&mut self.keys, other);
+        }
     }
 
     fn hop(&mut self, hopper: &mut Hopper, world: &mut World) {
@@ -243,6 +273,9 @@ impl Workload {
             }
             Role::Reader => asks.extend((0..depth.min(6)).map(|_| self.read())),
             Role::Producer => asks.extend((0..depth.min(3)).flat_map(|_| self.job())),
+            Role::Worker if self.prefers_stream() => {
+                asks.extend([self.follow_stream(), self.read()])
+            }
             Role::Worker => {
                 let pop = self.blocking_pop();
                 asks.extend([self.maybe_once(pop), self.read()]);
@@ -266,6 +299,8 @@ impl Workload {
         let write = match self.dice.below(20) {
             0..=5 => return self.read(),
             6 | 7 => return self.transaction(&tag, None),
+            13 if self.prefers_stream() && self.dice.chance(0.3) => return self.follow_stream(),
+            _ if self.prefers_stream() => return self.change_stream(&tag),
             8 => self.set_expiring(&tag),
             9 | 10 => self.push(&tag),
             12 if self.prefers_members() => return self.pop_at_random(&tag),
@@ -278,6 +313,7 @@ impl Workload {
 
     fn delete_or_expire(&mut self, tag: &str) -> Ask {
         let key = match self.dice.below(3) {
+            _ if self.prefers_stream() => format!("{tag}{}", streams::STREAM),
             0 => format!("{tag}{}", self.queue()),
             1 => self.string(),
             _ => self.recent_expiring().unwrap_or(format!("{tag}a")),
@@ -291,6 +327,16 @@ impl Workload {
             1 => format!("PERSIST {key}"),
             _ => format!("PEXPIRE {key} {}", self.dice.pick(&[1, 30, 100, 200, 500, longest])),
         };
+        self.set_apart(command, unused)
+    }
+
+    fn make_unique(&mut self, tag: &str, command: String) -> Ask {
+        let unused = format!("{tag}{}", self.next_number());
+        self.set_apart(command, unused)
+    }
+
+    /// Makes a command unlike any other, with a key that none has named.
+    fn set_apart(&mut self, command: String, unused: String) -> Ask {
         if self.dice.chance(0.2) {
             return Ask::Once(unused, command);
         }
@@ -317,6 +363,9 @@ impl Workload {
     }
 
     fn read(&mut self) -> Ask {
+        if self.prefers_stream() {
+            return self.read_stream();
+        }
         if self.prefers_members() && self.dice.chance(0.3) {
             return members::reads(&self.tag())[self.dice.below(2)].clone();
         }
@@ -328,15 +377,15 @@ impl Workload {
     }
 
     fn string(&mut self) -> String {
-        if !self.expiring.is_empty() && self.dice.chance(0.2) {
+        if !self.keys.expiring.is_empty() && self.dice.chance(0.2) {
             return self.recent_expiring().expect("there is one");
         }
         format!("{}{}", self.tag(), self.dice.pick(&STRINGS))
     }
 
     fn recent_expiring(&mut self) -> Option<String> {
-        let back = self.dice.below(self.expiring.len().clamp(1, 3));
-        self.expiring.iter().nth_back(back).cloned()
+        let back = self.dice.below(self.keys.expiring.len().clamp(1, 3));
+        self.keys.expiring.iter().nth_back(back).cloned()
     }
 
     fn append(&mut self, tag: &str) -> String {
@@ -345,16 +394,16 @@ impl Workload {
 
     fn set_expiring(&mut self, tag: &str) -> String {
         let (number, life) = (self.next_number(), self.dice.pick(&[50, 200, 400, 900, 3_600_000]));
-        self.expiring.push(format!("{tag}e{number}"));
+        self.keys.expiring.push(format!("{tag}e{number}"));
         let padding = "0".repeat(self.dice.below(self.largest_value));
-        format!("SET {tag}e{number} {padding}{number} PX {life}")
+        format!("SET {tag}e{number} {} PX {life}", self.maybe_large(format!("{padding}{number}")))
     }
 
     fn push(&mut self, tag: &str) -> String {
         if self.prefers_members() {
             return self.add_member(tag);
         }
-        format!("RPUSH {tag}q i{}", self.next_number())
+        format!("RPUSH {tag}q {}", self.new_value("i"))
     }
 
     /// The second key never exists. It only makes the command unlike any other.
@@ -372,7 +421,7 @@ impl Workload {
         if self.prefers_members() {
             return self.wait_for_member(&tag, number, timeout);
         }
-        let other = if self.has_one_shard { self.tag() } else { tag.clone() };
+        let other = if self.keys.has_one_shard { self.tag() } else { tag.clone() };
         match self.dice.below(6) {
             0 | 1 => format!("BLMOVE {tag}q {other}r LEFT RIGHT {timeout}{number:07}"),
             2 => format!("BLPOP {tag}r {tag}q {tag}{number} {timeout}"),
@@ -392,6 +441,7 @@ impl Workload {
         let mut commands = vec![self.append(tag)];
         for _ in 0..self.dice.below(3) {
             commands.push(match self.dice.below(4) {
+                _ if self.prefers_stream() => self.add_entry(tag),
                 0 => self.push(tag),
                 1 => self.pop(tag),
                 2 => format!("GET {tag}b"),
@@ -427,7 +477,19 @@ impl Workload {
     }
 
     fn tag(&mut self) -> String {
-        self.tags[self.dice.below(self.tags.len())].clone()
+        self.keys.tags[self.dice.below(self.keys.tags.len())].clone()
+    }
+
+    fn new_value(&mut self, prefix: &str) -> String {
+        let name = format!("{prefix}{}", self.next_number());
+        self.maybe_large(name)
+    }
+
+    fn maybe_large(&mut self, name: String) -> String {
+        match &mut self.large_values {
+            Some(values) => values.enlarge(name),
+            None => name,
+        }
     }
 
     fn next_number(&mut self) -> u64 {

@@ -95,7 +95,7 @@ impl Workload {
                 repeats.entry(node).or_default().push(call.ask.clone());
                 router.map.extend(self.dice.chance(router.habits.learning).then_some((slot, node)));
             } else if let Some(ranges) = directory::ranges_of(call) {
-                for slot in self.tags.iter().map(|tag| cluster::slot_of(tag.as_bytes())) {
+                for slot in self.keys.tags.iter().map(|tag| cluster::slot_of(tag.as_bytes())) {
                     let range = ranges.iter().find(|(slots, _)| slots.contains(&slot));
                     router.map.extend(range.map(|&(_, node)| (slot, node)));
                 }
