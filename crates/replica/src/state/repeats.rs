@@ -12,6 +12,7 @@ use super::ledger::{self, Unclaimed};
 use super::once::{Handover, Identity, OnceId, OnceRecord, SMALL_REPLY_BYTES, identify};
 use super::outcomes::OutcomesBuilder;
 use super::placement::Reach;
+use super::scripts;
 
 const MISMATCH: &str = "ERR this WB.ONCE id was already used with another command";
 const REVOKED: &str = "ERR the item that this WB.ONCE id popped was not claimed, and has been \
@@ -111,7 +112,7 @@ impl State {
         let reply = self.run_lone_command(args, op_bytes);
         let freed = before.saturating_sub(self.used_bytes());
         let has_room = shortage.is_none_or(|shortage| fits(&reply, freed, shortage));
-        if !has_room {
+        if !has_room || scripts::has_met_full_shard(&reply) {
             self.effects.meter.stop(Excess::Memory);
         }
         let reply = match self.finish(attempt) {

@@ -223,6 +223,11 @@ impl State {
     }
 }
 
+/// Whether a script has ended with the error that its commands get on a full shard.
+pub fn has_met_full_shard(reply: &Reply) -> bool {
+    matches!(reply, Reply::Error(text) if text.starts_with(gate::FULL))
+}
+
 fn parse(args: &[Bytes]) -> Result<(Grant, ScriptCommand<'_>), Reply> {
     let (grant, sent) =
         Grant::split_off(args).ok_or(Reply::error("ERR the script has no grant"))?;
