@@ -38,6 +38,9 @@ const STRANGER_OUTPUT_BYTES: usize = 64 << 10;
 const FINISH_PIPELINE_WITHIN: Duration = Duration::from_millis(500);
 const LEAVING: &str = "TRYAGAIN not applied: this node is stopping";
 
+/// On a crowded node, each connection is sure of one in so many parts of the memory for commands.
+const CROWDED_SHARES: usize = 1024;
+
 /// Once all clients together have this many times one client's limit unread, that limit drops.
 const SHARED_OUTPUT_FACTOR: usize = 4;
 const CROWDED_OUTPUT_BYTES: usize = 1 << 20;
@@ -207,8 +210,7 @@ impl Client {
 
     /// Queues a reply that is written the next time that the client is served.
     pub fn answer_later(&mut self, now: Duration, reply: Reply) {
-        let arrival = Arrival { now, waiting_since: now, found_connection_idle: false };
-        self.pipeline.push_reply(reply, arrival);
+        self.pipeline.push_reply(reply, Arrival::at(now));
     }
 
     /// The socket has taken more output. `looked` is when it was last checked for input.
@@ -339,13 +341,17 @@ impl Client {
             if *budget == 0 || !self.has_room(shared) {
                 self.input.stall();
                 return None;
+            } else if self.crowds_node(&shared.server) {
+                self.input.hold_back();
+                return None;
             }
+            let was_held_back = self.input.was_held_back();
             let limits =
                 self.profile.role().map_or(STRANGER_LIMITS, |_| shared.server.config.limits);
             let (parsed, waiting_since) = self.input.next(limits)?;
             let found_connection_idle =
                 self.pipeline.is_empty() && self.output.unwritten().is_empty();
-            let arrival = Arrival { now, waiting_since, found_connection_idle };
+            let arrival = Arrival { now, waiting_since, found_connection_idle, was_held_back };
             let action = match parsed {
                 Ok(args) => self.interpret(now, args, shared),
                 Err(error @ ProtocolError::TooLarge(_)) if self.profile.role().is_some() => {
@@ -372,6 +378,16 @@ impl Client {
         let is_deferring = self.profile.password_check == PasswordCheck::Pending
             || self.input.has_deferred() && (!self.pipeline.is_empty() || unconfirmed > 0);
         !is_deferring && unconfirmed < UNCONFIRMED_MAX && self.pipeline.has_room(may_hold_more)
+    }
+
+    /// Whether its pipeline must shrink before it may grow. The other half of the node's memory for
+    /// commands is thus left to clients that ask little, and nobody is refused until that is full too.
+    #[inline]
+    fn crowds_node(&self, server: &Server) -> bool {
+        let limit = server.config.max_queued_bytes;
+        server.stats.usage.queued_bytes >= limit / 2
+            && self.usage.queued_bytes > limit / CROWDED_SHARES
+            && !self.pipeline.is_aborting()
     }
 
     #[inline]
@@ -533,7 +549,7 @@ impl Client {
         let before = self.pipeline.progress();
         let traffic = self.traffic(now);
         while self.pipeline.resolve_head(now, &traffic, &mut shared.shards) {
-            let command = self.pipeline.pop(&mut shared.shards);
+            let command = self.pipeline.pop(now, &mut shared.shards);
             self.record_watches(&command);
             record_scripts(&command, &mut shared.shards);
             let protocol = self.profile.protocol;
@@ -555,6 +571,7 @@ impl Client {
                 _ => {}
             }
         }
+        self.count_usage(&mut shared.server);
         self.pipeline.progress() != before
     }
 

@@ -165,8 +165,6 @@ pub struct Special {
     pub is_placeless: bool,
     /// Its op is sent in fragments.
     pub is_large: bool,
-    /// The latest order time at which a reference to that op expires, if one does so by itself.
-    pub expires: wire::Time,
 }
 
 #[derive(Default)]

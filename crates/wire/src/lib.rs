@@ -37,7 +37,7 @@ pub use pubsub::{
 };
 pub use scripts::{Code, Eval, Grant, ScriptCommand, ScriptsStatus};
 pub use timestamp::Time;
-pub use upload::{Fragment, Reference, UPLOAD_LIFE, UploadId};
+pub use upload::{Fragment, UPLOAD_LIFE, UploadId};
 
 use std::time::Duration;
 

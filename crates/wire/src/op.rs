@@ -37,7 +37,7 @@ pub enum Op {
     MoveStep(Bytes),
     Fragment(Box<crate::Fragment>),
     /// Stands for the op that has been sent in fragments.
-    Uploaded(crate::Reference),
+    Uploaded(crate::UploadId),
 }
 
 /// A transaction is aborted if this key has changed since this stamp.
@@ -354,7 +354,7 @@ mod tests {
             Op::Move(Box::new(MoveCommand::Cancel(()))),
             Op::MoveStep("step".into()),
             Op::Fragment(Box::new(crate::Fragment { bytes: "op".into(), ..Default::default() })),
-            Op::Uploaded(crate::Reference { expires: Some(Time::MAX), ..Default::default() }),
+            Op::Uploaded(crate::UploadId { client: 1, command: u64::MAX }),
             Op::Stamp("key".into()),
             Op::Census(crate::Census { starts_over: true, topics: vec![Default::default()] }),
             Op::Script { source: "return 1".into(), is_pinned: true },

@@ -6,8 +6,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use prost::Message;
 
-use crate::Time;
-
 /// How long a shard keeps an upload after its last fragment.
 pub const UPLOAD_LIFE: Duration = Duration::from_secs(5);
 
@@ -33,14 +31,4 @@ pub struct Fragment {
     pub offset: u64,
     #[prost(bytes = "bytes", tag = "4")]
     pub bytes: Bytes,
-}
-
-/// Runs an op that has been uploaded. It is void if the shard does not have all of that op.
-#[derive(Clone, Copy, PartialEq, Message)]
-pub struct Reference {
-    #[prost(message, required, tag = "1")]
-    pub id: UploadId,
-    /// It is also void if it is ordered after this time.
-    #[prost(message, optional, tag = "2")]
-    pub expires: Option<Time>,
 }

@@ -26,6 +26,8 @@ pub struct Input {
     deferred: Option<(Args, Duration)>,
     /// Parsing has stopped for another reason than a lack of input.
     is_stalled: bool,
+    /// Parsing has stopped for want of memory since it last ran out of whole commands.
+    was_held_back: bool,
     /// [`Input::wants_more`] has been false since then, so the socket may have been left unread.
     socket_paused: Option<Duration>,
     /// The end of the last silence that was the client's own.
@@ -42,6 +44,7 @@ impl Input {
             arrivals: Arrivals::default(),
             deferred: None,
             is_stalled: false,
+            was_held_back: false,
             socket_paused: None,
             last_heard: now,
             resumed: Duration::ZERO,
@@ -58,6 +61,10 @@ impl Input {
 
     pub fn is_stalled(&self) -> bool {
         self.is_stalled
+    }
+
+    pub fn was_held_back(&self) -> bool {
+        self.was_held_back
     }
 
     pub fn has_deferred(&self) -> bool {
@@ -109,8 +116,11 @@ impl Input {
         if let Some((args, arrived)) = self.deferred.take() {
             return Some((Ok(args), arrived));
         }
+        let was_held_back = std::mem::take(&mut self.was_held_back);
         let arrived = self.arrivals.oldest(self.buffer.len())?;
-        Some((self.parser.parse(&mut self.buffer, limits).transpose()?, arrived))
+        let parsed = self.parser.parse(&mut self.buffer, limits).transpose()?;
+        self.was_held_back = was_held_back;
+        Some((parsed, arrived))
     }
 
     /// Puts a command back, to be returned by the next call to [`Input::next`].
@@ -121,6 +131,12 @@ impl Input {
     /// Notes that parsing has stopped, whether or not there is more to parse.
     pub fn stall(&mut self) {
         self.is_stalled = !self.is_empty();
+    }
+
+    /// As [`Input::stall`], for want of memory.
+    pub fn hold_back(&mut self) {
+        self.stall();
+        self.was_held_back = self.is_stalled;
     }
 
     /// Drops all that is unparsed.

@@ -45,9 +45,6 @@ pub const FIRST_CLAIM: u32 = 1 << 31;
 /// And the fragments of its op from here, up to its claims.
 pub const FIRST_FRAGMENT: u32 = 1 << 30;
 
-/// A large write is refused if it has less time than this left to commit, once it is uploaded.
-const LAST_COMMIT: Duration = Duration::from_millis(250);
-
 #[derive(Debug)]
 pub enum Stage {
     /// Other shards must first tie its `WB.ONCE` id to it, or take its scripts.
@@ -160,12 +157,13 @@ pub struct Command {
     /// When it was taken up, and the earliest time at which it may have reached this machine.
     began: Duration,
     waiting_since: Duration,
-    /// When it must have its reply.
+    /// When it must have its reply, unless replies ahead of it give it more time.
     deadline: Duration,
     /// A `WB.ONCE` may have been repeated through another node, unknown to this copy, since then.
     repeatable_since: Duration,
     /// Its connection was idle when it came, so it may be the first command of a pipeline.
     begins_pipeline: bool,
+    has_hold: bool,
     blocking: Option<Box<Blocking>>,
 }
 
@@ -177,6 +175,15 @@ pub struct Arrival {
     /// The earliest time at which it may have reached this machine.
     pub waiting_since: Duration,
     pub found_connection_idle: bool,
+    /// It was left unparsed for want of memory, and that wait counts as part of its time.
+    pub was_held_back: bool,
+}
+
+impl Arrival {
+    /// For what did not come from the socket.
+    pub fn at(now: Duration) -> Arrival {
+        Arrival { now, waiting_since: now, found_connection_idle: false, was_held_back: false }
+    }
 }
 
 impl Command {
@@ -190,14 +197,16 @@ impl Command {
             parked_at: None,
             following: (!plan.is_write()).then(Following::default),
         });
+        let since = if arrival.was_held_back { arrival.waiting_since } else { arrival.now };
         Command {
             stage: if plan.has_claims() { Stage::NeedsClaim } else { Stage::Queued },
             plan,
             began: arrival.now,
             waiting_since: arrival.waiting_since,
-            deadline: arrival.now + patience,
+            deadline: since + patience,
             repeatable_since: arrival.waiting_since,
             begins_pipeline: arrival.found_connection_idle,
+            has_hold: patience > ANSWER_WITHIN,
             blocking: blocking.map(Box::new),
         }
     }
@@ -228,7 +237,7 @@ impl Command {
         self.waiting_since
     }
 
-    pub fn deadline(&self) -> Duration {
+    pub fn own_deadline(&self) -> Duration {
         self.deadline
     }
 
@@ -312,25 +321,9 @@ impl Command {
         self.plan.is_write() && (has_answers || has_run_somewhere || is_unknown)
     }
 
-    /// The last moment at which a copy of it may be sent. A later copy could still be valid when its
-    /// client is told `UNKNOWN`, and so take effect after that client's next write.
-    pub fn send_by(&self) -> Duration {
-        self.deadline.saturating_sub(COPY_LIFE)
-    }
-
-    /// The last moment at which it may leave the queue. A large write can go later than
-    /// [`Command::send_by`], with an expiry of its own, which would not end a parked pop's lease.
-    pub fn leave_by(&self) -> Duration {
-        if self.plan.is_large() && self.blocking.is_none() {
-            self.deadline.saturating_sub(LAST_COMMIT)
-        } else {
-            self.send_by()
-        }
-    }
-
-    /// No copy of it that was sent after [`Command::send_by`] takes effect after this order time.
-    pub fn expiry(&self) -> Time {
-        self.plan.special.as_ref().map_or(Time::ZERO, |special| special.expires)
+    /// Whether it has waited for longer than it could have without a hold.
+    pub fn was_held(&self, now: Duration) -> bool {
+        self.has_hold && now >= self.began + ANSWER_WITHIN && self.parked_at().is_none()
     }
 
     /// Whether a copy sent now could be applied when a repeat through another node has been forgotten.
@@ -404,12 +397,6 @@ impl Command {
     pub fn restart(&mut self, now: Duration, patience: Duration) {
         if self.has_waited() {
             (self.began, self.deadline) = (now, now + patience);
-        }
-    }
-
-    pub fn note_expiry(&mut self, expires: Option<Time>) {
-        if let (Some(special), Some(expires)) = (&mut self.plan.special, expires) {
-            special.expires = special.expires.max(expires);
         }
     }
 
@@ -536,10 +523,6 @@ impl Command {
             _ => Duration::ZERO,
         };
         self.deadline = self.deadline.min(least.max(self.began + ANSWER_WITHIN));
-    }
-
-    pub fn extend_deadline(&mut self, deadline: Duration) {
-        self.deadline = self.deadline.max(deadline);
     }
 
     #[inline]

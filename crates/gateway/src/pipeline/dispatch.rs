@@ -15,7 +15,7 @@ use cluster::ShardId;
 use wire::{Read, Time};
 
 use super::Pipeline;
-use super::command::{ANSWER_WITHIN, Command, FIRST_CLAIM, Parts, Stage};
+use super::command::{Command, FIRST_CLAIM, Parts, Stage};
 use super::failure::Failure;
 use super::pacing::Pacer;
 use super::write_order::Need;
@@ -169,6 +169,10 @@ impl Pipeline {
         }
         let failure = self.reason_to_refuse(now, shards);
         if failure.is_none() {
+            // The next reply will give it more time.
+            if self.is_late(now, self.queue.at(number)) {
+                return Err(Wait::Results);
+            }
             self.await_move(now, self.queue.at(number), is_logged, shards)?;
         }
         match failure.or_else(|| self.reason_to_redirect(shards)) {
@@ -269,7 +273,8 @@ impl Pipeline {
         } else if command.may_outlive_its_id(now) {
             Some(Failure::OutlivedId)
         } else {
-            (now > command.leave_by()).then(|| self.reason_for_lateness(command, shards))
+            let is_too_late = number == self.queue.head() && self.is_late(now, command);
+            is_too_late.then(|| self.reason_for_lateness(command, shards))
         }
     }
 
@@ -330,18 +335,18 @@ impl Pipeline {
     fn write_parts(&mut self, now: Duration, is_in_run: bool, shards: &mut Shards) -> u64 {
         let number = self.queue.cursor();
         let is_large = self.queue.at(number).plan().is_large();
-        let reference = is_large.then(|| self.finish_upload(now, shards));
+        let reference = is_large.then(|| self.finish_upload());
         let command = self.queue.at(number);
         let keys = command.plan().change.as_ref().map_or(&[][..], |change| &change.keys);
         let (floor, parked_at) = (self.write_floor(shards), command.parked_at());
         let rank = (is_in_run && command.plan().publishes()).then(|| shards.next_rank());
-        let runs_script = command.plan().runs_script();
+        let (runs_script, due) = (command.plan().runs_script(), self.deadline(command));
         let (mut parts, mut seq) = (Parts::default(), 0);
         let work = &command.plan().work;
         for (part, shard) in (0..).zip(work.shard_list(shards.map())) {
             let op = reference.as_ref().unwrap_or_else(|| op_of(work, part));
             let ticket = Ticket { client: self.client, command: number, part };
-            let write = Write { ticket, op, keys, floor, parked_at, rank, runs_script };
+            let write = Write { ticket, op, keys, floor, parked_at, rank, runs_script, due };
             let id = shards.write(now, shard, write);
             parts.push(shard, Handle::Op(id));
             seq = id.seq;
@@ -416,7 +421,7 @@ impl Pipeline {
         pacer: &mut Pacer,
     ) -> Result<(), Wait> {
         let command = self.queue.at(self.queue.cursor());
-        if !was_held(now, command) {
+        if !command.was_held(now) {
             return Ok(());
         }
         if awaits_healing(now, command, shards) {
@@ -474,15 +479,10 @@ fn op_of(work: &Work, part: u32) -> &Bytes {
     work.op(part as usize).expect("work that has parts has ops")
 }
 
-/// Whether the command has waited for longer than any would without `WB.HOLD`.
-fn was_held(now: Duration, command: &Command) -> bool {
-    now >= command.began() + ANSWER_WITHIN && command.parked_at().is_none()
-}
-
 /// Whether a held write waits for this region's replica to catch up, rather than use another's.
 /// A run that crosses regions just after a heal often misses its reservation, and its writes would
 /// then have waited only to be refused.
 fn awaits_healing(now: Duration, command: &Command, shards: &Shards) -> bool {
     let mut targets = command.plan().work.shards(shards.map());
-    was_held(now, command) && targets.any(|shard| shards.get(shard).is_healing(now))
+    command.was_held(now) && targets.any(|shard| shards.get(shard).is_healing(now))
 }

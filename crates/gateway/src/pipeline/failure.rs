@@ -82,8 +82,8 @@ impl Failure {
                 "not applied: it would have passed a command to the same shard that got MOVED"
             }
             Failure::OutOfTime => {
-                "not applied: this strict pipeline ran out of time; each change of shard takes a \
-                 commit, so send fewer at once or allow longer with WB.HOLD"
+                "not applied: this strict pipeline ran out of time, because an earlier command was \
+                 slow or this node is stopping"
             }
             Failure::SlowUpload => {
                 "not applied: this large write did not reach the other regions in time; allow longer \

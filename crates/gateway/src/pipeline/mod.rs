@@ -7,6 +7,7 @@
 //! command      the stages of a command's life, and every transition between them
 //! queue        the commands, and which have been sent
 //! dispatch     sends each command as early as the order allows
+//! deadlines    how long a command may wait
 //! read_order   reads that run side by side
 //! following    a read that waits for a stream to grow
 //! write_order  writes that span shards
@@ -21,6 +22,7 @@
 
 mod abort;
 mod command;
+mod deadlines;
 mod dispatch;
 mod failure;
 mod following;
@@ -45,11 +47,12 @@ use wire::Time;
 use crate::config::{Config, Rule, Rules, UploadSizes};
 use crate::event::ClientId;
 use crate::plan::{Plan, Work};
-use crate::shards::{Handle, ShardResult, Shards, Ticket};
+use crate::shards::{COPY_LIFE, Handle, ShardResult, Shards, Ticket};
 pub use abort::PAUSE;
 use abort::{Abort, HOLD_ERROR_FOR};
 use command::{ANSWER_WITHIN, FIRST_CLAIM, FIRST_FRAGMENT};
 pub use command::{Arrival, Command, Interruption, Parts, Stage};
+use deadlines::Extension;
 pub use dispatch::Wait;
 pub use failure::Failure;
 pub use pacing::Pacer;
@@ -65,9 +68,11 @@ use write_order::WriteOrder;
 const QUEUE_BYTES: usize = 32 << 20;
 
 /// Parsing also stops while this much waits for a shard that works, but has too much in flight or
-/// is being sent a large write. A command's deadline runs from when it is parsed, so a bulk load would
-/// otherwise time itself out.
+/// is being sent a large write. The rest of a bulk load is better left in its client.
 const BACKPRESSURE_BYTES: usize = 2 << 20;
+
+/// Once its node is stopping, replies extend a pipeline's time by at most this much.
+const DRAIN_WITHIN: Duration = ANSWER_WITHIN.saturating_mul(2);
 
 /// What a client has chosen for its connection.
 #[derive(Clone, Copy, Default)]
@@ -106,8 +111,7 @@ pub struct Pipeline {
     /// Only commands below this number may join the coming run, since they came before its round.
     run_end: u64,
     last_logged: Duration,
-    /// When a read was last ready to be answered.
-    last_read: Duration,
+    extension: Extension,
     /// The next command's shard takes writes, but has no room for it yet.
     waits_for_window: bool,
     /// The next command's shard takes no writes.
@@ -138,7 +142,7 @@ impl Pipeline {
             claims: VecDeque::new(),
             run_end: 0,
             last_logged: Duration::ZERO,
-            last_read: Duration::ZERO,
+            extension: Extension::default(),
             waits_for_window: false,
             waits_for_shard: false,
             floor: Time::ZERO,
@@ -291,8 +295,10 @@ impl Pipeline {
         if let Some(index) = ticket.part.checked_sub(FIRST_CLAIM) {
             return command.plan().claim_op(index as usize).cloned();
         }
-        let is_in_time = now <= command.send_by() && !command.may_outlive_its_id(now);
-        let reference = command.plan().is_large().then(|| self.reference(ticket.command, None));
+        // A later copy could still be valid when its client is told `UNKNOWN`.
+        let is_in_time =
+            now + COPY_LIFE <= self.deadline(command) && !command.may_outlive_its_id(now);
+        let reference = command.plan().is_large().then(|| self.reference(ticket.command));
         let op = reference.or_else(|| command.plan().work.op(ticket.part as usize).cloned());
         op.filter(|_| self.writes.allow_resend(ticket.command, is_in_time))
     }
@@ -300,10 +306,9 @@ impl Pipeline {
     /// Fails the commands whose deadline has passed, and cancels a blocking pop whose time is up.
     pub fn expire(&mut self, now: Duration, shards: &mut Shards) {
         self.cancel_if_due(now, shards);
-        self.extend_reads(now);
         for number in self.queue.head()..self.queue.tail() {
             let command = self.queue.at(number);
-            if now < command.deadline() {
+            if now < self.deadline(command) {
                 break;
             }
             if command.is_answered() {
@@ -313,7 +318,6 @@ impl Pipeline {
                 for (shard, _) in command.handles() {
                     self.doubt_floor = self.doubt_floor.max(shards.get_mut(shard).lapsed_by(now));
                 }
-                self.doubt_floor = self.doubt_floor.max(command.expiry());
                 Failure::Unknown
             } else {
                 self.reason_for_lateness(command, shards)
@@ -330,11 +334,7 @@ impl Pipeline {
         let Some(command) = self.queue.get(head) else { return false };
         match command.stage() {
             Stage::Read(_) => {
-                let is_ready = !self.repeat_if_outdated(now, shards);
-                if is_ready {
-                    self.last_read = now;
-                }
-                is_ready && self.resume_or_end(now, shards)
+                !self.repeat_if_outdated(now, shards) && self.resume_or_end(now, shards)
             }
             Stage::Failed { failure: Failure::Moved, .. } => {
                 self.reconsider_redirect(now, shards);
@@ -352,12 +352,16 @@ impl Pipeline {
 
     /// Takes the oldest command, which [`Pipeline::resolve_head`] has found ready.
     #[inline]
-    pub fn pop(&mut self, shards: &mut Shards) -> Command {
+    pub fn pop(&mut self, now: Duration, shards: &mut Shards) -> Command {
         let command = self.queue.pop();
         self.reads.note_head(self.queue.head());
         self.writes.note_head(self.queue.head());
         if let Stage::Read(parts) | Stage::Applied(parts) = command.stage() {
             self.raise_floor(parts.time(), shards);
+            // Once a write has failed, the rest of its pipeline is owed a prompt answer too.
+            if !self.is_aborting() {
+                self.extension.note_reply(now);
+            }
         }
         command
     }
@@ -418,11 +422,11 @@ impl Pipeline {
         let head = self.queue.get(self.queue.head());
         let awaits_pause = self.abort.as_ref().is_some_and(|abort| abort.awaits_pause())
             || head.is_some_and(|head| matches!(head.stage(), Stage::Failed { .. }));
-        let next = self.queue.get(self.queue.cursor()).filter(|it| it.plan().is_write());
+        let unsent_write = head.filter(|head| head.is_unsent() && head.plan().is_write());
         let timeouts = [
             awaits_pause.then(|| now + PAUSE / 2),
-            head.filter(|head| !head.is_answered()).map(Command::deadline),
-            next.map(|next| next.leave_by() + Duration::from_nanos(1)),
+            head.filter(|head| !head.is_answered()).map(|head| self.deadline(head)),
+            unsent_write.map(|head| self.leave_by(head) + Duration::from_nanos(1)),
             self.queue.last().and_then(Command::interruption_due),
         ];
         timeouts.into_iter().flatten().min().unwrap_or(Duration::MAX)
@@ -467,7 +471,13 @@ impl Pipeline {
 
     /// Stops holding writes, because the client or the node is leaving.
     pub fn end_hold(&mut self, now: Duration, is_node_leaving: bool) {
-        if !std::mem::take(&mut self.policy.hold).is_zero() {
+        let was_holding = !std::mem::take(&mut self.policy.hold).is_zero();
+        if is_node_leaving {
+            self.extension.limit_to(now + DRAIN_WITHIN);
+        } else if was_holding {
+            self.extension.limit_to(now);
+        }
+        if was_holding {
             for number in self.queue.head()..self.queue.tail() {
                 self.queue.update(number, |command| command.end_hold(now, is_node_leaving));
             }
@@ -487,19 +497,6 @@ impl Pipeline {
         assert!(!is_reading || !self.reads.is_idle(self.queue.head()));
         assert!(!is_logging || !self.writes.is_idle());
         assert!(self.reads.is_idle(self.queue.head()) || self.writes.is_idle());
-    }
-
-    /// Reads wait for each other in a window, so a long pipeline of them gets more time for as long as
-    /// it makes progress. That must not delay the answer to a write behind them.
-    fn extend_reads(&mut self, now: Duration) {
-        let deadline = self.last_read + ANSWER_WITHIN;
-        let is_due = self.queue.get(self.queue.head()).is_some_and(|head| now >= head.deadline());
-        if is_due && now < deadline && !self.queue.range(0..u64::MAX).any(|it| it.plan().is_write())
-        {
-            for number in self.queue.head()..self.queue.tail() {
-                self.queue.update(number, |command| command.extend_deadline(deadline));
-            }
-        }
     }
 
     /// How long a command may go unanswered.
@@ -600,7 +597,7 @@ impl Pipeline {
             return true;
         };
         // It is the only command, since nothing is parsed behind it.
-        let mut command = self.pop(shards);
+        let mut command = self.pop(now, shards);
         command.resume(now, resumption);
         let has_ended = !matches!(command.stage(), Stage::Queued);
         self.queue.push(command);

@@ -164,7 +164,7 @@ mod tests {
     #[test]
     fn the_last_command_of_a_long_pipeline_does_not_keep_its_room() {
         let now = Duration::ZERO;
-        let arrival = Arrival { now, waiting_since: now, found_connection_idle: false };
+        let arrival = Arrival::at(now);
         let mut queue = Queue::default();
         for _ in 0..100_000 {
             queue.push(Command::replied(resp::Reply::OK, arrival, now));

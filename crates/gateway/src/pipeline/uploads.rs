@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cluster::ShardId;
 use resp::{Protocol, Reply};
-use wire::{Fragment, Op, Reference, Time, UploadId};
+use wire::{Fragment, Op, UploadId};
 
 use super::Pipeline;
 use super::command::FIRST_FRAGMENT;
@@ -66,7 +66,7 @@ impl Pipeline {
             // Of the uploads that wait for the same moment, the one with least left is woken first.
             // If they took turns, an overload would make all of them too late.
             let left = (total - upload.sent_bytes).div_ceil(self.sizes.fragment_bytes) as u32;
-            let needed = self.queue.at(number).leave_by().saturating_sub(now) / left;
+            let needed = self.leave_by(self.queue.at(number)).saturating_sub(now) / left;
             let admission = shards.get_mut(shard).admit_fragment(now, needed);
             admission.map_err(|due| Wait::Upload(due + Duration::from_nanos(left.into())))?;
             let index = upload.sent_bytes / self.sizes.fragment_bytes;
@@ -111,20 +111,13 @@ impl Pipeline {
     }
 
     /// The op that runs the next command, all of whose fragments have been sent.
-    ///
-    /// An upload may take so long that a whole copy's life no longer fits before the command's
-    /// deadline. The reference then expires at that deadline by itself.
-    pub(super) fn finish_upload(&mut self, now: Duration, shards: &Shards) -> Bytes {
-        let Upload { number, shard, .. } = *self.upload.take().expect("it has just been sent");
-        let command = self.queue.at(number);
-        let left = command.deadline().saturating_sub(now);
-        let expires = (now > command.send_by()).then(|| shards.get(shard).order_time(now) + left);
-        self.queue.update(number, |command| command.note_expiry(expires));
-        self.reference(number, expires)
+    pub(super) fn finish_upload(&mut self) -> Bytes {
+        let Upload { number, .. } = *self.upload.take().expect("it has just been sent");
+        self.reference(number)
     }
 
-    pub(super) fn reference(&self, number: u64, expires: Option<Time>) -> Bytes {
-        Op::Uploaded(Reference { id: self.upload_id(number), expires }).encode(Protocol::Resp2)
+    pub(super) fn reference(&self, number: u64) -> Bytes {
+        Op::Uploaded(self.upload_id(number)).encode(Protocol::Resp2)
     }
 
     fn upload_id(&self, number: u64) -> UploadId {

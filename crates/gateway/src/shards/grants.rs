@@ -10,30 +10,27 @@ use std::time::Duration;
 
 use wire::Time;
 
-/// How long a copy of a batch stays valid. No op is sent later than this before its client would
-/// be told `UNKNOWN`, so it cannot take effect after that client's next write.
+/// How long a copy of a batch stays valid at most. It runs out sooner if a client would otherwise be
+/// told `UNKNOWN` first, so no op can take effect after its client's next write.
 pub const COPY_LIFE: Duration = Duration::from_millis(700);
 
+#[derive(Default)]
 pub struct Grants {
-    life: Duration,
-    /// When each was sent, and up to what time.
+    /// When each runs out, soonest first, and the order time that it grants.
     running: VecDeque<(Duration, Time)>,
     lapsed_by: Time,
 }
 
 impl Grants {
-    pub fn new(life: Duration) -> Grants {
-        Grants { life, running: VecDeque::new(), lapsed_by: Time::ZERO }
-    }
-
-    pub fn add(&mut self, now: Duration, until: Time) {
+    pub fn add(&mut self, now: Duration, life: Duration, until: Time) {
         self.lapsed_by(now);
-        self.running.push_back((now, until));
+        let earlier = self.running.iter().rposition(|&(ends, _)| ends <= now + life);
+        self.running.insert(earlier.map_or(0, |it| it + 1), (now + life, until));
     }
 
     /// The latest time in any grant that has run out.
     pub fn lapsed_by(&mut self, now: Duration) -> Time {
-        while let Some((_, until)) = self.running.pop_front_if(|it| now >= it.0 + self.life) {
+        while let Some((_, until)) = self.running.pop_front_if(|it| now >= it.0) {
             self.lapsed_by = self.lapsed_by.max(until);
         }
         self.lapsed_by

@@ -44,13 +44,15 @@ pub struct Write<'a> {
     /// Present if it is part of a run and may publish. See [`wire::Rank`].
     pub rank: Option<u64>,
     pub runs_script: bool,
+    /// When its client may be told `UNKNOWN`. Its first copy runs out by then.
+    pub due: Duration,
 }
 
 impl Write<'_> {
     /// An op that changes no key, and needs no place in any connection's order.
     pub fn keyless(ticket: Ticket, op: &[u8]) -> Write<'_> {
-        let floor = Time::ZERO;
-        Write { ticket, op, keys: &[], floor, parked_at: None, rank: None, runs_script: false }
+        let (floor, due) = (Time::ZERO, Duration::MAX);
+        Write { ticket, op, keys: &[], floor, parked_at: None, rank: None, runs_script: false, due }
     }
 }
 
@@ -65,6 +67,8 @@ struct OpenBatch {
     cancels: Vec<Cancel>,
     ranks: Vec<wire::Rank>,
     floor: Time,
+    /// The earliest [`Write::due`] of its ops.
+    due: Option<Duration>,
     /// Its size in the window, which leaves out a fragment.
     bytes: usize,
     scripts: u32,
@@ -119,7 +123,7 @@ impl Session {
             open: VecDeque::new(),
             window: Window::default(),
             upload_window: UploadWindow::default(),
-            deadlines: Grants::new(COPY_LIFE),
+            deadlines: Grants::default(),
             waiters: Waiters::new(),
             deliveries: Deliveries::default(),
             attempt: 0,
@@ -195,6 +199,7 @@ impl Session {
             next.keys.extend_from_slice(write.keys);
         }
         next.floor = next.floor.max(write.floor);
+        next.due = Some(next.due.map_or(write.due, |due| due.min(write.due)));
         next.bytes += write.op.len() + OP_BYTES;
         if write.runs_script {
             next.bytes += Submit::SCRIPT_BYTES;
@@ -261,10 +266,11 @@ impl Session {
         batch.born = clock.max(batch.floor);
         batch.sent = now;
         batch.attempt = self.attempt;
+        let life = batch.due.map_or(COPY_LIFE, |due| due.saturating_sub(now).min(COPY_LIFE));
         self.window.open(batch.bytes);
         self.open.push_back(batch);
         let ops = self.next_ops.finish();
-        Some(Submit { at: run, ..self.copy(now, clock, self.open.len() - 1, ops) })
+        Some(Submit { at: run, ..self.copy(now, clock, life, self.open.len() - 1, ops) })
     }
 
     /// The tickets of the ops that a new attempt would send again, in order.
@@ -290,7 +296,7 @@ impl Session {
         };
         let copies: Vec<_> = (0..self.open.len()).map(copy).collect();
         let copies = copies.into_iter().enumerate();
-        copies.map(|(position, ops)| self.copy(now, clock, position, ops)).collect()
+        copies.map(|(position, ops)| self.copy(now, clock, COPY_LIFE, position, ops)).collect()
     }
 
     /// Returns a batch without ops, if a settlement, a cancel, a lease renewal or an acknowledgement
@@ -439,6 +445,7 @@ impl Session {
         &mut self,
         now: Duration,
         clock: Time,
+        life: Duration,
         position: usize,
         (ops, repeats): (Bytes, Bytes),
     ) -> Submit {
@@ -446,10 +453,10 @@ impl Session {
         header.cancels.extend(&self.open[position].cancels);
         let OpenBatch { seq, born, floor, ref keys, ref places, .. } = self.open[position];
         let (keys, places) = (keys.clone(), places.clone());
-        let deadline = header.deadline.max(floor + COPY_LIFE);
+        let deadline = clock.max(floor) + life;
         let ranks = self.open[position].ranks.clone();
         let batch = Batch { seq, born, deadline, ops, repeats, keys, places, ranks, ..header };
-        self.deadlines.add(now, deadline);
+        self.deadlines.add(now, life, deadline);
         Submit { batch, floor, at: None, scripts: self.open[position].scripts }
     }
 

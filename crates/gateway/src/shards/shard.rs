@@ -136,11 +136,6 @@ impl Shard {
         self.running().or_else(estimate).unwrap_or_default()
     }
 
-    /// The order time that the replica which takes writes is at, from which copies get their deadlines.
-    pub fn order_time(&self, now: Duration) -> Time {
-        self.write_link.map_or(Time::ZERO, |link| self.links[link].order_time(now))
-    }
-
     pub fn is_full(&self) -> bool {
         self.is_open && self.write_link.is_some_and(|link| self.links[link].status().full)
     }

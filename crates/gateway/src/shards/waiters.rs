@@ -41,7 +41,7 @@ impl Waiters {
             forgotten: BTreeSet::new(),
             forgotten_from: 0,
             next_renewal: Duration::ZERO,
-            leases: Grants::new(WAITER_LEASE),
+            leases: Grants::default(),
         }
     }
 
@@ -123,7 +123,7 @@ impl Waiters {
             let until = clock + WAITER_LEASE;
             cancels = all.collect();
             batch.renewal = Some(until);
-            self.leases.add(now, until);
+            self.leases.add(now, WAITER_LEASE, until);
             self.next_renewal = now + RENEW_EVERY;
         }
         batch.cancels.append(&mut cancels);

@@ -1,6 +1,7 @@
 //! A gateway's pipelines, with the replicas played by hand.
 
 mod cuts;
+mod flow;
 mod holds;
 mod hot_reads;
 mod leaving;

@@ -60,6 +60,11 @@ impl Rig {
         Rig::with(config)
     }
 
+    pub fn with_queue_of(max_queued_bytes: usize) -> Rig {
+        let config = Config::new(NodeId(0), "node".into(), vec![vec![Lane(0), Lane(1)]; 2]);
+        Rig::with(Config { max_queued_bytes, ..config })
+    }
+
     fn with(config: Config) -> Rig {
         let gateway = Gateway::new(config, 1);
         let mut rig = Rig { gateway, now: Duration::ZERO, submits: Vec::new() };

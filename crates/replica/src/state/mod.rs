@@ -292,8 +292,8 @@ impl State {
             self.ops_applied += 1;
             is_stalled |= is_outbox_full || self.budget.is_spent();
             let uploaded;
-            if let (Ok((Op::Uploaded(reference), _)), false) = (decoded, is_stalled) {
-                match self.tables.uploads.take(session, reference, self.tables.stamp) {
+            if let (Ok((Op::Uploaded(id), _)), false) = (decoded, is_stalled) {
+                match self.tables.uploads.take(session, *id) {
                     Some(whole) => {
                         uploaded = (Op::decode(whole.clone()), whole);
                         (decoded, op) = (&uploaded.0, &uploaded.1);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use order::Time;
 use prost::Message;
-use wire::{Fragment, Reference, UPLOAD_LIFE, UploadId};
+use wire::{Fragment, UPLOAD_LIFE, UploadId};
 
 /// Twice the largest request that an operator may allow.
 const TOTAL_BYTES_MAX: u64 = 512 << 20;
@@ -71,11 +71,10 @@ impl Uploads {
         upload.bytes.len()
     }
 
-    /// Removes and returns the op, if it is whole and may run at `time`.
-    pub fn take(&mut self, session: u64, reference: &Reference, time: Time) -> Option<Bytes> {
-        let key = (session, reference.id);
-        let is_in_time = reference.expires.is_none_or(|expires| time <= expires);
-        self.all.get(&key).filter(|it| is_in_time && it.bytes.len() as u64 == it.total)?;
+    /// Removes and returns the op, if it is whole.
+    pub fn take(&mut self, session: u64, id: UploadId) -> Option<Bytes> {
+        let key = (session, id);
+        self.all.get(&key).filter(|it| it.bytes.len() as u64 == it.total)?;
         let upload = self.all.remove(&key)?;
         self.bytes -= upload.bytes.len();
         Some(Bytes::from_owner(upload))
@@ -149,23 +148,18 @@ mod tests {
         Fragment { id: id(command), total: OP.len() as u64, offset: offset as u64, bytes }
     }
 
-    fn take(uploads: &mut Uploads, session: u64, expires: Option<Time>) -> Option<Bytes> {
-        uploads.take(session, &Reference { id: id(1), expires }, NOW)
-    }
-
     #[test]
-    fn an_op_runs_once_and_only_when_it_is_whole_and_in_time() {
+    fn an_op_runs_once_and_only_when_it_is_whole() {
         let mut uploads = Uploads::default();
         for (offset, held) in [(2, 0), (0, 2), (0, 2), (4, 2), (2, 4)] {
             assert_eq!(uploads.add(7, &fragment(1, offset), NOW, false), held);
-            assert_eq!(take(&mut uploads, 7, None), None);
+            assert_eq!(uploads.take(7, id(1)), None);
         }
         let (snapshot, mut uploads) = (uploads.clone(), Uploads::load(uploads.save()));
         assert_eq!(uploads.add(7, &fragment(1, 4), NOW, false), 6);
-        assert_eq!(take(&mut uploads, 8, None), None);
-        assert_eq!(take(&mut uploads, 7, Some(NOW.previous())), None);
-        assert_eq!(take(&mut uploads, 7, Some(NOW)).unwrap(), OP);
-        assert_eq!((take(&mut uploads, 7, None), uploads.bytes()), (None, 0));
+        assert_eq!(uploads.take(8, id(1)), None);
+        assert_eq!(uploads.take(7, id(1)).unwrap(), OP);
+        assert_eq!((uploads.take(7, id(1)), uploads.bytes()), (None, 0));
         assert_eq!(snapshot.bytes(), 4);
     }
 

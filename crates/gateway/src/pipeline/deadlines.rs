@@ -1,0 +1,62 @@
+//! How long a command may wait.
+//!
+//! A client gives up after a silence, so a command's time runs from its arrival or from the last reply
+//! ahead of it, whichever is later. While replies flow, a pipeline is therefore slowed and not refused.
+
+use std::time::Duration;
+
+use super::Pipeline;
+use super::command::{ANSWER_WITHIN, Command};
+
+/// A write is refused if it has less time than this left to commit, because it would probably end as
+/// `UNKNOWN`. This allows for a detour through another region.
+const LAST_COMMIT: Duration = Duration::from_millis(400);
+
+/// An upload needs all the time that it can get, and its fragments have just shown that commits work.
+const LAST_COMMIT_OF_UPLOAD: Duration = Duration::from_millis(250);
+
+/// The time that replies have earned for all the commands behind them. It is never taken back, since
+/// a copy of a write may be valid for that long.
+pub struct Extension {
+    until: Duration,
+    limit: Duration,
+}
+
+impl Default for Extension {
+    fn default() -> Extension {
+        Extension { until: Duration::ZERO, limit: Duration::MAX }
+    }
+}
+
+impl Extension {
+    #[inline]
+    pub fn note_reply(&mut self, now: Duration) {
+        self.until = self.until.max(self.limit.min(now + ANSWER_WITHIN));
+    }
+
+    /// The connection must end, so later replies earn no time beyond `limit`.
+    pub fn limit_to(&mut self, limit: Duration) {
+        self.limit = self.limit.min(limit);
+    }
+}
+
+impl Pipeline {
+    /// When the command must have its reply.
+    #[inline]
+    pub(super) fn deadline(&self, command: &Command) -> Duration {
+        command.own_deadline().max(self.extension.until)
+    }
+
+    /// The last moment at which a write may leave the queue, unless a reply gives it more time.
+    #[inline]
+    pub(super) fn leave_by(&self, command: &Command) -> Duration {
+        let commit = if command.plan().is_large() { LAST_COMMIT_OF_UPLOAD } else { LAST_COMMIT };
+        self.deadline(command).saturating_sub(commit)
+    }
+
+    /// Whether it is a write that has too little time left to be sent now.
+    #[inline]
+    pub(super) fn is_late(&self, now: Duration, command: &Command) -> bool {
+        command.plan().is_write() && now > self.leave_by(command)
+    }
+}
