@@ -61,6 +61,8 @@ impl Default for UploadSizes {
 /// The rules that the simulator takes out, one at a time, to show that it would notice.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Rule {
+    /// A write that leaves late can no longer be applied once its client is told `UNKNOWN`.
+    LateCopiesRunOut,
     /// Nothing of its shard is served behind a redirected command.
     RedirectsStick,
     /// Nor does this node's own replica answer a read behind it, once the slot has moved here.

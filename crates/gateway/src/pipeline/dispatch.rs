@@ -15,7 +15,7 @@ use cluster::ShardId;
 use wire::{Read, Time};
 
 use super::Pipeline;
-use super::command::{Command, FIRST_CLAIM, Parts, Stage};
+use super::command::{ANSWER_WITHIN, Command, FIRST_CLAIM, Parts, Stage};
 use super::failure::Failure;
 use super::pacing::Pacer;
 use super::write_order::Need;
@@ -340,7 +340,9 @@ impl Pipeline {
         let keys = command.plan().change.as_ref().map_or(&[][..], |change| &change.keys);
         let (floor, parked_at) = (self.write_floor(shards), command.parked_at());
         let rank = (is_in_run && command.plan().publishes()).then(|| shards.next_rank());
-        let (runs_script, due) = (command.plan().runs_script(), self.deadline(command));
+        let runs_script = command.plan().runs_script();
+        let runs_out = self.rules.keeps(Rule::LateCopiesRunOut);
+        let due = if runs_out { self.deadline(command) } else { Duration::MAX };
         let (mut parts, mut seq) = (Parts::default(), 0);
         let work = &command.plan().work;
         for (part, shard) in (0..).zip(work.shard_list(shards.map())) {
@@ -481,8 +483,10 @@ fn op_of(work: &Work, part: u32) -> &Bytes {
 
 /// Whether a held write waits for this region's replica to catch up, rather than use another's.
 /// A run that crosses regions just after a heal often misses its reservation, and its writes would
-/// then have waited only to be refused.
+/// then have waited only to be refused. Near the end of its hold, a write takes that risk.
 fn awaits_healing(now: Duration, command: &Command, shards: &Shards) -> bool {
     let mut targets = command.plan().work.shards(shards.map());
-    command.was_held(now) && targets.any(|shard| shards.get(shard).is_healing(now))
+    command.was_held(now)
+        && now + ANSWER_WITHIN < command.own_deadline()
+        && targets.any(|shard| shards.get(shard).is_healing(now))
 }
