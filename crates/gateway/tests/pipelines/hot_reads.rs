@@ -54,8 +54,11 @@ fn a_long_pipeline_does_not_time_out_while_its_reads_are_being_answered() {
     assert_eq!(replies, "$-1\r\n".repeat(5000));
     assert!(took > Duration::from_secs(3));
 
-    let (_, took) = answer_from_afar(&format!("{reads}INCR {FIRST}\r\n"), 5001);
-    assert!(took <= Duration::from_millis(1500), "a write behind them is still answered in time");
+    // A write behind them is sent in its turn. It never commits here, and its time runs from the
+    // last of their replies.
+    let (all, took_all) = answer_from_afar(&format!("{reads}INCR {FIRST}\r\n"), 5001);
+    assert!(all.strip_prefix(&replies).unwrap().starts_with("-UNKNOWN"));
+    assert!(took_all <= took + Duration::from_millis(1500));
 }
 
 /// Returns the first `lines` of replies, and how long they took.

@@ -164,7 +164,7 @@ fn a_flush_that_one_shard_has_run_is_not_called_refused() {
     };
     rig.respond(NEAR[0], Response::Outcomes(outcomes));
     // Until it is too late to send the other shard's part again.
-    assert!(rig.wait(client, 800).is_empty());
+    assert!(rig.wait(client, 1100).is_empty());
     rig.tell(NEAR[1], 1, 1, Outcome::Void);
     assert_eq!(rig.wait(client, 100), ["-UNKNOWN"]);
 }

@@ -61,16 +61,22 @@ fn a_blocking_pop_in_doubt_is_renewed_no_more_and_its_lease_is_the_next_writes_f
 
 #[test]
 fn a_strict_pipeline_that_runs_out_of_time_blames_a_majority_only_if_one_is_missing() {
-    let cases = [("INCR", false, "of time"), ("INCR", true, "majority")];
-    for (verb, is_cut_off, blamed) in cases {
+    for (is_cut_off, blamed) in [(false, "of time"), (true, "majority")] {
         let mut rig = Rig::new();
         let client = rig.client();
-        rig.send(client, &format!("WB.WRITES STRICT\r\nINCR bar\r\n{verb} foo\r\n"));
+        rig.send(client, &format!("WB.WRITES STRICT\r\n{}", "INCR bar\r\nINCR foo\r\n".repeat(2)));
+        assert_eq!(rig.wait(client, 1), ["+OK"]);
+        rig.gateway.leave(rig.now);
+        // Replies keep it going, but a node that is stopping does not wait for ever.
+        for (shard, seq) in [(0, 1), (1, 1)] {
+            assert_eq!(rig.wait(client, 1000).len(), shard);
+            rig.count(NEAR[shard], seq);
+        }
+        assert_eq!(rig.wait(client, 1000), [":1"]);
         if is_cut_off {
             rig.gateway.handle_link_down(rig.now, NEAR[1]);
         }
-        assert_eq!(rig.wait(client, 800), ["+OK"]);
-        rig.count(NEAR[0], 1);
+        rig.count(NEAR[0], 2);
         rig.advance();
         let replies = String::from_utf8_lossy(rig.gateway.output(client));
         assert!(replies.starts_with(":1\r\n-TRYAGAIN") && replies.contains(blamed), "{replies}");

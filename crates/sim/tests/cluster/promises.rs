@@ -216,18 +216,20 @@ fn a_blocked_pop_sent_again_elsewhere_under_once_gets_the_same_job() {
     assert_eq!(script.end().unclaimed, 0);
 }
 
-/// A copy sent that late could still be applied after the client had been told `UNKNOWN`.
+/// Sent that late, it would probably end as `UNKNOWN`.
 #[test]
 fn a_write_that_is_nearly_out_of_time_is_not_sent_again() {
-    let mut script = Script::new(Plan::new(2, 1));
-    let (client, tag) = (script.client(0), script.tag(1));
-    script.cut(0, 1);
-    let calls = script.send(client, vec![write(format!("APPEND {tag}a 1,"))]);
-    script.wait(800);
-    script.heal();
-    script.finish(calls.clone());
-    assert_eq!(script.answer(calls.start).unwrap().code(), Some("TRYAGAIN"));
-    script.end();
+    for (cut_for, error) in [(800, None), (1100, Some("TRYAGAIN"))] {
+        let mut script = Script::new(Plan::new(2, 1));
+        let (client, tag) = (script.client(0), script.tag(1));
+        script.cut(0, 1);
+        let calls = script.send(client, vec![write(format!("APPEND {tag}a 1,"))]);
+        script.wait(cut_for);
+        script.heal();
+        script.finish(calls.clone());
+        assert_eq!(script.answer(calls.start).unwrap().code(), error);
+        script.end();
+    }
 }
 
 #[test]

@@ -2,7 +2,6 @@
 //! kept as a script.
 
 use waybill_sim::system::history::Ask;
-use waybill_sim::system::judge::judge;
 use waybill_sim::system::{Crash, Plan};
 
 use crate::script::{Script, barrier, millis, read, write};
@@ -203,26 +202,19 @@ fn a_run_waits_out_a_long_disk_stall_that_a_short_one_has_followed() {
     script.end();
 }
 
-/// The judge's own mistake: it allowed no commit more than 200 ms.
+/// A write had to leave within 700 ms of its arrival, however many replies had come meanwhile.
 #[test]
-fn four_changes_of_shard_may_be_too_many_for_a_strict_pipeline_only_on_a_detour() {
+fn a_strict_pipeline_on_a_detour_is_slowed_and_not_refused() {
     let mut script =
         Script::new(Plan { sync_time: millis(8), jitter: millis(10), ..Plan::new(3, 4) });
     [7, 11].into_iter().for_each(|node| script.leave(node));
     script.wait(2000);
     let (client, tags) = (script.client(3), [1, 2].map(|shard| script.tag(shard)));
-    let appends = (0..4).map(|turn| write(format!("APPEND {}a {turn},", tags[turn % 2])));
+    let appends = (0..12).map(|turn| write(format!("APPEND {}a {turn},", tags[turn % 2])));
     script.ask(client, Ask::begin_strict_pipeline());
     let calls = script.send(client, appends.collect());
-    script.finish(calls.clone());
-    assert_eq!(script.answer(calls.end - 1).unwrap().code(), Some("TRYAGAIN"));
-    script.wind_down().unwrap();
-    judge(&script).unwrap();
-    let stops = std::mem::take(&mut script.history.leaves);
-    assert_eq!(judge(&script).unwrap_err().promise, "no errors");
-    script.history.leaves = stops;
-    script.history.closures.clear();
-    assert_eq!(judge(&script).unwrap_err().promise, "no errors");
+    assert!(script.finish(calls.clone()) > millis(3000) && script.all_succeeded(calls));
+    script.end();
 }
 
 /// Each repeat waited for a quorum again, and so overshot the time that its gateway had chosen.

@@ -17,11 +17,8 @@ const CROSSING: Duration = Duration::from_millis(12);
 
 const CUT_LASTS: Duration = Duration::from_secs(1);
 
-/// No write is sent so near the end of its time: a copy's life, and the margin for its error.
-const TOO_LATE_TO_SEND: Duration = Duration::from_millis(800);
-
-/// With no fault: the longest round trip, its jitter and the syncs.
-const LONGEST_COMMIT: Duration = Duration::from_millis(200);
+/// A node that is stopping goes on sending the writes of a pipeline for at least this long.
+const DRAINS_FOR: Duration = Duration::from_millis(2400);
 
 pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     check_errors(history, model, plan)?;
@@ -54,7 +51,7 @@ fn check_errors(history: &History, model: &Model, plan: &Plan) -> Verdict {
             && call.error_code() == Some("TRYAGAIN")
         {
             let is_write = !call.ask.writes().is_empty();
-            if is_write && *is_stopped || ran_out_of_time(history, plan, id) {
+            if is_write && *is_stopped || outlasted_its_node(history, call) {
                 *is_stopped |= is_write;
                 continue;
             }
@@ -128,55 +125,13 @@ fn check_retries(history: &History, model: &Model) -> Verdict {
     Ok(())
 }
 
-/// A strict pipeline takes a commit for each change of shard, so it can fail for want of time alone,
-/// but only behind enough of them. A node that stops ends the hold.
-fn ran_out_of_time(history: &History, plan: &Plan, id: CallId) -> bool {
-    let call = &history.calls[id];
+/// A strict pipeline takes a commit for each change of shard, so it can take longer than a node that
+/// is stopping will wait.
+fn outlasted_its_node(history: &History, call: &Call) -> bool {
     let Some((at, _)) = call.answer else { return false };
-    let node = history.node_of(call);
-    let has_left = history
-        .leaves
-        .iter()
-        .any(|&(left, since)| left == node && (call.sent..=at).contains(&since));
-    let hold = if has_left { Duration::ZERO } else { history.connections[call.connection].hold };
-    let needed = (at - call.sent).min(commits_ahead(history, plan, id, at));
-    needed + TOO_LATE_TO_SEND >= ANSWER_WITHIN.max(hold)
-}
-
-/// The time for the commits that a strict connection's unanswered calls need before this one is sent.
-/// A shard whose nearest lane was closed before the `end` takes a round trip to the next region more.
-/// Only the first closure after a stop counts: a lane that closes by itself must earn no excuse.
-fn commits_ahead(history: &History, plan: &Plan, id: CallId, end: Duration) -> Duration {
-    let Call { connection, sent, .. } = history.calls[id];
-    let node = history.node_of(&history.calls[id]);
-    let detour = |shard: usize| {
-        let host = plan.host(shard, plan.region(node));
-        let closures = history.closures.get(&(shard, host))?;
-        let stops = history.leaves.iter().filter(|&&(left, _)| left == host);
-        let mut caused = stops.filter_map(|&(_, at)| closures.iter().find(|&&(_, to)| at < to));
-        caused.find(|&&(from, to)| from < end && sent < to)?;
-        Some(plan.delay(node, plan.host(shard, *plan.nearest_lanes(node).get(1)?)) * 2)
-    };
-    let is_ahead = |call: &&Call| {
-        call.connection == connection && call.answer.as_ref().is_none_or(|(at, _)| *at > sent)
-    };
-    let (mut commits, mut own, mut last_shard) = (Duration::ZERO, Duration::ZERO, None);
-    for call in history.calls[..=id].iter().filter(is_ahead) {
-        let words = call.ask.commands().join(" ");
-        let mut shards =
-            words.split(' ').filter(|word| word.starts_with('{')).map(|key| plan.group_of(key));
-        let shard = shards.next().filter(|&first| shards.all(|other| other == first));
-        let detour = match plan.moves_slots {
-            true => (0..plan.shards).filter_map(detour).max(),
-            false => shard.and_then(detour),
-        };
-        let commit = LONGEST_COMMIT + detour.unwrap_or_default();
-        commits += own;
-        own = commit * u32::from(shard.is_none() || shard != last_shard);
-        commits += commit * u32::from(matches!(call.ask, Ask::Once(..)));
-        last_shard = shard;
-    }
-    commits
+    let first = history.calls.iter().find(|it| it.connection == call.connection).unwrap_or(call);
+    let mut stops = history.leaves.iter().filter(|&&(node, _)| node == history.node_of(call));
+    stops.any(|&(_, since)| first.sent <= since && since + DRAINS_FOR <= at)
 }
 
 /// After a write that did not apply, no later one of its pipeline does in the same slot.
@@ -295,7 +250,10 @@ fn check_holds(history: &History) -> Verdict {
     Ok(())
 }
 
+/// A write is answered in time after it is taken up, or after the last reply ahead of it. A failure
+/// gives it no more time.
 fn check_waits(history: &History) -> Verdict {
+    let mut last_replies = vec![Duration::ZERO; history.connections.len()];
     // Each connection's last call that holds up those behind it, and when that was answered.
     let mut barriers = vec![Duration::ZERO; history.connections.len()];
     for (id, call) in history.calls.iter().enumerate() {
@@ -314,6 +272,10 @@ fn check_waits(history: &History) -> Verdict {
             None => !call.ask.writes().is_empty() && end > began + limit,
             Some(timeout) => !timeout.is_zero() && end > began + timeout + limit,
         };
+        let is_late = is_late && end > last_replies[call.connection] + ANSWER_WITHIN + paused;
+        if call.success().is_some() || call.error_code() == Some("ERR") {
+            last_replies[call.connection] = end;
+        }
         promise!("answer time", !is_late, "{}, taken up at {began:?}", history.describe(id));
         let is_early = timeout.is_some_and(|it| it.is_zero() || end < call.sent + it)
             && matches!(call.answer, Some((_, Answer::Nil)))
