@@ -48,13 +48,16 @@ pub struct Config {
 pub struct UploadSizes {
     /// The longest op that is sent whole.
     pub whole_bytes_max: usize,
-    /// This is more than a heartbeat carries, so a fragment takes the bulk link and delays none.
+    /// At most the default.
     pub fragment_bytes: usize,
 }
 
+/// This is more than a heartbeat carries, so a fragment takes the bulk link and delays none.
+pub const FRAGMENT_BYTES: usize = 132 << 10;
+
 impl Default for UploadSizes {
     fn default() -> UploadSizes {
-        UploadSizes { whole_bytes_max: 2 << 20, fragment_bytes: 132 << 10 }
+        UploadSizes { whole_bytes_max: 2 << 20, fragment_bytes: FRAGMENT_BYTES }
     }
 }
 

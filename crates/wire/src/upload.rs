@@ -18,8 +18,9 @@ pub struct UploadId {
     pub command: u64,
 }
 
-/// A stretch of an encoded op. It may be lost or repeated. The shard answers with the number of
-/// bytes that it has of that op.
+/// A stretch of an encoded op. It may be lost or repeated. If the shard now has the op up to the
+/// end of this stretch, its reply is empty, so that an upload does not fill its session's outbox.
+/// Otherwise it answers with the number of bytes that it has.
 #[derive(Clone, PartialEq, Message)]
 pub struct Fragment {
     #[prost(message, required, tag = "1")]

@@ -14,12 +14,13 @@ use wire::{Fragment, Op, UploadId};
 use super::Pipeline;
 use super::command::FIRST_FRAGMENT;
 use super::dispatch::Wait;
-use crate::shards::{ShardResult, Shards, Ticket, Write};
+use crate::shards::{Applicant, ShardResult, Shards, Ticket, Write};
 
 /// How far the connection's next command has been uploaded. The shard checks all of this itself.
 pub struct Upload {
     number: u64,
     shard: ShardId,
+    since: Duration,
     sent_bytes: usize,
     /// What the shard last said that it has.
     held_bytes: usize,
@@ -37,8 +38,15 @@ impl Pipeline {
         shards: &mut Shards,
     ) -> Result<(), Wait> {
         let number = self.queue.cursor();
-        let new =
-            Upload { number, shard, sent_bytes: 0, held_bytes: 0, in_flight: 0, has_gap: false };
+        let new = Upload {
+            number,
+            shard,
+            since: now,
+            sent_bytes: 0,
+            held_bytes: 0,
+            in_flight: 0,
+            has_gap: false,
+        };
         let known = self.upload.take().filter(|it| (it.number, it.shard) == (number, shard));
         let mut upload = known.unwrap_or_else(|| Box::new(new));
         let sent = self.send_fragments(now, &mut upload, shards);
@@ -63,17 +71,17 @@ impl Pipeline {
             if !shards.get(shard).is_ready() {
                 return Err(Wait::Shard(shard));
             }
-            // Of the uploads that wait for the same moment, the one with least left is woken first.
-            // If they took turns, an overload would make all of them too late.
-            let left = (total - upload.sent_bytes).div_ceil(self.sizes.fragment_bytes) as u32;
-            let needed = self.leave_by(self.queue.at(number)).saturating_sub(now) / left;
-            let admission = shards.get_mut(shard).admit_fragment(now, needed);
-            admission.map_err(|due| Wait::Upload(due + Duration::from_nanos(left.into())))?;
+            let unsent_bytes = total - upload.sent_bytes;
+            let fragment_bytes = unsent_bytes.min(self.sizes.fragment_bytes);
+            let time_left = self.leave_by(self.queue.at(number)).saturating_sub(now);
+            let (client, since) = (self.client, upload.since);
+            let applicant = Applicant { client, since, fragment_bytes, unsent_bytes, time_left };
+            shards.get_mut(shard).admit_fragment(now, applicant).map_err(Wait::Upload)?;
             let index = upload.sent_bytes / self.sizes.fragment_bytes;
             let part = FIRST_FRAGMENT + index as u32;
             let ticket = Ticket { client: self.client, command: number, part };
             let op = self.fragment(ticket).expect("the command is unsent");
-            shards.write_fragment(now, shard, Write::keyless(ticket, &op));
+            shards.write_fragment(now, shard, Write::keyless(ticket, &op), fragment_bytes);
             upload.sent_bytes = (index + 1) * self.sizes.fragment_bytes;
             upload.in_flight += 1;
         }
@@ -98,12 +106,13 @@ impl Pipeline {
         let Some(upload) = self.upload.as_mut().filter(|it| it.number == ticket.command) else {
             return;
         };
-        if let ShardResult::Answered(answer) = result
-            && let Ok(Some((Reply::Integer(held), _))) = Reply::decode(&answer.reply)
-        {
-            upload.held_bytes = usize::try_from(held).unwrap_or(0);
-        }
         let offset = (ticket.part - FIRST_FRAGMENT) as usize * self.sizes.fragment_bytes;
+        if let ShardResult::Answered(answer) = result {
+            upload.held_bytes = match Reply::decode(&answer.reply) {
+                Ok(Some((Reply::Integer(held), _))) => usize::try_from(held).unwrap_or(0),
+                _ => offset + self.sizes.fragment_bytes,
+            };
+        }
         upload.has_gap |= upload.held_bytes <= offset;
         upload.sent_bytes = upload.sent_bytes.max(upload.held_bytes);
         // The result may be of an earlier upload of the command, to the slot's former owner.

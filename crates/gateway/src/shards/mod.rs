@@ -12,6 +12,7 @@
 //! session     numbered batches of ops, each of which the shard applies exactly once
 //!   window      backpressure: how much may be in flight
 //!   upload_window  the same for the fragments of large ops
+//!   upload_turns   whose fragment goes next
 //!   waiters     parked pops and their lease
 //!   deliveries  which popped items have reached their clients
 //!   grants      until when the shard may still act on what was sent
@@ -32,6 +33,7 @@ mod shard;
 mod spread;
 mod ticket;
 mod time_bounds;
+mod upload_turns;
 mod upload_window;
 mod waiters;
 mod window;
@@ -55,6 +57,7 @@ pub use session::Write;
 pub use shard::Shard;
 pub use spread::{SpreadScripts, Spreading};
 pub use ticket::{Answer, Completion, Handle, ShardResult, Ticket};
+pub use upload_turns::Applicant;
 
 pub struct Shards {
     owners: Owners,
@@ -220,9 +223,9 @@ impl Shards {
     }
 
     /// For a fragment that [`Shard::admit_fragment`] has just admitted.
-    pub fn write_fragment(&mut self, now: Duration, id: ShardId, write: Write) {
+    pub fn write_fragment(&mut self, now: Duration, id: ShardId, write: Write, bytes: usize) {
         let (shard, outbox) = self.change(id);
-        shard.write_fragment(now, write, outbox);
+        shard.write_fragment(now, write, bytes, outbox);
     }
 
     /// See [`wire::Rank`].

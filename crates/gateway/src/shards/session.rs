@@ -15,6 +15,7 @@ use wire::{
 use super::deliveries::Deliveries;
 use super::grants::{COPY_LIFE, Grants};
 use super::ticket::{Answer, Completion, ShardResult, Ticket};
+use super::upload_turns::Applicant;
 use super::upload_window::UploadWindow;
 use super::waiters::Waiters;
 use super::window::Window;
@@ -72,7 +73,8 @@ struct OpenBatch {
     /// Its size in the window, which leaves out a fragment.
     bytes: usize,
     scripts: u32,
-    has_fragment: bool,
+    /// How much of a large op its fragment holds, if it has one.
+    fragment_bytes: usize,
     /// The order time of its first copy. A shard that has forgotten the session refuses old batches.
     born: Time,
     /// When the first copy was sent, and in which attempt.
@@ -209,13 +211,14 @@ impl Session {
         OpId { seq: next.seq, index }
     }
 
-    pub fn admit_fragment(&mut self, now: Duration, needed: Duration) -> Result<(), Duration> {
-        self.upload_window.open(now, needed)
+    pub fn admit_fragment(&mut self, now: Duration, applicant: Applicant) -> Result<(), Duration> {
+        self.upload_window.admit(now, applicant, self.open_fragment_bytes())
     }
 
     /// A fragment has a window of its own, so that it takes no room from other clients' writes.
-    pub fn push_fragment(&mut self, write: Write) {
-        assert!(!std::mem::replace(&mut self.next.has_fragment, true), "a fragment ends its batch");
+    pub fn push_fragment(&mut self, write: Write, fragment_bytes: usize) {
+        let earlier = std::mem::replace(&mut self.next.fragment_bytes, fragment_bytes);
+        assert_eq!(earlier, 0, "a fragment ends its batch");
         let bytes = self.next.bytes;
         self.push(write);
         self.next.bytes = bytes;
@@ -385,8 +388,6 @@ impl Session {
         let seqs = self.open.iter().chain([&self.next]).map(|batch| batch.seq);
         assert!(seqs.eq(self.base()..=self.next.seq), "open batches are consecutive");
         assert_eq!(self.window.in_flight(), self.open.iter().map(|batch| batch.bytes).sum());
-        let fragments = self.open.iter().filter(|batch| batch.has_fragment).count();
-        assert_eq!(self.upload_window.in_flight() as usize, fragments);
     }
 
     /// The shard has gone back to an earlier state. Gives up on the ops that it will never answer.
@@ -432,9 +433,14 @@ impl Session {
         let oldest = self.open.pop_front().expect("a batch is open");
         let was_sent_once = oldest.attempt == self.attempt;
         self.window.close(oldest.bytes, oldest.sent, now, was_sent_once);
-        if oldest.has_fragment {
-            self.upload_window.close(oldest.sent, now, was_sent_once);
+        if let bytes @ 1.. = oldest.fragment_bytes {
+            let in_flight = bytes + self.open_fragment_bytes();
+            self.upload_window.note_commit(bytes, in_flight, oldest.sent, now, was_sent_once);
         }
+    }
+
+    fn open_fragment_bytes(&self) -> usize {
+        self.open.iter().map(|batch| batch.fragment_bytes).sum()
     }
 
     fn may_settle(&self, now: Duration) -> bool {

@@ -15,6 +15,7 @@ use super::reads::Reads;
 use super::session::{Session, Write};
 use super::ticket::{Answer, Completion, Handle, ShardResult, Ticket};
 use super::time_bounds::TimeBounds;
+use super::upload_turns::Applicant;
 use crate::event::{Event, ReplicaId};
 
 /// The silence that prompts a ping, by what is awaited. A write is answered only after a commit.
@@ -195,15 +196,20 @@ impl Shard {
         id
     }
 
-    /// Succeeds if a fragment of a large op may be sent now, and otherwise says when to ask again.
-    /// `needed` is the time between fragments at which that op would just meet its deadline.
-    pub fn admit_fragment(&mut self, now: Duration, needed: Duration) -> Result<(), Duration> {
-        self.session.admit_fragment(now, needed)
+    /// Succeeds if the applicant's fragment may be sent now, and otherwise says when to ask again.
+    pub fn admit_fragment(&mut self, now: Duration, applicant: Applicant) -> Result<(), Duration> {
+        self.session.admit_fragment(now, applicant)
     }
 
-    /// The shard must be ready. A fragment ends its batch.
-    pub fn write_fragment(&mut self, now: Duration, write: Write, outbox: &mut Outbox) {
-        self.session.push_fragment(write);
+    /// The shard must be ready. The fragment holds `bytes` of its op, and ends its batch.
+    pub fn write_fragment(
+        &mut self,
+        now: Duration,
+        write: Write,
+        bytes: usize,
+        outbox: &mut Outbox,
+    ) {
+        self.session.push_fragment(write, bytes);
         self.send_batch(now, self.write_link.expect("a ready shard has a write link"), outbox);
     }
 

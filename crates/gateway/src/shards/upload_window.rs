@@ -5,8 +5,13 @@
 //!
 //! A queue shows one commit after it began, and by then it is as long as the last growth was fast.
 //! So the window grows slowly, unless the op would otherwise come near its deadline.
+//!
+//! It does not count what is in flight. It is told, from the session's open batches, so nothing can leak.
 
 use std::time::Duration;
+
+use super::upload_turns::{Applicant, UploadTurns};
+use crate::config::FRAGMENT_BYTES;
 
 /// The delay that fragments may add to a commit. The window grows while they add less than half.
 const QUEUEING: Duration = Duration::from_millis(20);
@@ -14,7 +19,7 @@ const QUEUEING: Duration = Duration::from_millis(20);
 /// An op is *hurried* while its pace would use more than an eighth of the time that it has left.
 const HURRY_FACTOR: u32 = 8;
 
-/// The first window in fragments, and what each prompt commit adds to it.
+/// The first window in full-sized fragments, and what each prompt commit adds to it.
 const FIRST: f64 = 4.0;
 const GROWTH: f64 = 0.0625;
 const HURRIED_FIRST: f64 = 8.0;
@@ -33,7 +38,7 @@ const USUAL_COMMIT: Duration = Duration::from_millis(120);
 const MEMORY: Duration = Duration::from_secs(10);
 
 pub struct UploadWindow {
-    in_flight: u32,
+    turns: UploadTurns,
     limit: f64,
     /// The quickest commit since nothing was last in flight. What the shard's other load adds to a
     /// commit is thus not taken for the fragments' own queue.
@@ -48,7 +53,7 @@ pub struct UploadWindow {
 impl Default for UploadWindow {
     fn default() -> UploadWindow {
         UploadWindow {
-            in_flight: 0,
+            turns: UploadTurns::default(),
             limit: FIRST,
             quickest: USUAL_COMMIT,
             is_quickest_stale: true,
@@ -60,39 +65,53 @@ impl Default for UploadWindow {
 }
 
 impl UploadWindow {
-    pub fn in_flight(&self) -> u32 {
-        self.in_flight
-    }
-
-    /// Counts a fragment that is sent now, or says when to ask again. `needed` is the time between
-    /// fragments at which its op would just meet its deadline.
-    pub fn open(&mut self, now: Duration, needed: Duration) -> Result<(), Duration> {
-        if self.in_flight == 0 {
+    /// Succeeds if the applicant's fragment may be sent now, and otherwise says when to ask again.
+    pub fn admit(
+        &mut self,
+        now: Duration,
+        applicant: Applicant,
+        in_flight_bytes: usize,
+    ) -> Result<(), Duration> {
+        if in_flight_bytes == 0 {
             self.is_quickest_stale = true;
             if now >= self.next_send + MEMORY {
                 *self = UploadWindow::default();
             }
         }
-        if now >= self.next_send && self.in_flight >= self.limit as u32 {
+        if now >= self.next_send && weight(in_flight_bytes + applicant.fragment_bytes) > self.limit
+        {
             self.next_send = now + SLACK / 2;
         }
-        if now < self.next_send {
-            return Err(self.next_send);
+        let has_turn = self.turns.apply(now, applicant);
+        if now < self.next_send || !has_turn {
+            let until = if now < self.next_send { self.next_send } else { now + SPACING_MIN };
+            self.turns.note_deferred(applicant.client, until);
+            return Err(until);
         }
-        self.is_hurried = self.spacing() * HURRY_FACTOR > needed;
+        self.turns.note_sent(applicant);
+        let needed = self.spacing().mul_f64(weight(applicant.unsent_bytes));
+        self.is_hurried = needed * HURRY_FACTOR > applicant.time_left;
         if self.is_hurried && self.shrunk.is_none() {
             self.limit = self.limit.max(HURRIED_FIRST);
         }
-        self.next_send = self.next_send.max(now.saturating_sub(SLACK)) + self.spacing();
-        self.in_flight += 1;
+        let spacing = self.spacing().mul_f64(weight(applicant.fragment_bytes));
+        self.next_send = self.next_send.max(now.saturating_sub(SLACK)) + spacing;
         Ok(())
     }
 
+    /// Learns from the commit of a fragment of `bytes`, which `in_flight_bytes` includes.
+    ///
     /// A fragment that was sent more than once halves the window, since a queue can be what got its
     /// lane sealed, and each copy crosses the links anew.
-    pub fn close(&mut self, sent: Duration, now: Duration, was_sent_once: bool) {
-        let in_flight = f64::from(self.in_flight);
-        self.in_flight -= 1;
+    pub fn note_commit(
+        &mut self,
+        bytes: usize,
+        in_flight_bytes: usize,
+        sent: Duration,
+        now: Duration,
+        was_sent_once: bool,
+    ) {
+        let in_flight = weight(in_flight_bytes);
         if !was_sent_once {
             if Some(sent) >= self.shrunk {
                 (self.limit, self.shrunk) = ((self.limit / 2.0).max(1.0), Some(now));
@@ -109,7 +128,7 @@ impl UploadWindow {
             self.limit = (self.limit.min(in_flight) * allowed.div_duration_f64(took)).max(1.0);
             self.shrunk = Some(now);
         } else if took + QUEUEING / 2 <= allowed && self.limit <= in_flight * 3.0 {
-            self.limit += if self.is_hurried { HURRIED_GROWTH } else { GROWTH };
+            self.limit += weight(bytes) * if self.is_hurried { HURRIED_GROWTH } else { GROWTH };
         }
     }
 
@@ -121,4 +140,9 @@ impl UploadWindow {
     fn spacing(&self) -> Duration {
         self.quickest.div_f64(self.limit).max(SPACING_MIN)
     }
+}
+
+/// So many bytes, in full-sized fragments.
+fn weight(bytes: usize) -> f64 {
+    bytes as f64 / FRAGMENT_BYTES as f64
 }

@@ -352,7 +352,9 @@ impl State {
         let is_full = self.budget.is_full(self.used_bytes());
         let held = self.tables.uploads.add(session, fragment, self.tables.stamp, is_full);
         let mark = out.mark();
-        Reply::Integer(held as i64).encode(Protocol::Resp2, &mut out.replies);
+        if (held as u64).checked_sub(fragment.offset) != Some(fragment.bytes.len() as u64) {
+            Reply::Integer(held as i64).encode(Protocol::Resp2, &mut out.replies);
+        }
         out.push_reply(mark);
     }
 

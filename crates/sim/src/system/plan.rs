@@ -161,8 +161,7 @@ impl Plan {
         self.has_sets = true;
     }
 
-    /// Has the workload's longer writes sent in a few fragments each. These are paced as if they had
-    /// their full size, so a long pipeline can run out of time, which only stormy weather excuses.
+    /// Has the workload's longer writes sent in a few fragments each.
     pub fn shrink_uploads(&mut self) {
         let whole_bytes_max = [20, 30, 45][self.nodes() % 3];
         self.upload_sizes = UploadSizes { whole_bytes_max, fragment_bytes: 16 };
