@@ -196,8 +196,9 @@ pub fn has_lapsed(history: &History, refused: CallId, later: &Call) -> bool {
         _ => None,
     };
     let writes = || history.calls[..refused].iter().filter(|call| !call.ask.writes().is_empty());
-    // A redirect cuts no pipeline, so it is not a cause.
-    let errors = || writes().filter(|it| it.error_code() != Some("MOVED")).filter_map(error);
+    // Neither a redirect nor one of Redis's own errors cuts a pipeline, so they are not causes.
+    let cuts = |call: &&Call| !matches!(call.error_code(), Some("MOVED" | "ERR"));
+    let errors = || writes().filter(cuts).filter_map(error);
     // An OOM that is a cause looks like one that is a consequence.
     let cause = errors().rfind(|&(at, is_consequence)| !is_consequence && at <= later.sent);
     let cause = cause.or_else(|| errors().next());
