@@ -11,7 +11,8 @@ x-node: &node
   build: { context: ../.., dockerfile: deploy/container/Dockerfile }
   read_only: true
   cap_drop: [ALL]
-  stop_grace_period: 15s
+  # A node may wait 60 s for its clients, and then takes up to 8 s to leave.
+  stop_grace_period: 75s
   ulimits: { nofile: 65536, core: 0 }
 
 services:

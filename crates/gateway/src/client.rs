@@ -13,6 +13,7 @@ use crate::commands::{self, Action, Attempt, Call, STRANGER_LIMITS};
 use crate::config::Config;
 use crate::connection::{Fate, Input, Login, Output, PasswordCheck, Popped, Profile, late_after};
 use crate::event::Event;
+use crate::follow_ups::{FollowUps, Parting, Peer, Removal, Signature, Written, items_pushed};
 use crate::latency::Kind;
 use crate::pipeline::{
     Arrival, Command, Failure, Interruption, PAUSE, Pacer, Parts, Pipeline, Policy, Stage, Traffic,
@@ -21,7 +22,7 @@ use crate::pipeline::{
 use crate::plan::{Piece, Plan, Planned, Work};
 use crate::pubsub::{Notice, PubSub};
 use crate::server::{Server, Usage};
-use crate::shards::Shards;
+use crate::shards::{Answer, Shards};
 use crate::share::tag_cursor;
 
 /// The commands parsed in one turn, so that one client's backlog cannot hold up the node. A reply
@@ -61,6 +62,7 @@ pub struct Shared {
     pub shards: Shards,
     pub pacer: Pacer,
     pub pubsub: PubSub,
+    pub follow_ups: FollowUps,
     pub events: VecDeque<Event>,
     pub attempts: VecDeque<Attempt>,
 }
@@ -92,6 +94,10 @@ pub struct Client {
     life: Life,
     /// Once the node is leaving, the time at which it stops taking commands in any case.
     leave_by: Option<Duration>,
+    /// Its unanswered writes that may store something.
+    stores: usize,
+    /// How it has ended, or would have if its socket went now.
+    parting: Parting,
     /// [`PubSub`] may know of it.
     is_subscriber: bool,
     wait: Wait,
@@ -108,6 +114,8 @@ impl Client {
             output: Output::default(),
             life: Life::Open,
             leave_by: None,
+            stores: 0,
+            parting: Parting::Broken,
             is_subscriber: false,
             wait: Wait::default(),
             usage: Usage::default(),
@@ -122,6 +130,14 @@ impl Client {
 
     pub fn is_finished(&self) -> bool {
         self.output.is_closed() && self.pipeline.is_empty()
+    }
+
+    pub fn peer(&self) -> Peer {
+        Peer { host: self.profile.peer.ip(), client: self.profile.id }
+    }
+
+    pub fn parting(&self) -> Parting {
+        self.parting
     }
 
     pub fn counted_usage(&self) -> Usage {
@@ -162,6 +178,9 @@ impl Client {
         self.pipeline.expire(now, &mut shared.shards);
         self.write_replies(now, shared);
         loop {
+            if shared.follow_ups.is_stopping() {
+                self.review_leaving(now, shared);
+            }
             survey = survey.or_else(|| self.take_commands(now, &mut budget, shared, local));
             if self.is_time_to_leave(now) {
                 self.dismiss(now, true);
@@ -173,6 +192,10 @@ impl Client {
             if !self.write_replies(now, shared) && !has_notices {
                 break;
             }
+        }
+        if !shared.follow_ups.is_empty() {
+            let since = self.pipeline.oldest_arrival().filter(|_| self.stores > 0);
+            shared.follow_ups.note_waiting(self.peer(), since);
         }
         shared.server.errors.absorb(&mut self.output.errors);
         let id = self.profile.id;
@@ -190,7 +213,7 @@ impl Client {
         self.review_redirects(now);
         let mut timeout =
             self.pipeline.next_timeout(now).min(self.login_deadline()).min(notices_due);
-        timeout = timeout.min(self.pending_leave().unwrap_or(timeout));
+        timeout = timeout.min(self.pending_leave().filter(|&it| it > now).unwrap_or(timeout));
         if is_slow_subscriber || self.must_be_dropped(now, &shared.server) {
             shared.events.push_back(Event::Abort(id));
             self.stop_parsing();
@@ -230,6 +253,11 @@ impl Client {
 
     /// The client will send no more. Nobody is there to wait for a job, or through an outage.
     pub fn end_input(&mut self, now: Duration, shards: &mut Shards) {
+        if self.stores > 0 {
+            self.parting = Parting::MidWrite;
+        } else if self.is_open() && !self.output.is_closed() {
+            self.parting = Parting::Orderly;
+        }
         if self.is_open() {
             self.life = Life::InputEnded;
         }
@@ -248,13 +276,24 @@ impl Client {
         self.end_input(now, shards);
     }
 
+    /// A stopping node serves a host as usual for as long as that has follow-ups.
+    fn review_leaving(&mut self, now: Duration, shared: &Shared) {
+        match (shared.follow_ups.protects(self.peer().host), self.leave_by) {
+            (false, None) => self.leave(now),
+            (true, Some(_)) if self.life < Life::Draining => {
+                self.leave_by = None;
+                self.apply_profile(&shared.server.config);
+            }
+            _ => {}
+        }
+    }
+
     /// Closes the connection at the end of its pipeline. If that were cut in the middle, some clients
     /// would send all of it again, with the writes that have been applied.
-    pub fn leave(&mut self, now: Duration) {
-        self.leave_by = Some(now + FINISH_PIPELINE_WITHIN);
-        if self.pipeline.holds_writes() {
-            self.dismiss(now, true);
-        }
+    fn leave(&mut self, now: Duration) {
+        let is_held = self.pipeline.holds_writes();
+        self.leave_by = Some(if is_held { now } else { now + FINISH_PIPELINE_WITHIN });
+        self.pipeline.end_hold(now, true);
     }
 
     fn pending_leave(&self) -> Option<Duration> {
@@ -264,7 +303,9 @@ impl Client {
     fn is_time_to_leave(&self, now: Duration) -> bool {
         self.pending_leave().is_some_and(|deadline| {
             let is_idle = self.pipeline.is_empty() && self.input.is_empty();
-            is_idle || self.pipeline.is_blocked() || now >= deadline
+            // The reply to a script or transaction may begin a follow-up.
+            (is_idle || self.pipeline.is_blocked() || now >= deadline)
+                && !self.pipeline.has_compound()
         })
     }
 
@@ -338,7 +379,7 @@ impl Client {
         local: ReadLocal,
     ) -> Option<Args> {
         while self.life < Life::Draining {
-            if *budget == 0 || !self.has_room(shared) {
+            if *budget == 0 || !self.has_room(shared) || self.leave_by.is_some_and(|it| now >= it) {
                 self.input.stall();
                 return None;
             } else if self.crowds_node(&shared.server) {
@@ -443,6 +484,7 @@ impl Client {
                 (reply, 0)
             }
             Action::Close(reply) => {
+                self.parting = Parting::Orderly;
                 self.stop_parsing();
                 (reply, 0)
             }
@@ -468,7 +510,7 @@ impl Client {
         shared: &mut Shared,
         local: ReadLocal,
     ) -> usize {
-        let Shared { server, shards, .. } = shared;
+        let Shared { server, shards, follow_ups, .. } = shared;
         let database = self.profile.database;
         let mut plan = match planned {
             Planned::Other(plan) => plan,
@@ -489,6 +531,15 @@ impl Client {
                 Plan::read(slot, op.encode_in(database, self.profile.protocol))
             }
         };
+        if !follow_ups.is_empty() && !self.admit(&plan, follow_ups, shards) {
+            (self.parting, self.leave_by) = (Parting::Orderly, Some(arrival.now));
+            self.dismiss(arrival.now, true);
+            return 0;
+        }
+        self.stores += usize::from(plan.may_store());
+        if self.life == Life::InputEnded && self.stores > 0 {
+            self.parting = Parting::MidWrite;
+        }
         plan.locate_keys(database);
         // A client that followed a `MOVED` now would send its `EXEC` to a node that watches nothing.
         if self.profile.entrance.is_cluster() && self.profile.transaction.is_watching() {
@@ -504,6 +555,32 @@ impl Client {
             self.stop_parsing();
         }
         0
+    }
+
+    /// See [`FollowUps::admit`]. A pipeline that has begun is not cut for this.
+    fn admit(&self, plan: &Plan, follow_ups: &mut FollowUps, shards: &mut Shards) -> bool {
+        let peer = self.peer();
+        let matters = plan.is_compound() && (follow_ups.is_stopping() || follow_ups.is_taker(peer));
+        let Some(op) = matters.then(|| plan.decode()).flatten() else { return true };
+        follow_ups.admit(peer, Signature::of(&op), shards) || !self.pipeline.is_empty()
+    }
+
+    /// Tells the follow-ups of its host what became of a write that may store something.
+    fn report_write(&self, command: &Command, shared: &mut Shared) {
+        let (plan, peer) = (command.plan(), self.peer());
+        let written = match command.stage() {
+            Stage::Failed { failure: Failure::Moved, .. } => return,
+            Stage::Applied(parts) => match parts.answers().next().map(|(_, it)| &it.reply[..]) {
+                // The client will send the script's text next.
+                Some(reply) if reply.starts_with(b"-NOSCRIPT") => return,
+                Some(reply) if reply.starts_with(b"-OOM") => Written::Failed,
+                _ if !shared.follow_ups.is_taker(peer) => Written::Applied(0),
+                Some(reply) if has_error(reply) => Written::Rejected,
+                _ => Written::Applied(plan.decode().as_ref().map_or(0, items_pushed)),
+            },
+            _ => Written::Failed,
+        };
+        shared.follow_ups.note_write(peer, written, &mut shared.shards);
     }
 
     /// How many replies it is owed as a subscriber.
@@ -552,10 +629,16 @@ impl Client {
             let command = self.pipeline.pop(now, &mut shared.shards);
             self.record_watches(&command);
             record_scripts(&command, &mut shared.shards);
+            if command.plan().may_store() {
+                self.stores -= 1;
+                if !shared.follow_ups.is_empty() {
+                    self.report_write(&command, shared);
+                }
+            }
             let protocol = self.profile.protocol;
             match command.stage() {
                 Stage::Read(parts) | Stage::Applied(parts) => {
-                    self.write_answer(&command, parts, shared);
+                    self.write_answer(now, &command, parts, shared);
                     self.record_latency(now, &command, shared);
                 }
                 Stage::Replied(reply) => self.output.push_reply(reply, protocol),
@@ -576,7 +659,13 @@ impl Client {
     }
 
     #[inline]
-    fn write_answer(&mut self, command: &Command, parts: &Parts, shared: &mut Shared) {
+    fn write_answer(
+        &mut self,
+        now: Duration,
+        command: &Command,
+        parts: &Parts,
+        shared: &mut Shared,
+    ) {
         let (plan, protocol) = (command.plan(), self.profile.protocol);
         let listing = plan.special.as_ref().and_then(|special| special.listing);
         if let Some(merge) = plan.work.merge() {
@@ -607,6 +696,12 @@ impl Client {
         if let Some(popped) = self.output.push(spliced.as_deref().unwrap_or(&answer.reply), popped)
         {
             settle((popped, Fate::NeverSent), &mut shared.shards);
+        } else if let Answer { receipt: Some(receipt), removed: items @ 1.., .. } = *answer
+            && let Some(op) = plan.decode()
+        {
+            let (request, is_exposed) = (Signature::of(&op), self.leave_by.is_some());
+            let removal = Removal { shard, receipt, items, request, is_exposed };
+            shared.follow_ups.begin(now, self.peer(), removal, &mut shared.shards);
         }
     }
 
@@ -755,6 +850,14 @@ fn decode(reply: &[u8]) -> Reply {
     match Reply::decode(reply) {
         Ok(Some((reply, _))) => reply,
         _ => Reply::error("ERR a replica sent a malformed reply"),
+    }
+}
+
+/// Whether a reply is an error, or is a transaction's and has one.
+fn has_error(reply: &[u8]) -> bool {
+    match decode(reply) {
+        Reply::Array(replies) => replies.iter().any(Reply::is_error),
+        reply => reply.is_error(),
     }
 }
 

@@ -66,6 +66,18 @@ impl Default for UploadSizes {
 pub enum Rule {
     /// A write that leaves late can no longer be applied once its client is told `UNKNOWN`.
     LateCopiesRunOut,
+    /// The receipt of a script or transaction stays open while its client may be writing the items.
+    ReceiptsAwaitFollowUps,
+    /// Its items go to the ledger if a write fails meanwhile.
+    FailedWritesRaiseDoubt,
+    /// They also do if the connection breaks.
+    BrokenConnectionsRaiseDoubt,
+    /// Until then they stay out of the ledger, however long the writes take.
+    FollowUpsRenewReceipts,
+    /// They are never called `undelivered`, since the request may have stored them in another form.
+    RemovalsAreNeverUndelivered,
+    /// A stopping node goes on serving a client that may be writing them.
+    StopsAwaitFollowUps,
     /// Nothing of its shard is served behind a redirected command.
     RedirectsStick,
     /// Nor does this node's own replica answer a read behind it, once the slot has moved here.

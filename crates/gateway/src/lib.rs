@@ -6,6 +6,7 @@
 //! connection, commands   bytes and replies; logins, settings, MULTI, and commands that need no shard
 //! plan, topology, share  from a data command to ops for hash slots, and what cluster clients are told
 //! pipeline, pubsub       one connection's commands, in order; this node's subscribers
+//! follow_ups             the writes that follow a script or transaction which has removed items
 //! shards                 sessions and links to the replicas
 //! courier                beside the pipelines: the steps of a move, on a replica's behalf
 //! ```
@@ -23,6 +24,7 @@ mod connection;
 mod courier;
 mod error_counts;
 mod event;
+mod follow_ups;
 mod latency;
 pub mod load;
 mod pipeline;
@@ -57,6 +59,8 @@ pub use connection::Verdict;
 use connection::{PasswordCheck, Profile};
 use courier::{COURIER, Courier};
 pub use event::{ClientId, Entrance, Event, ReplicaId};
+use follow_ups::FollowUps;
+pub use follow_ups::GRACE_PERIOD;
 pub use latency::{Histogram, Latencies};
 use pipeline::{Interruption, Pacer, Wait};
 use scheduler::Scheduler;
@@ -90,6 +94,7 @@ impl Gateway {
             unfinished: Unfinished::new(config.max_unfinished_bytes()),
             shared: Shared {
                 shards: Shards::new(&config, seed),
+                follow_ups: FollowUps::new(config.rules),
                 server: Server::new(config, CallCounts::new(catalog().map(|it| it.name))),
                 pacer: Pacer::default(),
                 pubsub: Default::default(),
@@ -121,7 +126,7 @@ impl Gateway {
         let id = stats.connections;
         let profile = Profile::new(now, id, peer, entrance, config.requires_login);
         let mut client = Box::new(Client::new(now, profile, config));
-        if self.is_leaving {
+        if self.is_leaving && !self.shared.follow_ups.protects(peer.ip()) {
             client.dismiss(now, true);
         }
         self.clients.insert(id, client);
@@ -345,13 +350,25 @@ impl Gateway {
         self.shared.server.config.directory = Some(directory);
     }
 
-    /// Answers the pipelines that have begun, takes no new ones, and closes each connection.
+    /// Answers the pipelines that have begun, takes no new ones, and closes each connection. A host
+    /// that has follow-ups is served as usual until they end, for [`GRACE_PERIOD`] at most.
     pub fn leave(&mut self, now: Duration) {
         self.is_leaving = true;
-        for (&id, client) in &mut self.clients {
-            client.leave(now);
-            self.scheduler.wake(id);
-        }
+        self.shared.follow_ups.begin_grace(now);
+        self.wake_all();
+    }
+
+    /// Whether a client may still be writing what a script or transaction has removed for it.
+    pub fn has_follow_ups(&self) -> bool {
+        !self.shared.follow_ups.is_empty()
+    }
+
+    /// False once it is leaving, and no client may need a new connection for a follow-up.
+    pub fn takes_connections(&self) -> bool {
+        let may_begin_one = |client: &Client| client.pipeline.has_compound();
+        !self.is_leaving
+            || self.has_follow_ups()
+            || self.clients.values().any(|it| may_begin_one(it))
     }
 
     /// Every client is gone, and the shards know what became of their pops.
@@ -421,6 +438,10 @@ impl Gateway {
         }
     }
 
+    fn wake_all(&mut self) {
+        self.clients.keys().for_each(|&id| self.scheduler.wake(id));
+    }
+
     fn tick(&mut self, now: Duration) {
         let busy_tick = self.shared.server.config.busy_tick;
         // If this tick is late, this node was paused. That time must not count as a replica's
@@ -428,6 +449,9 @@ impl Gateway {
         let lost = now.saturating_sub(self.next_tick + busy_tick);
         self.next_tick = now + IDLE_TICK;
         self.shared.server.sampler.tick(now);
+        if self.shared.follow_ups.tick(now, &mut self.shared.shards) && self.is_leaving {
+            self.wake_all();
+        }
         self.courier.probe(now, self.scheduler.is_waiting_for_move(), &mut self.shared.shards);
         for shard in self.shared.shards.ids() {
             self.shared.shards.tick(now, shard, lost, &mut self.completions);
@@ -500,6 +524,8 @@ impl Gateway {
         let Some(client) = self.clients.get_mut(&id) else { return };
         let Served { wait, timeout, survey } = client.serve(now, &mut self.shared, local);
         if client.is_finished() {
+            let Shared { follow_ups, shards, .. } = &mut self.shared;
+            follow_ups.note_parting(client.peer(), client.parting(), shards);
             self.clients.remove(&id);
             self.scheduler.remove(id);
             self.unfinished.set(id, 0);

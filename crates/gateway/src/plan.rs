@@ -196,6 +196,22 @@ impl Plan {
         self.special.as_ref().is_some_and(|special| special.runs_script)
     }
 
+    /// Whether it is a transaction or a script that may write, and so may remove and return items.
+    pub fn is_compound(&self) -> bool {
+        self.runs_script() || self.work.op(0).is_some_and(|op| Op::is_transaction(op))
+    }
+
+    /// Whether it may put an item into the store.
+    #[inline]
+    pub fn may_store(&self) -> bool {
+        self.change.as_ref().is_some_and(|change| change.grows || self.runs_script())
+    }
+
+    /// The op of a command that has only one.
+    pub fn decode(&self) -> Option<Op> {
+        Some(Op::decode(self.work.op(0)?.clone()).ok()?.0)
+    }
+
     #[inline]
     pub fn is_large(&self) -> bool {
         self.special.as_ref().is_some_and(|special| special.is_large)

@@ -133,6 +133,12 @@ impl GatewaySide {
     pub fn advance(&mut self, read_local: ReadLocal, clock: impl FnOnce() -> Duration) {
         let now = clock();
         self.must_advance = false;
+        // The grace period comes first, and has a limit of its own.
+        if let Phase::Leaving { deadline } = &mut self.phase
+            && self.gateway.has_follow_ups()
+        {
+            *deadline = now + LEAVE_TIMEOUT;
+        }
         self.gateway.advance(now, read_local);
         if let Phase::Leaving { deadline } = self.phase
             && (self.gateway.has_left() || now >= deadline)

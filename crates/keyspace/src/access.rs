@@ -8,6 +8,7 @@ use crate::errors::OTHER_SHARD;
 use crate::keyspace::Keyspace;
 use crate::limits::cost;
 use crate::meter::{Excess, Meter};
+use crate::removals::Removals;
 use crate::taken::Taken;
 use crate::undo::UndoLog;
 use crate::value::{Entry, Label};
@@ -33,6 +34,8 @@ pub struct Effects {
     pub is_woken: bool,
     /// Items that a pop, rather than a move, handed to the client.
     pub taken: Taken,
+    /// Present while a script or transaction runs. Its pops go here, since it may not return them.
+    pub removals: Option<Box<Removals>>,
     /// Keys that became something that a command can wait for.
     pub ready: Vec<Bytes>,
     /// The keys that a blocking command found empty.
@@ -304,6 +307,21 @@ impl<'a> Writer<'a> {
         }
     }
 
+    /// Lets a script or transaction note what the command is about to remove from a key.
+    #[inline]
+    pub fn before_removing(
+        &mut self,
+        place: Place,
+        note: impl FnOnce(&mut Removals, &Entry, &Meter),
+    ) {
+        if let Some(mut removals) = self.effects.removals.take() {
+            if let Some(entry) = self.get(place) {
+                note(&mut removals, entry, self.meter());
+            }
+            self.effects.removals = Some(removals);
+        }
+    }
+
     /// Returns whether the key was there.
     pub fn remove(&mut self, place: Place) -> bool {
         let is_present = self.get(place).is_some();
@@ -361,6 +379,7 @@ impl<'a> Writer<'a> {
         let Some(undo) = &mut self.effects.undo else { return self.effects.meter.commit() };
         let after = self.keyspace.used_bytes();
         undo.note_released(before.saturating_sub(after));
+        self.effects.removals.iter_mut().for_each(|removals| removals.note_change());
         self.effects.meter.resize(before, after);
     }
 

@@ -212,6 +212,24 @@ fn least_of(first: Reply, second: Reply) -> Reply {
 }
 
 impl Command {
+    /// The arguments that it stores as they are, as items, members, fields or values. `args` must
+    /// fit its arity.
+    pub fn stored_values<'a>(
+        &self,
+        args: &'a [Bytes],
+    ) -> impl Iterator<Item = &'a Bytes> + use<'a> {
+        let (values, step) = match self.name {
+            "lpush" | "rpush" | "lpushx" | "rpushx" | "sadd" => (&args[2..], 1),
+            "hset" | "hmset" | "hsetnx" => (&args[2..], 1),
+            "zadd" | "xadd" | "mset" | "msetnx" => (&args[2..], 2),
+            "linsert" | "lset" | "zincrby" | "setex" | "psetex" => (&args[args.len() - 1..], 1),
+            "set" | "setnx" | "getset" => (&args[2..3], 1),
+            _ => (&args[..0], 1),
+        };
+        // Options come first, so pairs are counted from the end.
+        values.iter().rev().step_by(step)
+    }
+
     /// Checks the number of arguments, against the command's arity and the limits on any request.
     #[inline]
     pub fn check_arity(&self, args: &[Bytes]) -> Result<(), Reply> {

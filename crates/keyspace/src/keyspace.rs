@@ -97,6 +97,21 @@ impl Keyspace {
         time: Time,
         effects: &mut Effects,
     ) -> Reply {
+        let reply = self.run(command, args, time, effects);
+        if let Some(removals) = &mut effects.removals {
+            removals.note_command(command, args, &reply);
+        }
+        reply
+    }
+
+    #[inline(always)]
+    fn run(
+        &mut self,
+        command: &Command,
+        args: &[Bytes],
+        time: Time,
+        effects: &mut Effects,
+    ) -> Reply {
         let Handler::Write(write) = command.handler else {
             let Effects { audience, database, meter, .. } = effects;
             return (audience.read(command, args, meter)).unwrap_or_else(|| {

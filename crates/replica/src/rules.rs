@@ -4,6 +4,10 @@
 pub enum Rule {
     CommitWait,
     ReadFloor,
+    /// An item that a script or transaction removes and returns gets a receipt.
+    ReturnedItemsGetReceipts,
+    /// One that it also stores elsewhere gets none.
+    MovedItemsGetNoReceipt,
     /// A session restarts when its shard has gone back to an earlier state.
     SessionsRestart,
     /// A read of the giver at or above the time of *give* waits for it.

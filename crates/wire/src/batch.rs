@@ -146,6 +146,10 @@ pub struct Settlement {
     /// The replies whose delivery will never be confirmed.
     #[prost(message, repeated, tag = "3")]
     pub doubts: Vec<Doubt>,
+    /// The outcomes, in rising order, whose open receipts are all of [`Outcome::Removed`]. They are
+    /// not overdue while the gateway says so. If no receipt of one is listed above, all are open.
+    #[prost(uint64, repeated, tag = "4")]
+    pub renewed: Vec<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -178,6 +182,9 @@ pub struct Outcomes {
     /// `first.seq`. `number` then skips far ahead.
     #[prost(bool, tag = "6")]
     pub is_restart: bool,
+    /// For each [`Outcome::Removed`], the number of its items.
+    #[prost(uint32, repeated, tag = "7")]
+    pub removed: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -191,11 +198,20 @@ pub enum Outcome {
     Void,
     /// It was a parked `WB.ONCE`, and a repeat of it has taken its place.
     Superseded,
+    /// As `Took`, for a script or transaction. Its client may mean to write the items elsewhere, so
+    /// the gateway settles them only once it has had time to.
+    Removed,
 }
 
 impl Outcome {
-    const ALL: [Outcome; 5] =
-        [Outcome::Replied, Outcome::Took, Outcome::Parked, Outcome::Void, Outcome::Superseded];
+    const ALL: [Outcome; 6] = [
+        Outcome::Replied,
+        Outcome::Took,
+        Outcome::Parked,
+        Outcome::Void,
+        Outcome::Superseded,
+        Outcome::Removed,
+    ];
 
     /// Packs the outcome with the length of its reply.
     pub fn code(self, reply_bytes: usize) -> u64 {

@@ -160,6 +160,24 @@ impl Op {
         }
     }
 
+    /// Whether it is a transaction, or a script that may write. Only these remove items without a
+    /// pop, or pop items without returning them.
+    #[inline]
+    pub fn is_compound(&self) -> bool {
+        match self {
+            Op::Transaction { .. } => true,
+            Op::Command(args) | Op::Once(_, args) => {
+                args[0].eq_ignore_ascii_case(b"evalsha") || args[0].eq_ignore_ascii_case(b"eval")
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether these bytes hold an [`Op::Transaction`], without decoding them.
+    pub fn is_transaction(encoded: &[u8]) -> bool {
+        encoded.first().is_some_and(|tag| tag & !FLAGS == TRANSACTION)
+    }
+
     /// Whether these bytes hold an [`Op::Once`] or an [`Op::MoveStep`], without decoding them.
     pub fn may_end_waits(encoded: &[u8]) -> bool {
         encoded.first().is_some_and(|tag| matches!(tag & !FLAGS, ONCE | MOVE_STEP))

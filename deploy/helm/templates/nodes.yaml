@@ -54,7 +54,8 @@ spec:
       labels: {{ $labels }}
     spec:
       {{- include "waybill.pod" $both | nindent 6 }}
-      terminationGracePeriodSeconds: 15
+      # A node may wait 60 s for its clients, and then takes up to 8 s to leave.
+      terminationGracePeriodSeconds: 75
       affinity:
         podAntiAffinity:
           # One machine must not hold two replicas of a shard.

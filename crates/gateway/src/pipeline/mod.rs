@@ -170,6 +170,16 @@ impl Pipeline {
         self.queue.last().is_some_and(Command::is_blocked)
     }
 
+    /// Whether a script or transaction is unanswered.
+    pub fn has_compound(&self) -> bool {
+        self.queue.range(0..u64::MAX).rev().any(|command| command.plan().is_compound())
+    }
+
+    /// When the oldest unanswered command arrived.
+    pub fn oldest_arrival(&self) -> Option<Duration> {
+        self.queue.get(self.queue.head()).map(Command::began)
+    }
+
     /// Whether another command may be pushed. Under `WB.HOLD` the limit on memory is the node's.
     pub fn has_room(&self, node_has_room_to_hold: bool) -> bool {
         let Some(last) = self.queue.last() else { return true };

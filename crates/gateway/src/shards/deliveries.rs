@@ -3,20 +3,42 @@
 //! The shard keeps a *receipt* for each pop. A *settlement* tells it that all receipts up to some
 //! number were delivered, except those that it lists as undecided or in doubt. The shard moves the
 //! items in doubt to the unclaimed ledger.
+//!
+//! The receipt of a script or transaction also stays open during its [follow-up](crate::follow_ups).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use wire::{Doubt, ReceiptId, Settlement};
 
+use crate::config::{Rule, Rules};
+
 /// A reply that is unconfirmed for longer is named singly, so that it holds up no others.
 const STRAGGLES_AFTER: Duration = Duration::from_millis(1500);
+
+/// What the receipt of one reply waits for.
+#[derive(Clone, Copy, PartialEq)]
+enum Awaits {
+    Nothing,
+    /// The reply is a pop's.
+    Delivery,
+    /// The reply is a script's or a transaction's, and its follow-up has not begun or has ended.
+    DeliveryOfRemoval {
+        is_in_doubt: bool,
+    },
+    DeliveryAndFollowUp,
+    FollowUp {
+        is_in_doubt: bool,
+    },
+}
 
 /// The unconfirmed replies of one `Outcomes`.
 struct Open {
     since: Duration,
-    /// Whether each reply, by its position, is still unconfirmed.
-    is_open: Vec<bool>,
+    /// By the position of each reply.
+    replies: Vec<Awaits>,
+    /// How many had receipts, and how many of those are open.
+    total: usize,
     count: usize,
 }
 
@@ -29,30 +51,88 @@ pub struct Deliveries {
     has_news: bool,
     /// The serial of the last settlement with news, until the shard has applied it or a repeat.
     unconfirmed: Option<u64>,
+    rules: Rules,
 }
 
 impl Deliveries {
+    pub fn new(rules: Rules) -> Deliveries {
+        Deliveries { rules, ..Deliveries::default() }
+    }
+
     pub fn expect(&mut self, now: Duration, receipt: ReceiptId) {
-        let new = || Open { since: now, is_open: Vec::new(), count: 0 };
-        let open = self.open.entry(receipt.number).or_insert_with(new);
-        open.is_open.resize(receipt.position as usize, false);
-        open.is_open.push(true);
-        open.count += 1;
+        self.add(now, receipt, Awaits::Delivery);
+    }
+
+    pub fn expect_removal(&mut self, now: Duration, receipt: ReceiptId) {
+        self.add(now, receipt, Awaits::DeliveryOfRemoval { is_in_doubt: false });
     }
 
     pub fn confirm(&mut self, receipt: ReceiptId) {
-        let open = self.open.get_mut(&receipt.number).expect("each receipt is judged once");
-        assert!(std::mem::take(&mut open.is_open[receipt.position as usize]));
+        self.judge_delivery(receipt, None);
+    }
+
+    pub fn doubt(&mut self, receipt: ReceiptId, undelivered: bool) {
+        self.judge_delivery(receipt, Some(Doubt { receipt, undelivered }));
+    }
+
+    pub fn begin_follow_up(&mut self, receipt: ReceiptId) {
+        *self.awaits(receipt) = Awaits::DeliveryAndFollowUp;
+    }
+
+    pub fn end_follow_up(&mut self, receipt: ReceiptId, is_in_doubt: bool) {
+        match self.awaits(receipt) {
+            awaits @ Awaits::DeliveryAndFollowUp => {
+                *awaits = Awaits::DeliveryOfRemoval { is_in_doubt };
+            }
+            &mut Awaits::FollowUp { is_in_doubt: was_in_doubt } => {
+                let doubt = Doubt { receipt, undelivered: false };
+                self.close(receipt, (is_in_doubt || was_in_doubt).then_some(doubt));
+            }
+            _ => unreachable!("each follow-up ends once"),
+        }
+    }
+
+    fn add(&mut self, now: Duration, receipt: ReceiptId, awaits: Awaits) {
+        let new = || Open { since: now, replies: Vec::new(), total: 0, count: 0 };
+        let open = self.open.entry(receipt.number).or_insert_with(new);
+        open.replies.resize(receipt.position as usize, Awaits::Nothing);
+        open.replies.push(awaits);
+        open.total += 1;
+        open.count += 1;
+    }
+
+    fn awaits(&mut self, receipt: ReceiptId) -> &mut Awaits {
+        let open = self.open.get_mut(&receipt.number).expect("its receipt is open");
+        &mut open.replies[receipt.position as usize]
+    }
+
+    fn judge_delivery(&mut self, receipt: ReceiptId, doubt: Option<Doubt>) {
+        let may_be_undelivered = !self.rules.keeps(Rule::RemovalsAreNeverUndelivered);
+        match self.awaits(receipt) {
+            Awaits::Delivery => self.close(receipt, doubt),
+            awaits @ Awaits::DeliveryAndFollowUp => {
+                *awaits = Awaits::FollowUp { is_in_doubt: doubt.is_some() };
+                self.has_news = true;
+            }
+            // The request may have stored the items in a form that the shard could not recognise.
+            &mut Awaits::DeliveryOfRemoval { is_in_doubt } => {
+                let undelivered = may_be_undelivered && doubt.is_some_and(|it| it.undelivered);
+                let is_in_doubt = is_in_doubt || doubt.is_some();
+                self.close(receipt, is_in_doubt.then_some(Doubt { receipt, undelivered }));
+            }
+            Awaits::Nothing | Awaits::FollowUp { .. } => unreachable!("each reply is judged once"),
+        }
+    }
+
+    fn close(&mut self, receipt: ReceiptId, doubt: Option<Doubt>) {
+        let open = self.open.get_mut(&receipt.number).expect("its receipt is open");
+        open.replies[receipt.position as usize] = Awaits::Nothing;
         open.count -= 1;
         if open.count == 0 {
             self.open.remove(&receipt.number);
         }
+        self.doubts.extend(doubt.map(|doubt| (doubt, None)));
         self.has_news = true;
-    }
-
-    pub fn doubt(&mut self, receipt: ReceiptId, undelivered: bool) {
-        self.confirm(receipt);
-        self.doubts.push((Doubt { receipt, undelivered }, None));
     }
 
     pub fn has_news(&self) -> bool {
@@ -72,11 +152,20 @@ impl Deliveries {
     pub fn settlement(&mut self, now: Duration, received: u64, serial: u64) -> Settlement {
         let mut settlement = Settlement { through: received, ..Settlement::default() };
         for (&number, open) in &self.open {
-            if now < open.since + STRAGGLES_AFTER {
+            let awaited = || (0..).zip(&open.replies).filter(|(_, it)| **it != Awaits::Nothing);
+            // A follow-up is expected to take long, so it never holds up the pops behind it.
+            let is_delivered = awaited().all(|(_, it)| matches!(it, Awaits::FollowUp { .. }));
+            if now < open.since + STRAGGLES_AFTER && !is_delivered {
                 settlement.through = number - 1;
                 break;
             }
-            let positions = (0..).zip(&open.is_open).filter(|(_, is_open)| **is_open);
+            if is_delivered && self.rules.keeps(Rule::FollowUpsRenewReceipts) {
+                settlement.renewed.push(number);
+                if open.count == open.total {
+                    continue;
+                }
+            }
+            let positions = awaited();
             settlement
                 .undecided
                 .extend(positions.map(|(position, _)| ReceiptId { number, position }));
@@ -85,7 +174,8 @@ impl Deliveries {
             first_serial.get_or_insert(serial);
             settlement.doubts.push(*doubt);
         }
-        if std::mem::replace(&mut self.has_news, settlement.through < received) {
+        let must_go_on = settlement.through < received || !settlement.renewed.is_empty();
+        if std::mem::replace(&mut self.has_news, must_go_on) {
             self.unconfirmed = Some(serial);
         }
         settlement

@@ -19,6 +19,7 @@ use super::upload_turns::Applicant;
 use super::upload_window::UploadWindow;
 use super::waiters::Waiters;
 use super::window::Window;
+use crate::config::Rules;
 
 const BATCH_BYTES: usize = 256 << 10;
 
@@ -116,7 +117,7 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(id: u64, node: &str) -> Session {
+    pub fn new(id: u64, node: &str, rules: Rules) -> Session {
         Session {
             id,
             node: Bytes::copy_from_slice(node.as_bytes()),
@@ -127,7 +128,7 @@ impl Session {
             upload_window: UploadWindow::default(),
             deadlines: Grants::default(),
             waiters: Waiters::new(),
-            deliveries: Deliveries::default(),
+            deliveries: Deliveries::new(rules),
             attempt: 0,
             serial: 0,
             attempt_began_at_serial: 0,
@@ -336,7 +337,7 @@ impl Session {
         self.received = outcomes.number;
         self.waiters.note_applied(outcomes.first.seq);
         self.unacknowledged_bytes += outcomes.replies.len() + OP_BYTES;
-        let time = outcomes.time;
+        let (time, mut counts) = (outcomes.time, outcomes.removed.iter().copied());
         for (position, (op, outcome, reply)) in (0..).zip(outcomes.iter()) {
             let waiter = if outcome == Outcome::Parked { None } else { self.waiters.finish(op) };
             let ticket = waiter.or_else(|| self.take_ticket(now, op));
@@ -347,7 +348,25 @@ impl Session {
                     if let Some(receipt) = receipt {
                         self.deliveries.expect(now, receipt);
                     }
-                    ShardResult::Answered(Answer { reply, time, valid_until: time, receipt })
+                    ShardResult::Answered(Answer {
+                        reply,
+                        time,
+                        valid_until: time,
+                        receipt,
+                        removed: 0,
+                    })
+                }
+                Outcome::Removed => {
+                    let receipt = ReceiptId { number: outcomes.number, position };
+                    self.deliveries.expect_removal(now, receipt);
+                    let (receipt, removed) = (Some(receipt), counts.next().unwrap_or(0).max(1));
+                    ShardResult::Answered(Answer {
+                        reply,
+                        time,
+                        valid_until: time,
+                        receipt,
+                        removed,
+                    })
                 }
                 Outcome::Parked => ShardResult::Parked { op, time },
                 Outcome::Void => ShardResult::Void { age: clock.since(time) },

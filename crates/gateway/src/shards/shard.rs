@@ -247,6 +247,14 @@ impl Shard {
         self.session.deliveries().doubt(receipt, undelivered);
     }
 
+    pub fn begin_follow_up(&mut self, receipt: ReceiptId) {
+        self.session.deliveries().begin_follow_up(receipt);
+    }
+
+    pub fn end_follow_up(&mut self, receipt: ReceiptId, is_in_doubt: bool) {
+        self.session.deliveries().end_follow_up(receipt, is_in_doubt);
+    }
+
     pub fn disown(&mut self, result: ShardResult) {
         self.session.disown(result);
     }
@@ -437,7 +445,7 @@ impl Shard {
         wire::Answer { id, stamp, valid_until, reply }: wire::Answer,
         result: impl FnOnce(Answer) -> ShardResult,
     ) -> Option<Completion> {
-        let answer = Answer { reply, time: stamp, valid_until, receipt: None };
+        let answer = Answer { reply, time: stamp, valid_until, receipt: None, removed: 0 };
         self.reads.finish(id).map(|ticket| Completion { ticket, result: result(answer) })
     }
 

@@ -44,6 +44,8 @@ pub struct Answer {
     pub valid_until: Time,
     /// Present if the reply holds popped items, whose delivery must be settled.
     pub receipt: Option<ReceiptId>,
+    /// How many items that receipt has, if the op is a script or transaction. Otherwise it is zero.
+    pub removed: u32,
 }
 
 #[derive(Debug)]

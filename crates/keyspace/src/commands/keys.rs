@@ -5,6 +5,7 @@ use super::{count, flag};
 use crate::access::{Place, Reader, Writer};
 use crate::command::Outcome;
 use crate::errors::{self, NO_SUCH_KEY, SYNTAX, error};
+use crate::removals::Removals;
 use bytes::Bytes;
 use cluster::Database;
 use resp::Reply;
@@ -13,7 +14,11 @@ use smallvec::SmallVec;
 pub fn del(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let places: SmallVec<[_; 2]> =
         args[1..].iter().map(|key| db.place(key)).collect::<Result<_, _>>()?;
-    Ok(count(places.into_iter().filter(|place| db.remove(*place)).count()))
+    let remove = |place: &Place| {
+        db.before_removing(*place, Removals::note_key);
+        db.remove(*place)
+    };
+    Ok(count(places.into_iter().filter(remove).count()))
 }
 
 pub fn exists(db: &mut Reader, args: &[Bytes]) -> Outcome {

@@ -171,13 +171,21 @@ pub fn lrem(db: &mut Writer, args: &[Bytes]) -> Outcome {
     }
     let rewriting = (copies * list.rewrite_cost()).min(list.rewrite_cost() + bytes + 2 * passed);
     db.meter().charge(scan_cost(passed, bytes) + rewriting + copies * cost::copy(0));
+    db.before_removing(place, |removals, _, _| removals.note_copies(place.key, &args[3], copies));
     db.edit(place, |entry| Ok(entry.list_mut()?.remove(&args[3], end, copies)))?;
     Ok(count(copies))
 }
 
 pub fn ltrim(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let (start, stop) = (integer(&args[2])?, integer(&args[3])?);
-    let trimmed = db.edit(db.place(&args[1])?, |entry| {
+    let place = db.place(&args[1])?;
+    db.before_removing(place, |removals, entry, meter| {
+        let len = entry.list().map_or(0, List::len);
+        let kept = resolve_range(start, stop, len);
+        removals.note_range(entry, 0..kept.start, meter);
+        removals.note_range(entry, kept.end..len, meter);
+    });
+    let trimmed = db.edit(place, |entry| {
         let list = entry.list_mut()?;
         let (kept, len, size) = (resolve_range(start, stop, list.len()), list.len(), list.size());
         list.trim(End::Right, list.len() - kept.end);

@@ -41,10 +41,10 @@ fn hand_over(db: &mut Writer, key: &Bytes, item: Bytes) -> Reply {
 pub fn hand_over_from(db: &mut Writer, key: &[u8], item: Bytes, origin: Origin) -> Reply {
     // The item was copied out of its collection, and its receipt has a copy of its key.
     db.meter().charge(cost::copy(item.len()) + 2 * cost::copy(key.len()));
-    if db.effects.taken.iter().len() >= POPPED_ITEMS_MAX {
-        db.meter().stop(Excess::Reply);
+    match &mut db.effects.removals {
+        Some(removals) => removals.note_pop(key, item.clone(), origin),
+        None => db.effects.taken.push(key, &item, origin),
     }
-    db.effects.taken.push(key, &item, origin);
     Reply::Bulk(item)
 }
 

@@ -198,9 +198,13 @@ pub fn count_range(db: &mut Reader, args: &[Bytes], by: By) -> Outcome {
 
 /// The work is in proportion to the members that go or to those that stay, whichever is less.
 pub fn remove_range(db: &mut Writer, args: &[Bytes], by: By) -> Outcome {
-    let meter = db.meter();
-    let span = Span::parse(by, &args[2], &args[3], meter)?;
+    let span = Span::parse(by, &args[2], &args[3], db.meter())?;
     let place = db.place(&args[1])?;
+    db.before_removing(place, |removals, entry, meter| {
+        let gone = entry.sorted_set().map_or(0..0, |set| span.ranks(set, meter));
+        removals.note_range(entry, gone, meter);
+    });
+    let meter = db.meter();
     let entry = db.get(place).ok_or(count(0))?;
     let set = entry.sorted_set()?;
     let gone = span.ranks(set, meter);

@@ -49,7 +49,13 @@ pub fn sadd(db: &mut Writer, args: &[Bytes]) -> Outcome {
 
 pub fn srem(db: &mut Writer, args: &[Bytes]) -> Outcome {
     charge_members(db.meter(), args[2..].iter().map(|name| Set::change_cost(name)));
-    remove(db, db.place(&args[1])?, &args[2..]).map(count)
+    let place = db.place(&args[1])?;
+    db.before_removing(place, |removals, entry, meter| {
+        if entry.set().is_ok() {
+            removals.note_members(entry, &args[2..], meter);
+        }
+    });
+    remove(db, place, &args[2..]).map(count)
 }
 
 pub fn smove(db: &mut Writer, args: &[Bytes]) -> Outcome {

@@ -165,7 +165,13 @@ fn add(db: &mut Writer, args: &[Bytes], implied: Conditions) -> Outcome {
 
 pub fn zrem(db: &mut Writer, args: &[Bytes]) -> Outcome {
     charge_members(db.meter(), args[2..].iter().map(|name| SortedSet::scattered_change_cost(name)));
-    remove(db, db.place(&args[1])?, &args[2..])
+    let place = db.place(&args[1])?;
+    db.before_removing(place, |removals, entry, meter| {
+        if entry.sorted_set().is_ok() {
+            removals.note_members(entry, &args[2..], meter);
+        }
+    });
+    remove(db, place, &args[2..])
 }
 
 /// Removes members, and replies with how many there were. The caller pays.

@@ -46,8 +46,9 @@ use crate::system::Interrupt;
 use crate::{Authority, Client, Login, Node};
 
 const DEFAULT_PORT: u16 = 7000;
-/// How long a node gets to leave in good order before it is killed.
-const GRACE: Duration = Duration::from_secs(10);
+/// How long a node gets to leave in good order before it is killed, as in `deploy/`. It may
+/// wait a minute for its clients.
+const GRACE: Duration = Duration::from_secs(75);
 
 #[derive(Clone, Debug)]
 pub struct Options {

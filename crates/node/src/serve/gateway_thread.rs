@@ -90,6 +90,9 @@ impl Handler for GatewayThread {
     fn advance(&mut self, now: Duration) -> Result<ControlFlow<()>> {
         let hosted = &self.identity.config.nodes[self.identity.me].shards;
         self.side.advance(&mut self.replicas.reader(hosted), || self.clock.mono());
+        if !self.listeners.is_empty() && !self.side.gateway().takes_connections() {
+            self.listeners.clear();
+        }
         self.carry_out(now);
         Ok(ControlFlow::Continue(()))
     }
@@ -222,8 +225,11 @@ impl GatewayThread {
         match command {
             Command::Leave => {
                 info!("leaving: finishing the commands in flight");
-                self.listeners.clear();
                 self.side.leave(now);
+                if self.side.gateway().has_follow_ups() {
+                    let at_most = gateway::GRACE_PERIOD;
+                    info!(?at_most, "leaving: waiting for clients to write what they have removed");
+                }
             }
             Command::ListOwners(sender) => drop(sender.send(self.side.gateway().owners())),
             Command::RefreshOwners => self.side.gateway_mut().refresh_owners(now),

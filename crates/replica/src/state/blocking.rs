@@ -38,6 +38,9 @@ impl State {
     #[inline]
     pub(super) fn run_lone_command(&mut self, args: &[Bytes], op_bytes: usize) -> Reply {
         let reply = self.run_command(args);
+        if self.effects.removals.is_some() {
+            self.take_returned_items(&reply);
+        }
         let keys = self.effects.blocked_on.len();
         if keys > 0 {
             self.effects.meter.charge_request(waiters::cost(keys, op_bytes));

@@ -212,8 +212,13 @@ impl State {
             );
         }
         self.effects.taken.clear();
-        out.push_reply(mark);
-        out.must_post_early |= once_id.is_some() && out.mark().receipts > mark.receipts;
+        let has_items = out.mark().receipts > mark.receipts;
+        if has_items && op.is_compound() {
+            out.push_removal(mark);
+        } else {
+            out.push_reply(mark);
+        }
+        out.must_post_early |= once_id.is_some() && has_items;
         true
     }
 

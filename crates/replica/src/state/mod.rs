@@ -177,6 +177,7 @@ impl State {
         assert!(self.effects.taken.iter().len() == 0 && self.effects.ready.is_empty());
         assert!(self.effects.blocked_on.is_empty() && self.effects.published.is_empty());
         assert!(self.effects.undo.is_none() && self.tables_before.is_none());
+        assert!(self.effects.removals.is_none());
         self.tables.check_invariants();
         assert_eq!(self.keyspace.owned(), self.tables.moves.owned());
         for waiter in self.tables.waiters.iter() {

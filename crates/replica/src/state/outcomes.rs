@@ -23,6 +23,9 @@ pub struct OutcomesBuilder {
     codes: Vec<u64>,
     pub replies: Vec<u8>,
     receipts: Vec<u8>,
+    /// How many receipts have ever been added, and how many each [`Outcome::Removed`] has.
+    items: u64,
+    removed: Vec<u32>,
     /// The total size of the items that receipts refer to in `replies`, rather than copy.
     shared_bytes: usize,
     /// One of its ops is parked, or has popped under `WB.ONCE`. A later op of the batch may affect
@@ -35,6 +38,7 @@ pub struct OutcomesBuilder {
 pub struct Mark {
     pub replies: usize,
     pub receipts: usize,
+    items: u64,
 }
 
 impl OutcomesBuilder {
@@ -56,6 +60,7 @@ impl OutcomesBuilder {
             span = item_end - item.len() as u32..item_end;
             self.shared_bytes += take(&mut item).len();
         }
+        self.items += 1;
         receipts::pack(self.position(), [key, item, once], origin, span, &mut self.receipts);
     }
 
@@ -64,7 +69,7 @@ impl OutcomesBuilder {
     }
 
     pub fn mark(&self) -> Mark {
-        Mark { replies: self.replies.len(), receipts: self.receipts.len() }
+        Mark { replies: self.replies.len(), receipts: self.receipts.len(), items: self.items }
     }
 
     /// Ends an op whose reply and receipts were added since `mark`.
@@ -72,6 +77,12 @@ impl OutcomesBuilder {
         let took = self.receipts.len() > mark.receipts;
         let outcome = if took { Outcome::Took } else { Outcome::Replied };
         self.codes.push(outcome.code(self.replies.len() - mark.replies));
+    }
+
+    /// As [`OutcomesBuilder::push_reply`], for a script or transaction that has added receipts.
+    pub fn push_removal(&mut self, mark: Mark) {
+        self.removed.push((self.items - mark.items) as u32);
+        self.codes.push(Outcome::Removed.code(self.replies.len() - mark.replies));
     }
 
     pub fn push_silent(&mut self, outcome: Outcome) {
@@ -102,7 +113,11 @@ impl OutcomesBuilder {
             }
             receipts
         });
-        Some((Outcomes { number, first, time, codes, replies, is_restart: false }, receipts))
+        let removed = take(&mut self.removed);
+        Some((
+            Outcomes { number, first, time, codes, replies, removed, is_restart: false },
+            receipts,
+        ))
     }
 }
 

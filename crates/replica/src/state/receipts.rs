@@ -48,11 +48,14 @@ pub struct Receipts {
     /// empty.
     #[prost(bytes = "bytes", tag = "4")]
     replies: Bytes,
+    /// When the gateway last said that a client is still at work on all these items, if it has.
+    #[prost(message, optional, tag = "5")]
+    pub renewed: Option<Time>,
 }
 
 impl Receipts {
     pub fn new(number: u64, time: Time, packed: Bytes, replies: Bytes) -> Receipts {
-        Receipts { number, time, packed, replies }
+        Receipts { number, time, packed, replies, renewed: None }
     }
 
     pub fn is_empty(&self) -> bool {

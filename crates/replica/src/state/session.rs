@@ -229,7 +229,14 @@ impl Session {
         let undecided: BTreeSet<ReceiptId> = settlement.undecided.iter().copied().collect();
         let doubts: BTreeMap<ReceiptId, bool> =
             settlement.doubts.iter().map(|doubt| (doubt.receipt, doubt.undelivered)).collect();
-        let is_open = |id: &ReceiptId| id.number > settlement.through || undecided.contains(id);
+        let named: BTreeSet<u64> =
+            undecided.iter().chain(doubts.keys()).map(|id| id.number).collect();
+        let is_renewed = |number| settlement.renewed.binary_search(&number).is_ok();
+        let is_open = |id: &ReceiptId| {
+            id.number > settlement.through
+                || undecided.contains(id)
+                || is_renewed(id.number) && !named.contains(&id.number)
+        };
         let mut is_finished = true;
         Arc::make_mut(&mut self.overdue).retain(|overdue| {
             if !budget.has_time_to_spare() {
@@ -245,12 +252,13 @@ impl Session {
             budget.charge(ledger::ENTRY_COST);
             false
         });
-        let named: BTreeSet<u64> =
-            undecided.iter().chain(doubts.keys()).map(|id| id.number).collect();
         self.receipts.retain_mut(|receipts| {
             let Receipts { number, time, .. } = *receipts;
+            if is_renewed(number) {
+                receipts.renewed = Some(self.last_heard);
+            }
             if !named.contains(&number) {
-                return number > settlement.through;
+                return number > settlement.through || is_renewed(number);
             } else if !budget.has_time_to_spare() {
                 is_finished = false;
                 return true;
@@ -291,12 +299,22 @@ impl Session {
     }
 
     pub fn next_overdue(&self) -> Time {
-        self.receipts.front().map_or(Time::MAX, |oldest| oldest.time + CONFIRM_WITHIN)
+        self.first_due().map_or(Time::MAX, |(due, _)| due)
+    }
+
+    /// When the next receipts become overdue, and their place. None behind the oldest that were never
+    /// renewed can be due before those.
+    fn first_due(&self) -> Option<(Time, usize)> {
+        let renewed = self.receipts.iter().take_while(|it| it.renewed.is_some()).count();
+        let due = |it: &Receipts| it.renewed.unwrap_or(it.time) + CONFIRM_WITHIN;
+        self.receipts.iter().take(renewed + 1).map(due).zip(0..).min()
     }
 
     pub fn move_overdue(&mut self, time: Time, ledger: &mut Ledger, budget: &mut Budget) {
-        while self.next_overdue() <= time && budget.has_time_to_spare() {
-            let receipts = self.receipts.pop_front().expect("one is overdue");
+        while budget.has_time_to_spare()
+            && let Some((_, place)) = self.first_due().filter(|&(due, _)| due <= time)
+        {
+            let receipts = self.receipts.remove(place).expect("it was just found");
             for receipt in receipts.iter() {
                 budget.charge(ledger::entry_cost(&receipt));
                 let unclaimed = Unclaimed::new(&receipt, receipts.time, &self.node, false);

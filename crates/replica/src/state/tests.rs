@@ -126,7 +126,7 @@ impl Rig {
         let doubt =
             |number| Doubt { receipt: ReceiptId { number, position: 0 }, undelivered: false };
         let doubts = (through + 1 - count..=through).map(doubt).collect();
-        let settlement = Some(Settlement { through, undecided: Vec::new(), doubts });
+        let settlement = Some(Settlement { through, doubts, ..Settlement::default() });
         let batch = Batch { settlement, ..self.batch(session, &[]) };
         self.apply(session, vec![batch]);
     }

@@ -6,6 +6,7 @@ use resp::{Args, Reply};
 use wire::Watch;
 
 use super::State;
+use crate::Rule;
 
 const TOO_COSTLY: &str = "EXECABORT Transaction discarded because it takes too long to run; \
     nothing was changed, so split it into smaller ones";
@@ -24,12 +25,27 @@ impl State {
     pub(super) fn run_transaction(&mut self, watches: &[Watch], commands: &[Args]) -> Reply {
         let attempt = self.begin(true);
         let may_run = !watches.iter().any(|watch| self.has_changed(watch));
+        self.effects.removals = Some(Box::default());
         let reply = if may_run { self.run_commands(commands) } else { Reply::NilArray };
+        self.take_returned_items(&reply);
         match self.finish(attempt) {
             Ok(()) => reply,
             Err(Excess::Work | Excess::Script) => Reply::error(TOO_COSTLY),
             Err(Excess::Reply) => Reply::error(REPLY_TOO_LARGE),
             Err(Excess::Memory) => Excess::Memory.reply(),
+        }
+    }
+
+    /// Call this when a script or transaction has its reply, and before [`State::finish`]. It finds
+    /// the items that need receipts.
+    #[inline(never)]
+    pub(super) fn take_returned_items(&mut self, reply: &Reply) {
+        let mut removals = self.effects.removals.take().expect("it was opened for this request");
+        if !self.rules.keeps(Rule::MovedItemsGetNoReceipt) {
+            removals.forget_stores();
+        }
+        if self.rules.keeps(Rule::ReturnedItemsGetReceipts) {
+            removals.returned_in(reply, &self.effects.meter, &mut self.effects.taken);
         }
     }
 

@@ -105,6 +105,7 @@ impl State {
                     self.effects.undo = Some(UndoLog::default());
                     self.effects.unshared_string = None;
                 }
+                self.effects.removals.get_or_insert_default();
                 let (at, salt) = ((self.effects.database, time), self.tables.scripts.count_call());
                 let stopwatch = self.oversight.watch_logged(script.sha(), time);
                 run(&script, &eval, grant, self, at, salt, stopwatch)

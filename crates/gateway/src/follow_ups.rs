@@ -1,0 +1,343 @@
+//! Keeps the receipts of a script or transaction open while its client writes the items elsewhere.
+//!
+//! A scheduler removes the jobs that are due, and then pushes them on their queues. Until it has,
+//! they exist only in its memory. Those later writes are the *follow-up*. Nothing marks them as such:
+//! they may hold the jobs in another form, and a pool may send them on any of its connections. So
+//! this watches all the writes from the client's *host*, which is its IP address, and errs on the side
+//! of waiting too long.
+//!
+//! Time is counted in *beats*. A beat does not end while a write from before it is unanswered, so no
+//! outage or pause uses up the time that a client is given.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::IpAddr;
+use std::time::Duration;
+
+use cluster::ShardId;
+use keyspace::Group;
+use resp::Args;
+use wire::{Op, ReceiptId};
+
+use crate::config::{Rule, Rules};
+use crate::event::ClientId;
+use crate::shards::Shards;
+
+/// How long a stopping node goes on serving the hosts that have follow-ups.
+pub const GRACE_PERIOD: Duration = Duration::from_secs(60);
+
+/// The least length of a beat. Any write fits in two beats.
+const BEAT: Duration = Duration::from_millis(250);
+
+/// A host that has not written for this long has finished all its follow-ups.
+const QUIET_BEATS: u64 = 8;
+
+/// A host may never be quiet, so a follow-up also ends after this much more time for each item.
+const BEATS_PER_ITEM: u64 = 4;
+
+/// What is left to a follow-up once its client has shown that it is done. Another thread may have
+/// shown that, so a write that is under way is still covered.
+const LAST_BEATS: u64 = 3;
+
+/// A connection, and the host that it comes from.
+#[derive(Clone, Copy)]
+pub struct Peer {
+    pub host: IpAddr,
+    pub client: ClientId,
+}
+
+/// What a script or transaction has removed and returned.
+pub struct Removal {
+    pub shard: ShardId,
+    pub receipt: ReceiptId,
+    pub items: u32,
+    pub request: Signature,
+    /// The node is stopping, and may have closed other connections of the host already.
+    pub is_exposed: bool,
+}
+
+/// Tells whether a request asks for the same thing as an earlier one. It leaves out the numbers, such
+/// as the time up to which jobs are due.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Signature(u32);
+
+/// What became of a write that may store something.
+pub enum Written {
+    /// It pushed or added this many items.
+    Applied(u64),
+    /// It got an error of its own making, which says nothing of other connections' writes.
+    Rejected,
+    /// The cluster refused it or left it in doubt.
+    Failed,
+}
+
+/// How a connection ended.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Parting {
+    /// Its client closed it, or asked for more from a node that was stopping.
+    Orderly,
+    /// It was reset, or the node closed it.
+    Broken,
+    /// Its client left without waiting for the answer to a write, as one does that is killed.
+    MidWrite,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Serving,
+    Grace { until: Duration },
+    Over,
+}
+
+pub struct FollowUps {
+    /// Only hosts that have a follow-up are here.
+    hosts: BTreeMap<IpAddr, Host>,
+    phase: Phase,
+    rules: Rules,
+}
+
+#[derive(Default)]
+struct Host {
+    beat: u64,
+    beat_began: Duration,
+    /// The last beat in which it removed or wrote something.
+    last_active: u64,
+    /// For each connection with unanswered writes, when its oldest unanswered command arrived.
+    waiting: BTreeMap<ClientId, Duration>,
+    takers: BTreeMap<ClientId, Taker>,
+}
+
+/// A connection that has follow-ups.
+#[derive(Default)]
+struct Taker {
+    /// Counts the items that it has pushed since it has been here.
+    pushed: u64,
+    /// Those of which nothing says that they are done, oldest first.
+    running: VecDeque<FollowUp>,
+    /// Those that are in their [`LAST_BEATS`].
+    ending: Vec<FollowUp>,
+}
+
+struct FollowUp {
+    /// Absent once the items are in doubt. The client still gets its time to write them.
+    receipt: Option<(ShardId, ReceiptId)>,
+    request: Signature,
+    is_exposed: bool,
+    /// [`Taker::pushed`] when it began, and once as many items have been pushed as were removed.
+    pushed_before: u64,
+    pushed_after: u64,
+    last_beat: u64,
+}
+
+impl FollowUps {
+    pub fn new(rules: Rules) -> FollowUps {
+        FollowUps { hosts: BTreeMap::new(), phase: Phase::Serving, rules }
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.hosts.is_empty()
+    }
+
+    #[inline]
+    pub fn is_stopping(&self) -> bool {
+        self.phase != Phase::Serving
+    }
+
+    /// Whether a stopping node must go on serving this host.
+    pub fn protects(&self, host: IpAddr) -> bool {
+        self.hosts.contains_key(&host) && self.rules.keeps(Rule::StopsAwaitFollowUps)
+    }
+
+    /// Whether this connection has follow-ups of its own.
+    pub fn is_taker(&self, peer: Peer) -> bool {
+        self.hosts.get(&peer.host).is_some_and(|host| host.takers.contains_key(&peer.client))
+    }
+
+    pub fn begin_grace(&mut self, now: Duration) {
+        self.phase = Phase::Grace { until: now + GRACE_PERIOD };
+    }
+
+    /// Call this when the reply goes to the connection's output.
+    pub fn begin(&mut self, now: Duration, peer: Peer, removal: Removal, shards: &mut Shards) {
+        let Removal { shard, receipt, items, request, is_exposed } = removal;
+        if !self.rules.keeps(Rule::ReceiptsAwaitFollowUps) {
+            return;
+        }
+        shards.get_mut(shard).begin_follow_up(receipt);
+        if self.phase == Phase::Over {
+            return shards.get_mut(shard).end_follow_up(receipt, true);
+        }
+        let new = || Host { beat_began: now, ..Host::default() };
+        let host = self.hosts.entry(peer.host).or_insert_with(new);
+        host.last_active = host.beat;
+        let taker = host.takers.entry(peer.client).or_default();
+        taker.running.push_back(FollowUp {
+            receipt: Some((shard, receipt)),
+            request,
+            is_exposed,
+            pushed_before: taker.pushed,
+            pushed_after: taker.pushed + u64::from(items),
+            last_beat: host.beat + QUIET_BEATS + BEATS_PER_ITEM * u64::from(items),
+        });
+    }
+
+    /// Notes a new script or transaction. A connection that asks for more of the same is done with
+    /// what it got before. Returns false if the request must not run, because the node is stopping
+    /// and it would begin another follow-up.
+    pub fn admit(&mut self, peer: Peer, request: Signature, shards: &mut Shards) -> bool {
+        let is_stopping = self.is_stopping();
+        let Some(host) = self.hosts.get_mut(&peer.host) else { return true };
+        let is_refused = is_stopping && host.follow_ups().any(|it| it.request == request);
+        if let Some(taker) = host.takers.get_mut(&peer.client) {
+            let is_same = |it: &mut FollowUp| it.request == request;
+            while let Some(mut done) =
+                taker.running.pop_front_if(is_same).or_else(|| taker.running.pop_back_if(is_same))
+            {
+                if taker.pushed >= done.pushed_after {
+                    done.settle(false, shards);
+                }
+                taker.end_soon(done, host.beat);
+            }
+        }
+        !is_refused
+    }
+
+    /// Notes since when a connection has waited for a write that may store something, if it does.
+    pub fn note_waiting(&mut self, peer: Peer, since: Option<Duration>) {
+        let Some(host) = self.hosts.get_mut(&peer.host) else { return };
+        match since {
+            Some(since) => host.waiting.insert(peer.client, since),
+            None => host.waiting.remove(&peer.client),
+        };
+    }
+
+    pub fn note_write(&mut self, peer: Peer, written: Written, shards: &mut Shards) {
+        let Some(host) = self.hosts.get_mut(&peer.host) else { return };
+        host.last_active = host.beat;
+        let taker = host.takers.get_mut(&peer.client);
+        match written {
+            Written::Applied(items) => taker.into_iter().for_each(|it| it.pushed += items),
+            _ if !self.rules.keeps(Rule::FailedWritesRaiseDoubt) => {}
+            Written::Rejected => {
+                taker
+                    .into_iter()
+                    .flat_map(Taker::follow_ups)
+                    .for_each(|it| it.settle(true, shards));
+            }
+            Written::Failed => host.follow_ups().for_each(|it| it.settle(true, shards)),
+        }
+    }
+
+    /// Call this when a connection is gone, and all its commands have ended.
+    pub fn note_parting(&mut self, peer: Peer, parting: Parting, shards: &mut Shards) {
+        let Some(host) = self.hosts.get_mut(&peer.host) else { return };
+        let raises_doubt = self.rules.keeps(Rule::BrokenConnectionsRaiseDoubt);
+        if parting == Parting::MidWrite && raises_doubt {
+            host.follow_ups().for_each(|it| it.settle(true, shards));
+        }
+        let Some(taker) = host.takers.get_mut(&peer.client) else { return };
+        while let Some(mut follow_up) = taker.running.pop_front() {
+            // A client that closes without having pushed anything has used the items itself.
+            let has_begun = parting != Parting::Orderly || taker.pushed > follow_up.pushed_before;
+            if has_begun && taker.pushed < follow_up.pushed_after && raises_doubt {
+                follow_up.settle(true, shards);
+            }
+            taker.end_soon(follow_up, host.beat);
+        }
+    }
+
+    /// Ends the follow-ups whose time is up. Returns whether that has left a host without any.
+    pub fn tick(&mut self, now: Duration, shards: &mut Shards) -> bool {
+        let before = self.hosts.len();
+        if matches!(self.phase, Phase::Grace { until } if now >= until) {
+            self.phase = Phase::Over;
+            for mut host in std::mem::take(&mut self.hosts).into_values() {
+                host.follow_ups().for_each(|it| it.settle(true, shards));
+            }
+        }
+        self.hosts.retain(|_, host| {
+            host.tick(now, shards);
+            !host.takers.is_empty()
+        });
+        self.hosts.len() < before
+    }
+}
+
+impl Host {
+    fn follow_ups(&mut self) -> impl Iterator<Item = &mut FollowUp> {
+        self.takers.values_mut().flat_map(Taker::follow_ups)
+    }
+
+    fn tick(&mut self, now: Duration, shards: &mut Shards) {
+        if now < self.beat_began + BEAT || self.waiting.values().any(|&it| it < self.beat_began) {
+            return;
+        }
+        (self.beat, self.beat_began) = (self.beat + 1, now);
+        if !self.waiting.is_empty() {
+            self.last_active = self.beat;
+        }
+        let (beat, is_quiet) = (self.beat, self.beat > self.last_active + QUIET_BEATS);
+        self.takers.retain(|_, Taker { pushed, running, ending }| {
+            let mut goes_on = |it: &mut FollowUp| {
+                let has_ended = is_quiet || beat >= it.last_beat;
+                if has_ended {
+                    // A write that found its connection closed has failed without the node's knowledge.
+                    it.settle(it.is_exposed && *pushed < it.pushed_after, shards);
+                }
+                !has_ended
+            };
+            running.retain_mut(&mut goes_on);
+            ending.retain_mut(&mut goes_on);
+            !running.is_empty() || !ending.is_empty()
+        });
+    }
+}
+
+impl Taker {
+    fn follow_ups(&mut self) -> impl Iterator<Item = &mut FollowUp> {
+        self.running.iter_mut().chain(&mut self.ending)
+    }
+
+    fn end_soon(&mut self, follow_up: FollowUp, beat: u64) {
+        let last_beat = follow_up.last_beat.min(beat + LAST_BEATS);
+        self.ending.push(FollowUp { last_beat, ..follow_up });
+    }
+}
+
+impl FollowUp {
+    fn settle(&mut self, is_in_doubt: bool, shards: &mut Shards) {
+        if let Some((shard, receipt)) = self.receipt.take() {
+            shards.get_mut(shard).end_follow_up(receipt, is_in_doubt);
+        }
+    }
+}
+
+impl Signature {
+    pub fn of(op: &Op) -> Signature {
+        let is_number = |word: &[u8]| word.iter().all(|byte| b"0123456789.-".contains(byte));
+        let words = commands(op).iter().flatten().filter(|word| !is_number(word));
+        Signature(words.fold(0, |sum, word| sum.rotate_left(5) ^ wire::fingerprint(word)))
+    }
+}
+
+/// How many items an op pushes or adds. A script counts as one. So does a transaction that pushes one
+/// job and adds its name to an index.
+pub fn items_pushed(op: &Op) -> u64 {
+    let count = |args: &Args| match keyspace::lookup(&args[0]) {
+        Some(command) if command.group == Group::Scripting => 1,
+        Some(command) if matches!(command.group, Group::List | Group::Set | Group::SortedSet) => {
+            command.stored_values(args).count()
+        }
+        Some(command) => usize::from(command.group == Group::Stream && command.grows),
+        None => 0,
+    };
+    commands(op).iter().map(count).max().unwrap_or(0) as u64
+}
+
+fn commands(op: &Op) -> &[Args] {
+    match op {
+        Op::Command(args) | Op::Once(_, args) => std::slice::from_ref(args),
+        Op::Transaction { commands, .. } => commands,
+        _ => &[],
+    }
+}

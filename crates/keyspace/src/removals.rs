@@ -1,0 +1,260 @@
+//! Works out which items a script or transaction takes out of the store and gives to its client.
+//!
+//! A lone pop always does. A request of several commands may read items and then remove them, pop
+//! one and push it elsewhere, or remove some that it never looked at. So it notes what it removes
+//! and stores as it goes, and [`Removals::returned_in`] compares that with its final reply.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use resp::Reply;
+
+use crate::command::{Command, Group};
+use crate::limits::{POPPED_ITEMS_MAX, cost};
+use crate::meter::{Excess, Meter};
+use crate::taken::{Origin, Taken};
+use crate::value::Entry;
+
+/// The work of finding an item in one of the tables here, beside hashing it.
+const MATCH_COST: usize = 100;
+
+/// The tables are only ever searched, so their order reaches no replicated state.
+#[derive(Default)]
+pub struct Removals {
+    /// How many strings the request has been shown of each collection.
+    shown: HashMap<Bytes, usize>,
+    /// The keys whose items the request has brought there from other keys.
+    sources: HashMap<Bytes, Source>,
+    events: Vec<Event>,
+    /// The command in progress has changed a key.
+    has_changed: bool,
+}
+
+#[derive(Clone)]
+enum Source {
+    /// They are copies, so clearing them away takes nothing out of the store.
+    Computed,
+    /// They belong back under this name.
+    Renamed(Bytes),
+}
+
+enum Event {
+    Removed(Removal),
+    Stored { key: Bytes, item: Bytes },
+}
+
+struct Removal {
+    key: Bytes,
+    item: Bytes,
+    origin: Origin,
+    is_pop: bool,
+}
+
+/// What has become of the items with one value.
+#[derive(Default)]
+struct Whereabouts<'a> {
+    /// The removals that no store has made up for, by their place among the events.
+    loose: Vec<usize>,
+    /// The keys that got a copy before it was removed anywhere.
+    copies: Vec<&'a Bytes>,
+}
+
+impl Removals {
+    #[inline]
+    pub(crate) fn note_change(&mut self) {
+        self.has_changed = true;
+    }
+
+    /// Call this after each command.
+    pub(crate) fn note_command(&mut self, command: &Command, args: &[Bytes], reply: &Reply) {
+        if std::mem::take(&mut self.has_changed) {
+            self.note_sources(command, args);
+            // What is stored before anything has been read or popped cannot have come from a key.
+            if !self.shown.is_empty() {
+                let stored =
+                    |item: &Bytes| Event::Stored { key: args[1].clone(), item: item.clone() };
+                self.events.extend(command.stored_values(args).map(stored));
+            }
+        }
+        let has_items = matches!(command.group, Group::List | Group::Set | Group::SortedSet);
+        if has_items || command.name.starts_with("sort") {
+            let mut strings = 0;
+            visit_leaves(reply, &mut |leaf| strings += usize::from(matches!(leaf, Reply::Bulk(_))));
+            for key in if strings > 0 { command.keys(args) } else { Default::default() } {
+                *self.shown.entry(key.clone()).or_default() += strings;
+            }
+        }
+    }
+
+    fn note_sources(&mut self, command: &Command, args: &[Bytes]) {
+        let (target, source) = match command.name {
+            "rename" | "renamenx" => {
+                let source = self.sources.remove(&args[1]);
+                (&args[2], source.unwrap_or_else(|| Source::Renamed(args[1].clone())))
+            }
+            "copy" => (&args[2], Source::Computed),
+            name if name.ends_with("store") && !args[2..].contains(&args[1]) => {
+                (&args[1], Source::Computed)
+            }
+            _ => return,
+        };
+        self.sources.insert(target.clone(), source);
+    }
+
+    pub(crate) fn note_pop(&mut self, key: &[u8], item: Bytes, origin: Origin) {
+        self.push(key, item, origin, true);
+    }
+
+    /// Call this before these members of a set or sorted set are removed.
+    pub(crate) fn note_members(&mut self, entry: &Entry, names: &[Bytes], meter: &Meter) {
+        let key = entry.label().key;
+        if !self.shown.contains_key(key) {
+            return;
+        }
+        let mut names = Vec::from_iter(names);
+        names.sort_unstable();
+        names.dedup();
+        for name in names {
+            let origin = match (entry.set(), entry.sorted_set()) {
+                (Ok(set), _) => set.contains(name, meter).then_some(Origin::Set),
+                (_, Ok(set)) => set.score(name, meter).map(Origin::SortedSet),
+                _ => None,
+            };
+            origin.into_iter().for_each(|origin| self.push(key, name.clone(), origin, false));
+        }
+    }
+
+    /// Call this before so many copies of an item are removed from a list.
+    pub(crate) fn note_copies(&mut self, key: &[u8], item: &Bytes, copies: usize) {
+        let shown = self.shown.get(key).copied().unwrap_or(0);
+        (0..copies.min(shown)).for_each(|_| self.push(key, item.clone(), Origin::List, false));
+    }
+
+    /// Call this before the items of these ranks are removed. Dropping millions must stay cheap, so
+    /// this looks at no more from each end of the range than the request has read of the key.
+    pub(crate) fn note_range(&mut self, entry: &Entry, ranks: Range<usize>, meter: &Meter) {
+        let key = entry.label().key;
+        let Some(&shown) = self.shown.get(key) else { return };
+        let head = ranks.start..ranks.end.min(ranks.start.saturating_add(shown));
+        let tail = ranks.end.saturating_sub(shown).max(head.end)..ranks.end;
+        for ranks in [head, tail].into_iter().filter(|ranks| !ranks.is_empty()) {
+            let mut note = |item: &[u8], origin| {
+                if meter.charge(cost::copy(item.len()) + cost::copy(key.len())) {
+                    self.push(key, Bytes::copy_from_slice(item), origin, false);
+                }
+            };
+            if let Ok(list) = entry.list() {
+                let items = list.items_from(ranks.start, meter).take(ranks.len());
+                items.for_each(|item| note(item, Origin::List));
+            } else if let Ok(set) = entry.sorted_set() {
+                let members = set.range(ranks, meter);
+                members.for_each(|(name, score)| note(name, Origin::SortedSet(score)));
+            } else if let Ok(set) = entry.set() {
+                let ranks = ranks.take_while(|_| meter.charge(cost::NEXT_ENTRY));
+                ranks.filter_map(|rank| set.nth(rank)).for_each(|name| note(name, Origin::Set));
+            }
+        }
+    }
+
+    /// Call this before a whole key is removed.
+    pub(crate) fn note_key(&mut self, entry: &Entry, meter: &Meter) {
+        let len = (entry.list().map(|list| list.len()))
+            .or_else(|_| entry.set().map(|set| set.len()))
+            .or_else(|_| entry.sorted_set().map(|set| set.len()));
+        self.note_range(entry, 0..len.unwrap_or(0), meter);
+    }
+
+    fn push(&mut self, key: &[u8], item: Bytes, origin: Origin, is_pop: bool) {
+        let key = match self.sources.get(key) {
+            Some(Source::Computed) if !is_pop => return,
+            Some(Source::Renamed(earlier)) => earlier.clone(),
+            _ => Bytes::copy_from_slice(key),
+        };
+        self.events.push(Event::Removed(Removal { key, item, origin, is_pop }));
+    }
+
+    /// Forgets what the request has stored, as if it had moved nothing.
+    pub fn forget_stores(&mut self) {
+        self.events.retain(|event| matches!(event, Event::Removed(_)));
+    }
+
+    /// Adds to `taken` the items that are in no key any more, and that `reply` gives to the client.
+    ///
+    /// A script may pop an item and return it in another form, such as decoded or as the record that
+    /// it names. So a popped item counts as returned if the reply has any string at all.
+    pub fn returned_in(&self, reply: &Reply, meter: &Meter, taken: &mut Taken) {
+        let loose = self.loose(meter);
+        if loose.is_empty() {
+            return;
+        }
+        let (mut returned, mut has_strings) = (HashMap::<Bytes, usize>::new(), false);
+        visit_leaves(reply, &mut |leaf| {
+            let text = match leaf {
+                Reply::Bulk(text) => text.clone(),
+                // Lua's `tonumber` is the usual way to return a job's id.
+                Reply::Integer(number) => number.to_string().into(),
+                _ => return,
+            };
+            has_strings |= matches!(leaf, Reply::Bulk(_));
+            if meter.charge(MATCH_COST + cost::compare(text.len())) {
+                *returned.entry(text).or_default() += 1;
+            }
+        });
+        for Removal { key, item, origin, is_pop } in loose {
+            let count = returned.get_mut(item).filter(|count| **count > 0);
+            if count.map(|count| *count -= 1).is_none() && !(*is_pop && has_strings) {
+                continue;
+            } else if taken.iter().len() >= POPPED_ITEMS_MAX {
+                return meter.stop(Excess::Reply);
+            } else if !meter.charge_copy(key.len() + item.len()) {
+                return;
+            }
+            taken.push(key, item, *origin);
+        }
+    }
+
+    /// The removals that were not one half of a move, in the order in which they were made.
+    fn loose(&self, meter: &Meter) -> Vec<&Removal> {
+        let removal = |place: usize| match &self.events[place] {
+            Event::Removed(removal) => Some(removal),
+            Event::Stored { .. } => None,
+        };
+        if (0..self.events.len()).find_map(removal).is_none() {
+            return Vec::new();
+        }
+        let mut items = HashMap::<&Bytes, Whereabouts>::new();
+        for (place, event) in self.events.iter().enumerate() {
+            let (Event::Removed(Removal { key, item, .. }) | Event::Stored { key, item }) = event;
+            if !meter.charge(MATCH_COST + cost::compare(item.len())) {
+                return Vec::new();
+            }
+            let Whereabouts { loose, copies } = items.entry(item).or_default();
+            match event {
+                Event::Stored { .. } if loose.pop().is_some() => {}
+                Event::Stored { .. } => copies.push(key),
+                // Removing the copy again is no move.
+                Event::Removed(_) if copies.pop().is_some_and(|copy| copy != key) => {}
+                Event::Removed(_) => loose.push(place),
+            }
+        }
+        let mut places = Vec::from_iter(items.into_values().flat_map(|it| it.loose));
+        places.sort_unstable();
+        places.into_iter().filter_map(removal).collect()
+    }
+}
+
+fn visit_leaves(reply: &Reply, visit: &mut impl FnMut(&Reply)) {
+    match reply {
+        Reply::Array(items) | Reply::Set(items) => {
+            items.iter().for_each(|item| visit_leaves(item, visit));
+        }
+        Reply::Map(pairs) | Reply::Pairs(pairs) | Reply::Keyed(pairs) => {
+            pairs
+                .iter()
+                .flat_map(|(key, value)| [key, value])
+                .for_each(|it| visit_leaves(it, visit));
+        }
+        leaf => visit(leaf),
+    }
+}
