@@ -75,6 +75,8 @@ struct Adversary {
     /// Stretches the faults.
     slowness: u32,
     next_fault: Duration,
+    /// When the node that is leaving was last seen to wait for its clients' follow-ups.
+    last_in_grace: Duration,
     sequels: Vec<(Duration, Sequel)>,
 }
 
@@ -284,6 +286,7 @@ impl Adversary {
             gap,
             slowness,
             next_fault: Duration::ZERO,
+            last_in_grace: Duration::ZERO,
             sequels: Vec::new(),
         }
     }
@@ -295,7 +298,11 @@ impl Adversary {
                 world.start(node);
                 self.next_fault = world.now();
             }
-            let is_stuck = world.is_up(node) && world.now() > since + Duration::from_secs(4);
+            if world.has_follow_ups(node) {
+                self.last_in_grace = world.now();
+            }
+            let free_since = self.last_in_grace.clamp(since, since + gateway::GRACE_PERIOD);
+            let is_stuck = world.is_up(node) && world.now() > free_since + Duration::from_secs(4);
             promise!("leaving", is_back || !is_stuck || self.next_fault > since, "n{node} stays");
         }
         if world.is_whole() && self.dice.chance(0.005) {

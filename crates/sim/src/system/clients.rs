@@ -47,15 +47,21 @@ struct Raw {
 
 impl World {
     pub fn connect(&mut self, node: usize, reads: Reads, hold: Duration) -> ConnectionId {
-        self.open(node, Entrance::Plain, reads, hold)
+        self.open(node, None, Entrance::Plain, reads, hold)
+    }
+
+    /// Opens another connection like this one, from the same machine to the same node.
+    pub fn connect_beside(&mut self, other: ConnectionId) -> ConnectionId {
+        let Connection { node, host, reads, hold, .. } = self.history.connections[other];
+        self.open(node, Some(host), Entrance::Plain, reads, hold)
     }
 
     pub fn connect_to_cluster(&mut self, node: usize, hold: Duration) -> ConnectionId {
-        self.open(node, Entrance::Cluster, Reads::Linearizable, hold)
+        self.open(node, None, Entrance::Cluster, Reads::Linearizable, hold)
     }
 
     pub fn connect_raw(&mut self, node: usize) -> ConnectionId {
-        let id = self.dial(node, Entrance::Plain, Reads::Linearizable, Duration::ZERO);
+        let id = self.dial(node, None, Entrance::Plain, Reads::Linearizable, Duration::ZERO);
         self.clients[id].raw = Some(Raw::default());
         id
     }
@@ -75,11 +81,12 @@ impl World {
     fn open(
         &mut self,
         node: usize,
+        host: Option<ConnectionId>,
         entrance: Entrance,
         reads: Reads,
         hold: Duration,
     ) -> ConnectionId {
-        let id = self.dial(node, entrance, reads, hold);
+        let id = self.dial(node, host, entrance, reads, hold);
         let database = self.plan().database;
         let settings = [
             (database.is_undivided() && entrance == Entrance::Plain)
@@ -95,14 +102,17 @@ impl World {
     fn dial(
         &mut self,
         node: usize,
+        host: Option<ConnectionId>,
         entrance: Entrance,
         reads: Reads,
         hold: Duration,
     ) -> ConnectionId {
         let (id, boot) = (self.clients.len(), self.net.boots[node]);
         self.net.trace(|| format!("c{id} connects to n{node}, {entrance:?}"));
+        let host = host.unwrap_or(id);
         let connection = Connection {
             node,
+            host,
             boot,
             is_cluster: entrance == Entrance::Cluster,
             opened: self.net.now,
@@ -122,7 +132,7 @@ impl World {
             is_reading: true,
             raw: None,
         });
-        let address = SocketAddr::from(((id as u32).to_be_bytes(), 1));
+        let address = SocketAddr::from(((host as u32).to_be_bytes(), 1));
         self.send_up(id, Up::Connect(address, entrance), Duration::ZERO);
         id
     }
@@ -138,6 +148,9 @@ impl World {
                     true => super::workload::scripted::wrap(command),
                     false => command.split(' ').collect(),
                 };
+                if words.contains(&"EVAL") || words[0] == "MULTI" {
+                    self.history.compounds.insert(id);
+                }
                 let words = Vec::from_iter(words.into_iter().map(large::inflate));
                 resp::encode_command(&Vec::from_iter(words.iter().map(|it| &**it)), &mut bytes);
             }

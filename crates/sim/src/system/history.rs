@@ -1,6 +1,6 @@
 //! All that clients sent and got, in true time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub use history::{Answer, Ask, CallId};
@@ -51,6 +51,8 @@ pub enum Reads {
 #[derive(Clone, Copy)]
 pub struct Connection {
     pub node: usize,
+    /// The first connection from the same machine.
+    pub host: ConnectionId,
     /// Which run of the node's program it reached.
     pub boot: u64,
     /// It is to the node's cluster address.
@@ -120,6 +122,8 @@ pub struct History {
     pub broadcasts: Broadcasts,
     pub calls: Vec<Call>,
     pub connections: Vec<Connection>,
+    /// The calls that were sent as transactions or from within scripts.
+    pub compounds: BTreeSet<CallId>,
     /// For each shard, the order in which its replicas say that they ran the writes.
     pub trails: Vec<BTreeMap<Time, Vec<Step>>>,
     /// Each node that stood still, or whose clients did not read, from when to when.

@@ -377,7 +377,9 @@ impl Process {
                     net.send(index, End::Replica, Frame::Close);
                     self.hear_replica(now, index, Frame::Close, net);
                 }
-                Input::Socket(connection, Up::Connect(..)) if !self.gateway_side.is_serving() => {
+                Input::Socket(connection, Up::Connect(..))
+                    if !self.gateway_side.gateway().takes_connections() =>
+                {
                     sockets::send(connection, Down::Closed, net);
                 }
                 Input::Socket(connection, up) => {

@@ -157,6 +157,16 @@ impl World {
         self.nodes[node].process.is_some()
     }
 
+    /// Whether the node is up, and has not begun to leave.
+    pub fn is_serving(&self, node: usize) -> bool {
+        self.nodes[node].process.as_ref().is_some_and(|it| it.gateway_side.is_serving())
+    }
+
+    pub fn has_follow_ups(&self, node: usize) -> bool {
+        let process = self.nodes[node].process.as_ref();
+        process.is_some_and(|it| it.gateway_side.gateway().has_follow_ups())
+    }
+
     pub fn start(&mut self, node: usize) {
         if !self.is_up(node) {
             self.net.trace(|| format!("n{node} starts"));

@@ -16,12 +16,19 @@ const LATE_AFTER: Duration = Duration::from_millis(2000);
 /// A node knows only this well when a command arrived.
 const ARRIVAL_ERROR: Duration = Duration::from_millis(100);
 
+/// A node keeps the receipt of a script or transaction for at most this long, and this much more for
+/// each item, unless a fault holds it up.
+const FOLLOW_UP: Duration = Duration::from_secs(5);
+const FOLLOW_UP_PER_ITEM: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 struct Item {
     /// A requeued item is popped again.
     pops: usize,
     /// Pops of which no client got the answer.
     lost: usize,
+    /// Those of them that were lone pops. A script or transaction may have kept a copy.
+    lost_by_pops: usize,
     /// Pops whose delivery no node can be blamed for doubting.
     doubtful: usize,
     /// Pops that were answered so late that the ledger must list them.
@@ -40,16 +47,23 @@ pub fn check(history: &History, model: &Model) -> Verdict<u64> {
     let large_calls = Vec::from_iter(history.calls.iter().filter(is_large));
     for (&write, effect) in &model.effects {
         let calls = || model.attempts[&write].iter().map(|&call| &history.calls[call]);
+        let is_compound = history.compounds.contains(&write);
+        let may_be_unfinished = is_compound
+            && !effect.took.is_empty()
+            && calls().any(|call| may_be_unfinished(history, call, effect.took.len()));
         for item in &effect.took {
             let item = items.entry(item.clone()).or_default();
             let is_torn = calls().any(|call| history.connections[call.connection].is_torn);
-            item.lost += usize::from(calls().all(|call| call.success().is_none()));
+            let is_lost = calls().all(|call| call.success().is_none());
+            item.lost += usize::from(is_lost);
+            item.lost_by_pops += usize::from(is_lost && !is_compound);
             let may_be_late = calls().any(|it| {
                 let limit =
                     (LATE_AFTER - ARRIVAL_ERROR).saturating_sub(unread_for(it, &large_calls));
                 is_later(history, it, limit)
             });
-            item.doubtful += usize::from(history.has_faults || is_torn || may_be_late);
+            item.doubtful +=
+                usize::from(history.has_faults || is_torn || may_be_late || may_be_unfinished);
             // A repeat of a `WB.ONCE` withdraws its entry, and a blocking pop has its timeout too.
             let is_plain =
                 |call: &Call| !matches!(call.ask, Ask::Once(..)) && call.ask.timeout().is_none();
@@ -81,14 +95,14 @@ pub fn check(history: &History, model: &Model) -> Verdict<u64> {
     }
     model.settled.iter().for_each(|item| items.entry(item.clone()).or_default().entries += 1);
     for (name, item) in &items {
-        let Item { pops, lost, doubtful, overdue, entries, ref called_undelivered, last_pop } =
-            *item;
+        let Item { pops, lost, lost_by_pops, doubtful, overdue, entries, last_pop, .. } = *item;
         let pop = || history.describe(last_pop);
         promise!("accounting", entries >= lost, "{name} is nowhere, after {}", pop());
         promise!("accounting", entries <= pops, "{name} is in the ledger twice, after {}", pop());
         promise!("ledger", entries >= overdue, "{name} came late, and is not in doubt: {}", pop());
         promise!("ledger", entries <= doubtful, "{name} is in doubt for no reason: {}", pop());
-        promise!("ledger", called_undelivered.len() <= lost, "{name} was delivered: {}", pop());
+        let is_safe = item.called_undelivered.len() <= lost_by_pops;
+        promise!("ledger", is_safe, "{name} is not safe to requeue: {}", pop());
     }
     Ok(items.values().map(|item| item.entries as u64).sum())
 }
@@ -98,6 +112,30 @@ pub fn check(history: &History, model: &Model) -> Verdict<u64> {
 fn unread_for(call: &Call, large_calls: &[&Call]) -> Duration {
     let is_ahead = |it: &&&Call| it.connection == call.connection && it.answered() > call.sent;
     large_calls.iter().find(is_ahead).map_or(Duration::ZERO, |it| call.sent.saturating_sub(it.sent))
+}
+
+/// Whether the node had cause to think that the client of a script or transaction did not get to write
+/// its `items` elsewhere.
+fn may_be_unfinished(history: &History, removal: &Call, items: usize) -> bool {
+    let Some((answered, _)) = removal.success() else { return false };
+    let own = &history.connections[removal.connection];
+    let end = answered + FOLLOW_UP + FOLLOW_UP_PER_ITEM * items as u32;
+    let is_meanwhile = |at: Duration| (removal.sent..=end).contains(&at);
+    let has_left_mid_write =
+        history.connections.iter().filter(|it| it.host == own.host).any(|it| {
+            it.stopped_sending.is_some_and(is_meanwhile)
+                || it.is_torn && it.ended.is_some_and(is_meanwhile)
+        });
+    let has_failed = history.calls.iter().any(|call| {
+        history.connections[call.connection].host == own.host
+            && call.error_code().is_some_and(|code| code != "MOVED")
+            && is_meanwhile(call.answered())
+    });
+    let has_pushed_only_some = items > 1 && own.ended.is_some_and(is_meanwhile);
+    let was_stopping = history.leaves.iter().any(|&(node, since)| {
+        node == own.node && (since..=since + gateway::GRACE_PERIOD).contains(&answered)
+    });
+    has_left_mid_write || has_failed || has_pushed_only_some || was_stopping
 }
 
 /// Whether the call was answered more than `limit` after it was sent, beyond its connection's hold.
