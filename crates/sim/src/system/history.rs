@@ -8,6 +8,7 @@ use order::Time;
 use replica::Step;
 
 use super::Plan;
+use super::maps::Maps;
 
 pub type ConnectionId = usize;
 
@@ -126,6 +127,7 @@ pub struct History {
     pub compounds: BTreeSet<CallId>,
     /// For each shard, the order in which its replicas say that they ran the writes.
     pub trails: Vec<BTreeMap<Time, Vec<Step>>>,
+    pub maps: Maps,
     /// Each node that stood still, or whose clients did not read, from when to when.
     pub pauses: Vec<(usize, Duration, Duration)>,
     /// Each node that was asked to leave, and when.

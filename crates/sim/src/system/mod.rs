@@ -15,6 +15,7 @@ mod directory;
 pub mod features;
 pub mod history;
 pub mod judge;
+pub mod maps;
 mod network;
 mod node;
 pub mod operator;

@@ -289,11 +289,6 @@ impl Plan {
         })
     }
 
-    /// Keys of one group are always in one shard. It is their shard, or their slot if slots move.
-    pub fn group_of(&self, key: &str) -> usize {
-        if self.moves_slots { cluster::slot_of(key.as_bytes()).into() } else { self.shard_of(key) }
-    }
-
     /// The shard that is founded with the key's slot.
     pub fn shard_of(&self, key: &str) -> usize {
         let slot = self.slot_of(key);

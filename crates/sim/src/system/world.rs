@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use cluster::ShardId;
 use order::LogRoom;
-use replica::Replica;
+use replica::{Replica, StepKind};
 use store::SimulatedDisk;
 
 use super::clients::{ClientEnd, Down};
 use super::history::Clocks;
+use super::maps::Maps;
 use super::network::{End, Event, Frame, Network, ProcessId};
 use super::node::{Crash, Input, Node, Process, Side, wall};
 use super::storage::Done;
@@ -56,7 +57,11 @@ impl World {
     /// Starts every node. They take about a second to form the cluster.
     pub fn new(plan: Plan, seed: u64) -> World {
         let mut world = World {
-            history: History { trails: vec![BTreeMap::new(); plan.shards], ..History::default() },
+            history: History {
+                trails: vec![BTreeMap::new(); plan.shards],
+                maps: Maps::watching(plan.used_tags().map(|tag| plan.slot_of(&tag))),
+                ..History::default()
+            },
             nodes: (0..plan.nodes()).map(|node| Node::new(plan.shards_on(node))).collect(),
             net: Network::new(plan, Dice::new(seed)),
             clients: Vec::new(),
@@ -430,6 +435,8 @@ impl World {
         let is_due = |process: &&mut Process| process.id == id && process.next_turn == now;
         let Some(process) = node.process.as_mut().filter(is_due) else { return Ok(()) };
         process.turn(&mut self.net);
+        let gateway = process.gateway_side.gateway();
+        self.history.maps.note_belief((id.node, id.boot), now, |slot| gateway.owner(slot).0);
         if process.paused_until > now {
             self.history.pauses.push((id.node, now, process.paused_until));
         }
@@ -461,7 +468,14 @@ impl World {
             }
             for steps in hosted.replica.take_trail().chunk_by(|a, b| a.stamp == b.stamp) {
                 let known = self.history.trails[hosted.shard].entry(steps[0].stamp);
-                let known = known.or_insert_with(|| steps.to_vec());
+                let known = known.or_insert_with(|| {
+                    for step in steps {
+                        if let StepKind::Owns(owned) = &step.kind {
+                            self.history.maps.note_change(now, hosted.shard, owned);
+                        }
+                    }
+                    steps.to_vec()
+                });
                 // This is the commit wait.
                 let lead = steps[0].stamp.since(wall(now, node.skew));
                 let is_timely = !has_true_time || lead < most_lead;

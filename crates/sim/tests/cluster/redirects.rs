@@ -4,10 +4,12 @@
 
 use std::time::Duration;
 
+use replica::Departure;
 use waybill_sim::system::history::{Answer, Ask, CallId, ConnectionId};
 use waybill_sim::system::judge::judge_history;
 use waybill_sim::system::{Crash, History, Plan};
 
+use crate::hand_overs;
 use crate::script::{Script, millis, read, write};
 
 const HOME: usize = 3;
@@ -129,4 +131,35 @@ fn each_flaw_of_a_redirect_or_a_map_is_named() {
         let Some((_, Answer::List(ranges))) = &mut it.calls[map].answer else { unreachable!() };
         ranges.pop();
     });
+}
+
+/// A client of node 4, which hosts shard 1, and two tags of shard 0. The first is about to move.
+fn before_a_move() -> (Script, ConnectionId, [String; 2]) {
+    let mut script = Script::new(hand_overs::plan());
+    let client = script.connect_to_cluster(4, Duration::ZERO);
+    script.wait(4000);
+    let tags = Vec::from_iter(script.plan().tags(0).take(2));
+    (script, client, tags.try_into().unwrap())
+}
+
+#[test]
+fn the_rules_for_shards_are_judged_while_slots_move() {
+    let (mut script, client, [moving, staying]) = before_a_move();
+    let calls =
+        script.send(client, [&moving, &staying].map(|it| read(format!("GET {it}a"))).into());
+    hand_overs::start(&mut script, &moving);
+    hand_overs::reach(&mut script, Departure::has_ended).unwrap();
+    script.wait(1000);
+    let late = script.send(client, vec![read(format!("GET {moving}a"))]);
+    script.finish(late.clone());
+    script.wind_down().unwrap();
+    let verdict = |call: CallId, answer: &Answer| {
+        let mut history = script.history.clone();
+        history.calls[call].answer.as_mut().unwrap().1 = answer.clone();
+        judge_history(&history, script.plan()).err().map(|violation| violation.promise)
+    };
+    let redirect = script.answer(calls.start).unwrap();
+    assert_eq!(verdict(calls.start, redirect), None);
+    assert_eq!(verdict(calls.start + 1, &Answer::Nil), Some("redirects in order"));
+    assert_eq!(verdict(late.start, redirect), Some("redirects"), "that is its old home");
 }

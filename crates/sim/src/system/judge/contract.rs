@@ -3,9 +3,8 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use replica::{Step, StepKind};
-
 use super::model::Model;
+use super::ownership::believed_owners;
 use super::redirects;
 use crate::system::history::{Answer, Ask, Call, CallId};
 use crate::system::{History, Plan, Verdict, promise};
@@ -27,12 +26,10 @@ pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     check_holds(history)?;
     check_waits(history)?;
     check_retries(history, model)?;
-    let steps = || history.trails.iter().flat_map(|trail| trail.values().flatten());
     let is_quiet = !history.has_faults && history.connections.iter().all(|it| !it.is_torn);
-    let is_moved = |stamp| model.ownership.gives().any(|give| give == stamp);
-    let is_withdrawn = |step: &&Step| step.kind == StepKind::Withdrawn && !is_moved(step.stamp);
-    let withdrawn = steps().find(|step| is_quiet && is_withdrawn(step));
-    promise!("waiters", withdrawn.is_none(), "one lost its place for no reason: {withdrawn:?}");
+    if let Some(&pop) = model.withdrawn.first().filter(|_| is_quiet) {
+        promise!("waiters", false, "it lost its place for no reason: {}", history.describe(pop));
+    }
     Ok(())
 }
 
@@ -64,7 +61,7 @@ fn check_errors(history: &History, model: &Model, plan: &Plan) -> Verdict {
             Some("ERR") if model.is_revoked(id) => matches!(call.ask, Ask::Once(..)),
             Some("OOM") => plan.max_memory < usize::MAX,
             Some("TRYAGAIN") if is_dismissed_pop(history, call) => true,
-            Some("TRYAGAIN") => history.has_faults || redirects::may_be_refused(history, plan, id),
+            Some("TRYAGAIN") => history.has_faults || redirects::may_be_refused(history, model, id),
             Some("UNKNOWN") => history.has_faults && !call.ask.writes().is_empty(),
             Some(_) => false,
         };
@@ -141,14 +138,14 @@ fn check_holes(history: &History, model: &Model, plan: &Plan) -> Verdict {
         if call.ask.begins_strict_pipeline() {
             failed.retain(|&(connection, _), _| connection != call.connection);
         }
-        // A part of a `FLUSHALL` that never ran has no time, so it has slots only if none moves.
-        let time = model.effect_of(id).map(|(_, effect)| effect.stamp);
-        let time = time.or((!plan.moves_slots).then_some(order::Time::ZERO));
-        let flushed = model.flush_shards.get(&id).zip(time).into_iter();
-        let tags = flushed.flat_map(|(&shard, time)| {
-            let owned = model.ownership.at(shard, time);
-            plan.used_tags().filter(|tag| owned.contains(plan.slot_of(tag)))
-        });
+        // A part of a `FLUSHALL` that never ran has the slots that its gateway meant it for.
+        let is_flushed = |shard: usize, tag: &String| match model.effect_of(id) {
+            Some((_, it)) => model.ownership.at(shard, it.stamp).contains(plan.slot_of(tag)),
+            None => believed_owners(history, model, call, tag, call.answered()) == [shard].into(),
+        };
+        let flushed = model.flush_shards.get(&id).into_iter();
+        let tags =
+            flushed.flat_map(|&shard| plan.used_tags().filter(move |it| is_flushed(shard, it)));
         for key in tags.chain(call.ask.key().map(String::from)) {
             // A pipeline has no hole anywhere in an undivided database.
             let database = plan.database_of(&key);

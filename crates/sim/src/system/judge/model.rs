@@ -50,6 +50,8 @@ pub struct Model {
     revoked: HashSet<WriteId>,
     /// The writes that a script stood for, and that a full shard has refused inside that script.
     starved: HashSet<WriteId>,
+    /// The blocking pops that were withdrawn although their shard kept their slot.
+    pub withdrawn: Vec<WriteId>,
     pub woken: u64,
     pub repeats: u64,
 
@@ -136,6 +138,10 @@ impl Model {
         parts
     }
 
+    pub fn slot_of(&self, key: &str) -> u16 {
+        self.plan.slot_of(key)
+    }
+
     /// The write that a call sent, if that took effect.
     pub fn effect_of(&self, call: CallId) -> Option<(WriteId, &Effect)> {
         let write = *self.write_of.get(&call)?;
@@ -165,6 +171,11 @@ impl Model {
         let owned = [step.stamp, step.stamp.previous()].map(|it| self.ownership.at(self.shard, it));
         let is_owned = |key: &str| owned.iter().any(|it| it.contains(self.plan.slot_of(key)));
         promise!("one owner", ask.key().is_none_or(is_owned), "another shard ran {}", described());
+        if step.kind == StepKind::Withdrawn
+            && ask.key().is_some_and(|it| owned[0].contains(self.slot_of(it)))
+        {
+            self.withdrawn.push(write);
+        }
         let was_waiting = self.waiters.iter().any(|&(_, waiter)| waiter == write);
         self.waiters.retain(|&(_, waiter)| waiter != write);
         let (reply, since) = match &step.kind {

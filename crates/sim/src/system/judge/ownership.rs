@@ -1,13 +1,14 @@
 //! Who owned each slot at each order time, as the replicas claim, and what follows from that.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use cluster::{ALL_SLOTS, ShardId, SlotSet, founding_slots};
 use order::Time;
 use replica::StepKind;
 
 use super::model::Model;
-use crate::system::history::Ask;
+use crate::system::history::{Ask, Call};
 use crate::system::rebalancer::LIST_MARKERS;
 use crate::system::{History, Verdict, promise};
 
@@ -59,6 +60,21 @@ impl Ownership {
     }
 }
 
+/// Every shard that a call's gateway may have taken to own the key, from the call's sending `until`.
+pub fn believed_owners(
+    history: &History,
+    model: &Model,
+    call: &Call,
+    key: &str,
+    until: Duration,
+) -> BTreeSet<usize> {
+    let (connection, slot) = (history.connections[call.connection], model.slot_of(key));
+    let process = (connection.node, connection.boot);
+    history.maps.believed_owners(process, slot, call.sent..=until).unwrap_or_else(|| {
+        (0..history.trails.len()).filter(|&shard| model.ownership.has_owned(shard, slot)).collect()
+    })
+}
+
 /// A command on all keys neither misses nor doubles a slot that is moving.
 pub fn check_coverage(history: &History, model: &Model) -> Verdict {
     let is_flush = |ask: &Ask| matches!(ask, Ask::Flush { .. });
@@ -73,7 +89,7 @@ pub fn check_coverage(history: &History, model: &Model) -> Verdict {
             promise!("coverage", sizes == [ALL_SLOTS; 2], "{parts:?}: {}", history.describe(id));
         } else if matches!(&call.ask, Ask::Setting(command) if command == LIST_MARKERS) {
             let listed = BTreeSet::from_iter(answer.items().iter().map(ToString::to_string));
-            let is_known = |earlier: &&crate::system::history::Call| {
+            let is_known = |earlier: &&Call| {
                 earlier.success().is_some_and(|(at, _)| at + super::LONGEST_TRIP < call.sent)
             };
             let keys = history.calls.iter().filter(is_known).filter_map(|it| it.ask.key());

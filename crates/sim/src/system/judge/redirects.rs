@@ -9,11 +9,15 @@ use cluster::{SLOTS, slot_of};
 
 use super::contract::{has_lapsed, is_pipelined};
 use super::model::Model;
+use super::ownership::believed_owners;
 use crate::system::history::{Answer, Ask, Call, CallId};
 use crate::system::{History, Plan, Verdict, directory, promise};
 
 /// A node that has cluster clients learns this soon that a home is down or takes no writes.
 const NOTICE_WITHIN: Duration = Duration::from_secs(3);
+
+/// With no fault, every gateway learns this soon that a slot has been taken.
+const LEARNS_WITHIN: Duration = Duration::from_millis(500);
 
 /// A redirect causes refusals for half a second, and a node knows only roughly when a command came.
 const REDIRECT_LASTS: Duration = Duration::from_millis(750);
@@ -23,8 +27,8 @@ const CUT_LASTS: Duration = Duration::from_millis(1250);
 
 pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     let mut strict_connections = BTreeSet::new();
-    // The last redirected call by connection and shard, and the failed writes by connection and slot.
-    let mut redirected: BTreeMap<(usize, usize), CallId> = BTreeMap::new();
+    // The last redirected call and the failed writes, by connection and slot.
+    let mut redirected: BTreeMap<(usize, u16), CallId> = BTreeMap::new();
     let mut failed: BTreeMap<(usize, u16), Vec<CallId>> = BTreeMap::new();
     for (id, call) in history.calls.iter().enumerate() {
         check_map(history, plan, id)?;
@@ -37,7 +41,7 @@ pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
             let is_strict = strict_connections.contains(&call.connection);
             promise!("redirects", !is_strict, "it is strict: {}", history.describe(id));
             check_target(history, model, plan, id, key)?;
-            redirected.insert((call.connection, plan.group_of(key)), id);
+            redirected.insert((call.connection, slot), id);
             let failures = is_write.then(|| failed.remove(&(call.connection, slot))).flatten();
             for earlier in failures.unwrap_or_default() {
                 let is_fine = !is_pipelined(&history.calls[earlier], call)
@@ -46,9 +50,11 @@ pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
                 promise!("redirects behind failures", is_fine, "{} and then {}", first(), second());
             }
         } else if call.success().is_some() || model.is_sole(id) && model.effect_of(id).is_some() {
-            for shard in shards_of(call, plan) {
-                let Some(&earlier) = redirected.get(&(call.connection, shard)) else { continue };
-                let is_fine = !is_pipelined(&history.calls[earlier], call);
+            for (_, &earlier) in
+                redirected.range((call.connection, 0)..=(call.connection, u16::MAX))
+            {
+                let is_fine = !is_pipelined(&history.calls[earlier], call)
+                    || kinship(history, model, &history.calls[earlier], call) < Kinship::Sure;
                 let (first, second) = (|| history.describe(earlier), || history.describe(id));
                 promise!("redirects in order", is_fine, "{} is passed by {}", first(), second());
             }
@@ -62,14 +68,12 @@ pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
 
 /// Whether a redirect on the call's connection explains its refusal, with no fault. Either the call
 /// closely followed the redirect, or it is in the cut behind a write that did.
-pub fn may_be_refused(history: &History, plan: &Plan, id: CallId) -> bool {
+pub fn may_be_refused(history: &History, model: &Model, id: CallId) -> bool {
     let call = &history.calls[id];
     let earlier = || history.calls[..id].iter().rev().filter(|it| it.connection == call.connection);
     if is_behind_redirect(call) {
-        let shards = shards_of(call, plan);
-        let is_in_shard = |key| plan.moves_slots || shards.contains(&plan.shard_of(key));
-        let redirect =
-            earlier().find(|it| it.is_redirected() && it.ask.first_key().is_some_and(is_in_shard));
+        let redirect = earlier()
+            .find(|it| it.is_redirected() && kinship(history, model, it, call) > Kinship::None);
         return redirect.is_some_and(|it| call.sent.saturating_sub(it.answered()) < REDIRECT_LASTS);
     }
     let slot = |call: &Call| call.ask.key().map(|key| slot_of(key.as_bytes()));
@@ -87,34 +91,56 @@ fn is_behind_redirect(call: &Call) -> bool {
     matches!(&call.answer, Some((_, Answer::Error(text))) if text.contains("that got MOVED"))
 }
 
-/// The shards of the keys that it names. The id of a `WB.ONCE` is no key.
-fn shards_of(call: &Call, plan: &Plan) -> BTreeSet<usize> {
-    let text = match &call.ask {
+/// Whether two calls were for one slot or one shard. That can be unsure while one of them moves.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Kinship {
+    None,
+    Unsure,
+    Sure,
+}
+
+/// Compares the key of a redirected call with those of a later one. The id of a `WB.ONCE` is no key.
+fn kinship(history: &History, model: &Model, redirected: &Call, later: &Call) -> Kinship {
+    let text = match &later.ask {
         Ask::Once(_, command) => command.clone(),
         ask => ask.commands().join(" "),
     };
-    text.split(' ').filter(|word| word.starts_with('{')).map(|key| plan.group_of(key)).collect()
+    let Some(first) = redirected.ask.first_key() else { return Kinship::None };
+    let owners = |key| believed_owners(history, model, redirected, key, later.answered());
+    let compare = |key| match (owners(first), owners(key)) {
+        _ if model.slot_of(first) == model.slot_of(key) => Kinship::Sure,
+        (ours, theirs) if ours.is_disjoint(&theirs) => Kinship::None,
+        (ours, theirs) if ours.len() == 1 && ours == theirs => Kinship::Sure,
+        _ => Kinship::Unsure,
+    };
+    let keys = text.split(' ').filter(|word| word.starts_with('{'));
+    keys.map(compare).max().unwrap_or(Kinship::None)
 }
 
-/// A redirect names the key's home, and comes from another node. So there can be no second one.
+/// A redirect names the key's home, and comes from another node. So there can be no second one, unless
+/// the slot has moved.
 fn check_target(history: &History, model: &Model, plan: &Plan, id: CallId, key: &str) -> Verdict {
     let (call, described) = (&history.calls[id], || history.describe(id));
     let connection = history.connections[call.connection];
     let must_stay = matches!(call.ask, Ask::Once(..) | Ask::Transaction { guard: Some(_), .. });
     promise!("redirects", connection.is_cluster && !must_stay, "it must stay: {}", described());
-    if plan.moves_slots {
-        let (slot, region) = (slot_of(key.as_bytes()), plan.region(connection.node));
-        let mut owners = (0..plan.shards).filter(|&shard| model.ownership.has_owned(shard, slot));
-        let is_home =
-            owners.any(|it| directory::redirect_of(call) == Some((slot, plan.host(it, region))));
-        promise!("redirects", is_home, "it was never its home: {}", described());
-        return Ok(());
-    }
-    let shard = plan.shard_of(key);
-    let home = plan.host(shard, plan.region(connection.node));
-    let is_home = directory::redirect_of(call) == Some((slot_of(key.as_bytes()), home));
-    promise!("redirects", is_home && home != connection.node, "not its home: {}", described());
+    let (slot, region) = (slot_of(key.as_bytes()), plan.region(connection.node));
+    let owners = believed_owners(history, model, call, key, call.answered());
+    let is_named = |&shard: &usize| {
+        let home = plan.host(shard, region);
+        // The reply names the home as of when it leaves, and the slot may have come here by then.
+        (home != connection.node || owners.len() > 1)
+            && model.ownership.has_owned(shard, slot)
+            && directory::redirect_of(call) == Some((slot, home))
+    };
+    let shard = owners.iter().copied().find(is_named);
+    promise!("redirects", shard.is_some(), "not its home: {}", described());
+    let (shard, learned) = (shard.unwrap_or_default(), call.sent.saturating_sub(LEARNS_WITHIN));
+    let is_stale =
+        !history.has_faults && history.maps.had_lost(shard, slot, learned, call.answered());
+    promise!("redirects", !is_stale, "no longer its home: {}", described());
 
+    let home = plan.host(shard, region);
     let (since, until) = (call.sent.saturating_sub(NOTICE_WITHIN), call.answered());
     let was_watching = connection.opened <= since
         && !history.pauses.iter().any(|it| it.0 == connection.node && it.1 < until && since < it.2);

@@ -11,10 +11,10 @@ use history::graph::{Constraints, Reason, Timeline};
 use history::model::Cause;
 use order::Time;
 
-use super::model::{Model, WriteId};
+use super::model::{Effect, Model, WriteId};
 use super::real_time::{self, Audience};
 use super::sightings::{Sighting, sightings};
-use crate::system::history::{CallId, Clocks};
+use crate::system::history::{Call, CallId, Clocks};
 use crate::system::{History, Plan, Verdict, promise};
 
 /// Lanes that share a time get stamps a few ticks apart.
@@ -25,7 +25,8 @@ const ROUNDING: Duration = Duration::from_millis(1);
 
 pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     let sightings = sightings(history, model)?;
-    check_shard_orders(history, model)?;
+    check_orders(history, model, |_, effect| Some(effect.shard))?;
+    check_orders(history, model, |call, _| call.ask.key().map(|key| plan.slot_of(key).into()))?;
     let timeline = real_time::timeline(history, model, plan);
     let mut constraints = Constraints::new(history.calls.len());
     order_keys(model, &sightings, &mut constraints);
@@ -104,13 +105,19 @@ fn check_floors(
 }
 
 /// With any clocks, no write is ordered before one of its shard that was answered before it was sent.
-fn check_shard_orders(history: &History, model: &Model) -> Verdict {
+/// Nor is it before such a one of its slot, in whichever shard that was then.
+fn check_orders(
+    history: &History,
+    model: &Model,
+    group_of: impl Fn(&Call, &Effect) -> Option<usize>,
+) -> Verdict {
     let mut writes: Vec<_> = model.effects.iter().collect();
     writes.sort_by_key(|(_, effect)| effect.position);
     let mut last_sent: HashMap<usize, WriteId> = HashMap::new();
     for (&write, effect) in writes {
+        let Some(group) = group_of(&history.calls[write], effect) else { continue };
         // Calls are numbered in the order sent.
-        let earlier = last_sent.entry(effect.shard).or_insert(write);
+        let earlier = last_sent.entry(group).or_insert(write);
         *earlier = write.max(*earlier);
         for &call in &model.attempts[&write] {
             let answered = history.calls[call].success().map_or(Duration::MAX, |(at, _)| at);
