@@ -18,6 +18,7 @@ use super::Pipeline;
 use super::command::{ANSWER_WITHIN, Command, FIRST_CLAIM, Parts, Stage};
 use super::failure::Failure;
 use super::pacing::Pacer;
+use super::redirects::Scope;
 use super::write_order::Need;
 use crate::config::Rule;
 use crate::plan::{Plan, Work};
@@ -201,9 +202,9 @@ impl Pipeline {
             return Some(Failure::Moved);
         }
         let is_behind =
-            |shard| self.redirects.has_one_ahead(shard, number, command.waiting_since());
-        let old_owners = work.pieces().iter().filter_map(|it| self.redirects.shard_of(it.slot));
-        let must_stop = work.shards(shards.map()).chain(old_owners).any(is_behind)
+            |scope| self.redirects.has_one_ahead(scope, number, command.waiting_since());
+        let slots = work.pieces().iter().map(|piece| Scope::Slot(piece.slot));
+        let must_stop = work.shards(shards.map()).map(Scope::Shard).chain(slots).any(is_behind)
             && self.rules.keeps(Rule::RedirectsStick);
         must_stop.then_some(Failure::BehindRedirect)
     }

@@ -59,7 +59,7 @@ pub use pacing::Pacer;
 use pacing::Quota;
 use queue::Queue;
 use read_order::{Positions, ReadOrder};
-use redirects::Redirects;
+use redirects::{Redirects, Scope};
 pub use report::Traffic;
 use uploads::Upload;
 use write_order::WriteOrder;
@@ -413,10 +413,8 @@ impl Pipeline {
     /// slot may have moved to this node's own shard since.
     #[inline]
     pub fn is_behind_redirect(&self, slot: u16, arrival: Arrival) -> bool {
-        self.redirects.shard_of(slot).is_some_and(|shard| {
-            self.redirects.has_one_ahead(shard, self.queue.tail(), arrival.waiting_since)
-                && self.rules.keeps(Rule::RedirectsStopLocalReads)
-        })
+        self.redirects.has_one_ahead(Scope::Slot(slot), self.queue.tail(), arrival.waiting_since)
+            && self.rules.keeps(Rule::RedirectsStopLocalReads)
     }
 
     pub fn has_untold_redirects(&self) -> bool {

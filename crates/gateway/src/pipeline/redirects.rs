@@ -15,16 +15,23 @@ use super::report::{Report, Traffic};
 /// Commands that arrive before a `MOVED` has left, or this soon after, count as part of its pipeline.
 const PIPELINE_LASTS: Duration = Duration::from_millis(500);
 
-#[derive(Default)]
-pub struct Redirects {
-    untold: FxHashMap<ShardId, Untold>,
-    /// By shard, when the last `MOVED` left, plus any time since for which the socket was not read.
-    told: FxHashMap<ShardId, Duration>,
-    /// For each slot that has been redirected, the shard that had it then. It may have moved since.
-    shards: FxHashMap<u16, ShardId>,
+/// What a redirect holds for. The slot counts by itself because it may move to another shard meanwhile.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Scope {
+    Shard(ShardId),
+    Slot(u16),
 }
 
-/// The numbers of a shard's first and last redirected command, while the last one's reply has not left.
+#[derive(Default)]
+pub struct Redirects {
+    untold: FxHashMap<Scope, Untold>,
+    /// When the last `MOVED` left, plus any time since for which the socket was not read.
+    told: FxHashMap<Scope, Duration>,
+    /// The latest time in `told`.
+    last_told: Duration,
+}
+
+/// The numbers of a scope's first and last redirected command, while the last one's reply has not left.
 struct Untold {
     first: u64,
     last: u64,
@@ -35,16 +42,15 @@ impl Redirects {
     /// The command with this number has been redirected. One that came back void can be redirected
     /// after a later one.
     pub fn note(&mut self, shard: ShardId, slot: u16, number: u64, waiting_since: Duration) {
-        if self.untold.is_empty()
-            && self.told.values().all(|&at| waiting_since >= at + PIPELINE_LASTS)
-        {
-            self.shards.clear();
+        if waiting_since >= self.last_told + PIPELINE_LASTS && self.untold.is_empty() {
+            self.told.clear();
         }
-        self.shards.insert(slot, shard);
-        let known = self.untold.get(&shard);
-        let first = known.map_or(number, |known| known.first.min(number));
-        let last = known.map_or(number, |known| known.last.max(number));
-        self.untold.insert(shard, Untold { first, last, report: Report::Queued });
+        for scope in [Scope::Shard(shard), Scope::Slot(slot)] {
+            let known = self.untold.get(&scope);
+            let first = known.map_or(number, |known| known.first.min(number));
+            let last = known.map_or(number, |known| known.last.max(number));
+            self.untold.insert(scope, Untold { first, last, report: Report::Queued });
+        }
     }
 
     pub fn has_untold(&self) -> bool {
@@ -53,9 +59,10 @@ impl Redirects {
 
     /// Notes which replies have left. The commands below `head` have theirs in the output.
     pub fn review(&mut self, now: Duration, traffic: &Traffic, head: u64) {
-        self.untold.retain(|&shard, Untold { last, report, .. }| {
+        self.untold.retain(|&scope, Untold { last, report, .. }| {
             report.advance(now, traffic, *last < head);
-            self.told.extend(report.written_at().map(|at| (shard, at)));
+            self.told.extend(report.written_at().map(|at| (scope, at)));
+            self.last_told = self.last_told.max(report.written_at().unwrap_or_default());
             report.written_at().is_none()
         });
     }
@@ -64,19 +71,15 @@ impl Redirects {
     pub fn discount(&mut self, pause: Range<Duration>) {
         for at in self.told.values_mut().filter(|at| pause.start < **at + PIPELINE_LASTS) {
             *at += pause.end.saturating_sub(pause.start.max(*at));
+            self.last_told = self.last_told.max(*at);
         }
     }
 
-    /// The shard under which the slot was last redirected.
-    #[inline]
-    pub fn shard_of(&self, slot: u16) -> Option<ShardId> {
-        self.shards.get(&slot).copied()
-    }
-
-    /// Whether a redirect for the shard is ahead of this command in its pipeline. `waiting_since` is
+    /// Whether a redirect for the scope is ahead of this command in its pipeline. `waiting_since` is
     /// the earliest time at which the command may have arrived.
-    pub fn has_one_ahead(&self, shard: ShardId, number: u64, waiting_since: Duration) -> bool {
-        self.untold.get(&shard).is_some_and(|untold| untold.first < number)
-            || self.told.get(&shard).is_some_and(|&at| waiting_since < at + PIPELINE_LASTS)
+    #[inline]
+    pub fn has_one_ahead(&self, scope: Scope, number: u64, waiting_since: Duration) -> bool {
+        self.untold.get(&scope).is_some_and(|untold| untold.first < number)
+            || self.told.get(&scope).is_some_and(|&at| waiting_since < at + PIPELINE_LASTS)
     }
 }

@@ -163,3 +163,18 @@ fn the_rules_for_shards_are_judged_while_slots_move() {
     assert_eq!(verdict(calls.start + 1, &Answer::Nil), Some("redirects in order"));
     assert_eq!(verdict(late.start, redirect), Some("redirects"), "that is its old home");
 }
+
+/// It used to be refused for as long as any other slot of its old shard was being redirected.
+#[test]
+fn a_slot_that_has_moved_here_is_served_once_its_own_redirect_is_over() {
+    let (mut script, client, [moving, staying]) = before_a_move();
+    let get = |tag: &str| read(format!("GET {tag}a"));
+    assert_eq!(script.ask(client, get(&moving)), "MOVED");
+    hand_overs::start(&mut script, &moving);
+    for _ in 0..30 {
+        assert_eq!(script.ask(client, get(&staying)), "MOVED");
+        script.wait(100);
+    }
+    assert_eq!(script.ask(client, get(&moving)), "nil");
+    script.end();
+}
