@@ -44,6 +44,8 @@ pub struct Effects {
     pub published: Vec<Published>,
     /// Who is subscribed. The caller keeps this up to date, and commands only read it.
     pub audience: Audience,
+    /// The caller carries this from one envelope to the next.
+    pub counting_debt: crate::CountingDebt,
     /// The hashes of the keys of streams that have new entries. Only this replica's readers care.
     pub grown_streams: Vec<u64>,
     /// The position of the string that was last edited in place, which is known not to be shared.

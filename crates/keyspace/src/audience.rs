@@ -1,7 +1,8 @@
 //! How many subscribers each channel and pattern has, as the nodes have reported them.
 //!
 //! Every shard keeps all of it, since a `PUBLISH` can run in any. It only supplies the numbers in
-//! replies. Messages reach their subscribers whatever it says.
+//! replies. Messages reach their subscribers whatever it says, so where it would take too much
+//! memory or time, it counts too few.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,8 +11,14 @@ use bytes::Bytes;
 use imbl::OrdMap;
 use timestamp::Time;
 
+use crate::by_prefix::ByPrefix;
+
 /// Roughly the memory that one topic takes beside its name.
 const TOPIC_BYTES: usize = 96;
+
+/// Once all nodes' topics take this much, only a node that has less than its share gets more.
+const AUDIENCE_BYTES: usize = 32 << 20;
+const SHARE_BYTES: usize = 256 << 10;
 
 /// The three ways to subscribe. Each has names of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -34,7 +41,11 @@ pub struct Topic {
 
 impl Topic {
     pub fn bytes(&self) -> usize {
-        TOPIC_BYTES + self.name.len()
+        Topic::bytes_with(&self.name)
+    }
+
+    pub fn bytes_with(name: &[u8]) -> usize {
+        TOPIC_BYTES + name.len()
     }
 }
 
@@ -48,12 +59,72 @@ pub struct Published {
 
 /// One node's subscribers.
 #[derive(Clone, Default)]
-struct Listener {
+pub struct Listener {
     /// They are forgotten at this time, unless the node reports again.
     until: Time,
-    /// One map for each [`TopicKind`].
-    counts: [OrdMap<Bytes, u32>; 3],
+    /// Some of its topics were left out for lack of room.
+    is_partial: bool,
+    channels: OrdMap<Bytes, u32>,
+    shard_channels: OrdMap<Bytes, u32>,
+    patterns: ByPrefix<Bytes>,
     bytes: usize,
+}
+
+impl Listener {
+    pub fn restore(
+        until: Time,
+        is_partial: bool,
+        counts: impl Iterator<Item = (Topic, u32)>,
+    ) -> Listener {
+        let mut listener = Listener { until, is_partial, ..Listener::default() };
+        counts.for_each(|(topic, count)| listener.set(&topic, count));
+        listener
+    }
+
+    pub fn until(&self) -> Time {
+        self.until
+    }
+
+    pub fn is_partial(&self) -> bool {
+        self.is_partial
+    }
+
+    pub fn counts(&self, kind: TopicKind) -> Box<dyn Iterator<Item = (&Bytes, u32)> + '_> {
+        let names = match kind {
+            TopicKind::Pattern => return Box::new(self.patterns.iter()),
+            TopicKind::Channel => &self.channels,
+            TopicKind::ShardChannel => &self.shard_channels,
+        };
+        Box::new(names.iter().map(|(name, &count)| (name, count)))
+    }
+
+    pub(crate) fn count(&self, kind: TopicKind, name: &Bytes) -> u32 {
+        match kind {
+            TopicKind::Pattern => self.patterns.get(name, name.clone()),
+            TopicKind::Channel => self.channels.get(name).copied().unwrap_or(0),
+            TopicKind::ShardChannel => self.shard_channels.get(name).copied().unwrap_or(0),
+        }
+    }
+
+    pub(crate) fn patterns(&self) -> &ByPrefix<Bytes> {
+        &self.patterns
+    }
+
+    fn set(&mut self, topic: &Topic, count: u32) {
+        self.bytes += if count > 0 { topic.bytes() } else { 0 };
+        self.bytes -= if self.count(topic.kind, &topic.name) > 0 { topic.bytes() } else { 0 };
+        // Copied, or each name would keep a whole envelope in memory.
+        let name = Bytes::copy_from_slice(&topic.name);
+        let names = match topic.kind {
+            TopicKind::Pattern => return self.patterns.set(&topic.name, name, count),
+            TopicKind::Channel => &mut self.channels,
+            TopicKind::ShardChannel => &mut self.shard_channels,
+        };
+        match count {
+            0 => names.remove(&name),
+            _ => names.insert(name, count),
+        };
+    }
 }
 
 /// Nodes are named by their sessions. A clone is a snapshot.
@@ -64,8 +135,11 @@ pub struct Audience {
 }
 
 impl Audience {
-    pub fn knows(&self, session: u64) -> bool {
-        self.listeners.contains_key(&session)
+    /// Whether the node should report all its counts again. Either they have been forgotten, or some
+    /// were left out and there is plenty of room now.
+    pub fn wants_all_of(&self, session: u64) -> bool {
+        let has_room = self.bytes < AUDIENCE_BYTES / 2;
+        self.listeners.get(&session).is_none_or(|listener| listener.is_partial && has_room)
     }
 
     /// Sets some of a node's counts, and keeps all of them `until` then.
@@ -77,16 +151,20 @@ impl Audience {
     ) {
         let mut listener = self.remove(session).unwrap_or_default();
         listener.until = until;
+        let room = AUDIENCE_BYTES.saturating_sub(self.bytes).max(SHARE_BYTES);
         for (topic, count) in counts {
-            let (bytes, names) = (topic.bytes(), &mut listener.counts[topic.kind as usize]);
-            let before = match count {
-                0 => names.remove(&topic.name),
-                // Copied, or each name would keep a whole envelope in memory.
-                _ => names.insert(Bytes::copy_from_slice(&topic.name), count),
-            };
-            listener.bytes += if count > 0 { bytes } else { 0 };
-            listener.bytes -= if before.is_some() { bytes } else { 0 };
+            let is_new = || count > 0 && listener.count(topic.kind, &topic.name) == 0;
+            if listener.bytes + topic.bytes() > room && is_new() {
+                listener.is_partial = true;
+            } else {
+                listener.set(&topic, count);
+            }
         }
+        self.insert(session, listener);
+    }
+
+    pub fn insert(&mut self, session: u64, listener: Listener) {
+        self.forget(session);
         self.bytes += listener.bytes;
         Arc::make_mut(&mut self.listeners).insert(session, listener);
     }
@@ -100,31 +178,37 @@ impl Audience {
         self.listeners.iter().map(|(&session, listener)| (listener.until, session)).min()
     }
 
-    /// An estimate of the memory in use, which is the same on every replica.
-    #[inline]
-    pub fn bytes(&self) -> usize {
-        self.bytes
-    }
-
-    /// What to pass to [`Audience::update`] to make an equal audience.
-    pub fn iter(&self) -> impl Iterator<Item = (u64, Time, impl Iterator<Item = (Topic, u32)>)> {
-        self.listeners.iter().map(|(&session, listener)| {
-            let counts = TopicKind::ALL.into_iter().flat_map(move |kind| {
-                let names = listener.counts[kind as usize].iter();
-                names.map(move |(name, &count)| (Topic { kind, name: name.clone() }, count))
-            });
-            (session, listener.until, counts)
-        })
-    }
-
-    /// Each node's counts of one kind.
-    pub(crate) fn by_node(&self, kind: TopicKind) -> impl Iterator<Item = &OrdMap<Bytes, u32>> {
-        self.listeners.values().map(move |listener| &listener.counts[kind as usize])
+    /// Each node's subscribers, with its session.
+    pub fn iter(&self) -> impl Iterator<Item = (u64, &Listener)> {
+        self.listeners.iter().map(|(&session, listener)| (session, listener))
     }
 
     fn remove(&mut self, session: u64) -> Option<Listener> {
         let listener = Arc::make_mut(&mut self.listeners).remove(&session)?;
         self.bytes -= listener.bytes;
         Some(listener)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn report(audience: &mut Audience, session: u64, topics: usize) {
+        let name = |number| Bytes::from(format!("{number:4096}"));
+        let topics = (0..topics).map(|it| (Topic { kind: TopicKind::Channel, name: name(it) }, 1));
+        audience.update(session, Time::ZERO, topics);
+    }
+
+    #[test]
+    fn a_full_audience_takes_only_each_nodes_share_and_asks_for_the_rest_when_it_has_room() {
+        let mut audience = Audience::default();
+        (1..=3).for_each(|session| report(&mut audience, session, 9000));
+        assert!(audience.bytes <= AUDIENCE_BYTES + 2 * SHARE_BYTES);
+        report(&mut audience, 4, 10);
+        assert_eq!(audience.listeners[&4].channels.len(), 10);
+        assert!(!audience.wants_all_of(2));
+        audience.forget(1);
+        assert!(audience.wants_all_of(2) && !audience.wants_all_of(4));
     }
 }

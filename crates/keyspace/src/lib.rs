@@ -19,6 +19,7 @@
 
 mod access;
 mod audience;
+mod by_prefix;
 mod chunks;
 mod collections;
 mod command;
@@ -39,11 +40,12 @@ mod undo;
 mod value;
 
 pub use access::{Effects, Reading};
-pub use audience::{Audience, Published, Topic, TopicKind};
+pub use audience::{Audience, Listener, Published, Topic, TopicKind};
+pub use by_prefix::{ByPrefix, Visit};
 pub use chunks::{ChunkError, SlotBuilder};
 pub use command::{Access, Command, Group, KeySpec, Merge, Scope, commands, fits_arity, lookup};
 pub use commands::streams::Resumption;
-pub use commands::{cursor_slot, glob_matches, parse_database};
+pub use commands::{CountingDebt, Matching, cursor_slot, glob_matches, parse_database};
 pub use guard::{Guard, Listing};
 pub use keyspace::{KeyCounts, Keyspace, Lineage};
 pub use level::Level;

@@ -69,8 +69,8 @@ pub struct Rank {
     pub rank: u64,
 }
 
-/// A gateway's report of its subscribers. The reply is 1, or 0 if the shard lacked the earlier
-/// reports that this one adds to.
+/// A gateway's report of its subscribers. The reply is 1, or 0 if the shard lacks some of the
+/// earlier reports that this one adds to, and the gateway must start over.
 #[derive(Clone, PartialEq, Message)]
 pub struct Census {
     /// The earlier reports no longer count.

@@ -14,34 +14,61 @@ pub fn glob_matches(pattern: &[u8], text: &[u8]) -> bool {
 }
 
 /// Whether `text` fits `pattern`. False once the meter is exhausted.
-pub fn matches(mut pattern: &[u8], mut text: &[u8], meter: &Meter) -> bool {
-    if text.is_empty() {
-        return matches!(pattern, b"" | b"*");
-    }
-    let mut retry = None;
-    loop {
-        let before = pattern.len();
-        let fits = match (pattern, text) {
-            ([b'*'], _) | ([], []) => return true,
-            ([b'*', rest @ ..], _) => {
-                pattern = rest;
-                retry = Some((pattern, text));
-                true
-            }
-            (_, []) => return false,
-            ([], _) => false,
-            (_, [byte, rest @ ..]) => {
-                text = rest;
-                take_token(&mut pattern, *byte)
-            }
-        };
-        if !meter.charge(STEP_COST * 1.max(before - pattern.len())) {
-            return false;
+pub fn matches(pattern: &[u8], text: &[u8], meter: &Meter) -> bool {
+    Matching::default().resume(pattern, text, |work| meter.charge(work)).unwrap_or(false)
+}
+
+/// How far one match has come, so that a long one can be done in parts.
+#[derive(Clone, Copy, Default)]
+pub struct Matching {
+    /// Offsets in the pattern and in the text.
+    at: (usize, usize),
+    /// The same, just after the latest `*`.
+    retry: Option<(usize, usize)>,
+}
+
+impl Matching {
+    /// Says whether `text` fits `pattern`, unless `charge` returns false for a step that was just
+    /// taken. It can then be called again, with the same two.
+    #[inline]
+    pub fn resume(
+        &mut self,
+        pattern: &[u8],
+        text: &[u8],
+        mut charge: impl FnMut(usize) -> bool,
+    ) -> Option<bool> {
+        if text.is_empty() {
+            return Some(matches!(pattern, b"" | b"*"));
         }
-        if !fits {
-            let Some((after_star, [_, rest @ ..])) = retry else { return false };
-            (pattern, text) = (after_star, rest);
-            retry = Some((pattern, text));
+        let rests = |(in_pattern, in_text)| (&pattern[in_pattern..], &text[in_text..]);
+        let offsets = |(a, b): (&[u8], &[u8])| (pattern.len() - a.len(), text.len() - b.len());
+        let ((mut pattern, mut text), mut retry) = (rests(self.at), self.retry.map(rests));
+        loop {
+            let before = pattern.len();
+            let fits = match (pattern, text) {
+                ([b'*'], _) | ([], []) => return Some(true),
+                ([b'*', rest @ ..], _) => {
+                    pattern = rest;
+                    retry = Some((pattern, text));
+                    true
+                }
+                (_, []) => return Some(false),
+                ([], _) => false,
+                (_, [byte, rest @ ..]) => {
+                    text = rest;
+                    take_token(&mut pattern, *byte)
+                }
+            };
+            let may_go_on = charge(STEP_COST * 1.max(before - pattern.len()));
+            if !fits {
+                let Some((after_star, [_, rest @ ..])) = retry else { return Some(false) };
+                (pattern, text) = (after_star, rest);
+                retry = Some((pattern, text));
+            }
+            if !may_go_on {
+                *self = Matching { at: offsets((pattern, text)), retry: retry.map(offsets) };
+                return None;
+            }
         }
     }
 }

@@ -32,8 +32,9 @@ pub(crate) mod streams;
 mod strings;
 mod table;
 
-pub use glob::glob_matches;
+pub use glob::{Matching, glob_matches};
 pub use keys::parse_database;
+pub use pubsub::CountingDebt;
 pub use scan::cursor_slot;
 pub(crate) use sort::sort_destination;
 pub(crate) use table::TABLE;

@@ -134,6 +134,7 @@ impl State {
 
     /// Applies the next envelope. Returns what its batches' gateways should hear besides outcomes.
     pub fn apply(&mut self, time: Time, payload: Bytes) -> Vec<(u64, Response)> {
+        self.effects.counting_debt = self.tables.counting_debt.after(time.since(self.tables.stamp));
         // Two lanes can share a time, and `WATCH` must still tell their writes apart.
         self.tables.stamp = time.max(self.tables.stamp.next());
         // Skipping what cannot be read would let replicas of different versions drift apart.
@@ -151,7 +152,9 @@ impl State {
             let session = batch.session;
             self.apply_batch(batch).map(|response| (session, response))
         });
-        responses.collect()
+        let responses = responses.collect();
+        self.tables.counting_debt = self.effects.counting_debt;
+        responses
     }
 
     /// The work that the last envelope took beyond what its size accounts for, in estimated

@@ -2,7 +2,7 @@
 //! the messages that an envelope publishes.
 
 use keyspace::limits::cost;
-use keyspace::{Audience, Topic, TopicKind};
+use keyspace::{Audience, Listener, Topic, TopicKind};
 use order::Time;
 use prost::Message;
 use resp::Reply;
@@ -19,22 +19,30 @@ pub struct SavedListener {
     until: Time,
     #[prost(message, repeated, tag = "3")]
     topics: Vec<TopicCount>,
+    #[prost(bool, tag = "4")]
+    is_partial: bool,
 }
 
 pub fn save(audience: &Audience) -> Vec<SavedListener> {
-    let saved =
-        |(Topic { kind, name }, subscribers)| TopicCount { kind: kind as u32, name, subscribers };
-    let listener = |(session, until, counts)| SavedListener {
-        session,
-        until,
-        topics: Iterator::map(counts, saved).collect(),
+    let save_listener = |(session, listener): (u64, &Listener)| {
+        let topics = TopicKind::ALL.into_iter().flat_map(|kind| {
+            listener.counts(kind).map(move |(name, subscribers)| TopicCount {
+                kind: kind as u32,
+                name: name.clone(),
+                subscribers,
+            })
+        });
+        let (until, is_partial) = (listener.until(), listener.is_partial());
+        SavedListener { session, until, topics: topics.collect(), is_partial }
     };
-    audience.iter().map(listener).collect()
+    audience.iter().map(save_listener).collect()
 }
 
 pub fn load(saved: Vec<SavedListener>) -> Audience {
     let mut audience = Audience::default();
-    saved.iter().for_each(|it| audience.update(it.session, it.until, counts(&it.topics)));
+    for SavedListener { session, until, topics, is_partial } in saved {
+        audience.insert(session, Listener::restore(until, is_partial, counts(&topics)));
+    }
     audience
 }
 
@@ -72,7 +80,7 @@ impl State {
         let audience = &mut self.tables.audience;
         if census.starts_over {
             audience.forget(session);
-        } else if !audience.knows(session) {
+        } else if audience.wants_all_of(session) {
             return Reply::Integer(0);
         }
         audience.update(session, self.tables.stamp + CENSUS_LIFE, counts(&census.topics));

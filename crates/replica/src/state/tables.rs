@@ -34,6 +34,7 @@ pub struct Tables {
     pub(super) once: OnceTable,
     pub(crate) moves: Moves,
     pub(super) audience: keyspace::Audience,
+    pub(super) counting_debt: keyspace::CountingDebt,
     pub(crate) scripts: ScriptCache,
     pub(crate) levels: Levels,
     pub(super) uploads: Uploads,
@@ -63,6 +64,8 @@ struct SavedTables {
     moves: SavedMoves,
     #[prost(message, repeated, tag = "18")]
     audience: Vec<pubsub::SavedListener>,
+    #[prost(uint64, tag = "41")]
+    counting_debt: u64,
     #[prost(message, required, tag = "25")]
     scripts: SavedScripts,
     #[prost(message, required, tag = "15")]
@@ -119,6 +122,7 @@ impl Tables {
             wake_backlog: self.wake_backlog.clone().into(),
             moves: self.moves.save(),
             audience: pubsub::save(&self.audience),
+            counting_debt: self.counting_debt.0,
         };
         saved.encode_to_vec()
     }
@@ -158,17 +162,15 @@ impl Tables {
         tables.wake_backlog = saved.wake_backlog.into();
         tables.moves = Moves::load(saved.moves)?;
         tables.audience = pubsub::load(saved.audience);
+        tables.counting_debt = keyspace::CountingDebt(saved.counting_debt);
         Ok(tables)
     }
 
-    /// The memory taken by the tables that clients can make grow.
+    /// The memory taken by the tables that writers can make grow. The audience has a limit of its
+    /// own, so that subscribers cannot get writes refused.
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.ledger.bytes()
-            + self.once.bytes()
-            + self.waiters.bytes()
-            + self.audience.bytes()
-            + self.uploads.bytes()
+        self.ledger.bytes() + self.once.bytes() + self.waiters.bytes() + self.uploads.bytes()
     }
 
     pub(super) fn check_invariants(&self) {
