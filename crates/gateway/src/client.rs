@@ -20,7 +20,7 @@ use crate::pipeline::{
     Wait,
 };
 use crate::plan::{Piece, Plan, Planned, Work};
-use crate::pubsub::{Notice, PubSub};
+use crate::pubsub::{Delivery, Loss, PubSub};
 use crate::server::{Server, Usage};
 use crate::shards::{Answer, Shards};
 use crate::share::tag_cursor;
@@ -46,12 +46,8 @@ const CROWDED_SHARES: usize = 1024;
 const SHARED_OUTPUT_FACTOR: usize = 4;
 const CROWDED_OUTPUT_BYTES: usize = 1 << 20;
 
-/// What a subscriber may leave unread when more comes for it. Once all clients together have one
-/// client's limit unread, that drops, so that subscribers go before any other limit is lowered.
-const SUBSCRIBER_OUTPUT_BYTES: usize = 32 << 20;
-
-/// A subscriber's input is left unparsed while it is owed this many confirmations.
-const UNCONFIRMED_MAX: usize = 16_384;
+/// A subscriber's input is left unparsed while this many of its changes have not taken effect.
+const PENDING_CHANGES_MAX: usize = 4096;
 
 /// Asks this node's replica of a shard. Returns `None` if there is none, or it cannot answer at once.
 pub type ReadLocal<'a> = &'a mut dyn FnMut(ShardId, Question) -> Option<Found>;
@@ -100,6 +96,8 @@ pub struct Client {
     parting: Parting,
     /// [`PubSub`] may know of it.
     is_subscriber: bool,
+    /// The position in the output at which its last notice ends. It gets no more until then.
+    notices_end: u64,
     wait: Wait,
     /// Its share of the node's totals, as last counted.
     usage: Usage,
@@ -117,6 +115,7 @@ impl Client {
             stores: 0,
             parting: Parting::Broken,
             is_subscriber: false,
+            notices_end: 0,
             wait: Wait::default(),
             usage: Usage::default(),
         };
@@ -149,31 +148,36 @@ impl Client {
         Usage {
             queued_bytes: if is_held { 0 } else { bytes },
             held_bytes: if is_held { bytes } else { 0 },
-            output_bytes: self.output.unwritten().len(),
+            // `PubSub` counts the messages that its subscribers share.
+            output_bytes: if self.is_subscriber {
+                self.output.buffered()
+            } else {
+                self.output.len()
+            },
             blocked_clients: self.pipeline.is_blocked().into(),
         }
     }
 
     pub fn summary<'a>(&'a self, pubsub: &'a PubSub) -> Summary<'a> {
+        let subscriber = pubsub.subscriber(self.profile.id);
         Summary {
             profile: &self.profile,
             last_input: self.input.last_heard(),
             input_bytes: self.input.len(),
-            output_bytes: self.output.unwritten().len(),
+            output_bytes: self.output.len() + subscriber.map_or(0, |it| it.backlog_bytes()),
             unanswered: self.pipeline.len(),
             is_blocked: self.pipeline.is_blocked(),
-            subscriber: pubsub.subscriber(self.profile.id),
+            subscriber,
             wait: self.wait.name(),
         }
     }
 
     /// Moves every command as far as it can go. `now` must have been read after the input arrived.
     pub fn serve(&mut self, now: Duration, shared: &mut Shared, local: ReadLocal) -> Served {
-        let had_output = !self.output.unwritten().is_empty();
+        let had_output = !self.output.is_empty();
         let deliveries = self.output.deliveries();
         let mut budget = TURN_COMMANDS;
         let mut survey = None;
-        let is_slow_subscriber = self.is_subscriber && self.is_slow_subscriber(&shared.server);
         let mut notices_due = Duration::MAX;
         self.pipeline.expire(now, &mut shared.shards);
         self.write_replies(now, shared);
@@ -186,9 +190,8 @@ impl Client {
                 self.dismiss(now, true);
             }
             self.wait = self.pipeline.dispatch(now, &mut shared.shards, &mut shared.pacer);
-            let has_notices = self.is_subscriber
-                && !is_slow_subscriber
-                && self.write_notices(now, shared, &mut notices_due);
+            let has_notices =
+                self.is_subscriber && self.write_notices(now, shared, &mut notices_due);
             if !self.write_replies(now, shared) && !has_notices {
                 break;
             }
@@ -199,7 +202,7 @@ impl Client {
         }
         shared.server.errors.absorb(&mut self.output.errors);
         let id = self.profile.id;
-        if !had_output && !self.output.unwritten().is_empty() {
+        if !had_output && !self.output.is_empty() {
             shared.events.push_back(Event::Output(id));
         }
         if self.output.deliveries() > deliveries {
@@ -214,10 +217,8 @@ impl Client {
         let mut timeout =
             self.pipeline.next_timeout(now).min(self.login_deadline()).min(notices_due);
         timeout = timeout.min(self.pending_leave().filter(|&it| it > now).unwrap_or(timeout));
-        if is_slow_subscriber || self.must_be_dropped(now, &shared.server) {
-            shared.events.push_back(Event::Abort(id));
-            self.stop_parsing();
-            self.disconnect(now, &mut shared.shards);
+        if self.must_be_dropped(now, &shared.server) {
+            self.abort(now, shared);
             timeout = now;
         } else if budget == 0 {
             timeout = now;
@@ -245,6 +246,36 @@ impl Client {
         }
         self.review_abort(looked);
         self.review_redirects(now);
+    }
+
+    /// Gives a subscriber its next notices, if the socket has taken the last. Returns whether it must
+    /// then be served.
+    #[inline]
+    pub fn refill(&mut self, now: Duration, shared: &mut Shared) -> bool {
+        if !self.is_subscriber {
+            return false;
+        }
+        let (unconfirmed, mut due) = (self.unconfirmed(&shared.pubsub), Duration::MAX);
+        self.write_notices(now, shared, &mut due);
+        due < Duration::MAX || self.unconfirmed(&shared.pubsub) < unconfirmed
+    }
+
+    /// Closes the connection of a subscriber that would otherwise miss messages.
+    pub fn lose_subscriptions(&mut self, now: Duration, loss: Loss, shared: &mut Shared) {
+        match loss {
+            Loss::TooSlow => self.abort(now, shared),
+            Loss::Gap { reply } => {
+                reply.into_iter().for_each(|reply| self.answer_later(now, reply));
+                self.dismiss(now, false);
+            }
+        }
+    }
+
+    /// Closes the connection, and drops its output.
+    fn abort(&mut self, now: Duration, shared: &mut Shared) {
+        shared.events.push_back(Event::Abort(self.profile.id));
+        self.stop_parsing();
+        self.disconnect(now, &mut shared.shards);
     }
 
     pub fn confirm_delivery(&mut self, position: u64, shards: &mut Shards) {
@@ -390,8 +421,7 @@ impl Client {
             let limits =
                 self.profile.role().map_or(STRANGER_LIMITS, |_| shared.server.config.limits);
             let (parsed, waiting_since) = self.input.next(limits)?;
-            let found_connection_idle =
-                self.pipeline.is_empty() && self.output.unwritten().is_empty();
+            let found_connection_idle = self.pipeline.is_empty() && self.output.is_empty();
             let arrival = Arrival { now, waiting_since, found_connection_idle, was_held_back };
             let action = match parsed {
                 Ok(args) => self.interpret(now, args, shared),
@@ -418,7 +448,9 @@ impl Client {
         let may_hold_more = server.stats.usage.held_bytes < server.config.max_held_bytes;
         let is_deferring = self.profile.password_check == PasswordCheck::Pending
             || self.input.has_deferred() && (!self.pipeline.is_empty() || unconfirmed > 0);
-        !is_deferring && unconfirmed < UNCONFIRMED_MAX && self.pipeline.has_room(may_hold_more)
+        let is_throttled = unconfirmed >= PENDING_CHANGES_MAX
+            && pubsub.pending_changes(self.profile.id) >= PENDING_CHANGES_MAX;
+        !is_deferring && !is_throttled && self.pipeline.has_room(may_hold_more)
     }
 
     /// Whether its pipeline must shrink before it may grow. The other half of the node's memory for
@@ -453,10 +485,11 @@ impl Client {
                 shared.server.sampler.note(&planned, self.profile.database);
                 return self.send(planned, arrival, shared, local);
             }
-            Action::Confirm => {
+            Action::Confirm { rest } => {
                 shared.server.stats.commands += 1;
                 self.is_subscriber = true;
                 self.output.skips_reply = false;
+                rest.into_iter().for_each(|rest| self.input.defer(rest, arrival.waiting_since));
                 return 0;
             }
             Action::SkipReply => {
@@ -590,27 +623,28 @@ impl Client {
         subscriber.map_or(0, |subscriber| subscriber.unanswered())
     }
 
-    /// Writes its messages and confirmations, and sets when more are `due`. Returns whether there
-    /// were any.
+    /// Writes its next messages and confirmations, and sets when more are `due`. Returns whether
+    /// there were any.
     fn write_notices(&mut self, now: Duration, shared: &mut Shared, due: &mut Duration) -> bool {
+        if self.output.written() < self.notices_end {
+            return false;
+        }
         let (protocol, mut has_written) = (self.profile.protocol, false);
-        *due = shared.pubsub.take_notices(now, self.profile.id, |notice| {
+        *due = shared.pubsub.take_notices(now, self.profile.id, |delivery| {
             has_written = true;
-            match notice {
-                Notice::Reply(reply) => self.output.push_reply(&reply, protocol),
-                Notice::Push(array, time) => {
-                    self.pipeline.raise_floor(time.unwrap_or_default(), &mut shared.shards);
-                    self.output.push_notice(&array, protocol);
+            match delivery {
+                Delivery::Reply(reply) => self.output.push_reply(reply, protocol),
+                Delivery::Confirmation(array) => self.output.push_notice(array, protocol),
+                Delivery::Message { words, payload, time } => {
+                    self.pipeline.raise_floor(time, &mut shared.shards);
+                    self.output.push_message(words, payload, protocol);
                 }
             }
         });
+        if has_written {
+            self.notices_end = self.output.written() + self.output.len() as u64;
+        }
         has_written
-    }
-
-    fn is_slow_subscriber(&self, server: &Server) -> bool {
-        let is_crowded = server.stats.usage.output_bytes > server.config.max_output_bytes;
-        let limit = if is_crowded { CROWDED_OUTPUT_BYTES } else { SUBSCRIBER_OUTPUT_BYTES };
-        self.output.unwritten().len() > limit
     }
 
     fn review_subscriptions(&mut self, now: Duration, shared: &mut Shared) {
@@ -791,7 +825,7 @@ impl Client {
             has_backlog: self.input.is_stalled() || now < self.input.resumed() + PAUSE,
             is_in_transaction: self.profile.transaction.is_open(),
             written: self.output.written(),
-            unwritten: self.output.unwritten().len() as u64,
+            unwritten: self.output.len() as u64,
         }
     }
 
@@ -824,7 +858,7 @@ impl Client {
             Login::Known(_) if is_crowded => CROWDED_OUTPUT_BYTES,
             Login::Known(_) => limit,
         };
-        now >= self.login_deadline() || self.output.unwritten().len() > limit
+        now >= self.login_deadline() || self.output.len() > limit
     }
 
     fn stop_parsing(&mut self) {

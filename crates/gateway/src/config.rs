@@ -32,6 +32,8 @@ pub struct Config {
     pub max_held_bytes: usize,
     /// Bytes of replies that one client may leave unread before it is disconnected.
     pub max_output_bytes: usize,
+    /// The memory of all that waits for subscribers. One of them may have an eighth of it waiting.
+    pub max_backlog_bytes: usize,
     /// A command that takes this long to answer goes in `SLOWLOG`.
     pub slow_after: Duration,
     /// How often links and sessions are looked at while work is outstanding.
@@ -124,6 +126,7 @@ impl Config {
             max_queued_bytes: 256 << 20,
             max_held_bytes: 2 << 30,
             max_output_bytes: 256 << 20,
+            max_backlog_bytes: 256 << 20,
             slow_after: Duration::from_millis(500),
             busy_tick: Duration::from_millis(10),
             max_clients: 0,

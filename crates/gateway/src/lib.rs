@@ -63,6 +63,7 @@ use follow_ups::FollowUps;
 pub use follow_ups::GRACE_PERIOD;
 pub use latency::{Histogram, Latencies};
 use pipeline::{Interruption, Pacer, Wait};
+use pubsub::PubSub;
 use scheduler::Scheduler;
 use server::Server;
 pub use server::{NodeInfo, Reach, Stats, Usage};
@@ -95,9 +96,9 @@ impl Gateway {
             shared: Shared {
                 shards: Shards::new(&config, seed),
                 follow_ups: FollowUps::new(config.rules),
+                pubsub: PubSub::new(&config),
                 server: Server::new(config, CallCounts::new(catalog().map(|it| it.name))),
                 pacer: Pacer::default(),
-                pubsub: Default::default(),
                 events: VecDeque::new(),
                 attempts: VecDeque::new(),
             },
@@ -158,10 +159,13 @@ impl Gateway {
     }
 
     /// The socket has taken this many bytes of [`Gateway::output`]. `now` must be read after the
-    /// write, so that it shows any freeze before it.
+    /// write, so that it shows any freeze before it. More output may follow, with no event.
     pub fn handle_written(&mut self, now: Duration, id: ClientId, bytes: usize) {
         if let Some(client) = self.clients.get_mut(&id) {
             client.note_written(self.last_advance, now, bytes);
+            if client.refill(now, &mut self.shared) {
+                self.scheduler.wake(id);
+            }
             client.count_usage(&mut self.shared.server);
         }
     }
@@ -191,8 +195,14 @@ impl Gateway {
         client.is_some_and(|it| it.pipeline.is_blocked() || it.pipeline.holds_writes())
     }
 
+    /// The next bytes to write. It is empty only if there are none.
     pub fn output(&self, id: ClientId) -> &[u8] {
-        self.clients.get(&id).map_or(&[], |client| client.output.unwritten())
+        self.clients.get(&id).map_or(&[], |client| client.output.next_bytes())
+    }
+
+    /// The length of [`Gateway::output`] and of the replies that follow it.
+    pub fn unwritten_bytes(&self, id: ClientId) -> usize {
+        self.clients.get(&id).map_or(0, |client| client.output.len())
     }
 
     // Links to replicas.
@@ -261,6 +271,9 @@ impl Gateway {
     }
 
     pub fn next_wake(&self) -> Duration {
+        if self.shared.pubsub.has_work_left() {
+            return Duration::ZERO;
+        }
         self.next_tick.min(self.scheduler.next_wake()).min(self.shared.shards.next_wake())
     }
 
@@ -493,10 +506,11 @@ impl Gateway {
         if pubsub.is_idle() {
             return;
         }
-        let lost = pubsub.advance(now, shards);
+        let losses = pubsub.advance(now, shards);
         pubsub.take_woken().for_each(|id| self.scheduler.wake(id));
-        lost.into_iter()
-            .for_each(|id| self.with_client(id, |client, _| client.dismiss(now, false)));
+        for (id, loss) in losses {
+            self.with_client(id, |client, shared| client.lose_subscriptions(now, loss, shared));
+        }
     }
 
     /// Lets a shard change replicas, and wakes the clients that waited for it.

@@ -171,6 +171,19 @@ pub fn encode_command(args: &[impl AsRef<[u8]>], out: &mut Vec<u8>) {
     args.iter().for_each(|arg| write_bulk(arg.as_ref(), out));
 }
 
+/// Appends a push of these words and one more, up to where the last begins. The caller adds its
+/// `last_bytes` bytes and a line break.
+pub fn encode_push_start(
+    words: &[&[u8]],
+    last_bytes: usize,
+    protocol: Protocol,
+    out: &mut Vec<u8>,
+) {
+    write_header(if protocol == Protocol::Resp3 { b'>' } else { b'*' }, words.len() + 1, out);
+    words.iter().for_each(|word| write_bulk(word, out));
+    write_header(b'$', last_bytes, out);
+}
+
 fn write_header(marker: u8, number: impl itoa::Integer, out: &mut Vec<u8>) {
     out.push(marker);
     out.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());

@@ -84,8 +84,11 @@ pub enum Action {
     /// Do not reply, to this command or the next.
     SkipReply,
     Send(Planned),
-    /// Its replies will be among the connection's notices.
-    Confirm,
+    /// Its replies will be among the connection's notices. A command with very many names is done in
+    /// parts, and the `rest` is deferred.
+    Confirm {
+        rest: Option<Args>,
+    },
     /// Try again once every earlier command has been answered.
     Defer(Args),
     /// Try again once the password has been checked.

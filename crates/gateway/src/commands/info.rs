@@ -65,6 +65,7 @@ fn own_fields(section: &str, call: &Call) -> Vec<(&'static str, String)> {
             ("connected_clients", &stats.clients),
             ("blocked_clients", &stats.usage.blocked_clients),
             ("pubsub_clients", &call.pubsub.subscribers()),
+            ("pubsub_backlog_bytes", &call.pubsub.backlog_bytes()),
             ("queued_command_bytes", &stats.usage.queued_bytes),
             ("held_write_bytes", &stats.usage.held_bytes),
             ("unread_reply_bytes", &stats.usage.output_bytes),

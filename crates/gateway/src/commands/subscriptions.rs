@@ -2,21 +2,45 @@
 
 use bytes::Bytes;
 use keyspace::TopicKind;
-use resp::{Protocol, Reply};
+use resp::{Args, Protocol, Reply};
 
 use super::call::{Action, Call, Handled};
 use super::permissions;
 use crate::words::{is, quote};
 
+/// The subscriptions that one command changes in one turn. The next follow once these are confirmed.
+const NAMES_AT_ONCE: usize = 4096;
+
 pub fn subscribe(call: &mut Call, args: &[Bytes], kind: TopicKind) -> Handled {
     permissions::check(call.profile, |guard, _| guard.check_topics(kind, &args[1..]))?;
-    call.pubsub.subscribe(call.now, call.profile.id, kind, &args[1..])?;
-    Ok(Action::Confirm)
+    call.pubsub.check_room(call.profile.id, &args[1..])?;
+    let (names, rest) = split(args);
+    call.pubsub.subscribe(call.now, call.profile.id, kind, names);
+    Ok(Action::Confirm { rest })
 }
 
+/// With no names, it ends all the connection's subscriptions of this kind.
 pub fn unsubscribe(call: &mut Call, args: &[Bytes], kind: TopicKind) -> Handled {
-    call.pubsub.unsubscribe(call.now, call.profile.id, kind, &args[1..]);
-    Ok(Action::Confirm)
+    let (names, rest) = match call.pubsub.subscriber(call.profile.id) {
+        Some(subscriber) if args.len() == 1 => {
+            let has_more = subscriber.count(kind) > NAMES_AT_ONCE;
+            let names = subscriber.names(kind).take(NAMES_AT_ONCE).cloned().collect();
+            (names, has_more.then(|| args.into()))
+        }
+        _ => {
+            let (names, rest) = split(args);
+            (names.to_vec(), rest)
+        }
+    };
+    call.pubsub.unsubscribe(call.now, call.profile.id, kind, &names);
+    Ok(Action::Confirm { rest })
+}
+
+/// The names to take now, and a command for the others.
+fn split(args: &[Bytes]) -> (&[Bytes], Option<Args>) {
+    let (first, others) = args.split_at(args.len().min(1 + NAMES_AT_ONCE));
+    let rest = || args[..1].iter().chain(others).cloned().collect();
+    (&first[1..], (!others.is_empty()).then(rest))
 }
 
 /// In RESP2 a message looks like a reply, so a subscriber may send only what it can tell from one.

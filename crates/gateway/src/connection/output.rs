@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::{Buf, Bytes};
 use cluster::ShardId;
 use resp::{Protocol, Reply};
 use wire::ReceiptId;
@@ -16,6 +17,9 @@ const IDLE_BUFFER_BYTES: usize = 16 << 10;
 
 /// A buffer that grew beyond this shrinks once most of it has been written. It may never empty.
 const LARGE_BUFFER_BYTES: usize = 1 << 20;
+
+/// A published message of this size is not copied, since every subscriber would have a copy.
+pub const SHARED_BYTES_MIN: usize = 32 << 10;
 
 /// The popped items in one reply.
 pub struct Popped {
@@ -42,6 +46,10 @@ struct Delivery {
 
 #[derive(Default)]
 pub struct Output {
+    /// What goes out before the buffer: a message that is shared with other connections, and
+    /// whatever came before that.
+    ahead: VecDeque<Bytes>,
+    ahead_bytes: usize,
     buffer: Vec<u8>,
     /// How much of the buffer has been written, and how much of all output.
     consumed: usize,
@@ -57,8 +65,23 @@ pub struct Output {
 }
 
 impl Output {
-    pub fn unwritten(&self) -> &[u8] {
-        &self.buffer[self.consumed..]
+    /// The next bytes to write. More may follow, but only if there are some.
+    pub fn next_bytes(&self) -> &[u8] {
+        self.ahead.front().map_or(&self.buffer[self.consumed..], |bytes| bytes)
+    }
+
+    /// How many bytes are unwritten.
+    pub fn len(&self) -> usize {
+        self.ahead_bytes + self.buffered()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The part of [`Output::len`] that follows the last shared message.
+    pub fn buffered(&self) -> usize {
+        self.buffer.len() - self.consumed
     }
 
     pub fn written(&self) -> u64 {
@@ -95,6 +118,23 @@ impl Output {
         }
     }
 
+    /// Adds a push of these words and a published message.
+    pub fn push_message(&mut self, words: &[&[u8]], payload: &Bytes, protocol: Protocol) {
+        if self.is_closed {
+            return;
+        }
+        resp::encode_push_start(words, payload.len(), protocol, &mut self.buffer);
+        if payload.len() < SHARED_BYTES_MIN {
+            self.buffer.extend_from_slice(payload);
+        } else {
+            let earlier = Bytes::from(std::mem::take(&mut self.buffer));
+            let earlier = earlier.slice(std::mem::take(&mut self.consumed)..);
+            self.ahead_bytes += earlier.len() + payload.len();
+            self.ahead.extend([earlier, payload.clone()]);
+        }
+        self.buffer.extend_from_slice(b"\r\n");
+    }
+
     /// Adds a reply that is already encoded. Gives `popped` back if the reply is dropped.
     pub fn push(&mut self, reply: &[u8], popped: Option<Popped>) -> Option<Popped> {
         if let [b'-', text @ ..] = reply {
@@ -104,7 +144,7 @@ impl Output {
             return popped;
         }
         if let Some(popped) = popped {
-            let start = self.written + self.unwritten().len() as u64;
+            let start = self.written + self.len() as u64;
             let end = start + reply.len() as u64;
             self.deliveries.push_back(Delivery { start, end, popped, is_late: false });
         }
@@ -122,10 +162,16 @@ impl Output {
         if self.is_closed {
             return;
         }
-        assert!(bytes <= self.unwritten().len(), "only what was offered can be written");
-        self.consumed += bytes;
+        assert!(bytes <= self.next_bytes().len(), "only what was offered can be written");
         self.written += bytes as u64;
         self.note_progress(now, self.written - bytes as u64);
+        if let Some(first) = self.ahead.front_mut() {
+            first.advance(bytes);
+            self.ahead_bytes -= bytes;
+            self.ahead.pop_front_if(|first| first.is_empty());
+            return;
+        }
+        self.consumed += bytes;
         if self.consumed * 2 >= self.buffer.len() {
             self.buffer.drain(..std::mem::take(&mut self.consumed));
         }
@@ -174,7 +220,7 @@ mod tests {
         output.push(&vec![b'x'; 8 << 20], None);
         output.push(b"end", None);
         output.consume(Duration::ZERO, 8 << 20);
-        assert_eq!(output.unwritten(), b"end");
+        assert_eq!(output.next_bytes(), b"end");
         assert!(output.buffer.capacity() < 1 << 20);
     }
 }

@@ -2,12 +2,13 @@
 //! those of the whole cluster. No message depends on this.
 //!
 //! A report has the counts that have changed. If one may have been lost, the next starts over.
+//! Reports share a session with the clients' writes, so few bytes of them are in flight at a time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use cluster::ShardId;
-use keyspace::{Topic, TopicKind};
+use keyspace::Topic;
 use resp::Protocol;
 use wire::{CENSUS_LIFE, CENSUS_TOPICS_MAX, Op, OpId, TopicCount};
 
@@ -19,8 +20,9 @@ pub const REPORT: u32 = 1;
 const RENEW_EVERY: Duration = CENSUS_LIFE.checked_div(3).unwrap();
 const GIVE_UP_AFTER: Duration = Duration::from_millis(1400);
 
-/// What trying a pattern costs beside its bytes.
-const PATTERN_BYTES: usize = 16;
+/// A report ends at this size. No more than [`IN_FLIGHT_BYTES`] of them wait for one shard.
+const REPORT_BYTES: usize = 64 << 10;
+const IN_FLIGHT_BYTES: usize = 512 << 10;
 
 /// Counts the changes to the census.
 pub type Version = u64;
@@ -29,6 +31,7 @@ struct Sent {
     number: u64,
     op: OpId,
     at: Duration,
+    bytes: usize,
     /// With this report, the shard has every change up to this one.
     version: Version,
 }
@@ -40,6 +43,10 @@ struct Told {
     has_base: bool,
     /// The topics whose counts it lacks, beside that.
     changed: BTreeSet<Topic>,
+    changed_bytes: usize,
+    /// The last topic that was reported. The next report goes on from there, so none waits for ever.
+    last_topic: Option<Topic>,
+    in_flight_bytes: usize,
     sent: VecDeque<Sent>,
     last_sent: Duration,
     confirmed: Version,
@@ -49,69 +56,75 @@ struct Told {
 pub struct Census {
     counts: BTreeMap<Topic, u32>,
     bytes: usize,
-    pattern_bytes: usize,
     version: Version,
     /// Empty while the node has no subscribers, and the shards know that.
     shards: BTreeMap<ShardId, Told>,
     reports: u64,
+    /// The version at the last call to [`Census::report`].
+    reported: Version,
 }
 
 impl Census {
-    pub fn version(&self) -> Version {
-        self.version
-    }
-
     /// Every shard has all changes up to this one.
     pub fn confirmed(&self) -> Version {
         let least = self.shards.values().map(|told| told.confirmed).min();
         if self.is_idle() { self.version } else { least.unwrap_or(0) }
     }
 
-    /// The memory of all subscriptions.
+    /// The memory that a shard needs for these counts.
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
-    /// The size of the distinct patterns, if these were added. Each message is tried on them all.
-    pub fn pattern_bytes_with(&self, topics: &[Topic]) -> usize {
-        let new = topics.iter().filter(|topic| !self.counts.contains_key(topic));
-        self.pattern_bytes + new.map(pattern_bytes).sum::<usize>()
+    pub fn has(&self, topic: &Topic) -> bool {
+        self.counts.contains_key(topic)
+    }
+
+    pub fn has_news(&self) -> bool {
+        self.reported < self.version
     }
 
     pub fn is_idle(&self) -> bool {
         self.counts.is_empty() && self.shards.is_empty()
     }
 
-    pub fn add(&mut self, topic: &Topic) {
+    /// Returns the version that has the change, as does [`Census::remove`].
+    pub fn add(&mut self, topic: &Topic) -> Version {
         let count = self.counts.entry(topic.clone()).or_default();
         *count += 1;
-        self.pattern_bytes += if *count == 1 { pattern_bytes(topic) } else { 0 };
-        self.bytes += topic.bytes();
-        self.note_change(topic);
+        self.bytes += if *count == 1 { topic.bytes() } else { 0 };
+        self.note_change(topic)
     }
 
-    pub fn remove(&mut self, topic: &Topic) {
+    pub fn remove(&mut self, topic: &Topic) -> Version {
         let count = self.counts.get_mut(topic).expect("it was added");
         *count -= 1;
         if *count == 0 {
             self.counts.remove(topic);
-            self.pattern_bytes -= pattern_bytes(topic);
+            self.bytes -= topic.bytes();
         }
-        self.bytes -= topic.bytes();
-        self.note_change(topic);
+        self.note_change(topic)
     }
 
     /// Sends the reports that are due, to the shards that can take them.
     pub fn report(&mut self, now: Duration, shards: &mut Shards) {
+        self.reported = self.version;
         if self.is_idle() {
             return;
+        }
+        let is_gone = |shard: &ShardId, _: &mut Told| !shards.map().shard_list().contains(shard);
+        for (shard, mut told) in Vec::from_iter(self.shards.extract_if(.., is_gone)) {
+            told.start_over(shard, shards);
         }
         for shard in shards.map().shards() {
             let mut told = self.shards.remove(&shard).unwrap_or_default();
             if told.sent.front().is_some_and(|oldest| now >= oldest.at + GIVE_UP_AFTER) {
                 told.start_over(shard, shards);
             }
-            while self.is_due(now, &told) && shards.get(shard).is_ready() {
+            while self.is_due(now, &told)
+                && told.in_flight_bytes < IN_FLIGHT_BYTES
+                && shards.get(shard).is_ready()
+            {
                 self.send(now, shard, &mut told, shards);
             }
             if self.is_due(now, &told) && !shards.get(shard).is_open() {
@@ -140,6 +153,7 @@ impl Census {
             return;
         };
         let sent = told.sent.remove(position).expect("it was just found");
+        told.in_flight_bytes -= sent.bytes;
         match result {
             ShardResult::Answered(answer) if answer.reply == ":1\r\n" => {
                 told.confirmed = told.confirmed.max(sent.version);
@@ -157,43 +171,63 @@ impl Census {
         let starts_over = !std::mem::replace(&mut told.has_base, true);
         if starts_over {
             told.changed = self.counts.keys().cloned().collect();
+            told.changed_bytes = self.bytes;
         }
-        let changed = std::iter::from_fn(|| told.changed.pop_first()).take(CENSUS_TOPICS_MAX);
-        let topics = changed.map(|topic| TopicCount {
+        let topics = told.take_changed().into_iter().map(|topic| TopicCount {
             subscribers: self.counts.get(&topic).copied().unwrap_or(0),
             kind: topic.kind as u32,
             name: topic.name,
         });
         let op = Op::Census(wire::Census { starts_over, topics: topics.collect() });
+        let op = op.encode(Protocol::Resp2);
         self.reports += 1;
-        let ticket = Ticket::own(self.reports, REPORT);
-        let op = shards.write(now, shard, Write::keyless(ticket, &op.encode(Protocol::Resp2)));
+        let (ticket, bytes) = (Ticket::own(self.reports, REPORT), op.len());
+        let op = shards.write(now, shard, Write::keyless(ticket, &op));
+        told.in_flight_bytes += bytes;
         let version = if told.changed.is_empty() { self.version } else { 0 };
-        told.sent.push_back(Sent { number: self.reports, op, at: now, version });
+        told.sent.push_back(Sent { number: self.reports, op, at: now, bytes, version });
         told.last_sent = now;
     }
 
-    fn note_change(&mut self, topic: &Topic) {
+    fn note_change(&mut self, topic: &Topic) -> Version {
         self.version += 1;
         for told in self.shards.values_mut().filter(|told| told.has_base) {
-            told.changed.insert(topic.clone());
+            told.changed_bytes +=
+                if told.changed.insert(topic.clone()) { topic.bytes() } else { 0 };
             // This bounds the changes for a shard that is out of reach.
-            if told.changed.len() > self.counts.len() + CENSUS_TOPICS_MAX {
-                told.has_base = false;
-                told.changed.clear();
+            if told.changed_bytes > self.bytes + 8 * IN_FLIGHT_BYTES {
+                told.lose_base();
             }
         }
+        self.version
     }
 }
 
 impl Told {
+    /// The topics of the next report.
+    fn take_changed(&mut self) -> Vec<Topic> {
+        let (mut topics, mut bytes) = (Vec::new(), 0);
+        while topics.len() < CENSUS_TOPICS_MAX && bytes < REPORT_BYTES {
+            let later = self.last_topic.as_ref().and_then(|last| self.changed.range(last..).next());
+            let Some(topic) = later.or(self.changed.first()).cloned() else { break };
+            self.changed.remove(&topic);
+            bytes += topic.bytes();
+            self.last_topic = Some(topic.clone());
+            topics.push(topic);
+        }
+        self.changed_bytes -= bytes;
+        topics
+    }
+
     fn start_over(&mut self, shard: ShardId, shards: &mut Shards) {
         self.sent.drain(..).for_each(|sent| shards.get_mut(shard).abandon(Handle::Op(sent.op)));
+        self.in_flight_bytes = 0;
+        self.lose_base();
+    }
+
+    fn lose_base(&mut self) {
         self.has_base = false;
         self.changed.clear();
+        self.changed_bytes = 0;
     }
-}
-
-fn pattern_bytes(topic: &Topic) -> usize {
-    if topic.kind == TopicKind::Pattern { PATTERN_BYTES + topic.name.len() } else { 0 }
 }

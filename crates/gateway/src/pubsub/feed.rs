@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use cluster::ShardId;
+use resp::Reply;
 use wire::{Messages, Poll, Publication, Read, Time};
 
 use crate::shards::{Handle, ShardResult, Shards, Ticket};
@@ -20,6 +21,24 @@ const IDLE_POLL: Duration = Duration::from_secs(1);
 
 /// While one shard is behind, the others are not polled beyond this many waiting bytes each.
 const WAITING_BYTES: usize = 4 << 20;
+
+/// If some shard has not been heard for this long, the subscribers are disconnected, so that they
+/// can try another node.
+const STALL_LIMIT: Duration = Duration::from_secs(10);
+
+/// Why the feed cannot go on without missing messages.
+#[derive(Clone, Copy)]
+pub enum Gap {
+    Stalled,
+}
+
+impl Gap {
+    pub fn reply(self) -> Reply {
+        Reply::error(match self {
+            Gap::Stalled => "TRYAGAIN this node cannot get the messages of some shard",
+        })
+    }
+}
 
 /// Stands for a question to the cluster's clock. Later questions have higher numbers.
 pub type Question = u64;
@@ -75,14 +94,19 @@ impl Feed {
         self.sources.values().map(|source| source.reached).min().unwrap_or_default()
     }
 
-    /// When the feed last made progress. Absent if it is not running.
-    pub fn last_progress(&self) -> Option<Duration> {
-        (!self.sources.is_empty()).then_some(self.progress.1)
+    pub fn is_running(&self) -> bool {
+        !self.sources.is_empty()
+    }
+
+    /// Starts the feed, or checks that it can go on. Call it before anything is released.
+    pub fn review(&mut self, now: Duration, shards: &mut Shards) -> Result<(), Gap> {
+        self.follow_shards(now, shards);
+        if now >= self.progress.1 + STALL_LIMIT { Err(Gap::Stalled) } else { Ok(()) }
     }
 
     /// Takes the next message of the merged order, unless that is after `limit`. The limit must
     /// not be above [`Feed::reached`].
-    pub fn pop(&mut self, limit: Time) -> Option<Publication> {
+    pub fn pop(&mut self, now: Duration, limit: Time) -> Option<Publication> {
         let place = |source: &Source| source.waiting.front().map(|it| (it.time, it.rank));
         let sources = self.sources.values_mut().filter(|source| !source.waiting.is_empty());
         let source = sources.min_by_key(|source| place(source))?;
@@ -90,12 +114,12 @@ impl Feed {
         if source.waiting.is_empty() {
             source.waiting_bytes = 0;
         }
+        self.progress.1 = now;
         Some(message)
     }
 
     /// Sends the polls that are due. The caller waits for the feed to reach `awaited`.
     pub fn poll(&mut self, now: Duration, awaited: Option<Time>, shards: &mut Shards) {
-        self.follow_shards(now, shards);
         let firsts = self.sources.values().filter_map(|source| source.waiting.front());
         let wanted = firsts.map(|message| message.time).chain(awaited).min();
         let mut question = (self.answered.0 < self.asked).then_some(self.asked);

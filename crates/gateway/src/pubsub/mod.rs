@@ -1,10 +1,13 @@
 //! This node's subscribers. Publishing is an ordinary write, and does not pass through here.
 //!
 //! ```text
-//! feed        the messages of all shards, merged by order time
-//! routes      which connections get a message
-//! subscriber  one connection's subscriptions and notices
-//! census      tells the shards how many subscribers there are
+//! feed         the messages of all shards, merged by order time
+//! routes       which subscribers get a message
+//! subscribers  all of them, and the bounds on their backlogs
+//!   subscriber   one connection's subscriptions
+//!   inbox        its notices, and the matching of its patterns
+//!   notice       a message or a reply that waits, and the memory of all such
+//! census       tells the shards how many subscribers there are
 //! ```
 //!
 //! Subscribing or unsubscribing is a *change*. Like a read, it takes its place in the serial order
@@ -13,101 +16,159 @@
 
 mod census;
 mod feed;
+mod inbox;
+mod notice;
 mod routes;
 mod subscriber;
+mod subscribers;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::ShardId;
 use keyspace::errors::CHANNEL_TOO_LONG;
-use keyspace::limits::CHANNEL_BYTES_MAX;
+use keyspace::limits::{CHANNEL_BYTES_MAX, cost};
 use keyspace::{Topic, TopicKind};
 use resp::Reply;
-use rustc_hash::FxHashMap;
-use wire::Time;
+use wire::{Publication, Time};
 
+use crate::config::Config;
 use crate::event::ClientId;
 use crate::shards::{Completion, Shards};
 use census::{Census, Version};
-use feed::{Feed, POLL, Question};
+use feed::{Feed, Gap, POLL, Question};
+pub use notice::Delivery;
+use notice::{Content, Counted, Effect, Notice};
 use routes::Routes;
-use subscriber::Counted;
-pub use subscriber::{Notice, Subscriber};
-
-/// If some shard has not been heard for this long, the subscribers are disconnected, so that they
-/// can try another node.
-const STALL_LIMIT: Duration = Duration::from_secs(10);
+pub use subscriber::Subscriber;
+use subscriber::{Listing, Remnant, SubscriberId};
+use subscribers::Subscribers;
 
 /// How long a confirmation waits for the shards to count its subscription.
 const COUNTED_WITHIN: Duration = Duration::from_secs(1);
 
-/// The limits of one node. The second bounds the work of matching a message.
+/// The subscriptions of one node, and the part of them that the shards are told of.
 const SUBSCRIPTION_BYTES: usize = 32 << 20;
-const PATTERN_BYTES: usize = 128 << 10;
+const CENSUS_BYTES: usize = 8 << 20;
+
+/// What a connection may always subscribe to, and have counted, whatever the others have taken.
+const SHARE_BYTES: usize = 8 << 10;
+
+/// The work of one call to [`PubSub::advance`], and its prices, in estimated nanoseconds.
+const TURN_WORK: usize = 1_000_000;
+const OFFER_WORK: usize = 50;
+const CHANGE_WORK: usize = 1000;
+
+/// Why a subscriber's connection must be closed.
+pub enum Loss {
+    /// It has left too much unread.
+    TooSlow,
+    /// This node cannot get all messages. If a command was unanswered, this is its `reply`.
+    Gap { reply: Option<Reply> },
+}
 
 struct Change {
-    client: ClientId,
+    subscriber: SubscriberId,
     question: Question,
     /// Known once the question has its answer.
     time: Option<Time>,
-    /// The subscription that begins or ends, if any does.
-    effect: Option<(Topic, bool)>,
-    reply: Notice,
-    counted: Counted,
 }
 
-#[derive(Default)]
 pub struct PubSub {
-    subscribers: FxHashMap<ClientId, Subscriber>,
+    subscribers: Subscribers,
     changes: VecDeque<Change>,
     feed: Feed,
     routes: Routes,
     census: Census,
-    /// The subscribers whose next notice waits for the census, by the version that it needs.
-    uncounted: BTreeSet<(Version, ClientId)>,
-    /// The subscribers that have notices to take.
-    woken: Vec<ClientId>,
+    subscription_bytes: usize,
+    /// What is left of the subscribers that have gone. One can have too much to undo in a turn.
+    remnants: VecDeque<(SubscriberId, Box<dyn Iterator<Item = Remnant> + Send>)>,
+    has_work_left: bool,
 }
 
 impl PubSub {
+    pub fn new(config: &Config) -> PubSub {
+        PubSub {
+            subscribers: Subscribers::new(config.max_backlog_bytes),
+            changes: VecDeque::new(),
+            feed: Feed::default(),
+            routes: Routes::default(),
+            census: Census::default(),
+            subscription_bytes: 0,
+            remnants: VecDeque::new(),
+            has_work_left: false,
+        }
+    }
+
     /// It has nothing to do, and need not be called.
     #[inline]
     pub fn is_idle(&self) -> bool {
-        self.subscribers.is_empty() && self.feed.last_progress().is_none() && self.census.is_idle()
+        self.subscribers.is_empty()
+            && !self.feed.is_running()
+            && self.census.is_idle()
+            && !self.has_work_left()
+    }
+
+    /// [`PubSub::advance`] must be called again at once.
+    #[inline]
+    pub fn has_work_left(&self) -> bool {
+        self.has_work_left || !self.remnants.is_empty()
     }
 
     /// Present while the connection has subscriptions or notices.
     #[inline]
     pub fn subscriber(&self, client: ClientId) -> Option<&Subscriber> {
-        self.subscribers.get(&client)
+        self.subscribers.get(client)
     }
 
     pub fn subscribers(&self) -> usize {
         self.subscribers.len()
     }
 
-    pub fn subscribe(
-        &mut self,
-        now: Duration,
-        client: ClientId,
-        kind: TopicKind,
-        names: &[Bytes],
-    ) -> Result<(), Reply> {
+    /// The memory of all that waits for subscribers.
+    pub fn backlog_bytes(&self) -> usize {
+        self.subscribers.backlog_bytes()
+    }
+
+    pub fn pending_changes(&self, client: ClientId) -> usize {
+        self.subscriber(client).map_or(0, Subscriber::pending_changes)
+    }
+
+    /// Fails unless the connection may subscribe to all these.
+    pub fn check_room(&self, client: ClientId, names: &[Bytes]) -> Result<(), Reply> {
         if names.iter().any(|name| name.len() > CHANNEL_BYTES_MAX) {
             return Err(CHANNEL_TOO_LONG);
         }
-        let topics = topics(kind, names);
-        let bytes = self.census.bytes() + topics.iter().map(Topic::bytes).sum::<usize>();
-        if bytes > SUBSCRIPTION_BYTES || self.census.pattern_bytes_with(&topics) > PATTERN_BYTES {
-            return Err(Reply::error("OOM this node has too many subscriptions or patterns"));
+        let wanted: usize = names.iter().map(|name| Topic::bytes_with(name)).sum();
+        let own = self.subscriber(client).map_or(0, Subscriber::topic_bytes);
+        if self.subscription_bytes + wanted > SUBSCRIPTION_BYTES && own + wanted > SHARE_BYTES {
+            return Err(Reply::error("OOM this node has too many subscriptions"));
         }
-        topics.into_iter().for_each(|topic| self.change(now, client, topic, true));
         Ok(())
     }
 
-    /// With no names, ends all the connection's subscriptions of this kind.
+    pub fn subscribe(&mut self, now: Duration, client: ClientId, kind: TopicKind, names: &[Bytes]) {
+        for topic in topics(kind, names) {
+            let subscriber = self.subscribers.get_or_add(client);
+            let (is_new, mut version) = (!subscriber.has(&topic), 0);
+            if is_new {
+                let is_counted = subscriber.topic_bytes() + topic.bytes() <= SHARE_BYTES
+                    || self.census.bytes() < CENSUS_BYTES
+                    || self.census.has(&topic);
+                subscriber
+                    .add(&topic, if is_counted { Listing::Counted } else { Listing::LeftOut });
+                self.subscription_bytes += topic.bytes();
+                if is_counted {
+                    version = self.census.add(&topic);
+                }
+            }
+            let content = subscriber.confirmation(kind, "subscribe", Some(topic.name.clone()));
+            self.answer(now, client, content, is_new.then_some(Effect::Join(topic)), version);
+        }
+    }
+
+    /// With no names, it confirms that there was nothing to end.
     pub fn unsubscribe(
         &mut self,
         now: Duration,
@@ -115,60 +176,49 @@ impl PubSub {
         kind: TopicKind,
         names: &[Bytes],
     ) {
-        let subscriber = self.subscribers.entry(client).or_default();
-        let topics =
-            if names.is_empty() { subscriber.topics(kind).collect() } else { topics(kind, names) };
-        if topics.is_empty() {
-            let reply = subscriber.confirmation(kind, false, None);
-            self.enqueue(now, client, None, reply);
+        if names.is_empty() {
+            let content =
+                self.subscribers.get_or_add(client).confirmation(kind, "unsubscribe", None);
+            self.answer(now, client, content, None, 0);
         }
-        topics.into_iter().for_each(|topic| self.change(now, client, topic, false));
+        for topic in topics(kind, names) {
+            let subscriber = self.subscribers.get_or_add(client);
+            let listing = subscriber.remove(&topic);
+            let content = subscriber.confirmation(kind, "unsubscribe", Some(topic.name.clone()));
+            let version = listing.map_or(0, |listing| self.uncount(&topic, listing));
+            self.answer(now, client, content, listing.map(|_| Effect::Leave(topic)), version);
+        }
     }
 
     /// Queues a reply behind the connection's confirmations.
     pub fn reply_in_turn(&mut self, now: Duration, client: ClientId, reply: Reply) {
-        self.enqueue(now, client, None, Notice::Reply(reply));
+        self.answer(now, client, Content::Reply(reply), None, 0);
     }
 
     /// Ends the connection's subscriptions at once, and drops its notices.
     pub fn remove(&mut self, client: ClientId) {
-        let Some(subscriber) = self.subscribers.remove(&client) else { return };
-        for topic in TopicKind::ALL.into_iter().flat_map(|kind| subscriber.topics(kind)) {
-            self.census.remove(&topic);
-            self.routes.remove(&topic, client);
-        }
-        if subscriber.unanswered() > 0 {
-            let own = self.changes.iter().filter(|change| change.client == client);
-            own.flat_map(|it| &it.effect).for_each(|(topic, _)| self.routes.remove(topic, client));
-            self.changes.retain(|change| change.client != client);
+        if let Some((id, remnants)) = self.subscribers.remove(client) {
+            self.remnants.push_back((id, Box::new(remnants)));
+            // So that a `PUBLISH` behind a `RESET` does not count the few that are usual.
+            self.clear_remnants(16 * CHANGE_WORK);
         }
     }
 
-    /// Passes the connection's notices to `write`. Returns when to call this again, unless
-    /// [`PubSub::take_woken`] names the connection before.
+    /// Passes the connection's next notices to `write`. Its socket must have taken the last ones.
+    ///
+    /// Call it again when the socket has taken these, when [`PubSub::take_woken`] names the
+    /// connection, and at the time that it returns.
     pub fn take_notices(
         &mut self,
         now: Duration,
         client: ClientId,
-        mut write: impl FnMut(Notice),
+        write: impl FnMut(Delivery),
     ) -> Duration {
-        let Some(subscriber) = self.subscribers.get_mut(&client) else { return Duration::MAX };
-        let confirmed = self.census.confirmed();
-        let awaited = loop {
-            match subscriber.pop(now, confirmed) {
-                Ok(notice) => write(notice),
-                Err(awaited) => break awaited,
-            }
-        };
-        if subscriber.is_done() {
-            self.subscribers.remove(&client);
-        }
-        self.uncounted.extend(awaited.map(|it| (it.version, client)));
-        awaited.map_or(Duration::MAX, |it| it.or_at)
+        self.subscribers.take_batch(now, client, self.census.confirmed(), write)
     }
 
     pub fn take_woken(&mut self) -> impl Iterator<Item = ClientId> {
-        self.woken.drain(..)
+        self.subscribers.take_woken()
     }
 
     /// Takes the result for a ticket from [`crate::shards::Ticket::own`].
@@ -182,7 +232,6 @@ impl PubSub {
         let Completion { ticket, result } = done;
         if ticket.part == POLL {
             self.feed.take_result(now, shard, ticket.command, result);
-            self.release(shards);
         } else {
             self.census.take_result(shard, ticket.command, result, shards);
         }
@@ -190,103 +239,140 @@ impl PubSub {
 
     /// Sends the census. Call it after a change, so that a later `PUBLISH` of this node counts it.
     pub fn report(&mut self, now: Duration, shards: &mut Shards) {
-        self.census.report(now, shards);
+        if self.census.has_news() {
+            self.census.report(now, shards);
+        }
     }
 
-    /// Sends what is due. Returns the connections that must be closed, since they may miss messages.
-    pub fn advance(&mut self, now: Duration, shards: &mut Shards) -> Vec<ClientId> {
-        let mut lost = Vec::new();
-        if self.feed.last_progress().is_some_and(|last| now >= last + STALL_LIMIT) {
-            lost.extend(self.subscribers.keys());
-            lost.sort_unstable();
-            lost.iter().for_each(|&client| self.remove(client));
+    /// Hands out messages, and sends what is due. Returns the connections that must be closed before
+    /// they are served again. They are no longer subscribers.
+    pub fn advance(&mut self, now: Duration, shards: &mut Shards) -> Vec<(ClientId, Loss)> {
+        let (mut losses, mut work) = (Vec::new(), TURN_WORK);
+        if !self.subscribers.is_empty() {
+            match self.feed.review(now, shards) {
+                Ok(()) => self.release(now, &mut work, shards),
+                Err(gap) => self.drop_all(gap, &mut losses),
+            }
         }
+        self.has_work_left = work == 0;
+        self.drop_slow(&mut losses);
+        self.clear_remnants(TURN_WORK / 2);
         if self.subscribers.is_empty() {
             self.feed.stop(shards);
-            self.uncounted.clear();
+            self.changes = VecDeque::new();
         } else {
             self.feed.poll(now, self.changes.front().and_then(|change| change.time), shards);
         }
-        let confirmed = self.census.confirmed();
-        while let Some(&(_, client)) = self.uncounted.first().filter(|it| it.0 <= confirmed) {
-            self.uncounted.pop_first();
-            self.woken.push(client);
-        }
         self.census.report(now, shards);
-        lost
+        self.subscribers.begin_turn(self.census.confirmed());
+        losses
     }
 
-    fn change(&mut self, now: Duration, client: ClientId, topic: Topic, joins: bool) {
-        let subscriber = self.subscribers.entry(client).or_default();
-        let is_new = subscriber.set(&topic, joins);
-        let reply = subscriber.confirmation(topic.kind, joins, Some(&topic.name));
-        match (is_new, joins) {
-            (true, true) => self.census.add(&topic),
-            (true, false) => self.census.remove(&topic),
-            (false, _) => {}
-        }
-        self.enqueue(now, client, is_new.then_some((topic, joins)), reply);
-    }
-
-    fn enqueue(
+    fn answer(
         &mut self,
         now: Duration,
         client: ClientId,
-        effect: Option<(Topic, bool)>,
-        reply: Notice,
+        content: Content,
+        effect: Option<Effect>,
+        version: Version,
     ) {
-        let subscriber = self.subscribers.get_mut(&client).expect("the caller has made it");
-        let version = if effect.is_some() { self.census.version() } else { 0 };
         let counted = Counted { version, or_at: now + COUNTED_WITHIN };
-        let is_next = subscriber.unanswered() == 0;
-        subscriber.expect_reply();
-        if effect.is_none() && is_next {
-            subscriber.push(reply, Some(counted));
-            return;
+        if let Some(subscriber) = self.subscribers.answer(client, content, effect, counted) {
+            self.changes.push_back(Change {
+                subscriber,
+                question: self.feed.ask_time(),
+                time: None,
+            });
         }
-        let question = self.feed.ask_time();
-        self.changes.push_back(Change { client, question, time: None, effect, reply, counted });
     }
 
-    /// Hands out the messages and carries out the changes, as far as the feed has come.
-    fn release(&mut self, shards: &mut Shards) {
+    /// Returns the version of the census that no longer has the subscription.
+    fn uncount(&mut self, topic: &Topic, listing: Listing) -> Version {
+        self.subscription_bytes -= topic.bytes();
+        match listing {
+            Listing::Counted => self.census.remove(topic),
+            Listing::LeftOut => 0,
+        }
+    }
+
+    /// Hands out the messages and carries out the changes, as far as the feed has come and the
+    /// `work` allows.
+    fn release(&mut self, now: Duration, work: &mut usize, shards: &mut Shards) {
         let Some((question, time)) = self.feed.time() else { return };
         let timed = self.changes.partition_point(|change| change.time.is_some());
         let answered = self.changes.range_mut(timed..).take_while(|it| it.question <= question);
         answered.for_each(|change| change.time = Some(time));
         let reached = self.feed.reached();
-        loop {
+        while *work > 0 {
             let next = self.changes.front().and_then(|it| it.time).filter(|&it| it <= reached);
-            while let Some(message) = self.feed.pop(next.unwrap_or(reached)) {
+            let spent = if let Some(message) = self.feed.pop(now, next.unwrap_or(reached)) {
                 shards.raise_floor(message.time);
-                for (pattern, clients) in self.routes.of(&message) {
-                    let notice = Notice::message(&message, pattern);
-                    for client in clients {
-                        let subscriber = self.subscribers.get_mut(client).expect("it has a route");
-                        if subscriber.push(notice.clone(), None) {
-                            self.woken.push(*client);
-                        }
-                    }
+                self.offer(&message)
+            } else if let Some(time) = next {
+                // A read through this node then misses only what the subscription gets, with any clocks.
+                shards.raise_floor(time);
+                let id = self.changes.pop_front().expect("it gave the time").subscriber;
+                self.subscribers.release(id, |effect| match effect {
+                    Effect::Join(topic) => self.routes.add(topic, id),
+                    Effect::Leave(topic) => self.routes.remove(topic, id),
+                });
+                CHANGE_WORK
+            } else {
+                return;
+            };
+            *work = work.saturating_sub(spent);
+        }
+    }
+
+    /// Returns the work that it took.
+    fn offer(&mut self, message: &Publication) -> usize {
+        let (candidates, steps) = self.routes.candidates(message);
+        let by_name = self.routes.receivers(message).map(|id| (id, Notice::Message as fn(_) -> _));
+        let by_pattern = candidates.into_iter().map(|id| (id, Notice::Candidate as fn(_) -> _));
+        let offers = self.subscribers.offer(message, by_name.chain(by_pattern));
+        cost::copy(message.payload.len()) + (1 + steps + offers) * OFFER_WORK
+    }
+
+    fn drop_all(&mut self, gap: Gap, losses: &mut Vec<(ClientId, Loss)>) {
+        for client in self.subscribers.clients() {
+            let awaits_reply = self.subscriber(client).is_some_and(|it| it.unanswered() > 0);
+            losses.push((client, Loss::Gap { reply: awaits_reply.then(|| gap.reply()) }));
+            self.remove(client);
+        }
+    }
+
+    fn drop_slow(&mut self, losses: &mut Vec<(ClientId, Loss)>) {
+        for client in self.subscribers.take_overflowed() {
+            losses.push((client, Loss::TooSlow));
+            self.remove(client);
+        }
+        for client in self.subscribers.laggards() {
+            if self.subscribers.has_room_again() {
+                break;
+            }
+            losses.push((client, Loss::TooSlow));
+            self.remove(client);
+        }
+    }
+
+    fn clear_remnants(&mut self, mut work: usize) {
+        // The newest come first, since the older ones are those that are large.
+        while let Some((id, remnants)) = self.remnants.back_mut().filter(|_| work > 0) {
+            work = work.saturating_sub(CHANGE_WORK);
+            let id = *id;
+            match remnants.next() {
+                Some(Remnant::Route(topic)) => self.routes.remove(&topic, id),
+                Some(Remnant::Subscription(topic, listing)) => {
+                    self.routes.remove(&topic, id);
+                    self.uncount(&topic, listing);
                 }
-            }
-            let Some(time) = next else { return };
-            // A read through this node then misses only what the subscription gets, with any clocks.
-            shards.raise_floor(time);
-            let change = self.changes.pop_front().expect("it gave the time");
-            match change.effect {
-                Some((topic, true)) => self.routes.add(topic, change.client),
-                Some((topic, false)) => self.routes.remove(&topic, change.client),
-                None => {}
-            }
-            let subscriber = self.subscribers.get_mut(&change.client).expect("it awaits a reply");
-            if subscriber.push(change.reply, Some(change.counted)) {
-                self.woken.push(change.client);
+                None => _ = self.remnants.pop_back(),
             }
         }
     }
 }
 
 /// The names are copied, or each would keep its whole request in memory.
-fn topics(kind: TopicKind, names: &[Bytes]) -> Vec<Topic> {
-    names.iter().map(|name| Topic { kind, name: Bytes::copy_from_slice(name) }).collect()
+fn topics(kind: TopicKind, names: &[Bytes]) -> impl Iterator<Item = Topic> {
+    names.iter().map(move |name| Topic { kind, name: Bytes::copy_from_slice(name) })
 }

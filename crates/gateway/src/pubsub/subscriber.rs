@@ -1,126 +1,156 @@
-//! One connection's subscriptions, and the notices that wait to be written to it.
+//! One connection's subscriptions, and the changes to them that have not taken effect yet.
 
-use std::collections::{BTreeSet, VecDeque};
-use std::sync::Arc;
-use std::time::Duration;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use keyspace::{Topic, TopicKind};
 use resp::Reply;
-use wire::{Publication, Time};
 
-use super::census::Version;
+use super::inbox::Inbox;
+use super::notice::{Answer, Content, Effect, Notice, Pool, Serial};
+use crate::event::ClientId;
 
-/// Something for a connection's output.
-#[derive(Clone)]
-pub enum Notice {
-    /// A message or a confirmation, which RESP3 sends as a push. The time is a message's.
-    Push(Arc<Reply>, Option<Time>),
-    /// An ordinary reply that had to wait for earlier confirmations.
-    Reply(Reply),
+/// A connection that sends `RESET` and subscribes again is another subscriber.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SubscriberId {
+    pub client: ClientId,
+    pub life: u64,
 }
 
-impl Notice {
-    pub fn message(message: &Publication, pattern: Option<&Bytes>) -> Notice {
-        let verb = match pattern {
-            Some(_) => "pmessage",
-            None if message.is_sharded => "smessage",
-            None => "message",
-        };
-        let words = pattern.into_iter().chain([&message.channel, &message.payload]).cloned();
-        let words = [Bytes::from(verb)].into_iter().chain(words).map(Reply::Bulk);
-        Notice::Push(Arc::new(Reply::Array(words.collect())), Some(message.time))
-    }
-}
-
-/// What a confirmation waits for: that the shards count its subscription, or else a deadline.
-#[derive(Clone, Copy)]
-pub struct Counted {
-    pub version: Version,
-    pub or_at: Duration,
+/// Whether the census has a subscription.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Listing {
+    Counted,
+    LeftOut,
 }
 
 #[derive(Default)]
 pub struct Subscriber {
-    /// As of the last command that was parsed, which may not be in effect yet. One set for each
+    id: SubscriberId,
+    /// As of the last command that was parsed, which may not be in effect yet. One map for each
     /// [`TopicKind`].
-    names: [BTreeSet<Bytes>; 3],
-    /// Its replies that have not been taken yet, whether or not they are in `notices`.
-    unanswered: usize,
-    /// Replies come with what they wait for.
-    notices: VecDeque<(Notice, Option<Counted>)>,
+    names: [BTreeMap<Bytes, Listing>; 3],
+    topic_bytes: usize,
+    /// The answers whose changes wait for their places among the messages.
+    pending: VecDeque<Answer>,
+    pending_bytes: usize,
+    pub(super) inbox: Inbox,
+}
+
+/// What must be undone for a subscriber that has gone.
+pub enum Remnant {
+    Subscription(Topic, Listing),
+    /// It had asked to end this one, so only its route is left.
+    Route(Topic),
 }
 
 impl Subscriber {
+    pub(super) fn new(id: SubscriberId) -> Subscriber {
+        Subscriber { id, ..Subscriber::default() }
+    }
+
     pub fn count(&self, kind: TopicKind) -> usize {
         self.names[kind as usize].len()
+    }
+
+    pub fn names(&self, kind: TopicKind) -> impl Iterator<Item = &Bytes> {
+        self.names[kind as usize].keys()
     }
 
     pub fn has_subscriptions(&self) -> bool {
         self.names.iter().any(|names| !names.is_empty())
     }
 
+    /// The replies that have not been handed to the connection yet.
     pub fn unanswered(&self) -> usize {
-        self.unanswered
+        self.pending.len() + self.inbox.answers()
+    }
+
+    /// Roughly how much output waits for it.
+    pub fn backlog_bytes(&self) -> usize {
+        self.pending_bytes + self.inbox.bytes()
+    }
+
+    pub(super) fn id(&self) -> SubscriberId {
+        self.id
+    }
+
+    pub(super) fn pending_changes(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub(super) fn topic_bytes(&self) -> usize {
+        self.topic_bytes
+    }
+
+    /// The oldest notice that it keeps in memory.
+    pub(super) fn oldest(&self) -> Option<Serial> {
+        self.inbox.oldest().into_iter().chain(self.pending.front().map(|it| it.serial)).min()
     }
 
     pub(super) fn is_done(&self) -> bool {
-        !self.has_subscriptions() && self.unanswered == 0 && self.notices.is_empty()
+        !self.has_subscriptions() && self.pending.is_empty() && self.inbox.is_empty()
     }
 
-    pub(super) fn topics(&self, kind: TopicKind) -> impl Iterator<Item = Topic> {
-        self.names[kind as usize].iter().map(move |name| Topic { kind, name: name.clone() })
+    pub(super) fn has(&self, topic: &Topic) -> bool {
+        self.names[topic.kind as usize].contains_key(&topic.name)
     }
 
-    /// Returns whether that changed anything.
-    pub(super) fn set(&mut self, topic: &Topic, is_wanted: bool) -> bool {
-        let names = &mut self.names[topic.kind as usize];
-        if is_wanted { names.insert(topic.name.clone()) } else { names.remove(&topic.name) }
+    pub(super) fn add(&mut self, topic: &Topic, listing: Listing) {
+        let known = self.names[topic.kind as usize].insert(topic.name.clone(), listing);
+        assert!(known.is_none());
+        self.topic_bytes += topic.bytes();
     }
 
-    /// The reply to a change that has just been [set](Self::set).
-    pub(super) fn confirmation(
-        &self,
-        kind: TopicKind,
-        joins: bool,
-        name: Option<&Bytes>,
-    ) -> Notice {
+    pub(super) fn remove(&mut self, topic: &Topic) -> Option<Listing> {
+        let listing = self.names[topic.kind as usize].remove(&topic.name)?;
+        self.topic_bytes -= topic.bytes();
+        Some(listing)
+    }
+
+    /// The reply to a change that has just been made. The `verb` lacks the letter of its kind.
+    pub(super) fn confirmation(&self, kind: TopicKind, verb: &str, name: Option<Bytes>) -> Content {
         let unsharded = self.count(TopicKind::Channel) + self.count(TopicKind::Pattern);
-        let (prefix, count) = match kind {
+        let (letter, count) = match kind {
             TopicKind::Channel => ("", unsharded),
             TopicKind::Pattern => ("p", unsharded),
             TopicKind::ShardChannel => ("s", self.count(kind)),
         };
-        let verb = Reply::bulk(format!("{prefix}{}subscribe", if joins { "" } else { "un" }));
-        let name = name.cloned().map_or(Reply::Nil, Reply::Bulk);
-        Notice::Push(Arc::new(Reply::Array(vec![verb, name, Reply::Integer(count as i64)])), None)
+        let (verb, name) =
+            (Reply::bulk([letter, verb].concat()), name.map_or(Reply::Nil, Reply::Bulk));
+        Content::Confirmation(Reply::Array(vec![verb, name, Reply::Integer(count as i64)]))
     }
 
-    pub(super) fn expect_reply(&mut self) {
-        self.unanswered += 1;
+    pub(super) fn hold(&mut self, answer: Answer) {
+        self.pending_bytes += answer.bytes();
+        self.pending.push_back(answer);
     }
 
-    /// Returns whether it is the only one that waits.
-    pub(super) fn push(&mut self, notice: Notice, counted: Option<Counted>) -> bool {
-        self.notices.push_back((notice, counted));
-        self.notices.len() == 1
-    }
-
-    /// Takes the next notice, or says what that waits for.
-    pub(super) fn pop(
-        &mut self,
-        now: Duration,
-        confirmed: Version,
-    ) -> Result<Notice, Option<Counted>> {
-        let &(_, counted) = self.notices.front().ok_or(None)?;
-        if counted.is_some_and(|it| it.version > confirmed && now < it.or_at) {
-            return Err(counted);
+    /// Lets the first pending change take effect: `apply` sees it, and its answer goes in the inbox.
+    /// Returns whether that is the only notice that waits.
+    pub(super) fn release(&mut self, apply: impl FnMut(&Effect)) -> bool {
+        let answer = self.pending.pop_front().expect("each change has its answer");
+        self.pending_bytes -= answer.bytes();
+        if self.pending.is_empty() {
+            self.pending.shrink_to(4);
         }
-        self.unanswered -= usize::from(counted.is_some());
-        let (notice, _) = self.notices.pop_front().expect("it was just found");
-        if self.notices.is_empty() {
-            self.notices.shrink_to(16);
-        }
-        Ok(notice)
+        answer.effect.iter().for_each(apply);
+        self.inbox.push(Notice::Answer(Box::new(answer)))
+    }
+
+    /// Frees its notices, and returns the rest for the caller to undo bit by bit.
+    pub(super) fn dissolve(self, pool: &mut Pool) -> impl Iterator<Item = Remnant> + Send + use<> {
+        self.inbox.free(pool);
+        let effects = self.pending.into_iter().filter_map(|answer| pool.free_answer(answer));
+        let routes = Vec::from_iter(effects.filter_map(|effect| match effect {
+            Effect::Leave(topic) => Some(Remnant::Route(topic)),
+            Effect::Join(_) => None,
+        }));
+        let subscriptions = TopicKind::ALL.into_iter().zip(self.names).flat_map(|(kind, names)| {
+            let remnant =
+                move |(name, listing)| Remnant::Subscription(Topic { kind, name }, listing);
+            names.into_iter().map(remnant)
+        });
+        routes.into_iter().chain(subscriptions)
     }
 }

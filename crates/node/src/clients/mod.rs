@@ -191,7 +191,7 @@ impl Clients {
     /// Starts watching the delivery of the client's output so far, which contains a pop's reply.
     pub fn await_delivery(&mut self, now: Duration, gateway: &Gateway, id: ClientId) {
         let Some(client) = self.clients.get_mut(&id) else { return };
-        client.delivery.await_up_to(client.socket.written() + gateway.output(id).len() as u64);
+        client.delivery.await_up_to(client.socket.written() + gateway.unwritten_bytes(id) as u64);
         self.schedule_look(now + FIRST_LOOK, id);
     }
 
@@ -285,7 +285,7 @@ impl Clients {
         Ok(now)
     }
 
-    /// Writes once to each client with output, until the slice is spent.
+    /// Writes to each client with output, until the slice is spent.
     pub fn write(&mut self, now: Duration, gateway: &mut Gateway) {
         let started = self.clock.mono();
         let catching_up = started + (started - now).min(CATCH_UP_MAX);
@@ -303,19 +303,29 @@ impl Clients {
     fn write_one(&mut self, now: Duration, gateway: &mut Gateway, id: ClientId) -> io::Result<()> {
         let Some(client) = self.clients.get_mut(&id) else { return Ok(()) };
         client.in_writes = false;
-        let output = gateway.output(id);
-        let allowed = client.delivery.write_limit().saturating_sub(client.socket.written());
-        let ready = allowed.min(output.len() as u64) as usize;
-        let count = client.socket.write(&[IoSlice::new(&output[..ready.min(WRITE_BYTES_MAX)])])?;
-        let is_drained =
-            count == output.len() && !client.socket.has_unflushed() && !client.socket.is_readable();
-        if count > 0 {
-            gateway.handle_written(self.clock.mono(), id, count);
-            client.closing = client.closing.and(Some(now));
-        }
-        if count < ready && client.socket.is_writable() && !client.socket.is_handshaking() {
+        let mut left = WRITE_BYTES_MAX;
+        // A subscriber's output comes in parts.
+        let is_cut_short = loop {
+            let output = gateway.output(id);
+            let allowed = client.delivery.write_limit().saturating_sub(client.socket.written());
+            let ready = allowed.min(output.len() as u64) as usize;
+            let count = client.socket.write(&[IoSlice::new(&output[..ready.min(left)])])?;
+            left -= count;
+            if count > 0 {
+                gateway.handle_written(self.clock.mono(), id, count);
+                client.closing = client.closing.and(Some(now));
+            }
+            if count < ready || count == 0 || gateway.output(id).is_empty() {
+                break count < ready;
+            }
+        };
+        let is_drained = || {
+            let socket = &client.socket;
+            gateway.output(id).is_empty() && !socket.has_unflushed() && !socket.is_readable()
+        };
+        if is_cut_short && client.socket.is_writable() && !client.socket.is_handshaking() {
             self.schedule_write(id);
-        } else if is_drained && client.closing.is_some() && !client.delivery.is_pending() {
+        } else if client.closing.is_some() && is_drained() && !client.delivery.is_pending() {
             self.clients.remove(&id).expect("it was just found").socket.close();
             gateway.handle_closed(now, id);
         }

@@ -1,0 +1,169 @@
+//! What waits for a subscriber, and the memory that it takes on the whole node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keyspace::Topic;
+use resp::Reply;
+use wire::{Publication, Time};
+
+use super::census::Version;
+
+/// Roughly the memory of a message or an answer beside its bytes, and of one place in an inbox.
+const OVERHEAD_BYTES: usize = 256;
+const PLACE_BYTES: usize = 2 * size_of::<Notice>();
+
+/// Roughly what RESP adds to a message.
+const FRAMING_BYTES: usize = 32;
+
+/// Numbers messages and answers in the order in which this node made them.
+pub type Serial = u64;
+
+/// A published message. All its receivers share one.
+pub struct Message {
+    pub serial: Serial,
+    pub time: Time,
+    pub is_sharded: bool,
+    pub channel: Bytes,
+    pub payload: Bytes,
+}
+
+/// The reply to a subscriber's command, or to one name in it.
+pub struct Answer {
+    pub serial: Serial,
+    pub content: Content,
+    pub effect: Option<Effect>,
+    pub counted: Counted,
+}
+
+pub enum Content {
+    /// RESP3 sends it as a push.
+    Confirmation(Reply),
+    /// An ordinary reply that had to wait for earlier confirmations.
+    Reply(Reply),
+}
+
+pub enum Effect {
+    Join(Topic),
+    Leave(Topic),
+}
+
+/// What an answer waits for: that the shards count its subscription, or else a deadline.
+#[derive(Clone, Copy)]
+pub struct Counted {
+    pub version: Version,
+    pub or_at: Duration,
+}
+
+pub enum Notice {
+    /// A message on a channel to which the connection has subscribed by name.
+    Message(Arc<Message>),
+    /// A message that is delivered once for each of the connection's patterns that fits, if any does.
+    Candidate(Arc<Message>),
+    Answer(Box<Answer>),
+}
+
+/// Something for a connection's output.
+pub enum Delivery<'a> {
+    Message { words: &'a [&'a [u8]], payload: &'a Bytes, time: Time },
+    Confirmation(&'a Reply),
+    Reply(&'a Reply),
+}
+
+impl Message {
+    pub fn bytes(&self) -> usize {
+        FRAMING_BYTES + self.channel.len() + self.payload.len()
+    }
+
+    /// Passes it to `write`, as it is sent for this pattern or for none. Returns its size.
+    pub fn deliver(&self, pattern: Option<&[u8]>, write: &mut impl FnMut(Delivery)) -> usize {
+        let words: &[&[u8]] = match pattern {
+            Some(pattern) => &[b"pmessage", pattern, &self.channel],
+            None if self.is_sharded => &[b"smessage", &self.channel],
+            None => &[b"message", &self.channel],
+        };
+        write(Delivery::Message { words, payload: &self.payload, time: self.time });
+        self.bytes() + pattern.map_or(0, <[u8]>::len)
+    }
+}
+
+impl Answer {
+    pub fn bytes(&self) -> usize {
+        let (Content::Confirmation(reply) | Content::Reply(reply)) = &self.content;
+        reply.weight()
+    }
+}
+
+impl Notice {
+    pub fn serial(&self) -> Serial {
+        match self {
+            Notice::Message(message) | Notice::Candidate(message) => message.serial,
+            Notice::Answer(answer) => answer.serial,
+        }
+    }
+
+    /// Roughly how much output it makes.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Notice::Message(message) | Notice::Candidate(message) => message.bytes(),
+            Notice::Answer(answer) => answer.bytes(),
+        }
+    }
+}
+
+/// Counts the memory of all notices, in which a message is counted once however many wait for it.
+/// Whatever is made here must be given back here.
+#[derive(Default)]
+pub struct Pool {
+    bytes: usize,
+    last_serial: Serial,
+}
+
+impl Pool {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn message(&mut self, publication: &Publication) -> Arc<Message> {
+        let &Publication { time, is_sharded, ref channel, ref payload, .. } = publication;
+        // Copied, or a short message would keep a poll's whole answer in memory.
+        let [channel, payload] = [channel, payload].map(|it| Bytes::copy_from_slice(it));
+        let message = Message { serial: self.next_serial(), time, is_sharded, channel, payload };
+        self.bytes += OVERHEAD_BYTES + PLACE_BYTES + message.bytes();
+        Arc::new(message)
+    }
+
+    pub fn share(&mut self, message: &Arc<Message>) -> Arc<Message> {
+        self.bytes += PLACE_BYTES;
+        message.clone()
+    }
+
+    pub fn answer(&mut self, content: Content, effect: Option<Effect>, counted: Counted) -> Answer {
+        let answer = Answer { serial: self.next_serial(), content, effect, counted };
+        self.bytes += OVERHEAD_BYTES + answer.bytes();
+        answer
+    }
+
+    pub fn free(&mut self, notice: Notice) {
+        match notice {
+            Notice::Message(message) | Notice::Candidate(message) => self.free_message(message),
+            Notice::Answer(answer) => _ = self.free_answer(*answer),
+        }
+    }
+
+    pub fn free_message(&mut self, message: Arc<Message>) {
+        let last = Arc::into_inner(message);
+        self.bytes -= PLACE_BYTES + last.map_or(0, |message| OVERHEAD_BYTES + message.bytes());
+    }
+
+    pub fn free_answer(&mut self, answer: Answer) -> Option<Effect> {
+        self.bytes -= OVERHEAD_BYTES + answer.bytes();
+        answer.effect
+    }
+
+    fn next_serial(&mut self) -> Serial {
+        self.last_serial += 1;
+        self.last_serial
+    }
+}
