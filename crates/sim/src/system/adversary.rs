@@ -12,7 +12,7 @@ use super::judge::{self, Tally};
 use super::rebalancer::Rebalancer;
 use super::workload::Workload;
 use super::workload::broadcast::Broadcasters;
-use super::{Crash, Features, Plan, Side, Verdict, World, promise};
+use super::{Crash, Feature, Features, Plan, Side, Verdict, World, promise};
 use crate::Violation;
 use crate::dice::Dice;
 
@@ -186,7 +186,7 @@ pub fn play_altered(
     workload.deletes = extras.pick(&[0.0, 0.0, 0.0, 0.02, 0.15]);
     workload.flushes = extras.pick(&[0.0, 0.0, 0.0, 0.0, 0.01, 0.1]);
     adversary.faults.extend(extras.chance(0.15).then_some(Fault::Replace));
-    let mut broadcasters = Broadcasters::new(&world, weather == Stormy, Dice::new(!seed ^ 1 << 62));
+    let mut broadcasters = Broadcasters::new(&world, weather == Stormy, Feature::Pubsub.dice(seed));
     let mut rebalancer =
         world.plan().moves_slots.then(|| Rebalancer::new(Dice::new(extras.bits())));
     let end = world.now() + dice.millis(&[3000, 6000, 12_000]) * slowness;

@@ -61,17 +61,32 @@ impl World {
     }
 
     pub fn connect_raw(&mut self, node: usize) -> ConnectionId {
-        let id = self.dial(node, None, Entrance::Plain, Reads::Linearizable, Duration::ZERO);
+        self.connect_raw_at(node, Entrance::Plain)
+    }
+
+    pub fn connect_raw_at(&mut self, node: usize, entrance: Entrance) -> ConnectionId {
+        let id = self.dial(node, None, entrance, Reads::Linearizable, Duration::ZERO);
         self.clients[id].raw = Some(Raw::default());
         id
     }
 
-    /// Each command must have one reply, beside any published messages.
+    /// [`World::unanswered`] takes each command to have one reply, beside any published messages.
     pub fn send_raw(&mut self, connection: ConnectionId, commands: &[String]) {
-        self.net.trace(|| format!("c{connection} sends {}", commands.join("; ")));
+        self.net.trace(|| format!("c{connection} sends {:.1000}", commands.join("; ")));
         self.clients[connection].raw.as_mut().expect("it is raw").unanswered += commands.len();
-        let bytes = commands.iter().flat_map(|it| [it.as_bytes(), b"\r\n"].concat());
-        self.send_up(connection, Up::Bytes(bytes.collect()), Duration::ZERO);
+        let mut bytes = Vec::new();
+        for command in commands {
+            resp::encode_command(&Vec::from_iter(command.split(' ')), &mut bytes);
+        }
+        self.send_up(connection, Up::Bytes(bytes), Duration::ZERO);
+    }
+
+    /// The client stops reading, and its socket is full at once.
+    pub fn stop_reading(&mut self, connection: ConnectionId, length: Duration) {
+        self.net.trace(|| format!("c{connection} does not read for {length:?}"));
+        self.net.connection_stalls.insert(connection, self.net.now + length);
+        // This may end a longer stall, so the node must look at its sockets.
+        self.send_up(connection, Up::Bytes(Vec::new()), Duration::ZERO);
     }
 
     pub fn take_raw(&mut self, connection: ConnectionId) -> Vec<(Duration, Reply)> {
@@ -225,8 +240,8 @@ impl World {
         {
             start += length;
             if let Some(raw) = &mut client.raw {
-                self.net.trace(|| format!("c{connection} gets {reply:?}"));
-                raw.unanswered -= usize::from(!is_message(&reply));
+                self.net.trace(|| format!("c{connection} gets {:.200}", format!("{reply:?}")));
+                raw.unanswered = raw.unanswered.saturating_sub(usize::from(!is_message(&reply)));
                 raw.replies.push((now, reply));
                 continue;
             }

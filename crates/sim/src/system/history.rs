@@ -85,19 +85,32 @@ pub enum Clocks {
 pub struct Publish {
     pub connection: ConnectionId,
     pub channel: String,
-    /// What the same transaction sets, if it is in one.
+    /// It was sent with `SPUBLISH`.
+    pub is_sharded: bool,
+    /// How many bytes follow its number.
+    pub padding: usize,
+    /// What the same transaction or script sets, if anything.
     pub key: Option<String>,
+    /// How often it was sent under `WB.ONCE`. The connection is then the first, and the answer the
+    /// last.
+    pub once_attempts: usize,
     pub sent: Duration,
     pub answer: Option<(Duration, Answer)>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum TopicKind {
+    Channel,
+    Pattern,
+    ShardChannel,
+}
+
 /// One subscription, with the times at which its beginning and end were sent and confirmed.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Subscription {
     pub connection: ConnectionId,
+    pub kind: TopicKind,
     pub topic: String,
-    /// It fits every channel.
-    pub is_pattern: bool,
     pub sent: Duration,
     pub begun: Option<Duration>,
     pub end_sent: Option<Duration>,
@@ -114,7 +127,7 @@ pub struct Broadcasts {
     pub messages: Vec<Publish>,
     pub subscriptions: Vec<Subscription>,
     pub received: usize,
-    /// The messages that came to a connection with no subscription for them.
+    /// The messages that came to a connection with no subscription for them, or came damaged.
     pub unasked: Vec<(ConnectionId, usize)>,
 }
 

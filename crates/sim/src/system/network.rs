@@ -96,6 +96,8 @@ pub struct Network {
     pub disk_stalls: Vec<Duration>,
     /// A node's sockets to its clients take nothing before this.
     pub socket_stalls: Vec<Duration>,
+    /// The same for single connections.
+    pub connection_stalls: BTreeMap<usize, Duration>,
     /// The current boot of each node.
     pub boots: Vec<u64>,
     pub is_traced: bool,
@@ -118,6 +120,7 @@ impl Network {
             lags: vec![Duration::ZERO; nodes],
             disk_stalls: vec![Duration::ZERO; nodes],
             socket_stalls: vec![Duration::ZERO; nodes],
+            connection_stalls: BTreeMap::new(),
             boots: vec![0; nodes],
             is_traced: false,
             last_arrivals: vec![vec![Duration::ZERO; nodes]; nodes],

@@ -154,6 +154,7 @@ impl Node {
             rules: gateway::Rules::without(net.plan.gateway_without),
             directory: Some(super::directory::of_node(&net.plan, node)),
             max_queued_bytes: net.plan.max_queued_bytes,
+            max_backlog_bytes: net.plan.max_backlog_bytes,
             upload_sizes: net.plan.upload_sizes,
             ..gateway::Config::new(NodeId(node), format!("n{node}"), routes)
         };

@@ -62,6 +62,8 @@ pub struct Plan {
     pub max_memory: usize,
     pub max_outbox_bytes: usize,
     pub max_queued_bytes: usize,
+    /// What may wait for the subscribers of one node. It is small, so that a run can reach it.
+    pub max_backlog_bytes: usize,
     /// Which writes go in fragments. None does unless a test asks for it.
     pub upload_sizes: UploadSizes,
     /// Applied envelopes kept for absent peers. When this is small they need state transfers.
@@ -110,6 +112,7 @@ impl Plan {
             max_memory: usize::MAX,
             max_outbox_bytes: usize::MAX,
             max_queued_bytes: usize::MAX,
+            max_backlog_bytes: 4 << 20,
             upload_sizes: UploadSizes { whole_bytes_max: usize::MAX, ..UploadSizes::default() },
             retained_bytes: 1 << 20,
             checkpoint_every: Duration::from_secs(5),

@@ -107,8 +107,9 @@ impl Sockets {
         net: &mut Network,
     ) -> Duration {
         let mut wake = Duration::MAX;
-        let full_for = net.socket_stalls[node].saturating_sub(net.now);
         self.0.retain(|&connection, socket| {
+            let stall = net.connection_stalls.get(&connection).copied().unwrap_or_default();
+            let full_for = stall.max(net.socket_stalls[node]).saturating_sub(net.now);
             let output = gateway.output(socket.client);
             if !output.is_empty() && !full_for.is_zero() {
                 wake = wake.min(now + full_for);

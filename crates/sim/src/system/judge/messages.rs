@@ -5,10 +5,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use wire::{Op, Time};
 
 use super::serial::DRIFT;
-use crate::system::history::{Ask, Clocks, Publish, Subscription};
+use crate::system::history::{Ask, Clocks, Publish, Subscription, TopicKind};
+use crate::system::workload::broadcast::FLOOD;
 use crate::system::{History, Verdict, promise};
 
 /// For each message that was published, its stamp.
@@ -23,6 +25,8 @@ pub fn check(history: &History) -> Verdict<u64> {
         let is_right = match code {
             Some(None) => stamps.contains_key(&number),
             Some(Some("UNKNOWN")) | None => true,
+            // An earlier attempt may have published it.
+            Some(Some(_)) if message.once_attempts > 1 => true,
             Some(Some(_)) => !stamps.contains_key(&number),
         };
         promise!("messages", is_right, "{number} has the wrong reply: {message:?}");
@@ -41,23 +45,48 @@ fn stamps(history: &History) -> Verdict<Stamps> {
     let mut stamps = Stamps::new();
     let steps = history.trails.iter().flat_map(|trail| trail.values().flatten());
     for step in steps.filter(|step| !matches!(step.kind, replica::StepKind::Owns(_))) {
-        let last = match Op::decode(step.op.clone()).expect("a gateway encoded it").0 {
-            Op::Command(args) => Some(args),
-            Op::Transaction { mut commands, .. } => commands.pop(),
-            _ => None,
+        let (last, is_once) = match Op::decode(step.op.clone()).expect("a gateway encoded it").0 {
+            Op::Command(args) => (Some(args), false),
+            Op::Once(_, args) => (Some(args), true),
+            Op::Transaction { mut commands, .. } => (commands.pop(), false),
+            _ => (None, false),
         };
         let has_run = matches!(&step.kind, replica::StepKind::Ran(it) if !it.starts_with(b"-"));
-        if let Some(args) = last.filter(|args| args[0] == "PUBLISH" && has_run) {
-            let number = resp::parse_integer(&args[2]).expect("a message is a number") as usize;
-            let is_first = stamps.insert(number, step.stamp).is_none();
-            promise!("exactly once", is_first, "message {number} was published twice");
+        if let Some(number) = last.filter(|_| has_run).and_then(|args| published_by(&args)) {
+            // A repeat is in the trail too. If it published again, a subscriber would tell.
+            let earlier = stamps.insert(number, step.stamp);
+            promise!("exactly once", earlier.is_none() || is_once, "{number} was published twice");
+            stamps.extend(earlier.map(|earlier| (number, earlier.min(step.stamp))));
         }
     }
     Ok(stamps)
 }
 
+/// The message that a command publishes. A script has that command among its arguments.
+fn published_by(args: &[Bytes]) -> Option<usize> {
+    let verb = args.iter().position(|word| word == "PUBLISH" || word == "SPUBLISH")?;
+    let number = args[verb + 2].split(|&byte| byte == b'.').next().and_then(resp::parse_integer);
+    Some(number.expect("a message begins with its number") as usize)
+}
+
 fn fits(subscription: &Subscription, message: &Publish) -> bool {
-    subscription.is_pattern || subscription.topic == message.channel
+    let Subscription { kind, topic, .. } = subscription;
+    message.is_sharded == (*kind == TopicKind::ShardChannel)
+        && match kind {
+            TopicKind::Pattern => fits_pattern(topic.as_bytes(), message.channel.as_bytes()),
+            _ => *topic == message.channel,
+        }
+}
+
+/// The workload's patterns have only `*` and `?`.
+fn fits_pattern(pattern: &[u8], name: &[u8]) -> bool {
+    match (pattern, name) {
+        ([b'*', rest @ ..], _) => (0..=name.len()).any(|skip| fits_pattern(rest, &name[skip..])),
+        ([wanted, rest @ ..], [byte, name @ ..]) => {
+            (*wanted == b'?' || wanted == byte) && fits_pattern(rest, name)
+        }
+        _ => pattern.is_empty() && name.is_empty(),
+    }
 }
 
 fn check_subscription(history: &History, stamps: &Stamps, subscription: &Subscription) -> Verdict {
@@ -108,8 +137,12 @@ fn check_orders(history: &History, stamps: &Stamps) -> Verdict {
     }
     let (mut last_sent, mut last_stamp) = (BTreeMap::new(), BTreeMap::new());
     for (subscriber, number) in arrivals.into_values() {
-        let earlier = last_sent.insert((subscriber, log.messages[number].connection), number);
-        promise!("message order", earlier <= Some(number), "c{subscriber}: {earlier:?}, {number}");
+        let message = &log.messages[number];
+        if message.once_attempts <= 1 {
+            let earlier = last_sent.insert((subscriber, message.connection), number);
+            let is_in_order = earlier <= Some(number);
+            promise!("message order", is_in_order, "c{subscriber}: {earlier:?}, {number}");
+        }
         let is_in_order =
             last_stamp.insert(subscriber, stamps[&number]) <= Some(stamps[&number] + DRIFT);
         promise!("message order", is_in_order, "{number} comes late to c{subscriber}");
@@ -117,24 +150,36 @@ fn check_orders(history: &History, stamps: &Stamps) -> Verdict {
     Ok(())
 }
 
-/// With no fault, only a node that leaves drops a subscriber. If none does, the counts are true.
+/// With no fault, a subscriber that reads is dropped only by a node that leaves, whatever the other
+/// subscribers do. If no node leaves, the counts are true.
 fn check_calm(history: &History) -> Verdict {
     let log = &history.broadcasts;
     for subscription in &log.subscriptions {
         let node = history.connections[subscription.connection].node;
         let has_left = history.leaves.iter().any(|&(leaver, _)| leaver == node);
-        promise!("no errors", subscription.ended.is_some() || has_left, "{subscription:?} broke");
+        let was_flooded = |it: &Subscription| {
+            it.connection == subscription.connection && it.topic == FLOOD && it.ended.is_none()
+        };
+        let may_break = has_left || log.subscriptions.iter().any(was_flooded);
+        promise!("no errors", subscription.ended.is_some() || may_break, "{subscription:?} broke");
     }
     if !history.leaves.is_empty() || history.clocks != Clocks::Right {
         return Ok(());
     }
     for message in &log.messages {
         let Some((answered, answer)) = &message.answer else { continue };
+        // What follows a `MOVED` in its pipeline may be refused.
+        let is_cluster = history.connections[message.connection].is_cluster;
+        if is_cluster && matches!(answer.code(), Some("MOVED" | "TRYAGAIN")) {
+            continue;
+        }
         let count = answer.items().last().unwrap_or(answer).to_string().parse().ok();
         let fitting = || log.subscriptions.iter().filter(|it| fits(it, message));
-        let least =
-            fitting().filter(|it| it.begun < Some(message.sent) && it.end_sent > Some(*answered));
-        let most = fitting().filter(|it| it.sent < *answered && it.ended > Some(message.sent));
+        let least = fitting().filter(|it| {
+            it.ended.is_some() && it.begun < Some(message.sent) && it.end_sent > Some(*answered)
+        });
+        let most = fitting()
+            .filter(|it| it.sent < *answered && it.ended.is_none_or(|ended| ended > message.sent));
         let bounds = least.count()..=most.count();
         let is_true = count.is_some_and(|count| bounds.contains(&count));
         promise!("message counts", is_true, "{message:?} is outside {bounds:?}");
