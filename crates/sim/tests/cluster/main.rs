@@ -17,4 +17,5 @@ mod regressions;
 mod script;
 mod seeds;
 mod streams;
+mod subscribers;
 mod uploads;
