@@ -86,6 +86,8 @@ pub enum Rule {
     RedirectsStopLocalReads,
     /// A redirect becomes a refusal if an earlier write to its slot fails before the reply is due.
     FailuresStopRedirects,
+    /// A script that may add data is refused behind a write that got `OOM`.
+    FullStopsScripts,
     /// A write is held back if it could be ordered after its slot has been given away.
     WarningsHoldWrites,
     /// A write to a slot's new owner waits for the outcomes of those sent before the move was known.

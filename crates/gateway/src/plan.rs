@@ -120,6 +120,18 @@ impl Work {
     }
 }
 
+/// Whether a write may add data.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Growth {
+    #[default]
+    None,
+    /// It has a script whose grant says that there is room. So it is refused behind an `OOM`, where
+    /// it could leave a hole.
+    Granted,
+    /// It is also refused whenever memory is full.
+    Likely,
+}
+
 /// What a write may change.
 #[derive(Default)]
 pub struct Change {
@@ -127,8 +139,7 @@ pub struct Change {
     pub slot: Option<u16>,
     /// Fingerprints of its keys.
     pub keys: SmallVec<[u32; 2]>,
-    /// It may add data, and so is refused when memory is full.
-    pub grows: bool,
+    pub growth: Growth,
     /// It takes items out of a collection.
     pub pops: bool,
 }
@@ -204,7 +215,9 @@ impl Plan {
     /// Whether it may put an item into the store.
     #[inline]
     pub fn may_store(&self) -> bool {
-        self.change.as_ref().is_some_and(|change| change.grows || self.runs_script())
+        self.change
+            .as_ref()
+            .is_some_and(|change| change.growth == Growth::Likely || self.runs_script())
     }
 
     /// The op of a command that has only one.
@@ -400,8 +413,8 @@ impl DataCommand {
         self.spec.is_some_and(Command::spans_databases)
     }
 
-    fn grows(&self) -> bool {
-        self.spec.is_some_and(|spec| spec.grows)
+    fn growth(&self) -> Growth {
+        if self.spec.is_some_and(|spec| spec.grows) { Growth::Likely } else { Growth::None }
     }
 }
 
@@ -497,7 +510,7 @@ impl Planner<'_> {
         let written = writes.flat_map(DataCommand::keys).map(|key| fingerprint(key));
         let keyless = commands.iter().filter(|it| it.is_write && !it.scope().is_keyed());
         let keys = written.chain(keyless.flat_map(DataCommand::any_keys)).collect();
-        let grows = commands.iter().any(DataCommand::grows);
+        let growth = commands.iter().map(DataCommand::growth).max().unwrap_or_default();
         let publishes = commands.iter().any(DataCommand::publishes);
         let is_placeless = publishes && all.is_empty();
         let commands = commands.into_iter().map(|command| command.args).collect();
@@ -509,7 +522,7 @@ impl Planner<'_> {
                     Op::Transaction { watches, commands },
                 ),
             ),
-            change: Some(Change { slot, keys, grows, pops: false }),
+            change: Some(Change { slot, keys, growth, pops: false }),
             special: (is_guarded || publishes || !splice.is_empty()).then(|| {
                 Box::new(Special {
                     splice,
@@ -549,7 +562,7 @@ impl Planner<'_> {
         let change = Change {
             slot: self.confine(channel.as_ref().map_or(&keys, std::slice::from_ref))?,
             keys: keys.iter().map(|key| fingerprint(key)).collect(),
-            grows: command.grows(),
+            growth: command.growth(),
             pops: command.spec.is_some_and(|spec| spec.pops),
         };
         drop(keys);
@@ -573,7 +586,8 @@ impl Planner<'_> {
         // Every shard has the scripts, whatever the database.
         let is_confined = self.is_confined(&command) && !command.is_scripting();
         let slot = is_confined.then(|| self.first_slot());
-        let change = Change { slot, keys: command.any_keys().collect(), grows: false, pops: false };
+        let change =
+            Change { slot, keys: command.any_keys().collect(), growth: Growth::None, pops: false };
         let op = Op::Command(command.args).encode_in(self.database, self.protocol);
         let work = if slot.is_some() {
             Work::One(Piece { slot: self.first_slot(), op })

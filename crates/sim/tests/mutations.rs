@@ -4,6 +4,8 @@
 mod hand_overs;
 #[path = "cluster/large_write.rs"]
 mod large_write;
+#[path = "cluster/script_behind_oom.rs"]
+mod script_behind_oom;
 
 use order::Rule;
 use waybill_sim::ordering::adversary::{self, Options};
@@ -40,6 +42,12 @@ fn each_removed_rule_is_caught() {
 fn a_whole_cluster_stops_if_large_envelopes_travel_whole() {
     let verdict = large_write::play(Plan { without: Some(Rule::Pieces), ..Plan::new(1, 4) });
     assert_eq!(verdict.unwrap_err().promise, "progress");
+}
+
+#[test]
+fn a_pipeline_has_a_hole_if_scripts_pass_an_oom() {
+    let plan = Plan { gateway_without: Some(gateway::Rule::FullStopsScripts), ..Plan::new(2, 4) };
+    assert_eq!(script_behind_oom::play(plan).unwrap_err().promise, "no holes");
 }
 
 /// Each deed leaves one disk of another founding, which then overrules, stops or retires the others.

@@ -18,7 +18,7 @@ use wire::{ANY_KEY, Code, Grant, Op, ScriptCommand, fingerprint_of_slot};
 use super::call::{Call, Handled};
 use super::login;
 use crate::connection::Profile;
-use crate::plan::{DataCommand, Plan, Planned, Planner};
+use crate::plan::{DataCommand, Growth, Plan, Planned, Planner};
 
 /// The scripts that one transaction may bring. The gateway sends a copy of them to every shard.
 const NEW_SCRIPTS_MAX: usize = 256;
@@ -33,6 +33,7 @@ pub struct Needs {
     areas: Vec<u32>,
     texts: BTreeMap<Sha, Text>,
     may_write: bool,
+    growth: Growth,
     /// The request's own shard will take the texts from it, since no `WATCH` or id can prevent that.
     is_sure_to_run: bool,
 }
@@ -114,6 +115,9 @@ impl Needs {
                     if grant.is_confined { slot.map(fingerprint_of_slot) } else { Some(ANY_KEY) };
                 self.areas.extend(area.filter(|_| !eval.is_read_only));
                 self.may_write |= !eval.is_read_only;
+                if !eval.is_read_only && !grant.is_full {
+                    self.growth = Growth::Granted;
+                }
                 if let Code::Source(source) = eval.code {
                     self.add_text(call, source, false);
                 }
@@ -130,6 +134,7 @@ impl Needs {
             change.slot = None;
         }
         change.keys.extend(self.areas);
+        change.growth = change.growth.max(self.growth);
         if self.may_write {
             let special = plan.special.get_or_insert_default();
             (special.publishes, special.runs_script) = (true, true);

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::failure::Failure;
 use super::report::{Report, Traffic};
-use crate::plan::Change;
+use crate::plan::{Change, Growth};
 
 /// Silence that counts as the end of a pipeline.
 pub const PAUSE: Duration = Duration::from_millis(20);
@@ -91,7 +91,8 @@ impl Abort {
         } else if self.failed.has_failed_by(change.slot, number) {
             Some(Failure::BehindFailedWrite)
         } else {
-            (change.grows && self.full.has_failed_by(change.slot, number)).then_some(Failure::Full)
+            (change.growth != Growth::None && self.full.has_failed_by(change.slot, number))
+                .then_some(Failure::Full)
         }
     }
 

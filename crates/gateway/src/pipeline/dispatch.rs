@@ -21,6 +21,7 @@ use super::pacing::Pacer;
 use super::redirects::Scope;
 use super::write_order::Need;
 use crate::config::Rule;
+use crate::plan::Growth;
 use crate::plan::{Plan, Work};
 use crate::shards::{Handle, Shards, Ticket, Write};
 
@@ -260,7 +261,11 @@ impl Pipeline {
         let number = self.queue.cursor();
         let command = self.queue.at(number);
         let change = command.plan().change.as_ref()?;
-        if let Some(failure) = self.abort.as_ref().and_then(|abort| abort.stops(number, change)) {
+        if let Some(failure) = self.abort.as_ref().and_then(|abort| abort.stops(number, change))
+            && (change.growth != Growth::Granted
+                || failure != Failure::Full
+                || self.rules.keeps(Rule::FullStopsScripts))
+        {
             return Some(failure);
         }
         let targets = || command.plan().work.shards(shards.map());
@@ -269,7 +274,9 @@ impl Pipeline {
         if let Some(shard) = out {
             shards.get_mut(shard).note_demand(now);
             Some(Failure::Unavailable)
-        } else if change.grows && targets().any(|shard| shards.get(shard).is_full()) {
+        } else if change.growth == Growth::Likely
+            && targets().any(|shard| shards.get(shard).is_full())
+        {
             Some(Failure::Full)
         } else if command.may_outlive_its_id(now) {
             Some(Failure::OutlivedId)

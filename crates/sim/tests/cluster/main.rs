@@ -15,6 +15,7 @@ mod pubsub;
 mod redirects;
 mod regressions;
 mod script;
+mod script_behind_oom;
 mod seeds;
 mod streams;
 mod subscribers;

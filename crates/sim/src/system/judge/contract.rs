@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use super::model::Model;
+use super::model::{Model, grows};
 use super::ownership::believed_owners;
 use super::redirects;
 use crate::system::history::{Answer, Ask, Call, CallId};
@@ -155,7 +155,9 @@ fn check_holes(history: &History, model: &Model, plan: &Plan) -> Verdict {
             if model.effect_of(id).is_none() {
                 failed.extend((call.success().is_none() && !model.is_starved(id)).then_some(id));
             } else if model.is_sole(id) {
-                failed.drain(..).try_for_each(|earlier| check_passing(history, earlier, id))?;
+                failed
+                    .drain(..)
+                    .try_for_each(|earlier| check_passing(history, model, earlier, id))?;
             }
         }
     }
@@ -163,10 +165,13 @@ fn check_holes(history: &History, model: &Model, plan: &Plan) -> Verdict {
 }
 
 /// `id` was applied, and `earlier_id`, in the same slot, was not.
-fn check_passing(history: &History, earlier_id: CallId, id: CallId) -> Verdict {
+fn check_passing(history: &History, model: &Model, earlier_id: CallId, id: CallId) -> Verdict {
     let (earlier, call) = (&history.calls[earlier_id], &history.calls[id]);
-    let grows =
-        call.ask.writes().iter().any(|it| it.starts_with("APPEND") || it.starts_with("RPUSH"));
+    // A script in a transaction may have met the full shard by itself.
+    let mut answers = model.effect_of(id).map_or(&[][..], |(_, it)| it.answer.items()).iter();
+    let mut applied =
+        call.ask.writes().iter().filter(|_| answers.next().and_then(Answer::code).is_none());
+    let grows = applied.any(|command| grows(command));
     // An error that was never read may have been an OOM, or have left long before.
     let is_unsure = earlier.answer.is_none() && earlier.pipeline != call.pipeline;
     let may_pass = !grows && matches!(earlier.error_code(), Some("OOM") | None);

@@ -247,13 +247,10 @@ impl Model {
 
     /// Whether the command may have met a full shard inside a script, as its `claimed` answer says.
     fn starves(&self, command: &str, claimed: Option<&Answer>) -> bool {
-        let grows = |it: Command| {
-            matches!(it.effect, Kind::Append | Kind::Set | Kind::Push) || it.verb == "XADD"
-        };
         claimed.is_some_and(|it| it.code() == Some("OOM"))
             && self.plan.has_scripts
             && self.plan.max_memory < usize::MAX
-            && Command::parse(command).is_some_and(grows)
+            && grows(command)
     }
 
     fn execute(
@@ -352,6 +349,12 @@ impl Model {
         }
         Ok(())
     }
+}
+
+/// Whether a full shard refuses the command.
+pub fn grows(command: &str) -> bool {
+    let adds = |it: Command| matches!(it.effect, Kind::Append | Kind::Set | Kind::Push);
+    command.starts_with("XADD") || Command::parse(command).is_some_and(adds)
 }
 
 fn text(op: &Bytes) -> Text {
