@@ -7,12 +7,16 @@ use super::model::{Model, grows};
 use super::ownership::believed_owners;
 use super::redirects;
 use crate::system::history::{Answer, Ask, Call, CallId};
+use crate::system::workload::large;
 use crate::system::{History, Plan, Verdict, promise};
 
 const ANSWER_WITHIN: Duration = Duration::from_millis(1500);
 
 /// Bytes sent this long before an error arrived had reached the node before the error left it.
 const CROSSING: Duration = Duration::from_millis(12);
+
+/// A node may take up no more commands behind this much of unanswered writes, less their small parts.
+const BACKPRESSURE_BYTES: usize = 2_000_000;
 
 const CUT_LASTS: Duration = Duration::from_secs(1);
 
@@ -257,12 +261,22 @@ fn check_holds(history: &History) -> Verdict {
 /// gives it no more time.
 fn check_waits(history: &History) -> Verdict {
     let mut last_replies = vec![Duration::ZERO; history.connections.len()];
+    // By connection, the size of each large write and when it was answered.
+    let mut large_writes = vec![Vec::<(usize, Duration)>::new(); history.connections.len()];
     // Each connection's last call that holds up those behind it, and when that was answered.
     let mut barriers = vec![Duration::ZERO; history.connections.len()];
     for (id, call) in history.calls.iter().enumerate() {
         let (connection, node) = (history.connections[call.connection], history.node_of(call));
         let end = call.answer.as_ref().map(|(at, _)| *at).or(connection.ended).unwrap_or(call.sent);
         let began = call.sent.max(barriers[call.connection]);
+        let (large_writes, mut ahead) = (&mut large_writes[call.connection], 0);
+        let backlog = large_writes.iter().rfind(|(bytes, _)| {
+            ahead += bytes;
+            ahead >= BACKPRESSURE_BYTES
+        });
+        let began = backlog.map_or(began, |&(_, answered)| began.max(answered));
+        large_writes
+            .extend(Some((large::bytes_in(&call.ask), end)).filter(|(bytes, _)| *bytes > 0));
         let timeout = call.ask.timeout();
         if timeout.is_some() || call.ask.writes().is_empty() && !matches!(call.ask, Ask::Read(_)) {
             barriers[call.connection] = end;
@@ -273,6 +287,8 @@ fn check_waits(history: &History) -> Verdict {
         let limit = ANSWER_WITHIN.max(connection.hold + ANSWER_WITHIN / 16) + paused;
         let is_late = match timeout {
             None => !call.ask.writes().is_empty() && end > began + limit,
+            // No time is promised for a read while there are faults.
+            Some(_) if call.ask.writes().is_empty() && history.has_faults => false,
             Some(timeout) => !timeout.is_zero() && end > began + timeout + limit,
         };
         let is_late = is_late && end > last_replies[call.connection] + ANSWER_WITHIN + paused;

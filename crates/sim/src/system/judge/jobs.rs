@@ -43,7 +43,7 @@ struct Item {
 /// Returns the number of entries that the ledgers have had.
 pub fn check(history: &History, model: &Model) -> Verdict<u64> {
     let mut items: BTreeMap<String, Item> = BTreeMap::new();
-    let is_large = |call: &&Call| call.ask.writes().iter().any(|it| large::is_named_in(it));
+    let is_large = |call: &&Call| large::bytes_in(&call.ask) > 0;
     let large_calls = Vec::from_iter(history.calls.iter().filter(is_large));
     for (&write, effect) in &model.effects {
         let calls = || model.attempts[&write].iter().map(|&call| &history.calls[call]);

@@ -9,6 +9,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use crate::dice::Dice;
+use crate::system::history::Ask;
 
 /// They stand on both sides of a heartbeat, a fragment, a parcel and the longest write that goes whole.
 const SIZES: [usize; 8] =
@@ -67,8 +68,10 @@ fn parse(text: &str) -> Option<(&str, &'static str)> {
     Some((name, FILLER.get(start..start.checked_add(size)?)?))
 }
 
-pub fn is_named_in(command: &str) -> bool {
-    command.split(' ').any(|word| parse(word).is_some())
+/// The size of all the large values in a call.
+pub fn bytes_in(ask: &Ask) -> usize {
+    let words = ask.writes().iter().flat_map(|command| command.split(' '));
+    words.filter_map(parse).map(|(_, filler)| filler.len()).sum()
 }
 
 pub fn inflate(word: &str) -> Cow<'_, str> {
