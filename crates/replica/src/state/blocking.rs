@@ -116,24 +116,30 @@ impl State {
             && let Some(kind) = self.keyspace.kind_of(key, self.tables.stamp)
             && let Some(waiter) = self.tables.waiters.first_for(key, kind)
         {
-            if !self.budget.has_time_to_spare() {
+            if !self.budget.may_wake() {
                 return self.tables.wake_backlog.push_back(key.clone());
             }
-            if !self.has_lease(&waiter) || self.is_outbox_full(waiter.session) {
-                // Its gateway will send it again, and it will get its place back.
-                self.cancel_waiter(waiter.session, Cancel { op: waiter.id, timed_out: false });
-                self.trail.put_lapse_before_push();
-                continue;
-            }
-            self.remove_waiter(&waiter);
-            let mut out = OutcomesBuilder::new(waiter.id);
-            self.effects.is_woken = true;
-            let decoded = Op::decode(waiter.op.clone());
-            // Its key has an item, so it does not park again.
-            self.run_op(waiter.session, &waiter.op, &decoded, &Parking::default(), &mut out);
-            self.effects.is_woken = false;
-            self.post(waiter.session, &mut out);
+            let before = self.budget.work();
+            self.wake(&waiter);
+            self.budget.note_waking_since(before);
         }
+    }
+
+    fn wake(&mut self, waiter: &Waiter) {
+        if !self.has_lease(waiter) || self.is_outbox_full(waiter.session) {
+            // Its gateway will send it again, and it will get its place back.
+            self.cancel_waiter(waiter.session, Cancel { op: waiter.id, timed_out: false });
+            self.trail.put_lapse_before_push();
+            return;
+        }
+        self.remove_waiter(waiter);
+        let mut out = OutcomesBuilder::new(waiter.id);
+        self.effects.is_woken = true;
+        let decoded = Op::decode(waiter.op.clone());
+        // Its key has an item, so it does not park again.
+        self.run_op(waiter.session, &waiter.op, &decoded, &Parking::default(), &mut out);
+        self.effects.is_woken = false;
+        self.post(waiter.session, &mut out);
     }
 
     pub(super) fn cancel_waiter(&mut self, session: u64, cancel: Cancel) {

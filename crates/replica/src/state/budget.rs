@@ -15,6 +15,10 @@ const ENVELOPE_WORK_MAX: usize = WORK_MAX + WORK_MAX / 8;
 /// Past this much work, waking blocked pops and keeping the ledger wait for the next chores.
 const DEFERRABLE_WORK_MAX: usize = WORK_MAX / 2;
 
+/// Waking may always take this much, which is enough for a few hundred pops. Otherwise another
+/// client's costly request would let a new pop pass those that wait.
+const WAKING_RESERVE: usize = WORK_MAX / 32;
+
 /// The work that an op may do without charge to the envelope: a fixed amount, and more for each of
 /// its bytes. The size of an envelope already bounds that work, and a long series of ordinary
 /// commands is thus never cut short.
@@ -35,6 +39,8 @@ pub struct Budget {
     memory_limit: usize,
     outbox_limit: usize,
     work: usize,
+    /// The part of `work` that woke blocked pops.
+    waking: usize,
 }
 
 /// Which replies `WB.ONCE` has no room to remember.
@@ -50,6 +56,7 @@ impl Budget {
             memory_limit: payload.memory_limit.map_or(usize::MAX, |limit| limit as usize),
             outbox_limit: payload.outbox_limit.map_or(usize::MAX, |limit| limit as usize),
             work: 0,
+            waking: 0,
         }
     }
 
@@ -79,6 +86,15 @@ impl Budget {
     /// Whether to go on with work that could as well be done later.
     pub fn has_time_to_spare(&self) -> bool {
         self.work < DEFERRABLE_WORK_MAX
+    }
+
+    pub fn may_wake(&self) -> bool {
+        self.has_time_to_spare() || self.waking < WAKING_RESERVE
+    }
+
+    /// The charges since [`Budget::work`] was this were for waking.
+    pub fn note_waking_since(&mut self, work: usize) {
+        self.waking += self.work - work;
     }
 
     #[inline]

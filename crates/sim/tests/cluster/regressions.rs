@@ -1,7 +1,7 @@
 //! Bugs that seeds once found. Any change to the code sends a seed down another path, so each is
 //! kept as a script.
 
-use waybill_sim::system::history::Ask;
+use waybill_sim::system::history::{Answer, Ask};
 use waybill_sim::system::{Crash, Plan};
 
 use crate::script::{Script, barrier, millis, read, write};
@@ -236,5 +236,21 @@ fn quorum_reads_of_busy_keys_in_two_shards_do_not_make_each_other_stale_for_ever
         }
         script.wait(20);
     }
+    script.end();
+}
+
+/// Waking used to be put off whenever the envelope had been costly, whoever had made it so.
+#[test]
+fn a_costly_script_does_not_let_a_new_pop_pass_one_that_waits() {
+    let mut script = Script::new(Plan::new(1, 3));
+    let (worker, producer) = (script.client(1), script.client(0));
+    script.send(worker, vec![write("BLPOP {0}q {0}1 5")]);
+    script.wait(500);
+    // A space would end the argument.
+    let spin = Ask::Setting("EVAL for\ti=1,4500000\tdo\tend 1 {0}".into());
+    let calls =
+        script.send(producer, vec![spin, write("RPUSH {0}q i1"), write("LMPOP 1 {0}q LEFT")]);
+    script.finish(calls.clone());
+    assert_eq!(script.answer(calls.end - 1), Some(&Answer::Nil));
     script.end();
 }
