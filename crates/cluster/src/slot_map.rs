@@ -7,7 +7,11 @@ pub struct SlotMap {
     /// By slot, and by shard. The two mirror each other.
     owners: Box<[u16]>,
     slots: Vec<SlotSet>,
-    /// In ascending order. A removed shard is not here, though it may still be some slot's owner.
+    /// The shards in the cluster file, in ascending order. A removed shard is not here, though it
+    /// may still be some slot's owner.
+    listed: Vec<ShardId>,
+    /// Those of them that are active: they have slots, or may get some. A command on all keys goes to
+    /// these, and so does not wait for a shard that has only been added to the file.
     shards: Vec<ShardId>,
     epoch: u32,
     /// The epoch in which each slot got its owner. Empty until the first change.
@@ -22,14 +26,16 @@ impl SlotMap {
         for (shard, slots) in (0..).zip(&slots) {
             slots.iter().for_each(|slot| owners[usize::from(slot)] = shard);
         }
-        let shards = ShardId::all(shards).collect();
-        SlotMap { owners: owners.into(), slots, shards, epoch: 0, moved_in: Vec::new() }
+        let shards = Vec::from_iter(ShardId::all(shards));
+        let listed = shards.clone();
+        SlotMap { owners: owners.into(), slots, listed, shards, epoch: 0, moved_in: Vec::new() }
     }
 
     pub fn shard_count(&self) -> usize {
         self.shards.len()
     }
 
+    /// The active shards.
     pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
         self.shards.clone().into_iter()
     }
@@ -38,8 +44,14 @@ impl SlotMap {
         &self.shards
     }
 
+    /// The shards in the cluster file, whether or not they are active.
+    pub fn listed(&self) -> &[ShardId] {
+        &self.listed
+    }
+
+    /// Whether the shard is in the cluster file.
     pub fn has(&self, shard: ShardId) -> bool {
-        self.shards.binary_search(&shard).is_ok()
+        self.listed.binary_search(&shard).is_ok()
     }
 
     #[inline]
@@ -64,7 +76,15 @@ impl SlotMap {
 
     /// `shards` must be in ascending order.
     pub fn set_shards(&mut self, shards: Vec<ShardId>) {
-        self.shards = shards;
+        (self.listed, self.shards) = (shards.clone(), shards);
+    }
+
+    /// Makes the listed shards that pass the test the active ones. If none does, all are.
+    pub fn set_active(&mut self, test: impl Fn(&SlotMap, ShardId) -> bool) {
+        self.shards = self.listed.iter().copied().filter(|&shard| test(self, shard)).collect();
+        if self.shards.is_empty() {
+            self.shards = self.listed.clone();
+        }
     }
 
     pub fn assign(&mut self, slots: &SlotSet, shard: ShardId) {

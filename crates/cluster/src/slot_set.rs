@@ -110,6 +110,18 @@ impl SlotSet {
     }
 }
 
+impl serde::Serialize for SlotSet {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+impl<'de> serde::Deserialize<'de> for SlotSet {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<SlotSet, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+    }
+}
+
 impl From<Range<u16>> for SlotSet {
     fn from(range: Range<u16>) -> SlotSet {
         SlotSet::of_ranges(vec![range])

@@ -101,9 +101,9 @@ impl Courier {
     }
 
     /// Sends every shard a read. Whichever replica answers has announced its holdings first.
-    pub fn probe_now(now: Duration, shards: &mut Shards) {
+    fn probe_now(now: Duration, shards: &mut Shards) {
         let op = Op::Move(Box::new(MoveCommand::Describe(()))).encode(Protocol::Resp2);
-        for shard in shards.map().shards() {
+        for shard in shards.map().listed().to_vec() {
             let ticket = Ticket { client: COURIER, command: PROBE, part: 0 };
             shards.read(now, shard, ticket, Read { op: op.clone(), ..Read::default() }, false);
         }

@@ -229,6 +229,7 @@ impl Gateway {
             Response::Errand(errand) => {
                 self.courier.accept(now, replica, errand, self.is_leaving, shards);
             }
+            Response::MapExchange(exchange) => shards.relay(now, exchange),
             response => shards.handle_response(now, replica, response, &mut self.completions),
         }
         self.deliver_completions(now, replica.shard);
@@ -343,17 +344,9 @@ impl Gateway {
         self.next_tick = self.next_tick.min(now);
     }
 
-    /// The shards that own slots, as far as this gateway knows.
-    pub fn owners(&self) -> Vec<ShardId> {
-        let map = self.shared.shards.map();
-        self.shared.shards.ids().filter(|&shard| !map.slots(shard).is_empty()).collect()
-    }
-
-    /// Brings [`Gateway::owners`] up to date soon. An idle gateway does not hear of a move to a shard
-    /// whose nearest replica is down.
-    pub fn refresh_owners(&mut self, now: Duration) {
-        Courier::probe_now(now, &mut self.shared.shards);
-        self.next_tick = self.next_tick.min(now);
+    /// False while some shard that has slots, or is about to get some, is not in this node's file.
+    pub fn knows_every_owner(&self) -> bool {
+        self.shared.shards.owners().knows_every_owner()
     }
 
     /// Replaces the nodes to which cluster clients are sent. A directory cannot be taken away, since
@@ -416,10 +409,12 @@ impl Gateway {
         &self.shared.server.latencies
     }
 
-    /// Counts only the nearest replicas, because an idle link to a far one does not notice a cut.
+    /// Counts only the active shards' nearest replicas, because an idle link to a far one does not notice a cut.
     pub fn reach(&self) -> Reach {
-        let nearest = || self.shared.shards.iter().map(|shard| shard.nearest());
+        let shards = &self.shared.shards;
+        let nearest = || shards.map().shard_list().iter().map(|&it| shards.get(it).nearest());
         Reach {
+            shards: nearest().count(),
             readable: nearest().filter(|link| link.takes_reads()).count(),
             writable: nearest().filter(|link| link.takes_writes()).count(),
         }

@@ -79,9 +79,10 @@ impl Usage {
     }
 }
 
-/// The number of shards in which the nearest replica can be used.
+/// The number of active shards, and of those in which the nearest replica can be used.
 #[derive(Clone, Copy, Debug)]
 pub struct Reach {
+    pub shards: usize,
     pub readable: usize,
     pub writable: usize,
 }

@@ -99,7 +99,8 @@ pub struct ReplicaSide<H> {
 }
 
 impl<H: HostedReplica> ReplicaSide<H> {
-    pub fn new(hosted: Vec<H>, clock: clock::Config, machine: MachineTime) -> Self {
+    pub fn new(mut hosted: Vec<H>, clock: clock::Config, machine: MachineTime) -> Self {
+        list_shards(&mut hosted, &clock);
         let unknown = Now { mono: machine.mono, cluster_time: order::Time::ZERO };
         let on_disk = |hosted: &H| hosted.replica().order().clock(unknown);
         let saved = hosted.iter().map(on_disk).max().unwrap_or_default();
@@ -129,7 +130,14 @@ impl<H: HostedReplica> ReplicaSide<H> {
         }
         self.clock.revise(clock, now.mono, now.wall);
         self.hosted.extend(founded);
+        list_shards(&mut self.hosted, clock);
         self.hosted.extract_if(.., |hosted| is_dropped(hosted.shard())).collect()
+    }
+
+    /// Whether a cluster file that removes this shard may be taken up: it is closed, or has never
+    /// been active. Each replica has the whole map, though some may be behind.
+    pub fn can_spare(&self, shard: ShardId) -> bool {
+        self.replicas().any(|replica| replica.can_spare(shard))
     }
 
     pub fn hosted(&self) -> &[H] {
@@ -362,4 +370,11 @@ impl<H: HostedReplica> ReplicaSide<H> {
 
 fn cluster_time(clock: &Clock, mono: Duration) -> Now {
     Now { mono, cluster_time: clock.time(mono).unwrap_or_default() }
+}
+
+/// Tells the replicas which shards the cluster file has.
+fn list_shards(hosted: &mut [impl HostedReplica], clock: &clock::Config) {
+    let listed = ShardId::all(clock.shards.len()).filter(|&shard| !clock.shards[shard].is_empty());
+    let listed = Vec::from_iter(listed);
+    hosted.iter_mut().for_each(|hosted| hosted.replica_mut().set_shards(&listed));
 }

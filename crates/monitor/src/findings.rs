@@ -9,7 +9,7 @@ use serde::Serialize;
 use crate::overview::{Answer, describe_healing};
 use crate::report::{Activity, Founding, Phase, Replica, Report};
 use crate::shard::{Member, Shard, State};
-use crate::words;
+use crate::{slots, words};
 
 const DETAILS_MAX: usize = 3;
 const NEARLY_FULL: f64 = 0.85;
@@ -32,8 +32,12 @@ pub enum Severity {
 #[serde(rename_all = "kebab-case")]
 pub enum Kind {
     DigestMismatch,
+    TwoOwners,
+    NoOwner,
+    Unlisted,
     NotFormed,
     NoMajority,
+    Unchecked,
     Stalled,
     MemoryFull,
     DiskFull,
@@ -53,6 +57,7 @@ pub enum Kind {
     WallClock,
     Errors,
     Unclaimed,
+    SetAside,
     NoSpareCopy,
 }
 
@@ -80,6 +85,18 @@ impl Kind {
         match self {
             Kind::DigestMismatch => ("State differs from a peer's on",
                 "Keep the disks and logs for a bug report, then rebuild the odd one out from an empty disk."),
+            Kind::TwoOwners => ("Slots with two owners in",
+                "Jobs may be handed out twice. Give every node the latest cluster file, and let the shards reach each other: \
+                 the one with the older claim then gives it up."),
+            Kind::NoOwner => ("Slots without an owner in",
+                "Commands on them get TRYAGAIN. Bring their keys back with `waybill restore --shard`, or begin them empty with `waybill adopt`."),
+            Kind::Unlisted => ("The cluster file lacks",
+                "Nodes with this file cannot reach its slots. Use the latest file, or restart them with the one that had it."),
+            Kind::Unchecked => ("Waiting for other shards in",
+                "All their replicas have restarted, so they serve nothing until others confirm their slots. \
+                 Start those, or see `waybill trust-disk`."),
+            Kind::SetAside => ("Keys of lost slots are kept in",
+                "No client sees them. Save them with `waybill export --set-aside`, then free them with WB.MOVE DISCARD."),
             Kind::NotFormed => ("`waybill form` has not been run for",
                 "If the cluster is new, stop each node, run `waybill form` for it, and start it again. \
                  If it ever held data, do not: bring back the nodes that have it, or see `waybill restore`."),
@@ -156,6 +173,9 @@ pub fn examine(config: &Config, answers: &[Answer], shards: &[Shard]) -> Vec<Fin
             examiner.member(shard, member, &answers[member.node]);
             examiner.disk(member);
         }
+    }
+    for (kind, shard, detail) in slots::check(shards) {
+        examiner.note(kind, Subject::Shard(shard), 0.0, detail);
     }
     for node in config.node_ids() {
         let Ok(report) = &answers[node] else { continue };

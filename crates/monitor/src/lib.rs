@@ -25,6 +25,7 @@ mod overview;
 pub mod report;
 mod screen;
 mod shard;
+mod slots;
 mod stop;
 pub mod traffic;
 pub mod words;

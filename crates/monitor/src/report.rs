@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use cluster::{Lane, ShardId};
+use cluster::{Lane, ShardId, SlotSet};
 use serde::{Deserialize, Serialize};
 
 use crate::load::Load;
@@ -126,8 +126,7 @@ pub struct Replica {
     pub slot_bytes: Option<BTreeMap<u16, u64>>,
     /// The move by which its shard is giving slots away.
     pub giving: Option<Move>,
-    /// Its shard holds nothing, and may be removed.
-    pub is_drained: bool,
+    pub ownership: Slots,
     /// The first few of the lists that have unclaimed jobs.
     pub unclaimed_lists: Vec<UnclaimedList>,
     pub ordering: Ordering,
@@ -143,6 +142,25 @@ pub enum Phase {
     Running,
     Leaving,
     Retired,
+}
+
+/// A replica's part of the map of owners.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Slots {
+    /// Until it serves, it may claim slots that it has lost.
+    pub is_serving: bool,
+    pub owned: SlotSet,
+    /// Those that its shard is giving or taking.
+    pub in_motion: SlotSet,
+    /// Those that were its shard's, in a past that the shard has lost.
+    pub forgotten: SlotSet,
+    /// Those that another shard has won, and for which this one still has keys.
+    pub set_aside: SlotSet,
+    /// The shards that have not answered it, if it waits for them in order to serve.
+    pub awaited: Vec<ShardId>,
+    /// The shards that it does not know to be closed, or never to have been active.
+    pub needed: Vec<ShardId>,
 }
 
 /// Whether a replica's disk is part of a shard yet.

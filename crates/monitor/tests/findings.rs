@@ -2,7 +2,7 @@
 
 use cluster::{Config, Lane, NodeId, ShardId};
 use waybill_monitor::report::{
-    Activity, Clock, Data, LaneState, Need, Peer, Phase, Replica, Transfer,
+    Activity, Clock, Data, LaneState, Need, Peer, Phase, Replica, Slots, Transfer,
 };
 use waybill_monitor::{Answer, Kind, Overview, Report, Severity, StopVerdict};
 
@@ -296,4 +296,35 @@ fn one_dead_shard_does_not_take_a_node_out_of_its_balancer() {
     assert_eq!(report.readiness(Need::Reads), Ok(()));
     report.activity = Activity::Leaving;
     assert!(report.readiness(Need::Reads).is_err());
+}
+
+#[test]
+fn the_whole_map_is_checked_but_not_for_slots_that_are_changing_hands() {
+    let check = |alter: fn(usize, &mut Slots)| {
+        let mut fleet = Fleet::new();
+        for (region, shard) in (0..4).flat_map(|region| (0..SHARDS).map(move |it| (region, it))) {
+            let owned = cluster::founding_slots(ShardId(shard), SHARDS);
+            let slots = &mut fleet.replica(region, shard).ownership;
+            *slots = Slots { is_serving: true, owned, ..Slots::default() };
+            alter(shard, slots);
+        }
+        let findings = Overview::new(&fleet.config, &fleet.answers).findings;
+        Vec::from_iter(findings.iter().map(|it| (it.kind, it.severity, it.details[0].clone())))
+    };
+    fn claim(shard: usize, slots: &mut Slots) {
+        slots.owned = slots.owned.union(&(0..2 * u16::from(shard == 5)).into());
+    }
+    fn drop_one(_: usize, slots: &mut Slots) {
+        slots.owned = slots.owned.difference(&(7..8).into());
+    }
+    assert_eq!(check(|_, _| {}), []);
+    let doubled = "shard 5: slots 0-1, which shard 0 has too".into();
+    assert_eq!(check(claim), [(Kind::TwoOwners, Severity::Critical, doubled)]);
+    assert!(matches!(check(drop_one)[..], [(Kind::NoOwner, Severity::Critical, _)]));
+    let during_a_move = check(|shard, slots| {
+        claim(shard, slots);
+        drop_one(shard, slots);
+        slots.in_motion = (0..8 * u16::from(shard == 0)).into();
+    });
+    assert_eq!(during_a_move, []);
 }

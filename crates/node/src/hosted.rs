@@ -28,11 +28,6 @@ impl Hosted {
         Ok(Hosted { shard, lane, replica, storage, event_log: EventLog::new(config, shard, lane) })
     }
 
-    /// Whether its shard holds nothing that would be missed.
-    pub fn is_drained(&self) -> bool {
-        self.replica.is_drained()
-    }
-
     /// Takes in what the disk has finished.
     pub fn collect(&mut self, now: Now) -> Result<()> {
         let collected = self.storage.collect(now, &mut self.replica);

@@ -6,11 +6,9 @@
 
 use std::mem::ManuallyDrop;
 use std::path::PathBuf;
-use std::sync::{Arc, mpsc};
-use std::thread;
-use std::time::Duration;
+use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use cluster::{Security, ShardId};
 use tracing::warn;
 
@@ -20,9 +18,6 @@ use crate::net::tls::ClientTls;
 use crate::serve::{Command, SharedReplicas};
 use crate::settings;
 use crate::storage::{DataFolder, Hooks};
-
-/// Enough for a gateway to dial a replica in another region, and hear what its shard owns.
-const REFRESH_TIME: Duration = Duration::from_millis(1500);
 
 pub struct Reloader {
     pub path: PathBuf,
@@ -50,7 +45,7 @@ impl Reloader {
         new.check_follows(old).map_err(anyhow::Error::msg)?;
         self.check_settings(&identity)?;
         let removed = Vec::from_iter(old.shard_ids().filter(|&shard| !new.has_shard(shard)));
-        self.check_drained(&removed, &send)?;
+        self.check_spare(&removed)?;
         if new.nodes[me].is_removed() {
             warn!("revision {} of the cluster file removes this node", new.revision);
             send(Command::Leave);
@@ -92,29 +87,13 @@ impl Reloader {
         Ok(())
     }
 
-    /// A hosted replica knows whether its shard still holds anything. Of other shards, the gateway
-    /// knows whether it would send them commands.
-    fn check_drained(&self, removed: &[ShardId], send: impl Fn(Command)) -> Result<()> {
-        if removed.is_empty() {
-            return Ok(());
-        }
-        let list_owners = || {
-            let (sender, owners) = mpsc::channel();
-            send(Command::ListOwners(sender));
-            owners.recv().context("the node is stopping")
-        };
-        let mut owners = list_owners()?;
-        if removed.iter().any(|shard| owners.contains(shard)) {
-            send(Command::RefreshOwners);
-            thread::sleep(REFRESH_TIME);
-            owners = list_owners()?;
-        }
+    fn check_spare(&self, removed: &[ShardId]) -> Result<()> {
         let side = self.replicas.lock();
-        for shard in removed {
-            let hosted = side.hosted().iter().find(|hosted| hosted.shard == *shard);
+        for &shard in removed {
             ensure!(
-                !owners.contains(shard) && hosted.is_none_or(Hosted::is_drained),
-                "it removes shard {shard}, which has not been drained; see `waybill rebalance`"
+                side.can_spare(shard),
+                "it removes shard {shard}, which has not been drained and closed; see `waybill \
+                 remove-shards`"
             );
         }
         Ok(())

@@ -99,6 +99,7 @@ pub fn clock(config: &Config, me: NodeId) -> ::clock::Config {
 
 pub fn replica(config: &Config, shard: ShardId, lane: Lane) -> replica::Config {
     let mut replica = replica::Config::new(lane.0, config.founding_slots(shard));
+    (replica.shard, replica.founding_shards) = (shard, config.founding_shards());
     replica.max_memory = config.limits.max_memory;
     replica.batch_interval = batch_interval(config);
     replica.reads_need_quorum = config.tuning.reads == ReadProof::Quorum;

@@ -41,6 +41,9 @@ pub(crate) struct Message {
     /// Asks the replicas outside the author's founding to confirm their own.
     #[prost(fixed64, optional, tag = "16")]
     pub challenge: Option<u64>,
+    /// See [`crate::Order::is_cleared`].
+    #[prost(bool, tag = "30")]
+    pub is_cleared: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Oneof)]

@@ -68,6 +68,7 @@ pub struct Order {
     pub(crate) tenure: Tenure,
     pub(crate) barriers: Barriers,
     pub(crate) sealings: Sealings,
+    pub(crate) is_cleared: bool,
 
     // The heuristics.
     /// My measurements of each replica, by lane.
@@ -119,6 +120,7 @@ impl Order {
             order.clock.raise(order.clock.ceiling);
         }
         order.disk.durable = order.summarize();
+        order.is_cleared = order.is_trusted();
         if order.member.is_some_and(|it| it.retired && it.address == order.config.address) {
             order.retire();
         } else {
@@ -146,6 +148,7 @@ impl Order {
             tenure: Tenure::default(),
             barriers: Barriers::default(),
             sealings: Sealings::default(),
+            is_cleared: false,
             links: (0..replicas).map(|_| LinkStats::default()).collect(),
             failure_detector: FailureDetector::default(),
             straggler: Straggler::default(),
@@ -219,6 +222,7 @@ impl Order {
             message.boots[author] == self.boots[author] || !self.config.keeps(Rule::CrashVectors);
         if is_current {
             self.note_heard(from, &message);
+            self.is_cleared |= message.is_cleared && message.boots[me] == self.boot();
             if from == author {
                 self.relay(&message, &bytes);
             }

@@ -59,6 +59,7 @@ impl Order {
             body,
             challenge: self.lineage.challenge(),
             founding: self.lineage.founding().cloned(),
+            is_cleared: self.is_cleared,
         };
         Packet { to, bulk, bytes: record::encode(&message) }
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use order::{Now, Order, Time};
 use prost::Message;
-use wire::{Malformed, RESERVATION_LIFE, Reserve, Submit};
+use wire::{Malformed, OwnerMap, RESERVATION_LIFE, Reserve, Submit};
 
 use crate::payload::{Payload, check_batch};
 use crate::state::Announcement;
@@ -157,6 +157,10 @@ impl Intake {
 
     pub fn announce(&mut self, announcement: Announcement) {
         self.unstamped.get_or_insert_default().announcement = Some(announcement);
+    }
+
+    pub fn propose_owners(&mut self, map: OwnerMap) {
+        self.unstamped.get_or_insert_default().owners = Some(map);
     }
 
     /// Drops every batch, reservation and request. Call it when a term ends.

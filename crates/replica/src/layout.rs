@@ -10,13 +10,14 @@ use cluster::{ShardId, SlotSet};
 use keyspace::Keyspace;
 use order::Time;
 use sha2::{Digest, Sha256};
+use wire::OwnerMap;
 
 use crate::state::moves::{Claims, Departure, Phase, Stage};
 use crate::{Backup, Snapshot, Tables};
 
 /// A founding is known by its time. Disks that were given different shares of one backup must not
 /// take each other for replicas, so a hash of the share adds up to this much to the backup's time.
-pub(crate) const FOUNDING_SPREAD: Duration = Duration::from_millis(1);
+const FOUNDING_SPREAD: Duration = Duration::from_millis(1);
 
 /// The claims of a backup's shards, and for each the slots of which it has the latest contents.
 pub struct Layout {
@@ -37,6 +38,8 @@ pub struct Share {
     /// Its unfinished moves with running shards, as their givers are to know them.
     pub(crate) leaving: Option<Departure>,
     pub(crate) taken: Vec<Departure>,
+    /// Its claims to those of its slots that the running shards take for another's.
+    pub(crate) bid: OwnerMap,
 }
 
 impl Layout {
@@ -61,14 +64,21 @@ impl Layout {
         &self.held
     }
 
+    /// The slots that a shard has lost, and still has keys for.
+    pub fn set_aside(&self, shard: ShardId) -> &SlotSet {
+        self.claims.get(&shard).map_or(SlotSet::EMPTY, |it| &it.set_aside)
+    }
+
     /// The slots that no shard holds.
     pub fn missing(&self) -> SlotSet {
         self.held.values().fold(SlotSet::all(), |rest, slots| rest.difference(slots))
     }
 
-    /// Checks that the claims can be those of a whole cluster at one time.
+    /// Checks that the claims can be those of a whole cluster at one time. Slots that their owner has
+    /// forgotten must not keep the rest from being saved.
     pub fn check_whole(&self) -> Result<(), String> {
-        let missing = self.missing();
+        let present = merged_map(&self.claims).slots_where(|it| self.claims.contains_key(&it));
+        let missing = self.missing().difference(&present);
         if !missing.is_empty() {
             return Err(format!("none of the shards has slots {missing}"));
         }
@@ -104,7 +114,8 @@ impl Layout {
             sources.extend(self.claims.keys().take(1).map(|&any| (any, SlotSet::default())));
         }
         let lost = slots.intersection(&self.missing());
-        Share { shard, slots, lost, sources, draining, leaving: None, taken: Vec::new() }
+        let (taken, bid) = Default::default();
+        Share { shard, slots, lost, sources, draining, leaving: None, taken, bid }
     }
 
     /// The share of one of the `restored` shards, which together get what the `running` shards do
@@ -151,11 +162,20 @@ impl Layout {
         };
         share.draining.retain(|giver| !self.claims[giver].given.as_ref().is_some_and(is_resumed));
         share.leaving = share.unfinished_departure(running);
+        let leaving = share.leaving.as_ref().map_or(SlotSet::EMPTY, |it| &it.slots);
+        share.bid = merged_map(running).outbid(&share.slots.difference(leaving), shard);
         if self.claims.contains_key(&shard) {
             share.sources.entry(shard).or_default();
         }
         share
     }
+}
+
+/// All that these shards know about who owns the slots.
+pub fn merged_map(claims: &BTreeMap<ShardId, Claims>) -> OwnerMap {
+    let mut map = OwnerMap::default();
+    claims.values().for_each(|it| _ = map.merge(&it.map));
+    map
 }
 
 impl Share {

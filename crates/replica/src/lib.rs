@@ -21,6 +21,7 @@ mod followers;
 mod intake;
 mod layout;
 mod links;
+mod map_sync;
 mod mover;
 mod moving;
 mod payload;
@@ -36,14 +37,16 @@ mod unapplied;
 use std::time::Duration;
 
 use clock::Proof;
-use cluster::SlotSet;
+use cluster::{ShardId, SlotSet};
 use keyspace::{Keyspace, Level};
 use order::{Cut, Now, Order, Time};
 use wire::{Found, Malformed, Question, Request, Reservation, Response, Status, TimeBound};
 
 use intake::Intake;
-pub use layout::{Layout, Share};
+pub use layout::{Layout, Share, merged_map};
 use links::Links;
+use map_sync::MapSync;
+pub use map_sync::SlotsReport;
 use moving::Moving;
 pub use payload::Payload;
 pub use reads::ReadWaits;
@@ -75,6 +78,9 @@ const CLOCK_SURPRISE: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug)]
 pub struct Config {
+    pub shard: ShardId,
+    /// How many shards the cluster began with.
+    pub founding_shards: usize,
     /// This replica's lane.
     pub lane: usize,
     /// What the shard owns before its first envelope.
@@ -98,6 +104,8 @@ pub struct Config {
 impl Config {
     pub fn new(lane: usize, founding_slots: impl Into<SlotSet>) -> Config {
         Config {
+            shard: ShardId(0),
+            founding_shards: 1,
             lane,
             founding_slots: founding_slots.into(),
             max_memory: usize::MAX,
@@ -164,6 +172,9 @@ pub struct Replica {
     tail: Tail,
     links: Links,
     moving: Moving,
+    map_sync: MapSync,
+    /// The term in which it may append. Gateways hear of it only once the shard may serve.
+    term: Option<u64>,
     timed_snapshots: TimedSnapshots,
     /// What the gateways have been told.
     status: Status,
@@ -186,7 +197,7 @@ impl Replica {
             saved.unwrap_or_else(|| (Keyspace::new(SlotSet::default()), Tables::default()));
         let mut state = State::new(config.founding_slots.clone(), keyspace, tables)
             .with_oversight(config.scripts.clone());
-        state.rules = config.rules();
+        (state.shard, state.rules) = (config.shard, config.rules());
         Replica {
             tail: Tail::new(state.tables.stamp),
             state,
@@ -195,6 +206,8 @@ impl Replica {
             reads: Reads::new(&config),
             links: Links::default(),
             moving: Moving::default(),
+            map_sync: MapSync::new(&config),
+            term: None,
             timed_snapshots: TimedSnapshots::default(),
             status: Status::default(),
             clock_origin: Time::ZERO,
@@ -230,7 +243,9 @@ impl Replica {
 
     pub fn handle_link_opened(&mut self, now: Now, link: LinkId) {
         self.links.open(link);
-        self.links.send(link, Response::Holdings(self.holdings()));
+        if self.status.serving {
+            self.links.send(link, Response::Holdings(self.holdings()));
+        }
         self.links.send(link, Response::Status(self.timed_status(now)));
     }
 
@@ -283,6 +298,7 @@ impl Replica {
                 self.links.send_outcomes(attach.session, &self.state.tables);
             }
             Request::ErrandResult(result) => self.moving.handle_result(now, link, result),
+            Request::MapExchange(exchange) => self.map_sync.handle(now, link, exchange)?,
             Request::Detach(()) => self.links.detach(link),
             Request::Ping(()) => self.links.send(link, Response::Pong(self.timed_status(now))),
         }
@@ -304,6 +320,7 @@ impl Replica {
         if self.status.term.is_some() {
             self.request_chores(now);
         }
+        self.propose_owners(now);
         self.intake.append_due(now, &mut self.order);
         for (link, below) in self.intake.take_answerable() {
             self.links
@@ -313,6 +330,7 @@ impl Replica {
         self.order.note_state(self.state.used_bytes());
         self.order.advance(now);
         self.apply_commits(now);
+        self.exchange_maps(now);
         self.publish_status(now);
         let (reads, mut view) = self.reads_with_view(now);
         reads.end_turn(&mut view);
@@ -362,6 +380,11 @@ impl Replica {
         if self.phase == Phase::Running {
             self.phase = Phase::Draining { until: now.mono + DRAIN_LIMIT };
         }
+    }
+
+    /// Whether it has begun to take reads and writes.
+    pub fn is_serving(&self) -> bool {
+        self.status.serving
     }
 
     pub fn has_left(&self) -> bool {
@@ -513,12 +536,17 @@ impl Replica {
         // for its floor, or is refused.
         // It does not begin before it is in touch, or it would give stale answers for no reason.
         let is_in_touch = order.hears_majority() && self.clock.at(now.mono).latest.is_some();
-        let serving =
+        let is_current =
             order.is_started() && (self.status.serving || order.is_caught_up() && is_in_touch);
-        let takes_writes = serving && is_in_touch && self.phase != Phase::Leaving;
+        let takes_writes = is_current && is_in_touch && self.phase != Phase::Leaving;
+        let term = order.open_term().filter(|_| takes_writes);
+        if std::mem::replace(&mut self.term, term) != term {
+            self.intake.clear(&mut self.order);
+        }
+        let (order, serving) = (&self.order, is_current && self.map_sync.may_serve());
         let status = Status {
             serving,
-            term: order.open_term().filter(|_| takes_writes),
+            term: term.filter(|_| serving),
             leaving: self.phase != Phase::Running,
             slow: order.is_slow() || order.is_left_behind(),
             full: self.state.used_bytes() >= self.config.max_memory,
@@ -532,11 +560,8 @@ impl Replica {
             return;
         }
         self.clock_origin = clock_origin;
-        if status.term != self.status.term {
-            self.intake.clear(&mut self.order);
-        }
         if status.serving && !self.status.serving {
-            // A shard that was restored owns what it did long ago, and must say that this is news.
+            // Until now it has said nothing of its slots, since it might have lost some.
             self.links.broadcast(Response::Holdings(self.holdings()));
         }
         self.status = status;

@@ -6,15 +6,13 @@ use cluster::SlotSet;
 use order::{Now, Time};
 use wire::{ErrandResult, Holdings, Response};
 
-use crate::layout::FOUNDING_SPREAD;
 use crate::mover::{Mover, View};
 use crate::{LinkId, Replica};
 
 #[derive(Default)]
 pub struct Moving {
-    /// When the holdings that the gateways were last sent came about, and whether they were sent
-    /// by a restored shard that had reached the present.
-    published: (Time, bool),
+    /// When the holdings that the gateways were last sent came about.
+    published: Time,
     /// The link of this node's own gateway.
     own_link: Option<LinkId>,
     /// The mover, and the link on which its errands go.
@@ -22,6 +20,10 @@ pub struct Moving {
 }
 
 impl Moving {
+    pub fn own_link(&self) -> Option<LinkId> {
+        self.own_link
+    }
+
     pub fn next_wake(&self) -> Duration {
         self.mover.as_ref().map_or(Duration::MAX, |(mover, _)| mover.next_wake())
     }
@@ -63,7 +65,7 @@ impl Replica {
         self.state.move_progress()
     }
 
-    /// Whether the shard owns nothing, and has nothing left that a gateway or a taker needs.
+    /// Whether the shard owns nothing, and takes part in no move.
     pub fn is_drained(&self) -> bool {
         self.owned_slots().is_empty() && self.state.tables.moves.is_idle()
     }
@@ -71,13 +73,9 @@ impl Replica {
     /// Call it before sending any outcome or answer, so that a gateway which is told to go
     /// elsewhere already knows why.
     pub(crate) fn publish_holdings(&mut self) {
-        let moves = &self.state.tables.moves;
-        // Until it runs, a restored shard speaks as of its backup. Gateways that kept running know
-        // later holdings, and so ignore those.
-        let has_resumed =
-            moves.is_restored() && self.order.applied_time() > moves.changed() + FOUNDING_SPREAD;
-        let news = (moves.changed(), has_resumed);
-        if std::mem::replace(&mut self.moving.published, news) != news {
+        let changed = self.state.tables.moves.changed();
+        if std::mem::replace(&mut self.moving.published, changed) != changed && self.status.serving
+        {
             self.links.broadcast(Response::Holdings(self.holdings()));
             if self.state.tables.moves.is_handing_over() {
                 self.reads.dismiss_followers();
@@ -94,7 +92,9 @@ impl Replica {
             return self.moving.forget_mover();
         };
         let (clock, applied) = (self.order.clock(now), self.order.applied_time());
-        let view = View { now: now.mono, clock, applied, state: &self.state, departure };
+        let is_announced = self.map_sync.is_announced(departure, &self.state);
+        let state = &self.state;
+        let view = View { now: now.mono, clock, applied, state, departure, is_announced };
         self.moving.mover.take_if(|(mover, used)| (mover.id(), *used) != (departure.id, link));
         let new = || (Mover::new(&view, self.config.lane, self.state.rules), link);
         let (mover, _) = self.moving.mover.get_or_insert_with(new);

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use prost::Message;
-use wire::Batch;
+use wire::{Batch, OwnerMap};
 
 use crate::state::Announcement;
 
@@ -28,6 +28,9 @@ pub struct Payload {
     /// Present if the shard has yet to learn which release the author runs.
     #[prost(message, optional, tag = "15")]
     pub announcement: Option<Announcement>,
+    /// Present if the author knows more about who owns the slots than the shard has logged.
+    #[prost(message, optional, tag = "30")]
+    pub owners: Option<OwnerMap>,
 }
 
 /// Checks a batch that a gateway has sent.
@@ -41,6 +44,9 @@ pub fn check(payload: Bytes) -> Result<(), &'static str> {
     let payload = Payload::decode(payload).or(Err("something other than batches"))?;
     if payload.announcement.is_some_and(|it| !it.is_sound()) {
         return Err("an announcement for a lane that cannot exist");
+    }
+    if payload.owners.is_some_and(|it| !it.is_sound()) {
+        return Err("a damaged map of owners");
     }
     payload.batches.iter().try_for_each(check_batch)
 }

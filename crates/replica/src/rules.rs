@@ -32,6 +32,18 @@ pub enum Rule {
     KeylessWaitsForTake,
     /// Nothing that was sent behind an op for another shard's slot is applied.
     BounceStallsSession,
+    /// A shard whose replicas have all restarted serves nothing until most others have answered.
+    RestartAsksOthers,
+    /// It also waits for the taker of any move of its own that the map does not show as ended.
+    RestartAsksTaker,
+    /// It waits a while for the rest, since those that have answered may have gone back too.
+    RestartAwaitsAll,
+    /// Slots are given only once most shards have logged that the move has begun.
+    MoveIsAnnounced,
+    /// A shard gives up a slot for which it hears of a higher epoch.
+    HigherEpochWins,
+    /// No slot is given to a closed shard, and it takes none.
+    ClosedTakesNone,
 }
 
 /// The rules in force. Without the feature `mutations`, that is all of them.

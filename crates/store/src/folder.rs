@@ -6,6 +6,7 @@
 //! shard-3/           one replica's log and checkpoint
 //! shard-3.set-aside/ what that folder held when it was last found damaged
 //! shard-3.replaced-1/ what it held before a restore; there is one for each
+//! shard-3.undone-1/  what it held when a restore was undone
 //! ```
 
 use std::collections::BTreeMap;
@@ -27,7 +28,7 @@ const MAGIC: &[u8; 4] = b"WBID";
 /// The second is a spare, so that one flipped bit does not make the folder nobody's.
 const IDENTITY_NAMES: [&str; 2] = ["identity", "identity.copy"];
 
-/// Whose data a folder holds. Only a later revision may change it, and only by which shards it lists.
+/// Whose data a folder holds. Only another revision may change it, and only by which shards it lists.
 #[derive(Clone, PartialEq, Message)]
 pub struct Identity {
     #[prost(string, tag = "1")]
@@ -46,6 +47,9 @@ pub struct Identity {
     /// Of the cluster file.
     #[prost(uint32, tag = "6")]
     pub revision: u32,
+    /// How many shards that file has ever had, removed ones included.
+    #[prost(uint64, tag = "7")]
+    pub numbered_shards: u64,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -119,12 +123,39 @@ impl Folder {
 
     /// The same for files that may be sound, and the only copy of something. Every such copy is kept.
     pub fn keep_aside(&self, shard: usize) -> io::Result<PathBuf> {
-        let mut names =
-            (1..).map(|n| self.shard_path(shard).with_extension(format!("replaced-{n}")));
-        let aside = names.find(|name| !name.exists()).expect("the numbers never end");
+        self.rename_to_next(shard, "replaced")
+    }
+
+    /// The folder that [`Folder::keep_aside`] made last, of those that are still there.
+    pub fn last_replaced(&self, shard: usize) -> Option<PathBuf> {
+        self.last_number(shard, "replaced").map(|number| self.numbered(shard, "replaced", number))
+    }
+
+    /// Makes [`Folder::last_replaced`] the shard's folder again. The present one is kept too, and
+    /// this says where. After a crash in between, the shard has none, and this can be repeated.
+    pub fn put_back(&self, shard: usize) -> io::Result<Option<PathBuf>> {
+        let earlier = self.last_replaced(shard).ok_or(ErrorKind::NotFound)?;
+        let has_files = self.shard_path(shard).exists();
+        let aside = has_files.then(|| self.rename_to_next(shard, "undone")).transpose()?;
+        fs::rename(earlier, self.shard_path(shard))?;
+        self.disk.sync_folder()?;
+        Ok(aside)
+    }
+
+    fn rename_to_next(&self, shard: usize, kind: &str) -> io::Result<PathBuf> {
+        let aside = self.numbered(shard, kind, self.last_number(shard, kind).unwrap_or(0) + 1);
         fs::rename(self.shard_path(shard), &aside)?;
         self.disk.sync_folder()?;
         Ok(aside)
+    }
+
+    fn numbered(&self, shard: usize, kind: &str, number: u64) -> PathBuf {
+        self.shard_path(shard).with_extension(format!("{kind}-{number}"))
+    }
+
+    fn last_number(&self, shard: usize, kind: &str) -> Option<u64> {
+        let (prefix, names) = (format!("shard-{shard}.{kind}-"), self.disk.list().ok()?);
+        names.iter().filter_map(|name| name.strip_prefix(&prefix)?.parse().ok()).max()
     }
 
     /// An empty folder in which to prepare a shard's files for [`Folder::adopt_staged`].
@@ -182,7 +213,7 @@ fn compare(found: Identity, wanted: &Identity) -> Result<(), FolderError> {
         Err(FolderError::OtherCluster { found: found.cluster, wanted: wanted.cluster.clone() })
     } else if found.node != wanted.node {
         Err(FolderError::OtherNode { found: found.node, wanted: wanted.node.clone() })
-    } else if found.revision > wanted.revision {
+    } else if found.revision > wanted.revision && found.numbered_shards > wanted.numbered_shards {
         Err(FolderError::LaterRevision(found.revision))
     } else if found == *wanted || is_revised(&found, wanted) {
         Ok(())
@@ -191,12 +222,15 @@ fn compare(found: Identity, wanted: &Identity) -> Result<(), FolderError> {
     }
 }
 
-/// Whether `new` is later, and agrees with `old` about every shard that both have.
+/// Whether `new` is of another revision, and agrees with `old` about every shard that both have.
+///
+/// It may be an earlier one that lacks no shard. A node that starts cannot check that the shards
+/// which its file removes are closed, so it must be able to go back to the file that had them.
 fn is_revised(old: &Identity, new: &Identity) -> bool {
     let agree = |old: &BTreeMap<u64, u64>, new: &BTreeMap<u64, u64>| {
         old.iter().all(|(shard, value)| new.get(shard).is_none_or(|it| it == value))
     };
-    old.revision < new.revision
+    old.revision != new.revision
         && old.shards == new.shards
         && agree(&old.lanes, &new.lanes)
         && agree(&old.replicas, &new.replicas)

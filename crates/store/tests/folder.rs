@@ -73,15 +73,18 @@ fn each_start_gets_the_next_count_and_the_count_wraps() {
 }
 
 #[test]
-fn a_later_revision_may_add_and_drop_shards_and_there_is_no_way_back() {
+fn a_later_revision_may_add_and_drop_shards_and_there_is_no_way_back_to_before_an_addition() {
     let path = tempfile::tempdir().unwrap();
     let open = |revision, lanes: &[(u64, u64)]| {
         let lanes = lanes.iter().copied().collect();
-        Folder::open(path.path(), &Identity { revision, lanes, ..identity() }).map(drop)
+        let numbered_shards = if revision == 1 { 2 } else { 3 };
+        let identity = Identity { revision, lanes, numbered_shards, ..identity() };
+        Folder::open(path.path(), &identity).map(drop)
     };
     open(1, &[(0, 1), (1, 1)]).unwrap();
     assert!(matches!(open(1, &[(1, 1), (2, 0)]), Err(FolderError::OtherLayout)));
     assert!(matches!(open(2, &[(1, 2)]), Err(FolderError::OtherLayout)));
+    open(3, &[(2, 0)]).unwrap();
     open(2, &[(1, 1), (2, 0)]).unwrap();
     assert!(matches!(open(1, &[(0, 1), (1, 1)]), Err(FolderError::LaterRevision(2))));
 }

@@ -1,5 +1,5 @@
-//! The subcommands that found, save and salvage data: `form`, `backup`, `restore`, `recover` and
-//! `trust-disk`.
+//! The subcommands that found, save and salvage data: `form`, `backup`, `restore`, `undo-restore`,
+//! `recover` and `trust-disk`.
 
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
@@ -42,6 +42,16 @@ pub enum Command {
         #[arg(long)]
         accept_loss: bool,
     },
+    /// Put back the data that `restore --replace` set aside on a stopped node; run it for every node
+    ///
+    /// What was written since the restore is set aside in its turn. Nothing is deleted.
+    UndoRestore {
+        #[command(flatten)]
+        node: Node,
+        /// Only these of the node's shards
+        #[arg(long, value_name = "N[,N...]", value_delimiter = ',')]
+        shard: Vec<ShardId>,
+    },
     /// Save what a stopped survivor holds of a shard that has lost its majority for good
     ///
     /// This changes nothing. It says what may be lost, and how to go on with `restore`.
@@ -57,7 +67,8 @@ pub enum Command {
     /// Let a stopped node start with a bare majority, on your word that its disk is not an old copy
     ///
     /// A node cannot tell whether its disk has lost writes, so with three or five regions it starts
-    /// only while one more replica than a majority is up. Without --accept-risk this only explains
+    /// only while one more replica than a majority is up. If all of a shard's replicas have
+    /// restarted, this also lets it serve without hearing from the other shards. Without --accept-risk this only explains
     /// the risk.
     TrustDisk {
         #[command(flatten)]
@@ -75,7 +86,8 @@ const TRUST_RISK: &str = "\
 Trust a disk only if it is the very one that this node last ran on, and has lost nothing since: it \
 is no snapshot, backup or copy, and it does not lie about fsync. If you are wrong, the writes that \
 only it and the absent replicas had are lost although they were acknowledged, jobs may be handed out \
-twice, and the absent replicas may come back with other data than the rest. Bringing an absent \
+twice, and the absent replicas may come back with other data than the rest. If the \
+shard has given slots away since, they will have two owners. Bringing an absent \
 replica back has no such risk.";
 
 #[derive(clap::Args)]
@@ -96,13 +108,18 @@ impl Command {
                 println!("{name} is a founding member. Start it with `waybill node`.");
             }
             Command::Backup { node: Node { config, name }, to } => {
-                let backup::Backup { time, bytes } =
+                let backup::Backup { time, bytes, forgotten } =
                     backup::take(&Config::load(&config)?, &name, &to)?;
                 println!(
                     "Saved the cluster as of {} in {} ({bytes} bytes).",
                     date(time.nanos()),
                     to.display()
                 );
+                if !forgotten.is_empty() {
+                    println!(
+                        "It lacks slots {forgotten}, which have no owner. See `waybill status`."
+                    );
+                }
             }
             Command::Restore { node: Node { config, name }, from, shard, replace, accept_loss } => {
                 let (config, name, from) = (&Config::load(&config)?, &name[..], from.as_path());
@@ -112,6 +129,18 @@ impl Command {
                 println!(
                     "Start the nodes once all replicas are stopped and restored from this same \
                      folder. To mend one node, do not restore it: start it with an empty folder."
+                );
+            }
+            Command::UndoRestore { node: Node { config, name }, shard } => {
+                for undone in backup::undo_restore(&Config::load(&config)?, &name, &shard)? {
+                    println!("Shard {} has its data from before the restore.", undone.shard);
+                    if let Some(path) = undone.set_aside {
+                        println!("The files that it had since are in {}.", path.display());
+                    }
+                }
+                println!(
+                    "Start the nodes once all that were restored have been put back. Then run \
+                     `waybill status`, which names any slots that moved in between."
                 );
             }
             Command::Recover { node: Node { config, name }, shard, to } => {

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use anstream::println;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use cluster::Config;
-use migrate::export::{Exported, export};
+use cluster::{Config, ShardId};
+use migrate::export::{Exported, export, export_set_aside};
 use node::backup::{self, Saved};
 
 #[derive(clap::Args)]
@@ -32,25 +32,32 @@ pub struct Args {
     /// A new file, such as dump.rdb
     #[arg(long, value_name = "FILE")]
     to: PathBuf,
+    /// Write only the keys that this shard has kept of the slots that it lost; see `waybill status`
+    #[arg(long, value_name = "SHARD")]
+    set_aside: Option<ShardId>,
 }
 
 impl Args {
     pub fn run(self) -> Result<()> {
         let Some((config, name)) = self.config.zip(self.name) else {
-            return write(&self.from.expect("it is required without --config"), &self.to);
+            let folder = self.from.expect("it is required without --config");
+            return write(&folder, self.set_aside, &self.to);
         };
         ensure!(!self.to.exists(), "{} exists already; name a new file", self.to.display());
         let folder = self.to.with_added_extension("backup");
         backup::take(&Config::load(&config)?, &name, &folder)?;
-        let written = write(&folder, &self.to);
+        let written = write(&folder, self.set_aside, &self.to);
         fs::remove_dir_all(&folder)?;
         written
     }
 }
 
-fn write(folder: &Path, to: &Path) -> Result<()> {
+fn write(folder: &Path, set_aside: Option<ShardId>, to: &Path) -> Result<()> {
     let saved = Saved::open(folder)?;
-    let Exported { keys, bytes, unclaimed } = export(&saved, to)?;
+    let Exported { keys, bytes, unclaimed } = match set_aside {
+        Some(shard) => export_set_aside(&saved, shard, to)?,
+        None => export(&saved, to)?,
+    };
     let (date, size) = (crate::data::date(saved.time.nanos()), ByteSize(bytes));
     println!("Wrote {keys} keys as of {date} to {} ({size}).", to.display());
     if unclaimed > 0 {

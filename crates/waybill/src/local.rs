@@ -14,7 +14,7 @@ use monitor::words::counted;
 use monitor::{Kind, Overview};
 use node::http::{SURVEY_TIMEOUT, survey};
 
-use crate::rebalance::{Pace, Session};
+use crate::rebalance::{self, Pace, Session};
 use crate::round_trips::RoundTripArgs;
 
 /// After every node takes writes, how long the rest of a start may take before it is reported.
@@ -135,7 +135,8 @@ impl Resize {
         cluster.resize(size, |credentials, surplus| {
             settle(&cluster, &Interrupt::default(), RESIZE_SETTLE_TIMEOUT)?;
             let config = cluster::Config::load(&cluster.config_path())?;
-            Session::open(&config, &credentials, self.pace)?.rebalance(surplus)
+            Session::open(&config, &credentials, self.pace)?.rebalance(surplus)?;
+            rebalance::close(&config, &credentials, surplus)
         })?;
         let (shards, regions) = (counted(size.shards, "shard"), counted(size.regions, "region"));
         println!("It has {shards} in {regions}, after {:.1?}.", began.elapsed());

@@ -63,6 +63,8 @@ enum Command {
     Status(status::Args),
     /// Even out the shards' size and load, or drain some of them, by moving slots
     Rebalance(rebalance::Args),
+    /// Serve, without their keys, the slots that a shard has forgotten
+    Adopt(rebalance::adopt::Args),
     /// List the jobs whose pops may not have reached a worker, across the cluster
     Unclaimed(unclaimed::Args),
     /// Write a cluster file, certificates and first passwords for a list of regions and hosts
@@ -114,6 +116,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Node(node) => return Ok(node.run()),
         Command::Status(status) => return Ok(status.run()),
         Command::Rebalance(rebalance) => rebalance.run()?,
+        Command::Adopt(adopt) => adopt.run()?,
         Command::Export(export) => export.run()?,
         Command::Import(import) => return import.run(),
         Command::Unclaimed(unclaimed) => unclaimed.run()?,

@@ -6,10 +6,11 @@ use anstream::println;
 use anyhow::{Result, ensure};
 use cluster::{Config, NodeId, ShardId};
 use monitor::words;
-use node::http::{SURVEY_TIMEOUT, survey};
 use node::init;
 
 use crate::init::ShardArgs;
+use crate::login::LoginArgs;
+use crate::rebalance;
 
 #[derive(clap::Args)]
 #[command(
@@ -28,9 +29,11 @@ pub struct Remove {
     /// The cluster file, which is changed
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Shards that `waybill rebalance --drain` has emptied
+    /// Shards that `waybill rebalance --drain` has emptied. They are closed for good
     #[arg(value_name = "SHARD,...", value_delimiter = ',', required = true)]
     shards: Vec<ShardId>,
+    #[command(flatten)]
+    login: LoginArgs,
 }
 
 impl Add {
@@ -53,7 +56,9 @@ impl Add {
 impl Remove {
     pub fn run(self) -> Result<()> {
         let old = Config::load(&self.config)?;
-        check_drained(&old, &self.shards)?;
+        let is_staying = |shard| !self.shards.contains(&shard);
+        ensure!(old.shard_ids().any(is_staying), "a cluster needs at least one shard");
+        rebalance::close(&old, &self.login.credentials(), &self.shards)?;
         let new = init::remove_shards(&self.config, &old, &self.shards)?;
         println!("Wrote revision {}, which removes {}.", new.revision, words::shards(&self.shards));
         println!("\nCopy it to every host, and reload the nodes that stay (SIGHUP).");
@@ -64,29 +69,6 @@ impl Remove {
         }
         Ok(())
     }
-}
-
-/// Every replica that runs must agree. One that is behind needs its peers in order to catch up, and
-/// until then its node would refuse the revision.
-fn check_drained(config: &Config, shards: &[ShardId]) -> Result<()> {
-    node::raise_file_limit();
-    let hosts = Vec::from_iter(shards.iter().flat_map(|&shard| config.hosts(shard)).copied());
-    let answers = survey(config, &hosts, SURVEY_TIMEOUT)?;
-    for &shard in shards {
-        ensure!(config.has_shard(shard), "the cluster file has no shard {shard}");
-        let hosts = config.hosts(shard);
-        let replicas = hosts.iter().filter_map(|&node| answers[node].as_ref().ok()?.replica(shard));
-        let drained = Vec::from_iter(replicas.map(|replica| replica.is_drained));
-        ensure!(
-            2 * drained.len() > hosts.len(),
-            "too few replicas of shard {shard} answer to tell that it is empty; see `waybill status`"
-        );
-        ensure!(
-            !drained.contains(&false),
-            "shard {shard} is not empty on all its nodes; run `waybill rebalance --drain {shard}`"
-        );
-    }
-    Ok(())
 }
 
 fn only_in(config: &Config, other: &Config) -> Vec<NodeId> {

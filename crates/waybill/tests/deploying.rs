@@ -213,7 +213,7 @@ fn a_shard_on_a_new_host_and_on_old_nodes_takes_the_place_of_the_first() {
     assert!(site.run(&format!("{add} --region a=b-0")).unwrap_err().contains("is in b"));
     let regions = "--region a=a-0 --region b=b-0 --region d=127.0.0.5 --rtt a:d=5";
     assert!(site.run(&format!("{add} {regions}")).unwrap().contains("form and start d-0"));
-    let password = &site.passwords["admin"];
+    let password = site.passwords["admin"].clone();
     let drain =
         format!("rebalance --config cluster.toml --drain 0 --user admin --password {password}");
     eventually("a refusal", || site.run(&drain).unwrap_err().contains("reload them").then_some(()));
@@ -221,7 +221,8 @@ fn a_shard_on_a_new_host_and_on_old_nodes_takes_the_place_of_the_first() {
     site.run("form --config cluster.toml --name d-0").unwrap();
     site.start("d-0", "cluster.toml", "d-0");
 
-    let remove = "remove-shards --config cluster.toml 0";
+    let remove =
+        &format!("remove-shards --config cluster.toml 0 --user admin --password {password}");
     assert!(site.run(remove).unwrap_err().contains("is not empty"));
     site.run(&drain).unwrap();
     assert!(eventually("every replica to be empty", || site.run(remove).ok()).contains("c-0"));

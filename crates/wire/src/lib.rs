@@ -16,6 +16,7 @@ mod message;
 mod moves;
 mod op;
 mod ops;
+mod owner_map;
 mod pubsub;
 mod scripts;
 mod upload;
@@ -32,6 +33,7 @@ pub use message::{
 pub use moves::{ERRAND_LIFE, Elsewhere, Errand, ErrandResult, Holdings, MoveCommand, StartMove};
 pub use op::{Once, Op, OpDecoder, Watch, put_varint};
 pub use ops::{OpsWriter, push_op, split_ops};
+pub use owner_map::{LastMove, MapExchange, MoveState, OwnerMap, ShardState};
 pub use pubsub::{
     CENSUS_LIFE, CENSUS_TOPICS_MAX, Census, Messages, Poll, Publication, Rank, TopicCount,
 };

@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use prost::{Message, Oneof};
 
-use crate::{Batch, Elsewhere, Errand, ErrandResult, Holdings, Malformed, Outcomes, Time};
+use crate::{
+    Batch, Elsewhere, Errand, ErrandResult, Holdings, Malformed, MapExchange, Outcomes, Time,
+};
 
 /// From a gateway to a replica.
 #[derive(Clone, PartialEq, Oneof)]
@@ -32,6 +34,8 @@ pub enum Request {
     TimeBound(u64),
     #[prost(message, tag = "16")]
     ErrandResult(ErrandResult),
+    #[prost(message, tag = "30")]
+    MapExchange(MapExchange),
 }
 
 /// From a replica to a gateway.
@@ -76,6 +80,8 @@ pub enum Response {
     Elsewhere(Elsewhere),
     #[prost(message, tag = "18")]
     Errand(Errand),
+    #[prost(message, tag = "30")]
+    MapExchange(MapExchange),
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -220,13 +226,13 @@ pub struct Status {
 
 #[derive(Message)]
 struct RequestFrame {
-    #[prost(oneof = "Request", tags = "1, 2, 3, 4, 5, 6, 7, 8, 16")]
+    #[prost(oneof = "Request", tags = "1, 2, 3, 4, 5, 6, 7, 8, 16, 30")]
     request: Option<Request>,
 }
 
 #[derive(Message)]
 struct ResponseFrame {
-    #[prost(oneof = "Response", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 13, 14, 16, 17, 18")]
+    #[prost(oneof = "Response", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 13, 14, 16, 17, 18, 30")]
     response: Option<Response>,
 }
 

@@ -21,6 +21,15 @@ pub enum MoveCommand {
     /// A read.
     #[prost(message, tag = "3")]
     Describe(()),
+    /// Makes an empty shard refuse slots for good, so that it can be removed.
+    #[prost(message, tag = "10")]
+    Close(()),
+    /// Serves slots that the shard has forgotten, with whatever keys it has for them.
+    #[prost(message, tag = "11")]
+    Adopt(SlotSet),
+    /// Frees the keys of the slots that the shard has lost.
+    #[prost(message, tag = "12")]
+    Discard(()),
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -38,15 +47,17 @@ pub struct StartMove {
 
 #[derive(Message)]
 struct CommandFrame {
-    #[prost(oneof = "MoveCommand", tags = "1, 2, 3")]
+    #[prost(oneof = "MoveCommand", tags = "1, 2, 3, 10, 11, 12")]
     command: Option<MoveCommand>,
 }
 
 impl MoveCommand {
     pub(crate) fn decode(bytes: Bytes) -> Result<MoveCommand, Malformed> {
         let command = CommandFrame::decode(bytes)?.command;
-        let sound =
-            command.filter(|it| !matches!(it, Self::Start(start) if !start.slots.is_sound()));
+        let sound = command.filter(|command| match command {
+            Self::Start(StartMove { slots, .. }) | Self::Adopt(slots) => slots.is_sound(),
+            _ => true,
+        });
         sound.ok_or(Malformed::Content("an unknown command about a move"))
     }
 }
@@ -68,6 +79,12 @@ pub struct Holdings {
     /// It has given slots away, and does not know yet whether they were taken.
     #[prost(bool, tag = "5")]
     pub is_handing_over: bool,
+    /// The shards that it knows to be active, and closed. A taker is named here before any slot is
+    /// given to it.
+    #[prost(uint32, repeated, tag = "10")]
+    pub active: Vec<u32>,
+    #[prost(uint32, repeated, tag = "11")]
+    pub closed: Vec<u32>,
 }
 
 impl Holdings {

@@ -9,8 +9,15 @@ use super::call::{Call, Handled};
 use crate::plan::{Change, Plan, Work};
 use crate::words::{help, is, misused};
 
-const VERBS: &[&str] =
-    &["CANCEL shard", "OWNERS", "START from to slots [PACE bytes-per-second]", "STATUS shard"];
+const VERBS: &[&str] = &[
+    "ADOPT shard slots",
+    "CANCEL shard",
+    "CLOSE shard",
+    "DISCARD shard",
+    "OWNERS",
+    "START from to slots [PACE bytes-per-second]",
+    "STATUS shard",
+];
 
 pub fn run(call: &mut Call, args: &[Bytes]) -> Handled {
     let map = call.shards.map();
@@ -25,19 +32,23 @@ pub fn run(call: &mut Call, args: &[Bytes]) -> Handled {
                 [option, pace] if is(option, "pace") => number(pace)?,
                 _ => return Err(keyspace::errors::SYNTAX),
             };
-            let slots = String::from_utf8_lossy(slots).parse::<SlotSet>();
-            let slots = slots.map_err(|mistake| Reply::error(format!("ERR {mistake}")))?;
+            let slots = slot_set(slots)?;
             let [giver, taker] = [shard(from)?, shard(to)?].map(|shard| shard.0 as u32);
             (shard(from)?, MoveCommand::Start(StartMove { giver, taker, slots, pace }))
         }
         [verb, from] if is(verb, "cancel") => (shard(from)?, MoveCommand::Cancel(())),
         [verb, from] if is(verb, "status") => (shard(from)?, MoveCommand::Describe(())),
+        [verb, it] if is(verb, "close") => (shard(it)?, MoveCommand::Close(())),
+        [verb, it, slots] if is(verb, "adopt") => {
+            (shard(it)?, MoveCommand::Adopt(slot_set(slots)?))
+        }
+        [verb, it] if is(verb, "discard") => (shard(it)?, MoveCommand::Discard(())),
         [verb] if is(verb, "owners") => {
             let row = |shard: ShardId| {
                 let slots = Reply::Bulk(map.slots(shard).to_string().into());
                 Reply::Array(vec![Reply::Integer(shard.0 as i64), slots])
             };
-            return Ok(Reply::Array(map.shards().map(row).collect()).into());
+            return Ok(Reply::Array(map.listed().iter().copied().map(row).collect()).into());
         }
         [verb] if is(verb, "help") => return Ok(help("WB.MOVE", VERBS).into()),
         _ => return Err(misused(args, VERBS)),
@@ -49,4 +60,9 @@ pub fn run(call: &mut Call, args: &[Bytes]) -> Handled {
 
 fn number(word: &[u8]) -> Result<u64, Reply> {
     parse_integer(word).and_then(|it| it.try_into().ok()).ok_or(keyspace::errors::NOT_INTEGER)
+}
+
+fn slot_set(word: &[u8]) -> Result<SlotSet, Reply> {
+    let slots = String::from_utf8_lossy(word).parse::<SlotSet>();
+    slots.map_err(|mistake| Reply::error(format!("ERR {mistake}")))
 }

@@ -117,7 +117,7 @@ pub const COMMANDS: &[LocalCommand] = &[
         .doc("", "Lists the keys that this node's clients name most, each with its database, its \
              slot, and its reads and writes a second."),
     row(OURS, "wb.move", -2, Refused, moves::run).alone().needs(Some(Role::Admin))
-        .doc("<START from to slots [PACE bytes-per-second] | STATUS shard | CANCEL shard | OWNERS>",
+        .doc("<START from to slots [PACE bytes-per-second] | STATUS shard | CANCEL shard | CLOSE shard | ADOPT shard slots | DISCARD shard | OWNERS>",
              "Moves slots from one shard to another."),
     row(OURS, "wb.once", -3, Refused, guarantees::once).keys(3, 3).needs(Some(Role::ReadWrite))
         .doc("id command [argument ...]", "Runs a write once, however often it is sent."),

@@ -217,7 +217,7 @@ impl Link {
         self.is_silent = self.has_been_doubted(now, SILENT_AFTER);
     }
 
-    fn ping(&mut self, now: Duration, outbox: &mut Outbox) {
+    pub fn ping(&mut self, now: Duration, outbox: &mut Outbox) {
         self.doubted_since.get_or_insert(now);
         if self.ping_sent.is_none() {
             self.ping_sent = Some(now);

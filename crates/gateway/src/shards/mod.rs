@@ -43,7 +43,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::{Directory, Lane, ShardId, SlotMap};
-use wire::{Holdings, Read, Request, Response, Time};
+use wire::{Holdings, MapExchange, Read, Request, Response, Time};
 
 use crate::config::Config;
 use crate::event::{Event, ReplicaId};
@@ -170,6 +170,25 @@ impl Shards {
     /// Sends a request that belongs to no session and no read, if the link is up.
     pub fn send(&mut self, replica: ReplicaId, request: Request) {
         self.shards[replica.shard].send(replica.lane, request, &mut self.outbox);
+    }
+
+    /// Passes a replica's question on to another shard, or the answer back. The asker repeats what
+    /// gets lost.
+    pub fn relay(&mut self, now: Duration, exchange: MapExchange) {
+        let to = if exchange.is_answer { exchange.asker } else { exchange.asked };
+        let (to, lane) = (ShardId(to as usize), Lane(exchange.asker_lane as usize));
+        if !self.map().has(to) {
+            return;
+        }
+        let (shard, outbox) = self.change(to);
+        if !exchange.is_answer {
+            if exchange.is_overdue {
+                shard.note_demand(now);
+            }
+            shard.send_to_any(now, &Request::MapExchange(exchange), outbox);
+        } else if shard.has_lane(lane) {
+            shard.send(lane, Request::MapExchange(exchange), outbox);
+        }
     }
 
     pub fn scripts(&self) -> &SpreadScripts {

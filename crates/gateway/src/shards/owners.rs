@@ -4,10 +4,11 @@
 //! can no longer keep its place among the writes to other shards. So commands wait here while their
 //! slots change hands, and are seldom turned away at all.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cluster::{ShardId, SlotMap};
-use wire::{Holdings, Time};
+use wire::{Holdings, ShardState, Time};
 
 /// How much later than this gateway expects a write may be ordered, and still come before *give*.
 const MARGIN: Duration = Duration::from_millis(50);
@@ -26,15 +27,26 @@ struct Report {
 pub struct Owners {
     map: SlotMap,
     reports: Vec<Report>,
+    /// The latest state that any shard has named for each. One that is absent is joining.
+    states: BTreeMap<ShardId, ShardState>,
     /// No slot is unclaimed, or about to be.
     is_steady: bool,
+    knows_every_owner: bool,
     settles_at: Duration,
 }
 
 impl Owners {
     pub fn new(founding_shards: usize) -> Owners {
         let (map, reports) = (SlotMap::even(founding_shards), Vec::new());
-        Owners { map, reports, is_steady: true, settles_at: Duration::ZERO }
+        let states = ShardId::all(founding_shards).map(|it| (it, ShardState::Active)).collect();
+        Owners {
+            map,
+            reports,
+            states,
+            is_steady: true,
+            knows_every_owner: true,
+            settles_at: Duration::ZERO,
+        }
     }
 
     pub fn map(&self) -> &SlotMap {
@@ -46,6 +58,7 @@ impl Owners {
         self.map.set_shards(live);
         self.reports.resize(count, Report::default());
         ShardId::all(count).for_each(|shard| self.review(shard));
+        self.review_active();
         self.review_steadiness();
     }
 
@@ -54,12 +67,16 @@ impl Owners {
         if self.knows_later(shard, holdings.as_of) {
             return false;
         }
+        let epoch = self.map.epoch();
         let (was_steady, mut gained) =
             (self.is_steady, holdings.owned.difference(self.map.slots(shard)));
         let known = self.reports[shard].holdings.replace(holdings.clone());
-        if known.is_some_and(|known| known.owned != holdings.owned) {
+        if known.as_ref().is_some_and(|known| known.owned != holdings.owned) {
             self.settles_at = now + SUMS_LAST;
         }
+        let has_new_states = known.is_none_or(|known| {
+            (&known.active, &known.closed) != (&holdings.active, &holdings.closed)
+        }) && self.note_states(&holdings);
         let others = ShardId::all(if gained.is_empty() { 0 } else { self.reports.len() });
         let losers = Vec::from_iter(others.filter(|&it| !self.map.slots(it).is_disjoint(&gained)));
         // A slot has one owner at a time, so of two claims to it the later one counts.
@@ -69,9 +86,24 @@ impl Owners {
             }
         }
         self.map.assign(&gained, shard);
+        self.pass_on(shard, &holdings);
         losers.into_iter().chain([shard]).for_each(|it| self.review(it));
+        if has_new_states || self.map.epoch() != epoch {
+            self.review_active();
+        }
         self.review_steadiness();
-        !(was_steady && self.is_steady && gained.is_empty())
+        !(was_steady && self.is_steady && self.map.epoch() == epoch)
+    }
+
+    /// False while some shard that has slots, or is about to get some, is not in this node's cluster
+    /// file.
+    pub fn knows_every_owner(&self) -> bool {
+        self.knows_every_owner
+    }
+
+    /// Whether the shard has no slots, and never will again.
+    pub fn is_closed(&self, shard: ShardId) -> bool {
+        self.states.get(&shard) == Some(&ShardState::Closed)
     }
 
     /// Whether it has heard what the shard owned after this time.
@@ -111,6 +143,38 @@ impl Owners {
             None => (holdings.is_handing_over, !holdings.leaving.is_empty()),
         };
         is_gone || is_leaving && time.is_some_and(|time| time + MARGIN >= holdings.give_at)
+    }
+
+    /// Returns whether any of them is news.
+    fn note_states(&mut self, holdings: &Holdings) -> bool {
+        let active = holdings.active.iter().map(|&shard| (shard, ShardState::Active));
+        let closed = holdings.closed.iter().map(|&shard| (shard, ShardState::Closed));
+        active.chain(closed).fold(false, |is_news, (shard, state)| {
+            let known = self.states.entry(ShardId(shard as usize)).or_insert(ShardState::Joining);
+            is_news | (std::mem::replace(known, state.max(*known)) < state)
+        })
+    }
+
+    /// A shard that has lost slots to a higher epoch may have been the last to claim them. Their
+    /// owner has said so already, and will not say it again.
+    fn pass_on(&mut self, loser: ShardId, holdings: &Holdings) {
+        let dropped = self.map.slots(loser).difference(&holdings.owned);
+        if dropped.is_empty() || holdings.is_handing_over {
+            return;
+        }
+        for (shard, report) in ShardId::all(usize::MAX).zip(&self.reports) {
+            let claimed = report.holdings.as_ref().map(|it| it.owned.intersection(&dropped));
+            self.map.assign(&claimed.unwrap_or_default(), shard);
+        }
+    }
+
+    fn review_active(&mut self) {
+        let is_active = |shard| self.states.get(&shard) == Some(&ShardState::Active);
+        self.map.set_active(|map, shard| is_active(shard) || !map.slots(shard).is_empty());
+        // A founding shard counts as active even if nobody has said so, and may be long gone.
+        let named = self.reports.iter().flat_map(|it| &it.holdings).flat_map(|it| &it.active);
+        let mut named = named.map(|&shard| ShardId(shard as usize));
+        self.knows_every_owner = named.all(|shard| self.map.has(shard) || self.is_closed(shard));
     }
 
     fn review(&mut self, shard: ShardId) {

@@ -218,6 +218,20 @@ impl Shard {
         self.links[link].send(request, outbox);
     }
 
+    /// Sends a request to the nearest replica, or to all that are connected if that takes no writes.
+    /// Nothing here awaits the answer, so this also finds out whether the nearest is alive.
+    pub fn send_to_any(&mut self, now: Duration, request: &Request, outbox: &mut Outbox) {
+        let count = if self.links[0].takes_writes() { 1 } else { self.links.len() };
+        for link in self.links[..count].iter_mut().filter(|link| link.is_up()) {
+            link.send(request.clone(), outbox);
+            link.ping(now, outbox);
+        }
+    }
+
+    pub fn has_lane(&self, lane: Lane) -> bool {
+        self.links.iter().any(|link| link.replica().lane == lane)
+    }
+
     /// Notes a cluster client's write. All of this region's writes to its slot come to this gateway.
     pub fn note_direct_write(&mut self, now: Duration) {
         self.session.note_direct_write(now);
@@ -350,6 +364,7 @@ impl Shard {
             Response::Reserved(_)
             | Response::Grown(_)
             | Response::Holdings(_)
+            | Response::MapExchange(_)
             | Response::Errand(_) => {}
         }
         // Nothing more may be written until the earlier batches have been sent again.

@@ -30,7 +30,7 @@ const RESIZER: &str = "waybill-local-resize";
 
 impl Cluster {
     /// Brings the cluster to this size. `rebalance` gets an admin's login and the shards to drain,
-    /// and must move the slots. A second resize of the same folder waits for the first.
+    /// and must move the slots and close those shards. A second resize of the same folder waits for the first.
     pub fn resize(
         &self,
         size: Size,
@@ -44,8 +44,7 @@ impl Cluster {
         let hash = password.as_ref().map(|it| node::hash_password(it.as_bytes())).transpose()?;
         let surplus = self.extend(size, hash)?;
         let login = password.map(|password| (RESIZER.to_owned(), password));
-        let moved = rebalance(Credentials { login, ..Default::default() }, &surplus)
-            .and_then(|()| self.await_drained(&surplus));
+        let moved = rebalance(Credentials { login, ..Default::default() }, &surplus);
         // After a failure, no shard is removed.
         let finished = self.finish(moved.is_ok().then_some(size));
         moved.and(finished)
@@ -92,16 +91,6 @@ impl Cluster {
                 state.nodes.remove(name);
             }
             Ok(())
-        })
-    }
-
-    /// A replica that is behind must catch up while it still has peers, or its node would refuse
-    /// the revision for ever.
-    fn await_drained(&self, shards: &[ShardId]) -> Result<()> {
-        let config = Config::load(&self.config_path())?;
-        self.await_nodes(&config, "has not drained its shard", |_, report| {
-            let mut surplus = report.replicas.iter().filter(|it| shards.contains(&it.shard));
-            !report.replicas.is_empty() && surplus.all(|replica| replica.is_drained)
         })
     }
 

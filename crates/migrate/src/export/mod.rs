@@ -3,13 +3,14 @@
 mod listpack;
 mod rdb;
 
+use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
 use std::io::BufWriter;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use cluster::Database;
+use cluster::{Database, ShardId, SlotSet};
 use node::backup::Saved;
 
 use rdb::Rdb;
@@ -27,21 +28,35 @@ pub struct Exported {
 pub fn export(backup: &Saved, to: &Path) -> Result<Exported> {
     let missing = backup.layout.missing();
     ensure!(missing.is_empty(), "this is only part of a cluster: it lacks slots {missing}");
+    export_slots(backup, backup.layout.held(), to)
+}
+
+/// The same for the keys that a shard has kept of the slots that it lost.
+pub fn export_set_aside(backup: &Saved, shard: ShardId, to: &Path) -> Result<Exported> {
+    let slots = backup.layout.set_aside(shard).clone();
+    ensure!(!slots.is_empty(), "shard {shard} has no keys set aside");
+    export_slots(backup, &[(shard, slots)].into(), to)
+}
+
+type Sources = BTreeMap<ShardId, SlotSet>;
+
+fn export_slots(backup: &Saved, sources: &Sources, to: &Path) -> Result<Exported> {
     ensure!(!to.exists(), "{} exists already; name a new file", to.display());
     let to = std::path::absolute(to)?;
     let partial = to.with_added_extension("partial");
     let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&partial);
     let file = file.with_context(|| format!("cannot create {}", partial.display()))?;
-    let exported = write(backup, &file).inspect_err(|_| drop(fs::remove_file(&partial)))?;
+    let exported =
+        write(backup, sources, &file).inspect_err(|_| drop(fs::remove_file(&partial)))?;
     fs::rename(&partial, &to)?;
     File::open(to.parent().context("the file has no folder")?)?.sync_all()?;
     Ok(exported)
 }
 
-fn write(backup: &Saved, file: &File) -> Result<Exported> {
+fn write(backup: &Saved, sources: &Sources, file: &File) -> Result<Exported> {
     let (mut rdb, mut exported) =
         (Rdb::begin(BufWriter::with_capacity(1 << 20, file))?, Exported::default());
-    for (&shard, slots) in backup.layout.held() {
+    for (&shard, slots) in sources {
         let snapshot = backup.read(shard, slots)?;
         exported.unclaimed += snapshot.tables.unclaimed_in(slots).count();
         for slot in slots.iter() {

@@ -5,8 +5,10 @@ mod recover;
 mod restore;
 mod running;
 mod take;
+mod undo;
 
 pub use folder::Saved;
 pub use recover::{Recovery, recover};
 pub use restore::{Restore, Restored};
 pub use take::{Backup, take};
+pub use undo::{Undone, undo_restore};

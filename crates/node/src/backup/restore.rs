@@ -108,7 +108,9 @@ impl Restore<'_> {
     }
 
     fn shares_beside_others(&self, layout: &Layout, hosted: &[ShardId]) -> Result<Vec<Share>> {
-        let running = self.find_others(self.only)?.all().and_then(|it| it.claims()).context(
+        let others = self.find_others(self.only)?;
+        let running = others.claims()?;
+        others.check_silent(self.config, &running).context(
             "cannot tell which slots the other shards own. Each must be running, or else be named \
              in --shard and restored from this same folder",
         )?;

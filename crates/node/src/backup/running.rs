@@ -56,9 +56,17 @@ impl Running {
         Ok(running)
     }
 
-    /// Fails unless every shard answered.
-    pub fn all(mut self) -> Result<Running> {
-        self.silent.pop_first().map_or(Ok(self), |(_, problem)| Err(problem))
+    /// The shards that answered.
+    pub fn shards(&self) -> Vec<ShardId> {
+        self.sources.keys().copied().collect()
+    }
+
+    /// Fails if a shard did not answer, unless those that did show it to be closed, or never to have
+    /// been active.
+    pub fn check_silent(self, config: &Config, heard: &BTreeMap<ShardId, Claims>) -> Result<()> {
+        let map = replica::merged_map(heard);
+        let is_spare = |shard| !heard.is_empty() && map.can_spare(shard, config.founding_shards());
+        self.silent.into_iter().find(|(shard, _)| !is_spare(*shard)).map_or(Ok(()), |it| Err(it.1))
     }
 
     pub fn claims(&self) -> Result<BTreeMap<ShardId, Claims>> {

@@ -3,16 +3,19 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow};
-use cluster::Config;
+use cluster::{Config, SlotSet};
 use order::Time;
+use replica::Layout;
 
-use super::folder::{Header, Saved, write_folder, write_shard};
+use super::folder::{Header, write_folder, write_shard};
 use super::running::Running;
 use crate::transfer::message::{self, Ask};
 
 pub struct Backup {
     pub time: Time,
     pub bytes: u64,
+    /// The slots that it lacks, because their owners have forgotten them.
+    pub forgotten: SlotSet,
 }
 
 /// Saves every shard into the new folder `to`, from the replicas nearest to node `name`, whose
@@ -20,15 +23,20 @@ pub struct Backup {
 pub fn take(config: &Config, name: &str, to: &Path) -> Result<Backup> {
     let (near, shards) = (config.node_id(name)?, Vec::from_iter(config.shard_ids()));
     let save = |folder: &Path| {
-        let running = Running::find(config, near, &shards)?.all()?;
+        let running = Running::find(config, near, &shards)?;
+        let shards = running.shards();
         let time = running.pick_time()?;
-        let sizes = running.at(time, Ask::StateAt, |shard, claims, input| {
-            let header = Header::new(shard, &shards, time, claims);
-            write_shard(folder, &header, || message::read_piece(input))
+        let saved = running.at(time, Ask::StateAt, |shard, claims, input| {
+            let header = Header::new(shard, &shards, time, claims.clone());
+            Ok((write_shard(folder, &header, || message::read_piece(input))?, claims))
         })?;
-        let whole = Saved::open(folder)?.layout.check_whole();
+        let bytes = saved.values().map(|(bytes, _)| bytes).sum();
+        let claims = saved.into_iter().map(|(shard, (_, claims))| (shard, claims)).collect();
+        running.check_silent(config, &claims)?;
+        let layout = Layout::new(claims);
+        let whole = layout.check_whole();
         whole.map_err(|problem| anyhow!("{problem}; does the cluster file list every shard?"))?;
-        anyhow::Ok(Backup { time, bytes: sizes.values().sum() })
+        anyhow::Ok(Backup { time, bytes, forgotten: layout.missing() })
     };
     write_folder(to, |folder| save(folder).context("cannot back up the cluster"))
 }

@@ -13,7 +13,7 @@ use monitor::load::{Hot, Load, Rate};
 use monitor::report::{self, Activity, Report};
 use monitor::traffic::{Latencies, ReadWaits, Traffic};
 use order::{LaneState, Now};
-use replica::MovePhase;
+use replica::{MovePhase, SlotsReport};
 use tokio::sync::watch;
 
 use crate::hosted::Hosted;
@@ -97,7 +97,7 @@ fn gateway_report(now: Duration, config: &Config, gateway: &Gateway, is_leaving:
         gateway: report::Gateway {
             clients: stats.clients as u64,
             connections: stats.connections,
-            shards: config.shard_count() as u64,
+            shards: reach.shards as u64,
             readable_shards: reach.readable as u64,
             writable_shards: reach.writable as u64,
             resends: stats.resends,
@@ -181,7 +181,7 @@ impl Parts<'_> {
             slots: hosted.replica.owned_slots().intersection(&Database::ZERO.slots().into()).len(),
             slot_bytes: self.wants_slots.then(|| hosted.replica.slot_bytes().collect()),
             giving: giving(hosted),
-            is_drained: hosted.is_drained(),
+            ownership: ownership(hosted),
             unclaimed_lists: unclaimed_lists(now, hosted),
             ordering: report::Ordering {
                 envelopes: status.counters.appended,
@@ -231,6 +231,12 @@ impl Parts<'_> {
             ops_applied: stats.ops_applied,
         }
     }
+}
+
+fn ownership(hosted: &Hosted) -> report::Slots {
+    let SlotsReport { is_serving, owned, in_motion, forgotten, set_aside, awaited, needed } =
+        hosted.replica.slots_report();
+    report::Slots { is_serving, owned, in_motion, forgotten, set_aside, awaited, needed }
 }
 
 fn giving(hosted: &Hosted) -> Option<report::Move> {

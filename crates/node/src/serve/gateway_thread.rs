@@ -5,7 +5,6 @@ use std::sync::{Arc, RwLock, mpsc};
 use std::time::Duration;
 
 use anyhow::Result;
-use cluster::ShardId;
 use gateway::{Attempt, Entrance};
 use host::{GatewayOutput, GatewaySide, Link, ReplicaInput, ToGateway, ToReplica};
 use tracing::{debug, info, warn};
@@ -28,9 +27,6 @@ use crate::reload::Reload;
 /// What signals ask for.
 pub enum Command {
     Leave,
-    /// Send back the shards that own slots, as far as the gateway knows.
-    ListOwners(mpsc::Sender<Vec<ShardId>>),
-    RefreshOwners,
     Reload(Reload),
 }
 
@@ -231,8 +227,6 @@ impl GatewayThread {
                     info!(?at_most, "leaving: waiting for clients to write what they have removed");
                 }
             }
-            Command::ListOwners(sender) => drop(sender.send(self.side.gateway().owners())),
-            Command::RefreshOwners => self.side.gateway_mut().refresh_owners(now),
             Command::Reload(reload) => self.reload(now, reload),
         }
     }

@@ -104,6 +104,7 @@ fn identity(config: &Config, node: NodeId) -> Identity {
         node: config.nodes[node].name.clone(),
         shards: config.founding_shards() as u64,
         revision: config.revision,
+        numbered_shards: config.next_shard().0 as u64,
         ..Identity::default()
     };
     for &shard in &config.nodes[node].shards {

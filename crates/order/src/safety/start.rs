@@ -82,14 +82,26 @@ impl Order {
         Some(Record::Member(Member { trusted: true, ..member }).to_bytes())
     }
 
+    /// Whether the shard is known not to have gone back in time as a whole, which its own replicas
+    /// cannot tell once they have all restarted. The caller finds that out, and says so with
+    /// [`Order::clear`]. A replica passes it on to the peers that start while it runs, so the shard
+    /// knows it for as long as any one of them is up. A trusted disk begins with it.
+    pub fn is_cleared(&self) -> bool {
+        self.is_cleared
+    }
+
+    /// See [`Order::is_cleared`].
+    pub fn clear(&mut self) {
+        self.is_cleared = true;
+    }
+
+    pub(crate) fn is_trusted(&self) -> bool {
+        self.member.is_some_and(|member| member.trusted && member.address == self.config.address)
+    }
+
     /// How many peers this start must hear.
     fn witnesses_needed(&self) -> usize {
-        let address = self.config.address;
-        if self.member.is_some_and(|member| member.trusted && member.address == address) {
-            self.config.majority() - 1
-        } else {
-            self.config.start_quorum()
-        }
+        if self.is_trusted() { self.config.majority() - 1 } else { self.config.start_quorum() }
     }
 
     /// Whether this disk has been part of the shard, and so may answer other starting replicas.

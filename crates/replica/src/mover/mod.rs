@@ -55,6 +55,8 @@ pub struct View<'a> {
     pub applied: Time,
     pub state: &'a State,
     pub departure: &'a Departure,
+    /// The taker and most shards have logged that the move has begun.
+    pub is_announced: bool,
 }
 
 /// Lives for as long as one move lasts, and one gateway runs its errands.
@@ -176,10 +178,13 @@ impl Mover {
     fn step_giver(&mut self, view: &View) {
         let View { now, clock, departure, .. } = *view;
         let is_ready = self.stream.as_ref().is_some_and(Stream::has_caught_up)
+            && view.is_announced
             && now < self.last_heard + TAKER_HEARD_WITHIN;
         let action = match (departure.phase(), self.stage()) {
             (Phase::Copying | Phase::Given, stage @ (Stage::Refused | Stage::Full))
-            | (Phase::Draining, stage @ Stage::Finished) => Action::End(stage as i32),
+            | (Phase::Draining, stage @ (Stage::Finished | Stage::Refused)) => {
+                Action::End(stage as i32)
+            }
             (Phase::Given, Stage::Taken | Stage::Finished) => Action::Release(()),
             (Phase::Given, _) if !self.rules.keeps(Rule::ReleaseAfterTake) => Action::Release(()),
             (Phase::Copying, _) if is_ready && departure.give_at.is_none() => {
@@ -201,7 +206,7 @@ impl Mover {
     fn talk_to_taker(&mut self, view: &View) {
         let View { now, state, departure, .. } = *view;
         match (departure.phase(), self.stage()) {
-            (Phase::Draining, Stage::Finished) => {}
+            (Phase::Draining, Stage::Finished | Stage::Refused) => {}
             (Phase::Draining, _) => self.ask(view, |mover| Action::Late(mover.late_entries(view))),
             (_, Stage::Taken | Stage::Finished | Stage::Refused | Stage::Full) => {}
             _ if departure.is_cancelling => {

@@ -32,8 +32,7 @@ use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::Database;
-use cluster::SlotSet;
+use cluster::{Database, ShardId, SlotSet};
 use keyspace::{Effects, Keyspace};
 use order::Time;
 use prost::Message;
@@ -75,6 +74,7 @@ fn qualified(database: Database, key: &[u8]) -> Bytes {
 pub struct State {
     pub keyspace: Keyspace,
     pub tables: Tables,
+    pub shard: ShardId,
     /// Scratch space, empty between ops.
     effects: Effects,
     outcomes: OutcomesBuilder,
@@ -106,6 +106,7 @@ impl State {
             effects: Effects { audience: tables.audience.clone(), ..Effects::default() },
             keyspace,
             tables,
+            shard: ShardId(0),
             outcomes: OutcomesBuilder::default(),
             tables_before: None,
             budget: Budget::new(&Payload::default()),
@@ -148,6 +149,7 @@ impl State {
         self.publications.clear();
         self.effects.grown_streams.clear();
         self.do_chores();
+        payload.owners.inspect(|heard| self.learn_owners(heard));
         let responses = payload.batches.into_iter().filter_map(|batch| {
             let session = batch.session;
             self.apply_batch(batch).map(|response| (session, response))

@@ -25,7 +25,13 @@ impl Tables {
         let own = saved.get(&share.shard).cloned().unwrap_or_default();
         let mut tables = Tables {
             stamp: time,
-            moves: own.moves.restored(time, &share.slots, share.leaving.clone(), &share.taken),
+            moves: own.moves.restored(
+                time,
+                &share.slots,
+                share.leaving.clone(),
+                &share.taken,
+                share.bid.clone(),
+            ),
             ledger: Ledger::default(),
             once: OnceTable::default(),
             wake_backlog: Default::default(),

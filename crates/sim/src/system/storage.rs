@@ -118,6 +118,8 @@ impl Hosted {
         };
         let order = Order::recover(config, found.cut, found.records, now).expect(DISK);
         let config = replica::Config {
+            shard: ShardId(shard),
+            founding_shards: net.plan.shards,
             max_memory,
             max_outbox_bytes,
             reads_need_quorum: net.plan.reads_need_quorum,

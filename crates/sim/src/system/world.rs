@@ -154,7 +154,10 @@ impl World {
             && self.nodes.iter().all(|node| node.process.as_ref().is_some_and(is_serving))
             && self.replicas().all(|(_, replica)| {
                 let order = replica.order();
-                order.open_term().is_some() && order.is_caught_up() && order.hears_majority()
+                order.open_term().is_some()
+                    && order.is_caught_up()
+                    && order.hears_majority()
+                    && replica.is_serving()
             })
     }
 

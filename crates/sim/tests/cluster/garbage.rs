@@ -278,6 +278,7 @@ impl Message for Response {
         match self {
             Response::Grown(it) => vec![it],
             Response::Holdings(it) => vec![it.as_of.as_mut(), it.give_at.as_mut()],
+            Response::MapExchange(it) => vec![it.as_of.as_mut()],
             Response::Elsewhere(it) => vec![&mut it.id, it.as_of.as_mut()],
             Response::Errand(it) => vec![&mut it.id, it.floor.as_mut()],
             Response::Answer(it) | Response::Resume(it) => {

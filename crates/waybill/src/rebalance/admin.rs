@@ -26,6 +26,9 @@ pub struct Admin<'a> {
 /// What a shard owns, and its last move as a giver.
 pub struct Status {
     pub owns: SlotSet,
+    pub forgotten: SlotSet,
+    pub set_aside: SlotSet,
+    pub is_closed: bool,
     /// Its `bytes` are zero once it has ended.
     pub last: Move,
     pub state: State,
@@ -62,6 +65,14 @@ impl<'a> Admin<'a> {
 
     pub fn cancel(&mut self, shard: ShardId) -> Result<()> {
         self.call(&format!("CANCEL {shard}")).map(drop)
+    }
+
+    pub fn close(&mut self, shard: ShardId) -> Result<()> {
+        self.call(&format!("CLOSE {shard}")).map(drop)
+    }
+
+    pub fn adopt(&mut self, shard: ShardId, slots: &SlotSet) -> Result<()> {
+        self.call(&format!("ADOPT {shard} {slots}")).map(drop)
     }
 
     pub fn status(&mut self, shard: ShardId) -> Result<Status> {
@@ -118,5 +129,7 @@ fn parse_status(from: ShardId, reply: &Reply) -> Result<Status> {
     };
     let (to, slots) = (field("to")?.parse()?, field("slots")?.parse()?);
     let last = Move { from, to, slots, bytes, load: 0.0 };
-    Ok(Status { owns: field("owns")?.parse()?, last, state })
+    let (owns, is_closed) = (field("owns")?.parse()?, field("shard")? == "closed");
+    let (forgotten, set_aside) = (field("forgotten")?.parse()?, field("set_aside")?.parse()?);
+    Ok(Status { owns, forgotten, set_aside, is_closed, last, state })
 }

@@ -7,9 +7,13 @@
 //! survey   sizes and load, from the nodes' reports
 //! admin    the commands that start, cancel and show a move
 //! runner   one move after another, with a progress bar
+//! closing  the last step before a shard is removed
+//! adopt    `waybill adopt`, for slots that have no owner
 //! ```
 
 mod admin;
+pub mod adopt;
+mod closing;
 mod runner;
 mod survey;
 
@@ -27,6 +31,7 @@ use node::http::{SURVEY_TIMEOUT, survey, survey_slots};
 use node::redis_client::Credentials;
 
 use self::admin::{Admin, State};
+pub use self::closing::close;
 use crate::login::LoginArgs;
 use crate::status::ClusterFile;
 
@@ -158,7 +163,12 @@ impl<'a> Session<'a> {
         }
         let mut owned = BTreeMap::new();
         for shard in config.shard_ids() {
-            owned.insert(shard, self.admin.status(shard)?.owns);
+            let status = self.admin.status(shard)?;
+            ensure!(
+                status.set_aside.is_empty(),
+                "shard {shard} keeps the keys of slots that it has lost; see `waybill status`"
+            );
+            owned.extend((!status.is_closed).then_some((shard, status.owns)));
         }
         let unowned = owned.values().fold(SlotSet::all(), |rest, owns| rest.difference(owns));
         ensure!(unowned.is_empty(), "no shard in the cluster file owns slots {unowned} just now");

@@ -7,5 +7,6 @@ mod catch_up;
 mod common;
 mod damage;
 mod foundings;
+mod owners;
 mod regrouping;
 mod rig;

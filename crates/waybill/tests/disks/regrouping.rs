@@ -15,7 +15,7 @@ use crate::common::{TestCluster, call, eventually, text};
 use crate::rig::*;
 
 /// A client whose commands wait out any slowness of the machine that runs the test.
-fn patient(cluster: &TestCluster, target: &str) -> Client {
+pub fn patient(cluster: &TestCluster, target: &str) -> Client {
     let mut client = cluster.client(target);
     assert_eq!(call(&mut client, "WB.HOLD 60000"), Reply::OK);
     client
@@ -31,22 +31,22 @@ fn status(client: &mut Client, shard: usize, field: &str) -> String {
     text(&words.chunks(2).find(|pair| text(&pair[0]) == field).unwrap()[1])
 }
 
-fn begin_move(client: &mut Client, words: &str) {
+pub fn begin_move(client: &mut Client, words: &str) {
     let start = format!("WB.MOVE START {words}");
     eventually(words, || (call(client, &start) == Reply::OK).then_some(()));
 }
 
-fn await_idle(client: &mut Client, shard: usize) {
+pub fn await_idle(client: &mut Client, shard: usize) {
     eventually("a move to end", || (status(client, shard, "phase") == "idle").then_some(()));
 }
 
-fn complete_move(client: &mut Client, giver: usize, taker: usize, slots: &str) {
+pub fn complete_move(client: &mut Client, giver: usize, taker: usize, slots: &str) {
     begin_move(client, &format!("{giver} {taker} {slots}"));
     await_idle(client, giver);
     assert_eq!(status(client, giver, "last"), "done");
 }
 
-fn assert_one_owner_each(client: &mut Client, shards: usize) {
+pub fn assert_one_owner_each(client: &mut Client, shards: usize) {
     let mut all = SlotSet::default();
     (0..shards).for_each(|shard| await_idle(client, shard));
     for shard in 0..shards {
@@ -57,7 +57,7 @@ fn assert_one_owner_each(client: &mut Client, shards: usize) {
     assert_eq!(all, SlotSet::all());
 }
 
-fn back_up(cluster: &TestCluster, name: &str) -> PathBuf {
+pub fn back_up(cluster: &TestCluster, name: &str) -> PathBuf {
     let to = cluster.dir().join(name);
     succeeds(waybill("backup", &cluster.config_path(), "eu-0", &format!("--to {}", to.display())));
     to
@@ -68,15 +68,15 @@ fn restore(cluster: &TestCluster, node: &str, from: &Path, rest: &str) -> Comman
     waybill("restore", &cluster.config_path(), node, &rest)
 }
 
-fn nodes_of(shard: usize) -> [String; 4] {
+pub fn nodes_of(shard: usize) -> [String; 4] {
     REGIONS.map(|region| format!("{region}-{shard}"))
 }
 
-fn kill_shard(cluster: &TestCluster, shard: usize) {
+pub fn kill_shard(cluster: &TestCluster, shard: usize) {
     nodes_of(shard).iter().for_each(|node| cluster.kill(node).unwrap());
 }
 
-fn restore_shard(cluster: &TestCluster, shard: usize, from: &Path, rest: &str) {
+pub fn restore_shard(cluster: &TestCluster, shard: usize, from: &Path, rest: &str) {
     thread::scope(|scope| {
         for node in nodes_of(shard) {
             scope.spawn(move || succeeds(restore(cluster, &node, from, rest)));
@@ -84,7 +84,7 @@ fn restore_shard(cluster: &TestCluster, shard: usize, from: &Path, rest: &str) {
     });
 }
 
-fn start_shard(cluster: &TestCluster, shard: usize) {
+pub fn start_shard(cluster: &TestCluster, shard: usize) {
     nodes_of(shard).iter().for_each(|node| start_again(cluster, node));
 }
 

@@ -4,9 +4,10 @@
 use cluster::{ShardId, SlotSet};
 use order::Time;
 use prost::Message;
+use wire::OwnerMap;
 
 use super::taker::Arrival;
-use super::{Departure, Moves, Phase, Stage, Standing};
+use super::{Departure, Moves, Owners, Phase, Stage, Standing};
 use crate::Tables;
 
 #[derive(Clone, PartialEq, Message)]
@@ -22,6 +23,11 @@ pub struct Claims {
     /// Its last move from each giver.
     #[prost(message, repeated, tag = "4")]
     pub(crate) arrivals: Vec<ArrivalClaim>,
+    #[prost(message, required, tag = "10")]
+    pub map: OwnerMap,
+    /// The slots that it has lost, and still has keys for.
+    #[prost(message, required, tag = "11")]
+    pub set_aside: SlotSet,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -40,7 +46,8 @@ impl Claims {
     pub fn is_sound(&self) -> bool {
         let moving = self.given.iter().map(|it| &it.slots);
         let arriving = self.arrivals.iter().map(|it| &it.slots);
-        moving.chain(arriving).chain([&self.owned]).all(SlotSet::is_sound)
+        moving.chain(arriving).chain([&self.owned, &self.set_aside]).all(SlotSet::is_sound)
+            && self.map.is_sound()
     }
 
     /// Its move, if it has given the slots and still has their contents.
@@ -60,6 +67,10 @@ impl Departure {
     pub(crate) fn taker_id(&self) -> ShardId {
         ShardId(self.taker as usize)
     }
+
+    pub(super) fn has_been_taken(&self) -> bool {
+        matches!(self.phase(), Phase::Draining | Phase::Done)
+    }
 }
 
 impl Tables {
@@ -70,6 +81,8 @@ impl Tables {
             owned: self.moves.owned.clone(),
             given: self.moves.departure.clone().filter(has_given),
             arrivals: self.moves.arrivals.iter().map(Arrival::claim).collect(),
+            map: self.moves.owners.map().clone(),
+            set_aside: self.moves.owners.set_aside().clone(),
         }
     }
 }
@@ -83,6 +96,7 @@ impl Moves {
         slots: &SlotSet,
         leaving: Option<Departure>,
         taken: &[Departure],
+        bid: OwnerMap,
     ) -> Moves {
         let owned = leaving.as_ref().map_or(slots.clone(), |it| slots.difference(&it.slots));
         let arrival = |departure: &Departure| {
@@ -96,11 +110,7 @@ impl Moves {
             changed: time,
             departure: leaving,
             arrivals,
-            is_restored: true,
+            owners: Owners::restored(bid),
         }
-    }
-
-    pub(crate) fn is_restored(&self) -> bool {
-        self.is_restored
     }
 }

@@ -6,7 +6,7 @@ use cluster::{Database, SlotSet, slot_of_qualified};
 use order::Time;
 use prost::{Enumeration, Message};
 use resp::Reply;
-use wire::{Cancel, MoveCommand, Op, StartMove};
+use wire::{Cancel, Op, StartMove};
 
 use super::steps::{Action, Drive, Stage};
 use crate::Rule;
@@ -87,15 +87,6 @@ impl Departure {
 }
 
 impl State {
-    pub(in crate::state) fn run_move_command(&mut self, command: &MoveCommand) -> Reply {
-        let outcome = match command {
-            MoveCommand::Start(start) => self.start_move(start),
-            MoveCommand::Cancel(()) => self.cancel_move(),
-            MoveCommand::Describe(()) => return self.describe_moves(),
-        };
-        outcome.map_or_else(Reply::error, |()| Reply::OK)
-    }
-
     /// The reply to `WB.MOVE STATUS`.
     pub(in crate::state) fn describe_moves(&self) -> Reply {
         let moves = &self.tables.moves;
@@ -119,6 +110,9 @@ impl State {
             ("copied_bytes", copied_bytes.to_string()),
             ("total_bytes", total_bytes.to_string()),
             ("last", ending.into()),
+            ("shard", if self.is_closed() { "closed" } else { "open" }.into()),
+            ("forgotten", moves.forgotten(self.shard).to_string()),
+            ("set_aside", moves.owners.set_aside().to_string()),
         ];
         let pair = |(name, value): (&str, String)| [Reply::bulk(name), Reply::Bulk(value.into())];
         Reply::Array(fields.into_iter().flat_map(pair).collect())
@@ -137,7 +131,7 @@ impl State {
         })
     }
 
-    fn start_move(&mut self, start: &StartMove) -> Result<(), &'static str> {
+    pub(super) fn start_move(&mut self, start: &StartMove) -> Result<(), &'static str> {
         let StartMove { giver, taker, ref slots, pace } = *start;
         let moves = &mut self.tables.moves;
         if let Some(last) = &mut moves.departure {
@@ -171,7 +165,7 @@ impl State {
         Ok(())
     }
 
-    fn cancel_move(&mut self) -> Result<(), &'static str> {
+    pub(super) fn cancel_move(&mut self) -> Result<(), &'static str> {
         let moves = &mut self.tables.moves;
         let Some(departure) = moves.departure.as_mut().filter(|it| !it.has_ended()) else {
             return Ok(());
@@ -256,7 +250,8 @@ impl State {
 
     fn end(&mut self, departure: &mut Departure, phase: Phase, stage: i32) {
         let ending = match (Stage::try_from(stage), phase) {
-            (Ok(Stage::Finished), Phase::Draining) => Phase::Done,
+            // A taker that says anything else has gone back to before *take*.
+            (Ok(Stage::Finished | Stage::Refused), Phase::Draining) => Phase::Done,
             (Ok(Stage::Refused), Phase::Copying | Phase::Given) => Phase::Cancelled,
             (Ok(Stage::Full), Phase::Copying | Phase::Given) => Phase::NoRoom,
             _ => return,
@@ -286,7 +281,7 @@ impl State {
         }
     }
 
-    fn forget_entries(&mut self, slots: &SlotSet, through: u64) {
+    pub(super) fn forget_entries(&mut self, slots: &SlotSet, through: u64) {
         let entries = self.ledger_entries(slots).filter(|entry| entry.id <= through);
         for (key, id) in Vec::from_iter(entries.map(|entry| (entry.key.clone(), entry.id))) {
             self.tables.ledger.remove(&key, id);

@@ -11,6 +11,7 @@
 
 mod claims;
 mod giver;
+mod owners;
 mod steps;
 mod taker;
 
@@ -19,11 +20,12 @@ use cluster::SlotSet;
 use order::Time;
 use prost::Message;
 use resp::Reply;
-use wire::{Holdings, Malformed};
+use wire::{Holdings, Malformed, MoveCommand, ShardState};
 
 use super::State;
 pub use claims::Claims;
 pub use giver::{Departure, GIVE_WINDOW, Phase};
+use owners::Owners;
 pub use steps::*;
 pub(super) use taker::Builders;
 use taker::{Arrival, SavedArrival};
@@ -40,8 +42,7 @@ pub struct Moves {
     departure: Option<Departure>,
     /// The last move from each giver. One that has ended is kept, to say how it did.
     arrivals: Vec<Arrival>,
-    /// The shard was founded on a backup, perhaps with other slots than the gateways know of.
-    is_restored: bool,
+    owners: Owners,
 }
 
 #[derive(Message)]
@@ -56,8 +57,8 @@ pub(super) struct SavedMoves {
     departure: Option<Departure>,
     #[prost(message, repeated, tag = "5")]
     arrivals: Vec<SavedArrival>,
-    #[prost(bool, tag = "15")]
-    is_restored: bool,
+    #[prost(message, required, tag = "15")]
+    owners: Owners,
 }
 
 impl Moves {
@@ -67,6 +68,10 @@ impl Moves {
 
     pub fn departure(&self) -> Option<&Departure> {
         self.departure.as_ref()
+    }
+
+    pub fn owners(&self) -> &Owners {
+        &self.owners
     }
 
     /// Differs whenever [`Moves::holdings`] would.
@@ -88,7 +93,10 @@ impl Moves {
 
     pub fn holdings(&self, as_of: Time) -> Holdings {
         let warned = self.departure.as_ref().filter(|it| it.give_at.is_some());
+        let shards_in = |state| self.owners.map().shards_in(state).map(|it| it.0 as u32).collect();
         Holdings {
+            active: shards_in(ShardState::Active),
+            closed: shards_in(ShardState::Closed),
             as_of,
             owned: self.owned.clone(),
             leaving: warned.map(|it| it.slots.clone()).unwrap_or_default(),
@@ -109,17 +117,18 @@ impl Moves {
             changed: self.changed,
             departure: self.departure.clone(),
             arrivals: self.arrivals.iter().map(Arrival::save).collect(),
-            is_restored: self.is_restored,
+            owners: self.owners.clone(),
         }
     }
 
     pub(super) fn load(saved: SavedMoves) -> Result<Moves, Malformed> {
-        let SavedMoves { owned, owned_since, changed, departure, arrivals, is_restored } = saved;
+        let SavedMoves { owned, owned_since, changed, departure, arrivals, owners } = saved;
         let arrivals = Vec::from_iter(arrivals.into_iter().map(Arrival::load));
         let is_sound = owned.is_sound()
+            && owners.is_sound()
             && departure.as_ref().is_none_or(|it| it.slots.is_sound())
             && arrivals.iter().all(|it| it.slots().is_sound());
-        let moves = Moves { owned, owned_since, changed, departure, arrivals, is_restored };
+        let moves = Moves { owned, owned_since, changed, departure, arrivals, owners };
         is_sound.then_some(moves).ok_or(Malformed::Content("a damaged set of slots"))
     }
 
@@ -128,7 +137,11 @@ impl Moves {
         let frozen = self.departure.iter().filter(|it| it.phase() == Phase::Given);
         let staged = self.arrivals.iter().filter(|it| it.is_staging());
         let mut used = self.owned.clone();
-        for slots in frozen.map(|it| &it.slots).chain(staged.map(Arrival::slots)) {
+        for slots in frozen
+            .map(|it| &it.slots)
+            .chain(staged.map(Arrival::slots))
+            .chain([self.owners.set_aside()])
+        {
             assert!(used.is_disjoint(slots));
             used = used.union(slots);
         }
@@ -142,6 +155,9 @@ impl State {
             return Reply::error("ERR a malformed step of a move");
         };
         let standing = match action {
+            Action::Open(slots) if slots.is_sound() && !self.may_take(&slots) => {
+                self.refuse_arrival(giver, id)
+            }
             Action::Open(slots) if slots.is_sound() => self.open_arrival(giver, id, slots),
             Action::Open(_) => Standing::default(),
             Action::Parcel(parcel) => self.receive_parcel(giver, id, parcel),
@@ -149,13 +165,36 @@ impl State {
             Action::Late(late) => self.receive_late(giver, id, late),
             own => {
                 self.advance_departure(id, own);
+                self.record_departure();
                 return Reply::OK;
             }
         };
         Reply::Bulk(standing.encode_to_vec().into())
     }
 
+    pub(super) fn run_move_command(&mut self, command: &MoveCommand) -> Reply {
+        let outcome = match command {
+            MoveCommand::Start(start) => self.start_move(start),
+            MoveCommand::Cancel(()) => self.cancel_move(),
+            MoveCommand::Describe(()) => return self.describe_moves(),
+            MoveCommand::Close(()) => self.close(),
+            MoveCommand::Adopt(slots) => self.adopt(slots),
+            MoveCommand::Discard(()) => {
+                self.discard();
+                Ok(())
+            }
+        };
+        self.record_departure();
+        outcome.map_or_else(Reply::error, |()| Reply::OK)
+    }
+
+    /// Any slot that the shard gains by this gets a new epoch.
     fn set_owned(&mut self, owned: SlotSet) {
+        self.record_gain(&owned.difference(&self.tables.moves.owned));
+        self.change_owned(owned);
+    }
+
+    fn change_owned(&mut self, owned: SlotSet) {
         let (moves, time) = (&mut self.tables.moves, self.tables.stamp);
         self.trail.record(time, &[], || super::StepKind::Owns(owned.clone()));
         self.keyspace.set_owned(owned.clone(), time);

@@ -189,6 +189,13 @@ impl State {
         position.map(|position| self.refuse(position, Stage::Refused)).unwrap_or_default()
     }
 
+    /// Ends a move whose giver will send no more, whether or not its slots have been taken.
+    pub(super) fn end_arrival(&mut self, giver: u32, id: Time) {
+        let standing = self.refuse_arrival(giver, id);
+        let after = standing.ledger_through;
+        self.receive_late(giver, id, Late { after, is_last: true, ..Late::default() });
+    }
+
     pub(super) fn receive_parcel(&mut self, giver: u32, id: Time, parcel: Parcel) -> Standing {
         let Some(position) = self.tables.moves.position(giver, id) else {
             return Standing::default();
@@ -220,8 +227,10 @@ impl State {
 
     pub(super) fn receive_late(&mut self, giver: u32, id: Time, late: Late) -> Standing {
         let Some(position) = self.tables.moves.position(giver, id) else {
-            return Standing::default();
+            return self.refuse_arrival(giver, id);
         };
+        // Late entries follow *take*, so a shard that is still staging has gone back in time.
+        self.refuse(position, Stage::Refused);
         let arrival = &mut self.tables.moves.arrivals[position];
         let known = arrival.standing.ledger_through;
         if arrival.standing.stage() != Stage::Taken || late.after > known {

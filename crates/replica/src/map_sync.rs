@@ -1,0 +1,361 @@
+//! Exchanges the [`OwnerMap`] with the other shards, and decides when this replica may begin to
+//! serve. Nothing here is replicated.
+//!
+//! A shard cannot tell whether all its disks have been put back, restored or formed again. If they
+//! have, it may claim slots that have since moved. Two rules keep it from serving those:
+//!
+//! - A giver gives nothing until most other shards have logged that its move has begun.
+//! - A shard whose replicas have all restarted serves nothing until most other shards have told it
+//!   their maps. One of those then knows its last move. If that has not ended, the taker must answer
+//!   too.
+//!
+//! A replica that restarts while a peer runs on is *cleared* by that peer, and needs no other shard.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cluster::{ShardId, SlotSet};
+use order::{Now, Time};
+use wire::{Malformed, MapExchange, MoveState, OwnerMap, Response, ShardState};
+
+use crate::state::State;
+use crate::{Config, Departure, LinkId, Replica, Rule, Rules};
+
+/// How soon a question is repeated while something waits for its answer, and otherwise.
+const ASK_AGAIN: Duration = Duration::from_millis(200);
+const REMIND: Duration = Duration::from_secs(2);
+
+/// After this long, a question is worth the links to farther replicas.
+const OVERDUE: Duration = Duration::from_secs(1);
+
+/// A map that was put in an envelope has been logged by this time, unless that envelope was lost.
+const PROPOSE_AGAIN: Duration = Duration::from_millis(500);
+
+/// How long a restarted shard waits for all the others, before it makes do with most. Those that
+/// answer first may have gone back in time together with it.
+const AWAIT_ALL: Duration = Duration::from_secs(3);
+
+/// Questions beyond this many are dropped. Their askers repeat them.
+const QUESTIONS_MAX: usize = 4096;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    /// The replica has not caught up with its own shard yet.
+    Starting,
+    /// It asks the other shards, once it has applied its log up to `from`. So no answer to an
+    /// earlier process can pass for one of its own.
+    Asking {
+        from: Time,
+        since: Duration,
+    },
+    /// The shard is cleared, and had logged all that it heard by `at`.
+    Cleared {
+        at: Time,
+    },
+    Serving,
+}
+
+/// Another shard's question. It is answered once the log is applied up to `floor`, and has the map
+/// that came with it.
+struct Question {
+    link: LinkId,
+    exchange: MapExchange,
+    floor: Option<Time>,
+    is_logged: bool,
+}
+
+/// The questions that tell the other shards of one piece of news.
+#[derive(Clone, Copy)]
+struct Asking {
+    news: Time,
+    first: Duration,
+    last: Duration,
+}
+
+pub struct MapSync {
+    me: ShardId,
+    founding_shards: usize,
+    rules: Rules,
+    phase: Phase,
+    /// Each other shard in the cluster file, with the time as of which it has logged this one's map.
+    others: BTreeMap<ShardId, Option<Time>>,
+    /// What this replica has heard, and its shard has not logged yet.
+    unlogged: Option<OwnerMap>,
+    next_proposal: Duration,
+    asking: Option<Asking>,
+    /// By the asker's shard and lane. A repeat does not take the place of one that waits.
+    questions: BTreeMap<(u32, u32), Question>,
+    /// The state's stamp when the map was last looked at. Absent if something else has changed.
+    reviewed: Option<Time>,
+}
+
+/// What `waybill status` needs in order to check the whole map.
+pub struct SlotsReport {
+    pub is_serving: bool,
+    pub owned: SlotSet,
+    /// Those that it is giving or taking.
+    pub in_motion: SlotSet,
+    pub forgotten: SlotSet,
+    pub set_aside: SlotSet,
+    /// The shards that it still has to hear from, if it may not serve yet.
+    pub awaited: Vec<ShardId>,
+    /// The shards that may not be removed from the cluster file, as far as it knows.
+    pub needed: Vec<ShardId>,
+}
+
+impl MapSync {
+    pub fn new(config: &Config) -> MapSync {
+        MapSync {
+            me: config.shard,
+            founding_shards: config.founding_shards,
+            rules: config.rules(),
+            phase: Phase::Starting,
+            others: BTreeMap::new(),
+            unlogged: None,
+            next_proposal: Duration::ZERO,
+            asking: None,
+            questions: BTreeMap::new(),
+            reviewed: None,
+        }
+    }
+
+    pub fn may_serve(&self) -> bool {
+        self.phase == Phase::Serving || self.others.is_empty()
+    }
+
+    pub fn handle(&mut self, now: Now, link: LinkId, it: MapExchange) -> Result<(), Malformed> {
+        if !it.map.is_sound() {
+            return Err(Malformed::Content("a damaged map of owners"));
+        }
+        if self.unlogged.get_or_insert_default().merge(&it.map) {
+            self.next_proposal = self.next_proposal.min(now.mono);
+        }
+        self.reviewed = None;
+        if !it.is_answer {
+            let question = Question { link, exchange: it, floor: None, is_logged: false };
+            let asker = (question.exchange.asker, question.exchange.asker_lane);
+            if self.questions.len() < QUESTIONS_MAX {
+                self.questions.entry(asker).or_insert(question);
+            }
+        } else if let Some(logged) = self.others.get_mut(&ShardId(it.asked as usize)) {
+            let is_ours = match self.phase {
+                Phase::Starting => false,
+                Phase::Asking { from, .. } => it.as_of >= from,
+                Phase::Cleared { .. } | Phase::Serving => true,
+            };
+            *logged = (*logged).max(is_ours.then_some(it.as_of));
+        }
+        Ok(())
+    }
+
+    /// Whether the move may go on to *give*. By then the gateways have been told that its taker is
+    /// active, since this shard has logged that.
+    pub fn is_announced(&self, departure: &Departure, state: &State) -> bool {
+        let (map, taker) = (state.tables.moves.owners().map(), departure.taker_id());
+        let has_logged = |shard| self.others.get(&shard) >= Some(&Some(departure.id));
+        let is_known = has_logged(taker) && self.is_most(map, has_logged);
+        map.state(taker) != ShardState::Joining && is_known
+            || !self.rules.keeps(Rule::MoveIsAnnounced)
+    }
+
+    fn others_in<'a>(
+        &'a self,
+        state: ShardState,
+        map: &'a OwnerMap,
+    ) -> impl Iterator<Item = ShardId> + Clone {
+        let others = self.others.keys().copied();
+        others.filter(move |&shard| map.state_among(shard, self.founding_shards) == state)
+    }
+
+    /// Whether most of the other active shards pass the test. A shard that knows of none may have
+    /// forgotten them, so it counts those that it takes to be joining.
+    fn is_most(&self, map: &OwnerMap, test: impl Fn(ShardId) -> bool) -> bool {
+        let lists = [ShardState::Active, ShardState::Joining].map(|it| self.others_in(it, map));
+        let voters = lists.into_iter().find(|list| list.clone().next().is_some());
+        voters.is_none_or(|it| 2 * it.clone().filter(|&shard| test(shard)).count() > it.count())
+    }
+
+    fn has_answered(&self, shard: ShardId) -> bool {
+        self.others.get(&shard).is_none_or(Option::is_some)
+    }
+
+    /// The shards that may know something, and have not answered since this replica started.
+    fn silent<'a>(&'a self, map: &'a OwnerMap) -> impl Iterator<Item = ShardId> {
+        let open = self.others.keys().filter(|&&it| map.state(it) != ShardState::Closed);
+        open.copied().filter(|&shard| !self.has_answered(shard))
+    }
+
+    /// The taker of this shard's last move, if only it can say who owns that move's slots.
+    fn awaited_taker(&self, map: &OwnerMap) -> Option<ShardId> {
+        let last = map.last_move(self.me).filter(|_| self.rules.keeps(Rule::RestartAsksTaker))?;
+        let is_settled = match last.state() {
+            MoveState::Begun => self.has_answered(last.taker()),
+            MoveState::Abandoned => !self.others.contains_key(&last.taker()),
+            MoveState::Ended => true,
+        };
+        (!is_settled && map.state(last.taker()) != ShardState::Closed).then_some(last.taker())
+    }
+
+    fn has_heard_enough(&self, waited: Duration, map: &OwnerMap) -> bool {
+        let is_patient = waited < AWAIT_ALL && self.rules.keeps(Rule::RestartAwaitsAll);
+        self.unlogged.is_none()
+            && self.is_most(map, |shard| self.has_answered(shard))
+            && self.awaited_taker(map).is_none()
+            && !(is_patient && self.silent(map).next().is_some())
+            || !self.rules.keeps(Rule::RestartAsksOthers)
+    }
+
+    /// Forgets what the shard has logged by now, and claims the slots that have no epoch yet. Those
+    /// came with `form` or `restore`, and lose to any claim until the shard has begun to serve them.
+    fn review(&mut self, applied: Time, state: &State) {
+        let (moves, stamp) = (&state.tables.moves, state.tables.stamp);
+        if self.reviewed.replace(stamp) == Some(stamp) {
+            return;
+        }
+        let map = moves.owners().map();
+        self.unlogged.take_if(|heard| map.covers(heard));
+        for question in self.questions.values_mut().filter(|it| !it.is_logged) {
+            question.is_logged = self.unlogged.is_none() || map.covers(&question.exchange.map);
+        }
+        if self.phase == Phase::Serving && !self.others.is_empty() && self.unlogged.is_none() {
+            let unclaimed = moves.owned().difference(&map.slots_where(|_| true));
+            if !unclaimed.is_empty() {
+                self.unlogged.insert(OwnerMap::default()).claim(&unclaimed, self.me, applied);
+            }
+        }
+    }
+
+    /// The shards to ask now: those that have not logged this one's latest news.
+    fn due(&mut self, now: Duration, state: &State) -> Vec<ShardId> {
+        let moves = &state.tables.moves;
+        let news = moves.owners().last_news();
+        let is_moving = moves.departure().is_some_and(|it| !it.has_ended());
+        let gap = if self.phase == Phase::Serving && !is_moving { REMIND } else { ASK_AGAIN };
+        let asking = self.asking.filter(|it| it.news == news);
+        if asking.is_some_and(|it| now < it.last + gap) {
+            return Vec::new();
+        }
+        self.asking = Some(Asking { news, first: asking.map_or(now, |it| it.first), last: now });
+        self.others.iter().filter(|(_, logged)| **logged < Some(news)).map(|it| *it.0).collect()
+    }
+}
+
+impl Replica {
+    /// Says which shards the cluster file has.
+    pub fn set_shards(&mut self, listed: &[ShardId]) {
+        let sync = &mut self.map_sync;
+        if sync.others.is_empty() && self.status.serving {
+            sync.phase = Phase::Serving;
+        }
+        let others = listed.iter().filter(|&&shard| shard != sync.me);
+        sync.others = others.map(|&it| (it, sync.others.get(&it).copied().flatten())).collect();
+        (sync.asking, sync.reviewed) = (None, None);
+    }
+
+    /// Whether this replica knows that the cluster can do without `shard`.
+    pub fn can_spare(&self, shard: ShardId) -> bool {
+        let map = self.state.tables.moves.owners().map();
+        // That a shard is closed stays true. That it is joining may be old news.
+        map.can_spare(shard, self.config.founding_shards)
+            && (self.status.serving || map.state(shard) == ShardState::Closed)
+    }
+
+    pub fn slots_report(&self) -> SlotsReport {
+        let (sync, moves) = (&self.map_sync, &self.state.tables.moves);
+        let map = moves.owners().map();
+        let is_asking = matches!(sync.phase, Phase::Asking { .. });
+        let mut awaited = Vec::from_iter(sync.silent(map).chain(sync.awaited_taker(map)));
+        awaited.retain(|_| is_asking);
+        awaited.sort_unstable();
+        awaited.dedup();
+        let known = sync.others.keys().copied().chain([sync.me]);
+        let mut needed = Vec::from_iter(known.chain(map.shards_in(ShardState::Active)));
+        needed.retain(|&shard| !self.can_spare(shard));
+        needed.sort_unstable();
+        needed.dedup();
+        SlotsReport {
+            is_serving: self.status.serving,
+            owned: moves.owned().clone(),
+            in_motion: moves.in_motion(),
+            forgotten: moves.forgotten(sync.me),
+            set_aside: moves.owners().set_aside().clone(),
+            awaited,
+            needed,
+        }
+    }
+
+    /// Puts what this replica has heard in its lane.
+    pub(crate) fn propose_owners(&mut self, now: Now) {
+        if self.map_sync.unlogged.is_none() || now.mono < self.map_sync.next_proposal {
+            return;
+        }
+        self.map_sync.review(self.order.applied_time(), &self.state);
+        if let Some(heard) = self.map_sync.unlogged.clone()
+            && self.term.is_some()
+            && self.raise_clock_to_latest(now)
+        {
+            self.intake.propose_owners(heard);
+            self.map_sync.next_proposal = now.mono + PROPOSE_AGAIN;
+        }
+    }
+
+    /// Answers, asks, and takes the next step towards serving. Call it after applying envelopes.
+    pub(crate) fn exchange_maps(&mut self, now: Now) {
+        let (order, sync) = (&mut self.order, &mut self.map_sync);
+        if sync.others.is_empty() && sync.questions.is_empty() {
+            // With no other shard, nothing can have been missed.
+            return order.clear();
+        }
+        let is_current = order.is_started() && order.is_caught_up() && order.hears_majority();
+        let latest = self.clock.at(now.mono).latest.filter(|_| is_current);
+        let Some(latest) = latest else { return };
+        let (applied, map) = (order.applied_time(), self.state.tables.moves.owners().map());
+        sync.review(applied, &self.state);
+
+        sync.questions.retain(|_, question| {
+            let is_due = applied >= *question.floor.get_or_insert(latest) && question.is_logged;
+            if is_due {
+                let answer = MapExchange { map: map.clone(), is_answer: true, ..question.exchange };
+                self.links.send(question.link, Response::MapExchange(answer));
+            }
+            !is_due
+        });
+
+        let next = match sync.phase {
+            Phase::Starting | Phase::Asking { .. } if order.is_cleared() => {
+                Phase::Cleared { at: latest }
+            }
+            Phase::Starting => Phase::Asking { from: latest, since: now.mono },
+            Phase::Asking { from, since }
+                if applied >= from && sync.has_heard_enough(now.mono - since, map) =>
+            {
+                order.clear();
+                Phase::Serving
+            }
+            Phase::Cleared { at } if applied >= at => Phase::Serving,
+            phase => phase,
+        };
+        if std::mem::replace(&mut sync.phase, next) != next {
+            sync.reviewed = None;
+        }
+
+        let may_ask = match sync.phase {
+            Phase::Asking { from, .. } => applied >= from,
+            phase => phase == Phase::Serving,
+        };
+        let link = self.links.open_or_any(self.moving.own_link()).filter(|_| may_ask);
+        let Some(link) = link else { return };
+        for asked in sync.due(now.mono, &self.state) {
+            let question = MapExchange {
+                asker: sync.me.0 as u32,
+                asker_lane: self.config.lane as u32,
+                asked: asked.0 as u32,
+                as_of: applied.max(self.state.tables.stamp),
+                map: map.clone(),
+                is_answer: false,
+                is_overdue: sync.asking.is_some_and(|it| it.last >= it.first + OVERDUE),
+            };
+            self.links.send(link, Response::MapExchange(question));
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! `waybill adopt`: gives up on the keys of slots that their owner has forgotten.
+
+use anstream::println;
+use anyhow::{Result, ensure};
+use cluster::{Config, ShardId, SlotSet};
+use node::http::{SURVEY_TIMEOUT, survey};
+
+use super::admin::Admin;
+use super::survey::serving_nodes;
+use crate::login::LoginArgs;
+use crate::status::ClusterFile;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "A shard forgets the slots that it took after the time to which its disks were \
+    put back. To have their keys again, do not adopt them: run `waybill restore --shard` with a backup."
+)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// The shard that `waybill status` says has forgotten them
+    #[arg(long)]
+    shard: ShardId,
+    /// Only these slots, as in 0-99,200
+    #[arg(long, value_name = "SLOTS")]
+    slots: Option<SlotSet>,
+    /// The slots begin without the keys that were forgotten. Without this, they are only listed
+    #[arg(long)]
+    accept_loss: bool,
+    #[command(flatten)]
+    login: LoginArgs,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let (config, credentials) = (Config::load(&self.cluster.path())?, self.login.credentials());
+        let shard = self.shard;
+        ensure!(config.has_shard(shard), "the cluster file has no shard {shard}");
+        node::raise_file_limit();
+        let answers = survey(&config, &Vec::from_iter(config.node_ids()), SURVEY_TIMEOUT)?;
+        let mut admin = Admin::new(&config, &credentials, serving_nodes(&config, &answers)?);
+        let status = admin.status(shard)?;
+        let slots = self.slots.unwrap_or(status.forgotten);
+        ensure!(!slots.is_empty(), "shard {shard} has forgotten no slots");
+        ensure!(
+            self.accept_loss,
+            "shard {shard} would serve slots {slots} without their keys. Nothing was changed. To go \
+             on, add --accept-loss"
+        );
+        admin.adopt(shard, &slots)?;
+        println!("Shard {shard} serves slots {slots}.");
+        let kept = slots.intersection(&status.set_aside);
+        if !kept.is_empty() {
+            println!("Slots {kept} have the older keys that it had set aside.");
+        }
+        Ok(())
+    }
+}

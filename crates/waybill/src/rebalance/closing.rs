@@ -1,0 +1,78 @@
+//! Closes shards, and waits until the nodes would take up a cluster file that removes them.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use cluster::{Config, ShardId};
+use monitor::report::Replica;
+use monitor::{Answer, words};
+use node::http::{SURVEY_TIMEOUT, survey};
+use node::redis_client::Credentials;
+
+use super::admin::Admin;
+use super::survey::serving_nodes;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A shard that has never been active need not be running. Closing cannot be undone, so it begins
+/// only if all the shards look empty.
+pub fn close(config: &Config, credentials: &Credentials, shards: &[ShardId]) -> Result<()> {
+    node::raise_file_limit();
+    let nodes = Vec::from_iter(config.node_ids());
+    let answers = survey(config, &nodes, SURVEY_TIMEOUT)?;
+    let mut running = Vec::new();
+    for &shard in shards {
+        ensure!(config.has_shard(shard), "the cluster file has no shard {shard}");
+        let own = Vec::from_iter(serving(&answers).filter(|it| it.shard == shard));
+        if 2 * own.len() > config.hosts(shard).len() {
+            ensure!(
+                own.iter()
+                    .any(|it| it.ownership.owned.is_empty() && it.ownership.in_motion.is_empty()),
+                "shard {shard} is not empty; run `waybill rebalance --drain {shard}`"
+            );
+            running.push(shard);
+        } else {
+            ensure!(
+                is_known_spare(config, &answers, shard),
+                "too few replicas of shard {shard} serve for it to be closed; see `waybill status`. \
+                 If its disks are gone, form it again and start it: it will claim no other's slots"
+            );
+        }
+    }
+    let mut admin = Admin::new(config, credentials, serving_nodes(config, &answers)?);
+    for shard in running {
+        admin.close(shard).with_context(|| format!("cannot close shard {shard}"))?;
+    }
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let answers = survey(config, &nodes, SURVEY_TIMEOUT)?;
+        let mut unknown = shards.to_vec();
+        unknown.retain(|&shard| !is_known_spare(config, &answers, shard));
+        if unknown.is_empty() {
+            return Ok(());
+        }
+        let unknown = words::shards(&unknown);
+        ensure!(
+            Instant::now() < deadline,
+            "too few replicas have heard that the cluster can spare {unknown}; see `waybill status`"
+        );
+        thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// The replicas that serve, and are up to date.
+fn serving(answers: &[Answer]) -> impl Iterator<Item = &Replica> {
+    let replicas = answers.iter().flatten().flat_map(|report| &report.replicas);
+    replicas.filter(|it| it.ownership.is_serving && !it.is_behind())
+}
+
+/// Whether all the replicas that serve know it, and they include most of the other shards that are
+/// needed. A shard that restarts after the removal will then hear of it.
+fn is_known_spare(config: &Config, answers: &[Answer], shard: ShardId) -> bool {
+    let Some(first) = serving(answers).next() else { return false };
+    let needed = Vec::from_iter(first.ownership.needed.iter().filter(|&&it| config.has_shard(it)));
+    let heard = needed.iter().filter(|&&&id| serving(answers).any(|it| it.shard == id));
+    2 * heard.count() > needed.len()
+        && serving(answers).all(|it| !it.ownership.needed.contains(&shard))
+}

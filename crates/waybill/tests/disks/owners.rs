@@ -1,0 +1,161 @@
+//! Shards that come back with a state from before a move, and the commands that mend what is left.
+
+use std::fs;
+use std::process::Command;
+
+use lab::Client;
+use resp::Reply;
+
+use crate::common::{TestCluster, WAYBILL, call, eventually};
+use crate::regrouping::*;
+use crate::rig::*;
+
+/// `{b}` is in shard 0 at first, and `{a}` in shard 1.
+const SLOT_OF_B: &str = "3300";
+const SLOT_OF_A: &str = "15495";
+
+fn tool(cluster: &TestCluster, words: &str) -> Command {
+    let mut command = Command::new(WAYBILL);
+    command.args(words.split(' ')).arg("--config").arg(cluster.config_path());
+    command
+}
+
+fn await_finding(cluster: &TestCluster, words: &str) {
+    eventually(words, || {
+        let screen = tool(cluster, "status").output().unwrap().stdout;
+        String::from_utf8_lossy(&screen).contains(words).then_some(())
+    });
+}
+
+fn await_reply(client: &mut Client, command: &str, wanted: i64) {
+    let reply = eventually(command, || Some(call(client, command)).filter(|it| !it.is_error()));
+    assert_eq!(reply, Reply::Integer(wanted), "{command}");
+}
+
+#[test]
+fn an_undone_restore_leaves_each_slot_one_owner_or_says_which_have_none() {
+    let cluster = start(2, "");
+    let mut admin = patient(&cluster, "eu-1");
+    call(&mut admin, "RPUSH {b}jobs 1 2");
+    call(&mut admin, "RPUSH {a}jobs 1 2");
+    let backup = back_up(&cluster, "backup");
+    call(&mut admin, "RPUSH {f}later 1");
+    kill_shard(&cluster, 0);
+    let undo = |node: &str| waybill("undo-restore", &cluster.config_path(), node, "");
+    is_refused(undo("eu-0"), "no restore");
+    restore_shard(&cluster, 0, &backup, "--shard 0");
+    start_shard(&cluster, 0);
+    await_reply(&mut admin, "LLEN {f}later", 0);
+    begin_move(&mut admin, &format!("1 0 {SLOT_OF_A}"));
+    complete_move(&mut admin, 0, 1, SLOT_OF_B);
+    await_idle(&mut admin, 1);
+    call(&mut admin, "LPOP {b}jobs");
+
+    kill_shard(&cluster, 0);
+    nodes_of(0).iter().for_each(|node| assert!(succeeds(undo(node)).contains("undone-1")));
+    start_shard(&cluster, 0);
+    let mut client = cluster.client("eu-0");
+    await_reply(&mut client, "LLEN {f}later", 1);
+    await_reply(&mut client, "LLEN {b}jobs", 1);
+    assert!(call(&mut client, "RPUSH {a}jobs 3").is_error());
+    await_finding(&cluster, &format!("has forgotten slots {SLOT_OF_A}"));
+    await_finding(&cluster, "Keys of lost slots are kept");
+
+    let file = cluster.dir().join("lost.rdb");
+    let export = format!("export --name eu-0 --set-aside 0 --to {}", file.display());
+    assert!(succeeds(tool(&cluster, &export)).contains("Wrote 1 keys"));
+    assert!(fs::read(&file).unwrap().windows(7).any(|it| it == b"{b}jobs"));
+    assert_eq!(call(&mut admin, "WB.MOVE DISCARD 0"), Reply::OK);
+
+    is_refused(tool(&cluster, "adopt --shard 1 --accept-loss"), "has forgotten no slots");
+    is_refused(tool(&cluster, "adopt --shard 0"), "--accept-loss");
+    succeeds(tool(&cluster, "adopt --shard 0 --accept-loss"));
+    await_reply(&mut client, "LLEN {a}jobs", 0);
+    assert_one_owner_each(&mut admin, 2);
+    await_finding(&cluster, "HEALTHY");
+}
+
+#[test]
+fn a_restore_of_too_few_stopped_shards_takes_no_slot_from_the_others() {
+    let cluster = start(2, "");
+    let mut admin = patient(&cluster, "eu-1");
+    call(&mut admin, "RPUSH {b}jobs 1 2");
+    call(&mut admin, "RPUSH {a}jobs 1 2");
+    let backup = back_up(&cluster, "backup");
+    begin_move(&mut admin, &format!("1 0 {SLOT_OF_A}"));
+    complete_move(&mut admin, 0, 1, SLOT_OF_B);
+    await_idle(&mut admin, 1);
+    call(&mut admin, "LPOP {b}jobs");
+
+    (0..2).for_each(|shard| kill_shard(&cluster, shard));
+    restore_shard(&cluster, 0, &backup, "");
+    start_shard(&cluster, 0);
+    await_finding(&cluster, "has not heard from shard 1");
+    assert!(call(&mut cluster.client("eu-0"), "LPOP {b}jobs").is_error());
+    start_shard(&cluster, 1);
+    await_reply(&mut cluster.client("eu-0"), "LLEN {b}jobs", 1);
+
+    // The slot that it has forgotten comes back with a restore that asks the other shard.
+    await_finding(&cluster, &format!("has forgotten slots {SLOT_OF_A}"));
+    kill_shard(&cluster, 0);
+    restore_shard(&cluster, 0, &backup, "--shard 0");
+    start_shard(&cluster, 0);
+    await_reply(&mut cluster.client("eu-1"), "LLEN {a}jobs", 2);
+
+    // A shard can be started without the other on the operator's word.
+    (0..2).for_each(|shard| kill_shard(&cluster, shard));
+    succeeds(waybill("trust-disk", &cluster.config_path(), "eu-1", "--accept-risk"));
+    start_shard(&cluster, 1);
+    await_reply(&mut cluster.client("ap-1"), "LLEN {b}jobs", 1);
+}
+
+#[test]
+fn a_shard_is_added_and_removed_before_it_starts_and_one_that_is_not_closed_stays() {
+    let cluster = start(2, "");
+    let mut admin = patient(&cluster, "eu-0");
+    call(&mut admin, "RPUSH {a}jobs 1 2");
+    let reload = |node: &str, outcome: &str| {
+        let before = cluster.log(node).matches(outcome).count();
+        let pid = cluster.nodes().unwrap().into_iter().find(|it| it.name == node).unwrap().pid;
+        assert!(
+            Command::new("kill")
+                .arg("-HUP")
+                .arg(pid.unwrap().to_string())
+                .status()
+                .unwrap()
+                .success()
+        );
+        eventually(outcome, || (cluster.log(node).matches(outcome).count() > before).then_some(()));
+    };
+    let reload_all = || {
+        [0, 1].map(nodes_of).as_flattened().iter().for_each(|it| reload(it, "reloaded addresses"))
+    };
+
+    let hosts = "--region us-east=127.0.0.20 --region us-west=127.0.0.21 --region eu=127.0.0.22";
+    succeeds(tool(&cluster, &format!("add-shards {hosts}")));
+    reload_all();
+    assert_eq!(call(&mut cluster.client("ap-1"), "DBSIZE"), Reply::Integer(1));
+    assert_eq!(call(&mut admin, "PUBLISH news hello"), Reply::Integer(0));
+    back_up(&cluster, "backup");
+    succeeds(tool(&cluster, "remove-shards 2"));
+    reload_all();
+
+    // A file that is edited by hand is refused on a reload. A node that starts with it can go back.
+    let good = fs::read_to_string(cluster.config_path()).unwrap();
+    let bad = good.replace("revision = 3", "revision = 4").replace("shards = [1]", "shards = []");
+    let bad = bad.replace("removed_shards = [2]", "removed_shards = [1, 2]");
+    fs::write(cluster.config_path(), &bad).unwrap();
+    reload("eu-0", "has not been drained and closed");
+    await_finding(&cluster, "The cluster file lacks 1 shard");
+    for (file, is_served) in [(bad, false), (good, true)] {
+        cluster.kill("eu-0").unwrap();
+        fs::write(cluster.config_path(), file).unwrap();
+        start_again(&cluster, "eu-0");
+        let mut client = cluster.client("eu-0");
+        await_reply(&mut client, "LLEN {b}jobs", 0);
+        match is_served {
+            true => await_reply(&mut client, "LLEN {a}jobs", 2),
+            false => assert!(call(&mut client, "LLEN {a}jobs").is_error()),
+        }
+    }
+}

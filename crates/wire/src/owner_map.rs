@@ -1,0 +1,284 @@
+//! What every shard logs about all the others, so that one which comes back with an old state can
+//! be told what it has missed.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use cluster::{ALL_SLOTS, ShardId, SlotSet};
+use prost::{Enumeration, Message};
+
+use crate::Time;
+
+/// The owner of each slot, the state of each shard, and each shard's last move.
+///
+/// Every part only ever rises, so maps can be merged in any order and any number of times.
+#[derive(Clone, PartialEq, Message)]
+pub struct OwnerMap {
+    /// In ascending order. Each reaches to the next, and neighbours differ.
+    #[prost(message, repeated, tag = "1")]
+    spans: Vec<Span>,
+    #[prost(btree_map = "uint32, message", tag = "2")]
+    shards: BTreeMap<u32, Entry>,
+}
+
+#[derive(Clone, Copy, PartialEq, Message)]
+struct Span {
+    #[prost(uint32, tag = "1")]
+    start: u32,
+    #[prost(message, optional, tag = "2")]
+    claim: Option<Claim>,
+}
+
+/// Of two claims to a slot, the one with the higher epoch wins.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Message)]
+struct Claim {
+    /// The order time from which the owner has served the slot.
+    #[prost(message, required, tag = "1")]
+    epoch: Time,
+    #[prost(uint32, tag = "2")]
+    owner: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Message)]
+struct Entry {
+    #[prost(enumeration = "ShardState", tag = "1")]
+    state: i32,
+    #[prost(message, optional, tag = "2")]
+    last_move: Option<LastMove>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Enumeration)]
+pub enum ShardState {
+    /// It has never had a slot, or been about to get one. Commands on all keys leave it out.
+    Joining = 0,
+    Active = 1,
+    /// It has no slot and no move, and will never take another.
+    Closed = 2,
+}
+
+/// The last move that a shard has begun as a giver.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Message)]
+pub struct LastMove {
+    #[prost(message, required, tag = "1")]
+    pub id: Time,
+    #[prost(enumeration = "MoveState", tag = "2")]
+    pub state: i32,
+    #[prost(uint32, tag = "3")]
+    pub taker: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Enumeration)]
+pub enum MoveState {
+    Begun = 0,
+    /// The giver has gone back to a state without this move, and asks the taker to end it.
+    Abandoned = 1,
+    /// No slot will change hands in it any more, and the map shows those that have.
+    Ended = 2,
+}
+
+impl LastMove {
+    pub fn taker(&self) -> ShardId {
+        ShardId(self.taker as usize)
+    }
+
+    pub fn with_state(self, state: MoveState) -> LastMove {
+        LastMove { state: state as i32, ..self }
+    }
+}
+
+impl OwnerMap {
+    /// Whether a map that was decoded from another process's bytes can be used.
+    pub fn is_sound(&self) -> bool {
+        let is_known = |entry: &Entry| {
+            ShardState::is_valid(entry.state)
+                && entry.last_move.is_none_or(|it| MoveState::is_valid(it.state))
+        };
+        self.spans.is_sorted_by(|a, b| a.start < b.start)
+            && self.spans.last().is_none_or(|last| (last.start as usize) < ALL_SLOTS)
+            && self.shards.values().all(is_known)
+    }
+
+    /// Takes in all that `other` knows. Returns whether any of it was news.
+    pub fn merge(&mut self, other: &OwnerMap) -> bool {
+        let spans = higher_of(&self.spans, &other.spans);
+        let mut is_news = spans != self.spans;
+        self.spans = spans;
+        for (&shard, &entry) in &other.shards {
+            is_news |= self.raise(shard, entry);
+        }
+        is_news
+    }
+
+    /// Whether it knows all that `other` does.
+    pub fn covers(&self, other: &OwnerMap) -> bool {
+        !self.clone().merge(other)
+    }
+
+    /// Gives the slots to `owner`, but for those that have a later claim.
+    pub fn claim(&mut self, slots: &SlotSet, owner: ShardId, epoch: Time) {
+        let claim = Some(Claim { epoch, owner: owner.0 as u32 });
+        let edges = slots.ranges().flat_map(|range| [(range.start, claim), (range.end, None)]);
+        let spans = edges.map(|(start, claim)| Span { start: start.into(), claim });
+        let spans = Vec::from_iter(spans.filter(|span| (span.start as usize) < ALL_SLOTS));
+        self.spans = higher_of(&self.spans, &spans);
+        if !slots.is_empty() {
+            self.set_state(owner, ShardState::Active);
+        }
+    }
+
+    /// The least claims by which `owner` would win those of `slots` that are another shard's here.
+    pub fn outbid(&self, slots: &SlotSet, owner: ShardId) -> OwnerMap {
+        let mut bid = OwnerMap::default();
+        for (range, claim) in self.claims().filter(|(_, it)| it.owner as usize != owner.0) {
+            bid.claim(&slots.intersection(&range.into()), owner, claim.epoch.next());
+        }
+        bid
+    }
+
+    pub fn slots_of(&self, shard: ShardId) -> SlotSet {
+        self.slots_where(|owner| owner == shard)
+    }
+
+    /// The slots whose owners pass the test.
+    pub fn slots_where(&self, test: impl Fn(ShardId) -> bool) -> SlotSet {
+        let passing = self.claims().filter(|(_, claim)| test(ShardId(claim.owner as usize)));
+        passing.map(|(range, _)| range).collect()
+    }
+
+    pub fn state(&self, shard: ShardId) -> ShardState {
+        self.shards.get(&(shard.0 as u32)).map_or(ShardState::Joining, Entry::state)
+    }
+
+    /// The shards that it knows to be active, or closed.
+    pub fn shards_in(&self, state: ShardState) -> impl Iterator<Item = ShardId> {
+        let matching = self.shards.iter().filter(move |(_, entry)| entry.state() == state);
+        matching.map(|(&shard, _)| ShardId(shard as usize))
+    }
+
+    /// A shard's state never goes back.
+    pub fn set_state(&mut self, shard: ShardId, state: ShardState) {
+        self.raise(shard.0 as u32, Entry { state: state as i32, last_move: None });
+    }
+
+    pub fn last_move(&self, giver: ShardId) -> Option<LastMove> {
+        self.shards.get(&(giver.0 as u32))?.last_move
+    }
+
+    /// The givers whose last moves go to `taker`, with those moves.
+    pub fn moves_to(&self, taker: ShardId) -> impl Iterator<Item = (ShardId, LastMove)> {
+        let moves = self.shards.iter().filter_map(|(&giver, it)| Some((giver, it.last_move?)));
+        let incoming = moves.filter(move |(_, it)| it.taker() == taker);
+        incoming.map(|(giver, it)| (ShardId(giver as usize), it))
+    }
+
+    /// Does nothing if it knows a later move of that giver, or a later state of this one.
+    pub fn set_last_move(&mut self, giver: ShardId, last_move: LastMove) {
+        self.raise(giver.0 as u32, Entry { last_move: Some(last_move), ..Entry::default() });
+    }
+
+    /// As [`OwnerMap::state`], in a cluster that began with this many shards. Those never join.
+    pub fn state_among(&self, shard: ShardId, founding_shards: usize) -> ShardState {
+        let is_founder = shard.0 < founding_shards;
+        self.state(shard).max(if is_founder { ShardState::Active } else { ShardState::Joining })
+    }
+
+    /// Whether the cluster would lose nothing if it went on without this shard.
+    pub fn can_spare(&self, shard: ShardId, founding_shards: usize) -> bool {
+        match self.state_among(shard, founding_shards) {
+            ShardState::Joining => self.moves_to(shard).all(|it| it.1.state() == MoveState::Ended),
+            ShardState::Active => false,
+            ShardState::Closed => self.slots_of(shard).is_empty(),
+        }
+    }
+
+    fn raise(&mut self, shard: u32, other: Entry) -> bool {
+        let entry = self.shards.entry(shard).or_default();
+        let higher = Entry {
+            state: entry.state.max(other.state),
+            last_move: entry.last_move.max(other.last_move),
+        };
+        std::mem::replace(entry, higher) != higher
+    }
+
+    fn claims(&self) -> impl Iterator<Item = (Range<u16>, Claim)> {
+        let ends = self.spans.iter().skip(1).map(|span| span.start).chain([ALL_SLOTS as u32]);
+        let spans = self.spans.iter().zip(ends);
+        spans.filter_map(|(span, end)| Some((span.start as u16..end as u16, span.claim?)))
+    }
+}
+
+/// For each slot, the higher of its claims in two lists.
+fn higher_of(ours: &[Span], theirs: &[Span]) -> Vec<Span> {
+    let (mut lists, mut claims) = ([ours, theirs], [None; 2]);
+    let mut merged = Vec::<Span>::with_capacity(ours.len());
+    while let Some(start) = lists.iter().filter_map(|list| Some(list.first()?.start)).min() {
+        for (list, claim) in lists.iter_mut().zip(&mut claims) {
+            if let Some((first, rest)) = list.split_first().filter(|it| it.0.start == start) {
+                (*claim, *list) = (first.claim, rest);
+            }
+        }
+        let claim = claims[0].max(claims[1]);
+        if merged.last().and_then(|last| last.claim) != claim {
+            merged.push(Span { start, claim });
+        }
+    }
+    merged
+}
+
+/// One replica's [`OwnerMap`], on its way to another shard. A gateway only passes it on.
+///
+/// A question goes to any replica of shard `asked`. That answers with its own map, once its shard has
+/// logged the one in the question.
+#[derive(Clone, PartialEq, Message)]
+pub struct MapExchange {
+    #[prost(uint32, tag = "1")]
+    pub asker: u32,
+    #[prost(uint32, tag = "2")]
+    pub asker_lane: u32,
+    #[prost(uint32, tag = "3")]
+    pub asked: u32,
+    /// The order time up to which the asker had applied its log. The answer repeats it.
+    #[prost(message, required, tag = "4")]
+    pub as_of: Time,
+    #[prost(message, required, tag = "5")]
+    pub map: OwnerMap,
+    #[prost(bool, tag = "6")]
+    pub is_answer: bool,
+    /// The nearest replica has not answered, so the gateway is to try the others too.
+    #[prost(bool, tag = "7")]
+    pub is_overdue: bool,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn claiming(claims: &[(&str, usize, u64)]) -> OwnerMap {
+        let mut map = OwnerMap::default();
+        for &(slots, owner, epoch) in claims {
+            map.claim(&slots.parse().unwrap(), ShardId(owner), Time::from_nanos(epoch));
+        }
+        map
+    }
+
+    #[test]
+    fn the_higher_epoch_wins_in_whichever_order_maps_are_merged() {
+        let maps = [("0-31743", 0, 1), ("5-9,20", 1, 3), ("7-30", 2, 2)].map(|it| claiming(&[it]));
+        let merged = [[0, 1, 2], [2, 1, 0], [1, 0, 2]].map(|order| {
+            let mut merged = OwnerMap::default();
+            assert!(order.iter().all(|&it| merged.merge(&maps[it])));
+            merged
+        });
+        assert!(merged.iter().all(|it| *it == merged[0] && it.is_sound()));
+        assert!(maps.iter().all(|it| merged[0].covers(it) && !it.covers(&merged[0])));
+        let owned = [0, 1, 2].map(|shard| merged[0].slots_of(ShardId(shard)).to_string());
+        assert_eq!(owned, ["0-4,31-31743", "5-9,20", "10-19,21-30"]);
+    }
+
+    #[test]
+    fn a_bid_wins_only_the_slots_that_it_names() {
+        let mut map = claiming(&[("0-9", 0, 5), ("10-19", 1, 7)]);
+        map.merge(&map.outbid(&"5-25".parse().unwrap(), ShardId(2)));
+        assert_eq!(map.slots_of(ShardId(2)).to_string(), "5-19");
+    }
+}
