@@ -113,7 +113,7 @@ impl PubSub {
     /// [`PubSub::advance`] must be called again at once.
     #[inline]
     pub fn has_work_left(&self) -> bool {
-        self.has_work_left || !self.remnants.is_empty()
+        self.has_work_left || !self.remnants.is_empty() || self.subscribers.has_queue()
     }
 
     /// Present while the connection has subscriptions or notices.

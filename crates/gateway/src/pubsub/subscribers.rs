@@ -1,6 +1,6 @@
 //! All subscribers of this node, and the bounds on what their inboxes may take.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,15 +15,28 @@ use crate::event::ClientId;
 /// One subscriber's backlog may be this part of the memory that all of them have.
 const BACKLOG_SHARE: usize = 8;
 
-/// The work of matching patterns in one turn, in estimated nanoseconds. Each subscriber may use a
-/// quarter of what the others have left, and always a little.
-const TURN_WORK: usize = 1_000_000;
+/// The work of matching patterns in one turn, in estimated nanoseconds. A subscriber may use a
+/// quarter of what the others have left, and always a little. Those that need more queue up, and
+/// share as much again.
+const TURN_WORK: usize = 500_000;
 const LEAST_WORK: usize = 10_000;
+
+/// The work that a subscriber may spend on its patterns.
+#[derive(Clone, Copy)]
+enum Work {
+    /// It had this much left in that turn, and gets more in a later one.
+    Left {
+        turn: u64,
+        work: usize,
+    },
+    /// It has run out, and has none until it comes to the front of the queue.
+    Queued,
+    Granted(usize),
+}
 
 struct Entry {
     subscriber: Subscriber,
-    /// The last turn in which it matched patterns, and the work that it had left then.
-    work: (u64, usize),
+    work: Work,
 }
 
 #[derive(Default)]
@@ -34,6 +47,8 @@ pub struct Subscribers {
     pool_bytes_max: usize,
     turn: u64,
     turn_work: usize,
+    /// Those that wait for more work.
+    queue: VecDeque<SubscriberId>,
     /// Those whose next notice waits for the census, by the version that it needs.
     uncounted: BTreeSet<(Version, ClientId)>,
     /// Those that have notices to take.
@@ -55,6 +70,11 @@ impl Subscribers {
         self.entries.is_empty()
     }
 
+    /// Some wait for a later turn to go on matching their patterns.
+    pub fn has_queue(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
     pub fn backlog_bytes(&self) -> usize {
         self.pool.bytes()
     }
@@ -68,7 +88,7 @@ impl Subscribers {
         let entry = self.entries.entry(client).or_insert_with(|| {
             self.lives += 1;
             let subscriber = Subscriber::new(SubscriberId { client, life: self.lives });
-            Entry { subscriber, work: (0, 0) }
+            Entry { subscriber, work: Work::Left { turn: 0, work: 0 } }
         });
         &mut entry.subscriber
     }
@@ -166,6 +186,15 @@ impl Subscribers {
     /// `counted` is the version of the census that all shards have.
     pub fn begin_turn(&mut self, counted: Version) {
         (self.turn, self.turn_work) = (self.turn + 1, TURN_WORK);
+        let admitted = self.queue.len().min(TURN_WORK / LEAST_WORK);
+        for id in self.queue.drain(..admitted) {
+            if let Some(entry) =
+                self.entries.get_mut(&id.client).filter(|it| it.subscriber.id() == id)
+            {
+                entry.work = Work::Granted(TURN_WORK / admitted);
+                self.woken.push(id.client);
+            }
+        }
         while let Some(&(_, client)) = self.uncounted.first().filter(|it| it.0 <= counted) {
             self.uncounted.pop_first();
             self.woken.push(client);
@@ -186,19 +215,28 @@ impl Subscribers {
         let Some(Entry { subscriber, work }) = self.entries.get_mut(&client) else {
             return Duration::MAX;
         };
-        if work.0 != self.turn {
-            *work = (self.turn, (self.turn_work / 4).max(LEAST_WORK));
-        }
-        let mut allowance = Allowance { now, counted, work: work.1 };
+        let allowed = match *work {
+            Work::Left { turn, work } if turn == self.turn => work,
+            Work::Left { .. } => (self.turn_work / 4).max(LEAST_WORK),
+            Work::Queued => 0,
+            Work::Granted(work) => work,
+        };
+        let mut allowance = Allowance { now, counted, work: allowed };
         let pause = subscriber.inbox.take_batch(&mut allowance, &mut self.pool, &mut write);
-        self.turn_work = self.turn_work.saturating_sub(work.1 - allowance.work);
-        work.1 = allowance.work;
+        self.turn_work = self.turn_work.saturating_sub(allowed - allowance.work);
+        *work = match (*work, &pause) {
+            (Work::Queued, _) => Work::Queued,
+            (_, Pause::OutOfWork) => {
+                self.queue.push_back(subscriber.id());
+                Work::Queued
+            }
+            _ => Work::Left { turn: self.turn, work: allowance.work },
+        };
         if subscriber.is_done() {
             self.entries.remove(&client);
         }
         match pause {
-            Pause::Empty | Pause::BatchIsFull => Duration::MAX,
-            Pause::OutOfWork => now,
+            Pause::Empty | Pause::BatchIsFull | Pause::OutOfWork => Duration::MAX,
             Pause::Uncounted(Counted { version, or_at }) => {
                 self.uncounted.insert((version, client));
                 or_at

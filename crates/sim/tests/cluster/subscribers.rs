@@ -144,8 +144,8 @@ fn costly_patterns_delay_only_their_own_connection_which_still_gets_what_fits() 
         panic!("a message is missing");
     };
     assert_eq!(words(message), format!("pmessage {pattern} {channel} first"));
-    // A turn takes 10 µs here, and the node has had hundreds for its other clients meanwhile.
-    assert!(*late > *early + millis(1));
+    // A turn takes 10 µs here, and the node has had dozens for its other clients meanwhile.
+    assert!(*late > *early + millis(1) / 4);
 }
 
 #[test]
