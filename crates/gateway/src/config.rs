@@ -92,6 +92,12 @@ pub enum Rule {
     WarningsHoldWrites,
     /// A write to a slot's new owner waits for the outcomes of those sent before the move was known.
     MovedSlotsAwaitOutcomes,
+    /// A node whose cluster file lacks an active shard has no subscribers.
+    SubscribersNeedEveryShard,
+    /// Nor do they outlast a closed shard whose last messages their node has not had.
+    ClosedShardsAreHeardOut,
+    /// A shard that becomes active is asked for all messages that have not been released yet.
+    NewShardsAreHeardFromTheStart,
 }
 
 /// The rules in force. Without the feature `mutations`, that is all of them.

@@ -473,7 +473,7 @@ impl Gateway {
         let mut last_woken = None;
         for Completion { ticket, result } in self.completions.drain(..) {
             if ticket.is_own() {
-                self.shared.pubsub.take_result(now, shard, Completion { ticket, result }, shards);
+                self.shared.pubsub.take_result(shard, Completion { ticket, result }, shards);
                 continue;
             }
             let taken = match self.clients.get_mut(&ticket.client) {

@@ -44,6 +44,8 @@ pub enum Rule {
     HigherEpochWins,
     /// No slot is given to a closed shard, and it takes none.
     ClosedTakesNone,
+    /// A shard that has no slots publishes no messages.
+    OnlyOwnersPublish,
 }
 
 /// The rules in force. Without the feature `mutations`, that is all of them.

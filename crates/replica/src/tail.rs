@@ -103,11 +103,13 @@ impl Tail {
         // A subscription begins at a time that some answer has reached, so that has a commit wait.
         let in_effect = view.order.applied_time().min(bounds.earliest);
         let (messages, valid_until) = self.between(after, in_effect);
-        if messages.is_empty() && valid_until < poll.through {
+        let closed_at = view.state.tables.moves.owners().closed_at();
+        let are_last = closed_at.is_some_and(|closed_at| closed_at <= valid_until);
+        if messages.is_empty() && !are_last && valid_until < poll.through {
             let due = poll.through.max(arrived) + PATIENCE;
             return refusal.filter(|_| latest > due);
         }
-        let reply = Messages { messages }.to_bytes();
+        let reply = Messages { messages, are_last }.to_bytes();
         Some(Response::Answer(Answer { id: poll.id, stamp: arrived, valid_until, reply }))
     }
 

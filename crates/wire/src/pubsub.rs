@@ -15,8 +15,8 @@ pub const CENSUS_TOPICS_MAX: usize = 512;
 
 /// Makes a [`crate::Read`] a *poll*, which asks for the messages that its shard has published.
 ///
-/// The replica answers as soon as it has any, or has applied all up to the read's floor. In the
-/// [`crate::Answer`], `reply` is a [`Messages`] that is complete up to `valid_until`, and `stamp` is
+/// The replica answers as soon as it has any, has applied all up to the read's floor, or is closed.
+/// In the [`crate::Answer`], `reply` is a [`Messages`] that is complete up to `valid_until`, and `stamp` is
 /// the clock's `latest` bound when the poll arrived. A poll replaces the link's earlier one.
 #[derive(Clone, Copy, PartialEq, Message)]
 pub struct Poll {
@@ -46,6 +46,9 @@ pub struct Publication {
 pub struct Messages {
     #[prost(message, repeated, tag = "1")]
     pub messages: Vec<Publication>,
+    /// The shard has been closed, and there will be no more.
+    #[prost(bool, tag = "2")]
+    pub are_last: bool,
 }
 
 impl Messages {

@@ -3,14 +3,18 @@
 //! A message is released once every shard has shown that it has none before it. That costs one RTT
 //! inside the region. A poll is a read, so it finds another replica as any read does, and asks
 //! there for what follows the last answer. Nothing is thus missed or repeated.
+//!
+//! A replica announces a shard that has become active ahead of any answer that passes the first
+//! *give* to it. So a feed that is reviewed before each release has a source for that shard in time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use cluster::ShardId;
 use resp::Reply;
 use wire::{Messages, Poll, Publication, Read, Time};
 
+use crate::config::{Rule, Rules};
 use crate::shards::{Handle, ShardResult, Shards, Ticket};
 
 /// The `part` of a poll's ticket.
@@ -30,12 +34,18 @@ const STALL_LIMIT: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy)]
 pub enum Gap {
     Stalled,
+    UnknownShard,
+    RemovedShard,
 }
 
 impl Gap {
     pub fn reply(self) -> Reply {
         Reply::error(match self {
             Gap::Stalled => "TRYAGAIN this node cannot get the messages of some shard",
+            Gap::UnknownShard => {
+                "TRYAGAIN this node cannot get all messages, since its cluster file is out of date"
+            }
+            Gap::RemovedShard => "TRYAGAIN this node has missed the messages of a removed shard",
         })
     }
 }
@@ -54,6 +64,8 @@ struct Open {
 /// One shard's part of the feed.
 #[derive(Default)]
 struct Source {
+    /// The clock's `latest` bound when its first poll arrived.
+    began: Option<Time>,
     /// The messages up to this time have been received, or came before the feed began.
     after: Option<Time>,
     /// The shard has applied all up to this time, and the cluster's clock has reached it.
@@ -61,22 +73,41 @@ struct Source {
     waiting: VecDeque<Publication>,
     waiting_bytes: usize,
     open: Option<Open>,
+    /// The shard has been closed, and its last messages have been received.
+    is_over: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Phase {
+    #[default]
+    Stopped,
+    /// Some shard has yet to give its first answer.
+    Starting,
+    /// It has all messages after this time.
+    Running { since: Time },
 }
 
 #[derive(Default)]
 pub struct Feed {
+    phase: Phase,
     sources: BTreeMap<ShardId, Source>,
+    /// The closed shards that have no more messages for this feed.
+    ended: BTreeSet<ShardId>,
     polls: u64,
-    /// The latest time at which a source began.
-    began: Time,
     /// The last question that was asked, and the last that was answered, with its answer.
     asked: Question,
     answered: (Question, Time),
-    /// How far the merge has come, and when it last moved.
-    progress: (Time, Duration),
+    /// How far the merge had come at the last review.
+    reached: Time,
+    last_progress: Duration,
+    rules: Rules,
 }
 
 impl Feed {
+    pub fn new(rules: Rules) -> Feed {
+        Feed { rules, ..Feed::default() }
+    }
+
     /// Asks for a time that the cluster's clock has not passed yet.
     pub fn ask_time(&mut self) -> Question {
         self.asked += 1;
@@ -85,23 +116,35 @@ impl Feed {
 
     /// An answer to all questions up to the one that it names. No later message has been released.
     pub fn time(&self) -> Option<(Question, Time)> {
-        let has_begun = self.sources.values().all(|source| source.after.is_some());
-        has_begun.then_some((self.answered.0, self.answered.1.max(self.began)))
+        let Phase::Running { since } = self.phase else { return None };
+        Some((self.answered.0, self.answered.1.max(since)))
     }
 
     /// Every message up to this time has been received.
     pub fn reached(&self) -> Time {
-        self.sources.values().map(|source| source.reached).min().unwrap_or_default()
+        self.reached
     }
 
     pub fn is_running(&self) -> bool {
-        !self.sources.is_empty()
+        self.phase != Phase::Stopped
     }
 
-    /// Starts the feed, or checks that it can go on. Call it before anything is released.
+    /// Starts the feed, or moves it on as far as the answers allow. Call it before any release.
     pub fn review(&mut self, now: Duration, shards: &mut Shards) -> Result<(), Gap> {
-        self.follow_shards(now, shards);
-        if now >= self.progress.1 + STALL_LIMIT { Err(Gap::Stalled) } else { Ok(()) }
+        if !shards.owners().knows_every_owner() && self.rules.keeps(Rule::SubscribersNeedEveryShard)
+        {
+            return Err(Gap::UnknownShard);
+        }
+        match self.phase {
+            Phase::Running { since } => self.follow_shards(since, shards)?,
+            Phase::Stopped | Phase::Starting => self.start(now, shards),
+        }
+        let open = self.sources.values().filter(|source| !source.is_over);
+        let reached = open.map(|source| source.reached).min().unwrap_or_default();
+        if reached > self.reached && self.phase != Phase::Starting {
+            (self.reached, self.last_progress) = (reached, now);
+        }
+        if now >= self.last_progress + STALL_LIMIT { Err(Gap::Stalled) } else { Ok(()) }
     }
 
     /// Takes the next message of the merged order, unless that is after `limit`. The limit must
@@ -114,7 +157,7 @@ impl Feed {
         if source.waiting.is_empty() {
             source.waiting_bytes = 0;
         }
-        self.progress.1 = now;
+        self.last_progress = now;
         Some(message)
     }
 
@@ -123,7 +166,7 @@ impl Feed {
         let firsts = self.sources.values().filter_map(|source| source.waiting.front());
         let wanted = firsts.map(|message| message.time).chain(awaited).min();
         let mut question = (self.answered.0 < self.asked).then_some(self.asked);
-        for (&shard, source) in &mut self.sources {
+        for (&shard, source) in self.sources.iter_mut().filter(|(_, source)| !source.is_over) {
             // One shard is enough to tell the time.
             let question = question.take().filter(|_| source.waiting_bytes < WAITING_BYTES);
             let through = match wanted {
@@ -144,43 +187,79 @@ impl Feed {
         }
     }
 
-    pub fn take_result(&mut self, now: Duration, shard: ShardId, number: u64, result: ShardResult) {
+    pub fn take_result(&mut self, shard: ShardId, number: u64, result: ShardResult) {
         let Some(source) = self.sources.get_mut(&shard) else { return };
         let Some(open) = source.open.take_if(|open| open.number == number) else { return };
         // No sound replica fails these. The shard is asked again, until the feed counts as stalled.
         let ShardResult::Answered(answer) = result else { return };
         let bytes = answer.reply.len();
-        let Ok(Messages { messages }) = Messages::from_bytes(answer.reply) else { return };
+        let Ok(Messages { messages, are_last }) = Messages::from_bytes(answer.reply) else {
+            return;
+        };
         source.waiting_bytes += bytes;
         source.waiting.extend(messages);
-        if source.after.is_none() {
-            self.began = self.began.max(answer.time);
-        }
+        source.began.get_or_insert(answer.time);
+        source.is_over = are_last;
         source.after = Some(source.after.unwrap_or(answer.time).max(answer.valid_until));
         source.reached = source.reached.max(answer.valid_until);
-        if let Some(question) = open.question {
+        if let Some(question) = open.question.filter(|&question| question > self.answered.0) {
             self.answered = (question, answer.time);
-        }
-        if self.reached() > self.progress.0 {
-            self.progress = (self.reached(), now);
         }
     }
 
     pub fn stop(&mut self, shards: &mut Shards) {
-        for (shard, mut source) in std::mem::take(&mut self.sources) {
-            source.abandon(shard, shards);
-        }
-        *self = Feed { polls: self.polls, ..Feed::default() };
+        self.drop_sources(shards);
+        *self = Feed { polls: self.polls, ..Feed::new(self.rules) };
     }
 
-    /// Gives each shard a source. One that is added to a running feed begins where the merge is.
-    fn follow_shards(&mut self, now: Duration, shards: &Shards) {
-        if self.sources.is_empty() {
-            self.progress.1 = now;
+    /// Runs the feed once every active shard has answered. If a shard is closed or removed meanwhile,
+    /// it starts over, so that it begins after that shard's last message.
+    fn start(&mut self, now: Duration, shards: &mut Shards) {
+        if self.phase == Phase::Stopped {
+            (self.phase, self.last_progress) = (Phase::Starting, now);
         }
-        let after = self.sources.values().map(|source| source.after).min().flatten();
-        for shard in shards.map().shards() {
+        let known = self.ended.len();
+        self.ended.extend(shards.owners().closed());
+        if self.ended.len() > known || self.sources.keys().any(|&shard| !shards.map().has(shard)) {
+            self.drop_sources(shards);
+        }
+        for shard in shards.map().shards().filter(|shard| !self.ended.contains(shard)) {
+            self.sources.entry(shard).or_default();
+        }
+        let beginnings: Option<Vec<Time>> = self.sources.values().map(|it| it.began).collect();
+        if let Some(since) = beginnings.into_iter().flatten().max() {
+            self.phase = Phase::Running { since };
+        }
+    }
+
+    /// Gives a source to each shard that may have messages, and drops those that are spent. A shard
+    /// can have become active and then closed since the last review.
+    fn follow_shards(&mut self, since: Time, shards: &mut Shards) -> Result<(), Gap> {
+        let after = match self.rules.keeps(Rule::NewShardsAreHeardFromTheStart) {
+            true => Some(self.reached.max(since)),
+            false => None,
+        };
+        let all = shards.map().shards().chain(shards.owners().closed());
+        for shard in all.filter(|shard| !self.ended.contains(shard)) {
             self.sources.entry(shard).or_insert_with(|| Source { after, ..Source::default() });
+        }
+        let hears_out = self.rules.keeps(Rule::ClosedShardsAreHeardOut);
+        let is_spent = |&shard: &ShardId, source: &mut Source| {
+            source.is_over && source.waiting.is_empty()
+                || !hears_out && !shards.map().shard_list().contains(&shard)
+        };
+        self.ended.extend(self.sources.extract_if(.., is_spent).map(|(shard, _)| shard));
+        let mut open = self.sources.iter().filter(|(_, source)| !source.is_over);
+        if open.all(|(&shard, _)| shards.map().has(shard)) {
+            Ok(())
+        } else {
+            Err(Gap::RemovedShard)
+        }
+    }
+
+    fn drop_sources(&mut self, shards: &mut Shards) {
+        for (shard, mut source) in std::mem::take(&mut self.sources) {
+            source.abandon(shard, shards);
         }
     }
 }

@@ -92,7 +92,7 @@ impl PubSub {
         PubSub {
             subscribers: Subscribers::new(config.max_backlog_bytes),
             changes: VecDeque::new(),
-            feed: Feed::default(),
+            feed: Feed::new(config.rules),
             routes: Routes::default(),
             census: Census::default(),
             subscription_bytes: 0,
@@ -222,16 +222,10 @@ impl PubSub {
     }
 
     /// Takes the result for a ticket from [`crate::shards::Ticket::own`].
-    pub fn take_result(
-        &mut self,
-        now: Duration,
-        shard: ShardId,
-        done: Completion,
-        shards: &mut Shards,
-    ) {
+    pub fn take_result(&mut self, shard: ShardId, done: Completion, shards: &mut Shards) {
         let Completion { ticket, result } = done;
         if ticket.part == POLL {
-            self.feed.take_result(now, shard, ticket.command, result);
+            self.feed.take_result(shard, ticket.command, result);
         } else {
             self.census.take_result(shard, ticket.command, result, shards);
         }

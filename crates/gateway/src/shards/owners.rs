@@ -106,6 +106,11 @@ impl Owners {
         self.states.get(&shard) == Some(&ShardState::Closed)
     }
 
+    /// The closed shards, whether or not they are in this node's cluster file.
+    pub fn closed(&self) -> impl Iterator<Item = ShardId> {
+        self.states.iter().filter(|(_, state)| **state == ShardState::Closed).map(|(&id, _)| id)
+    }
+
     /// Whether it has heard what the shard owned after this time.
     pub fn knows_later(&self, shard: ShardId, time: Time) -> bool {
         self.reports[shard].holdings.as_ref().is_some_and(|known| known.as_of > time)

@@ -17,6 +17,7 @@ pub struct Reach {
     is_keyless: bool,
     /// It needs all of database 0 in one shard.
     is_unconfined: bool,
+    may_publish: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -78,6 +79,7 @@ impl Reach {
                 None => {}
             };
         };
+        self.may_publish |= command.publishes();
         match command.scope {
             _ if command.group == Group::Scripting => self.add_script(database, args),
             _ if command.spans_databases() => self.is_keyless = true,
@@ -94,6 +96,7 @@ impl Reach {
     fn add_script(&mut self, database: Database, args: &[Bytes]) {
         let Some((grant, sent)) = Grant::split_off(args) else { return };
         let Ok(ScriptCommand::Eval(eval)) = ScriptCommand::parse(sent) else { return };
+        self.may_publish |= !eval.is_read_only;
         eval.keys.iter().for_each(|key| self.add_key(database, key));
         match grant.is_confined {
             true => {}
@@ -132,12 +135,14 @@ impl State {
         let is_script = args[0].get(..4).is_some_and(|start| start.eq_ignore_ascii_case(b"eval"));
         is_script
             || self.tables.moves.is_handing_over()
+            || self.keyspace.owned().is_empty()
             || database.is_undivided() && !self.keyspace.owns(database.slots().start)
     }
 
     #[inline(never)]
     pub(super) fn place(&self, database: Database, op: &Op) -> Placement {
-        let Reach { slots, is_keyless, is_unconfined } = reach(self.level(), database, op);
+        let Reach { slots, is_keyless, is_unconfined, may_publish } =
+            reach(self.level(), database, op);
         let owned = self.keyspace.owned();
         if is_keyless && matches!(op, Op::Command(_)) {
             // Such a command runs in all shards at one time. Slots that are between two shards
@@ -149,7 +154,11 @@ impl State {
         if is_unconfined && !SlotSet::from(Database::ZERO.slots()).is_subset(owned) {
             return Placement::Scattered;
         }
+        // Any shard could publish it, but subscribers stop listening to one that has been closed.
+        let is_unheard =
+            may_publish && owned.is_empty() && self.rules.keeps(crate::Rule::OnlyOwnersPublish);
         match slots[..] {
+            [] if is_unheard => Placement::Elsewhere,
             _ if slots.iter().all(|&slot| owned.contains(slot)) => Placement::Here,
             [_] => Placement::Elsewhere,
             _ => Placement::Scattered,
