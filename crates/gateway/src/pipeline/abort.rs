@@ -5,6 +5,7 @@
 //! the pause, so that a client which sends again on reading it is not caught. A strict pipeline says
 //! where it ends, and until then all its writes are refused.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -54,6 +55,8 @@ pub struct Abort {
     report: Report,
     /// Once the pipeline has ended, the number of the first command that is not affected.
     end: Option<u64>,
+    /// The commands between that end and a later failure, which has reopened the abort.
+    spared: Range<u64>,
 }
 
 impl Abort {
@@ -68,6 +71,7 @@ impl Abort {
             cause: number,
             report: Report::Queued,
             end: None,
+            spared: 0..0,
         };
         abort.add_slot(number, change, failure);
         abort
@@ -84,7 +88,8 @@ impl Abort {
 
     /// Why this write must be refused, if it must.
     pub fn stops(&self, number: u64, change: &Change) -> Option<Failure> {
-        if number < self.first || self.end.is_some_and(|end| number >= end) {
+        let is_past_end = self.end.is_some_and(|end| number >= end);
+        if number < self.first || is_past_end || self.spared.contains(&number) {
             None
         } else if self.is_strict {
             Some(Failure::BehindStrictWrite)
@@ -103,9 +108,12 @@ impl Abort {
             self.report = Report::Queued;
         }
         // Whatever arrives before this error has left must be refused in its turn.
-        if !self.has_outlasted_error(now) {
-            self.end = None;
+        if !self.has_outlasted_error(now)
+            && let Some(end) = self.end.take()
+        {
+            self.spared = end..number;
         }
+        self.spared.end = self.spared.end.min(number);
         self.first = self.first.min(number);
         self.last = self.last.max(number);
         self.add_slot(number, change, failure);
