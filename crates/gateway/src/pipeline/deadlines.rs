@@ -19,24 +19,25 @@ const LAST_COMMIT_OF_UPLOAD: Duration = Duration::from_millis(250);
 /// a copy of a write may be valid for that long.
 pub struct Extension {
     until: Duration,
-    limit: Duration,
+    /// It lets no write leave the queue later than this. One that has left keeps all its time.
+    last_send: Duration,
 }
 
 impl Default for Extension {
     fn default() -> Extension {
-        Extension { until: Duration::ZERO, limit: Duration::MAX }
+        Extension { until: Duration::ZERO, last_send: Duration::MAX }
     }
 }
 
 impl Extension {
     #[inline]
     pub fn note_reply(&mut self, now: Duration) {
-        self.until = self.until.max(self.limit.min(now + ANSWER_WITHIN));
+        self.until = now + ANSWER_WITHIN;
     }
 
-    /// The connection must end, so later replies earn no time beyond `limit`.
-    pub fn limit_to(&mut self, limit: Duration) {
-        self.limit = self.limit.min(limit);
+    /// The connection must end, so replies let no write be sent after `time`.
+    pub fn stop_sending_at(&mut self, time: Duration) {
+        self.last_send = self.last_send.min(time);
     }
 }
 
@@ -51,7 +52,8 @@ impl Pipeline {
     #[inline]
     pub(super) fn leave_by(&self, command: &Command) -> Duration {
         let commit = if command.plan().is_large() { LAST_COMMIT_OF_UPLOAD } else { LAST_COMMIT };
-        self.deadline(command).saturating_sub(commit)
+        let extended = self.extension.until.saturating_sub(commit).min(self.extension.last_send);
+        command.own_deadline().saturating_sub(commit).max(extended)
     }
 
     /// Whether it is a write that has too little time left to be sent now.

@@ -71,8 +71,9 @@ const QUEUE_BYTES: usize = 32 << 20;
 /// is being sent a large write. The rest of a bulk load is better left in its client.
 const BACKPRESSURE_BYTES: usize = 2 << 20;
 
-/// Once its node is stopping, replies extend a pipeline's time by at most this much.
-const DRAIN_WITHIN: Duration = ANSWER_WITHIN.saturating_mul(2);
+/// A node that is stopping goes on sending the writes of a pipeline for this long, so that the last of
+/// them is answered before the node gives up waiting.
+const DRAIN_WITHIN: Duration = Duration::from_millis(2500);
 
 /// What a client has chosen for its connection.
 #[derive(Clone, Copy, Default)]
@@ -481,9 +482,9 @@ impl Pipeline {
     pub fn end_hold(&mut self, now: Duration, is_node_leaving: bool) {
         let was_holding = !std::mem::take(&mut self.policy.hold).is_zero();
         if is_node_leaving {
-            self.extension.limit_to(now + DRAIN_WITHIN);
+            self.extension.stop_sending_at(now + DRAIN_WITHIN);
         } else if was_holding {
-            self.extension.limit_to(now);
+            self.extension.stop_sending_at(Duration::ZERO);
         }
         if was_holding {
             for number in self.queue.head()..self.queue.tail() {
