@@ -8,6 +8,7 @@
 
 use std::time::Duration;
 
+use crate::config::FRAGMENT_BYTES;
 use crate::event::ClientId;
 
 /// An upload that has a fragment to send.
@@ -36,13 +37,23 @@ enum Turn {
     Oldest,
 }
 
+impl Turn {
+    fn other(self) -> Turn {
+        match self {
+            Turn::Shortest => Turn::Oldest,
+            Turn::Oldest => Turn::Shortest,
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct UploadTurns {
     shortest: Option<Place>,
     oldest: Option<Place>,
-    /// A turn lasts for one reading of the clock, in which a late sender may catch up.
+    /// A turn is for a full fragment's worth. It ends only when the clock has moved, so that a sender
+    /// that was woken late can catch up.
     turn: Turn,
-    next_turn: Turn,
+    sent_in_turn: usize,
     now: Duration,
 }
 
@@ -52,7 +63,10 @@ impl UploadTurns {
         if now > self.now {
             let missed = self.now;
             self.vacate(|place| place.returns_at <= missed);
-            (self.turn, self.now) = (self.next_turn, now);
+            self.now = now;
+            if self.sent_in_turn >= FRAGMENT_BYTES {
+                (self.turn, self.sent_in_turn) = (self.turn.other(), 0);
+            }
         }
         self.vacate(|place| place.applicant.client == applicant.client);
         let place = Place { applicant, returns_at: now };
@@ -70,10 +84,7 @@ impl UploadTurns {
     }
 
     pub fn note_sent(&mut self, applicant: Applicant) {
-        self.next_turn = match self.turn {
-            Turn::Shortest => Turn::Oldest,
-            Turn::Oldest => Turn::Shortest,
-        };
+        self.sent_in_turn += applicant.fragment_bytes;
         if applicant.fragment_bytes == applicant.unsent_bytes {
             self.vacate(|place| place.applicant.client == applicant.client);
         }

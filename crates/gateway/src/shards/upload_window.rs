@@ -78,8 +78,7 @@ impl UploadWindow {
                 *self = UploadWindow::default();
             }
         }
-        if now >= self.next_send && weight(in_flight_bytes + applicant.fragment_bytes) > self.limit
-        {
+        if now >= self.next_send && weight(in_flight_bytes) >= self.limit.floor() {
             self.next_send = now + SLACK / 2;
         }
         let has_turn = self.turns.apply(now, applicant);
@@ -89,8 +88,10 @@ impl UploadWindow {
             return Err(until);
         }
         self.turns.note_sent(applicant);
-        let needed = self.spacing().mul_f64(weight(applicant.unsent_bytes));
-        self.is_hurried = needed * HURRY_FACTOR > applicant.time_left;
+        if applicant.fragment_bytes == FRAGMENT_BYTES {
+            let needed = self.spacing().mul_f64(weight(applicant.unsent_bytes));
+            self.is_hurried = needed * HURRY_FACTOR > applicant.time_left;
+        }
         if self.is_hurried && self.shrunk.is_none() {
             self.limit = self.limit.max(HURRIED_FIRST);
         }
@@ -111,6 +112,10 @@ impl UploadWindow {
         now: Duration,
         was_sent_once: bool,
     ) {
+        // A short fragment says little about the links.
+        if bytes < FRAGMENT_BYTES {
+            return;
+        }
         let in_flight = weight(in_flight_bytes);
         if !was_sent_once {
             if Some(sent) >= self.shrunk {
@@ -128,7 +133,7 @@ impl UploadWindow {
             self.limit = (self.limit.min(in_flight) * allowed.div_duration_f64(took)).max(1.0);
             self.shrunk = Some(now);
         } else if took + QUEUEING / 2 <= allowed && self.limit <= in_flight * 3.0 {
-            self.limit += weight(bytes) * if self.is_hurried { HURRIED_GROWTH } else { GROWTH };
+            self.limit += if self.is_hurried { HURRIED_GROWTH } else { GROWTH };
         }
     }
 
