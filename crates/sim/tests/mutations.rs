@@ -4,6 +4,8 @@
 mod hand_overs;
 #[path = "cluster/large_write.rs"]
 mod large_write;
+#[path = "cluster/late_write.rs"]
+mod late_write;
 #[path = "cluster/script_behind_oom.rs"]
 mod script_behind_oom;
 
@@ -110,6 +112,13 @@ fn clients_notice_if_the_clock_is_read_before_the_request_arrives() {
 #[test]
 fn clients_notice_if_wall_clocks_are_trusted() {
     assert_clients_notice(|plan| plan.trusts_wall_clocks = true);
+}
+
+#[test]
+fn a_client_notices_if_a_late_write_outlives_its_unknown() {
+    let plan =
+        Plan { gateway_without: Some(gateway::Rule::LateCopiesRunOut), ..late_write::plan() };
+    assert_eq!(late_write::play(plan).unwrap_err().promise, "order times");
 }
 
 /// Demands a stormy seed that breaks the promise without the gateways' rule, and only then.

@@ -12,3 +12,4 @@ mod runs;
 mod scripts;
 mod timeouts;
 mod turns;
+mod uploads;

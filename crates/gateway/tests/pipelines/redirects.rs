@@ -19,3 +19,17 @@ fn a_pipeline_outlasts_the_time_for_which_its_socket_was_not_read() {
     assert_eq!(rig.wait(client, 100), ["+OK", "-TRYAGAIN"]);
     assert!(rig.submits.iter().all(|(replica, _)| *replica != NEAR[0]));
 }
+
+/// The refusal of the last write reopens a cut that had ended before the redirected one came.
+#[test]
+fn a_redirect_is_not_taken_back_for_a_failure_behind_it() {
+    let mut rig = Rig::in_cluster();
+    let client = rig.client_at(Entrance::Cluster);
+    let once = format!("WB.ONCE {FIRST} INCR {FIRST}\r\n");
+    rig.send(client, &format!("INCR {FIRST}\r\n{once}INCR {SECOND}\r\n"));
+    assert_eq!(rig.wait(client, 100), ["-MOVED", "-TRYAGAIN"]);
+    rig.send(client, &format!("INCR {FIRST}\r\n{once}"));
+    rig.wait(client, 1);
+    rig.count(NEAR[1], 1);
+    assert_eq!(rig.wait(client, 100), [":1", "-MOVED", "-TRYAGAIN"]);
+}

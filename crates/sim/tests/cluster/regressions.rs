@@ -202,21 +202,6 @@ fn a_run_waits_out_a_long_disk_stall_that_a_short_one_has_followed() {
     script.end();
 }
 
-/// A write had to leave within 700 ms of its arrival, however many replies had come meanwhile.
-#[test]
-fn a_strict_pipeline_on_a_detour_is_slowed_and_not_refused() {
-    let mut script =
-        Script::new(Plan { sync_time: millis(8), jitter: millis(10), ..Plan::new(3, 4) });
-    [7, 11].into_iter().for_each(|node| script.leave(node));
-    script.wait(2000);
-    let (client, tags) = (script.client(3), [1, 2].map(|shard| script.tag(shard)));
-    let appends = (0..12).map(|turn| write(format!("APPEND {}a {turn},", tags[turn % 2])));
-    script.ask(client, Ask::begin_strict_pipeline());
-    let calls = script.send(client, appends.collect());
-    assert!(script.finish(calls.clone()) > millis(3000) && script.all_succeeded(calls));
-    script.end();
-}
-
 /// Each repeat waited for a quorum again, and so overshot the time that its gateway had chosen.
 #[test]
 fn quorum_reads_of_busy_keys_in_two_shards_do_not_make_each_other_stale_for_ever() {

@@ -95,6 +95,14 @@ fn members_are_popped_once_and_accounted_for_in_storms() {
 }
 
 #[test]
+fn a_calm_cluster_answers_everything_when_writes_go_in_fragments() {
+    let run = |seed| adversary::run_altered(seed, Some(Weather::Calm), false, Plan::shrink_uploads);
+    if let Err((seed, violation)) = sweep(0..10, 2, run, drop) {
+        panic!("with --uploads --weather calm, seed {seed} breaks {violation}");
+    }
+}
+
+#[test]
 fn storms_break_no_promise_when_writes_go_in_fragments() {
     let mut total = Tally::default();
     let run =

@@ -100,3 +100,83 @@ fn an_upload_goes_on_after_a_cut_and_a_restart_of_every_other_replica() {
     assert!(script.all_succeeded(calls));
     script.end();
 }
+
+/// The gateway gives up the fragments that it sent before the cut, and once went on counting them.
+#[test]
+fn a_cut_that_outlasts_the_session_leaves_room_for_the_next_upload() {
+    // With one region, an hour takes little to simulate.
+    let mut script = Script::new(Plan { upload_sizes: Default::default(), ..Plan::new(2, 1) });
+    let tag = script.tag(1);
+    let large = |digit: &str| write(format!("APPEND {tag}a {},", digit.repeat(3_000_000)));
+    let client = script.connect(0, Reads::Linearizable, millis(5000));
+    script.wait(10);
+    script.cut(0, 1);
+    script.cut(1, 0);
+    assert_eq!(script.ask(client, large("1")), "TRYAGAIN");
+    script.run_for(wire::SESSION_LIFE).unwrap();
+    script.heal();
+    script.wait(5000);
+    let calls = script.send(client, vec![large("2")]);
+    script.finish(calls.clone());
+    assert!(script.all_succeeded(calls));
+    script.end();
+}
+
+/// The link carries 5 MB/s, and the four clients alone would fill it.
+#[test]
+fn a_long_upload_and_a_stream_of_short_ones_share_the_link() {
+    let mut script = start(true);
+    let [long, shorts @ ..] = [(); 5].map(|()| script.connect(0, Reads::Linearizable, HOLD));
+    let mut sent = Vec::new();
+    let mut keep_busy = |script: &mut Script| {
+        for client in shorts {
+            if script.unanswered(client) == 0 {
+                let number = sent.len();
+                let set = format!("SET {{0}}e{number} {number}{} PX 50", "0".repeat(2_200_000));
+                sent.push(script.send(client, vec![write(set)]).start);
+            }
+        }
+        script.wait(20);
+        sent.len()
+    };
+    keep_busy(&mut script);
+    let (call, deadline) = (script.send(long, vec![large(8)]).start, script.now() + millis(6000));
+    while script.answer(call).is_none() {
+        assert!(script.now() < deadline, "the long one starves");
+        keep_busy(&mut script);
+    }
+    assert!(keep_busy(&mut script) >= shorts.len() + 2, "the short ones starve");
+    assert!(script.all_succeeded(call..call + 1));
+    script.end();
+}
+
+/// Seed 7 of calm weather. Every fragment was paced as if it had the full size.
+#[test]
+fn many_uploads_of_short_fragments_are_not_refused() {
+    let mut plan = Plan::new(1, 4);
+    plan.shrink_uploads();
+    let mut script = Script::new(plan);
+    let clients = [(); 20].map(|()| script.client(0));
+    let append = |number: usize| write(format!("APPEND {{0}}a {number:0100},"));
+    let calls = clients.map(|it| script.send(it, (0..3).map(|n| append(it * 3 + n)).collect()));
+    for calls in calls {
+        script.finish(calls.clone());
+        assert!(script.all_succeeded(calls));
+    }
+    script.end();
+}
+
+/// Seeds 7028, 7084 and 7112. The replies to its own fragments filled the outbox, so a reference came
+/// back void. Its write then ran out of time, or had been passed by the next one.
+#[test]
+fn an_upload_does_not_fill_its_sessions_outbox() {
+    let mut plan = Plan { max_outbox_bytes: 30, ..Plan::new(2, 3) };
+    plan.shrink_uploads();
+    let mut script = Script::new(plan);
+    let (client, [first, second]) = (script.client(1), [0, 1].map(|shard| script.tag(shard)));
+    let long = write(format!("APPEND {first}a {:0300},", 1));
+    let calls = script.send(client, vec![long, write(format!("APPEND {second}a 2,"))]);
+    script.finish(calls.clone());
+    assert!(script.all_succeeded(calls));
+    script.end();
+}

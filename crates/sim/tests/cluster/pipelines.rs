@@ -1,0 +1,125 @@
+//! Pipelines that were once refused with no fault, or wrongly said to have a hole.
+
+use waybill_sim::system::history::{Answer, Ask, Reads};
+use waybill_sim::system::judge::judge;
+use waybill_sim::system::{Feature, Features, Plan};
+
+use crate::script::{Script, millis, read, write};
+
+/// Appends to each tag in turn.
+fn appends(tags: &[String], count: usize) -> Vec<Ask> {
+    let append = |turn| write(format!("APPEND {}a {turn},", tags[turn % tags.len()]));
+    (0..count).map(append).collect()
+}
+
+/// Seeds 781220004 and 100325. Until its own replicas are back, each step of a mixed pipeline takes the
+/// node a trip to another region. A write had to leave within 700 ms, however many replies had come.
+#[test]
+fn a_node_that_has_just_restarted_refuses_nothing_of_a_mixed_pipeline() {
+    let plan =
+        Plan { is_packed: true, sync_time: millis(8), jitter: millis(10), ..Plan::new(4, 5) };
+    let mut script = Script::new(plan);
+    script.leave(3);
+    script.run_until(millis(5000), |world| !world.is_up(3)).unwrap();
+    script.start(3);
+    let (client, tags) = (script.client(3), [0, 1, 2, 3].map(|shard| script.tag(shard)));
+    let mut asks = vec![read(format!("GET {}a", tags[0]))];
+    asks.push(Ask::Once(format!("{}1", tags[0]), format!("APPEND {}b 100,", tags[1])));
+    asks.extend(appends(&tags, 4));
+    let calls = script.send(client, asks);
+    script.finish(calls.clone());
+    assert!(script.all_succeeded(calls));
+    script.end();
+}
+
+/// Seed 785200025, and the same rule.
+#[test]
+fn a_strict_pipeline_on_a_detour_is_slowed_and_not_refused() {
+    let mut script =
+        Script::new(Plan { sync_time: millis(8), jitter: millis(10), ..Plan::new(3, 4) });
+    [7, 11].into_iter().for_each(|node| script.leave(node));
+    script.wait(2000);
+    let (client, tags) = (script.client(3), [1, 2].map(|shard| script.tag(shard)));
+    script.ask(client, Ask::begin_strict_pipeline());
+    let calls = script.send(client, appends(&tags, 12));
+    assert!(script.finish(calls.clone()) > millis(3000) && script.all_succeeded(calls));
+    script.end();
+}
+
+/// A held write waited for its region's replica until its hold was over, though another took writes.
+#[test]
+fn a_held_pipeline_takes_a_detour_before_its_hold_ends() {
+    let mut script = Script::new(Plan::new(2, 4));
+    script.leave(7);
+    script.run_until(millis(5000), |world| !world.is_up(7)).unwrap();
+    script.start(7);
+    script.stall_disk(7, millis(8000));
+    let client = script.connect(3, Reads::Linearizable, millis(4000));
+    script.ask(client, Ask::begin_strict_pipeline());
+    let tags = [0, 1].map(|shard| script.tag(shard));
+    let calls = script.send(client, appends(&tags, 12));
+    script.finish(calls.clone());
+    assert!(script.all_succeeded(calls));
+    script.end();
+}
+
+/// Seeds 7074 and 780220043. A script counts for 2 KiB, so four of them overloaded this node.
+#[test]
+fn a_pipeline_that_is_larger_than_its_nodes_queue_is_not_refused() {
+    let mut plan = Plan { max_queued_bytes: 8 << 10, ..Plan::new(2, 3) };
+    Features::from([Feature::Scripts]).add_to(&mut plan);
+    let mut script = Script::new(plan);
+    let (client, tags) = (script.client(0), [0, 1].map(|shard| script.tag(shard)));
+    let calls = script.send(client, appends(&tags, 40));
+    script.finish(calls.clone());
+    assert!(script.all_succeeded(calls));
+    script.end();
+}
+
+/// Seed 7040, and the judge's own mistake. On a connection that never pauses, a cut ends a second after
+/// its cause. The judge took one of Redis's own errors for a new cause.
+#[test]
+fn only_a_failure_renews_the_cut_of_a_connection_that_never_pauses() {
+    let mut script = Script::new(Plan::new(2, 3));
+    let [near, far] = [0, 1].map(|shard| script.tag(shard));
+
+    // A repeat of this pop gets `ERR`, since its item is dropped from the ledger.
+    let pop = Ask::Once(format!("{near}1"), format!("LMPOP 2 {near}q {near}2 LEFT COUNT 1"));
+    let (worker, client) = (script.client(1), script.client(0));
+    script.ask(client, write(format!("RPUSH {near}q i1")));
+    script.send(worker, vec![pop.clone()]);
+    script.wait(20);
+    script.hang_up(worker, true);
+    script.wait(2000);
+    let listing = script.send(client, vec![Ask::Unclaimed(format!("{near}q"))]);
+    script.finish(listing.clone());
+    let entry = script.answer(listing.start).unwrap().items()[0].items()[0].to_string();
+    script.ask(client, Ask::Once(format!("{near}3"), format!("WB.DROP {near}q {entry}")));
+
+    (3..6).for_each(|node| script.cut(0, node));
+    let mut numbers = 0..;
+    let mut append = |tag| write(format!("APPEND {tag}a {},", numbers.next().unwrap()));
+    let first = script.send(client, vec![append(&far)]).start;
+    while script.answer(first).is_none() {
+        script.send(client, vec![append(&far)]);
+        script.wait(10);
+    }
+    script.heal();
+    // Each refusal now waits behind a write to the other shard, so one is always on its way.
+    let mut stream = |script: &mut Script, turns| {
+        for _ in 0..turns {
+            script.send(client, vec![append(&near), append(&far)]);
+            script.wait(10);
+        }
+    };
+    stream(&mut script, 50);
+    let repeat = script.send(client, vec![pop]).start;
+    stream(&mut script, 100);
+    script.wind_down().unwrap();
+    assert_eq!(script.history.calls[repeat].error_code(), Some("ERR"));
+    judge(&script).unwrap();
+
+    let (_, answer) = script.history.calls[repeat].answer.as_mut().unwrap();
+    *answer = Answer::Error("UNKNOWN".into());
+    assert_eq!(judge(&script).unwrap_err().promise, "no holes");
+}
