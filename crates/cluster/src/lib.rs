@@ -33,6 +33,7 @@ pub use settings::{Limits, ReadProof, Storage, Tuning};
 pub use slot_map::SlotMap;
 pub use slot_set::{BadSlots, SlotSet};
 pub use slots::{ALL_SLOTS, SLOTS, founding_slots, shard_of, slot_of, slots_of};
+pub use stopped_scripts::ScriptCall;
 
 /// The most replicas that one shard may have.
 pub const REPLICAS_MAX: usize = 5;

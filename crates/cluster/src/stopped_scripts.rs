@@ -1,31 +1,49 @@
-//! The cluster file's `[[stop_scripts]]` tables, which get a shard past a script that does not end.
-
-use std::ops::RangeInclusive;
+//! The cluster file's `[[stop_scripts]]` tables, which get a shard past a script that stops its nodes.
 
 use serde::Deserialize;
 
 use crate::validate::Mistake;
 use crate::{Config, ShardId};
 
-/// A span of one shard's order in which every script gets an error and does not run.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct StopScripts {
     shard: ShardId,
-    /// Order times, in nanoseconds since the Unix epoch. Both are included.
-    from: u64,
-    until: u64,
+    /// As [`Config::name_of_call`] gives it.
+    call: String,
 }
 
-/// September 2001. A lower time was surely given in seconds or milliseconds, and would change what
-/// a replay makes of scripts that have long been answered.
-const EARLIEST: u64 = 1_000_000_000_000_000_000;
+/// One time that a shard's log has a script compiled or run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ScriptCall {
+    /// Each shard counts its calls from one.
+    pub number: u64,
+    /// Its order time.
+    pub nanos: u64,
+}
 
 impl Config {
-    /// The order times at which `shard` runs no script.
-    pub fn stopped_scripts(&self, shard: ShardId) -> Vec<RangeInclusive<u64>> {
+    /// The calls that the operator has stopped in `shard`, in order.
+    pub fn stopped_scripts(&self, shard: ShardId) -> Vec<ScriptCall> {
         let own = self.stop_scripts.iter().filter(|it| it.shard == shard);
-        own.map(|it| it.from..=it.until).collect()
+        let mut calls = Vec::from_iter(own.filter_map(|it| self.call_named(shard, &it.call)));
+        calls.sort();
+        calls.dedup();
+        calls
+    }
+
+    /// The name ends with a checksum, so that it can be copied from a node's log but not guessed,
+    /// mistyped or used for another shard.
+    pub fn name_of_call(&self, shard: ShardId, ScriptCall { number, nanos }: ScriptCall) -> String {
+        let check =
+            crc32fast::hash(format!("{} {shard} {number} {nanos}", self.cluster).as_bytes());
+        format!("{number}-{nanos}-{check:08x}")
+    }
+
+    pub fn call_named(&self, shard: ShardId, name: &str) -> Option<ScriptCall> {
+        let mut parts = name.split('-').map(|part| part.parse().ok());
+        let call = ScriptCall { number: parts.next()??, nanos: parts.next()?? };
+        (self.name_of_call(shard, call) == name).then_some(call)
     }
 }
 
@@ -37,16 +55,11 @@ pub(crate) fn check(config: &Config, shards: usize) -> Result<(), Mistake> {
         if table.shard.0 >= shards {
             return mistake("shard", "there is no such shard");
         }
-        if table.from < EARLIEST {
+        if config.call_named(table.shard, &table.call).is_none() {
             return mistake(
-                "from",
-                "give the `at` of the log's `script_slow` line, with all its digits",
-            );
-        }
-        if table.until < table.from {
-            return mistake(
-                "until",
-                "this is before `from`; give nanoseconds, as `date +%s%N` does",
+                "call",
+                "no node of this shard has named such a call; copy `shard` and `call` from a \
+                 `script_interrupted` or `script_slow` line of a node's log",
             );
         }
     }

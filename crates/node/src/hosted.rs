@@ -7,8 +7,8 @@ use order::Now;
 use replica::Replica;
 
 use crate::event_log::EventLog;
-use crate::settings;
 use crate::storage::{DataFolder, Hooks, Storage};
+use crate::{script_witness, settings};
 
 pub struct Hosted {
     pub shard: ShardId,
@@ -24,7 +24,9 @@ impl Hosted {
         let (config, lane) = (folder.config(), folder.lane(shard)?);
         let (storage, order, saved) =
             Storage::open(folder, shard, settings::order(config, shard, lane), hooks)?;
-        let replica = Replica::new(settings::replica(config, shard, lane), order, saved);
+        let mut settings = settings::replica(config, shard, lane);
+        script_witness::attach(folder, shard, &mut settings)?;
+        let replica = Replica::new(settings, order, saved);
         Ok(Hosted { shard, lane, replica, storage, event_log: EventLog::new(config, shard, lane) })
     }
 

@@ -20,7 +20,7 @@
 //! backup       backups, restores, and recovery from one disk
 //! redis_client for subcommands that speak to a node as its clients do
 //! passwords    hashing them, off the loop
-//! event_log    a replica's seals and rejoins, as log lines; `script_watchdog` adds slow scripts
+//! event_log    a replica's seals and rejoins, as log lines; `script_witness` names a hostile script
 //! http         reports, metrics, health and the live page
 //! net          sockets, TLS, frames and the hello
 //! ```
@@ -42,7 +42,7 @@ mod poller;
 pub mod redis_client;
 mod reload;
 mod replay;
-mod script_watchdog;
+mod script_witness;
 mod serve;
 mod settings;
 mod signals;

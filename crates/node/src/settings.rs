@@ -1,18 +1,15 @@
 //! From the cluster file to the settings of each state machine.
 
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 use std::{env, thread};
 
 use anyhow::Result;
 use cluster::{Config, Lane, NodeId, ReadProof, ShardId};
-use order::Time;
 
 use crate::net::hello::Identity;
 use crate::net::tls::ClientTls;
 use crate::pace::{Pace, Rest};
-use crate::script_watchdog::ScriptWatchdog;
 
 /// The log that is kept for an absent peer, as a share of the shard's data. With 5 GB that is about
 /// a minute of a hot queue, and a restart takes 20 s.
@@ -103,11 +100,7 @@ pub fn replica(config: &Config, shard: ShardId, lane: Lane) -> replica::Config {
     replica.max_memory = config.limits.max_memory;
     replica.batch_interval = batch_interval(config);
     replica.reads_need_quorum = config.tuning.reads == ReadProof::Quorum;
-    replica.scripts.watchdog = Some(Arc::new(ScriptWatchdog(shard)));
-    for span in config.stopped_scripts(shard) {
-        let [from, until] = [*span.start(), *span.end()].map(Time::from_nanos);
-        replica.scripts.stopped.push(from..=until);
-    }
+    replica.scripts.stops = config.stopped_scripts(shard);
     replica
 }
 

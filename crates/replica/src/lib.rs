@@ -17,6 +17,7 @@
 //! the order's own outputs. It calls `advance` again no later than [`Replica::next_wake`].
 
 pub mod checkpoint;
+mod consent;
 mod followers;
 mod intake;
 mod layout;
@@ -42,6 +43,7 @@ use keyspace::{Keyspace, Level};
 use order::{Cut, Now, Order, Time};
 use wire::{Found, Malformed, Question, Request, Reservation, Response, Status, TimeBound};
 
+pub use consent::Consent;
 use intake::Intake;
 pub use layout::{Layout, Share, merged_map};
 use links::Links;
@@ -56,7 +58,7 @@ pub use salvage::{Backup, Salvaged};
 use state::Announcement;
 pub use state::moves::Claims;
 pub use state::moves::{Departure, Phase as MovePhase};
-pub use state::{Oversight, State, Step, StepKind, Stopwatch, Tables, UnclaimedList, Watchdog};
+pub use state::{Oversight, State, Step, StepKind, Tables, UnclaimedList, Witness};
 use tail::Tail;
 use timed_snapshots::TimedSnapshots;
 
@@ -93,6 +95,7 @@ pub struct Config {
     /// The least time between two envelopes. A write to an idle lane does not wait.
     pub batch_interval: Duration,
     pub scripts: Oversight,
+    pub consent: Consent,
     /// Makes every read also wait until a majority has echoed a heartbeat, so that it relies on no
     /// clock.
     pub reads_need_quorum: bool,
@@ -112,6 +115,7 @@ impl Config {
             max_outbox_bytes: 256 << 20,
             batch_interval: Duration::from_millis(1),
             scripts: Oversight::default(),
+            consent: Consent::default(),
             reads_need_quorum: false,
             #[cfg(feature = "mutations")]
             without: None,
@@ -247,6 +251,11 @@ impl Replica {
             self.links.send(link, Response::Holdings(self.holdings()));
         }
         self.links.send(link, Response::Status(self.timed_status(now)));
+    }
+
+    /// A link to the replica with this lane has opened, so that one has the same stops of scripts.
+    pub fn handle_peer_linked(&mut self, lane: usize) {
+        self.config.consent.note_link(lane);
     }
 
     pub fn handle_link_closed(&mut self, link: LinkId) {
@@ -420,6 +429,10 @@ impl Replica {
         let (mut bytes, mut work) = (0, 0);
         let waits = self.state.rules.keeps(Rule::CommitWait);
         let earliest = if waits { self.clock.at(now.mono).earliest } else { Time::MAX };
+        let earliest = match self.state.rules.keeps(Rule::StopAwaitsEveryReplica) {
+            true => earliest.min(self.config.consent.limit(self.state.tables.stamp)),
+            false => earliest,
+        };
         self.has_backlog = false;
         // `next_commit_time` skips the fillers that `order` writes for itself, which moves the
         // applied time. So the snapshots and reads that wait for that time are served after it,

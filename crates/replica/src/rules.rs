@@ -10,6 +10,8 @@ pub enum Rule {
     MovedItemsGetNoReceipt,
     /// A session restarts when its shard has gone back to an earlier state.
     SessionsRestart,
+    /// A stop of scripts is applied only once every replica has accepted it.
+    StopAwaitsEveryReplica,
     /// A read of the giver at or above the time of *give* waits for it.
     GiveStopsReads,
     GiveDismissesWaiters,

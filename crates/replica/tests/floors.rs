@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use order::{Now, Order, Time};
-use waybill_replica::{Config, Replica};
+use waybill_replica::{Config, Consent, Replica};
 use wire::{Attach, Batch, Grant, Op, Outcome, Request, Response, Submit, push_op};
 
 /// Runs the replica for a while on a disk that syncs at once, and returns what it says.
@@ -19,11 +19,17 @@ fn run(replica: &mut Replica, now: &mut Now, millis: u32) -> Vec<Response> {
     std::iter::from_fn(|| replica.poll_response()).map(|(_, response)| response).collect()
 }
 
+const BEGINNING: Time = Time::from_nanos(1 << 60);
+
 fn start() -> (Replica, Now) {
-    let mut now = Now { mono: Duration::ZERO, cluster_time: Time::from_nanos(1 << 60) };
+    start_with(Config::new(0, 0..16384))
+}
+
+fn start_with(config: Config) -> (Replica, Now) {
+    let mut now = Now { mono: Duration::ZERO, cluster_time: BEGINNING };
     let order =
         Order::recover(order::Config::new(0, 1, 1), None, [order::founding_record(0, 1)], now);
-    let mut replica = Replica::new(Config::new(0, 0..16384), order.unwrap(), None);
+    let mut replica = Replica::new(config, order.unwrap(), None);
     replica.set_clock(clock::Proof::trusting(now.mono, now.cluster_time));
     replica.handle_link_opened(now, 1);
     run(&mut replica, &mut now, 3000);
@@ -76,4 +82,37 @@ fn a_burst_of_scripts_is_spread_over_envelopes_so_that_none_is_void() {
         ran += outcomes.iter().filter(|it| it.1 == Outcome::Replied && it.2 == "$-1\r\n").count();
     }
     assert_eq!(ran as u64, BATCHES * u64::from(SCRIPTS));
+}
+
+/// Whether a write behind a new stop of scripts is answered after none, one and both of two peers
+/// have linked.
+fn answers_behind_a_stop(config: Config) -> [bool; 3] {
+    let stop =
+        cluster::ScriptCall { number: 1, nanos: (BEGINNING + Duration::from_secs(2)).nanos() };
+    let (mut replica, mut now) =
+        start_with(Config { consent: Consent::new(&[stop], 1..3), ..config });
+    let mut ops = Vec::new();
+    let increment = Op::Command(["incr", "a"].into_iter().map(Into::into).collect());
+    push_op(&mut ops, &increment.encode(resp::Protocol::Resp2));
+    let (born, deadline, ops) = (now.cluster_time, Time::MAX, ops.into());
+    let batch = Batch { seq: 1, base: 1, born, deadline, ops, ..Batch::default() };
+    let submit = Submit { batch, floor: Time::ZERO, at: None, scripts: 0 };
+    for request in [Request::Attach(Attach::default()), Request::Submit(submit)] {
+        replica.handle_request(now, 1, request).unwrap();
+    }
+    [None, Some(1), Some(2)].map(|lane| {
+        lane.into_iter().for_each(|lane| replica.handle_peer_linked(lane));
+        run(&mut replica, &mut now, 500).iter().any(|it| matches!(it, Response::Outcomes(_)))
+    })
+}
+
+#[test]
+fn a_new_stop_of_scripts_is_applied_only_once_every_peer_has_it() {
+    let config = Config::new(0, 0..16384);
+    assert_eq!(answers_behind_a_stop(config.clone()), [false, false, true]);
+    #[cfg(feature = "mutations")]
+    {
+        let without = Some(waybill_replica::Rule::StopAwaitsEveryReplica);
+        assert_eq!(answers_behind_a_stop(Config { without, ..config }), [true, false, false]);
+    }
 }

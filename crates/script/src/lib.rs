@@ -1,16 +1,14 @@
 //! Runs Lua scripts as Redis does, for a shard whose replicas must all get the same result.
 //!
-//! The interpreter is stock Lua 5.1.5, and everything that makes it fit is done from outside.
+//! The interpreter is Lua 5.1.5. The folder `lua` has our changes to it, most of which only charge for work.
 //!
 //! - **No call sees another.** Each begins with a byte-for-byte copy of one pristine state, and the
 //!   collector never runs. Even the addresses of objects are the same everywhere, as far as Lua
 //!   looks at them, so tables have the same order and memory runs out at the same point.
-//! - **Everything is charged** to the caller's budget: steps, memory, and the library functions
-//!   whose time depends on their arguments. No clock is involved. `price` has the numbers.
+//! - **Everything is charged** to the caller's budget: steps, memory, and each loop of the interpreter,
+//!   the compiler or a library whose length a script can choose. No clock is involved. `price` has the
+//!   numbers.
 //! - **A script that has run out cannot go on**, whatever it wraps itself in.
-//!
-//! The steps of the interpreter are counted, not timed, and a few of them are slow on huge strings.
-//! So a hostile script can still take very long. [`Host::is_overdue`] lets a caller notice.
 //!
 //! `vm` is the only part with `unsafe` code: it owns the interpreter, and offers a safe view of its
 //! stack. `library` has all that a script can call, and `convert` turns replies into Lua values and
@@ -26,7 +24,7 @@ mod vm;
 use bytes::Bytes;
 use resp::Reply;
 
-pub use price::{MEMORY_MAX, SOURCE_BYTES_MAX, compiling_price};
+pub use price::{MEMORY_MAX, SOURCE_BYTES_MAX};
 pub use source::{Flags, Script, Sha};
 use vm::Value;
 
@@ -41,11 +39,6 @@ pub trait Host {
     /// Counts work that has been done, in estimated nanoseconds. Returns how much more may be done,
     /// or `None` if the request has been stopped.
     fn charge(&mut self, work: usize) -> Option<usize>;
-
-    /// Asked every few hundred steps. `true` stops the script as if it had run out of work.
-    fn is_overdue(&mut self) -> bool {
-        false
-    }
 }
 
 /// One call's input.
@@ -70,8 +63,7 @@ pub fn run(script: &Script, input: &Input, host: &mut dyn Host) -> Result<Reply,
         library::begin_call(lua, input)?;
         lua.push_native(library::note_error_position)?;
         let handler = lua.top();
-        lua.load_bytecode(bytecode)?;
-        if lua.call_protected(0, Some(1), Some(handler))? {
+        if lua.load_bytecode(bytecode)? && lua.call_protected(0, Some(1), Some(handler))? {
             convert::to_reply(lua, lua.top())
         } else if matches!(lua.last(), Value::String(text) if text.ends_with(b"stack overflow")) {
             // Endless recursion ends in an ordinary error of Lua's, which would undo nothing.

@@ -1,5 +1,7 @@
 //! Numbers as text, and as integers, with no help from the platform.
 
+use crate::price;
+
 /// The digits that Lua and `cjson` show.
 pub const LUA_DIGITS: usize = 14;
 
@@ -17,8 +19,26 @@ pub fn to_integer(number: f64) -> i64 {
     if number.abs() < i64::MAX as f64 { number as i64 } else { i64::MIN }
 }
 
+/// The same number, but only one of the many NaNs, since processors differ in which they make.
+pub fn canonical(number: f64) -> f64 {
+    if number.is_nan() { f64::from_bits(0x7ff8 << 48) } else { number }
+}
+
+/// The price of [`write`].
+pub fn price(number: f64, digits: usize) -> usize {
+    if is_plain(number, digits) {
+        return 3 * price::VALUE;
+    }
+    price::DIGITS + price::EXPONENT * exponent(number).unsigned_abs() as usize
+}
+
+/// The power of two that is next above the number's size. It is zero if there is none.
+pub fn exponent(number: f64) -> i32 {
+    libm::frexp(number).1
+}
+
 /// Whether [`write`] takes its quick path.
-pub fn is_plain(number: f64, digits: usize) -> bool {
+fn is_plain(number: f64, digits: usize) -> bool {
     let fits = |whole: i64| whole.unsigned_abs() < 10u64.pow(digits as u32);
     as_whole(number).is_some_and(fits) && number.to_bits() != (-0f64).to_bits()
 }

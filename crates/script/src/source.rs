@@ -7,12 +7,12 @@ use bytes::Bytes;
 use resp::Reply;
 use sha1::{Digest, Sha1};
 
-use crate::price::SOURCE_BYTES_MAX;
+use crate::price::{SOURCE_BYTES_MAX, compiling_price};
 use crate::vm::{self, Bytecode};
 
 /// The SHA-1 of a script's text, by which clients name it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Sha([u8; 20]);
+pub struct Sha(pub [u8; 20]);
 
 impl Sha {
     pub fn of(text: &[u8]) -> Sha {
@@ -55,10 +55,17 @@ pub struct Script {
 }
 
 impl Script {
-    /// Copies and compiles a client's text. The error is the client's reply.
-    pub fn compile(source: &[u8]) -> Result<Script, Reply> {
+    /// Copies and compiles a client's text. The error is the client's reply. `charge` is told the
+    /// work, a part before it is done and the rest afterwards, and may end this with an error of its own.
+    pub fn compile(
+        source: &[u8],
+        mut charge: impl FnMut(usize) -> Result<(), Reply>,
+    ) -> Result<Script, Reply> {
         let script = Script::compiled_before(source)?;
-        let bytecode = vm::compile(script.code()).map_err(|message| {
+        charge(compiling_price(source.len()))?;
+        let (bytecode, work) = vm::compile(script.code());
+        charge(work)?;
+        let bytecode = bytecode.map_err(|message| {
             Reply::error(format!("ERR Error compiling script (new function): {message}"))
         })?;
         Ok(Script { bytecode: bytecode.into(), ..script })
@@ -92,8 +99,8 @@ impl Script {
 
     pub(crate) fn bytecode(&self) -> &Bytecode {
         // A peer's state is not trusted so far that its mistake could stop this replica.
-        let failing = || vm::compile(b"error('this script is damaged')").expect("it is valid");
-        self.bytecode.get_or_init(|| vm::compile(self.code()).unwrap_or_else(|_| failing()))
+        let failing = || vm::compile(b"error('this script is damaged')").0.expect("it is valid");
+        self.bytecode.get_or_init(|| vm::compile(self.code()).0.unwrap_or_else(|_| failing()))
     }
 
     /// The text without its `#!` line. The line break stays, so that line numbers are right.

@@ -1,45 +1,13 @@
 //! What a hostile or careless script can try, and what must be the same on every replica.
 //! A test here fails by a wrong reply, or else by crashing or hanging.
 
+mod support;
+
 use std::thread;
 
-use bytes::Bytes;
 use resp::Reply;
-use waybill_script::{Host, Input, Script, Stopped, run};
-
-const WORK: usize = 48_000_000;
-
-/// Answers every command with its name.
-struct Meter {
-    left: Option<usize>,
-}
-
-impl Host for Meter {
-    fn call(&mut self, args: &[Bytes]) -> Reply {
-        self.charge(100);
-        Reply::Bulk(args[0].clone())
-    }
-
-    fn permits(&self, _: &[Bytes]) -> Option<bool> {
-        Some(true)
-    }
-
-    fn charge(&mut self, work: usize) -> Option<usize> {
-        self.left = self.left?.checked_sub(work);
-        self.left
-    }
-}
-
-/// The result, and the work that was left.
-fn run_within(work: usize, source: &str) -> (Result<Reply, Stopped>, Option<usize>) {
-    let mut meter = Meter { left: Some(work) };
-    let input = Input { keys: &[], arguments: &[], seed: 7 };
-    let result = match Script::compile(source.as_bytes()) {
-        Ok(script) => run(&script, &input, &mut meter),
-        Err(refusal) => Ok(refusal),
-    };
-    (result, meter.left)
-}
+use support::{Meter, WORK, run_within};
+use waybill_script::{Input, Script, Stopped, run};
 
 fn eval(source: &str) -> Result<Reply, Stopped> {
     run_within(WORK, source).0
@@ -321,27 +289,75 @@ fn the_power_operator_is_ours_too() {
     assert_eq!(eval(source), Ok(Reply::bulk("9.007199254741e+15 1")));
 }
 
+/// Lua allocates on behalf of a coroutine that is not running, which has no handler for a failure.
 #[test]
-fn a_host_can_stop_a_script_whose_steps_are_slow() {
-    struct Impatient;
-    impl Host for Impatient {
-        fn call(&mut self, _: &[Bytes]) -> Reply {
-            Reply::OK
-        }
+fn running_out_of_memory_between_coroutines_only_stops_the_script() {
+    assert_stopped(&["local s, w = ('x'):rep(1e7), type
+        for i = 1, 210 do local n = w w = coroutine.wrap(function() coroutine.yield() n() end) w() end
+        xpcall(function() return s..s..s..s..s..s..s end, type)
+        w()"]);
+}
 
-        fn permits(&self, _: &[Bytes]) -> Option<bool> {
-            None
-        }
-
-        fn charge(&mut self, _: usize) -> Option<usize> {
-            Some(usize::MAX)
-        }
-
-        fn is_overdue(&mut self) -> bool {
-            true
+/// Each script is stopped at hundreds of points, so in each part of its handling of errors.
+#[test]
+fn the_budget_can_end_anywhere() {
+    let sources = [
+        "local w = type
+        for i = 1, 210 do local n = w w = coroutine.wrap(function() coroutine.yield() n() end) w() end
+        pcall(w)",
+        "coroutine.wrap(function() end)(unpack({}, 1, 7000))",
+        "local function f() error() end coroutine.resume(coroutine.create(function() xpcall(f, f) end))",
+        "local function f() f() end xpcall(error, 1) xpcall(f, function() pcall(error) end)",
+        "local function f() string.gsub('ab', '.', function() xpcall(f, error) end) error() end pcall(f)",
+        "cmsgpack.unpack(cmsgpack.pack(cjson.decode('{\"a\": 1, \"b\": {\"c\": [2.5]}}')))",
+        "table.sort({'c', 'a', 'b', 'd'}, function(a, b) return loadstring('return ...')(a < b) end)",
+    ];
+    for source in sources {
+        let whole = WORK - run_within(WORK, source).1.unwrap_or(WORK - 1_000_000);
+        for work in (0..whole).step_by(whole / 300) {
+            assert_eq!(run_within(work, source).0, Err(Stopped), "{work} {source}");
         }
     }
-    let source = b"local a = ('x'):rep(4e6) while true do pcall(function() return a < a end) end";
-    let input = Input { keys: &[], arguments: &[], seed: 7 };
-    assert_eq!(run(&Script::compile(source).unwrap(), &input, &mut Impatient), Err(Stopped));
+    assert_eq!(eval("return 1"), Ok(Reply::Integer(1)));
+}
+
+#[test]
+fn the_deepest_texts_compile_on_a_small_stack() {
+    let nest = |open: &str, close: &str| open.repeat(300) + &close.repeat(300);
+    let targets = (0..95).map(|level| "a,".repeat(190 - 2 * level) + "a = function() local a ");
+    let sources = [
+        format!("local a {}{}", String::from_iter(targets), "end ".repeat(95)),
+        nest("function f() ", "end "),
+        format!("return {}", nest("{", "}")),
+        format!("return {}", nest("f(", ")")),
+        nest("while 1 do ", "end "),
+    ];
+    let compile = move || sources.iter().for_each(|it| assert_fails(it, "too many syntax levels"));
+    thread::Builder::new().stack_size(512 << 10).spawn(compile).unwrap().join().unwrap();
+}
+
+/// On x86 `0/0` has its sign bit set, and on ARM it has not.
+#[test]
+fn no_script_can_tell_one_nan_from_another() {
+    let show = |nan| {
+        eval(&format!(
+            "local n = {nan} return {{n .. '', string.format('%f %g %E %s %q', n, n, n, n, n),
+            string.upper(n), select(2, pcall(error, n, 1)), struct.pack('df', n, n), cmsgpack.pack(n)}}"
+        ))
+    };
+    let shown = show("0/0");
+    assert!(matches!(&shown, Ok(Reply::Array(all)) if all[0] == Reply::bulk("nan")), "{shown:?}");
+    for other in ["-(0/0)", "tonumber('-nan(7)')", "struct.unpack('d', ('\\255'):rep(8))"] {
+        assert_eq!(show(other), shown, "{other}");
+    }
+}
+
+/// ARM would give the nearest integer that fits, and would round `%` once where x86 does twice.
+#[test]
+fn numbers_out_of_range_become_what_x86_makes_of_them() {
+    let source = "return string.format('%d %d %x %x %x %s %.17g', 1e30, 0/0, -1, 2^63, 1e30,
+        select(2^32 + 1, 'a'), 1e17 % 0.3)";
+    let expected =
+        "-9223372036854775808 -9223372036854775808 ffffffffffffffff 8000000000000000 0 a -16";
+    assert_eq!(eval(source), Ok(Reply::bulk(expected)));
 }

@@ -13,8 +13,8 @@ use order::{Now, Time};
 use replica::{Replica, Salvaged};
 
 use super::folder::{Header, write_folder, write_shard};
-use crate::settings;
 use crate::storage::{DataFolder, restart};
+use crate::{script_witness, settings};
 
 pub struct Recovery {
     pub keys: usize,
@@ -31,8 +31,9 @@ pub fn recover(config: &Config, name: &str, shard: ShardId, to: &Path) -> Result
     let now = || Now { mono: Duration::ZERO, cluster_time: wall };
     let restarted =
         restart::read(&folder, shard, order::Config::new(lane.0, hosts.len(), 0), &now)?;
-    let replica =
-        Replica::new(settings::replica(config, shard, lane), restarted.order, restarted.state);
+    let mut settings = settings::replica(config, shard, lane);
+    script_witness::attach(&folder, shard, &mut settings)?;
+    let replica = Replica::new(settings, restarted.order, restarted.state);
     let time = replica.order().clock(now());
     let Salvaged { snapshot, last_heard } = replica.salvage(hosts.len());
     ensure!(

@@ -281,7 +281,7 @@ fn link_placement(config: &Config, me: NodeId, channel: Channel) -> u64 {
 }
 
 fn stopped_scripts(config: &Config, shard: ShardId) -> u64 {
-    let bounds = config.stopped_scripts(shard).into_iter().flat_map(|it| [*it.start(), *it.end()]);
+    let bounds = config.stopped_scripts(shard).into_iter().flat_map(|it| [it.number, it.nanos]);
     crc32fast::hash(&Vec::from_iter(bounds.flat_map(u64::to_le_bytes))).into()
 }
 

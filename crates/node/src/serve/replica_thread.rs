@@ -95,6 +95,14 @@ impl ReplicaThread {
             Event::Frame(end, bytes) if end.channel.kind == Kind::Clock => {
                 ReplicaInput::Clock { from: end.channel.node, socket: end.id, bytes }
             }
+            Event::Up(end) if end.channel.kind == Kind::Live => {
+                let Channel { shard, node, .. } = end.channel;
+                let lane = self.identity.config.lane_of(shard, node)?;
+                let mut side = self.replicas.lock();
+                let hosted = side.hosted_mut().iter_mut().find(|it| it.shard == shard)?;
+                hosted.replica.handle_peer_linked(lane.0);
+                return None;
+            }
             Event::Up(_) | Event::Progress(_) => return None,
             Event::Frame(end, bytes) => {
                 ReplicaInput::Peer { from: self.peer(end), socket: end.id, bytes }

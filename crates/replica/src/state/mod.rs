@@ -51,7 +51,7 @@ use moves::Builders;
 pub use once::OnceExport;
 use once::OnceTable;
 use outcomes::OutcomesBuilder;
-pub use scripts::{Oversight, Stopwatch, Watchdog};
+pub use scripts::{Oversight, Witness};
 use session::{Admission, Session};
 pub use tables::Tables;
 use trail::Trail;

@@ -18,6 +18,8 @@ pub struct Reach {
     /// It needs all of database 0 in one shard.
     is_unconfined: bool,
     may_publish: bool,
+    /// It concerns every database.
+    spans_databases: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -82,7 +84,9 @@ impl Reach {
         self.may_publish |= command.publishes();
         match command.scope {
             _ if command.group == Group::Scripting => self.add_script(database, args),
-            _ if command.spans_databases() => self.is_keyless = true,
+            _ if command.spans_databases() => {
+                (self.is_keyless, self.spans_databases) = (true, true)
+            }
             Scope::Cursor if !database.is_undivided() => {
                 keyspace::cursor_slot(args).into_iter().for_each(|slot| self.add_slot(slot));
             }
@@ -141,7 +145,7 @@ impl State {
 
     #[inline(never)]
     pub(super) fn place(&self, database: Database, op: &Op) -> Placement {
-        let Reach { slots, is_keyless, is_unconfined, may_publish } =
+        let Reach { slots, is_keyless, is_unconfined, may_publish, spans_databases } =
             reach(self.level(), database, op);
         let owned = self.keyspace.owned();
         if is_keyless && matches!(op, Op::Command(_)) {
@@ -151,7 +155,8 @@ impl State {
                 && self.rules.keeps(crate::Rule::KeylessWaitsForTake);
             return if waits { Placement::Elsewhere } else { Placement::Here };
         }
-        if is_unconfined && !SlotSet::from(Database::ZERO.slots()).is_subset(owned) {
+        let owns = |database: Database| SlotSet::from(database.slots()).is_subset(owned);
+        if is_unconfined && !owns(Database::ZERO) || spans_databases && !Database::all().all(owns) {
             return Placement::Scattered;
         }
         // Any shard could publish it, but subscribers stop listening to one that has been closed.

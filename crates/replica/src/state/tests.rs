@@ -10,6 +10,7 @@ use wire::{Cancel, Doubt, ONCE_WINDOW, Once, ReceiptId, Settlement, push_op};
 use super::*;
 
 mod restoring;
+mod scripts;
 
 const MIB: usize = 1 << 20;
 const SECOND: Duration = Duration::from_secs(1);

@@ -13,10 +13,10 @@ pub const VALUES_MAX: i64 = 8000;
 
 pub const LIBRARY: Library = &[
     ("_VERSION", Constant(Value::String(b"Lua 5.1"))),
-    ("assert", Guarded(charge_for_strings)),
+    ("assert", Stock),
     // The collector never runs, but scripts that ask for it need not fail.
     ("collectgarbage", Ours(|lua| lua.answer(Value::Number(0.0)))),
-    ("error", Guarded(charge_for_strings)),
+    ("error", Stock),
     ("getmetatable", Stock),
     ("ipairs", Stock),
     ("loadstring", Ours(loadstring)),
@@ -26,7 +26,7 @@ pub const LIBRARY: Library = &[
     ("rawequal", Stock),
     ("rawget", Stock),
     ("rawset", Guarded(read_only::refuse_view)),
-    ("select", Guarded(charge_for_arguments)),
+    ("select", Stock),
     ("setmetatable", Guarded(read_only::refuse_view)),
     ("tonumber", Guarded(charge_for_strings)),
     ("tostring", Ours(tostring)),
@@ -37,7 +37,7 @@ pub const LIBRARY: Library = &[
 
 pub const COROUTINES: Library = &[
     ("create", Stock),
-    ("resume", Guarded(charge_for_arguments)),
+    ("resume", Stock),
     ("running", Stock),
     ("status", Stock),
     ("wrap", Stock),
@@ -52,10 +52,6 @@ pub fn charge_for_strings(lua: &Lua) -> Result<(), Error> {
     })
 }
 
-fn charge_for_arguments(lua: &Lua) -> Result<(), Error> {
-    lua.charge(lua.top() as usize)
-}
-
 /// Lua's own count of the values overflows, and it then writes past its stack (CVE-2025-46817).
 fn check_unpack(lua: &Lua) -> Result<(), Error> {
     let length = lua.length(lua.table(1)?) as i64;
@@ -63,7 +59,7 @@ fn check_unpack(lua: &Lua) -> Result<(), Error> {
     if count > VALUES_MAX {
         return Err("too many results to unpack".into());
     }
-    lua.charge(count.max(0) as usize * price::STEP)
+    Ok(())
 }
 
 /// As in Redis, a command's error is caught as a string, though it was raised as a table.
@@ -75,7 +71,6 @@ fn pcall(lua: &Lua) -> Result<usize, Error> {
     if lua.call_protected(lua.top() - 2, None, None)? {
         return Ok(lua.top() as usize);
     }
-    lua.charge(price::DIGITS)?;
     if let Value::Table(table) = lua.last()
         && !matches!(lua.field(table, "err")?, Value::String(_))
     {
@@ -103,7 +98,10 @@ fn tostring(lua: &Lua) -> Result<usize, Error> {
         Value::Nil => text.extend(b"nil"),
         Value::Boolean(truth) => text.extend(truth.to_string().bytes()),
         Value::Null => text.extend(b"userdata: (nil)"),
-        _ => text.extend(format!("{}: {:#010x}", value.type_name(), lua.address(1)).bytes()),
+        _ => {
+            lua.charge(price::DIGITS)?;
+            text.extend(format!("{}: {:#010x}", value.type_name(), lua.address(1)).bytes())
+        }
     }
     lua.answer(Value::String(&text))
 }

@@ -100,7 +100,7 @@ fn pack_number(number: f64, out: &mut Vec<u8>) {
         }
         None => {
             out.push(DOUBLE);
-            out.extend(if number.is_nan() { f64::NAN } else { number }.to_be_bytes());
+            out.extend(number::canonical(number).to_be_bytes());
         }
     }
 }

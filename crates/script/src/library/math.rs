@@ -3,9 +3,8 @@
 use super::Library;
 use super::Member::{Constant, Guarded, Ours, Stock};
 use super::base::charge_for_strings;
-use super::tables::index_or;
-use crate::price;
 use crate::vm::{Error, Lua, Value};
+use crate::{number, price};
 
 pub const LIBRARY: Library = &[
     ("abs", Stock),
@@ -19,15 +18,15 @@ pub const LIBRARY: Library = &[
     ("deg", Stock),
     ("exp", Ours(|lua| unary(lua, libm::exp))),
     ("floor", Stock),
-    ("fmod", Ours(|lua| binary(lua, libm::fmod))),
+    ("fmod", Ours(fmod)),
     ("frexp", Stock),
     ("huge", Constant(Value::Number(f64::INFINITY))),
-    ("ldexp", Guarded(|lua| index_or(lua, 2, 0).map(drop))),
+    ("ldexp", Guarded(|lua| lua.charge(2 * price::VALUE))),
     ("log", Ours(|lua| unary(lua, libm::log))),
     ("log10", Ours(|lua| unary(lua, libm::log10))),
     ("max", Guarded(charge_for_strings)),
     ("min", Guarded(charge_for_strings)),
-    ("mod", Ours(|lua| binary(lua, libm::fmod))),
+    ("mod", Ours(fmod)),
     ("modf", Stock),
     ("pi", Constant(Value::Number(std::f64::consts::PI))),
     ("pow", Ours(|lua| binary(lua, libm::pow))),
@@ -49,9 +48,16 @@ fn binary(lua: &Lua, function: fn(f64, f64) -> f64) -> Result<usize, Error> {
     answer(lua, function(lua.number(1)?, lua.number(2)?))
 }
 
+/// It may take a step for each power of two between its arguments.
+fn fmod(lua: &Lua) -> Result<usize, Error> {
+    let (dividend, divisor) = (lua.number(1)?, lua.number(2)?);
+    lua.charge((number::exponent(dividend) - number::exponent(divisor)).max(0) as usize)?;
+    answer(lua, libm::fmod(dividend, divisor))
+}
+
 fn answer(lua: &Lua, result: f64) -> Result<usize, Error> {
     lua.charge(3 * price::VALUE)?;
-    lua.answer(Value::Number(if result.is_nan() { f64::NAN } else { result }))
+    lua.answer(Value::Number(result))
 }
 
 /// The generator is POSIX's `lrand48`, so a script that sets the seed draws what it does in Redis.

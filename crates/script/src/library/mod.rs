@@ -37,7 +37,7 @@ pub struct Settings {
 /// One member of a library.
 #[derive(Clone, Copy)]
 enum Member {
-    /// Lua's own, which takes about the same time whatever its arguments.
+    /// Lua's own, whose work is constant, or is charged by the interpreter.
     Stock,
     Guarded(Guard),
     Ours(Native),

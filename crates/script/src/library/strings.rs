@@ -11,7 +11,7 @@ pub const LIBRARY: Library = &[
     ("char", Guarded(charge_for_strings)),
     ("dump", Guarded(|lua| lua.charge(price::compiling_price(10_000)))),
     ("find", Ours(searching::find)),
-    ("format", Guarded(charge_for_format)),
+    ("format", Guarded(charge_for_strings)),
     ("gfind", Ours(searching::gmatch)),
     ("gmatch", Ours(searching::gmatch)),
     ("gsub", Ours(searching::gsub)),
@@ -44,18 +44,6 @@ fn charge_for_bytes(lua: &Lua) -> Result<(), Error> {
     let (text, first) = (lua.string(1)?, lua.integer_or(2, 1)?);
     let count = between(text, first, lua.integer_or(3, first)?).len();
     lua.charge(count.min(VALUES_MAX as usize) * price::STEP)
-}
-
-fn charge_for_format(lua: &Lua) -> Result<(), Error> {
-    // The digits of a huge number take longer, about in proportion to its exponent.
-    let price_of = |at| match lua.get(at) {
-        Value::Number(number) => {
-            price::DIGITS / 2 + 20 * libm::ilogb(number).clamp(0, 1024) as usize
-        }
-        _ => price::DIGITS / 2,
-    };
-    lua.charge((2..=lua.top()).map(price_of).sum())?;
-    charge_for_strings(lua)
 }
 
 fn change(lua: &Lua, edit: fn(&mut [u8])) -> Result<usize, Error> {

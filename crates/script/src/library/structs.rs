@@ -122,9 +122,11 @@ fn pack(lua: &Lua) -> Result<usize, Error> {
                 field.reorder(&bytes)
             }
             Kind::Float if field.size == 4 => {
-                field.reorder(&(lua.number(at)? as f32).to_le_bytes())
+                let value = lua.number(at)? as f32;
+                let bits = if value.is_nan() { 0x7fc0 << 16 } else { value.to_bits() };
+                field.reorder(&bits.to_le_bytes())
             }
-            Kind::Float => field.reorder(&lua.number(at)?.to_le_bytes()),
+            Kind::Float => field.reorder(&number::canonical(lua.number(at)?).to_le_bytes()),
             Kind::ZeroTerminated => [lua.string(at)?, &[0]].concat(),
             Kind::Characters if field.size == 0 => lua.string(at)?.to_vec(),
             Kind::Characters => match lua.string(at)?.get(..field.size) {

@@ -1,49 +1,46 @@
 //! The work that a call may still do.
 //!
 //! The host's meter has the last word. Asking it at every step would be slow, so the budget counts
-//! for itself, and settles with the host around each command and at the end.
+//! on the interpreter's own meter, and settles with the host around each command and at the end.
 
 use std::cell::{Cell, RefCell};
 
+use super::meter::Meter;
 use crate::{Host, Stopped};
+
+/// Larger amounts are cut to these, so that no sum overflows.
+const ALLOWED_MAX: usize = 1 << 60;
+const CHARGE_MAX: usize = 1 << 50;
 
 pub struct Budget<'a> {
     host: RefCell<&'a mut dyn Host>,
-    /// The work that the host allowed when it was last asked, and how much of that has been done.
-    allowed: Cell<usize>,
-    spent: Cell<usize>,
-    is_stopped: Cell<bool>,
+    pub meter: &'static Meter,
+    /// What the meter showed when the host was last told.
+    settled: Cell<i64>,
 }
 
 impl<'a> Budget<'a> {
     pub fn new(host: &'a mut dyn Host) -> Budget<'a> {
         let allowed = host.charge(0);
-        Budget {
-            host: RefCell::new(host),
-            allowed: Cell::new(allowed.unwrap_or(0)),
-            spent: Cell::new(0),
-            is_stopped: Cell::new(allowed.is_none()),
-        }
+        let meter = Meter::of_this_thread();
+        let budget = Budget { host: RefCell::new(host), meter, settled: Cell::new(0) };
+        budget.allow(allowed);
+        budget
     }
 
     /// Once this has failed, it always does.
     #[inline]
     pub fn charge(&self, work: usize) -> Result<(), Stopped> {
-        self.spent.set(self.spent.get().saturating_add(work));
-        if self.spent.get() > self.allowed.get() {
-            self.stop();
-        }
-        if self.is_stopped.get() { Err(Stopped) } else { Ok(()) }
+        let left = self.meter.left.get() - work.min(CHARGE_MAX) as i64;
+        self.meter.left.set(left);
+        if left < 0 { Err(Stopped) } else { Ok(()) }
     }
 
+    /// Ends the call, whatever work is left. The host is charged only for what was done.
     pub fn stop(&self) {
-        self.is_stopped.set(true);
-    }
-
-    pub fn stop_if_overdue(&self) {
-        if self.host.borrow_mut().is_overdue() {
-            self.stop();
-        }
+        let unused = (self.meter.left.get() + 1).max(0);
+        self.meter.left.update(|left| left - unused);
+        self.settled.update(|settled| settled - unused);
     }
 
     pub fn with_host<R>(&self, ask: impl FnOnce(&mut dyn Host) -> R) -> Result<R, Stopped> {
@@ -53,10 +50,15 @@ impl<'a> Budget<'a> {
     }
 
     pub fn settle(&self) -> Result<(), Stopped> {
-        match self.host.borrow_mut().charge(self.spent.take()) {
-            Some(allowed) => self.allowed.set(allowed),
-            None => self.stop(),
-        }
+        let left = self.meter.left.get();
+        let allowed = self.host.borrow_mut().charge((self.settled.get() - left) as usize);
+        self.allow(allowed.filter(|_| left >= 0));
         self.charge(0)
+    }
+
+    fn allow(&self, work: Option<usize>) {
+        let left = work.map_or(-1, |work| work.min(ALLOWED_MAX) as i64);
+        self.meter.left.set(left);
+        self.settled.set(left);
     }
 }

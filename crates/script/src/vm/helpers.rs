@@ -75,7 +75,7 @@ impl<'a> Lua<'a> {
 
     /// As [`Lua::append`], for a number with at most so many digits.
     pub fn append_number(&self, value: f64, digits: usize, out: &mut Vec<u8>) -> Result<(), Error> {
-        self.charge(if number::is_plain(value, digits) { price::VALUE } else { price::DIGITS })?;
+        self.charge(number::price(value, digits))?;
         number::write(value, digits, out);
         Ok(())
     }

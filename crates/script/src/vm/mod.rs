@@ -4,16 +4,21 @@
 //! code uses only those parts of Lua's interface that can fail for lack of memory alone, and while
 //! it runs, the allocator does not fail: it notes that the budget is spent, and the next charge
 //! returns an error. Errors are raised in `native`, when every Rust value has been dropped.
+//!
+//! A spent budget is not one of Lua's errors. It jumps past every handler to the nearest Rust frame,
+//! which returns and jumps on. No step of the script runs after it, and the state is thrown away.
 #![allow(unsafe_code)]
 
 mod arena;
 mod budget;
 mod helpers;
+mod imports;
+mod meter;
 mod native;
 mod stack;
 
-use std::cell::{Cell, RefCell};
-use std::ffi::{c_int, c_void};
+use std::cell::RefCell;
+use std::ffi::c_void;
 use std::ptr;
 
 use bytes::Bytes;
@@ -28,9 +33,6 @@ use budget::Budget;
 pub use native::{Guard, Native};
 pub use stack::{Error, Lua, Table, Value};
 
-/// Steps are charged so many at a time.
-const STEPS_PER_HOOK: c_int = 200;
-
 /// A compiled script. Lua does not check bytecode, so only [`compile`] may make this.
 pub struct Bytecode(Box<[u8]>);
 
@@ -38,8 +40,6 @@ pub struct Bytecode(Box<[u8]>);
 struct Context<'a> {
     arena: &'a Arena,
     budget: Budget<'a>,
-    /// The innermost frame is Rust's, so an allocation must not fail.
-    is_in_rust: Cell<bool>,
     settings: Settings,
 }
 
@@ -54,10 +54,10 @@ thread_local! {
     static MACHINE: RefCell<Machine> = RefCell::new(Machine::new());
 }
 
-/// The host of work that is bounded by other means, and runs no script.
-struct Unmetered;
+/// The host of work that runs no script. It holds the work that is left.
+struct Allowance(usize);
 
-impl Host for Unmetered {
+impl Host for Allowance {
     fn call(&mut self, _: &[Bytes]) -> Reply {
         unreachable!("no script is running")
     }
@@ -66,15 +66,17 @@ impl Host for Unmetered {
         unreachable!("no script is running")
     }
 
-    fn charge(&mut self, _: usize) -> Option<usize> {
-        Some(usize::MAX)
+    fn charge(&mut self, work: usize) -> Option<usize> {
+        let left = self.0.checked_sub(work);
+        self.0 = left.unwrap_or(0);
+        left
     }
 }
 
 impl<'a> Context<'a> {
     fn new(arena: &'a Arena, host: &'a mut dyn Host) -> Context<'a> {
         let (budget, settings) = (Budget::new(host), Settings::default());
-        Context { arena, budget, is_in_rust: Cell::new(true), settings }
+        Context { arena, budget, settings }
     }
 
     fn as_pointer(&self) -> *mut c_void {
@@ -95,7 +97,7 @@ impl<'a> Context<'a> {
 
 impl Machine {
     fn new() -> Machine {
-        let (arena, mut host) = (Arena::new(), Unmetered);
+        let (arena, mut host) = (Arena::new(), Allowance(usize::MAX));
         let context = Context::new(&arena, &mut host);
         // SAFETY: the context outlives this use of the state, and no allocation here can fail.
         let state = unsafe {
@@ -109,7 +111,6 @@ impl Machine {
             }
             library::install(&Lua::new(state, &context)).expect("the library has all it needs");
             ffi::lua_settop(state, 0);
-            ffi::lua_sethook(state, Some(count_steps), ffi::LUA_MASKCOUNT, STEPS_PER_HOOK);
             state
         };
         Machine { state, pristine: arena.image(), arena }
@@ -135,22 +136,19 @@ pub fn with_fresh_state<R>(
     })
 }
 
-/// Compiles a text, which is never taken for bytecode. The error is the compiler's message.
-pub fn compile(code: &[u8]) -> Result<Bytecode, String> {
-    let compiled = with_fresh_state(&mut Unmetered, |lua| {
+/// Compiles a text, which is never taken for bytecode. The error is the compiler's message. Also
+/// returns the work that the compiler metered.
+pub fn compile(code: &[u8]) -> (Result<Bytecode, String>, usize) {
+    let limit = price::compiling_limit(code.len());
+    let mut allowance = Allowance(limit);
+    let compiled = with_fresh_state(&mut allowance, |lua| {
         Ok(match lua.load_text(code, c"@user_script")? {
             true => Ok(Bytecode(lua.dump().into())),
             false => Err(String::from_utf8_lossy(lua.string(lua.top())?).into_owned()),
         })
     });
-    compiled.unwrap_or_else(|Stopped| Err("not enough memory".into()))
-}
-
-/// Stands in for the C library's `pow`, which Lua calls for `^`. That one rounds differently from
-/// version to version, and even from one processor to another.
-#[unsafe(no_mangle)]
-extern "C" fn pow(base: f64, exponent: f64) -> f64 {
-    libm::pow(base, exponent)
+    let too_costly = |Stopped| Err("it would take too long to compile".into());
+    (compiled.unwrap_or_else(too_costly), limit - allowance.0)
 }
 
 /// Lua's allocator. Nothing is freed, and a block that shrinks stays where it is.
@@ -168,36 +166,9 @@ unsafe extern "C" fn allocate(
     if context.arena.used().saturating_add(size) > MEMORY_MAX {
         context.budget.stop();
     }
-    if context.budget.charge(price::memory(size)).is_err() && !context.is_in_rust.get() {
+    if context.budget.charge(price::memory(size)).is_err() && context.budget.meter.is_in_lua() {
         return ptr::null_mut();
     }
     // SAFETY: Lua passes a block from this allocator with its size, or null and zero.
     unsafe { context.arena.grow(block.cast(), old_size, size).cast() }
-}
-
-unsafe extern "C-unwind" fn count_steps(state: *mut ffi::lua_State, _: *mut ffi::lua_Debug) {
-    // SAFETY: a hook runs during a call, and this frame owns nothing.
-    unsafe {
-        let context = Context::of(state);
-        context.budget.stop_if_overdue();
-        if context.budget.charge(STEPS_PER_HOOK as usize * price::STEP).is_err() {
-            abort(state);
-        }
-    }
-}
-
-/// Ends a script whose budget is spent, by making an allocation fail. Unlike other errors, that one
-/// runs no handler of `xpcall`, which could loop while the hook is busy. A `pcall` still catches it,
-/// but from now on the hook runs before every step, and raises it again.
-///
-/// # Safety
-/// The budget is spent, and no Rust frame above the nearest protected call owns anything.
-unsafe fn abort(state: *mut ffi::lua_State) -> ! {
-    // SAFETY: as the caller promises.
-    unsafe {
-        Context::of(state).is_in_rust.set(false);
-        ffi::lua_sethook(state, Some(count_steps), ffi::LUA_MASKCOUNT, 1);
-        ffi::lua_newuserdata(state, 1);
-    }
-    unreachable!("the allocation fails")
 }

@@ -4,7 +4,7 @@ use std::ffi::{c_char, c_int, c_void};
 
 use mlua_sys as ffi;
 
-use super::{Context, Error, Lua, abort};
+use super::{Context, Error, Lua};
 use crate::price;
 
 /// A function for scripts. It returns how many of the values on top of the stack are its results.
@@ -18,7 +18,7 @@ enum Exit {
     Return(c_int),
     Throw,
     BadArgument(c_int, *const c_char),
-    Abort,
+    Stop,
 }
 
 impl Lua<'_> {
@@ -43,14 +43,6 @@ impl Lua<'_> {
         self.push_closure(call_guarded, guard as *mut c_void, 1)
     }
 
-    /// Pushes a function that does what `a < b` does, with a guard.
-    pub fn push_less_than(&self, guard: Guard) -> Result<(), Error> {
-        self.reserve()?;
-        // SAFETY: there is room for it.
-        unsafe { ffi::lua_pushcclosure(self.state(), less_than, 0) };
-        self.guard(guard)
-    }
-
     fn push_closure(
         &self,
         entry: ffi::lua_CFunction,
@@ -70,11 +62,14 @@ impl Lua<'_> {
 
     /// Leaves on the stack whatever the error needs.
     fn exit_for(&self, error: Error) -> Exit {
-        if !matches!(error, Error::Thrown) {
+        if self.charge(0).is_err() {
+            return Exit::Stop;
+        }
+        if matches!(error, Error::Message(_) | Error::Argument(..)) {
             self.truncate(0);
         }
         let exit = match error {
-            Error::Stopped => Ok(Exit::Abort),
+            Error::Stopped => Ok(Exit::Stop),
             Error::Thrown => Ok(Exit::Throw),
             Error::Message(text) => {
                 self.push_string((self.caller_prefix() + &text).as_bytes()).map(|()| Exit::Throw)
@@ -84,7 +79,7 @@ impl Lua<'_> {
                 .and_then(|()| self.string(1))
                 .map(|text| Exit::BadArgument(number, text.as_ptr().cast())),
         };
-        exit.unwrap_or(Exit::Abort)
+        exit.unwrap_or(Exit::Stop)
     }
 }
 
@@ -100,21 +95,20 @@ unsafe fn enter(
     // a bad argument is a Lua string, which ends with a zero and is never freed.
     unsafe {
         let context = Context::of(state);
-        context.is_in_rust.set(true);
         let lua = Lua::new(state, context);
-        let exit = match lua.charge(price::FUNCTION).and_then(|()| work(&lua)) {
+        let run = || match lua.charge(price::FUNCTION).and_then(|()| work(&lua)) {
             Ok(results) => {
                 assert!(results <= lua.top() as usize);
                 Exit::Return(results as c_int)
             }
             Err(error) => lua.exit_for(error),
         };
-        context.is_in_rust.set(false);
+        let exit = context.budget.meter.in_rust(run);
         match exit {
             Exit::Return(results) => results,
             Exit::Throw => ffi::lua_error(state),
             Exit::BadArgument(number, text) => ffi::luaL_argerror(state, number, text),
-            Exit::Abort => abort(state),
+            Exit::Stop => context.budget.meter.stop(),
         }
     }
 }
@@ -136,10 +130,4 @@ unsafe extern "C-unwind" fn call_guarded(state: *mut ffi::lua_State) -> c_int {
         enter(state, |lua| guard(lua).map(|()| 0));
         ffi::lua_tocfunction(state, ffi::lua_upvalueindex(2)).expect("it was checked")(state)
     }
-}
-
-unsafe extern "C-unwind" fn less_than(state: *mut ffi::lua_State) -> c_int {
-    // SAFETY: Lua gives a C function room for a result, and this frame owns nothing.
-    unsafe { ffi::lua_pushboolean(state, ffi::lua_lessthan(state, 1, 2)) };
-    1
 }

@@ -152,7 +152,7 @@ impl<'a> Lua<'a> {
     pub fn string(&self, at: i32) -> Result<&'a [u8], Error> {
         match self.get(at) {
             Value::String(text) => Ok(text),
-            Value::Number(_) => self.charge(price::DIGITS).map(|()| self.bytes(at)),
+            Value::Number(_) => self.charge(price::VALUE).map(|()| self.bytes(at)),
             _ => Err(self.wrong_type(at, "string")),
         }
     }
@@ -161,7 +161,7 @@ impl<'a> Lua<'a> {
     pub fn number(&self, at: i32) -> Result<f64, Error> {
         match self.get(at) {
             Value::Number(number) => return Ok(number),
-            Value::String(text) => self.charge(price::DIGITS / 4 + price::scan(text.len()))?,
+            Value::String(_) => self.charge(price::VALUE)?,
             _ => return Err(self.wrong_type(at, "number")),
         }
         if unsafe { ffi::lua_isnumber(self.state, at) } == 0 {
@@ -193,7 +193,7 @@ impl<'a> Lua<'a> {
             Value::Null => unsafe { ffi::lua_pushlightuserdata(self.state, std::ptr::null_mut()) },
             Value::String(text) => {
                 self.expect_memory(text.len())?;
-                self.charge(price::VALUE + price::bulk(text.len()))?;
+                self.charge(price::STEP)?;
                 unsafe { ffi::lua_pushlstring_(self.state, text.as_ptr().cast(), text.len()) }
             }
             Value::Table(Table(at)) | Value::Function(at) | Value::Thread(at) => {
@@ -283,8 +283,9 @@ impl<'a> Lua<'a> {
             Value::Nil => b"table index is nil",
             Value::Number(key) if key.is_nan() => b"table index is NaN",
             _ => {
-                unsafe { ffi::lua_rawset(self.state, self.check(table)) };
-                return Ok(());
+                // Resizing a table whose keys collide takes quadratic time, so this must be stoppable.
+                let table = self.check(table);
+                return self.in_lua(|| unsafe { ffi::lua_rawset(self.state, table) });
             }
         };
         self.push(Value::String(complaint)).and(Err(Error::Thrown))
@@ -338,7 +339,9 @@ impl<'a> Lua<'a> {
         self.charge(2 * price::FUNCTION)?;
         self.reserve()?;
         let (results, handler) = (results.map_or(-1, c_int::from), handler.unwrap_or(0));
-        self.in_lua(|| unsafe { ffi::lua_pcall(self.state, arguments, results, handler) })
+        let status =
+            self.in_lua(|| unsafe { ffi::lua_pcall(self.state, arguments, results, handler) })?;
+        Ok(status == ffi::LUA_OK)
     }
 
     /// Pushes the function that a text compiles to, or else the compiler's message. Returns which.
@@ -348,10 +351,10 @@ impl<'a> Lua<'a> {
         self.load(if is_binary { b" \x1b" } else { code }, name)
     }
 
-    pub fn load_bytecode(&self, Bytecode(bytecode): &Bytecode) -> Result<(), Error> {
+    /// As [`Lua::load_text`]. Lua checks the code again, and its checker has refused valid code before.
+    pub fn load_bytecode(&self, Bytecode(bytecode): &Bytecode) -> Result<bool, Error> {
         self.charge(price::bulk(bytecode.len()))?;
-        assert!(self.load(bytecode, c"bytecode")?, "Lua reads what it has written");
-        Ok(())
+        self.load(bytecode, c"bytecode")
     }
 
     /// The bytecode of the Lua function on top of the stack.
@@ -396,15 +399,16 @@ impl<'a> Lua<'a> {
     fn load(&self, code: &[u8], name: &CStr) -> Result<bool, Error> {
         self.reserve()?;
         let (start, name) = (code.as_ptr().cast(), name.as_ptr());
-        self.in_lua(|| unsafe { ffi::luaL_loadbuffer(self.state, start, code.len(), name) })
+        let status =
+            self.in_lua(|| unsafe { ffi::luaL_loadbuffer(self.state, start, code.len(), name) })?;
+        Ok(status == ffi::LUA_OK)
     }
 
-    /// Runs one of Lua's protected operations, within which allocations may fail.
-    fn in_lua(&self, operation: impl FnOnce() -> c_int) -> Result<bool, Error> {
-        self.context.is_in_rust.set(false);
-        let status = operation();
-        self.context.is_in_rust.set(true);
-        self.charge(0).map(|()| status == ffi::LUA_OK)
+    /// Runs an operation that raises no ordinary error, and that may be stopped at any point. The
+    /// caller must then pass the error on, without using the stack again.
+    fn in_lua<R: Copy>(&self, operation: impl Fn() -> R + Copy) -> Result<R, Error> {
+        let budget = &self.context.budget;
+        Ok(unsafe { budget.meter.in_lua(operation) }.inspect_err(|_| budget.stop())?)
     }
 
     #[inline]

@@ -113,7 +113,8 @@ impl ScriptCache {
         }
     }
 
-    /// Numbers the calls, so that two in one envelope draw different random numbers.
+    /// Numbers the calls, so that an operator can name one, and so that two in one envelope draw
+    /// different random numbers.
     pub fn count_call(&mut self) -> u64 {
         self.calls += 1;
         self.calls

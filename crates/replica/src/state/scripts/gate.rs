@@ -10,11 +10,11 @@ use resp::Reply;
 use script::{Flags, Host};
 use wire::{Eval, Grant};
 
-use super::Stopwatch;
-
 pub const FULL: &str = "OOM command not allowed when used memory > 'maxmemory'.";
 const FORBIDDEN: &str = "ERR This Redis command is not allowed from script";
 const WRONG_ARITY: &str = "ERR Wrong number of args calling Redis command from script";
+/// The others may be on other shards, and their reads do not wait for the script.
+const ONE_DATABASE: &str = "ERR a script can use only the database of its connection";
 const CONFINED: &str = "CROSSSLOT Script attempted to access a key outside the hash slot of its \
     declared keys; declare one, and give them a common {tag}, or use a database other than 0";
 
@@ -49,7 +49,6 @@ pub struct Gate<'a> {
     /// As in Redis, a full shard refuses to add data only until the script's first write, so that
     /// workers can go on taking jobs.
     refuses_growth: bool,
-    stopwatch: Option<Stopwatch>,
 }
 
 impl<'a> Gate<'a> {
@@ -59,7 +58,6 @@ impl<'a> Gate<'a> {
         (eval, flags): (&Eval, Option<Flags>),
         grant: Grant,
         (database, time): (Database, Time),
-        stopwatch: Option<Stopwatch>,
     ) -> Result<Gate<'a>, Reply> {
         if let Some(Flags { is_read_only: false, allows_oom }) = flags {
             if eval.is_read_only {
@@ -80,7 +78,6 @@ impl<'a> Gate<'a> {
             is_read_only: eval.is_read_only || flags.is_some_and(|flags| flags.is_read_only),
             refuses_growth: grant.is_full && flags.is_none(),
             grant,
-            stopwatch,
         })
     }
 
@@ -96,10 +93,12 @@ impl<'a> Gate<'a> {
             Err("NOPERM The user executing the script can't run this command with these arguments")
         } else if is_write && self.is_read_only {
             Err("ERR Write commands are not allowed from read-only scripts.")
+        } else if command.spans_databases() {
+            Err(ONE_DATABASE)
         } else if command.grows && self.refuses_growth {
             Err(FULL)
         } else if self.has_left_database {
-            Err("ERR a script can use only the database of its connection")
+            Err(ONE_DATABASE)
         } else if self.grant.is_confined && !self.stays_in_slot(command, args) {
             Err(CONFINED)
         } else {
@@ -179,10 +178,6 @@ impl Host for Gate<'_> {
     fn charge(&mut self, work: usize) -> Option<usize> {
         let meter = self.data.meter();
         meter.charge(work).then(|| meter.work_left())
-    }
-
-    fn is_overdue(&mut self) -> bool {
-        self.stopwatch.as_mut().is_some_and(|is_overdue| is_overdue())
     }
 }
 

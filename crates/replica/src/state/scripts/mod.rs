@@ -11,10 +11,10 @@ mod oversight;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cluster::Database;
+use cluster::{Database, ScriptCall};
 use keyspace::errors::error;
 use keyspace::limits::cost;
-use keyspace::{Command, Excess, Keyspace, Level, Meter, Reading, UndoLog};
+use keyspace::{Command, Excess, Level, Meter, Reading, UndoLog};
 use order::Time;
 use resp::Reply;
 use script::{Input, Script, Sha};
@@ -24,7 +24,7 @@ use super::State;
 use super::moves::MovedScript;
 pub use cache::{SavedScripts, ScriptCache};
 use gate::{Data, Gate};
-pub use oversight::{Oversight, Stopwatch, Watchdog};
+pub use oversight::{Oversight, Witness};
 
 const NO_SCRIPT: Reply = error("NOSCRIPT No matching script. Please use EVAL.");
 const STOPPED: Reply = error("ERR the operator has stopped this shard's scripts, so nothing ran");
@@ -41,11 +41,38 @@ const HELP: [&str; 5] = [
     "KILL",
 ];
 
+/// The script that a command names or brings.
+enum Found<'a> {
+    Cached(Arc<Script>),
+    New(Sha, &'a Bytes),
+}
+
+impl Found<'_> {
+    fn sha(&self) -> Sha {
+        match self {
+            Found::Cached(script) => script.sha(),
+            Found::New(sha, _) => *sha,
+        }
+    }
+
+    /// Compiling is charged only for a script that is new to the shard. One that a replica has
+    /// loaded from a checkpoint is compiled again for free, since its peers did no such work.
+    fn compile(self, meter: &Meter) -> Result<Arc<Script>, Reply> {
+        match self {
+            Found::Cached(script) => Ok(script),
+            Found::New(_, source) => Script::compile(source, |it| charge(meter, it)).map(Arc::new),
+        }
+    }
+}
+
+fn charge(meter: &Meter, work: usize) -> Result<(), Reply> {
+    meter.charge(work).then_some(()).ok_or(Excess::Script.reply())
+}
+
 /// The keys as a read outside the log sees them, and what that read has depended on so far.
 struct Reader<'a> {
-    keyspace: &'a Keyspace,
+    state: &'a State,
     meter: &'a Meter,
-    level: Level,
     at: (Database, Time),
     salt: u64,
     stamp: Time,
@@ -54,9 +81,12 @@ struct Reader<'a> {
 
 impl Data for Reader<'_> {
     fn run(&mut self, command: &'static Command, args: &[Bytes]) -> Reply {
+        if let Some(reply) = self.state.tables.audience.read(command, args, self.meter) {
+            return reply;
+        }
         let (database, time) = self.at;
         let reading =
-            self.keyspace.read_metered(database, command, args, time, self.salt, self.meter);
+            self.state.keyspace.read_metered(database, command, args, time, self.salt, self.meter);
         self.stamp = self.stamp.max(reading.stamp);
         self.expires = self.expires.min(reading.expires);
         reading.reply
@@ -67,7 +97,7 @@ impl Data for Reader<'_> {
     }
 
     fn level(&self) -> Level {
-        self.level
+        self.state.level()
     }
 }
 
@@ -95,23 +125,23 @@ impl State {
         let (grant, command) = parse(args)?;
         self.effects.meter.admit_script();
         match command {
-            ScriptCommand::Eval(_) if self.oversight.has_stopped(self.tables.stamp) => Err(STOPPED),
             ScriptCommand::Eval(eval) => {
-                let script = self.find_script(eval.code, &self.effects.meter)?;
-                let time = self.tables.stamp;
-                // A script that the cache has no room for can still run.
-                _ = self.tables.scripts.keep(&script, false, time);
-                if self.effects.undo.is_none() {
-                    self.effects.undo = Some(UndoLog::default());
-                    self.effects.unshared_string = None;
-                }
-                self.effects.removals.get_or_insert_default();
-                let (at, salt) = ((self.effects.database, time), self.tables.scripts.count_call());
-                let stopwatch = self.oversight.watch_logged(script.sha(), time);
-                run(&script, &eval, grant, self, at, salt, stopwatch)
+                let found = self.find_script(eval.code, &self.effects.meter)?;
+                self.oversee(found.sha(), |state, call| {
+                    let (script, time) = (found.compile(&state.effects.meter)?, state.tables.stamp);
+                    // A script that the cache has no room for can still run.
+                    _ = state.tables.scripts.keep(&script, false, time);
+                    if state.effects.undo.is_none() {
+                        state.effects.undo = Some(UndoLog::default());
+                        state.effects.unshared_string = None;
+                    }
+                    state.effects.removals.get_or_insert_default();
+                    let at = (state.effects.database, time);
+                    run(&script, &eval, grant, state, at, call.number)
+                })
             }
             ScriptCommand::Load(source) => {
-                let script = self.find_script(Code::Source(source), &self.effects.meter)?;
+                let script = self.compile_script(source)?;
                 self.tables.scripts.keep(&script, true, self.tables.stamp).or(Err(CACHE_FULL))?;
                 Ok(Reply::bulk(script.sha().to_string()))
             }
@@ -133,21 +163,17 @@ impl State {
     ) -> Reading {
         let mut meter = Meter::default();
         meter.admit_script();
-        let (keyspace, stamp) = (&self.keyspace, self.tables.stamp);
-        let mut reader = Reader {
-            keyspace,
-            meter: &meter,
-            level: self.level(),
-            at,
-            salt,
-            stamp,
-            expires: Time::MAX,
-        };
+        let stamp = self.tables.stamp;
+        let mut reader = Reader { state: self, meter: &meter, at, salt, stamp, expires: Time::MAX };
         let (Ok(reply) | Err(reply)) = parse(args).and_then(|(grant, command)| match command {
             ScriptCommand::Eval(eval) if eval.is_read_only => {
-                let script = self.find_script(eval.code, &meter)?;
-                let stopwatch = self.oversight.watch_read(script.sha());
-                run(&script, &eval, grant, &mut reader, at, salt, stopwatch)
+                let found = self.find_script(eval.code, &meter)?;
+                self.oversight.note_beginning(found.sha(), None);
+                let reply = found
+                    .compile(&meter)
+                    .and_then(|script| run(&script, &eval, grant, &mut reader, at, salt));
+                self.oversight.note_end();
+                reply
             }
             other => self.describe_scripts(other, &meter),
         });
@@ -158,7 +184,8 @@ impl State {
     /// Takes a script that a client has given to another shard. If it does not compile, that shard
     /// says so.
     pub(super) fn keep_script(&mut self, source: &Bytes, pins: bool) -> Reply {
-        let script = self.find_script(Code::Source(source), &self.effects.meter);
+        self.effects.meter.admit_script();
+        let script = self.compile_script(source);
         match script.map(|script| self.tables.scripts.keep(&script, pins, self.tables.stamp)) {
             Ok(Err(_)) if pins => CACHE_FULL,
             _ => Reply::OK,
@@ -170,14 +197,13 @@ impl State {
         if time < self.tables.scripts.flushed_at() {
             return;
         }
+        let own_meter = std::mem::take(&mut self.effects.meter);
         for moved in scripts {
             // Its parcel's size bounds the work, and no script may be left out for lack of budget.
-            let mut meter = Meter::default();
-            meter.admit_script();
-            if let Ok(script) = self.find_script(Code::Source(&moved.source), &meter) {
-                _ = self.tables.scripts.keep(&script, moved.is_pinned, self.tables.stamp);
-            }
+            self.effects.meter = Meter::default();
+            self.keep_script(&moved.source, moved.is_pinned);
         }
+        self.effects.meter = own_meter;
     }
 
     /// Fails if the command is an `EVALSHA` of a script that this shard lacks.
@@ -190,21 +216,36 @@ impl State {
         }
     }
 
-    /// Compiling is charged only for a script that is new to the shard. One that a replica has
-    /// loaded from a checkpoint is compiled again for free, since its peers did no such work.
-    fn find_script(&self, code: Code, meter: &Meter) -> Result<Arc<Script>, Reply> {
-        let charge = |work| meter.charge(work).then_some(()).ok_or(Excess::Script.reply());
-        let cached = |sha| self.tables.scripts.get(sha).cloned();
+    /// Numbers some logged work of the interpreter, and does it unless the operator has stopped it.
+    fn oversee<T>(
+        &mut self,
+        script: Sha,
+        work: impl FnOnce(&mut State, ScriptCall) -> Result<T, Reply>,
+    ) -> Result<T, Reply> {
+        let number = self.tables.scripts.count_call();
+        let call = ScriptCall { number, nanos: self.tables.stamp.nanos() };
+        self.oversight.note_beginning(script, Some(call));
+        let result = if self.oversight.has_stopped(call) { Err(STOPPED) } else { work(self, call) };
+        self.oversight.note_end();
+        result
+    }
+
+    fn compile_script(&mut self, source: &Bytes) -> Result<Arc<Script>, Reply> {
+        match self.find_script(Code::Source(source), &self.effects.meter)? {
+            Found::Cached(script) => Ok(script),
+            new => self.oversee(new.sha(), |state, _| new.compile(&state.effects.meter)),
+        }
+    }
+
+    fn find_script<'a>(&self, code: Code<'a>, meter: &Meter) -> Result<Found<'a>, Reply> {
+        let cached = |sha| self.tables.scripts.get(sha).cloned().map(Found::Cached);
         match code {
             Code::Sha(digits) => Sha::parse(digits).and_then(cached).ok_or(NO_SCRIPT),
             Code::Source(source) => {
                 Script::check_length(source)?;
-                charge(2 * source.len())?;
-                if let Some(script) = cached(Sha::of(source)) {
-                    return Ok(script);
-                }
-                charge(script::compiling_price(source.len()))?;
-                Script::compile(source).map(Arc::new)
+                charge(meter, 2 * source.len())?;
+                let sha = Sha::of(source);
+                Ok(cached(sha).unwrap_or(Found::New(sha, source)))
             }
         }
     }
@@ -242,10 +283,9 @@ fn run(
     data: &mut dyn Data,
     at: (Database, Time),
     salt: u64,
-    stopwatch: Option<Stopwatch>,
 ) -> Result<Reply, Reply> {
     let seed = wire::fingerprint([at.1.nanos(), salt].map(u64::to_le_bytes).as_flattened());
     let input = Input { keys: eval.keys, arguments: eval.arguments, seed: u64::from(seed) << 16 };
-    let mut gate = Gate::new(data, (eval, script.flags()), grant, at, stopwatch)?;
+    let mut gate = Gate::new(data, (eval, script.flags()), grant, at)?;
     script::run(script, &input, &mut gate).map_err(|_| data.meter().stop_script().reply())
 }

@@ -1,48 +1,51 @@
-//! What the operator and the node can do about a script whose steps are slow.
+//! How an operator gets a shard past a script that ends its process, or never returns.
 //!
-//! The meter counts steps and cannot time them, so a hostile script can keep within its budget and
-//! yet run for hours. Every replica then stands still at the same envelope, and again at replay.
+//! No such script is known, but the interpreter is C, and every replica would meet it again at each
+//! restart. So a [`Witness`] notes each call before it begins, and the operator can stop that call.
+//!
+//! A stop changes what a log means. That is safe only if no replica has finished the call, since
+//! that replica may have answered it. A node does not start with a stop that it is too late for, and
+//! `crate::consent` keeps a replica from applying a stop before all its peers have started with it.
 
 use std::fmt::Debug;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
-use order::Time;
+use cluster::ScriptCall;
 use script::Sha;
 
-/// Is asked every few hundred steps whether its call has taken too long, and dropped when that ends.
-pub type Stopwatch = Box<dyn FnMut() -> bool>;
+/// A stop also covers the calls that follow within this much order time. They were logged before the
+/// shard stood still, and may be more of the same.
+const STOP_SPAN: Duration = Duration::from_secs(10);
 
-/// Times scripts, which takes a clock that a replica does not have.
-pub trait Watchdog: Debug + Send + Sync {
-    /// A call begins. It has no order time if it is a read outside the log.
-    fn watch(&self, script: Sha, order_time: Option<Time>) -> Stopwatch;
+/// Remembers what the interpreter is doing, in a place that outlasts the process.
+pub trait Witness: Debug + Send + Sync {
+    /// A script is about to be compiled or run. A read outside the log is no numbered call.
+    fn note_beginning(&self, script: Sha, call: Option<ScriptCall>);
+    fn note_end(&self);
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct Oversight {
-    /// The order times at which every script gets an error and does not run. This is the only
-    /// setting on which the replicated state depends, so all replicas must have the same.
-    pub stopped: Vec<RangeInclusive<Time>>,
-    pub watchdog: Option<Arc<dyn Watchdog>>,
+    /// The calls that get an error and do not run. This is the only setting on which the replicated
+    /// state depends, so all replicas must have the same.
+    pub stops: Vec<ScriptCall>,
+    pub witness: Option<Arc<dyn Witness>>,
 }
 
 impl Oversight {
-    pub(super) fn has_stopped(&self, time: Time) -> bool {
-        self.stopped.iter().any(|span| span.contains(&time))
+    pub(super) fn has_stopped(&self, call: ScriptCall) -> bool {
+        self.stops.iter().any(|stop| {
+            let since = call.nanos.checked_sub(stop.nanos).map(Duration::from_nanos);
+            call.number >= stop.number && since.is_some_and(|since| since <= STOP_SPAN)
+        })
     }
 
-    /// A logged call goes on whatever the watchdog says, since no other replica would stop at the
-    /// same step.
-    pub(super) fn watch_logged(&self, script: Sha, time: Time) -> Option<Stopwatch> {
-        let mut is_overdue = self.watchdog.as_ref()?.watch(script, Some(time));
-        Some(Box::new(move || {
-            is_overdue();
-            false
-        }))
+    pub(super) fn note_beginning(&self, script: Sha, call: Option<ScriptCall>) {
+        self.witness.iter().for_each(|witness| witness.note_beginning(script, call));
     }
 
-    pub(super) fn watch_read(&self, script: Sha) -> Option<Stopwatch> {
-        Some(self.watchdog.as_ref()?.watch(script, None))
+    pub(super) fn note_end(&self) {
+        self.witness.iter().for_each(|witness| witness.note_end());
     }
 }

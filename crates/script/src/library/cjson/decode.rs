@@ -4,8 +4,8 @@
 use std::borrow::Cow;
 
 use super::{Options, only_argument};
-use crate::price;
 use crate::vm::{Error, Lua, Value};
+use crate::{number, price};
 
 enum Token<'a> {
     /// One of `{}[]:,`.
@@ -151,6 +151,7 @@ impl<'a> Decoder<'a, '_> {
                 .map(|number| if word.starts_with('-') { -(number as f64) } else { number as f64 }),
             None => word.parse().ok().filter(|_| !word.starts_with('.')),
         };
+        self.lua.charge(number.map_or(0, |number| long_arithmetic_price(word, number)))?;
         let is_json = !word.starts_with('+')
             && matches!(
                 unsigned.as_bytes(),
@@ -204,6 +205,17 @@ impl<'a> Decoder<'a, '_> {
         };
         self.token_at = self.at;
         Ok(Token::Invalid(reason))
+    }
+}
+
+/// Reading a number with more digits than fit in 64 bits may take a pass over them for every few
+/// powers of two between it and one.
+fn long_arithmetic_price(word: &str, value: f64) -> usize {
+    let digits = word.bytes().take_while(|it| !b"eE".contains(it)).filter(u8::is_ascii_digit);
+    let exponent = if value.is_normal() { number::exponent(value).unsigned_abs() } else { 1074 };
+    match digits.count() {
+        ..20 => 0,
+        digits => (digits + exponent as usize / 3) * (10 + exponent as usize / 16),
     }
 }
 

@@ -1,0 +1,126 @@
+//! Names the script in which a node died or is stuck, and refuses a `stop_scripts` that comes too late.
+//!
+//! `replica::Oversight` explains the whole procedure, and docs/scripting.md the operator's part.
+
+mod note;
+
+use std::sync::{Arc, Once, Weak};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use cluster::{Config, ScriptCall, ShardId};
+use replica::{Consent, Witness};
+use script::Sha;
+use tracing::warn;
+
+use crate::storage::DataFolder;
+use note::{Note, Running};
+
+/// A script is slow once it has been seen at so many looks in a row. Counting looks, and not time,
+/// keeps a pause of the whole process from being blamed on a script.
+const LOOKS_UNTIL_SLOW: u32 = 4;
+const LOOK_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Debug)]
+struct ScriptWitness {
+    watched: Arc<Watched>,
+    /// Starts the thread that looks for slow scripts. Most replicas never need one.
+    watcher: Once,
+}
+
+#[derive(Debug)]
+struct Watched {
+    config: Config,
+    shard: ShardId,
+    note: Note,
+}
+
+/// Gives the replica of `shard` its witness, and logs the script that its last run did not finish.
+/// Fails if the cluster file would change the result of a call that this replica has finished.
+pub fn attach(folder: &DataFolder, shard: ShardId, replica: &mut replica::Config) -> Result<()> {
+    let (config, path) = (folder.config(), folder.files.shard_path(shard.0).join("scripts"));
+    let trouble = || format!("cannot use {}", path.display());
+    let mut note = Note::open(&path).with_context(trouble)?;
+    let (stops, finished) = (&replica.scripts.stops, note.finished());
+    let recorded = note.stops().with_context(trouble)?;
+    let find_changed = |ones: &[ScriptCall], others: &[ScriptCall]| {
+        let changed = ones.iter().find(|it| it.number <= finished && !others.contains(it));
+        changed.map(|&call| config.name_of_call(shard, call))
+    };
+    if let Some(call) = find_changed(stops, &recorded) {
+        bail!(
+            "this node has finished call {call} of shard {shard} and may have answered it, so \
+             stopping it could lose a write. Take that `stop_scripts` table out of every node's \
+             cluster file, and keep this node's data"
+        );
+    }
+    if let Some(call) = find_changed(&recorded, stops) {
+        bail!(
+            "this node has applied the `stop_scripts` table with shard = {shard} and call = \
+             \"{call}\", so that table must stay in the cluster file"
+        );
+    }
+    if recorded != *stops {
+        note = note.with_stops(stops).with_context(trouble)?;
+    }
+
+    let new_stops = &stops[stops.partition_point(|stop| stop.number <= finished)..];
+    let peers = (0..config.hosts(shard).len()).filter(|&lane| lane != replica.lane);
+    replica.consent = Consent::new(new_stops, peers);
+    if !new_stops.is_empty() {
+        let message = "the shard passes a new `stop_scripts` only once all its nodes have started";
+        warn!(event = "script_stop_awaits_all", %shard, "{message}");
+    }
+
+    let watched = Arc::new(Watched { config: config.clone(), shard, note });
+    if let Some(running) = watched.note.running() {
+        watched.report("script_interrupted", running, "this node's last run ended in a script");
+        watched.note.forget_running();
+    }
+    replica.scripts.witness = Some(Arc::new(ScriptWitness { watched, watcher: Once::new() }));
+    Ok(())
+}
+
+impl Witness for ScriptWitness {
+    fn note_beginning(&self, script: Sha, call: Option<ScriptCall>) {
+        self.watcher.call_once(|| {
+            let watched = Arc::downgrade(&self.watched);
+            let spawned = thread::Builder::new().name("scripts".into()).spawn(|| watch(watched));
+            _ = spawned.inspect_err(|error| warn!("slow scripts will not be logged: {error}"));
+        });
+        self.watched.note.begin(script, call);
+    }
+
+    fn note_end(&self) {
+        self.watched.note.end();
+    }
+}
+
+impl Watched {
+    fn report(&self, event: &str, Running { script, call, .. }: Running, what: &str) {
+        let shard = self.shard;
+        let call = call.map(|call| self.config.name_of_call(shard, call));
+        warn!(event, %shard, %script, call, "{what}; see docs/scripting.md");
+    }
+}
+
+/// Runs on a thread of its own, so that it notices a script wherever that is stuck.
+fn watch(watched: Weak<Watched>) {
+    let (mut last, mut looks) = (None, 0);
+    while let Some(watched) = watched.upgrade() {
+        let running = watched.note.running();
+        if running != last {
+            if let Some(ended) = last.filter(|_| looks >= LOOKS_UNTIL_SLOW) {
+                watched.report("script_ended", ended, "the slow script has ended");
+            }
+            (last, looks) = (running, 0);
+        }
+        looks = looks.saturating_add(1);
+        if let Some(slow) = running.filter(|_| looks == LOOKS_UNTIL_SLOW) {
+            watched.report("script_slow", slow, "a script is holding up its shard");
+        }
+        drop(watched);
+        thread::sleep(LOOK_INTERVAL);
+    }
+}

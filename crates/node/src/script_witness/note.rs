@@ -1,0 +1,121 @@
+//! The file in which a replica notes the script that it is running.
+//!
+//! Its words are mapped into memory, so a note costs a few stores and outlasts the process, however
+//! that ends. They are never synced. A power cut can therefore set them back by half a minute.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+
+use cluster::ScriptCall;
+use memmap2::MmapRaw;
+use script::Sha;
+
+/// The start of the file. The stops that the replica last started with follow, as pairs of words.
+#[repr(C)]
+struct Words {
+    /// Counts beginnings and ends, so it is odd while a script runs.
+    turn: AtomicU64,
+    /// The running call. Its number is zero for a read outside the log.
+    number: AtomicU64,
+    nanos: AtomicU64,
+    script: [AtomicU64; 3],
+    /// The highest number of a call that has ended.
+    finished: AtomicU64,
+}
+
+const WORDS_BYTES: usize = size_of::<Words>();
+
+#[derive(Debug)]
+pub struct Note {
+    path: PathBuf,
+    map: MmapRaw,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Running {
+    pub script: Sha,
+    pub call: Option<ScriptCall>,
+    /// Tells two reads with one script apart.
+    turn: u64,
+}
+
+impl Note {
+    pub fn open(path: &Path) -> io::Result<Note> {
+        match fs::metadata(path) {
+            Ok(found) if found.len() >= WORDS_BYTES as u64 => {}
+            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+            _ => fs::write(path, [0; WORDS_BYTES])?,
+        }
+        let map = MmapRaw::map_raw(&File::options().read(true).write(true).open(path)?)?;
+        Ok(Note { path: path.into(), map })
+    }
+
+    pub fn stops(&self) -> io::Result<Vec<ScriptCall>> {
+        let bytes = fs::read(&self.path)?;
+        let pairs = bytes[WORDS_BYTES..].as_chunks::<8>().0.as_chunks::<2>().0;
+        let calls = pairs.iter().map(|pair| pair.map(u64::from_le_bytes));
+        Ok(calls.map(|[number, nanos]| ScriptCall { number, nanos }).collect())
+    }
+
+    /// Replaces the stops, atomically and durably.
+    pub fn with_stops(self, stops: &[ScriptCall]) -> io::Result<Note> {
+        let mut bytes = fs::read(&self.path)?;
+        bytes.truncate(WORDS_BYTES);
+        bytes.extend(stops.iter().flat_map(|it| [it.number, it.nanos]).flat_map(u64::to_le_bytes));
+        let draft = self.path.with_extension("new");
+        let mut file = File::create(&draft)?;
+        file.write_all(&bytes)?;
+        file.sync_all()?;
+        fs::rename(draft, &self.path)?;
+        File::open(self.path.parent().expect("it is in a shard's folder"))?.sync_all()?;
+        Note::open(&self.path)
+    }
+
+    pub fn begin(&self, Sha(script): Sha, call: Option<ScriptCall>) {
+        let words = self.words();
+        words.number.store(call.map_or(0, |call| call.number), Relaxed);
+        words.nanos.store(call.map_or(0, |call| call.nanos), Relaxed);
+        for (word, part) in words.script.iter().zip(script.chunks(8)) {
+            let mut bytes = [0; 8];
+            bytes[..part.len()].copy_from_slice(part);
+            word.store(u64::from_le_bytes(bytes), Relaxed);
+        }
+        words.turn.store(words.turn.load(Relaxed) | 1, Release);
+    }
+
+    pub fn end(&self) {
+        let words = self.words();
+        words.finished.store(self.finished().max(words.number.load(Relaxed)), Relaxed);
+        self.forget_running();
+    }
+
+    pub fn forget_running(&self) {
+        let turn = &self.words().turn;
+        turn.store((turn.load(Relaxed) | 1).wrapping_add(1), Release);
+    }
+
+    pub fn finished(&self) -> u64 {
+        self.words().finished.load(Relaxed)
+    }
+
+    /// While scripts come and go this may mix two of them, but then no two answers are equal.
+    pub fn running(&self) -> Option<Running> {
+        let words = self.words();
+        let turn = words.turn.load(Acquire);
+        let (number, nanos) = (words.number.load(Relaxed), words.nanos.load(Relaxed));
+        let script = words.script.each_ref().map(|word| word.load(Relaxed).to_le_bytes());
+        let script = Sha(*script.as_flattened().first_chunk().expect("three words hold it"));
+        let call = (number > 0).then_some(ScriptCall { number, nanos });
+        (turn % 2 == 1).then_some(Running { script, call, turn })
+    }
+
+    #[allow(unsafe_code)]
+    fn words(&self) -> &Words {
+        // SAFETY: the mapping begins at a page and is long enough, any bits are valid atomics, and
+        // the lock on the data folder keeps other processes away.
+        unsafe { &*self.map.as_ptr().cast() }
+    }
+}

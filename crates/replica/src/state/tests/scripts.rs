@@ -1,0 +1,108 @@
+//! What a script may reach, and what the operator can stop.
+
+use std::sync::{Arc, Mutex};
+
+use cluster::ScriptCall;
+use script::Sha;
+use wire::Grant;
+
+use super::*;
+
+fn scripting(sent: &[&str]) -> Op {
+    let grant = Grant { is_admin: true, ..Grant::default() }.to_argument();
+    let sent = sent.iter().map(|word| Bytes::copy_from_slice(word.as_bytes()));
+    Op::Command(sent.chain([grant]).collect())
+}
+
+fn eval(source: &str) -> Op {
+    scripting(&["eval", source, "0"])
+}
+
+/// Each script that has begun, with its call and whether it has ended.
+#[derive(Debug, Default)]
+struct Diary(Mutex<Vec<(Sha, Option<ScriptCall>, bool)>>);
+
+impl Witness for Diary {
+    fn note_beginning(&self, script: Sha, call: Option<ScriptCall>) {
+        self.0.lock().unwrap().push((script, call, false));
+    }
+
+    fn note_end(&self) {
+        self.0.lock().unwrap().last_mut().unwrap().2 = true;
+    }
+}
+
+#[test]
+fn a_script_cannot_flush_other_databases() {
+    let mut rig = Rig::new();
+    rig.run("set k 1");
+    assert_error(rig.run_op(eval("return redis.call('flushall')")), "ERR a script can use only");
+    assert_eq!(rig.read("get k"), Reply::bulk("1"));
+    assert_eq!(rig.run_op(eval("return redis.call('flushdb')")), Reply::OK);
+    assert_eq!(rig.read("get k"), Reply::Nil);
+}
+
+/// Its gateway believed that the cluster had one shard, but the other databases have moved since.
+#[test]
+fn a_transaction_cannot_flush_all_of_a_shard_that_lacks_a_database() {
+    let mut rig = Rig::new();
+    rig.run("set k 1");
+    assert!(rig.run_op(multi(["flushall"])).is_error());
+    assert_eq!(rig.read("get k"), Reply::bulk("1"));
+}
+
+#[test]
+fn a_script_sees_the_subscribers_in_the_log_and_outside_it() {
+    let mut rig = Rig::new();
+    let read = scripting(&["eval_ro", "return redis.call('pubsub', 'numpat')", "0"]);
+    assert_eq!(rig.state.read(Database::ZERO, &read, rig.time, 0).reply, Reply::Integer(0));
+    assert_eq!(rig.run_op(read), Reply::Integer(0));
+}
+
+#[test]
+fn a_script_can_go_through_fifty_thousand_similar_jobs() {
+    let mut rig = Rig::new();
+    let job = |id| format!(r#" {{"class":"Mailer","id":"{id:06}","payload":"{:x<210}"}}"#, "");
+    for first in (0..50_000).step_by(5000) {
+        rig.run(&format!("rpush jobs{}", String::from_iter((first..first + 5000).map(job))));
+    }
+    let count = eval("return #redis.call('lrange', 'jobs', 0, -1)");
+    assert_eq!(rig.run_op(count), Reply::Integer(50_000));
+}
+
+#[test]
+fn the_witness_hears_of_everything_that_enters_the_interpreter() {
+    let (mut rig, diary) = (Rig::new(), Arc::new(Diary::default()));
+    rig.state.oversight.witness = Some(diary.clone());
+    let sources = ["return 1", "return 2", "return 3", "return +", "while true do end", "return 6"];
+    rig.run_op(eval(sources[0]));
+    rig.run_op(scripting(&["script", "load", sources[1]]));
+    rig.run_op(Op::Script { source: sources[2].into(), is_pinned: false });
+    rig.run_op(eval(sources[3]));
+    rig.run_op(eval(sources[4]));
+    rig.state.read(Database::ZERO, &scripting(&["eval_ro", sources[5], "0"]), rig.time, 0);
+
+    let heard = diary.0.lock().unwrap();
+    let heard = heard.iter().map(|&(sha, call, ended)| (sha, call.map(|it| it.number), ended));
+    let numbers = (1..=5).map(Some).chain([None]);
+    let expected = sources.iter().zip(numbers).map(|(it, n)| (Sha::of(it.as_bytes()), n, true));
+    assert_eq!(Vec::from_iter(heard), Vec::from_iter(expected));
+}
+
+#[test]
+fn a_stop_covers_its_call_and_the_next_seconds_but_nothing_before() {
+    let mut rig = Rig::new();
+    let nanos = (rig.time + Duration::from_micros(1)).nanos();
+    rig.state.oversight.stops.push(ScriptCall { number: 2, nanos });
+    let incr = || eval("return redis.call('incr', 'n')");
+    let load = scripting(&["script", "load", "return 1"]);
+    let replies = rig.send(1, &[incr(), incr(), load, command("incr n")]);
+    let [first, second, load, plain] = replies.try_into().unwrap();
+    assert_eq!((first.1, plain.1), (Reply::Integer(1), Reply::Integer(2)));
+    assert_error(second.1, "ERR the operator");
+    assert_error(load.1, "ERR the operator");
+    rig.wait(1, 9 * SECOND);
+    assert_error(rig.run_op(incr()), "ERR the operator");
+    rig.wait(1, SECOND);
+    assert_eq!(rig.run_op(incr()), Reply::Integer(3));
+}
