@@ -135,8 +135,9 @@ fn random_commands_agree_with_redis_from_within_a_script() {
         let source = format!("redis.setresp({seed}) return redis.pcall(unpack(ARGV))");
         let drawn = std::iter::repeat_with(|| generator.command()).filter(|(command, args)| {
             // Redis refuses an unknown subcommand as an unknown command, counts expired keys,
-            // and pops other members.
+            // pops other members, and lets a script flush all databases.
             let differs = command.name.ends_with("scan")
+                || command.spans_databases()
                 || ["dbsize", "memory", "pubsub", "randomkey", "spop", "xinfo", "xread"]
                     .contains(&command.name);
             !differs && keyspace::fits_arity(command.arity, args) && redis::is_safe_for_redis(args)
@@ -253,58 +254,142 @@ fn a_script_is_one_write_with_the_guarantees_of_any() {
     assert_eq!(call(&mut other, "llen {q}:jobs"), Reply::Integer(1));
 }
 
-/// Each step compares megabytes, so this would use up its budget only after many minutes.
-const HOSTILE: &str = "local a = ('x'):rep(4e6) while true do local _ = a < a end";
-
 #[test]
-fn a_hostile_script_outside_the_log_is_cut_short() {
+fn scripts_that_once_stopped_a_shard_get_an_error() {
     let cluster = TestCluster::start(1);
     let mut client = patient_client(&cluster, "eu");
-    let sha = text(&say(&mut client, &["script", "load", HOSTILE]));
-    assert_fails(say(&mut client, &["evalsha_ro", &sha, "0"]), "ERR the script took too many");
+    let sources = [
+        "local a = ('x'):rep(4e6) while true do local _ = a < a end",
+        "local s, w = ('x'):rep(1e7), type
+        for i = 1, 210 do local n = w w = coroutine.wrap(function() coroutine.yield() n() end) w() end
+        xpcall(function() return s..s..s..s..s..s..s end, type)
+        w()",
+    ];
+    for source in sources {
+        let sha = text(&say(&mut client, &["script", "load", source]));
+        for name in ["evalsha", "evalsha_ro"] {
+            assert_fails(say(&mut client, &[name, &sha, "0"]), "ERR the script took too many");
+        }
+    }
     assert_eq!(say(&mut client, &["set", "k", "1"]), Reply::OK);
 }
 
-/// Follows "Getting a shard past a hostile script" in docs/scripting.md.
-#[test]
-fn the_operator_gets_a_shard_past_a_hostile_script() {
-    let cluster = TestCluster::start(1);
-    let nodes = Vec::from_iter(cluster.nodes().unwrap().into_iter().map(|node| node.name));
-    let mut client = patient_client(&cluster, "eu");
-    let incr = ["eval", "return redis.call('incr', 'n')", "0"];
-    assert_eq!(say(&mut client, &incr), Reply::Integer(1));
-    let mut attacker = connect(&cluster, Protocol::Resp2);
-    attacker.send(&[command(&["eval", &format!("redis.call('del', 'n') {HOSTILE}"), "0"])]);
+/// No script is known to end a process. But a node that is short of address space dies in its first.
+#[cfg(target_os = "linux")]
+mod deadly {
+    use std::fs::{self, File};
+    use std::process::{Command, Stdio};
 
-    let stuck_at = |node: &String| {
-        let log = cluster.log(node);
-        let line = log.lines().rfind(|line| line.contains("script_slow"))?;
-        line.split(' ').find_map(|word| word.strip_prefix("at=")?.parse::<u64>().ok())
-    };
-    let from = eventually("a slow script", || nodes.iter().filter_map(stuck_at).max());
-    cluster.kill("all").unwrap();
-    assert!(nodes.iter().all(|node| !cluster.log(node).contains("script_ended")));
-    let before = std::fs::read_to_string(cluster.config_path()).unwrap();
-    let until = from + 1_000_000_000;
-    let after = format!("{before}\n[[stop_scripts]]\nshard = 0\nfrom = {from}\nuntil = {until}\n");
-    std::fs::write(cluster.config_path(), &after).unwrap();
-    ["us-east", "us-west", "eu"].into_iter().for_each(|region| cluster.start(region).unwrap());
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
-    // A replica that has missed the change is kept out.
-    std::fs::write(cluster.config_path(), before).unwrap();
-    cluster.start("ap").unwrap();
-    let is_refused = |node: &String| cluster.log(node).contains("differ in `stop_scripts`");
-    eventually("a refusal", || nodes.iter().any(is_refused).then_some(()));
-    cluster.kill("ap").unwrap();
-    std::fs::write(cluster.config_path(), after).unwrap();
-    cluster.start("ap").unwrap();
+    use super::*;
 
-    for (region, count) in [("ap", 2), ("us-east", 3)] {
-        let mut client = patient_client(&cluster, region);
-        let reply = eventually("the end of the span", || {
-            Some(say(&mut client, &incr)).filter(|it| !fails_with(it, "ERR the operator"))
-        });
-        assert_eq!(reply, Reply::Integer(count));
+    const REGIONS: [&str; 4] = ["us-east", "us-west", "eu", "ap"];
+    const ADDRESS_SPACE: u64 = 4 << 30;
+    const PUSH: &str = "return redis.call('rpush', 'jobs', 'by script')";
+
+    fn node_in(cluster: &TestCluster, region: &str) -> lab::Node {
+        cluster.nodes().unwrap().into_iter().find(|node| node.region == region).unwrap()
     }
-    cluster.assert_replicas_agree();
+
+    fn doom(cluster: &TestCluster, region: &str) {
+        let pid = Pid::from_raw(node_in(cluster, region).pid.unwrap() as i32);
+        let limit = Rlimit { current: Some(ADDRESS_SPACE), maximum: Some(ADDRESS_SPACE) };
+        prlimit(pid, Resource::As, limit).unwrap();
+    }
+
+    fn has_died(cluster: &TestCluster, region: &str) -> bool {
+        cluster.log(&node_in(cluster, region).name).contains("address space")
+    }
+
+    /// Starts a node that has died, as short of memory as before. Returns the table for the call
+    /// that its log names.
+    fn table_from_log(cluster: &TestCluster, region: &str) -> String {
+        let path = cluster.dir().join("restart.log");
+        let log = File::create(&path).unwrap();
+        let limited = format!("ulimit -v {} && exec \"$@\"", ADDRESS_SPACE >> 10);
+        let mut node = Command::new("sh")
+            .args(["-c", &limited, "sh", common::WAYBILL, "node", "--config"])
+            .arg(cluster.config_path())
+            .args(["--name", &node_in(cluster, region).name])
+            .stdin(Stdio::null())
+            .stderr(log)
+            .spawn()
+            .unwrap();
+        let line = eventually("the script's name", || {
+            let log = fs::read_to_string(&path).unwrap();
+            let mut lines = log.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+            lines.find(|line| line.contains("script_interrupted")).map(String::from)
+        });
+        node.kill().and_then(|()| node.wait()).unwrap();
+        assert!(line.contains(&script::Sha::of(PUSH.as_bytes()).to_string()), "{line}");
+        let call = line.split_whitespace().find(|word| word.starts_with("call=")).unwrap();
+        format!("\n[[stop_scripts]]\nshard = 0\n{call}\n")
+    }
+
+    #[track_caller]
+    fn assert_refuses_to_start(cluster: &TestCluster, region: &str, reason: &str) {
+        assert!(cluster.start(region).is_err());
+        assert!(cluster.log(&node_in(cluster, region).name).contains(reason));
+    }
+
+    /// Follows "Getting a shard past a hostile script" in docs/scripting.md.
+    #[test]
+    fn the_operator_gets_a_shard_past_a_script_that_ends_its_nodes() {
+        let cluster = TestCluster::start(1);
+        assert_eq!(call(&mut patient_client(&cluster, "eu"), "rpush jobs a"), Reply::Integer(1));
+        let mut attacker = connect(&cluster, Protocol::Resp2);
+        REGIONS.into_iter().for_each(|region| doom(&cluster, region));
+        attacker.send(&[command(&["eval", PUSH, "0"])]);
+        let dead = eventually("a death", || REGIONS.into_iter().find(|it| has_died(&cluster, it)));
+        cluster.kill("all").unwrap();
+        let before = fs::read_to_string(cluster.config_path()).unwrap();
+        let table = table_from_log(&cluster, dead);
+
+        let guess = table.replace("call=\"1-", "call=\"2-");
+        fs::write(cluster.config_path(), format!("{before}{guess}")).unwrap();
+        assert_refuses_to_start(&cluster, "eu", "no node of this shard has named such a call");
+
+        fs::write(cluster.config_path(), format!("{before}{table}")).unwrap();
+        cluster.start("all").unwrap();
+        for (region, length) in REGIONS.into_iter().zip(2..) {
+            let mut client = patient_client(&cluster, region);
+            assert_eq!(call(&mut client, "rpush jobs b"), Reply::Integer(length));
+        }
+        cluster.assert_replicas_agree();
+
+        // Without the table, a replay would run the script after all.
+        cluster.kill("ap").unwrap();
+        fs::write(cluster.config_path(), before).unwrap();
+        assert_refuses_to_start(&cluster, "ap", "must stay in the cluster file");
+    }
+
+    #[test]
+    fn stopping_a_call_that_was_answered_loses_nothing() {
+        let cluster = TestCluster::start(1);
+        doom(&cluster, "ap");
+        let reply = say(&mut patient_client(&cluster, "eu"), &["eval", PUSH, "0"]);
+        assert_eq!(reply, Reply::Integer(1));
+        eventually("a death", || has_died(&cluster, "ap").then_some(()));
+        cluster.kill("all").unwrap();
+        let before = fs::read_to_string(cluster.config_path()).unwrap();
+        let table = table_from_log(&cluster, "ap");
+
+        fs::write(cluster.config_path(), format!("{before}{table}")).unwrap();
+        assert_refuses_to_start(&cluster, "eu", "could lose a write");
+        cluster.start("ap").unwrap();
+
+        // A replica that has a stop which the others lack is kept out.
+        fs::write(cluster.config_path(), before).unwrap();
+        cluster.start("all").unwrap();
+        let log = || cluster.log(&node_in(&cluster, "eu").name);
+        eventually("a refusal", || log().contains("differ in `stop_scripts`").then_some(()));
+        cluster.kill("ap").unwrap();
+        cluster.start("ap").unwrap();
+        for region in REGIONS {
+            let mut client = patient_client(&cluster, region);
+            assert_eq!(call(&mut client, "llen jobs"), Reply::Integer(1));
+        }
+        cluster.assert_replicas_agree();
+    }
 }
