@@ -1,4 +1,7 @@
 //! Moves the clients' slots from shard to shard, for as long as the faults last.
+//!
+//! With three shards or more, the last takes no part. The judge cannot know when a slot changed hands,
+//! so it needs some that never do, for the rules that speak of two slots of one shard.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
@@ -22,6 +25,8 @@ const END_LIMIT: Duration = Duration::from_secs(120);
 struct Mover<'a> {
     load: &'a Load<'a>,
     random: ChaCha8Rng,
+    /// How many shards take part.
+    shards: usize,
     /// The slot of each group of keys, and the shard in which it was last seen.
     groups: Vec<(u16, usize)>,
 }
@@ -47,8 +52,10 @@ pub fn while_moving(load: &Load, meanwhile: impl FnOnce() -> Result<()>) -> Resu
 impl<'a> Mover<'a> {
     fn new(load: &'a Load<'a>) -> Mover<'a> {
         let place = |(group, tag): (usize, &String)| (cluster::slot_of(tag.as_bytes()), group / 2);
-        let groups = load.keys.groups().iter().enumerate().map(place).collect();
-        Mover { load, random: ChaCha8Rng::seed_from_u64(load.seed), groups }
+        let shards = (load.keys.shards - 1).max(2);
+        let groups =
+            load.keys.groups().iter().enumerate().map(place).filter(|it| it.1 < shards).collect();
+        Mover { load, random: ChaCha8Rng::seed_from_u64(load.seed), shards, groups }
     }
 
     fn run(&mut self, stop: &AtomicBool) {
@@ -87,7 +94,7 @@ impl<'a> Mover<'a> {
         let mut client = self.connect()?;
         let shards = self.look(&mut client)?;
         let &(slot, from) = self.groups.choose(&mut self.random).context("no groups")?;
-        let to = (from + self.random.random_range(1..shards.len())) % shards.len();
+        let to = (from + self.random.random_range(1..self.shards)) % self.shards;
         // A long reach takes other groups along.
         let reach = *[0, 50, 4000].choose(&mut self.random).expect("it is not empty");
         let around = slot.saturating_sub(reach)..(slot + reach + 1).min(SLOTS as u16);

@@ -53,8 +53,12 @@ struct Whole {
     #[arg(long, conflicts_with_all = ["faults", "tour"])]
     calm: bool,
     /// Meanwhile keep moving the clients' slots between the shards, and cancel some of the moves
+    /// [default: with several shards, except on a tour]
     #[arg(long, conflicts_with = "redis")]
     moves: bool,
+    /// Leave every slot where it is
+    #[arg(long, conflicts_with = "moves")]
+    no_moves: bool,
     #[arg(long, default_value_t = 3)]
     shards: usize,
     /// Clients of 23 kinds; a quarter as many again only pop, for the timings
@@ -153,6 +157,8 @@ impl Whole {
             None => tempfile::Builder::new().prefix("waybill-check-").tempdir()?.keep(),
         };
         eprintln!("Seed {seed}, in {}", dir.display());
+        // A tour times each fault alone, and a move would add its own waits.
+        let can_move = self.shards > 1 && self.redis.is_none() && !self.tour;
         let check = Local {
             dir: dir.clone(),
             program: env::current_exe()?,
@@ -166,7 +172,7 @@ impl Whole {
             duration: self.duration,
             faults: if self.calm { Some(Vec::new()) } else { self.faults },
             tour: self.tour,
-            moves: self.moves,
+            moves: self.moves || can_move && !self.no_moves,
             redis: self.redis,
             interrupt: Interrupt::on_signals()?,
         };

@@ -86,6 +86,7 @@ fn so_it_does_for_clients_on_both_routes() {
     let report = run(|check| {
         check.shards = 3;
         check.route = Route::Both;
+        check.moves = true;
         check.duration = Duration::from_secs(20);
         check.faults = Some(vec![Kill, Pause, Stop, Stutter, CutRegion]);
     });

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 pub use history::Outcome;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::keys::Keys;
 use crate::record::{self, Answer, Entry, Final, Micros, Mode, SECOND, Tie, Window};
@@ -121,6 +121,8 @@ pub struct History {
     pub faults: Vec<Window>,
     /// The slots that anyone has asked to move, so far.
     pub moved: cluster::SlotSet,
+    /// The shards that they were to leave or enter.
+    moving_shards: FxHashSet<usize>,
     pub arrivals: usize,
     pub notes: Vec<String>,
     pub oddities: Vec<(Oddity, String)>,
@@ -185,7 +187,10 @@ impl History {
                 self.interpret(&batch, line)?;
             }
             Entry::Fault(window) => self.faults.push(window),
-            Entry::Move(it) => self.moved = self.moved.union(&it.slots.parse()?),
+            Entry::Move(it) => {
+                self.moved = self.moved.union(&it.slots.parse()?);
+                self.moving_shards.extend([it.from, it.to]);
+            }
             Entry::Arrival { .. } => self.arrivals += 1,
             Entry::Final(end) => self.add_final(end),
             Entry::Incident(text) => self.oddities.push((Oddity::Incident, text)),
@@ -244,6 +249,11 @@ impl History {
 
     pub fn shard(&self, op: &Op) -> usize {
         self.shard_of(self.keys[op.key].slot)
+    }
+
+    pub fn may_be_in(&self, op: &Op, shard: usize) -> bool {
+        let has_moved = self.moved.contains(self.keys[op.key].slot);
+        self.shard(op) == shard || has_moved && self.moving_shards.contains(&shard)
     }
 
     /// Two slots have the same number only if they have certainly been in one shard all along. So a

@@ -107,7 +107,7 @@ fn time_fault(history: &History, pops: &[&Op], fault: &Window) -> FaultTiming {
             && op.sent < end
             && !fault.nodes.contains(history.node(op))
     });
-    let is_other_shard = |op: &&Op| fault.shard.is_some_and(|shard| shard != history.shard(op));
+    let is_other_shard = |op: &&Op| fault.shard.is_some_and(|shard| !history.may_be_in(op, shard));
     FaultTiming {
         fault: format!("{} {}", fault.kind, fault.target),
         at_seconds: history.seconds(fault.began),
