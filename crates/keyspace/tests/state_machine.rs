@@ -573,8 +573,10 @@ fn patches_keep_a_copy_equal_through_any_commands() {
 fn a_patch_of_a_large_collection_holds_little_more_than_its_changes() {
     let slot = cluster::slot_of(b"t");
     let queue = ["rpush {t} newN", "lpop {t}", "lpush {t} newN", "rpop {t}", "lset {t} 9 N"];
-    let kinds: [(&str, &[&str]); 5] = [
+    let kinds: [(&str, &[&str]); 7] = [
         ("rpush {t} N", &queue),
+        ("rpush {t} N", &["lset {t} 5000 N", "lset {t} 15000 N", "linsert {t} after 0M N"]),
+        ("xadd {t} 1-K f N", &["xdel {t} 1-5K", "xdel {t} 1-15K"]),
         ("xadd {t} * f N", &["xadd {t} * f newN", "xtrim {t} maxlen 19950"]),
         ("hset {t} N old", &["hset {t} newN v", "hset {t} N new", "hdel {t} 1N"]),
         ("sadd {t} N", &["sadd {t} newN", "spop {t}"]),
@@ -585,7 +587,10 @@ fn a_patch_of_a_large_collection_holds_little_more_than_its_changes() {
         let (mut earlier, mut time) = (giver.clone(), START);
         let mut play = |giver: &mut Keyspace, line: &str, number: usize| {
             time += MS;
-            assert!(!run(giver, &line.replace('N', &format!("{number:040}")), time).is_error());
+            let line = line.replace('N', &format!("{number:040}"));
+            let line =
+                line.replace('M', &format!("{:039}", 10_000)).replace('K', &format!("{number:03}"));
+            assert!(!run(giver, &line, time).is_error(), "{line}");
         };
         (0..20_000).for_each(|number| play(&mut giver, fill, number));
         let whole = send_patch(&giver, &earlier, &mut taker, slot);

@@ -23,6 +23,14 @@ pub enum Rule {
     ReleaseAfterTake,
     /// Slots that were given return to the giver only once the taker has committed a refusal.
     RefusalBeforeReturn,
+    /// When *take* is late, every replica of the giver asks the taker to decline the slots.
+    LateTakeIsDeclined,
+    /// The giver takes them back only once the taker has committed that, and never on a timer.
+    DeclineBeforeTakeBack,
+    /// A *take* that comes after its *give* was declined takes nothing.
+    DeclinedTakeIsVoid,
+    /// Writers that outrun a copy are slowed.
+    BrakeSlowsWriters,
     OnceRecordsMove,
     /// A repeated `WB.ONCE` in the taker can take over an item that the giver handed out.
     UnsettledItemsMove,
@@ -50,19 +58,19 @@ pub enum Rule {
     OnlyOwnersPublish,
 }
 
-/// The rules in force. Without the feature `mutations`, that is all of them.
+/// The rules in force. Outside tests and without the feature `mutations`, that is all of them.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Rules {
     without: Option<Rule>,
 }
 
 impl Rules {
-    #[cfg(feature = "mutations")]
+    #[cfg(any(test, feature = "mutations"))]
     pub fn without(rule: Option<Rule>) -> Rules {
         Rules { without: rule }
     }
 
     pub fn keeps(self, rule: Rule) -> bool {
-        !cfg!(feature = "mutations") || self.without != Some(rule)
+        !cfg!(any(test, feature = "mutations")) || self.without != Some(rule)
     }
 }

@@ -4,6 +4,8 @@
 mod hand_overs;
 #[path = "cluster/large_write.rs"]
 mod large_write;
+#[path = "cluster/late_takes.rs"]
+mod late_takes;
 #[path = "cluster/late_write.rs"]
 mod late_write;
 #[path = "cluster/script_behind_oom.rs"]
@@ -174,4 +176,20 @@ fn a_hand_over_breaks_a_promise_without_the_rule_that_it_needs() {
     let broken = verdicts.map(|verdict| verdict.err().map(|violation| violation.promise));
     println!("{broken:?}");
     assert!(!broken.contains(&None), "{broken:?}");
+}
+
+#[test]
+fn a_late_take_breaks_a_promise_without_the_rule_that_it_needs() {
+    use late_takes::*;
+    use replica::Rule::*;
+
+    let without = |rule| Plan { replica_without: Some(rule), ..hand_overs::plan() };
+    let verdicts = [
+        driver_dies_at_give(without(LateTakeIsDeclined), system::Crash::Kill),
+        take_comes_late(without(DeclineBeforeTakeBack)),
+        take_comes_late(without(DeclinedTakeIsVoid)),
+        writer_outruns_the_copy(without(BrakeSlowsWriters)),
+    ];
+    let broken = verdicts.map(|verdict| verdict.err().map(|violation| violation.promise));
+    assert_eq!(broken, ["progress", "one owner", "one owner", "progress"].map(Some));
 }

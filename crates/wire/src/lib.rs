@@ -30,7 +30,9 @@ pub use local::{Found, Question};
 pub use message::{
     Answer, Attach, Read, Request, Reservation, Reserve, Response, Status, Submit, TimeBound,
 };
-pub use moves::{ERRAND_LIFE, Elsewhere, Errand, ErrandResult, Holdings, MoveCommand, StartMove};
+pub use moves::{
+    Brake, ERRAND_LIFE, Elsewhere, Errand, ErrandResult, Holdings, MoveCommand, StartMove,
+};
 pub use op::{Once, Op, OpDecoder, Watch, put_varint};
 pub use ops::{OpsWriter, push_op, split_ops};
 pub use owner_map::{LastMove, MapExchange, MoveState, OwnerMap, ShardState};

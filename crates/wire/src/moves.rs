@@ -85,11 +85,25 @@ pub struct Holdings {
     pub active: Vec<u32>,
     #[prost(uint32, repeated, tag = "11")]
     pub closed: Vec<u32>,
+    #[prost(message, optional, tag = "20")]
+    pub brake: Option<Brake>,
+}
+
+/// Slows the writers of some moving slots, so that their copy can catch up.
+#[derive(Clone, PartialEq, Message)]
+pub struct Brake {
+    #[prost(message, required, tag = "1")]
+    pub slots: SlotSet,
+    /// What each connection may write to them. At zero, it may write nothing.
+    #[prost(uint64, tag = "2")]
+    pub bytes_per_second: u64,
 }
 
 impl Holdings {
     pub fn is_sound(&self) -> bool {
-        self.owned.is_sound() && self.leaving.is_sound()
+        self.owned.is_sound()
+            && self.leaving.is_sound()
+            && self.brake.iter().all(|it| it.slots.is_sound())
     }
 
     /// Whether no slot is about to change hands, or is doing so.

@@ -54,7 +54,7 @@ pub enum Wait {
         wants_round: bool,
     },
     Round,
-    /// Its slot is changing hands.
+    /// Its slot is changing hands, or the slot's move has a brake on.
     Move,
     /// Held writes are being paced.
     Until(Duration),
@@ -91,6 +91,7 @@ impl Pipeline {
             if let Err(wait) = sent {
                 self.waits_for_window = matches!(wait, Wait::Shard(it) if shards.get(it).is_open());
                 self.waits_for_shard = matches!(wait, Wait::Shard(_)) && !self.waits_for_window;
+                self.waits_for_window |= wait == Wait::Move && shards.has_brakes();
                 return wait;
             }
             self.queue.advance_cursor();
@@ -319,6 +320,7 @@ impl Pipeline {
             self.await_order(target, shards)?;
         }
         let is_after_another_shard = changes_shard && !self.writes.is_idle();
+        self.pay_brake(now, shards);
         let seq = self.write_parts(now, run.is_some(), shards);
         match (run, target) {
             (Some(time), _) => self.writes.note_run(number, target, time),

@@ -14,6 +14,7 @@
 //! abort        what follows a failed write
 //! redirects    what follows a `MOVED`
 //! moves        slots that change hands
+//! throttle     writes to slots whose move has a brake
 //! uploads      large writes, which go in fragments
 //! report       when such an error has left for its client
 //! pacing       writes that were held through an outage
@@ -32,6 +33,7 @@ mod queue;
 mod read_order;
 mod redirects;
 mod report;
+mod throttle;
 mod uploads;
 mod write_order;
 
@@ -61,6 +63,7 @@ use queue::Queue;
 use read_order::{Positions, ReadOrder};
 use redirects::{Redirects, Scope};
 pub use report::Traffic;
+use throttle::Throttle;
 use uploads::Upload;
 use write_order::WriteOrder;
 
@@ -105,6 +108,7 @@ pub struct Pipeline {
     abort: Option<Box<Abort>>,
     redirects: Redirects,
     quota: Quota,
+    throttle: Throttle,
     sizes: UploadSizes,
     upload: Option<Box<Upload>>,
     /// The commands whose claims are still to be sent.
@@ -138,6 +142,7 @@ impl Pipeline {
             abort: None,
             redirects: Redirects::default(),
             quota: Quota::default(),
+            throttle: Throttle::default(),
             sizes: config.upload_sizes,
             upload: None,
             claims: VecDeque::new(),
@@ -437,6 +442,7 @@ impl Pipeline {
             head.filter(|head| !head.is_answered()).map(|head| self.deadline(head)),
             unsent_write.map(|head| self.leave_by(head) + Duration::from_nanos(1)),
             self.queue.last().and_then(Command::interruption_due),
+            self.throttle.opens_at(now),
         ];
         timeouts.into_iter().flatten().min().unwrap_or(Duration::MAX)
     }

@@ -20,6 +20,9 @@ impl Pipeline {
         is_logged: bool,
         shards: &Shards,
     ) -> Result<(), Wait> {
+        if brake_on(command, shards).is_some_and(|rate| !self.throttle.allows(now, rate)) {
+            return Err(Wait::Move);
+        }
         if shards.owners().is_steady() && shards.map().epoch() == self.write_epoch {
             return Ok(());
         }
@@ -43,6 +46,15 @@ impl Pipeline {
         Ok(())
     }
 
+    /// Counts the next command, which is being sent to the log, against the brake on its slot.
+    #[inline]
+    pub(super) fn pay_brake(&mut self, now: Duration, shards: &Shards) {
+        let command = self.queue.at(self.queue.cursor());
+        if let Some(rate) = brake_on(command, shards) {
+            self.throttle.spend(now, rate, command.plan().bytes());
+        }
+    }
+
     /// Checks one shard's answer to a command for all shards, whose parts must cover each slot once.
     pub(super) fn review_coverage(
         command: &Command,
@@ -64,4 +76,12 @@ impl Pipeline {
             result => Ok(result),
         }
     }
+}
+
+#[inline]
+fn brake_on(command: &Command, shards: &Shards) -> Option<u64> {
+    if !shards.has_brakes() || !command.plan().is_write() {
+        return None;
+    }
+    command.plan().work.pieces().iter().find_map(|piece| shards.brake_on(piece.slot))
 }

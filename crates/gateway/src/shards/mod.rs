@@ -5,6 +5,7 @@
 //!
 //! ```text
 //! owners      which shard has each slot, and which slots are changing hands
+//! brakes      the moving slots whose writers must slow down
 //! shard       chooses one shard's replica, and moves to another when that fails
 //! link        one connection to a replica, with its failure detector
 //! home        the replica to which cluster clients are sent, and its health
@@ -21,6 +22,7 @@
 //! spread      the scripts that every shard has
 //! ```
 
+mod brakes;
 mod deliveries;
 mod grants;
 mod home;
@@ -47,6 +49,7 @@ use wire::{Holdings, MapExchange, Read, Request, Response, Time};
 
 use crate::config::Config;
 use crate::event::{Event, ReplicaId};
+use brakes::Brakes;
 pub use grants::COPY_LIFE;
 pub use home::Health;
 use link::Outbox;
@@ -61,6 +64,7 @@ pub use upload_turns::Applicant;
 
 pub struct Shards {
     owners: Owners,
+    brakes: Brakes,
     shards: Vec<Shard>,
     /// Names this gateway's session with each shard.
     session: u64,
@@ -78,6 +82,7 @@ impl Shards {
     pub fn new(config: &Config, session: u64) -> Shards {
         let mut shards = Shards {
             owners: Owners::new(config.founding_shards),
+            brakes: Brakes::default(),
             shards: Vec::new(),
             session,
             rounds: Rounds::new(config),
@@ -141,7 +146,19 @@ impl Shards {
 
     /// See [`Owners::learn`].
     pub fn learn(&mut self, now: Duration, id: ShardId, holdings: Holdings) -> bool {
-        holdings.is_sound() && self.owners.learn(now, id, holdings)
+        let is_current = holdings.is_sound() && !self.owners.knows_later(id, holdings.as_of);
+        let has_other_brake = is_current && self.brakes.set(id, holdings.brake.as_ref());
+        holdings.is_sound() && self.owners.learn(now, id, holdings) || has_other_brake
+    }
+
+    /// The bytes a second that a connection may write to the slot, if its move limits them.
+    pub fn brake_on(&self, slot: u16) -> Option<u64> {
+        self.brakes.rate(self.map().owner(slot), slot)
+    }
+
+    #[inline]
+    pub fn has_brakes(&self) -> bool {
+        !self.brakes.is_empty()
     }
 
     /// Whether the slot's owner in the map would turn an op away. A write has a `floor`.

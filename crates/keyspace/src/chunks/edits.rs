@@ -1,24 +1,24 @@
 //! A collection as its differences from an earlier state, which the builder's base must hold.
 //!
-//! A move copies a large queue once, and afterwards only what was pushed and popped. Otherwise its
+//! A move copies a large queue once, and afterwards only what has changed in it. Otherwise its
 //! last pass, for which clients wait, would take as long as its first.
 //!
 //! ```text
-//! edited = earlier-stamp:8 [marks:40] [dropped-left:8 dropped-right:8] count:8
-//! edit   = string verb:1 [value | score:8]
+//! edited = earlier-stamp:8 [marks:40] count:8
+//! edit   = string verb:1 [value | score:8 | skip:8 keep:8]
 //! ```
 
 use super::{
     ChunkError, Elements, Pieces, pieces, put_numbers, put_string, take_byte, take_marks,
     take_number, take_score, take_string,
 };
-use crate::collections::{End, List};
-use crate::value::{Entry, Hash, Score, Value};
+use crate::collections::{End, List, Splice};
+use crate::value::{Entry, Hash, Score, Stream, Value};
 
 const REMOVE: u8 = 0;
 const PUT: u8 = 1;
-const PUSH_LEFT: u8 = 2;
-const PUSH_RIGHT: u8 = 3;
+const KEEP: u8 = 2;
+const PUSH: u8 = 3;
 
 const MISFIT: ChunkError = ChunkError::Damaged("an edit does not fit its key");
 
@@ -27,7 +27,7 @@ enum Edit<'a> {
     Member(&'a [u8]),
     Field(&'a [u8], &'a [u8]),
     Scored(&'a [u8], Score),
-    Push(End, &'a [u8]),
+    Splice(Splice<'a>),
 }
 
 impl Edit<'_> {
@@ -35,14 +35,17 @@ impl Edit<'_> {
         let (string, verb) = match self {
             Edit::Remove(name) => (name, REMOVE),
             Edit::Member(name) | Edit::Field(name, _) | Edit::Scored(name, _) => (name, PUT),
-            Edit::Push(End::Left, item) => (item, PUSH_LEFT),
-            Edit::Push(End::Right, item) => (item, PUSH_RIGHT),
+            Edit::Splice(Splice::Keep { .. }) => (&[][..], KEEP),
+            Edit::Splice(Splice::Push(item)) => (item, PUSH),
         };
         put_string(string, out);
         out.push(verb);
         match self {
             Edit::Field(_, value) => put_string(value, out),
             Edit::Scored(_, score) => put_numbers(&[score.get().to_bits()], out),
+            Edit::Splice(Splice::Keep { skip, len }) => {
+                put_numbers(&[skip as u64, len as u64], out)
+            }
             _ => {}
         }
     }
@@ -60,10 +63,10 @@ pub fn put<'a>(entry: &'a Entry, earlier: &'a Entry, out: &mut Vec<u8>) -> Piece
     put_numbers(&[earlier.label().stamp], out);
     let mut edits = Vec::new();
     match (entry.value(), earlier.value()) {
-        (Value::List(new), Value::List(old)) => return put_pushes(new, old, out),
+        (Value::List(new), Value::List(old)) => return put_splices(new, old, out),
         (Value::Stream(new), Value::Stream(old)) => {
             put_numbers(&new.marks().to_numbers(), out);
-            return put_pushes(new.items(), old.items(), out);
+            return put_splices(new.items(), old.items(), out);
         }
         (Value::Hash(Hash::Table(new)), Value::Hash(Hash::Table(old))) => {
             new.compare(old, |name, value| {
@@ -82,62 +85,62 @@ pub fn put<'a>(entry: &'a Entry, earlier: &'a Entry, out: &mut Vec<u8>) -> Piece
     pieces(edits.into_iter(), Edit::put)
 }
 
-/// Keeps the longest part that is unchanged, and pushes all that lies on either side of it.
-fn put_pushes<'a>(list: &'a List, earlier: &'a List, out: &mut Vec<u8>) -> Pieces<'a> {
-    let kept = list.overlap(earlier);
-    let dropped_right = earlier.len() - kept.earlier_start - kept.len;
-    put_numbers(
-        &[kept.earlier_start, dropped_right, list.len() - kept.len].map(|it| it as u64),
-        out,
-    );
-    let left = list.unmetered_before(kept.start).map(|item| Edit::Push(End::Left, item));
-    let right = list.unmetered_from(kept.start + kept.len).map(|item| Edit::Push(End::Right, item));
-    pieces(left.chain(right), Edit::put)
+fn put_splices<'a>(list: &'a List, earlier: &'a List, out: &mut Vec<u8>) -> Pieces<'a> {
+    let (count, splices) = list.splices(earlier);
+    put_numbers(&[count as u64], out);
+    pieces(splices.map(Edit::Splice), Edit::put)
 }
 
-/// Reads up to the count of the edits, and returns the collection to apply them to.
-pub(super) fn begin(earlier: Option<&Entry>, input: &mut &[u8]) -> Result<Elements, ChunkError> {
+/// Reads up to the count of the edits. Returns the collection to apply them to, and for a list or a
+/// stream the earlier items, from which it is made anew.
+pub(super) fn begin(
+    earlier: Option<&Entry>,
+    input: &mut &[u8],
+) -> Result<(Elements, List), ChunkError> {
     let stamp = take_number(input)?;
     let earlier = earlier.filter(|entry| entry.label().stamp == stamp);
-    Ok(match earlier.ok_or(ChunkError::MissingFromBase)?.value() {
-        Value::List(list) => {
-            let (mut list, [left, right]) = (list.clone(), take_drops(list.len(), input)?);
-            list.trim(End::Left, left);
-            list.trim(End::Right, right);
-            Elements::List(list)
-        }
-        Value::Stream(stream) => {
-            let mut stream = stream.clone();
+    let elements = match earlier.ok_or(ChunkError::MissingFromBase)?.value() {
+        Value::List(list) => return Ok((Elements::List(List::default()), list.clone())),
+        Value::Stream(earlier) => {
+            let mut stream = Stream::default();
             stream.set_marks(take_marks(input)?);
-            let [left, right] = take_drops(stream.len(), input)?;
-            stream.trim(left);
-            stream.trim_newest(right);
-            if stream.unmetered().next_back().is_some_and(|it| it.id() > stream.marks().last_id) {
-                return Err(MISFIT);
-            }
-            Elements::Stream(stream)
+            return Ok((Elements::Stream(stream), earlier.items().clone()));
         }
         Value::Hash(Hash::Table(table)) => Elements::Table(table.clone()),
         Value::Set(set) => Elements::Set(set.clone()),
         Value::SortedSet(set) => Elements::SortedSet(set.clone()),
         Value::String(_) | Value::Hash(Hash::Packed(_)) => return Err(MISFIT),
-    })
+    };
+    Ok((elements, List::default()))
 }
 
-fn take_drops(len: usize, input: &mut &[u8]) -> Result<[usize; 2], ChunkError> {
-    let (left, right) = (take_number(input)?, take_number(input)?);
-    let fits = left.saturating_add(right) <= len as u64;
-    fits.then_some([left as usize, right as usize]).ok_or(MISFIT)
+/// Drops the items that a [`Splice::Keep`] skips, and returns how many it keeps.
+fn skip(earlier: &mut List, input: &mut &[u8]) -> Result<usize, ChunkError> {
+    let (skip, len) = (take_number(input)?, take_number(input)?);
+    if skip.saturating_add(len) > earlier.len() as u64 {
+        return Err(MISFIT);
+    }
+    earlier.trim(End::Left, skip as usize);
+    Ok(len as usize)
 }
 
-/// Reads one edit, and applies it.
-pub(super) fn apply(elements: &mut Elements, input: &mut &[u8]) -> Result<(), ChunkError> {
+/// Reads one edit, and applies it. `earlier` is what is left of the items that [`begin`] returned.
+pub(super) fn apply(
+    elements: &mut Elements,
+    earlier: &mut List,
+    input: &mut &[u8],
+) -> Result<(), ChunkError> {
     let (string, verb) = (take_string(input)?, take_byte(input)?);
-    let end = if verb == PUSH_LEFT { End::Left } else { End::Right };
     match (elements, verb) {
-        (Elements::List(list), PUSH_LEFT | PUSH_RIGHT) => list.push(end, string),
-        (Elements::Stream(stream), PUSH_LEFT | PUSH_RIGHT) => {
-            stream.restore(end, string).then_some(()).ok_or(MISFIT)?;
+        (Elements::List(list), PUSH) => list.push(End::Right, string),
+        (Elements::List(list), KEEP) => {
+            let len = skip(earlier, input)?;
+            list.take_from(earlier, len);
+        }
+        (Elements::Stream(stream), PUSH) => stream.restore(string).then_some(()).ok_or(MISFIT)?,
+        (Elements::Stream(stream), KEEP) => {
+            let len = skip(earlier, input)?;
+            stream.restore_from(earlier, len).then_some(()).ok_or(MISFIT)?;
         }
         (Elements::Table(table), PUT) => _ = table.insert(string, take_string(input)?),
         (Elements::Table(table), REMOVE) => _ = table.remove(string),

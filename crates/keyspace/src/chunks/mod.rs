@@ -178,8 +178,8 @@ struct OpenKey {
     stamp: u64,
     expiry: Option<u64>,
     missing: u64,
-    /// What arrives is edits of `elements`.
-    is_edited: bool,
+    /// Present if what arrives is edits. See [`edits::begin`].
+    earlier_items: Option<List>,
     elements: Elements,
 }
 
@@ -253,6 +253,7 @@ impl SlotBuilder {
             expiry if i64::try_from(expiry).is_ok() => Some(expiry),
             _ => return Err(ChunkError::Damaged("an expiry is out of range")),
         };
+        let mut earlier_items = None;
         let elements = match kind {
             STRING => {
                 return self
@@ -264,16 +265,21 @@ impl SlotBuilder {
                 stream.set_marks(take_marks(input)?);
                 Elements::Stream(stream)
             }
-            EDITED => edits::begin(self.base.entries.get(position_of(key), key), input)?,
+            EDITED => {
+                let earlier = self.base.entries.get(position_of(key), key);
+                let (elements, items) = edits::begin(earlier, input)?;
+                earlier_items = Some(items);
+                elements
+            }
             PACKED_HASH => Elements::Packed(Vec::new()),
             TABLE => Elements::Table(Table::default()),
             SET => Elements::Set(Set::default()),
             SORTED_SET => Elements::SortedSet(SortedSet::default()),
             _ => return Err(ChunkError::Damaged("a key has an unknown type")),
         };
-        let (missing, is_edited) = (take_number(input)?, kind == EDITED);
+        let missing = take_number(input)?;
         self.read_elements(
-            OpenKey { key: key.to_vec(), stamp, expiry, missing, is_edited, elements },
+            OpenKey { key: key.to_vec(), stamp, expiry, missing, earlier_items, elements },
             input,
         )
     }
@@ -281,15 +287,15 @@ impl SlotBuilder {
     fn read_elements(&mut self, mut open: OpenKey, input: &mut &[u8]) -> Result<(), ChunkError> {
         while open.missing > 0 && !input.is_empty() {
             open.missing -= 1;
-            if open.is_edited {
-                edits::apply(&mut open.elements, input)?;
+            if let Some(earlier) = &mut open.earlier_items {
+                edits::apply(&mut open.elements, earlier, input)?;
                 continue;
             }
             let first = take_string(input)?;
             match &mut open.elements {
                 Elements::List(list) => list.push(End::Right, first),
                 Elements::Stream(stream) => {
-                    if !stream.restore(End::Right, first) {
+                    if !stream.restore(first) {
                         return Err(ChunkError::Damaged("a stream's entry is malformed"));
                     }
                 }

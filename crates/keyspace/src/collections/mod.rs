@@ -5,7 +5,7 @@ pub mod framing;
 mod list;
 mod tree;
 
-pub use list::{List, scan_cost};
+pub use list::{List, Splice, scan_cost};
 pub use tree::{Named, Tree};
 
 /// An end of a list.

@@ -159,9 +159,9 @@ impl Stream {
         self.marks.added = self.marks.added.wrapping_add(1);
     }
 
-    /// Adds one of the [`Stream::items`] of a stream with the same marks. Returns false if it is
+    /// Appends one of the [`Stream::items`] of a stream with the same marks. Returns false if it is
     /// malformed or out of order.
-    pub fn restore(&mut self, end: End, item: &[u8]) -> bool {
+    pub fn restore(&mut self, item: &[u8]) -> bool {
         let Some(mut rest) = item.get(ID_BYTES..) else { return false };
         let strings = std::iter::from_fn(|| framing::take(&mut rest)).count();
         let id = Record(item).id();
@@ -169,14 +169,19 @@ impl Stream {
             && strings.is_multiple_of(2)
             && id <= self.marks.last_id
             && id > StreamId::MIN
-            && match end {
-                End::Left => self.unmetered().next().is_none_or(|first| id < first.id()),
-                End::Right => self.unmetered().next_back().is_none_or(|last| id > last.id()),
-            };
+            && self.unmetered().next_back().is_none_or(|last| id > last.id());
         if is_sound {
-            self.items.push(end, item);
+            self.items.push(End::Right, item);
         }
         is_sound
+    }
+
+    /// Likewise for the first `count` items of another stream. If false, it is of no further use.
+    pub fn restore_from(&mut self, other: &mut List, count: usize) -> bool {
+        let last_id = |stream: &Stream| stream.unmetered().next_back().map(|last| last.id());
+        let follows = last_id(self) < other.unmetered().next().map(|first| Record(first).id());
+        self.items.take_from(other, count);
+        follows && last_id(self) <= Some(self.marks.last_id)
     }
 
     /// Returns whether the entry was there.
@@ -191,10 +196,6 @@ impl Stream {
     }
 
     /// Drops the newest entries, which no command does.
-    pub fn trim_newest(&mut self, count: usize) {
-        self.items.trim(End::Right, count);
-    }
-
     /// Drops the oldest entries.
     pub fn trim(&mut self, count: usize) {
         self.items.trim(End::Left, count);

@@ -1,153 +1,269 @@
-//! One attempt at the copy: when to begin a pass, and how many parcels to have on their way.
+//! One attempt at the copy: when to begin a pass, and which parcel to send or to send again.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
+use order::Time;
 use prost::Message;
+use wire::Brake;
 
+use super::convergence::{Convergence, Finished, is_short};
+use super::errands::Errands;
 use super::export::Exporter;
-use crate::Rules;
-use crate::state::State;
-use crate::state::moves::{Departure, Parcel, Phase, Stage, Standing};
-
-/// The bytes of parcels that may be unanswered. Clients' writes queue behind them.
-const WINDOW_BYTES: usize = 2 << 20;
-
-/// A pass this small shows that the last one will be short.
-const SMALL_PASS_BYTES: usize = 1 << 20;
+use super::window::{PARCEL_BYTES, Window};
+use super::{TICK, View};
+use crate::state::moves::{Action, Departure, Parcel, Phase, Stage, Standing};
+use crate::{Rule, Rules};
 
 /// The least time from one pass to the next, apart from the last.
 const PASS_GAP: Duration = Duration::from_millis(50);
 
-/// A slow copy sends an empty parcel this often, to show that it is getting somewhere.
+/// A paced copy sends an empty parcel this often, to show that it is getting somewhere.
 const QUIET_MAX: Duration = Duration::from_millis(150);
 
 pub struct Stream {
     attempt: u64,
+    rules: Rules,
     exporter: Exporter,
+    /// What is left of the shipment that is being cut into parcels.
+    uncut: Bytes,
     /// The parcels that the taker is not known to have, oldest first.
     unanswered: VecDeque<Unanswered>,
     next_number: u64,
-    /// After a failure, when they may be sent again.
-    retry_at: Duration,
+    /// The errand of its first parcel. Answers to earlier errands are out of date.
+    first_errand: Option<u64>,
+    window: Window,
+    /// When a parcel was last sent, and when the next may be sent after a failure.
     last_sent: Duration,
-    /// When the pace allows the next parcel of the first pass.
-    paced_until: Duration,
-    /// The pace from which that was reckoned.
-    pace: u64,
-    /// The bytes of the latest pass and of the one before.
-    pass_bytes: [usize; 2],
-    /// A pass has been answered that was small, or not much smaller than the one before.
-    has_caught_up: bool,
-    has_sent_take: bool,
+    retry_at: Duration,
+    pace: Pace,
+    /// The pass that the taker has not applied yet.
+    pass: Option<Pass>,
+    /// The *give* for which a last pass was last begun.
+    given_at: Time,
+    convergence: Convergence,
 }
 
 struct Unanswered {
     parcel: Parcel,
+    fate: Fate,
+}
+
+/// What has become of the latest copy of a parcel.
+#[derive(Clone, Copy, PartialEq)]
+enum Fate {
+    Sent {
+        errand: u64,
+        at: Duration,
+    },
+    /// It was lost, or turned away because one before it was.
+    Failed,
+    /// It is to be sent again.
+    Due,
+}
+
+#[derive(Clone, Copy)]
+struct Pass {
+    kind: PassKind,
+    began: Duration,
     bytes: usize,
-    /// Absent if it is to be sent again.
-    errand: Option<u64>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum PassKind {
+    /// It alone keeps to the operator's pace, since the others must outrun the writes.
+    First,
+    Later,
+    Last,
+}
+
+#[derive(Default)]
+struct Pace {
+    /// In bytes a second. Zero is no limit.
+    rate: u64,
+    next_at: Duration,
 }
 
 impl Stream {
     pub fn new(departure: &Departure, standing: &Standing, rules: Rules) -> Stream {
         Stream {
             attempt: standing.attempt,
+            rules,
             exporter: Exporter::new(departure.slots.clone(), standing.progress, rules),
+            uncut: Bytes::new(),
             unanswered: VecDeque::new(),
             next_number: 0,
-            retry_at: Duration::ZERO,
+            first_errand: None,
+            window: Window::default(),
             last_sent: Duration::ZERO,
-            paced_until: Duration::ZERO,
-            pace: departure.pace,
-            pass_bytes: [usize::MAX; 2],
-            has_caught_up: false,
-            has_sent_take: false,
+            retry_at: Duration::ZERO,
+            pace: Pace::default(),
+            pass: None,
+            given_at: Time::ZERO,
+            convergence: Convergence::default(),
         }
     }
 
-    /// Whether further passes would not make the last one any shorter.
-    pub fn has_caught_up(&self) -> bool {
-        self.has_caught_up
+    pub fn brake(&self) -> Option<&Brake> {
+        self.convergence.brake().filter(|_| self.rules.keeps(Rule::BrakeSlowsWriters))
     }
 
-    /// The next parcel, if one is due. It must be sent as the errand with this id. No new pass but
-    /// the last begins unless `may_begin_pass`.
-    pub fn poll(
+    /// The time to allow from *give* to *take*, if a last pass would now be short.
+    pub fn allowance(&self, now: Duration, lag: Duration) -> Option<Duration> {
+        let is_light = |pass: Pass| is_short(pass.bytes, now - pass.began, self.window.quickest());
+        let is_clear = !self.has_unsent() && self.pass.is_none_or(is_light);
+        self.convergence.allowance(lag).filter(|_| is_clear)
+    }
+
+    /// Sends a parcel if one is due, and returns whether it did. No new pass but the last begins
+    /// unless `may_begin_pass`.
+    pub fn send_parcel(
         &mut self,
-        now: Duration,
-        errand: u64,
-        state: &State,
-        departure: &Departure,
+        view: &View,
+        errands: &mut Errands,
         may_begin_pass: bool,
-    ) -> Option<Parcel> {
-        if now < self.retry_at {
-            return None;
-        } else if let Some(failed) = self.unanswered.iter_mut().find(|it| it.errand.is_none()) {
-            failed.errand = Some(errand);
-            return Some(failed.parcel.clone());
+    ) -> bool {
+        let now = view.now;
+        if now < self.retry_at || !self.window.has_room(now, self.in_flight()) {
+            return false;
         }
-        let in_flight: usize = self.unanswered.iter().map(|it| it.bytes).sum();
-        if self.has_sent_take || in_flight >= WINDOW_BYTES {
-            return None;
+        let unsent = self.unanswered.iter().position(|it| !matches!(it.fate, Fate::Sent { .. }));
+        let position = match unsent {
+            Some(position) if self.unanswered[position].fate == Fate::Due => position,
+            // Whatever followed it now would be turned away too.
+            Some(_) => return false,
+            None => {
+                let Some(parcel) = self.next_parcel(view, may_begin_pass) else { return false };
+                self.unanswered.push_back(Unanswered { parcel, fate: Fate::Due });
+                self.unanswered.len() - 1
+            }
+        };
+        let Unanswered { parcel, fate } = &mut self.unanswered[position];
+        let errand = errands.send(view, Action::Parcel(parcel.clone()));
+        *fate = Fate::Sent { errand, at: now };
+        self.window.note_sent(now, parcel.bytes.len());
+        self.first_errand.get_or_insert(errand);
+        self.last_sent = now;
+        true
+    }
+
+    /// Whether the attempt can go on, after this answer to an errand.
+    pub fn may_go_on(&self, errand: u64, standing: &Standing) -> bool {
+        self.is_before_it(errand)
+            || (standing.stage(), standing.attempt) == (Stage::Staging, self.attempt)
+    }
+
+    /// Takes the result of any errand, since each answer says how many parcels the taker has.
+    pub fn handle_result(&mut self, now: Duration, errand: u64, standing: Option<Standing>) {
+        if self.is_before_it(errand) {
+            return;
         }
-        let is_given = departure.phase() == Phase::Given;
-        let is_rested = self.unanswered.is_empty() && now >= self.last_sent + PASS_GAP;
-        if !self.exporter.is_in_pass() && (is_given || is_rested && may_begin_pass) {
-            self.exporter.begin_pass(state, departure);
-            self.pass_bytes = [0, self.pass_bytes[0]];
+        let (applied, in_flight) = (standing.map_or(0, |it| it.parcels), self.in_flight());
+        while let Some(done) = self.unanswered.pop_front_if(|it| it.parcel.number < applied) {
+            if let Fate::Sent { at, .. } = done.fate {
+                self.window.note_answer(now, at, done.parcel.bytes.len(), in_flight);
+            }
         }
-        if std::mem::replace(&mut self.pace, departure.pace) < departure.pace {
-            self.paced_until = self.paced_until.min(now);
+        let mut fates = self.unanswered.iter_mut().map(|it| &mut it.fate);
+        if let Some(fate) =
+            fates.find(|it| matches!(it, Fate::Sent { errand: e, .. } if *e == errand))
+        {
+            *fate = Fate::Failed;
         }
-        // Later passes must outrun the writes, so only the first is paced.
-        let is_paced = !is_given && !self.exporter.has_base() && departure.pace > 0;
-        let parcel = if !self.exporter.is_in_pass() {
-            return None;
-        } else if !is_paced || now >= self.paced_until {
-            self.exporter.next_parcel()
+        // A new copy would queue behind those that are still on their way.
+        let has_failed = self.unanswered.iter().any(|it| it.fate == Fate::Failed);
+        if has_failed && !self.unanswered.iter().any(|it| matches!(it.fate, Fate::Sent { .. })) {
+            self.unanswered.iter_mut().for_each(|it| it.fate = Fate::Due);
+            self.window.note_failure(now);
+            self.retry_at = now + TICK;
+        }
+        if self.unanswered.is_empty() && !self.has_unsent() {
+            self.finish_pass(now);
+        }
+    }
+
+    fn is_before_it(&self, errand: u64) -> bool {
+        self.first_errand.is_none_or(|first| errand < first)
+    }
+
+    fn has_unsent(&self) -> bool {
+        self.exporter.is_in_pass() || !self.uncut.is_empty()
+    }
+
+    fn in_flight(&self) -> usize {
+        let sent = self.unanswered.iter().filter(|it| matches!(it.fate, Fate::Sent { .. }));
+        sent.map(|it| it.parcel.bytes.len()).sum()
+    }
+
+    fn next_parcel(&mut self, view: &View, may_begin_pass: bool) -> Option<Parcel> {
+        let View { now, departure, .. } = *view;
+        if !self.has_unsent() {
+            self.begin_pass(view, may_begin_pass)?;
+        }
+        let pass = self.pass.as_mut().expect("a pass lasts until all of it is applied");
+        let rate = if pass.kind == PassKind::First { departure.pace } else { 0 };
+        let (bytes, ends_shipment) = if self.pace.is_due(now, rate) {
+            if self.uncut.is_empty() {
+                self.uncut = self.exporter.next_shipment().encode_to_vec().into();
+            }
+            let bytes = self.uncut.split_to(self.uncut.len().min(PARCEL_BYTES));
+            self.pace.spend(now, bytes.len());
+            (bytes, self.uncut.is_empty())
         } else if now >= self.last_sent + QUIET_MAX {
-            self.exporter.empty_parcel()
+            (Bytes::new(), false)
         } else {
             return None;
         };
-        let bytes = parcel.encoded_len();
-        if is_paced && now >= self.paced_until {
-            // Credit lasts only as long as the rounding of the caller's wake-ups.
-            let from = self.paced_until.max(now.saturating_sub(super::TICK));
-            self.paced_until = from + Duration::from_secs_f64(bytes as f64 / departure.pace as f64);
-        }
-        let parcel = Parcel { attempt: self.attempt, number: self.next_number, ..parcel };
+        pass.bytes += bytes.len();
         self.next_number += 1;
-        self.unanswered.push_back(Unanswered {
-            parcel: parcel.clone(),
-            bytes,
-            errand: Some(errand),
-        });
-        self.pass_bytes[0] += bytes;
-        (self.last_sent, self.has_sent_take) = (now, parcel.take.is_some());
-        Some(parcel)
+        Some(Parcel { attempt: self.attempt, number: self.next_number - 1, bytes, ends_shipment })
     }
 
-    pub fn awaits(&self, errand: u64) -> bool {
-        self.unanswered.iter().any(|it| it.errand == Some(errand))
+    fn begin_pass(&mut self, view: &View, may_begin_pass: bool) -> Option<()> {
+        let View { now, state, departure, .. } = *view;
+        let kind = if departure.phase() == Phase::Given {
+            let is_new = std::mem::replace(&mut self.given_at, departure.given_at) < self.given_at;
+            is_new.then_some(PassKind::Last)
+        } else {
+            let is_rested = self.pass.is_none() && now >= self.last_sent + PASS_GAP;
+            let kind = if self.exporter.has_base() { PassKind::Later } else { PassKind::First };
+            (is_rested && may_begin_pass).then_some(kind)
+        }?;
+        self.exporter.begin_pass(state, departure);
+        self.pass = Some(Pass { kind, began: now, bytes: 0 });
+        Some(())
     }
 
-    /// Takes the result of one of its errands. False if the attempt cannot go on.
-    pub fn take_result(&mut self, now: Duration, errand: u64, standing: Option<Standing>) -> bool {
-        if standing.is_some_and(|it| (it.stage(), it.attempt) != (Stage::Staging, self.attempt)) {
-            return false;
+    fn finish_pass(&mut self, now: Duration) {
+        let Some(Pass { kind, began, .. }) = self.pass.take() else { return };
+        let finished = Finished {
+            bytes_by_slot: self.exporter.take_tally(),
+            took: now - began,
+            quickest: self.window.quickest(),
+            // The attempt would have ended with its *take*.
+            was_declined: kind == PassKind::Last,
+        };
+        if kind != PassKind::First {
+            self.convergence.note(now, finished);
         }
-        let applied = standing.map_or(0, |standing| standing.parcels);
-        self.unanswered.retain(|it| it.parcel.number >= applied);
-        if self.awaits(errand) {
-            // The taker has turned away all that were behind it.
-            self.unanswered.iter_mut().for_each(|it| it.errand = None);
-            self.retry_at = now + super::TICK;
-        } else if self.unanswered.is_empty() && !self.exporter.is_in_pass() {
-            let [last, before] = self.pass_bytes;
-            self.has_caught_up |= last <= SMALL_PASS_BYTES || last >= before / 4 * 3;
+    }
+}
+
+impl Pace {
+    /// Whether a parcel may be sent. A new rate counts at once.
+    fn is_due(&mut self, now: Duration, rate: u64) -> bool {
+        if std::mem::replace(&mut self.rate, rate) != rate {
+            self.next_at = self.next_at.min(now);
         }
-        true
+        now >= self.next_at
+    }
+
+    fn spend(&mut self, now: Duration, bytes: usize) {
+        if self.rate > 0 {
+            // Credit lasts only as long as the rounding of the caller's wake-ups.
+            let from = self.next_at.max(now.saturating_sub(TICK));
+            self.next_at = from + Duration::from_secs_f64(bytes as f64 / self.rate as f64);
+        }
     }
 }

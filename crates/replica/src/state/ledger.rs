@@ -4,6 +4,7 @@
 use bytes::Bytes;
 use cluster::{Database, SlotSet, slot_of_qualified};
 use imbl::OrdMap;
+use imbl::ordmap::DiffItem;
 use keyspace::{Kind, Origin};
 use order::Time;
 use prost::Message;
@@ -28,7 +29,7 @@ pub fn entry_cost(receipt: &Receipt) -> usize {
     ENTRY_COST + receipt.key.len() + receipt.item.len() / 2
 }
 
-#[derive(Clone, Message)]
+#[derive(Clone, PartialEq, Message)]
 pub struct Unclaimed {
     #[prost(uint64, tag = "1")]
     pub id: u64,
@@ -73,6 +74,11 @@ impl Unclaimed {
             [&self.key, &self.item, &self.node, &self.once].map(|it| Bytes::copy_from_slice(it));
         let undelivered = self.undelivered && once.is_empty();
         Unclaimed { key, item, node, once, undelivered, ..self.clone() }
+    }
+
+    /// Enough of it to find it by.
+    pub fn without_item(&self) -> Unclaimed {
+        Unclaimed { id: self.id, key: self.key.clone(), ..Unclaimed::default() }
     }
 
     pub fn bytes(&self) -> usize {
@@ -243,6 +249,18 @@ impl Ledger {
 
     pub fn iter(&self) -> impl Iterator<Item = &Unclaimed> {
         self.entries.values()
+    }
+
+    /// The entries that differ in an earlier clone, each with whether it is still there. Parts that
+    /// the two share are not looked at.
+    pub fn changes_since<'a>(
+        &'a self,
+        earlier: &'a Ledger,
+    ) -> impl Iterator<Item = (&'a Unclaimed, bool)> {
+        earlier.entries.diff(&self.entries).map(|change| match change {
+            DiffItem::Add(_, entry) | DiffItem::Update { new: (_, entry), .. } => (entry, true),
+            DiffItem::Remove(_, entry) => (entry, false),
+        })
     }
 
     pub fn len(&self) -> usize {

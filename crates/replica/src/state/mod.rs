@@ -44,8 +44,7 @@ use wire::{
 use blocking::Parking;
 use budget::Budget;
 pub use execute::Footprint;
-use ledger::Ledger;
-pub use ledger::{Unclaimed, UnclaimedList};
+pub use ledger::{Ledger, Unclaimed, UnclaimedList};
 pub use levels::Announcement;
 use moves::Builders;
 pub use once::OnceExport;
@@ -384,7 +383,7 @@ impl State {
 
     fn do_chores(&mut self) {
         let time = self.tables.stamp;
-        self.review_warning();
+        self.review_departure();
         self.keyspace.sweep(time, SWEEP_BUDGET);
         self.tables.once.forget_expired(time, SWEEP_BUDGET);
         if time < self.tables.next_chores {
@@ -392,6 +391,7 @@ impl State {
         }
         self.tables.next_chores = time + CHORE_INTERVAL;
         self.tables.uploads.forget_expired(time);
+        self.doubt_moved_receipts();
         let mut silent = Vec::new();
         self.tables.sessions.retain(|&id, session| {
             session.resume_settling(&mut self.tables.ledger, &mut self.budget);

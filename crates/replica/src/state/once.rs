@@ -315,6 +315,11 @@ impl OnceExport {
         OnceExport { table: OnceTable::default(), next: None, least_expiry: time + ONCE_WINDOW }
     }
 
+    /// The slot of the keys of a record that [`OnceExport::next`] has returned.
+    pub fn key_slot(exported: &[u8]) -> u16 {
+        Packed::parse(exported).expect("it was just packed").slots[0]
+    }
+
     /// Goes on in a later state of the same table.
     pub fn extend(&mut self, tables: &super::Tables) {
         self.table = tables.once.clone();

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cluster::{SlotSet, slot_of_qualified};
 use order::Time;
 use prost::Message;
 use wire::{Batch, OpId, Outcomes, ReceiptId, Settlement};
@@ -18,7 +19,7 @@ use super::receipts::{Receipt, Receipts};
 use super::waiters::Waiter;
 
 /// A pop that is not confirmed by then goes to the ledger.
-const CONFIRM_WITHIN: Duration = Duration::from_secs(5);
+pub const CONFIRM_WITHIN: Duration = Duration::from_secs(5);
 
 /// A restarted session numbers its outcomes this far above the last that its gateway had. So none
 /// can be mistaken for one from before the restart that was still on its way.
@@ -275,19 +276,48 @@ impl Session {
         self.settling = (!is_finished).then_some(settlement);
     }
 
-    /// The unconfirmed items that were popped under `WB.ONCE` at or before `time`.
-    pub fn once_items(&self, time: Time) -> impl Iterator<Item = Unclaimed> {
-        self.receipts.iter().take_while(move |it| it.time <= time).flat_map(|receipts| {
-            let items = receipts.iter().filter(|receipt| !receipt.once.is_empty());
+    /// The unconfirmed items of these slots that were popped under `WB.ONCE`.
+    pub fn once_items<'a>(&'a self, slots: &'a SlotSet) -> impl Iterator<Item = Unclaimed> {
+        self.receipts.iter().flat_map(|receipts| {
+            let items = receipts.iter().filter(|it| !it.once.is_empty() && is_in(slots, &it.key));
             items.map(|receipt| Unclaimed::new(&receipt, receipts.time, &self.node, false))
         })
     }
 
+    /// Whether it has a receipt of these slots, which the shard has not owned since `time`.
+    pub fn has_receipts_of(&self, slots: &SlotSet, time: Time) -> bool {
+        let earlier = self.receipts.iter().take_while(|receipts| receipts.time <= time);
+        earlier.flat_map(Receipts::iter).any(|receipt| is_in(slots, &receipt.key))
+    }
+
+    /// Lists the items of those receipts as in doubt, as far as the budget allows.
+    pub fn doubt_receipts_of(
+        &mut self,
+        (slots, time): (&SlotSet, Time),
+        ledger: &mut Ledger,
+        budget: &mut Budget,
+    ) {
+        self.receipts.retain_mut(|receipts| {
+            let (popped_at, is_moved) = (receipts.time, |it: &Receipt| is_in(slots, &it.key));
+            if popped_at > time || !budget.has_time_to_spare() {
+                return true;
+            }
+            let moved = Vec::from_iter(receipts.iter().filter(is_moved));
+            for receipt in &moved {
+                budget.charge(ledger::entry_cost(receipt));
+                ledger.add(Unclaimed::new(receipt, popped_at, &self.node, false));
+            }
+            if !moved.is_empty() {
+                receipts.retain(|receipt| !is_moved(receipt));
+            }
+            !receipts.is_empty()
+        });
+    }
+
     /// Gives up its say over the overdue items of these slots, whose entries have gone to another
     /// shard. Their ids may name other items by the time the slots come back.
-    pub fn forget_overdue(&mut self, slots: &cluster::SlotSet) {
-        let stays = |overdue: &Overdue| !slots.contains(cluster::slot_of_qualified(&overdue.key));
-        Arc::make_mut(&mut self.overdue).retain(stays);
+    pub fn forget_overdue(&mut self, slots: &SlotSet) {
+        Arc::make_mut(&mut self.overdue).retain(|overdue| !is_in(slots, &overdue.key));
     }
 
     pub fn has_receipts(&self) -> bool {
@@ -349,6 +379,10 @@ impl Session {
         assert!(self.receipts.iter().is_sorted_by_key(|it| it.number));
         assert!(self.receipts.iter().is_sorted_by_key(|it| it.time));
     }
+}
+
+fn is_in(slots: &SlotSet, key: &[u8]) -> bool {
+    slots.contains(slot_of_qualified(key))
 }
 
 #[cfg(test)]

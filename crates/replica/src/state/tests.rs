@@ -9,6 +9,7 @@ use wire::{Cancel, Doubt, ONCE_WINDOW, Once, ReceiptId, Settlement, push_op};
 
 use super::*;
 
+mod moving;
 mod restoring;
 mod scripts;
 

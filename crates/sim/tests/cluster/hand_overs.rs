@@ -9,7 +9,7 @@ use waybill_sim::system::history::{Ask, ConnectionId, Reads};
 use waybill_sim::system::judge::judge;
 use waybill_sim::system::{Plan, Verdict, World};
 
-const SECOND: Duration = Duration::from_secs(1);
+pub const SECOND: Duration = Duration::from_secs(1);
 
 /// Nodes 0 to 3 host the giver, and 4 to 7 the taker.
 pub fn plan() -> Plan {
@@ -17,7 +17,7 @@ pub fn plan() -> Plan {
 }
 
 /// A running cluster, and the tag of the slot that is to move.
-fn found(plan: Plan) -> Verdict<(World, String)> {
+pub fn found(plan: Plan) -> Verdict<(World, String)> {
     let tag = plan.tags(0).next().unwrap();
     let mut world = World::new(plan, 1);
     world.wait_until_whole()?;
@@ -25,13 +25,13 @@ fn found(plan: Plan) -> Verdict<(World, String)> {
     Ok((world, tag))
 }
 
-fn send(world: &mut World, node: usize, ask: Ask) -> ConnectionId {
+pub fn send(world: &mut World, node: usize, ask: Ask) -> ConnectionId {
     let connection = world.connect(node, Reads::Linearizable, Duration::ZERO);
     world.send(connection, vec![ask]);
     connection
 }
 
-fn ask(world: &mut World, node: usize, ask: Ask) -> Verdict {
+pub fn ask(world: &mut World, node: usize, ask: Ask) -> Verdict {
     let connection = send(world, node, ask);
     world.run_until(5 * SECOND, |it| it.unanswered(connection) == 0).map(drop)
 }
@@ -57,7 +57,7 @@ pub fn reach(world: &mut World, is_so: impl Fn(&Departure) -> bool) -> Verdict {
 }
 
 /// Runs until `lead` before the time of *give*.
-fn approach_give(world: &mut World, lead: Duration) -> Verdict {
+pub fn approach_give(world: &mut World, lead: Duration) -> Verdict {
     let is_near = |world: &World| {
         world.replicas().any(|(_, replica)| {
             let give_at = replica.departure().and_then(|it| it.give_at);
@@ -67,7 +67,7 @@ fn approach_give(world: &mut World, lead: Duration) -> Verdict {
     world.run_until(20 * SECOND, is_near).map(drop)
 }
 
-fn end(mut world: World) -> Verdict {
+pub fn end(mut world: World) -> Verdict {
     world.wind_down()?;
     judge(&world).map(drop)
 }
@@ -177,6 +177,12 @@ pub fn local_read_behind_a_redirect(plan: Plan) -> Verdict {
     world.run_for(2 * SECOND)?;
     assert!(world.history.calls[first].is_redirected());
     end(world)
+}
+
+/// The node of the driver, as the giver's replicas know it.
+pub fn driver(world: &World) -> usize {
+    let mut departures = world.replicas().filter_map(|(_, it)| it.departure());
+    departures.find_map(|it| Some(it.driver.as_ref()?.lane as usize)).unwrap()
 }
 
 pub fn cancel_just_after_give(plan: Plan) -> Verdict {

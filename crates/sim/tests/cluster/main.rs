@@ -8,6 +8,7 @@ mod garbage;
 mod hand_overs;
 mod in_doubt;
 mod large_write;
+mod late_takes;
 mod late_write;
 mod moves;
 mod pipelines;

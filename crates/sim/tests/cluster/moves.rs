@@ -64,10 +64,10 @@ fn a_taker_gets_the_scripts_that_it_lacks() {
     let tag = script.tag(0);
     (4..8).for_each(|node| script.cut(0, node));
     call(&mut script, 0, format!("SET {}a 1", plan().tags(1).next().unwrap()));
-    assert_eq!(call(&mut script, 0, format!("EVAL \"return 1\" 1 {tag}a")), Reply::Integer(1));
+    assert_eq!(call(&mut script, 0, format!("EVAL return(1) 1 {tag}a")), Reply::Integer(1));
     script.heal();
     script.wait(2000);
-    let by_name = |tag| format!("EVALSHA e0e1f9fabfc9d4800c877a703b823ac0578ff8db 1 {tag}a");
+    let by_name = |tag| format!("EVALSHA 930269f31393d0be681588b6ab08dccee7d6bb67 1 {tag}a");
     let takers_own = by_name(script.tag(1));
     assert!(format!("{:?}", call(&mut script, 1, takers_own)).contains("NOSCRIPT"));
     start(&mut script, &tag);
@@ -120,7 +120,7 @@ fn a_write_that_names_no_key_is_not_repeated_under_its_id_after_a_move() {
     next_reply(&mut script, subscriber);
     let commands = [
         format!("WB.ONCE {id}1 PUBLISH {channel} plain"),
-        format!("WB.ONCE {id}2 EVAL \"return redis.call('publish',ARGV[1],'m')\" 0 {channel}"),
+        format!("WB.ONCE {id}2 EVAL return(redis.call('publish',ARGV[1],'m')) 0 {channel}"),
     ];
     for moved in [None, Some(channel.clone()), first_slot] {
         moved.inspect(|tag| move_from(&mut script, 0, tag).unwrap());

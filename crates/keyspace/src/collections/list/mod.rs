@@ -16,6 +16,8 @@ use ecow::EcoVec;
 use smallvec::SmallVec;
 use std::ops::Range;
 
+pub use overlap::Splice;
+
 const GROUP_BLOCKS_MAX: usize = if cfg!(test) { 4 } else { 256 };
 
 /// No group and no block is ever empty.

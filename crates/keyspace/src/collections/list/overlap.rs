@@ -1,55 +1,90 @@
-//! Finds what two states of one list have in common, without reading their items.
+//! Describes a list by what it shares with an earlier state of it, without reading the shared items.
 
 use std::collections::BTreeMap;
 
-use super::{Block, List};
+use super::{Block, End, GROUP_BLOCKS_MAX, List, group_of};
 
-/// A series of items that two lists share, and where it begins in each.
-#[derive(Clone, Copy, Default)]
-pub struct Overlap {
-    pub start: usize,
-    pub earlier_start: usize,
-    pub len: usize,
+/// One step in making a list from an earlier one. Both are gone through from left to right.
+#[derive(Clone, Copy)]
+pub enum Splice<'a> {
+    /// The earlier list's next `skip` items are gone, and the `len` after them come next.
+    Keep {
+        skip: usize,
+        len: usize,
+    },
+    Push(&'a [u8]),
 }
 
 impl List {
-    /// The longest series of blocks that it still shares with `earlier`.
-    pub fn overlap(&self, earlier: &List) -> Overlap {
+    /// The steps that make it from `earlier`, and how many they are. A changed block is sent whole.
+    pub fn splices(
+        &self,
+        earlier: &List,
+    ) -> (usize, impl Iterator<Item = Splice<'_>> + Send + use<'_>) {
         // Nothing writes to a buffer while two lists hold it, so equal addresses mean equal items.
         let identity = |block: &Block| (block.framed().as_ptr(), block.size());
-        let starts = BTreeMap::from_iter(earlier.blocks().map(|(at, block)| (identity(block), at)));
-        let (mut longest, mut current) = (Overlap::default(), Overlap::default());
-        for (start, block) in self.blocks() {
-            let Some(&earlier_start) = starts.get(&identity(block)) else { continue };
-            let ends = (current.start + current.len, current.earlier_start + current.len);
-            if ends != (start, earlier_start) {
-                current = Overlap { start, earlier_start, len: 0 };
+        let mut next = 0;
+        let starts = BTreeMap::from_iter(earlier.groups.iter().flatten().map(|block| {
+            next += block.len();
+            (identity(block), next - block.len())
+        }));
+        let (mut parts, mut passed) = (Vec::new(), 0);
+        for block in self.groups.iter().flatten() {
+            let Some(&start) = starts.get(&identity(block)).filter(|&&it| it >= passed) else {
+                parts.push(Part::New(block));
+                continue;
+            };
+            match parts.last_mut() {
+                Some(Part::Kept { len, .. }) if start == passed => *len += block.len(),
+                _ => parts.push(Part::Kept { skip: start - passed, len: block.len() }),
             }
-            current.len += block.len();
-            if current.len > longest.len {
-                longest = current;
-            }
+            passed = start + block.len();
         }
-        longest
+        let count =
+            parts.iter().map(|it| if let Part::New(block) = it { block.len() } else { 1 }).sum();
+        let splices = parts.into_iter().flat_map(|part| {
+            let (keep, block) = match part {
+                Part::Kept { skip, len } => (Some(Splice::Keep { skip, len }), None),
+                Part::New(block) => (None, Some(block)),
+            };
+            keep.into_iter().chain(block.into_iter().flat_map(Block::items).map(Splice::Push))
+        });
+        (count, splices)
     }
 
-    /// The items before `index`, last first. A block must begin there.
-    pub fn unmetered_before(&self, index: usize) -> impl Iterator<Item = &[u8]> + Send {
-        let blocks = Vec::from_iter(self.blocks().take_while(|(start, _)| *start < index));
-        blocks.into_iter().rev().flat_map(|(_, block)| block.items().rev())
+    /// Moves the first `count` items of `other` to this list's right end. Whole blocks are not copied.
+    pub fn take_from(&mut self, other: &mut List, count: usize) {
+        let keep = other.len - count;
+        while let Some(at) = other.edge(End::Left).filter(|_| other.len > keep) {
+            let (wanted, group) = (other.len - keep, &other.groups[at.group]);
+            let (len, size) = if wanted < other.block(at).len() {
+                self.push(End::Right, &other.pop(End::Left).expect("it has an edge"));
+                continue;
+            } else if group.len() > GROUP_BLOCKS_MAX / 2
+                && group.iter().map(Block::len).sum::<usize>() <= wanted
+            {
+                let group = other.groups.remove(at.group);
+                let sums =
+                    (group.iter().map(Block::len).sum(), group.iter().map(Block::size).sum());
+                self.groups.push(group);
+                sums
+            } else {
+                let block = other.block(at).clone();
+                other.remove_block(at);
+                let sums = (block.len(), block.size());
+                match self.groups.last_mut().filter(|last| last.len() < GROUP_BLOCKS_MAX) {
+                    Some(last) => last.push(block),
+                    None => self.groups.push(group_of(block)),
+                }
+                sums
+            };
+            (self.len, self.size) = (self.len + len, self.size + size);
+            (other.len, other.size) = (other.len - len, other.size - size);
+        }
     }
+}
 
-    /// The items from `index` on. A block must begin there, or the list must end.
-    pub fn unmetered_from(&self, index: usize) -> impl Iterator<Item = &[u8]> + Send {
-        let blocks = self.blocks().skip_while(move |(start, _)| *start < index);
-        blocks.flat_map(|(_, block)| block.items())
-    }
-
-    /// Each block, with the index of its first item.
-    fn blocks(&self) -> impl Iterator<Item = (usize, &Block)> + Send {
-        self.groups
-            .iter()
-            .flatten()
-            .scan(0, |next, block| Some((std::mem::replace(next, *next + block.len()), block)))
-    }
+enum Part<'a> {
+    Kept { skip: usize, len: usize },
+    New(&'a Block),
 }

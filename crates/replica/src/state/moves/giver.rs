@@ -6,20 +6,22 @@ use cluster::{Database, SlotSet, slot_of_qualified};
 use order::Time;
 use prost::{Enumeration, Message};
 use resp::Reply;
-use wire::{Cancel, Op, StartMove};
+use wire::{Brake, Cancel, ERRAND_LIFE, Op, StartMove};
 
 use super::steps::{Action, Drive, Stage};
 use crate::Rule;
 use crate::state::State;
-use crate::state::ledger::Unclaimed;
+use crate::state::ledger::{Ledger, Unclaimed};
 use crate::state::placement::reach;
+use crate::state::session::CONFIRM_WITHIN;
 
 /// *Give* must be ordered this soon after the time that the gateways were warned of. Otherwise the
 /// warning lapses, so a driver that fails before *give* holds up no write for long.
 pub const GIVE_WINDOW: Duration = Duration::from_millis(200);
 
-/// Another replica may take over from a driver that has got nowhere for this long.
-const DRIVER_LEASE: Duration = Duration::from_millis(800);
+/// Another replica may take over from a driver that has not heard from the taker for this long. A
+/// new driver sends every changed key again, and no hand-over waits for one, so there is no hurry.
+const DRIVER_LEASE: Duration = ERRAND_LIFE.saturating_add(Duration::from_millis(500));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
 pub enum Phase {
@@ -66,6 +68,9 @@ pub struct Departure {
     pub given_at: Time,
     #[prost(uint64, tag = "12")]
     pub last_ledger_id: u64,
+    /// From this time on, the taker is asked to decline that *give*.
+    #[prost(message, required, tag = "13")]
+    pub take_by: Time,
 }
 
 impl Departure {
@@ -73,16 +78,38 @@ impl Departure {
         !matches!(self.phase(), Phase::Copying | Phase::Given | Phase::Draining)
     }
 
-    pub fn is_driven_by(&self, lane: usize) -> bool {
-        self.driver.is_some_and(|driver| driver.lane as usize == lane)
+    pub fn is_driven_by(&self, lane: u32) -> bool {
+        self.driver.as_ref().is_some_and(|driver| driver.lane == lane)
+    }
+
+    pub fn brake(&self) -> Option<&Brake> {
+        self.driver.as_ref()?.brake.as_ref()
     }
 
     pub fn needs_driver(&self, time: Time) -> bool {
         self.driver.is_none() || time > self.heard + DRIVER_LEASE
     }
 
-    pub(super) fn warning_ends(&self) -> Option<Time> {
+    /// When time alone changes something next.
+    pub(super) fn next_chore(&self) -> Option<Time> {
+        self.warning_ends().into_iter().chain(self.brake_ends()).min()
+    }
+
+    fn warning_ends(&self) -> Option<Time> {
         self.give_at.map(|time| time + GIVE_WINDOW)
+    }
+
+    fn brake_ends(&self) -> Option<Time> {
+        self.brake().map(|_| self.heard + DRIVER_LEASE)
+    }
+
+    fn lift_brake(&mut self) {
+        self.driver.iter_mut().for_each(|driver| driver.brake = None);
+    }
+
+    /// All of it that the gateways are told.
+    fn announced(&self) -> (i32, Option<Time>, Option<Brake>) {
+        (self.phase, self.give_at, self.brake().cloned())
     }
 }
 
@@ -122,7 +149,7 @@ impl State {
     pub fn move_progress(&self) -> (usize, usize) {
         let moving = self.tables.moves.departure.iter().filter(|it| !it.has_ended());
         let sizes = moving.flat_map(|departure| {
-            let below = departure.driver.map_or(0, |driver| driver.copied_below);
+            let below = departure.driver.as_ref().map_or(0, |driver| driver.copied_below);
             departure.slots.iter().map(move |slot| (slot, u32::from(slot) < below))
         });
         sizes.fold((0, 0), |(copied, total), (slot, is_copied)| {
@@ -183,6 +210,7 @@ impl State {
             _ => departure.is_cancelling = true,
         }
         departure.give_at = None;
+        departure.lift_brake();
         moves.changed = self.tables.stamp;
         Ok(())
     }
@@ -193,12 +221,12 @@ impl State {
         let Some(mut departure) = current.filter(|it| it.id == id && !it.has_ended()) else {
             return;
         };
-        let before = (departure.phase, departure.give_at);
+        let before = departure.announced();
         match (action, departure.phase()) {
             (Action::Drive(drive), _)
-                if departure.is_driven_by(drive.lane as usize) || departure.needs_driver(time) =>
+                if departure.is_driven_by(drive.lane) || departure.needs_driver(time) =>
             {
-                let known = departure.driver.map_or(0, |driver| driver.copied_below);
+                let known = departure.driver.as_ref().map_or(0, |driver| driver.copied_below);
                 departure.driver =
                     Some(Drive { copied_below: drive.copied_below.max(known), ..drive });
                 departure.heard = time;
@@ -206,10 +234,18 @@ impl State {
             (Action::Warn(give_at), Phase::Copying) if !departure.is_cancelling => {
                 departure.give_at.get_or_insert(give_at);
             }
-            (Action::Give(()), Phase::Copying)
+            (Action::Give(millis), Phase::Copying)
                 if departure.give_at.is_some_and(|it| it <= time) =>
             {
                 self.give(&mut departure);
+                departure.take_by = time + Duration::from_millis(millis.into());
+            }
+            // A restored giver is cancelling, and does not know the time of its *give*.
+            (Action::TakeBack(given_at), Phase::Given)
+                if given_at == departure.given_at && !departure.is_cancelling =>
+            {
+                self.set_owned(self.tables.moves.owned.union(&departure.slots));
+                departure.set_phase(Phase::Copying);
             }
             (Action::Release(()), Phase::Given) => {
                 self.keyspace.forget_slots(&departure.slots, time);
@@ -219,7 +255,10 @@ impl State {
             (Action::End(stage), phase) => self.end(&mut departure, phase, stage),
             _ => {}
         }
-        if before != (departure.phase, departure.give_at) {
+        if departure.is_cancelling || !matches!(departure.phase(), Phase::Copying | Phase::Given) {
+            departure.lift_brake();
+        }
+        if before != departure.announced() {
             self.tables.moves.changed = time;
         }
         self.tables.moves.departure = Some(departure);
@@ -271,13 +310,30 @@ impl State {
         departure.give_at = None;
     }
 
-    /// Lets a warning lapse whose *give* has not come.
-    pub(in crate::state) fn review_warning(&mut self) {
+    /// Lets a warning lapse whose *give* has not come, and a brake whose driver has fallen silent.
+    pub(in crate::state) fn review_departure(&mut self) {
         let (moves, time) = (&mut self.tables.moves, self.tables.stamp);
-        if let Some(departure) = &mut moves.departure
-            && departure.warning_ends().is_some_and(|end| time > end)
-        {
+        let Some(departure) = &mut moves.departure else { return };
+        if departure.warning_ends().is_some_and(|end| time > end) {
             (departure.give_at, moves.changed) = (None, time);
+        }
+        if departure.brake_ends().is_some_and(|end| time > end) {
+            departure.lift_brake();
+            moves.changed = time;
+        }
+    }
+
+    /// A move waits no longer for a receipt than a pop's would last. Its item is then in doubt.
+    pub(in crate::state) fn doubt_moved_receipts(&mut self) {
+        let tables = &mut self.tables;
+        let Some(departure) = &tables.moves.departure else { return };
+        if departure.phase() == Phase::Draining
+            && tables.stamp >= departure.given_at + CONFIRM_WITHIN
+        {
+            let moved = (&departure.slots, departure.given_at);
+            for session in tables.sessions.values_mut() {
+                session.doubt_receipts_of(moved, &mut tables.ledger, &mut self.budget);
+            }
         }
     }
 
@@ -296,19 +352,19 @@ impl State {
         self.tables.ledger.last_id
     }
 
-    /// The items of the given slots that were popped under `WB.ONCE` and were unsettled at *give*,
-    /// unless they have been delivered since. A repeat in the taker must be able to take them over.
-    pub fn unsettled_items(&self, departure: &Departure) -> Vec<Unclaimed> {
-        let sessions = self.tables.sessions.values();
-        let receipts = sessions.flat_map(|session| session.once_items(departure.given_at));
-        let ours = receipts.filter(|item| departure.slots.contains(slot_of_qualified(&item.key)));
-        let is_late = |it: &&Unclaimed| it.id > departure.last_ledger_id && !it.once.is_empty();
-        ours.chain(self.ledger_entries(&departure.slots).filter(is_late).cloned()).collect()
+    pub fn ledger(&self) -> &Ledger {
+        &self.tables.ledger
     }
 
-    /// Whether a pop at or before `time` may yet put its item in the ledger.
-    pub fn has_receipts_from(&self, time: Time) -> bool {
-        let mut oldest = self.tables.sessions.values().filter_map(|it| it.receipts.front());
-        oldest.any(|receipts| receipts.time <= time)
+    /// The items of these slots that were popped under `WB.ONCE`, and whose delivery is not settled.
+    /// A repeat in the taker must be able to take them over.
+    pub fn unsettled_items(&self, slots: &SlotSet) -> Vec<Unclaimed> {
+        self.tables.sessions.values().flat_map(|session| session.once_items(slots)).collect()
+    }
+
+    /// Whether an item of the given slots may yet come to this shard's ledger.
+    pub fn has_receipts_of(&self, departure: &Departure) -> bool {
+        let mut sessions = self.tables.sessions.values();
+        sessions.any(|session| session.has_receipts_of(&departure.slots, departure.given_at))
     }
 }

@@ -5,6 +5,8 @@
 //!   taker      Open ── Parcel … Parcel ── Parcel with Take ── Late … Late
 //! ```
 //!
+//! If *take* is late, the taker is sent `Decline`, and `TakeBack` then returns the giver to copying.
+//!
 //! The steps are ordinary ops, which the giver's [`crate::mover`] sends. Any of them may be lost,
 //! repeated or late, or come from a replica that is behind, so each names its move and says what it
 //! expects. A step that does not fit does nothing.
@@ -102,12 +104,12 @@ impl Moves {
             leaving: warned.map(|it| it.slots.clone()).unwrap_or_default(),
             give_at: warned.and_then(|it| it.give_at).unwrap_or_default(),
             is_handing_over: self.is_handing_over(),
+            brake: self.departure.as_ref().and_then(Departure::brake).cloned(),
         }
     }
 
-    /// When a warning lapses, if there is one.
     pub(super) fn next_chore(&self) -> Option<Time> {
-        self.departure.as_ref()?.warning_ends()
+        self.departure.as_ref()?.next_chore()
     }
 
     pub(super) fn save(&self) -> SavedMoves {
@@ -155,11 +157,9 @@ impl State {
             return Reply::error("ERR a malformed step of a move");
         };
         let standing = match action {
-            Action::Open(slots) if slots.is_sound() && !self.may_take(&slots) => {
-                self.refuse_arrival(giver, id)
-            }
             Action::Open(slots) if slots.is_sound() => self.open_arrival(giver, id, slots),
-            Action::Open(_) => Standing::default(),
+            Action::Decline(it) if it.slots.is_sound() => self.decline_arrival(giver, id, it),
+            Action::Open(_) | Action::Decline(_) => Standing::default(),
             Action::Parcel(parcel) => self.receive_parcel(giver, id, parcel),
             Action::Refuse(()) => self.refuse_arrival(giver, id),
             Action::Late(late) => self.receive_late(giver, id, late),

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use cluster::SlotSet;
 use order::Time;
 use prost::{Enumeration, Message, Oneof};
+use wire::Brake;
 
 use crate::state::ledger::Unclaimed;
 
@@ -14,7 +15,7 @@ pub struct Step {
     pub id: Time,
     #[prost(uint32, tag = "2")]
     pub giver: u32,
-    #[prost(oneof = "Action", tags = "3, 4, 5, 6, 7, 8, 9, 10, 11")]
+    #[prost(oneof = "Action", tags = "3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13")]
     pub action: Option<Action>,
 }
 
@@ -26,8 +27,12 @@ pub enum Action {
     /// Tells the gateways to hold back writes that would be ordered after this time.
     #[prost(message, tag = "4")]
     Warn(Time),
-    #[prost(message, tag = "5")]
-    Give(()),
+    /// *Take* is due so many milliseconds later.
+    #[prost(uint32, tag = "5")]
+    Give(u32),
+    /// The taker has committed that it declines the *give* of this time. The copy goes on.
+    #[prost(message, tag = "12")]
+    TakeBack(Time),
     /// The taker has committed *take*.
     #[prost(message, tag = "6")]
     Release(()),
@@ -46,18 +51,40 @@ pub enum Action {
     Refuse(()),
     #[prost(message, tag = "11")]
     Late(Late),
+    #[prost(message, tag = "13")]
+    Decline(Decline),
+}
+
+impl Action {
+    pub fn is_for_taker(&self) -> bool {
+        use Action::{Decline, Late, Open, Parcel, Refuse};
+        matches!(self, Open(_) | Parcel(_) | Refuse(()) | Late(_) | Decline(_))
+    }
+}
+
+/// Makes sure that no *take* follows the *give* of this time, unless one has. The copy is kept.
+#[derive(Clone, Message)]
+pub struct Decline {
+    #[prost(message, required, tag = "1")]
+    pub given_at: Time,
+    /// For a taker that was restored, and does not know the move.
+    #[prost(message, required, tag = "2")]
+    pub slots: SlotSet,
 }
 
 /// Makes a replica the move's driver, or says that the driver is still getting somewhere.
-#[derive(Clone, Copy, PartialEq, Message)]
+#[derive(Clone, PartialEq, Message)]
 pub struct Drive {
     #[prost(uint32, tag = "1")]
     pub lane: u32,
     /// The slots below this one have been copied at least once.
     #[prost(uint32, tag = "2")]
     pub copied_below: u32,
+    #[prost(message, optional, tag = "3")]
+    pub brake: Option<Brake>,
 }
 
+/// A piece of an encoded [`Shipment`]. It is small, so that no value delays the taker's own writes.
 #[derive(Clone, Message)]
 pub struct Parcel {
     #[prost(uint64, tag = "1")]
@@ -65,25 +92,69 @@ pub struct Parcel {
     /// Its number in its attempt, from 0.
     #[prost(uint64, tag = "2")]
     pub number: u64,
+    #[prost(bytes = "bytes", tag = "3")]
+    pub bytes: Bytes,
+    #[prost(bool, tag = "4")]
+    pub ends_shipment: bool,
+}
+
+/// A part of a pass, which the taker applies in one step.
+#[derive(Clone, Message)]
+pub struct Shipment {
     #[prost(message, repeated, tag = "3")]
     pub chunks: Vec<SlotChunk>,
     /// `WB.ONCE` records, as [`crate::state::once::OnceTable::export`] makes them.
     #[prost(bytes = "bytes", repeated, tag = "4")]
     pub records: Vec<Bytes>,
     #[prost(message, repeated, tag = "5")]
-    pub unclaimed: Vec<Unclaimed>,
-    /// Items that were popped under `WB.ONCE`, and of whose delivery the giver has yet to hear.
-    #[prost(message, repeated, tag = "6")]
-    pub unsettled: Vec<Unclaimed>,
-    /// How far the copy has got once this parcel is applied.
+    pub entries: Vec<MovedEntry>,
+    /// How far the copy has got once this shipment is applied.
     #[prost(message, required, tag = "7")]
     pub progress: Progress,
-    /// Present in the last parcel, which is *take*. It is the giver's last ledger id at *give*.
-    #[prost(uint64, optional, tag = "8")]
-    pub take: Option<u64>,
+    /// Present at the end of the last pass.
+    #[prost(message, optional, tag = "8")]
+    pub take: Option<Take>,
     /// A shard that was added to the cluster lacks the scripts that came before it.
     #[prost(message, repeated, tag = "9")]
     pub scripts: Vec<MovedScript>,
+}
+
+/// The time of the *give* that it follows, and the giver's last ledger id then.
+#[derive(Clone, Copy, Message)]
+pub struct Take {
+    #[prost(message, required, tag = "1")]
+    pub given_at: Time,
+    #[prost(uint64, tag = "2")]
+    pub last_ledger_id: u64,
+}
+
+#[derive(Clone, Message)]
+pub struct MovedEntry {
+    #[prost(oneof = "EntryChange", tags = "1, 2, 3, 4")]
+    pub change: Option<EntryChange>,
+}
+
+/// What has become of a popped item since the last pass.
+#[derive(Clone, Oneof)]
+pub enum EntryChange {
+    /// The ledger has this entry.
+    #[prost(message, tag = "1")]
+    Listed(Unclaimed),
+    /// It no longer has the entry with this key and id.
+    #[prost(message, tag = "2")]
+    Unlisted(Unclaimed),
+    /// It was popped under `WB.ONCE`, and the giver has yet to hear of its delivery.
+    #[prost(message, tag = "3")]
+    Unsettled(Unclaimed),
+    /// That is no longer so for the items with this `WB.ONCE` id and time.
+    #[prost(message, tag = "4")]
+    Settled(Unclaimed),
+}
+
+impl From<EntryChange> for MovedEntry {
+    fn from(change: EntryChange) -> MovedEntry {
+        MovedEntry { change: Some(change) }
+    }
 }
 
 #[derive(Clone, Message)]
@@ -141,6 +212,20 @@ pub struct Late {
     /// There will be no more.
     #[prost(bool, tag = "4")]
     pub is_last: bool,
+    /// Of the first entry above `after`, if its item is too large to go whole.
+    #[prost(message, optional, tag = "5")]
+    pub part: Option<ItemPart>,
+}
+
+/// An entry with only those bytes of its item that begin at `offset`.
+#[derive(Clone, Message)]
+pub struct ItemPart {
+    #[prost(message, required, tag = "1")]
+    pub entry: Unclaimed,
+    #[prost(uint64, tag = "2")]
+    pub offset: u64,
+    #[prost(uint64, tag = "3")]
+    pub total: u64,
 }
 
 /// How far a move has got in its taker.
@@ -172,4 +257,12 @@ pub struct Standing {
     /// It has the giver's ledger entries up to this id.
     #[prost(uint64, tag = "5")]
     pub ledger_through: u64,
+    /// It takes the slots after no *give* up to this time.
+    #[prost(message, required, tag = "6")]
+    pub declined: Time,
+    /// It has so many bytes of the item of the late entry with this id.
+    #[prost(uint64, tag = "7")]
+    pub part_id: u64,
+    #[prost(uint64, tag = "8")]
+    pub part_bytes: u64,
 }

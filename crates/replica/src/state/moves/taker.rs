@@ -13,7 +13,10 @@ use order::Time;
 use prost::Message;
 
 use super::claims::ArrivalClaim;
-use super::steps::{Late, Parcel, Progress, SlotChunk, Stage, Standing};
+use super::steps::{
+    Decline, EntryChange, ItemPart, Late, Parcel, Progress, Shipment, SlotChunk, Stage, Standing,
+    Take,
+};
 use super::{Departure, Moves};
 use crate::Rule;
 use crate::state::State;
@@ -32,11 +35,13 @@ pub struct Arrival {
     id: Time,
     slots: SlotSet,
     standing: Standing,
-    /// The chunks so far of a slot that takes several.
+    /// The parcels so far of a shipment that takes several, and likewise the chunks of a slot. After
+    /// *take*, `parcels` has the parts of a late entry's item.
+    parcels: imbl::Vector<Bytes>,
     chunks: imbl::Vector<Bytes>,
     /// The slots' ledger entries, until *take*.
     unclaimed: Ledger,
-    /// See [`Parcel::unsettled`]. No client sees them. They are kept until the giver has drained.
+    /// See [`EntryChange::Unsettled`]. No client sees them. They are kept until the giver has drained.
     unsettled: Ledger,
 }
 
@@ -58,6 +63,8 @@ pub struct SavedArrival {
     unsettled: Vec<Unclaimed>,
     #[prost(uint64, tag = "8")]
     last_unsettled_id: u64,
+    #[prost(bytes = "bytes", repeated, tag = "9")]
+    parcels: Vec<Bytes>,
 }
 
 impl Arrival {
@@ -79,6 +86,7 @@ impl Arrival {
             id: self.id,
             slots: self.slots.clone(),
             standing: self.standing,
+            parcels: self.parcels.iter().cloned().collect(),
             chunks: self.chunks.iter().cloned().collect(),
             unclaimed: self.unclaimed.iter().cloned().collect(),
             unsettled: self.unsettled.iter().cloned().collect(),
@@ -87,9 +95,10 @@ impl Arrival {
     }
 
     pub fn load(saved: SavedArrival) -> Arrival {
-        let SavedArrival { giver, id, slots, standing, chunks, .. } = saved;
-        let chunks = chunks.into();
-        let mut arrival = Arrival { giver, id, slots, standing, chunks, ..Arrival::default() };
+        let SavedArrival { giver, id, slots, standing, .. } = saved;
+        let (parcels, chunks) = (saved.parcels.into(), saved.chunks.into());
+        let mut arrival =
+            Arrival { giver, id, slots, standing, parcels, chunks, ..Arrival::default() };
         saved.unclaimed.into_iter().for_each(|entry| arrival.unclaimed.restore(entry));
         saved.unsettled.into_iter().for_each(|entry| arrival.unsettled.restore(entry));
         arrival.unsettled.last_id = saved.last_unsettled_id;
@@ -122,6 +131,60 @@ impl Arrival {
                 ledger.add(entry.detached());
             }
         }
+    }
+
+    /// Keeps a part of a late entry if it is the next, and adds the entry once it is whole.
+    fn add_part(&mut self, ItemPart { entry, offset, total }: ItemPart, ledger: &mut Ledger) {
+        let standing = &mut self.standing;
+        if entry.id <= standing.ledger_through {
+            return;
+        } else if entry.id != standing.part_id && offset == 0 {
+            (standing.part_id, standing.part_bytes) = (entry.id, 0);
+            self.parcels.clear();
+        }
+        if (entry.id, offset) != (standing.part_id, standing.part_bytes) {
+            return;
+        }
+        standing.part_bytes += entry.item.len() as u64;
+        self.parcels.push_back(entry.item.clone());
+        if standing.part_bytes >= total {
+            let (id, item) = (entry.id, Vec::from_iter(std::mem::take(&mut self.parcels)).concat());
+            self.add_late(&[Unclaimed { item: item.into(), ..entry }], ledger);
+            self.standing.ledger_through = id;
+        }
+    }
+
+    /// Keeps a parcel. Returns the encoded shipment, if the parcel ends one.
+    fn add_parcel(&mut self, parcel: Parcel) -> Option<Bytes> {
+        self.standing.parcels = parcel.number.saturating_add(1);
+        if parcel.ends_shipment && self.parcels.is_empty() {
+            return Some(parcel.bytes);
+        }
+        self.parcels.extend((!parcel.bytes.is_empty()).then_some(parcel.bytes));
+        let parcels = parcel.ends_shipment.then(|| std::mem::take(&mut self.parcels))?;
+        Some(Vec::from_iter(parcels).concat().into())
+    }
+
+    fn change_entry(&mut self, change: &EntryChange) {
+        match change {
+            EntryChange::Listed(entry) => {
+                self.unclaimed.remove(&entry.key, entry.id);
+                self.unclaimed.restore(entry.detached());
+            }
+            EntryChange::Unlisted(entry) => _ = self.unclaimed.remove(&entry.key, entry.id),
+            EntryChange::Unsettled(item) => _ = self.unsettled.add(item.detached()),
+            EntryChange::Settled(pop) => {
+                if let Ok(once) = OnceId::try_from(&pop.once[..]) {
+                    self.unsettled.withdraw(&once, pop.popped_at);
+                }
+            }
+        }
+    }
+
+    /// The memory of what has arrived, and is not in the keyspace.
+    fn staged_bytes(&self) -> usize {
+        let pieces: usize = self.parcels.iter().chain(&self.chunks).map(Bytes::len).sum();
+        pieces + self.unclaimed.bytes()
     }
 
     /// The same move with nothing in its tables.
@@ -158,6 +221,9 @@ impl Moves {
 
 impl State {
     pub(super) fn open_arrival(&mut self, giver: u32, id: Time, slots: SlotSet) -> Standing {
+        if !self.may_take(&slots) {
+            return self.refuse_arrival(giver, id);
+        }
         let moves = &self.tables.moves;
         if let Some(position) = moves.position(giver, id) {
             return self.begin_attempt(position);
@@ -206,23 +272,37 @@ impl State {
         {
             return standing;
         }
-        if self.unpack(position, &parcel).is_err() {
+        let shipment = self.tables.moves.arrivals[position].add_parcel(parcel);
+        let Ok(take) = shipment.map_or(Ok(None), |encoded| self.unpack(position, encoded)) else {
             // The next attempt copies everything afresh.
             self.tables.moves.arrivals[position].standing.progress = Progress::default();
             return self.begin_attempt(position);
-        }
-        // A slot that is still arriving is not in the keyspace yet.
-        let chunks = self.tables.moves.arrivals.iter().flat_map(|arrival| &arrival.chunks);
-        if self.budget.is_nearly_full(self.used_bytes() + chunks.map(Bytes::len).sum::<usize>()) {
+        };
+        let staged: usize = self.tables.moves.arrivals.iter().map(Arrival::staged_bytes).sum();
+        if self.budget.is_nearly_full(self.used_bytes() + staged) {
             return self.refuse(position, Stage::Full);
         }
-        let arrival = &mut self.tables.moves.arrivals[position];
-        arrival.standing.parcels = parcel.number.saturating_add(1);
-        arrival.standing.progress = parcel.progress;
-        if let Some(last_ledger_id) = parcel.take {
-            self.take(position, last_ledger_id);
+        let stands = |take: &Take| {
+            take.given_at > standing.declined || !self.rules.keeps(Rule::DeclinedTakeIsVoid)
+        };
+        if let Some(take) = take.filter(stands) {
+            self.take(position, take.last_ledger_id);
         }
         self.tables.moves.arrivals[position].standing
+    }
+
+    pub(super) fn decline_arrival(&mut self, giver: u32, id: Time, decline: Decline) -> Standing {
+        if self.tables.moves.position(giver, id).is_none() {
+            self.open_arrival(giver, id, decline.slots);
+        }
+        let Some(position) = self.tables.moves.position(giver, id) else {
+            return Standing::default();
+        };
+        let arrival = &mut self.tables.moves.arrivals[position];
+        if arrival.is_staging() {
+            arrival.standing.declined = arrival.standing.declined.max(decline.given_at);
+        }
+        arrival.standing
     }
 
     pub(super) fn receive_late(&mut self, giver: u32, id: Time, late: Late) -> Standing {
@@ -238,6 +318,7 @@ impl State {
         }
         arrival.add_late(&late.entries, &mut self.tables.ledger);
         arrival.standing.ledger_through = known.max(late.through);
+        late.part.into_iter().for_each(|part| arrival.add_part(part, &mut self.tables.ledger));
         if late.is_last {
             *arrival = arrival.bare(Standing { stage: Stage::Finished as i32, ..arrival.standing });
         }
@@ -281,21 +362,21 @@ impl State {
         arrival.standing
     }
 
-    fn unpack(&mut self, position: usize, parcel: &Parcel) -> Result<(), ChunkError> {
-        parcel.chunks.iter().try_for_each(|chunk| self.unpack_chunk(position, chunk))?;
-        self.import_scripts(&parcel.scripts, parcel.progress.newest);
+    /// Applies a shipment, apart from the *take* that it may end with.
+    fn unpack(&mut self, position: usize, encoded: Bytes) -> Result<Option<Take>, ChunkError> {
+        let shipment =
+            Shipment::decode(encoded).or(Err(ChunkError::Damaged("it is no shipment")))?;
+        shipment.chunks.iter().try_for_each(|chunk| self.unpack_chunk(position, chunk))?;
+        self.import_scripts(&shipment.scripts, shipment.progress.newest);
         // A record does no harm before *take*, or without it: only its slot's owner consults it.
-        for record in &parcel.records {
+        for record in &shipment.records {
             let imported = self.tables.once.import(record, self.tables.stamp);
             imported.ok_or(ChunkError::Damaged("a WB.ONCE record stops short"))?;
         }
         let arrival = &mut self.tables.moves.arrivals[position];
-        for entry in &parcel.unclaimed {
-            arrival.unclaimed.remove(&entry.key, entry.id);
-            arrival.unclaimed.restore(entry.detached());
-        }
-        parcel.unsettled.iter().for_each(|entry| _ = arrival.unsettled.add(entry.detached()));
-        Ok(())
+        shipment.entries.iter().flat_map(|it| &it.change).for_each(|it| arrival.change_entry(it));
+        arrival.standing.progress = shipment.progress;
+        Ok(shipment.take)
     }
 
     fn unpack_chunk(&mut self, position: usize, piece: &SlotChunk) -> Result<(), ChunkError> {
@@ -336,9 +417,14 @@ impl State {
         let ledger = &mut self.tables.ledger;
         ledger.last_id = ledger.last_id.max(last_ledger_id);
         for entry in std::mem::take(&mut arrival.unclaimed).iter() {
-            ledger.last_id = ledger.last_id.max(entry.id);
-            ledger.remove(&entry.key, entry.id);
-            ledger.restore(entry.clone());
+            if entry.id <= last_ledger_id {
+                ledger.remove(&entry.key, entry.id);
+                ledger.restore(entry.clone());
+            } else if !entry.once.is_empty() {
+                // It was listed after *give*, so it comes again as a late entry. A repeat of its pop
+                // must be able to take it over until then.
+                arrival.unsettled.add(entry.clone());
+            }
         }
         let slots = arrival.slots.clone();
         self.set_owned(self.tables.moves.owned.union(&slots));

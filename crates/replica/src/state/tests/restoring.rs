@@ -62,20 +62,22 @@ fn saves_of_a_move() -> Vec<Saved> {
     let mut exporter = Exporter::new(slots.clone(), Progress::default(), Rules::default());
     let mut pass = |giver: &Rig, number| {
         exporter.begin_pass(&giver.state, &departure(giver));
-        Action::Parcel(Parcel { attempt, number, ..exporter.next_parcel() })
+        let bytes = exporter.next_shipment().encode_to_vec().into();
+        Action::Parcel(Parcel { attempt, number, bytes, ends_shipment: true })
     };
     let (copy, now) = (pass(&rigs[0], 0), rigs[0].time);
     run(&mut rigs, 1, copy);
     rigs[0].run("SET {b}written after-the-copy");
     run(&mut rigs, 0, Action::Warn(now));
-    run(&mut rigs, 0, Action::Give(()));
+    run(&mut rigs, 0, Action::Give(0));
     let take = pass(&rigs[0], 1);
     let after = run(&mut rigs, 1, take).ledger_through;
     run(&mut rigs, 0, Action::Release(()));
     rigs[0].doubt(3, 2);
     run(&mut rigs, 0, Action::Release(()));
     let entries = Vec::from_iter(rigs[0].state.ledger_entries(&slots).cloned());
-    let late = Late { after, through: rigs[0].state.last_ledger_id(), entries, is_last: true };
+    let late =
+        Late { after, through: rigs[0].state.last_ledger_id(), entries, is_last: true, part: None };
     assert_eq!(run(&mut rigs, 1, Action::Late(late)).stage(), Stage::Finished);
     run(&mut rigs, 0, Action::End(Stage::Finished as i32));
     saves
