@@ -175,7 +175,8 @@ fn check_passing(history: &History, model: &Model, earlier_id: CallId, id: CallI
     let mut answers = model.effect_of(id).map_or(&[][..], |(_, it)| it.answer.items()).iter();
     let mut applied =
         call.ask.writes().iter().filter(|_| answers.next().and_then(Answer::code).is_none());
-    let grows = applied.any(|command| grows(command));
+    let is_aborted = model.effect_of(id).is_some_and(|(_, it)| it.answer == Answer::Nil);
+    let grows = !is_aborted && applied.any(|command| grows(command));
     // An error that was never read may have been an OOM, or have left long before.
     let is_unsure = earlier.answer.is_none() && earlier.pipeline != call.pipeline;
     let may_pass = !grows && matches!(earlier.error_code(), Some("OOM") | None);
@@ -291,7 +292,8 @@ fn check_waits(history: &History) -> Verdict {
             Some(_) if call.ask.writes().is_empty() && history.has_faults => false,
             Some(timeout) => !timeout.is_zero() && end > began + timeout + limit,
         };
-        let is_late = is_late && end > last_replies[call.connection] + ANSWER_WITHIN + paused;
+        let from_last_reply = timeout.unwrap_or_default() + ANSWER_WITHIN + paused;
+        let is_late = is_late && end > last_replies[call.connection] + from_last_reply;
         if call.success().is_some() || call.error_code() == Some("ERR") {
             last_replies[call.connection] = end;
         }
