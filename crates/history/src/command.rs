@@ -101,6 +101,11 @@ impl<'a> Command<'a> {
         })
     }
 
+    /// The keys from which a pop or a move may take.
+    pub fn sources(&self) -> &[&'a str] {
+        if self.effect == Effect::Move { &self.keys[..1] } else { &self.keys }
+    }
+
     /// The reply of a pop or a move that took these items from this key.
     pub(crate) fn reply(
         &self,

@@ -193,8 +193,11 @@ impl Keys {
 
     /// The list from which a pop or a move would take an item now.
     pub fn source<'a>(&self, command: &Command<'a>) -> Option<&'a str> {
-        let keys = if command.effect == Effect::Move { &command.keys[..1] } else { &command.keys };
-        keys.iter().copied().find(|&key| self.lists.get(key).is_some_and(|it| !it.is_empty()))
+        command
+            .sources()
+            .iter()
+            .copied()
+            .find(|&key| self.lists.get(key).is_some_and(|it| !it.is_empty()))
     }
 
     fn value(&self, key: &str) -> Answer {

@@ -129,7 +129,6 @@ impl State {
         if !self.has_lease(waiter) || self.is_outbox_full(waiter.session) {
             // Its gateway will send it again, and it will get its place back.
             self.cancel_waiter(waiter.session, Cancel { op: waiter.id, timed_out: false });
-            self.trail.put_lapse_before_push();
             return;
         }
         self.remove_waiter(waiter);
@@ -139,6 +138,7 @@ impl State {
         // Its key has an item, so it does not park again.
         self.run_op(waiter.session, &waiter.op, &decoded, &Parking::default(), &mut out);
         self.effects.is_woken = false;
+        self.trail.record(self.tables.stamp, &waiter.op, || StepKind::Woken);
         self.post(waiter.session, &mut out);
     }
 

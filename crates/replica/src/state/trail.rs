@@ -3,8 +3,7 @@
 use bytes::Bytes;
 use order::Time;
 
-/// One thing that an envelope did, on a client's behalf. Waking a waiter follows from a push, and
-/// is not listed.
+/// One thing that an envelope did, on a client's behalf.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Step {
     /// The stamp of the envelope that did it.
@@ -20,6 +19,8 @@ pub enum StepKind {
     Ran(Bytes),
     /// It took its place in line as one that has waited since this time.
     Parked(Time),
+    /// It was parked, and has taken an item.
+    Woken,
     TimedOut,
     /// It was parked, and its client has gone or its lease has lapsed.
     Withdrawn,
@@ -44,14 +45,6 @@ impl Trail {
     pub fn record(&mut self, stamp: Time, op: &[u8], kind: impl FnOnce() -> StepKind) {
         if let Some(steps) = &mut self.steps {
             steps.push(Step { stamp, op: Bytes::copy_from_slice(op), kind: kind() });
-        }
-    }
-
-    /// Moves the last step, the lapse of a lease, ahead of the push before it. The lapse was found
-    /// only when that push came, but it happened earlier.
-    pub fn put_lapse_before_push(&mut self) {
-        if let Some([.., push, lapse]) = self.steps.as_deref_mut() {
-            std::mem::swap(push, lapse);
         }
     }
 }

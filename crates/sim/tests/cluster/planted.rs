@@ -86,7 +86,7 @@ const FLAWS: &[(&str, Flaw)] = &[
     ("durability", |it| forget(it, 0, "1,")),
     ("answers", |it| answer(it, "BLPOP {0}q {0}2", Answer::List(vec![text("{0}q"), text("i1")]))),
     // The later waiter is served first.
-    ("answers", |it| swap(it, 1, ["{0}1", "{0}2"])),
+    ("waiters", |it| swap(it, 1, ["{0}1", "{0}2"])),
     ("answers", |it| answer(it, "MGET {0}b", Answer::List(vec![text("9,")]))),
     ("exactly once", |it| {
         let first = it.trails[0].values().next().unwrap().clone();
@@ -144,6 +144,11 @@ const FLAWS: &[(&str, Flaw)] = &[
     ("waiters", |it| {
         let call = find(it, "BLPOP {0}q {0}3");
         it.calls[call].answer.as_mut().unwrap().0 -= millis(500);
+    }),
+    // A waiter is left beside its item.
+    ("waiters", |it| {
+        let trail = it.trails[1].values_mut();
+        trail.for_each(|steps| steps.retain(|step| step.kind != StepKind::Woken));
     }),
     // The later waiter claims to have waited longest.
     ("waiters", |it| {

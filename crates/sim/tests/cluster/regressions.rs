@@ -239,3 +239,19 @@ fn a_costly_script_does_not_let_a_new_pop_pass_one_that_waits() {
     assert_eq!(script.answer(calls.end - 1), Some(&Answer::Nil));
     script.end();
 }
+
+/// The judge used to wake every pop at once, where a shard may put some off behind large values.
+#[test]
+fn pops_that_are_woken_late_behind_large_items_are_judged_at_their_own_time() {
+    let mut script = Script::new(Plan::new(1, 1));
+    let [producer, reader] = [0, 0].map(|node| script.client(node));
+    for number in 0..7 {
+        let worker = script.client(0);
+        script.send(worker, vec![write(format!("BLPOP {{0}}q {{0}}{number} 5"))]);
+        script.wait(200);
+    }
+    let commands = (0..7).map(|it| format!("RPUSH {{0}}q i{it}*4500000*")).collect();
+    script.ask(producer, Ask::Transaction { guard: None, commands });
+    assert_ne!(script.ask(reader, read("LRANGE {0}q 0 -1")), "[]", "no waking was put off");
+    assert_eq!(script.end().woken, 7);
+}

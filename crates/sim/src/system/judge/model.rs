@@ -2,6 +2,7 @@
 //! with them.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use history::model::Keys;
@@ -16,6 +17,12 @@ use crate::system::history::{Answer, Ask, Call, CallId};
 use crate::system::workload::members::SET;
 use crate::system::workload::{large, scripted};
 use crate::system::{History, Plan, Verdict, promise};
+
+/// An envelope may put off the rest of its waking once it has handed out this much.
+const WAKING_BYTES: usize = 1_000_000;
+
+/// With no fault, the chores that work off a backlog come well within this time.
+const BACKLOG_LASTS: Duration = Duration::from_millis(500);
 
 /// A write is known by the first call that sent it. Only a `WB.ONCE` has more than one.
 pub type WriteId = CallId;
@@ -60,6 +67,10 @@ pub struct Model {
     /// Each time at which a write has parked, with the envelope.
     parkings: HashMap<WriteId, Vec<(Time, usize)>>,
     plan: Plan,
+    /// The large values that woken pops have taken in this envelope.
+    woken_bytes: usize,
+    /// Each shard that has put some waking off, and by when it must have caught up.
+    backlogs: HashMap<usize, Time>,
     envelope: usize,
     shard: usize,
     stamp: Time,
@@ -92,7 +103,7 @@ impl Model {
         let mut envelopes = Vec::from_iter(envelopes);
         envelopes.sort_by_key(|&((stamp, _), shard)| (stamp, shard));
         for (envelope, ((_, steps), shard)) in envelopes.into_iter().enumerate() {
-            (model.shard, model.envelope) = (shard, envelope);
+            (model.shard, model.envelope, model.woken_bytes) = (shard, envelope, 0);
             for step in steps {
                 // Whatever else is in the log changes no key.
                 let text = text(&step.op);
@@ -102,6 +113,7 @@ impl Model {
                     promise!("redirects", false, "it was in the log: {}", history.describe(id));
                 }
             }
+            model.check_none_is_owed(history)?;
         }
         model.keys.advance_to(Time::MAX.nanos());
         model.compare_answers(history)?;
@@ -176,12 +188,18 @@ impl Model {
         {
             self.withdrawn.push(write);
         }
+        match step.kind {
+            StepKind::Woken => return self.wake(write, history),
+            // A lease is found to have lapsed when its pop's turn comes.
+            StepKind::Withdrawn => {}
+            _ => self.check_none_is_owed(history)?,
+        }
         let was_waiting = self.waiters.iter().any(|&(_, waiter)| waiter == write);
         self.waiters.retain(|&(_, waiter)| waiter != write);
         let (reply, since) = match &step.kind {
             StepKind::Ran(reply) => (&reply[..], None),
             StepKind::Parked(since) => (&[][..], Some(*since)),
-            StepKind::Owns(_) => unreachable!("it has no op"),
+            StepKind::Owns(_) | StepKind::Woken => unreachable!("it has been dealt with"),
             StepKind::TimedOut | StepKind::Withdrawn => {
                 promise!("waiters", was_waiting, "the wait of {} ended twice", described());
                 if step.kind == StepKind::TimedOut {
@@ -212,12 +230,43 @@ impl Model {
             Some(answer) => self.conclude(write, answer),
             None => self.park(write, since, history)?,
         }
-        while let Some(place) = self.waiters.iter().position(|it| self.can_wake(it.1, history)) {
-            let (_, waiter) = self.waiters.remove(place);
-            let answer = self.run(waiter, history, None).expect("its list has an item");
-            self.conclude(waiter, answer);
-            self.woken += 1;
+        Ok(())
+    }
+
+    /// It must be the first in line for the key from which it takes.
+    fn wake(&mut self, write: WriteId, history: &History) -> Verdict {
+        let (pop, source) = (|write: WriteId| pop_of(write, history), self.source(write, history));
+        let awaits =
+            |waiter: &WriteId| source.is_some_and(|key| pop(*waiter).sources().contains(&key));
+        let first = self.waiters.iter().map(|&(_, waiter)| waiter).find(awaits);
+        promise!("waiters", first == Some(write), "woken out of turn: {}", history.describe(write));
+        self.waiters.retain(|&(_, waiter)| waiter != write);
+        let answer = self.run(write, history, None).expect("its list has an item");
+        self.woken_bytes += large::bytes_in_answer(&answer);
+        self.conclude(write, answer);
+        self.woken += 1;
+        Ok(())
+    }
+
+    /// No pop stays parked beside an item, unless the envelope's time for waking went on large values.
+    /// The shard then has a backlog until it has caught up.
+    fn check_none_is_owed(&mut self, history: &History) -> Verdict {
+        let is_owed = |&waiter: &WriteId| {
+            let owned = self.ownership.at(self.shard, self.stamp);
+            self.source(waiter, history).is_some_and(|key| owned.contains(self.slot_of(key)))
+        };
+        let Some(owed) = self.waiters.iter().map(|&(_, waiter)| waiter).find(is_owed) else {
+            self.backlogs.remove(&self.shard);
+            return Ok(());
+        };
+        if self.woken_bytes >= WAKING_BYTES {
+            self.backlogs.insert(self.shard, self.stamp + BACKLOG_LASTS);
         }
+        let is_put_off = self
+            .backlogs
+            .get(&self.shard)
+            .is_some_and(|&end| self.stamp <= end || history.has_faults);
+        promise!("waiters", is_put_off, "it was not woken: {}", history.describe(owed));
         Ok(())
     }
 
@@ -234,9 +283,9 @@ impl Model {
         Ok(())
     }
 
-    fn can_wake(&self, waiter: WriteId, history: &History) -> bool {
-        let command = Command::parse(&history.calls[waiter].ask.writes()[0]);
-        command.and_then(|command| self.keys.source(&command)).is_some()
+    /// The key from which a parked pop could take an item now.
+    fn source<'a>(&self, waiter: WriteId, history: &'a History) -> Option<&'a str> {
+        self.keys.source(&pop_of(waiter, history))
     }
 
     fn conclude(&mut self, write: WriteId, answer: Answer) {
@@ -349,6 +398,10 @@ impl Model {
         }
         Ok(())
     }
+}
+
+fn pop_of(waiter: WriteId, history: &History) -> Command<'_> {
+    Command::parse(&history.calls[waiter].ask.writes()[0]).expect("the model knows every pop")
 }
 
 /// Whether a full shard refuses the command.

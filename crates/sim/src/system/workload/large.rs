@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use crate::dice::Dice;
-use crate::system::history::Ask;
+use crate::system::history::{Answer, Ask};
 
 /// They stand on both sides of a heartbeat, a fragment, a parcel and the longest write that goes whole.
 const SIZES: [usize; 8] =
@@ -72,6 +72,13 @@ fn parse(text: &str) -> Option<(&str, &'static str)> {
 pub fn bytes_in(ask: &Ask) -> usize {
     let words = ask.writes().iter().flat_map(|command| command.split(' '));
     words.filter_map(parse).map(|(_, filler)| filler.len()).sum()
+}
+
+pub fn bytes_in_answer(answer: &Answer) -> usize {
+    match answer {
+        Answer::Text(text) => parse(text).map_or(0, |(_, filler)| filler.len()),
+        _ => answer.items().iter().map(bytes_in_answer).sum(),
+    }
 }
 
 pub fn inflate(word: &str) -> Cow<'_, str> {
