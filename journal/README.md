@@ -31,6 +31,7 @@ stands, the entry's first line says what replaced it.
 - [small-print.md](small-print.md): waiters that keep their place, and strict pipelines
 - [leases.md](leases.md): why the gateway, and not the shard, says how long a parked pop lives
 - [pubsub.md](pubsub.md): messages from a tail that is not replicated, and counts from a census that is
+- [subscribers.md](subscribers.md): inboxes that keep a subscriber's costs to itself, and a feed that follows the shards
 - [lua.md](lua.md): scripts that every replica runs, and getting past one that does not end
 - [sets-and-streams.md](sets-and-streams.md): new types from the old structures
 - [keyspace-structures.md](keyspace-structures.md): a B+ tree for keys, and packed blocks for lists

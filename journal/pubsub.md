@@ -1,5 +1,7 @@
 # Messages come from a tail that is not replicated, and only the counts are replicated
 
+[subscribers.md](subscribers.md) amends this entry: how messages reach connections, what counting costs, and which shards are polled.
+
 A gateway polls every shard's replicas for their recent messages, and merges those by order time. A subscription exists
 only on its gateway. A separate census tells the shards how many subscribers there are, and no delivery depends on it.
 
