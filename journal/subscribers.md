@@ -76,7 +76,7 @@ subscription has taken effect, and a refusal would let one node's clients lock o
 
 ## Following the shards
 
-Our first design had each shard keep a table of all the shards to which it had ever given slots, and name them in its answers. It broke on a chain of moves through
+We first planned to have each shard keep a table of all the shards to which it had ever given slots, and name them in its answers. On paper it failed for a chain of moves through
 a shard that had since been removed. The map of owners already says which shards are active, and a giver announces that before *give*, so the feed uses it.
 
 It is not enough to poll the active shards. A node that is behind can hear from another shard that one has closed, while it still lacks that one's last

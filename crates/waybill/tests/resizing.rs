@@ -181,9 +181,23 @@ fn a_shard_is_removed_while_a_node_that_would_take_its_slots_is_down() {
     let cluster = TestCluster::start_with(1, |options| options.regions = Some(3));
     let mut client = patient(&cluster, "us-east-0");
     fill(&mut client, 100, 10);
+    let mut subscriber = cluster.client("us-west-0");
+    call(&mut subscriber, "PSUBSCRIBE *");
+    let mut assert_heard = || {
+        for channel in (0..12).map(|number| format!("channel{number}")) {
+            client.queue(&["PUBLISH", &channel, "m"]);
+        }
+        for number in 0..12 {
+            assert!(!client.receive().unwrap().is_error());
+            let Reply::Array(words) = subscriber.receive().unwrap() else { panic!() };
+            assert_eq!(text(&words[2]), format!("channel{number}"));
+        }
+    };
     run(&cluster, "local resize --shards 3").unwrap();
+    assert_heard();
     cluster.inject(&Fault::Kill { target: "eu-0".into() }).unwrap();
     run(&cluster, "local resize --shards 2").unwrap();
+    assert_heard();
     assert_eq!(cluster.nodes().unwrap().len(), 6);
     assert_eq!(call(&mut patient(&cluster, "eu-1"), "DBSIZE"), Reply::Integer(100));
 }

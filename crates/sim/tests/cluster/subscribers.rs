@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use resp::Reply;
+use waybill_sim::bandwidth::Bandwidth;
 use waybill_sim::system::history::ConnectionId;
 use waybill_sim::system::{Crash, Plan};
 
@@ -149,6 +150,37 @@ fn costly_patterns_delay_only_their_own_connection_which_still_gets_what_fits() 
 }
 
 #[test]
+fn many_connections_with_costly_patterns_take_turns() {
+    let mut script = one_node();
+    let pattern = [format!("*{}!", "?".repeat(500))];
+    let lines = Vec::from_iter((0..400).map(|_| script.subscriber(0, "psubscribe", &pattern)));
+    let publisher = script.connect_raw(0);
+    script.call(publisher, &format!("PUBLISH {}! m", "c".repeat(1000)));
+    let published = script.now();
+    script.wait(20);
+    let last = lines.iter().map(|&line| script.take_raw(line)[0].0).max().unwrap();
+    // They need 400 ms of work in all. A turn has 1 ms of it, and takes 10 µs here.
+    assert!(last > published + millis(2));
+}
+
+#[test]
+fn the_census_of_very_many_subscriptions_holds_up_no_write() {
+    let bandwidths = vec![Some(Bandwidth { bytes_per_second: 4 << 20, queue_bytes: 64 << 20 }); 3];
+    let plan = Plan { bandwidths, max_backlog_bytes: 256 << 20, ..Plan::new(1, 3) };
+    let mut script = Script::new(plan);
+    let (greedy, writer) = (script.connect_raw(0), script.connect_raw(0));
+    let channels = names(2000, |it| format!("{it:.<4000}"));
+    script.send_raw(greedy, &[format!("SUBSCRIBE {}", channels.join(" "))]);
+    let (end, count) = (script.now() + millis(5000), format!("PUBSUB NUMSUB {}", channels[999]));
+    while script.now() < end {
+        let began = script.now();
+        assert!(script.call(writer, "INCR n").parse::<u64>().is_ok());
+        assert!(script.now() < began + millis(500));
+    }
+    assert!(script.call(writer, &count).ends_with(". 1"));
+}
+
+#[test]
 fn patterns_make_no_publisher_fail_and_spoil_no_count_of_a_channel() {
     let mut script = one_node();
     script.subscriber(0, "psubscribe", &names(5000, |it| format!("*user{it}")));
@@ -189,11 +221,11 @@ fn a_greedy_subscriber_neither_fills_the_shards_nor_keeps_another_from_subscribi
 #[test]
 fn very_many_subscriptions_begin_and_end_in_parts_and_leave_nothing_behind() {
     let mut script = Script::new(Plan { max_backlog_bytes: 256 << 20, ..Plan::new(1, 1) });
-    let (channels, other) = (names(10_000, |it| format!("c{it}")), script.connect_raw(0));
+    let (channels, other) = (names(60_000, |it| format!("c{it}")), script.connect_raw(0));
     let line = script.subscriber(0, "subscribe", &channels);
     assert_eq!(script.call(other, "PUBSUB NUMSUB c0 c9999"), "c0 1 c9999 1");
     script.send_raw(line, &["UNSUBSCRIBE".into(), "PING".into()]);
-    assert_eq!(script.hear(line, 10_001)[9999..], ["unsubscribe c9999 0", "PONG"]);
+    assert_eq!(script.hear(line, 60_001)[59_999..], ["unsubscribe c9999 0", "PONG"]);
 
     // What `RESET` ends is undone over several turns, which must not touch what follows it.
     let line = script.subscriber(0, "subscribe", &channels);
