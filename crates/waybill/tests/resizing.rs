@@ -45,10 +45,7 @@ fn slot_count(client: &mut Client, shard: usize) -> usize {
 fn fill(client: &mut Client, keys: usize, bytes: usize) {
     let value = "x".repeat(bytes);
     (0..keys).for_each(|key| client.queue(&["SET", &format!("key{key}"), &value]));
-    // If a busy machine gets a lane sealed, part of a pipeline may be refused, even with a hold.
-    for key in Vec::from_iter((0..keys).filter(|_| client.receive().unwrap() != Reply::OK)) {
-        assert_eq!(call(client, &format!("SET key{key} {value}")), Reply::OK);
-    }
+    (0..keys).for_each(|key| assert_eq!(client.receive().unwrap(), Reply::OK, "key{key}"));
 }
 
 /// Increments counters in many slots while `work` runs. Every reply must be the next number.
