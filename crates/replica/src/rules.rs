@@ -31,6 +31,8 @@ pub enum Rule {
     DeclinedTakeIsVoid,
     /// Writers that outrun a copy are slowed.
     BrakeSlowsWriters,
+    /// A taker frees its copy when it hears that the giver has begun another move.
+    LaterMoveFreesCopy,
     OnceRecordsMove,
     /// A repeated `WB.ONCE` in the taker can take over an item that the giver handed out.
     UnsettledItemsMove,

@@ -170,6 +170,12 @@ fn a_hand_over_breaks_a_promise_without_the_rule_that_it_needs() {
         confirmation_after_a_move_back(without(SessionsForgetMovedEntries)),
         pop_in_doubt(without(GiverDrains)),
         once_pop_in_doubt(without(UnsettledItemsMove)),
+        write_behind_one_that_is_turned_away(gateways_without(
+            gateway::Rule::MovedSlotsAwaitOutcomes,
+        )),
+        // It depends on the order in which the replica finds its input.
+        (1..20).try_for_each(|lead| read_as_a_replica_wakes(without(GiveStopsReads), lead)),
+        cancel_while_the_taker_is_down(without(LaterMoveFreesCopy)),
         cancel_just_after_give(without(RefusalBeforeReturn)),
         taker_fails_at_give(without(ReleaseAfterTake)),
     ];

@@ -198,3 +198,24 @@ fn a_shard_is_removed_while_a_node_that_would_take_its_slots_is_down() {
     assert_eq!(cluster.nodes().unwrap().len(), 6);
     assert_eq!(call(&mut patient(&cluster, "eu-1"), "DBSIZE"), Reply::Integer(100));
 }
+
+#[test]
+fn a_move_is_cancelled_while_its_taker_is_down_and_leaves_no_copy() {
+    let cluster = TestCluster::start_with(2, |options| options.regions = Some(3));
+    let mut client = patient(&cluster, "eu-0");
+    fill(&mut client, 100, 10_000);
+    assert_eq!(call(&mut client, "WB.MOVE START 0 1 0-8191 PACE 1"), Reply::OK);
+    eventually("a copy", || (status(&mut client, 0)["copied_bytes"] != "0").then_some(()));
+    let takers = ["us-east-1", "us-west-1", "eu-1"].map(String::from);
+    takers.iter().for_each(|it| cluster.inject(&Fault::Kill { target: it.clone() }).unwrap());
+
+    let said = run(&cluster, "rebalance --cancel").unwrap_err();
+    assert!(said.contains("Cancelled the move") && said.contains("came from shard 1"), "{said}");
+    assert_eq!(status(&mut client, 0)["last"], "cancelled");
+    cluster.inject(&Fault::Start { target: "all".into() }).unwrap();
+    cluster.wait_ready("all").unwrap();
+    eventually("the copy to be freed", || {
+        status(&mut client, 1)["taking"].is_empty().then_some(())
+    });
+    assert_eq!(call(&mut client, "DBSIZE"), Reply::Integer(100));
+}

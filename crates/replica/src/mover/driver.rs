@@ -101,11 +101,7 @@ impl Driver {
                 self.question.send(view, errands, late);
             }
             (_, Stage::Taken | Stage::Finished | Stage::Refused | Stage::Full) => {}
-            (Phase::Given, _) if departure.is_cancelling => self.attempt = Attempt::None,
-            _ if departure.is_cancelling => {
-                self.attempt = Attempt::None;
-                self.question.send(view, errands, || Action::Refuse(()));
-            }
+            _ if departure.is_cancelling => self.attempt = Attempt::None,
             _ => {
                 self.approach_give(view, errands);
                 return self.copy(view, errands);

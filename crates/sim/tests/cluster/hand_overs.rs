@@ -7,7 +7,7 @@ use std::time::Duration;
 use replica::{Departure, MovePhase};
 use waybill_sim::system::history::{Ask, ConnectionId, Reads};
 use waybill_sim::system::judge::judge;
-use waybill_sim::system::{Plan, Verdict, World};
+use waybill_sim::system::{Crash, Plan, Side, Verdict, World};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 
@@ -185,6 +185,58 @@ pub fn driver(world: &World) -> usize {
     departures.find_map(|it| Some(it.driver.as_ref()?.lane as usize)).unwrap()
 }
 
+/// A write is held up until after *give*, and its gateway does not hear that it was turned away. A
+/// later write of its pipeline must not take effect in the taker meanwhile.
+pub fn write_behind_one_that_is_turned_away(plan: Plan) -> Verdict {
+    let (mut world, tag) = found(plan)?;
+    let other = world.plan().tags(1).next().unwrap();
+    start(&mut world, &tag);
+    approach_give(&mut world, SECOND * 21 / 100)?;
+    world.stall_thread(3, Side::Replicas, SECOND * 11 / 100);
+    let client = world.connect(7, Reads::Linearizable, Duration::ZERO);
+    let append = |(number, tag)| Ask::Write(format!("APPEND {tag}a {number},"));
+    world.send(client, (1..).zip([&tag, &other, &tag]).map(append).collect());
+    world.run_for(SECOND * 13 / 100)?;
+    (0..4).for_each(|node| world.cut(node, 7));
+    world.run_for(SECOND / 2)?;
+    end(world)
+}
+
+/// A replica of the giver sleeps through the hand-over, and through a write in the taker. A read comes
+/// `lead` milliseconds before it wakes, holds *give* and has yet to apply it.
+pub fn read_as_a_replica_wakes(plan: Plan, lead: u64) -> Verdict {
+    let (mut world, tag) = found(plan)?;
+    ask(&mut world, 0, Ask::Write(format!("APPEND {tag}a 1,")))?;
+    start(&mut world, &tag);
+    approach_give(&mut world, SECOND * 3 / 100)?;
+    (4..8).for_each(|node| world.cut(node, 3));
+    let (sleep, began) = (SECOND * 45 / 100, world.now());
+    world.stall_thread(3, Side::Replicas, sleep);
+    ask(&mut world, 4, Ask::Write(format!("APPEND {tag}a 2,")))?;
+    world.run_for(began + sleep - Duration::from_millis(lead) - world.now())?;
+    ask(&mut world, 3, Ask::Read(format!("GET {tag}a")))?;
+    end(world)
+}
+
+/// A move is cancelled while its taker is down, and the giver goes on with another.
+pub fn cancel_while_the_taker_is_down(plan: Plan) -> Verdict {
+    let (mut world, tag) = found(Plan { shards: 3, ..plan })?;
+    let slot = cluster::slot_of(tag.as_bytes());
+    let has_copy =
+        |world: &World| world.replicas().any(|(at, it)| at == 1 && it.stats().used_bytes > 10_000);
+    ask(&mut world, 1, Ask::Write(format!("APPEND {tag}a {},", "1".repeat(20_000))))?;
+    start(&mut world, &tag);
+    assert!(world.run_until(SECOND, has_copy)?);
+    (4..8).for_each(|node| world.crash(node, Crash::Kill));
+    ask(&mut world, 0, Ask::Setting("WB.MOVE CANCEL 0".into()))?;
+    ask(&mut world, 0, Ask::Setting(format!("WB.MOVE START 0 2 {slot}")))?;
+    reach(&mut world, |it| it.taker == 2)?;
+    world.wait_until_whole()?;
+    world.run_for(2 * SECOND)?;
+    waybill_sim::require(!has_copy(&world), "bounds", || "the taker keeps its copy".into())?;
+    end(world)
+}
+
 pub fn cancel_just_after_give(plan: Plan) -> Verdict {
     let (mut world, tag) = found(plan)?;
     ask(&mut world, 1, Ask::Write(format!("APPEND {tag}a 1,")))?;
@@ -201,7 +253,7 @@ pub fn taker_fails_at_give(plan: Plan) -> Verdict {
     ask(&mut world, 1, Ask::Write(format!("APPEND {tag}a 1,")))?;
     start(&mut world, &tag);
     approach_give(&mut world, SECOND / 20)?;
-    (4..8).for_each(|node| world.crash(node, waybill_sim::system::Crash::PowerLoss));
+    (4..8).for_each(|node| world.crash(node, Crash::PowerLoss));
     reach(&mut world, |it| it.phase() != MovePhase::Copying)?;
     world.run_for(3 * SECOND)?;
     end(world)
@@ -217,6 +269,9 @@ fn no_scene_breaks_a_promise() {
         once_pop_in_doubt,
         confirmation_after_a_move_back,
         local_read_behind_a_redirect,
+        write_behind_one_that_is_turned_away,
+        |plan| read_as_a_replica_wakes(plan, 20),
+        cancel_while_the_taker_is_down,
         cancel_just_after_give,
         taker_fails_at_give,
     ];

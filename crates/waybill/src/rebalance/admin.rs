@@ -12,6 +12,8 @@ use resp::Reply;
 
 /// How long one command is tried, through any outage.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// And how long if its shard may be down, and there is other work to do.
+const BRIEF_PATIENCE: Duration = Duration::from_secs(5);
 /// The errors that another try would only repeat.
 const FINAL_ERRORS: [&str; 4] = ["ERR", "NOAUTH", "NOPERM", "WRONGPASS"];
 
@@ -26,6 +28,8 @@ pub struct Admin<'a> {
 /// What a shard owns, and its last move as a giver.
 pub struct Status {
     pub owns: SlotSet,
+    /// The slots of the unfinished moves to it.
+    pub taking: SlotSet,
     pub forgotten: SlotSet,
     pub set_aside: SlotSet,
     pub is_closed: bool,
@@ -76,21 +80,36 @@ impl<'a> Admin<'a> {
     }
 
     pub fn status(&mut self, shard: ShardId) -> Result<Status> {
-        let reply = self.call(&format!("STATUS {shard}"))?;
+        self.status_within(shard, PATIENCE)
+    }
+
+    /// `None` if the shard does not answer soon.
+    pub fn status_if_up(&mut self, shard: ShardId) -> Result<Option<Status>> {
+        match self.status_within(shard, BRIEF_PATIENCE) {
+            Err(problem) if !is_final(problem.root_cause()) => Ok(None),
+            status => status.map(Some),
+        }
+    }
+
+    fn status_within(&mut self, shard: ShardId, patience: Duration) -> Result<Status> {
+        let reply = self.call_within(&format!("STATUS {shard}"), patience)?;
         parse_status(shard, &reply).with_context(|| format!("WB.MOVE STATUS gave {reply:?}"))
     }
 
-    /// Every `WB.MOVE` command may be sent twice.
     fn call(&mut self, words: &str) -> Result<Reply> {
+        self.call_within(words, PATIENCE)
+    }
+
+    /// Every `WB.MOVE` command may be sent twice.
+    fn call_within(&mut self, words: &str, patience: Duration) -> Result<Reply> {
         let command = Vec::from_iter(["WB.MOVE"].into_iter().chain(words.split(' ')));
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + patience;
         loop {
             let problem = match self.connect().and_then(|client| client.call(&command)) {
                 Ok(reply) => return Ok(reply),
                 Err(problem) => problem,
             };
-            let is_final = FINAL_ERRORS.iter().any(|code| problem.to_string().starts_with(code));
-            if is_final || Instant::now() > deadline {
+            if is_final(problem.as_ref()) || Instant::now() > deadline {
                 let (verb, node) = (command[1], &self.config.nodes[self.nodes[0]].name);
                 return Err(problem.context(format!("WB.MOVE {verb} failed on {node}")));
             }
@@ -107,6 +126,10 @@ impl<'a> Admin<'a> {
         };
         Ok(self.client.insert(client))
     }
+}
+
+fn is_final(problem: &dyn std::error::Error) -> bool {
+    FINAL_ERRORS.iter().any(|code| problem.to_string().starts_with(code))
 }
 
 fn parse_status(from: ShardId, reply: &Reply) -> Result<Status> {
@@ -131,5 +154,13 @@ fn parse_status(from: ShardId, reply: &Reply) -> Result<Status> {
     let last = Move { from, to, slots, bytes, load: 0.0 };
     let (owns, is_closed) = (field("owns")?.parse()?, field("shard")? == "closed");
     let (forgotten, set_aside) = (field("forgotten")?.parse()?, field("set_aside")?.parse()?);
-    Ok(Status { owns, forgotten, set_aside, is_closed, last, state })
+    Ok(Status {
+        owns,
+        taking: field("taking")?.parse()?,
+        forgotten,
+        set_aside,
+        is_closed,
+        last,
+        state,
+    })
 }

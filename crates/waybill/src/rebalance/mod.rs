@@ -4,15 +4,17 @@
 //! shards own, so running it again resumes it.
 //!
 //! ```text
-//! survey   sizes and load, from the nodes' reports
-//! admin    the commands that start, cancel and show a move
-//! runner   one move after another, with a progress bar
-//! closing  the last step before a shard is removed
-//! adopt    `waybill adopt`, for slots that have no owner
+//! survey      sizes and load, from the nodes' reports
+//! admin       the commands that start, cancel and show a move
+//! runner      one move after another, with a progress bar
+//! cancelling  ends the moves that are under way
+//! closing     the last step before a shard is removed
+//! adopt       `waybill adopt`, for slots that have no owner
 //! ```
 
 mod admin;
 pub mod adopt;
+mod cancelling;
 mod closing;
 mod runner;
 mod survey;
@@ -70,7 +72,7 @@ impl Args {
         let (config, credentials) = (Config::load(&self.cluster.path())?, self.login.credentials());
         let mut session = Session::open(&config, &credentials, self.pace)?;
         if self.cancel {
-            return session.cancel();
+            return cancelling::cancel(&config, &mut session.admin);
         } else if self.dry_run {
             return session.preview(&self.drain);
         }
@@ -120,23 +122,6 @@ impl<'a> Session<'a> {
         let under_way = self.under_way()?;
         under_way.iter().for_each(|(it, _)| println!("Under way: {}.", describe(it)));
         if under_way.is_empty() { self.plan(draining).map(drop) } else { Ok(()) }
-    }
-
-    fn cancel(&mut self) -> Result<()> {
-        let under_way = self.under_way()?;
-        for (it, _) in &under_way {
-            // A move that is past the point of no return ends by itself. The lines below say which.
-            let _ = self.admin.cancel(it.from);
-        }
-        self.await_idle()?;
-        for (it, _) in &under_way {
-            match it.slots.is_subset(&self.admin.status(it.from)?.owns) {
-                true => println!("Cancelled the move of {}.", describe(it)),
-                false => println!("Too late to cancel: moved {}.", describe(it)),
-            }
-        }
-        println!("No move is under way.");
-        Ok(())
     }
 
     fn under_way(&mut self) -> Result<Vec<(Move, State)>> {

@@ -52,7 +52,7 @@ pub struct Departure {
     pub pace: u64,
     #[prost(enumeration = "Phase", tag = "6")]
     pub phase: i32,
-    /// The taker is to be asked to refuse the slots.
+    /// The slots have been given, and the taker is to be asked to refuse them for good.
     #[prost(bool, tag = "7")]
     pub is_cancelling: bool,
     /// The driver's last report, and its time.
@@ -120,7 +120,7 @@ impl State {
         let last = moves.departure.clone().unwrap_or_default();
         let (phase, ending) = match moves.departure.as_ref().map(Departure::phase) {
             None => ("idle", "none"),
-            Some(Phase::Copying | Phase::Given) if last.is_cancelling => ("cancelling", "none"),
+            Some(Phase::Given) if last.is_cancelling => ("cancelling", "none"),
             Some(Phase::Copying) => ("copying", "none"),
             Some(Phase::Given) => ("given", "none"),
             Some(Phase::Draining) => ("draining", "none"),
@@ -137,6 +137,7 @@ impl State {
             ("copied_bytes", copied_bytes.to_string()),
             ("total_bytes", total_bytes.to_string()),
             ("last", ending.into()),
+            ("taking", moves.arriving().to_string()),
             ("shard", if self.is_closed() { "closed" } else { "open" }.into()),
             ("forgotten", moves.forgotten(self.shard).to_string()),
             ("set_aside", moves.owners.set_aside().to_string()),
@@ -199,9 +200,9 @@ impl State {
         };
         match departure.phase() {
             Phase::Draining => return Err("ERR it is too late: the slots have been taken"),
-            // A second cancel does not wait for the taker, which may be gone for good. Without
-            // *give*, there can be no *take*.
-            Phase::Copying if departure.is_cancelling => departure.set_phase(Phase::Cancelled),
+            // No *take* can come, so this does not wait for the taker, which may be down. It frees its
+            // copy when the map of owners shows it that the move has ended.
+            Phase::Copying => departure.set_phase(Phase::Cancelled),
             Phase::Given if !self.rules.keeps(Rule::RefusalBeforeReturn) => {
                 let id = departure.id;
                 self.advance_departure(id, Action::End(Stage::Refused as i32));
@@ -231,7 +232,7 @@ impl State {
                     Some(Drive { copied_below: drive.copied_below.max(known), ..drive });
                 departure.heard = time;
             }
-            (Action::Warn(give_at), Phase::Copying) if !departure.is_cancelling => {
+            (Action::Warn(give_at), Phase::Copying) => {
                 departure.give_at.get_or_insert(give_at);
             }
             (Action::Give(millis), Phase::Copying)

@@ -93,6 +93,12 @@ impl Moves {
             && self.arrivals.iter().all(Arrival::has_ended)
     }
 
+    /// The slots of the moves to this shard that have not ended.
+    fn arriving(&self) -> SlotSet {
+        let unfinished = self.arrivals.iter().filter(|it| !it.has_ended());
+        unfinished.flat_map(|it| it.slots().ranges()).collect()
+    }
+
     pub fn holdings(&self, as_of: Time) -> Holdings {
         let warned = self.departure.as_ref().filter(|it| it.give_at.is_some());
         let shards_in = |state| self.owners.map().shards_in(state).map(|it| it.0 as u32).collect();

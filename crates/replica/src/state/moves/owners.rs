@@ -8,6 +8,7 @@ use order::Time;
 use prost::Message;
 use wire::{Cancel, LastMove, MoveState, Op, OwnerMap, ShardState};
 
+use super::claims::ArrivalClaim;
 use super::{Action, Departure, Moves, Phase, Stage};
 use crate::Rule;
 use crate::state::State;
@@ -219,6 +220,20 @@ impl State {
     /// Becomes active when a move to this shard begins, and ends the moves that their givers have.
     fn follow_givers(&mut self) {
         let me = self.shard;
+        // The map has only a giver's last move. Its earlier ones have ended, perhaps unheard.
+        let moves = &self.tables.moves;
+        let unfinished = moves.arrivals.iter().filter(|it| it.is_staging()).map(|it| it.claim());
+        let is_superseded = |it: &ArrivalClaim| {
+            moves
+                .owners
+                .map
+                .last_move(ShardId(it.giver as usize))
+                .is_some_and(|last| last.id > it.id)
+                && self.rules.keeps(Rule::LaterMoveFreesCopy)
+        };
+        for arrival in Vec::from_iter(unfinished.filter(is_superseded)) {
+            self.refuse_arrival(arrival.giver, arrival.id);
+        }
         for (giver, last) in Vec::from_iter(self.tables.moves.owners.map.moves_to(me)) {
             if last.state() == MoveState::Begun {
                 self.make_news(|map| map.set_state(me, ShardState::Active));
