@@ -21,6 +21,7 @@ stands, the entry's first line says what replaced it.
 
 - [visible-time.md](visible-time.md): linearizable reads without a round trip, and all that they replaced
 - [gateway-layers.md](gateway-layers.md): the gateway in layers, and answering within 1.5 s
+- [waiting-writes.md](waiting-writes.md): slowing a pipeline while its replies flow, in place of refusing it after 700 ms
 - [cluster-address.md](cluster-address.md): letting clients route, with no agreement on who is alive
 - [databases.md](databases.md): databases as more slots, and a hold that the operator sets
 - [queue-libraries.md](queue-libraries.md): what eight job-queue libraries taught, and why a script counts for more than its size
@@ -37,6 +38,7 @@ stands, the entry's first line says what replaced it.
 - [keyspace-structures.md](keyspace-structures.md): a B+ tree for keys, and packed blocks for lists
 - [redis-compatibility.md](redis-compatibility.md): matching Redis by asking it
 - [uploads.md](uploads.md): a large write goes in paced fragments, and commits as a reference
+- [sharing-uploads.md](sharing-uploads.md): an upload window that cannot leak, and turns that starve nobody
 - [small-requests-large-costs.md](small-requests-large-costs.md): bounding what a short request can cause
 - [metering.md](metering.md): one meter for every request, in place of marking costly commands
 - [once-records.md](once-records.md): packing `WB.ONCE` records, and a repeated pop after a requeue

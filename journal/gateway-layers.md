@@ -1,6 +1,7 @@
 # The gateway in layers
 
 **The gateway is four layers that call only downward, and a command's life is one enum.** This stands.
+The rule that a write must leave within 700 ms was replaced by [waiting-writes.md](waiting-writes.md).
 
 ## The problem
 
@@ -35,8 +36,8 @@ a sentence that says what it is for. `node` lost the grid and its copy of the gl
 Jedis's cluster client sends a command again after 2 s, so the bound on a write's answer fell from 2.5 s to 1.5.
 
 A write that gets `UNKNOWN` must not take effect after its client's next write. So a copy of a batch is valid for 700 ms, and none is
-sent later than 700 ms before the deadline. That has a price, which is still open: a write that has waited 700 ms behind its own pipeline is
-refused unsent. It breaks "no errors" in 5 of 4,000 seeds (100325 is one), all of them rolling restarts.
+sent later than 700 ms before the deadline. That had a price: a write that had waited 700 ms behind its own pipeline was
+refused unsent. It broke "no errors" in 5 of 4,000 seeds (100325 is one), all of them rolling restarts.
 
 `ee1cae7` sent such a write in a copy that was valid for only 400 ms. That cured those five, though one of 1,000 fresh rolling seeds still failed.
 We took it out again, because two scripted fault tests demand the refusal at 0.8 s, and their replacements need an independent check first.

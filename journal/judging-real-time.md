@@ -58,7 +58,7 @@ nothing about the judge.
   were 100 ms apart. With quorum reads, 9 of 60 calm seeds still broke: a pipeline of reads, or an `MGET`, saw a later write in
   one shard and missed an earlier one in another. Its parts agree on one order time, and order times were then out of real-time order.
 
-Still open: in 2 of 4,200 seeds, both rolling restarts of five regions, a node that had just started refused the later writes of a
+[Since fixed](waiting-writes.md): in 2 of 4,200 seeds, both rolling restarts of five regions, a node that had just started refused the later writes of a
 mixed pipeline with `TRYAGAIN`. Its own replicas were not ready, and the detours used up the 700 ms in which a write may be sent.
 
 The judges had three faults of their own. An `EXEC` that was aborted unsent counted as a write, which bound a `READONLY`

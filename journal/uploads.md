@@ -2,6 +2,7 @@
 
 **Decision.** A gateway sends an op of more than 2 MiB in fragments of 132 KiB, as ordinary ops that change no key,
 paced by how long their commits take. A small reference to them then takes the write's place in the order. This stands.
+[sharing-uploads.md](sharing-uploads.md) replaced the order of uploads, and [waiting-writes.md](waiting-writes.md) the reference's own expiry.
 
 ## The problem
 
@@ -59,4 +60,3 @@ and 842 after.
 - On slow links only uploads of a few seconds were measured. A longer one will probe the link's limit now and then.
 - The window takes any jitter for a queue. On 32 cores at a load of about 110, a `SET` of 16 MiB took 1.24 s, and a push
   of 63 MiB was refused.
-- Of several uploads through one node, the one with least left goes first. Under a lasting overload, others can starve.
