@@ -178,3 +178,18 @@ fn a_slot_that_has_moved_here_is_served_once_its_own_redirect_is_over() {
     assert_eq!(script.ask(client, get(&moving)), "nil");
     script.end();
 }
+
+/// The node cannot tell when input arrived that it left in the socket, so that counts as pipelined.
+#[test]
+fn a_redirect_lasts_longer_only_behind_input_that_was_left_unread() {
+    for (value, code_of_last) in [("i1*140000*", Some("TRYAGAIN")), ("i1", None)] {
+        let (mut script, client) = start();
+        let asks = ["APPEND {0}a 1,", "BLPOP {2}r {2}1 2", &format!("RPUSH {{2}}q {value}")];
+        script.send(client, asks.map(write).into());
+        script.wait(1500);
+        let last = script.send(client, vec![read("MGET {2}a {0}a")]);
+        script.finish(last.clone());
+        assert_eq!(code(&script, last.start), code_of_last);
+        script.end();
+    }
+}

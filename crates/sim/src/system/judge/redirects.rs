@@ -11,6 +11,7 @@ use super::contract::{has_lapsed, is_pipelined};
 use super::model::Model;
 use super::ownership::believed_owners;
 use crate::system::history::{Answer, Ask, Call, CallId};
+use crate::system::workload::large;
 use crate::system::{History, Plan, Verdict, directory, promise};
 
 /// A node that has cluster clients learns this soon that a home is down or takes no writes.
@@ -21,6 +22,9 @@ const LEARNS_WITHIN: Duration = Duration::from_millis(500);
 
 /// A redirect causes refusals for half a second, and a node knows only roughly when a command came.
 const REDIRECT_LASTS: Duration = Duration::from_millis(750);
+
+/// A node leaves a socket unread once this much of its input is waiting.
+const BACKLOG_BYTES: usize = 64 << 10;
 
 /// A refused write cuts its pipeline for a second.
 const CUT_LASTS: Duration = Duration::from_millis(1250);
@@ -74,7 +78,15 @@ pub fn may_be_refused(history: &History, model: &Model, id: CallId) -> bool {
     if is_behind_redirect(call) {
         let redirect = earlier()
             .find(|it| it.is_redirected() && kinship(history, model, it, call) > Kinship::None);
-        return redirect.is_some_and(|it| call.sent.saturating_sub(it.answered()) < REDIRECT_LASTS);
+        let Some(redirect) = redirect else { return false };
+        // That time stands still while the socket is left unread, as it may be behind a large value.
+        let between = earlier().take_while(|&it| !std::ptr::eq(it, redirect));
+        let large = Vec::from_iter(between.filter(|it| large::bytes_in(&it.ask) >= BACKLOG_BYTES));
+        let follows = |call: &Call, since| call.sent.saturating_sub(since) < REDIRECT_LASTS;
+        let since = large.iter().rfold(redirect.answered(), |since, it| {
+            if follows(it, since) { since.max(it.answered()) } else { since }
+        });
+        return follows(call, since);
     }
     let slot = |call: &Call| call.ask.key().map(|key| slot_of(key.as_bytes()));
     let cause = earlier().find(|it| is_behind_redirect(it) && slot(it) == slot(call));
