@@ -32,7 +32,7 @@ replaced a similar rule for pipelines of reads alone, which went through the who
 - **After a failure, replies earn nothing.** Otherwise a connection that uses a dead shard and a live one would have its errors
   drawn out, by 1.4 s for each reply from the live one.
 - **A copy runs out at its writes' earliest deadline**, if that is sooner than 0.7 s. Uploads had an expiry of their own for this, which is gone.
-- **A node that is stopping sends for 2.5 s more.** Only a strict pipeline that is longer than that is refused.
+- **A node that is stopping goes on sending for its grace period**, which is 60 s. With 2.5 s, a long strict pipeline was still refused in a polite restart.
 - **Once half of a node's memory for commands is in use**, a connection that holds more than a thousandth of it is not parsed until it has shrunk.
   That wait counts toward its commands' time, so an outage is still answered in one go.
 
@@ -62,4 +62,5 @@ Nor does a write leave in its last 0.4 s. One that is refused is safe to send ag
 ## What is left
 
 - A client whose timeout covers a whole pipeline, as go-redis's does, can now reach it while replies flow. It could before, in a bulk load.
+- A pop that is answered over 2 s after it arrived is still listed as in doubt, even if replies flowed all that time.
 - A connection that never pauses can still leave a hole once its cut has lapsed. We see no way around that but to close it. A strict pipeline has none.

@@ -309,6 +309,7 @@ impl Client {
 
     /// A stopping node serves a host as usual for as long as that has follow-ups.
     fn review_leaving(&mut self, now: Duration, shared: &Shared) {
+        self.pipeline.stop_sending_at(shared.follow_ups.grace_ends());
         match (shared.follow_ups.protects(self.peer().host), self.leave_by) {
             (false, None) => self.leave(now),
             (true, Some(_)) if self.life < Life::Draining => {

@@ -157,6 +157,14 @@ impl FollowUps {
         self.phase = Phase::Grace { until: now + GRACE_PERIOD };
     }
 
+    pub fn grace_ends(&self) -> Duration {
+        match self.phase {
+            Phase::Serving => Duration::MAX,
+            Phase::Grace { until } => until,
+            Phase::Over => Duration::ZERO,
+        }
+    }
+
     /// Call this when the reply goes to the connection's output.
     pub fn begin(&mut self, now: Duration, peer: Peer, removal: Removal, shards: &mut Shards) {
         let Removal { shard, receipt, items, request, is_exposed } = removal;

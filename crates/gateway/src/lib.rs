@@ -369,6 +369,13 @@ impl Gateway {
         !self.shared.follow_ups.is_empty()
     }
 
+    /// Whether its clients have begun work for which a node that is leaving waits out its grace period.
+    pub fn needs_grace(&self) -> bool {
+        let is_sending = || self.clients.values().any(|it| it.pipeline.has_unsent_writes());
+        self.has_follow_ups()
+            || self.last_advance < self.shared.follow_ups.grace_ends() && is_sending()
+    }
+
     /// False once it is leaving, and no client may need a new connection for a follow-up.
     pub fn takes_connections(&self) -> bool {
         let may_begin_one = |client: &Client| client.pipeline.has_compound();

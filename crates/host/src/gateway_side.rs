@@ -135,7 +135,7 @@ impl GatewaySide {
         self.must_advance = false;
         // The grace period comes first, and has a limit of its own.
         if let Phase::Leaving { deadline } = &mut self.phase
-            && self.gateway.has_follow_ups()
+            && self.gateway.needs_grace()
         {
             *deadline = now + LEAVE_TIMEOUT;
         }

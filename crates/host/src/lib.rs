@@ -32,7 +32,7 @@ pub use gateway_side::{GatewayOutput, GatewaySide};
 pub use replica_side::{Exit, HostedReplica, ReplicaInput, ReplicaOutput, ReplicaSide};
 
 /// How long the gateway, and then the replicas, may take to leave. The gateway's time begins when its
-/// clients' follow-ups have ended, which takes up to [`gateway::GRACE_PERIOD`].
+/// clients' follow-ups and pipelines have ended, which takes up to [`gateway::GRACE_PERIOD`].
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// One reading of the machine's own two clocks.

@@ -34,14 +34,14 @@ impl Extension {
     pub fn note_reply(&mut self, now: Duration) {
         self.until = now + ANSWER_WITHIN;
     }
-
-    /// The connection must end, so replies let no write be sent after `time`.
-    pub fn stop_sending_at(&mut self, time: Duration) {
-        self.last_send = self.last_send.min(time);
-    }
 }
 
 impl Pipeline {
+    /// The connection must end, so replies let no write be sent after `time`.
+    pub fn stop_sending_at(&mut self, time: Duration) {
+        self.extension.last_send = self.extension.last_send.min(time);
+    }
+
     /// When the command must have its reply.
     #[inline]
     pub(super) fn deadline(&self, command: &Command) -> Duration {

@@ -74,10 +74,6 @@ const QUEUE_BYTES: usize = 32 << 20;
 /// is being sent a large write. The rest of a bulk load is better left in its client.
 const BACKPRESSURE_BYTES: usize = 2 << 20;
 
-/// A node that is stopping goes on sending the writes of a pipeline for this long, so that the last of
-/// them is answered before the node gives up waiting.
-const DRAIN_WITHIN: Duration = Duration::from_millis(2500);
-
 /// What a client has chosen for its connection.
 #[derive(Clone, Copy, Default)]
 pub struct Policy {
@@ -170,6 +166,10 @@ impl Pipeline {
 
     pub fn holds_writes(&self) -> bool {
         !self.policy.hold.is_zero()
+    }
+
+    pub fn has_unsent_writes(&self) -> bool {
+        self.queue.cursor() < self.queue.writes_end()
     }
 
     pub fn is_blocked(&self) -> bool {
@@ -486,13 +486,10 @@ impl Pipeline {
 
     /// Stops holding writes, because the client or the node is leaving.
     pub fn end_hold(&mut self, now: Duration, is_node_leaving: bool) {
-        let was_holding = !std::mem::take(&mut self.policy.hold).is_zero();
-        if is_node_leaving {
-            self.extension.stop_sending_at(now + DRAIN_WITHIN);
-        } else if was_holding {
-            self.extension.stop_sending_at(Duration::ZERO);
-        }
-        if was_holding {
+        if !std::mem::take(&mut self.policy.hold).is_zero() {
+            if !is_node_leaving {
+                self.stop_sending_at(Duration::ZERO);
+            }
             for number in self.queue.head()..self.queue.tail() {
                 self.queue.update(number, |command| command.end_hold(now, is_node_leaving));
             }
