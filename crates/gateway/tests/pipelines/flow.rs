@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use waybill_gateway::GRACE_PERIOD;
 use wire::Outcome;
 
 use crate::rig::{FIRST, NEAR, Rig, SECOND};
@@ -17,6 +18,22 @@ fn a_pipeline_goes_on_while_replies_flow_and_fails_in_one_go_when_they_stop() {
         assert_eq!(rig.wait(client, 1300), [":1"]);
     }
     assert_eq!(rig.wait(client, 200), ["-UNKNOWN", "-TRYAGAIN", "-TRYAGAIN"]);
+}
+
+#[test]
+fn a_stopping_node_goes_on_with_a_pipeline_until_its_grace_period_ends() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    rig.send(client, &format!("WB.WRITES STRICT\r\n{}", "INCR bar\r\nINCR foo\r\n".repeat(24)));
+    assert_eq!(rig.wait(client, 1), ["+OK"]);
+    rig.gateway.leave(rig.now);
+    let (mut replies, turns) = (rig.wait(client, 1300), GRACE_PERIOD.as_millis() as usize / 1300);
+    for turn in 0..=turns {
+        assert_eq!(rig.gateway.needs_grace(), turn < turns);
+        rig.count(NEAR[turn % 2], turn as u64 / 2 + 1);
+        replies.extend(rig.wait(client, 1300));
+    }
+    assert_eq!(replies, [vec![":1"; turns + 1], vec!["-TRYAGAIN"]].concat());
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! What becomes of writes, held writes and blocking pops whose time runs out.
 
+use std::time::Duration;
+
 use wire::{Outcome, Response, Status, Time};
 
 use crate::rig::{NEAR, Rig};
@@ -64,22 +66,17 @@ fn a_strict_pipeline_that_runs_out_of_time_blames_a_majority_only_if_one_is_miss
     for (is_cut_off, blamed) in [(false, "of time"), (true, "majority")] {
         let mut rig = Rig::new();
         let client = rig.client();
-        rig.send(client, &format!("WB.WRITES STRICT\r\n{}", "INCR bar\r\nINCR foo\r\n".repeat(2)));
-        assert_eq!(rig.wait(client, 1), ["+OK"]);
-        rig.gateway.leave(rig.now);
-        // Replies keep it going, but a node that is stopping does not wait for ever.
-        for (shard, seq) in [(0, 1), (1, 1)] {
-            assert_eq!(rig.wait(client, 1000).len(), shard);
-            rig.count(NEAR[shard], seq);
-        }
-        assert_eq!(rig.wait(client, 1000), [":1"]);
+        rig.send(client, "WB.WRITES STRICT\r\nINCR bar\r\nINCR foo\r\n");
         if is_cut_off {
             rig.gateway.handle_link_down(rig.now, NEAR[1]);
         }
-        rig.count(NEAR[0], 2);
-        rig.advance();
+        assert_eq!(rig.wait(client, 1400), ["+OK"]);
+        for _ in 0..2 {
+            rig.advance();
+            rig.now += Duration::from_millis(50);
+        }
         let replies = String::from_utf8_lossy(rig.gateway.output(client));
-        assert!(replies.starts_with(":1\r\n-TRYAGAIN") && replies.contains(blamed), "{replies}");
+        assert!(replies.starts_with("-UNKNOWN") && replies.contains(blamed), "{replies}");
     }
 }
 

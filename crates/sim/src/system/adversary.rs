@@ -298,7 +298,7 @@ impl Adversary {
                 world.start(node);
                 self.next_fault = world.now();
             }
-            if world.has_follow_ups(node) {
+            if world.needs_grace(node) {
                 self.last_in_grace = world.now();
             }
             let free_since = self.last_in_grace.clamp(since, since + gateway::GRACE_PERIOD);

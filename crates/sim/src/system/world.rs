@@ -170,9 +170,9 @@ impl World {
         self.nodes[node].process.as_ref().is_some_and(|it| it.gateway_side.is_serving())
     }
 
-    pub fn has_follow_ups(&self, node: usize) -> bool {
+    pub fn needs_grace(&self, node: usize) -> bool {
         let process = self.nodes[node].process.as_ref();
-        process.is_some_and(|it| it.gateway_side.gateway().has_follow_ups())
+        process.is_some_and(|it| it.gateway_side.gateway().needs_grace())
     }
 
     pub fn start(&mut self, node: usize) {

@@ -46,6 +46,19 @@ fn a_strict_pipeline_on_a_detour_is_slowed_and_not_refused() {
     script.end();
 }
 
+#[test]
+fn a_node_that_is_stopping_finishes_a_long_strict_pipeline() {
+    let mut script = Script::new(Plan::new(2, 4));
+    let (client, tags) = (script.client(3), [0, 1].map(|shard| script.tag(shard)));
+    script.ask(client, Ask::begin_strict_pipeline());
+    let calls = script.send(client, appends(&tags, 40));
+    script.wait(10);
+    script.leave(3);
+    assert!(script.finish(calls.clone()) > millis(5000) && script.all_succeeded(calls));
+    assert!(script.run_until(millis(2000), |world| !world.is_up(3)).unwrap());
+    script.end();
+}
+
 /// A held write waited for its region's replica until its hold was over, though another took writes.
 #[test]
 fn a_held_pipeline_takes_a_detour_before_its_hold_ends() {

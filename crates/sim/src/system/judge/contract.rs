@@ -20,9 +20,6 @@ const BACKPRESSURE_BYTES: usize = 2_000_000;
 
 const CUT_LASTS: Duration = Duration::from_secs(1);
 
-/// A node that is stopping goes on sending the writes of a pipeline for at least this long.
-const DRAINS_FOR: Duration = Duration::from_millis(2400);
-
 pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     check_errors(history, model, plan)?;
     check_holes(history, model, plan)?;
@@ -132,7 +129,7 @@ fn outlasted_its_node(history: &History, call: &Call) -> bool {
     let Some((at, _)) = call.answer else { return false };
     let first = history.calls.iter().find(|it| it.connection == call.connection).unwrap_or(call);
     let mut stops = history.leaves.iter().filter(|&&(node, _)| node == history.node_of(call));
-    stops.any(|&(_, since)| first.sent <= since && since + DRAINS_FOR <= at)
+    stops.any(|&(_, since)| first.sent <= since && since + gateway::GRACE_PERIOD <= at)
 }
 
 /// After a write that did not apply, no later one of its pipeline does in the same slot.
