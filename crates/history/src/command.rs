@@ -36,7 +36,7 @@ const VERBS: [(Effect, &[&str]); 12] = [
     (Effect::Delete, &["DEL"]),
     (Effect::Expire, &["PEXPIRE", "PERSIST"]),
     (Effect::Push, &["RPUSH", "LPUSH", "ZADD", "SADD"]),
-    (Effect::Pop, &["LPOP", "BLPOP", "LMPOP", "BZPOPMIN", "BZPOPMAX", "ZMPOP", "SPOP"]),
+    (Effect::Pop, &["LPOP", "BLPOP", "LMPOP", "BZPOPMIN", "BZPOPMAX", "ZMPOP", "SPOP", "LTRIM"]),
     (Effect::Move, &["LMOVE", "BLMOVE"]),
     (Effect::Remove, &["LREM"]),
 ];
@@ -86,11 +86,11 @@ impl<'a> Command<'a> {
             keys: keys.to_vec(),
             value,
             score: arguments.get(1).filter(|_| verb == "ZADD").and_then(|it| it.parse().ok()),
-            count: last
-                .parse()
-                .ok()
-                .filter(|_| matches!(verb, "LPOP" | "LMPOP" | "ZMPOP"))
-                .unwrap_or(1),
+            count: match verb {
+                "LPOP" | "LMPOP" | "ZMPOP" => last.parse().unwrap_or(1),
+                "LTRIM" => arguments.get(1).and_then(|start| start.parse().ok()).unwrap_or(1),
+                _ => 1,
+            },
             life: has_life.then(|| millis(1.0)).flatten(),
             timeout: match arguments {
                 ["BLOCK", time, ..] if verb == "XREAD" => {

@@ -91,6 +91,16 @@ impl Keys {
         let (key, value) = (command.keys[0], command.value.unwrap_or_default());
         let answer = match (command.effect, command.life) {
             (Effect::Read, _) if command.verb == "GET" => self.value(key),
+            (Effect::Read, _) if command.verb == "LRANGE" => {
+                let stop = text.rsplit(' ').next().and_then(|stop| stop.parse::<usize>().ok());
+                let count = stop.map_or(usize::MAX, |stop| stop + 1);
+                Answer::List(self.value(key).items().iter().take(count).cloned().collect())
+            }
+            // It is only ever sent behind an `LRANGE` of the items that it drops from the left.
+            (Effect::Pop, _) if command.verb == "LTRIM" => {
+                self.source(&command).map(|key| self.take(&command, key));
+                Answer::Text("OK".into())
+            }
             (Effect::Append, _) => {
                 let string = self.strings.entry(key.into()).or_default();
                 *string += value;

@@ -159,10 +159,7 @@ impl World {
             let (id, commands) = (self.history.calls.len(), ask.commands());
             self.net.trace(|| format!("c{connection} sends #{id} {}", commands.join("; ")));
             for command in &commands {
-                let words = match self.plan().has_scripts {
-                    true => super::workload::scripted::wrap(command),
-                    false => command.split(' ').collect(),
-                };
+                let words = super::workload::scripted::wrap(command, self.plan().has_scripts);
                 if words.contains(&"EVAL") || words[0] == "MULTI" {
                     self.history.compounds.insert(id);
                 }

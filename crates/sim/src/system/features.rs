@@ -29,6 +29,8 @@ pub enum Feature {
     Database,
     /// Add publishers and subscribers
     Pubsub,
+    /// Add clients that remove items with a script or transaction, and then write them elsewhere
+    Schedulers,
     /// Keep queues in sets and sorted sets too
     Sets,
     /// Add to streams, trim them, read them and follow them
@@ -56,6 +58,7 @@ impl Feature {
             Feature::Redirects => plan.favour_redirects(),
             Feature::Database => plan.use_a_database(),
             Feature::Pubsub => plan.add_subscribers(),
+            Feature::Schedulers => {}
             Feature::Sets => plan.add_sets(),
             Feature::Streams => {}
             Feature::LargeValues => plan.upload_sizes = Default::default(),
@@ -71,6 +74,7 @@ impl Feature {
             Feature::Redirects => tally.redirected > 0,
             Feature::Database => has_answered(world, "SELECT") && tally.writes > 0,
             Feature::Pubsub => tally.messages > 0,
+            Feature::Schedulers => !world.history.follow_ups.is_empty(),
             Feature::Sets => has_answered(world, "ZMPOP") || has_answered(world, "BZPOP"),
             Feature::Streams => has_answered(world, "XREAD BLOCK"),
             Feature::LargeValues => has_run(world, |op| op.len() > 1 << 20),

@@ -131,6 +131,17 @@ pub struct Broadcasts {
     pub unasked: Vec<(ConnectionId, usize)>,
 }
 
+/// An item that a client has removed in order to write it elsewhere.
+#[derive(Clone, Debug)]
+pub struct FollowUp {
+    pub removal: CallId,
+    pub item: String,
+    /// The write that stands for it. There is none if the client died first.
+    pub push: Option<CallId>,
+    /// The client had the item before its node began to leave.
+    pub is_protected: bool,
+}
+
 #[derive(Clone, Default)]
 pub struct History {
     pub broadcasts: Broadcasts,
@@ -138,6 +149,9 @@ pub struct History {
     pub connections: Vec<Connection>,
     /// The calls that were sent as transactions or from within scripts.
     pub compounds: BTreeSet<CallId>,
+    pub follow_ups: Vec<FollowUp>,
+    /// Each node whose clients did not read, from when to when.
+    pub client_stalls: Vec<(usize, Duration, Duration)>,
     /// For each shard, the order in which its replicas say that they ran the writes.
     pub trails: Vec<BTreeMap<Time, Vec<Step>>>,
     pub maps: Maps,

@@ -1,4 +1,5 @@
-//! Every popped item either reached its client or is in the ledger.
+//! Every popped item either reached its client or is in the ledger. One that a client removed in order
+//! to write it elsewhere either was written there or is in the ledger.
 //!
 //! That no item is popped twice or lost from its list follows from the model, which the final
 //! reads of every list must match.
@@ -7,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::model::Model;
-use crate::system::history::{Ask, Call};
+use crate::system::history::{Ask, Call, FollowUp};
 use crate::system::workload::large;
 use crate::system::{History, Verdict, promise};
 
@@ -21,6 +22,9 @@ const ARRIVAL_ERROR: Duration = Duration::from_millis(100);
 const FOLLOW_UP: Duration = Duration::from_secs(5);
 const FOLLOW_UP_PER_ITEM: Duration = Duration::from_secs(2);
 
+/// A client may pause for less than this in the middle of a follow-up, beside its own slowness.
+const STILL_FOR: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 struct Item {
     /// A requeued item is popped again.
@@ -29,6 +33,8 @@ struct Item {
     lost: usize,
     /// Those of them that were lone pops. A script or transaction may have kept a copy.
     lost_by_pops: usize,
+    /// Pops whose client got the answer, and then did not write the item where it meant to.
+    dropped: usize,
     /// Pops whose delivery no node can be blamed for doubting.
     doubtful: usize,
     /// Pops that were answered so late that the ledger must list them.
@@ -72,6 +78,15 @@ pub fn check(history: &History, model: &Model) -> Verdict<u64> {
             (item.pops, item.last_pop) = (item.pops + 1, write);
         }
     }
+    for follow_up @ FollowUp { removal, item, push, is_protected } in &history.follow_ups {
+        if push.is_some_and(|push| model.effect_of(push).is_some()) {
+            continue;
+        }
+        let is_excused = history.has_faults || !is_protected;
+        promise!("grace", is_excused, "{item} was dropped, after {}", history.describe(*removal));
+        items.entry(item.clone()).or_default().dropped +=
+            usize::from(was_prompt(history, follow_up));
+    }
     for (id, call) in history.calls.iter().enumerate() {
         let (Ask::Unclaimed(_), Some((_, listing))) = (&call.ask, call.success()) else { continue };
         for entry in listing.items() {
@@ -98,6 +113,8 @@ pub fn check(history: &History, model: &Model) -> Verdict<u64> {
         let Item { pops, lost, lost_by_pops, doubtful, overdue, entries, last_pop, .. } = *item;
         let pop = || history.describe(last_pop);
         promise!("accounting", entries >= lost, "{name} is nowhere, after {}", pop());
+        let is_traced = entries >= lost + item.dropped;
+        promise!("accounting", is_traced, "{name} was never written, after {}", pop());
         promise!("accounting", entries <= pops, "{name} is in the ledger twice, after {}", pop());
         promise!("ledger", entries >= overdue, "{name} came late, and is not in doubt: {}", pop());
         promise!("ledger", entries <= doubtful, "{name} is in doubt for no reason: {}", pop());
@@ -112,6 +129,18 @@ pub fn check(history: &History, model: &Model) -> Verdict<u64> {
 fn unread_for(call: &Call, large_calls: &[&Call]) -> Duration {
     let is_ahead = |it: &&&Call| it.connection == call.connection && it.answered() > call.sent;
     large_calls.iter().find(is_ahead).map_or(Duration::ZERO, |it| call.sent.saturating_sub(it.sent))
+}
+
+/// False if the client stood still for a second or more, and so may have seemed to be done.
+fn was_prompt(history: &History, follow_up: &FollowUp) -> bool {
+    let removal = &history.calls[follow_up.removal];
+    let end = follow_up.push.map_or(Duration::MAX, |push| history.calls[push].sent);
+    let end = end.min(history.connections[removal.connection].ended.unwrap_or(end));
+    !history.client_stalls.iter().any(|&(node, from, to)| {
+        node == history.node_of(removal)
+            && from < end
+            && to >= from.max(removal.answered()) + STILL_FOR
+    })
 }
 
 /// Whether the node had cause to think that the client of a script or transaction did not get to write

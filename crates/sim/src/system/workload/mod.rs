@@ -8,6 +8,7 @@ pub mod broadcast;
 pub mod large;
 pub mod members;
 mod routers;
+mod schedulers;
 pub mod scripted;
 pub mod streams;
 
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 use self::large::LargeValues;
 use self::routers::Router;
+use self::schedulers::Scheduler;
 use super::history::{Ask, CallId, ConnectionId, Reads};
 use super::{Feature, World};
 use crate::dice::Dice;
@@ -78,6 +80,7 @@ pub struct Workload {
     apps: Vec<App>,
     hoppers: Vec<Hopper>,
     routers: Vec<Router>,
+    schedulers: Vec<Scheduler>,
     /// Those of the client whose turn it is.
     keys: Keys,
     /// Those of the other kind of client, if plain and cluster clients are in different databases.
@@ -112,7 +115,12 @@ impl Workload {
         let has_one_shard = plan.shards == 1 || plan.database.is_undivided();
         let apart = Keys { tags: plan.tags_apart().collect(), ..Keys::default() };
         let has = |feature| plan.features.contains(feature);
+        let schedulers = match has(Feature::Schedulers) {
+            true => (0..3).map(|_| Scheduler::new(Dice::new(dice.bits()))).collect(),
+            false => Vec::new(),
+        };
         Workload {
+            schedulers,
             large_values: has(Feature::LargeValues)
                 .then(|| LargeValues::new(Dice::new(dice.bits()))),
             stream_ids: has(Feature::Streams).then(Default::default),
@@ -159,6 +167,9 @@ impl Workload {
         let mut hoppers = std::mem::take(&mut self.hoppers);
         hoppers.iter_mut().for_each(|hopper| self.hop(hopper, world));
         self.hoppers = hoppers;
+        let mut schedulers = std::mem::take(&mut self.schedulers);
+        schedulers.iter_mut().for_each(|scheduler| self.schedule(scheduler, world));
+        self.schedulers = schedulers;
         let mut routers = std::mem::take(&mut self.routers);
         self.swap_keys();
         routers.iter_mut().for_each(|router| self.route(router, world));

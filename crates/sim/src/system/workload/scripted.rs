@@ -13,14 +13,48 @@ const SCRIPTS: [&str; 2] = [
      return redis.pcall(unpack(cmsgpack.unpack(cmsgpack.pack(t))))",
 ];
 
-/// The words to send for a command. They depend on its text alone, so a repeat is the same.
-pub fn wrap(text: &str) -> Vec<&str> {
+/// These do what `LMPOP`, `ZMPOP` and `LMOVE` do, mostly with commands that are no pops.
+const FROM_LIST: &str = "local key, count = ARGV[3], tonumber(ARGV[5]) \
+    local items = redis.call('LRANGE', key, 0, count - 1) \
+    if count == 2 then for _, item in ipairs(items) do redis.call('LREM', key, 1, item) end \
+    else redis.call('LTRIM', key, count, -1) end \
+    return #items > 0 and {key, items}";
+const FROM_SORTED_SET: &str = "local key, count, due = ARGV[3], tonumber(ARGV[5]), {} \
+    local flat = redis.call('ZRANGE', key, 0, count - 1, 'WITHSCORES') \
+    for i = 1, #flat, 2 do due[#due + 1] = {flat[i], flat[i + 1]} end \
+    if count < 3 then for _, it in ipairs(due) do redis.call('ZREM', key, it[1]) end \
+    else redis.call('ZREMRANGEBYRANK', key, 0, count - 1) end \
+    return #due > 0 and {key, due}";
+const TRANSFER: &str = "local item = redis.call('LPOP', ARGV[2]) \
+    if item then redis.call('RPUSH', ARGV[3], item) end return item";
+
+/// A command that only a script can run. It stands for `verb`, and `number` makes it unlike any other.
+pub fn removal(verb: &str, key: &str, number: u64, count: usize) -> String {
+    format!("{verb} 1 {key} {number} {count}")
+}
+
+/// The same for a move between lists.
+pub fn transfer(source: &str, target: &str, number: u64) -> String {
+    format!("LMOVE {source} {target} {number}")
+}
+
+/// The words to send for a command. They depend on its text alone, so a repeat is the same. Unless
+/// `may_wrap_any`, only the commands that need a script get one.
+pub fn wrap(text: &str, may_wrap_any: bool) -> Vec<&str> {
     let mut words = Vec::from_iter(text.split(' '));
     let start = if words[0] == "WB.ONCE" { 2 } else { 0 };
+    let needed = match words[start..] {
+        ["LMPOP", "1", _, _, _] => Some(&FROM_LIST),
+        ["ZMPOP", "1", _, _, _] => Some(&FROM_SORTED_SET),
+        ["LMOVE", _, _, _] => Some(&TRANSFER),
+        _ if !may_wrap_any => return words,
+        _ => None,
+    };
     let inner = words[start..].join(" ");
     let is_fit = Command::parse(&inner)
         .is_some_and(|it| it.effect != history::Effect::Read && it.timeout.is_none());
     let script = SCRIPTS.get(wire::fingerprint(text.as_bytes()) as usize % (SCRIPTS.len() + 1));
+    let script = needed.or(script);
     let key = words[start..].iter().copied().find(|word| word.starts_with('{'));
     if is_fit && let (Some(script), Some(key)) = (script, key) {
         let tag = &key[..=key.find('}').expect("it has a tag")];
