@@ -1,5 +1,7 @@
 //! The simulator can fail: with any one rule removed, some seed breaks a promise.
 
+#[path = "cluster/follow_ups.rs"]
+mod follow_ups;
 #[path = "cluster/hand_overs.rs"]
 mod hand_overs;
 #[path = "cluster/large_write.rs"]
@@ -152,6 +154,27 @@ fn cluster_clients_notice_if_a_write_is_redirected_behind_one_that_fails() {
         gateway::Rule::FailuresStopRedirects,
         "redirects behind failures",
     );
+}
+
+#[test]
+fn a_scheduler_breaks_a_promise_without_the_rule_that_it_needs() {
+    use follow_ups::*;
+    use gateway::Rule::*;
+
+    let without = |rule| Plan { gateway_without: Some(rule), ..plan() };
+    let replicas_without = |rule| Plan { replica_without: Some(rule), ..plan() };
+    let verdicts = [
+        node_dies_before_the_reply(replicas_without(replica::Rule::ReturnedItemsGetReceipts)),
+        client_resets_before_the_reply(replicas_without(replica::Rule::MovedItemsGetNoReceipt)),
+        client_resets_before_the_reply(without(RemovalsAreNeverUndelivered)),
+        node_dies_between_pushes(without(ReceiptsAwaitFollowUps)),
+        push_fails_on_another_connection(without(FailedWritesRaiseDoubt)),
+        client_dies_between_pushes(without(BrokenConnectionsRaiseDoubt)),
+        pushes_outlast_an_ordinary_receipt(without(FollowUpsRenewReceipts)),
+        node_stops_between_pushes(without(StopsAwaitFollowUps)),
+    ];
+    println!("{verdicts:#?}");
+    assert!(verdicts.iter().all(Result::is_err));
 }
 
 #[test]

@@ -10,6 +10,7 @@ use wire::{Cancel, Doubt, ONCE_WINDOW, Once, ReceiptId, Settlement, push_op};
 use super::*;
 
 mod moving;
+mod removing;
 mod restoring;
 mod scripts;
 

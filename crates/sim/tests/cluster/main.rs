@@ -3,6 +3,7 @@
 
 mod clocks;
 mod features;
+mod follow_ups;
 mod full_shards;
 mod garbage;
 mod hand_overs;

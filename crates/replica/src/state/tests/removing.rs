@@ -1,0 +1,133 @@
+//! Which items of a script or transaction get receipts, and what requeueing them does.
+
+use super::*;
+
+/// A rig with the list `l`, the set `s` and the sorted set `z`, each of `a`, `b` and `c`.
+fn filled() -> Rig {
+    let mut rig = Rig::new();
+    for line in ["rpush l a b c", "sadd s a b c", "zadd z 1.5 a 2 b 3 c"] {
+        rig.run(line);
+    }
+    rig
+}
+
+fn script(source: &str) -> Op {
+    let source = format!("local call = redis.call {source}");
+    let words = ["eval".into(), source.into(), "0".into(), wire::Grant::default().to_argument()];
+    Op::Command(words.into_iter().collect())
+}
+
+/// The items that go to the ledger if the reply to `op` is lost, each behind its key.
+fn listed(rig: &mut Rig, op: Op) -> String {
+    let (outcome, reply) = rig.send(1, &[op]).remove(0);
+    assert!(!reply.is_error(), "{reply:?}");
+    rig.doubt(1, 1);
+    let name = |it: &Unclaimed| String::from_utf8([&it.key[..], &it.item].concat()).unwrap();
+    let mut names = Vec::from_iter(rig.state.tables.ledger.iter().map(name));
+    names.sort();
+    assert_eq!(outcome == Outcome::Removed, !names.is_empty());
+    names.join(" ")
+}
+
+#[test]
+fn a_transaction_gets_receipts_for_what_it_removes_and_returns() {
+    for (lines, expected) in [
+        ("lrange l 0 1; ltrim l 2 -1", "la lb"),
+        ("lrange l -1 -1; ltrim l 0 -2", "lc"),
+        ("lrange l 0 -1; ltrim l 1 1", "la lc"),
+        ("lrange l 0 -1; del l", "la lb lc"),
+        ("lindex l 0; unlink l", "la"),
+        ("lindex l 1; lrem l 0 b", "lb"),
+        ("smembers s; del s", "sa sb sc"),
+        ("smembers s; srem s a a x", "sa"),
+        ("zrangebyscore z -inf 2; zremrangebyscore z -inf 2", "za zb"),
+        ("zrange z 0 -1 withscores; zremrangebyrank z 0 -1", "za zb zc"),
+        ("lpop l; zpopmax z; incr count", "la zc"),
+        ("rename l mine; lrange mine 0 0; del mine", "la"),
+        ("lpop l; rpush other a; rpop other", "othera"),
+        ("lpop l; rpush z a", "la"),
+        ("lpop l; rpushx absent a", "la"),
+        ("rpush l a; lrange l 0 -1; del l", "la la lb lc"),
+        // These return or remove nothing, or nothing that they do not also store.
+        ("lrange l 0 -1; zrem z a; srem s a", ""),
+        ("lindex l 2; ltrim l 1 -1", ""),
+        ("zrange z 0 -1; srem z a", ""),
+        ("lpop l; rpush other a", ""),
+        ("zrange z 0 0; zadd other 7 a; zrem z a", ""),
+        ("lrange l 0 -1; lmove l other left left", ""),
+        ("smembers s; smove s other a", ""),
+        ("lrange l 0 -1; rename l other", ""),
+        ("zunionstore sum 2 z s; zrange sum 0 -1; del sum", ""),
+    ] {
+        assert_eq!(listed(&mut filled(), multi(lines.split("; "))), expected, "{lines}");
+    }
+}
+
+#[test]
+fn a_script_gets_receipts_for_what_it_removes_and_returns() {
+    for (source, expected) in [
+        ("local due = call('zrange', 'z', 0, 0) call('zrem', 'z', due[1]) return due[1]", "za"),
+        ("local due = call('zrange', 'z', 0, -1) call('del', 'z') return {{due[2]}}", "zb"),
+        ("return call('lpop', 'l'):upper()", "la"),
+        ("call('rpush', 'n', 7) return tonumber(call('lpop', 'n'))", "n7"),
+        (
+            "call('rpush', 'n', 1) local id = call('lpop', 'n') call('incrby', 'x', 1) return id",
+            "n1",
+        ),
+        ("call('lpush', 'other', call('zpopmin', 'z')[1]) return 1", ""),
+        ("local job = call('lpop', 'l') call('hset', 'active', job, 1) return job", ""),
+        ("local job = call('spop', 's') call('set', 'current', job) return job", ""),
+        ("call('lpop', 'l') return redis.status_reply('OK')", ""),
+        ("call('zrem', 'z', 'a') return 'a'", ""),
+    ] {
+        assert_eq!(listed(&mut filled(), script(source)), expected, "{source}");
+    }
+}
+
+#[test]
+fn a_requeued_member_has_its_score_again() {
+    let rig = &mut filled();
+    assert_eq!(listed(rig, multi(["zrange z 0 0", "zremrangebyrank z 0 0"])), "za");
+    assert_eq!(rig.run("wb.requeue z 1"), Reply::Integer(1));
+    assert_eq!(rig.read("zscore z a"), Reply::Double("1.5".into()));
+}
+
+#[test]
+fn a_repeat_under_once_takes_the_items_over_as_a_removal() {
+    let Op::Command(args) = script("return call('lpop', 'l')") else { unreachable!() };
+    let op = Op::Once(Once { id: "default\0id".into(), digest: "digest".into() }, args);
+    let rig = &mut filled();
+    assert_eq!(listed(rig, op.clone()), "la");
+    assert_eq!(rig.send(2, &[op]), [(Outcome::Removed, Reply::bulk("a"))]);
+    assert_eq!(rig.state.tables.ledger.len(), 0);
+}
+
+#[test]
+fn dropping_a_huge_list_stays_cheap_and_returning_one_is_refused() {
+    let rig = &mut Rig::new();
+    rig.fill_list("l", 500_000);
+    assert_error(rig.run_op(multi(["lrange l 0 30000", "ltrim l 30001 -1"])), "EXECABORT");
+    assert_eq!(rig.read("llen l"), Reply::Integer(500_000));
+    assert_eq!(listed(rig, multi(["lindex l 0", "del l"])).split(' ').count(), 1);
+    assert!(rig.state.last_work() < WORK_MAX / 100);
+}
+
+#[test]
+fn renewed_receipts_stay_out_of_the_ledger_until_their_gateway_falls_silent() {
+    let rig = &mut filled();
+    rig.run_op(multi(["lpop l"]));
+    let removal = rig.received(1);
+    rig.run("spop s");
+    let (through, undecided) = (removal + 1, vec![ReceiptId { number: removal + 1, position: 0 }]);
+    let settlement = Settlement { through, undecided, doubts: Vec::new(), renewed: vec![removal] };
+    for _ in 0..4 {
+        rig.time += 3 * SECOND;
+        let batch = Batch { settlement: Some(settlement.clone()), ..rig.batch(1, &[]) };
+        rig.apply(1, vec![batch]);
+        rig.restart();
+    }
+    let keys = |rig: &Rig| Vec::from_iter(rig.state.tables.ledger.iter().map(|it| it.key.clone()));
+    assert_eq!(keys(rig), ["s"]);
+    rig.wait(2, 6 * SECOND);
+    assert_eq!(keys(rig), ["l", "s"]);
+}

@@ -1,0 +1,283 @@
+//! A scheduler at node 0 removes jobs with a script, and then pushes them one at a time.
+//!
+//! `tests/mutations.rs` plays most scenes too, without the rule that each needs.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use waybill_sim::require;
+use waybill_sim::system::history::{Answer, Ask, CallId, ConnectionId, FollowUp, Reads};
+use waybill_sim::system::judge::judge;
+use waybill_sim::system::workload::scripted;
+use waybill_sim::system::{Crash, Plan, Verdict, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+pub fn plan() -> Plan {
+    Plan::new(1, 4)
+}
+
+struct Scene {
+    world: World,
+    /// The connection that removes the jobs.
+    own: ConnectionId,
+    /// The jobs that it has removed and not pushed.
+    held: VecDeque<FollowUp>,
+    number: u64,
+}
+
+impl Scene {
+    fn new(plan: Plan, jobs: usize, hold: Duration) -> Verdict<Scene> {
+        let mut world = World::new(plan, 1);
+        world.wait_until_whole()?;
+        world.run_for(SECOND)?;
+        let own = world.connect(0, Reads::Linearizable, hold);
+        let fill = (0..jobs).map(|job| Ask::Write(format!("RPUSH {{0}}q job{job}")));
+        let last = world.send(own, fill.collect()).end - 1;
+        let mut scene = Scene { world, own, held: VecDeque::new(), number: 0 };
+        scene.finish(last)?;
+        Ok(scene)
+    }
+
+    /// The scheduler has taken all the jobs, and has pushed `pushed` of them.
+    fn midway(plan: Plan, jobs: usize, pushed: usize) -> Verdict<Scene> {
+        let mut scene = Scene::new(plan, jobs, Duration::ZERO)?;
+        scene.remove(jobs)?;
+        (0..pushed).try_for_each(|_| scene.push(scene.own))?;
+        Ok(scene)
+    }
+
+    fn send(&mut self, connection: ConnectionId, command: impl Fn(u64) -> String) -> CallId {
+        self.number += 1;
+        self.world.send(connection, vec![Ask::from(command(self.number))]).start
+    }
+
+    fn finish(&mut self, call: CallId) -> Verdict {
+        let is_over = |it: &World| {
+            let call = &it.history.calls[call];
+            call.answer.is_some() || !it.is_open(call.connection)
+        };
+        self.world.run_until(60 * SECOND, is_over).map(drop)
+    }
+
+    fn send_removal(&mut self, count: usize) -> CallId {
+        self.send(self.own, |number| scripted::removal("LMPOP", "{0}q", number, count))
+    }
+
+    fn remove(&mut self, count: usize) -> Verdict {
+        let removal = self.send_removal(count);
+        self.finish(removal)?;
+        let reply = self.world.history.calls[removal].success().map(|(_, it)| it.items());
+        let jobs = reply.and_then(|it| it.get(1)).map_or(&[][..], Answer::items);
+        let held = |job: &Answer| FollowUp {
+            removal,
+            item: job.to_string(),
+            push: None,
+            is_protected: true,
+        };
+        self.held.extend(jobs.iter().map(held));
+        Ok(())
+    }
+
+    fn send_push(&mut self, connection: ConnectionId) -> CallId {
+        let push = self.send(connection, |number| format!("RPUSH {{0}}r i{number}"));
+        let job = self.held.pop_front().expect("it holds a job");
+        self.world.history.follow_ups.push(FollowUp { push: Some(push), ..job });
+        push
+    }
+
+    fn push(&mut self, connection: ConnectionId) -> Verdict {
+        let push = self.send_push(connection);
+        self.finish(push)
+    }
+
+    /// Demands that the ledger has this many jobs now.
+    fn expect_listed(&mut self, count: usize) -> Verdict {
+        let operator = self.world.connect(1, Reads::Linearizable, Duration::ZERO);
+        let call = self.world.send(operator, vec![Ask::Unclaimed("{0}q".into())]).start;
+        self.finish(call)?;
+        let listed = self.world.history.calls[call].success().map(|(_, it)| it.items().len());
+        require(listed == Some(count), "ledger", || format!("{listed:?} jobs, not {count}"))
+    }
+
+    fn expect_exit_within(&mut self, limit: Duration) -> Verdict {
+        let has_left = self.world.run_until(limit, |it| !it.is_up(0))?;
+        require(has_left, "leaving", || "the node stays".into())
+    }
+
+    fn cut_off_node(&mut self) {
+        for other in 1..4 {
+            self.world.cut(0, other);
+            self.world.cut(other, 0);
+        }
+    }
+
+    /// Judges the run, in which the scheduler drops the jobs that it still holds.
+    fn end(mut self, listed: u64) -> Verdict {
+        self.world.history.follow_ups.extend(self.held);
+        self.world.wind_down()?;
+        let found = judge(&self.world)?.unclaimed;
+        require(found == listed, "ledger", || format!("{found} entries, not {listed}"))
+    }
+}
+
+pub fn node_dies_before_the_reply(plan: Plan) -> Verdict {
+    let mut scene = Scene::new(plan, 3, Duration::ZERO)?;
+    scene.world.stall_clients(0, SECOND);
+    scene.send_removal(3);
+    scene.world.run_for(SECOND / 2)?;
+    scene.world.crash(0, Crash::Kill);
+    scene.end(3)
+}
+
+pub fn node_dies_between_pushes(plan: Plan) -> Verdict {
+    let mut scene = Scene::midway(plan, 20, 15)?;
+    scene.world.crash(0, Crash::Kill);
+    scene.end(20)
+}
+
+pub fn push_fails_on_another_connection(plan: Plan) -> Verdict {
+    let mut scene = Scene::midway(plan, 2, 1)?;
+    let other = scene.world.connect_beside(scene.own);
+    scene.cut_off_node();
+    scene.push(other)?;
+    scene.world.heal();
+    scene.world.run_for(6 * SECOND)?;
+    scene.end(2)
+}
+
+pub fn client_dies_between_pushes(plan: Plan) -> Verdict {
+    let mut scene = Scene::midway(plan, 20, 15)?;
+    scene.world.history.has_faults = true;
+    scene.world.hang_up(scene.own, false);
+    scene.end(20)
+}
+
+pub fn pushes_outlast_an_ordinary_receipt(plan: Plan) -> Verdict {
+    let mut scene = Scene::midway(plan, 40, 0)?;
+    let other = scene.world.connect_beside(scene.own);
+    for _ in 0..40 {
+        scene.push(other)?;
+        scene.world.run_for(SECOND / 10)?;
+        scene.expect_listed(0)?;
+    }
+    scene.world.run_for(3 * SECOND)?;
+    scene.end(0)
+}
+
+pub fn client_resets_before_the_reply(plan: Plan) -> Verdict {
+    let mut scene = Scene::new(plan, 3, Duration::ZERO)?;
+    scene.send_removal(2);
+    scene.send(scene.own, |number| scripted::transfer("{0}q", "{0}r", number));
+    scene.world.run_for(SECOND / 50)?;
+    scene.world.hang_up(scene.own, true);
+    scene.end(2)
+}
+
+pub fn node_stops_between_pushes(plan: Plan) -> Verdict {
+    let mut scene = Scene::new(plan, 60, 600 * SECOND)?;
+    scene.remove(50)?;
+    let stranger = scene.world.connect(0, Reads::Linearizable, Duration::ZERO);
+    scene.push(scene.own)?;
+    scene.world.leave(0);
+    while !scene.held.is_empty() {
+        let new = scene.world.connect_beside(scene.own);
+        scene.push(new)?;
+    }
+    require(!scene.world.is_open(stranger), "leaving", || "another host is served".into())?;
+    scene.remove(50)?;
+    require(scene.held.is_empty(), "leaving", || "it gave out more jobs".into())?;
+    scene.expect_exit_within(4 * SECOND)?;
+    scene.end(0)
+}
+
+#[test]
+fn jobs_are_listed_if_their_node_dies_before_they_are_all_pushed() {
+    assert_eq!(node_dies_before_the_reply(plan()), Ok(()));
+    assert_eq!(node_dies_between_pushes(plan()), Ok(()));
+}
+
+#[test]
+fn jobs_are_listed_if_a_push_fails_or_their_client_dies() {
+    assert_eq!(push_fails_on_another_connection(plan()), Ok(()));
+    assert_eq!(client_dies_between_pushes(plan()), Ok(()));
+}
+
+#[test]
+fn jobs_are_not_listed_while_they_are_being_pushed() {
+    assert_eq!(pushes_outlast_an_ordinary_receipt(plan()), Ok(()));
+}
+
+#[test]
+fn a_lost_reply_lists_what_was_removed_as_in_doubt_and_not_what_was_moved() {
+    assert_eq!(client_resets_before_the_reply(plan()), Ok(()));
+}
+
+#[test]
+fn a_stopping_node_lets_a_scheduler_finish_and_gives_it_no_more() {
+    assert_eq!(node_stops_between_pushes(plan()), Ok(()));
+}
+
+#[test]
+fn a_stopping_node_waits_for_the_push_behind_a_script_that_is_under_way() -> Verdict {
+    let mut scene = Scene::new(plan(), 1, 600 * SECOND)?;
+    let removal = scene.send_removal(1);
+    scene.world.run_for(SECOND / 50)?;
+    scene.world.leave(0);
+    scene.finish(removal)?;
+    scene.held.push_back(FollowUp { removal, item: "job0".into(), push: None, is_protected: true });
+    scene.push(scene.own)?;
+    scene.expect_exit_within(5 * SECOND)?;
+    scene.end(0)
+}
+
+#[test]
+fn jobs_that_are_still_held_when_the_grace_period_ends_are_listed() -> Verdict {
+    let mut scene = Scene::midway(plan(), 100, 0)?;
+    scene.world.history.has_faults = true;
+    scene.world.leave(0);
+    let began = scene.world.now();
+    while scene.world.is_open(scene.own) {
+        scene.push(scene.own)?;
+        scene.world.run_for(SECOND)?;
+    }
+    assert_eq!((scene.world.now() - began).as_secs() / 2, gateway::GRACE_PERIOD.as_secs() / 2);
+    scene.expect_exit_within(4 * SECOND)?;
+    scene.end(100)
+}
+
+#[test]
+fn a_push_that_is_held_through_an_outage_stays_covered() -> Verdict {
+    let mut scene = Scene::new(plan(), 1, 600 * SECOND)?;
+    scene.remove(1)?;
+    scene.cut_off_node();
+    let push = scene.send_push(scene.own);
+    scene.world.run_for(15 * SECOND)?;
+    scene.world.hang_up(scene.own, false);
+    scene.finish(push)?;
+    scene.world.run_for(3 * SECOND)?;
+    scene.end(1)
+}
+
+#[test]
+fn a_crash_leaves_no_earlier_job_or_later_pop_in_doubt() -> Verdict {
+    let mut scene = Scene::new(plan(), 12, Duration::ZERO)?;
+    for _ in 0..10 {
+        scene.remove(1)?;
+        scene.push(scene.own)?;
+    }
+    scene.remove(1)?;
+    let worker = scene.world.connect(0, Reads::Linearizable, Duration::ZERO);
+    scene.send(worker, |number| format!("BLPOP {{0}}q {{0}}{number} 1"));
+    scene.world.run_for(SECOND)?;
+    scene.world.crash(0, Crash::Kill);
+    scene.end(1)
+}
+
+#[test]
+fn a_client_that_uses_the_jobs_itself_and_closes_leaves_no_entry() -> Verdict {
+    let mut scene = Scene::midway(plan(), 3, 0)?;
+    scene.held.clear();
+    scene.world.hang_up(scene.own, false);
+    scene.end(0)
+}
