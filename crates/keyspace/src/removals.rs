@@ -4,7 +4,7 @@
 //! one and push it elsewhere, or remove some that it never looked at. So it notes what it removes
 //! and stores as it goes, and [`Removals::returned_in`] compares that with its final reply.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -14,15 +14,21 @@ use crate::command::{Command, Group};
 use crate::limits::{POPPED_ITEMS_MAX, cost};
 use crate::meter::{Excess, Meter};
 use crate::taken::{Origin, Taken};
-use crate::value::Entry;
+use crate::value::{Blob, Entry, Kind};
 
-/// The work of finding an item in one of the tables here, beside hashing it.
-const MATCH_COST: usize = 100;
+/// A job's record is a hash with at most so many fields, of which its taker may read only one.
+const RECORD_FIELDS: usize = 128;
+
+/// The work of finding a value in one of the tables here. Reading or storing a large one has already
+/// paid for much more than hashing it.
+fn match_cost(value: &[u8]) -> usize {
+    100 + cost::compare(value.len().min(1 << 20))
+}
 
 /// The tables are only ever searched, so their order reaches no replicated state.
 #[derive(Default)]
 pub struct Removals {
-    /// How many strings the request has been shown of each collection.
+    /// How many strings the request has been shown of each key.
     shown: HashMap<Bytes, usize>,
     /// The keys whose items the request has brought there from other keys.
     sources: HashMap<Bytes, Source>,
@@ -51,6 +57,22 @@ struct Removal {
     is_pop: bool,
 }
 
+impl Removal {
+    /// What a client would be given of it.
+    fn value(&self) -> Bytes {
+        self.origin.split(&self.item).1
+    }
+
+    /// If it is a string or a field, the ids by which a queue may know it.
+    fn ids(&self) -> Vec<Bytes> {
+        if !matches!(self.origin, Origin::String | Origin::Field(_)) {
+            return Vec::new();
+        }
+        let suffix = self.key.rsplit(|&byte| byte == b':').next().unwrap_or_default();
+        vec![self.origin.split(&self.item).0, self.key.clone(), self.key.slice_ref(suffix)]
+    }
+}
+
 /// What has become of the items with one value.
 #[derive(Default)]
 struct Whereabouts<'a> {
@@ -77,8 +99,7 @@ impl Removals {
                 self.events.extend(command.stored_values(args).map(stored));
             }
         }
-        let has_items = matches!(command.group, Group::List | Group::Set | Group::SortedSet);
-        if has_items || command.name.starts_with("sort") {
+        if command.group != Group::Key || command.name.starts_with("sort") {
             let mut strings = 0;
             visit_leaves(reply, &mut |leaf| strings += usize::from(matches!(leaf, Reply::Bulk(_))));
             for key in if strings > 0 { command.keys(args) } else { Default::default() } {
@@ -106,22 +127,24 @@ impl Removals {
         self.push(key, item, origin, true);
     }
 
-    /// Call this before these members of a set or sorted set are removed.
-    pub(crate) fn note_members(&mut self, entry: &Entry, names: &[Bytes], meter: &Meter) {
+    /// Call this before these members or fields are removed from what should be a key of this kind.
+    pub(crate) fn note_names(&mut self, kind: Kind, entry: &Entry, names: &[Bytes], meter: &Meter) {
         let key = entry.label().key;
-        if !self.shown.contains_key(key) {
+        if entry.kind() != kind || !self.shown.contains_key(key) {
             return;
         }
         let mut names = Vec::from_iter(names);
         names.sort_unstable();
         names.dedup();
         for name in names {
-            let origin = match (entry.set(), entry.sorted_set()) {
-                (Ok(set), _) => set.contains(name, meter).then_some(Origin::Set),
-                (_, Ok(set)) => set.score(name, meter).map(Origin::SortedSet),
-                _ => None,
-            };
-            origin.into_iter().for_each(|origin| self.push(key, name.clone(), origin, false));
+            if let Some(value) = entry.hash().ok().and_then(|hash| hash.get(name, meter)) {
+                self.push_field(key, name, value.as_slice(), meter);
+            } else if let Some(score) = entry.sorted_set().ok().and_then(|it| it.score(name, meter))
+            {
+                self.push(key, name.clone(), Origin::SortedSet(score), false);
+            } else if entry.set().is_ok_and(|set| set.contains(name, meter)) {
+                self.push(key, name.clone(), Origin::Set, false);
+            }
         }
     }
 
@@ -140,7 +163,9 @@ impl Removals {
         let tail = ranks.end.saturating_sub(shown).max(head.end)..ranks.end;
         for ranks in [head, tail].into_iter().filter(|ranks| !ranks.is_empty()) {
             let mut note = |item: &[u8], origin| {
-                if meter.charge(cost::copy(item.len()) + cost::copy(key.len())) {
+                // A list's iterator charges for copying its items.
+                let bytes = key.len() + if origin == Origin::List { 0 } else { item.len() };
+                if meter.charge(cost::copy(bytes)) {
                     self.push(key, Bytes::copy_from_slice(item), origin, false);
                 }
             };
@@ -159,10 +184,31 @@ impl Removals {
 
     /// Call this before a whole key is removed.
     pub(crate) fn note_key(&mut self, entry: &Entry, meter: &Meter) {
+        let key = entry.label().key;
+        let Some(&shown) = self.shown.get(key) else { return };
+        if let Ok(hash) = entry.hash() {
+            let fields = hash.fields(meter).take(shown + RECORD_FIELDS);
+            return fields
+                .for_each(|(name, value)| self.push_field(key, name, value.as_slice(), meter));
+        }
+        self.note_string(entry);
         let len = (entry.list().map(|list| list.len()))
             .or_else(|_| entry.set().map(|set| set.len()))
             .or_else(|_| entry.sorted_set().map(|set| set.len()));
         self.note_range(entry, 0..len.unwrap_or(0), meter);
+    }
+
+    /// Call this before a string is removed whose value the request has read.
+    pub(crate) fn note_string(&mut self, entry: &Entry) {
+        if let Ok(Reply::Bulk(value)) = entry.string().map(Blob::to_reply) {
+            self.push(entry.label().key, value, Origin::String, false);
+        }
+    }
+
+    fn push_field(&mut self, key: &[u8], name: &[u8], value: &[u8], meter: &Meter) {
+        if meter.charge(cost::copy(key.len() + name.len() + value.len())) {
+            self.push(key, [name, value].concat().into(), Origin::Field(name.len() as u32), false);
+        }
     }
 
     fn push(&mut self, key: &[u8], item: Bytes, origin: Origin, is_pop: bool) {
@@ -182,7 +228,8 @@ impl Removals {
     /// Adds to `taken` the items that are in no key any more, and that `reply` gives to the client.
     ///
     /// A script may pop an item and return it in another form, such as decoded or as the record that
-    /// it names. So a popped item counts as returned if the reply has any string at all.
+    /// it names. So a popped item counts as returned if the reply has any string at all. An id that
+    /// is removed together with its record counts as returned if the record is, since both must go back.
     pub fn returned_in(&self, reply: &Reply, meter: &Meter, taken: &mut Taken) {
         let loose = self.loose(meter);
         if loose.is_empty() {
@@ -197,17 +244,23 @@ impl Removals {
                 _ => return,
             };
             has_strings |= matches!(leaf, Reply::Bulk(_));
-            if meter.charge(MATCH_COST + cost::compare(text.len())) {
+            if meter.charge(match_cost(&text)) {
                 *returned.entry(text).or_default() += 1;
             }
         });
-        for Removal { key, item, origin, is_pop } in loose {
-            let count = returned.get_mut(item).filter(|count| **count > 0);
-            if count.map(|count| *count -= 1).is_none() && !(*is_pop && has_strings) {
+        let mut is_returned = |removal: &Removal| {
+            let count = returned.get_mut(&removal.value()).filter(|count| **count > 0);
+            count.map(|count| *count -= 1).is_some() || removal.is_pop && has_strings
+        };
+        let verdicts = Vec::from_iter(loose.into_iter().map(|it| (it, is_returned(it))));
+        let records = verdicts.iter().filter(|(_, is_returned)| *is_returned);
+        let ids: HashSet<Bytes> = records.flat_map(|(record, _)| record.ids()).collect();
+        for (Removal { key, item, origin, .. }, is_returned) in verdicts {
+            if !is_returned && (ids.is_empty() || !ids.contains(item)) {
                 continue;
             } else if taken.iter().len() >= POPPED_ITEMS_MAX {
                 return meter.stop(Excess::Reply);
-            } else if !meter.charge_copy(key.len() + item.len()) {
+            } else if !meter.charge_copy(key.len()) {
                 return;
             }
             taken.push(key, item, *origin);
@@ -223,13 +276,16 @@ impl Removals {
         if (0..self.events.len()).find_map(removal).is_none() {
             return Vec::new();
         }
-        let mut items = HashMap::<&Bytes, Whereabouts>::new();
+        let mut items = HashMap::<Bytes, Whereabouts>::new();
         for (place, event) in self.events.iter().enumerate() {
-            let (Event::Removed(Removal { key, item, .. }) | Event::Stored { key, item }) = event;
-            if !meter.charge(MATCH_COST + cost::compare(item.len())) {
+            let (key, value) = match event {
+                Event::Removed(removal) => (&removal.key, removal.value()),
+                Event::Stored { key, item } => (key, item.clone()),
+            };
+            if !meter.charge(match_cost(&value)) {
                 return Vec::new();
             }
-            let Whereabouts { loose, copies } = items.entry(item).or_default();
+            let Whereabouts { loose, copies } = items.entry(value).or_default();
             match event {
                 Event::Stored { .. } if loose.pop().is_some() => {}
                 Event::Stored { .. } => copies.push(key),

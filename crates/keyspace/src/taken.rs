@@ -9,34 +9,54 @@ pub enum Origin {
     List,
     Set,
     SortedSet(Score),
+    /// The item is the value of a string. Only a script or transaction takes one.
+    String,
+    /// The item is the name of a hash's field, which has this length, and then its value. The same holds.
+    Field(u32),
 }
 
 impl Origin {
-    /// A number for receipts and checkpoints. A list's is zero, which they need not store.
+    /// A number for receipts and checkpoints. A list's is zero, which they need not store. No score has
+    /// a position as low as any of the others.
     #[inline]
     pub fn code(self) -> u64 {
         match self {
             Origin::List => 0,
             Origin::Set => 1,
             Origin::SortedSet(score) => score.position(),
+            Origin::String => 2,
+            Origin::Field(name_bytes) => 3 + u64::from(name_bytes),
         }
     }
 
     pub fn from_code(code: u64) -> Origin {
-        match Score::at(code) {
-            Some(score) => Origin::SortedSet(score),
-            None if code == 0 => Origin::List,
-            None => Origin::Set,
+        match (Score::at(code), code) {
+            (Some(score), _) => Origin::SortedSet(score),
+            (None, 0) => Origin::List,
+            (None, 1) => Origin::Set,
+            (None, 2) => Origin::String,
+            (None, _) => Origin::Field((code - 3) as u32),
         }
     }
 
-    /// The command that puts an item back, at the `left` end if it is a list's. A member that has
-    /// been added again meanwhile keeps its newer score.
+    /// Parts an item into the name of its field, which is empty unless it has one, and its value.
+    pub fn split(self, item: &Bytes) -> (Bytes, Bytes) {
+        let at = if let Origin::Field(bytes) = self { item.len().min(bytes as usize) } else { 0 };
+        (item.slice(..at), item.slice(at..))
+    }
+
+    /// The command that puts an item back, at the `left` end if it is a list's. A member, field or
+    /// string that has been set again meanwhile keeps its newer score or value.
     pub fn put_back(self, key: Bytes, item: Bytes, left: bool) -> Vec<Bytes> {
         match self {
             Origin::List => vec![if left { "lpush" } else { "rpush" }.into(), key, item],
             Origin::Set => vec!["sadd".into(), key, item],
             Origin::SortedSet(score) => vec!["zadd".into(), key, "nx".into(), score.text(), item],
+            Origin::String => vec!["setnx".into(), key, item],
+            Origin::Field(_) => {
+                let (name, value) = self.split(&item);
+                vec!["hsetnx".into(), key, name, value]
+            }
         }
     }
 }

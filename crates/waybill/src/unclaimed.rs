@@ -128,13 +128,16 @@ fn jobs(client: &mut RedisClient, list: &[u8]) -> Result<Vec<String>> {
             let popped = SystemTime::UNIX_EPOCH + Duration::from_millis(popped_ms.unsigned_abs());
             let popped = humantime::format_rfc3339_seconds(popped).to_string();
             let [state, node, job] = [state, node, job].map(|it| it.escape_ascii().to_string());
-            let score = match origin {
+            let place = match origin {
+                [Bulk(kind), Bulk(name)] if kind == "hash" => {
+                    format!("  (field {})", name.escape_ascii())
+                }
                 [_, Bulk(score) | Reply::Double(score)] => {
                     format!("  (score {})", score.escape_ascii())
                 }
                 _ => String::new(),
             };
-            lines.push(row([&last_id, &state, &popped, &node], &(job + &score)));
+            lines.push(row([&last_id, &state, &popped, &node], &(job + &place)));
         }
     }
 }

@@ -8,6 +8,7 @@ use crate::access::{Place, Reader, Writer};
 use crate::command::Outcome;
 use crate::errors::{NOT_FINITE, NOT_FLOAT, OVERFLOW, error};
 use crate::limits::cost;
+use crate::value::Kind;
 use crate::value::{Blob, Entry, Hash, Label, Table};
 use bytes::Bytes;
 use resp::Reply;
@@ -100,6 +101,9 @@ pub fn hsetnx(db: &mut Writer, args: &[Bytes]) -> Outcome {
 pub fn hdel(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let (place, names) = (db.place(&args[1])?, &args[2..]);
     charge_fields(db, place, names.len());
+    db.before_removing(place, |removals, entry, meter| {
+        removals.note_names(Kind::Hash, entry, names, meter)
+    });
     let removed = db.edit(place, |entry| {
         if let Some(table) = entry.table_mut() {
             let removed = names.iter().filter(|name| table.remove(name)).count();

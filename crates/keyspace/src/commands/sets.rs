@@ -8,7 +8,7 @@ use crate::command::Outcome;
 use crate::errors::SYNTAX;
 use crate::limits::cost;
 use crate::meter::Excess;
-use crate::value::{Entry, Member, Set};
+use crate::value::{Entry, Kind, Member, Set};
 use bytes::Bytes;
 use resp::Reply;
 
@@ -51,9 +51,7 @@ pub fn srem(db: &mut Writer, args: &[Bytes]) -> Outcome {
     charge_members(db.meter(), args[2..].iter().map(|name| Set::change_cost(name)));
     let place = db.place(&args[1])?;
     db.before_removing(place, |removals, entry, meter| {
-        if entry.set().is_ok() {
-            removals.note_members(entry, &args[2..], meter);
-        }
+        removals.note_names(Kind::Set, entry, &args[2..], meter)
     });
     remove(db, place, &args[2..]).map(count)
 }

@@ -8,7 +8,7 @@ use crate::command::Outcome;
 use crate::errors::{NOT_FLOAT, SYNTAX, error};
 use crate::limits::cost;
 use crate::meter::Meter;
-use crate::value::{Entry, Member, Score, SortedSet};
+use crate::value::{Entry, Kind, Member, Score, SortedSet};
 use bytes::Bytes;
 use resp::Reply;
 use smallvec::SmallVec;
@@ -167,9 +167,7 @@ pub fn zrem(db: &mut Writer, args: &[Bytes]) -> Outcome {
     charge_members(db.meter(), args[2..].iter().map(|name| SortedSet::scattered_change_cost(name)));
     let place = db.place(&args[1])?;
     db.before_removing(place, |removals, entry, meter| {
-        if entry.sorted_set().is_ok() {
-            removals.note_members(entry, &args[2..], meter);
-        }
+        removals.note_names(Kind::SortedSet, entry, &args[2..], meter)
     });
     remove(db, place, &args[2..])
 }

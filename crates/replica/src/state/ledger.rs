@@ -86,15 +86,19 @@ impl Unclaimed {
     }
 
     fn describe(&self) -> Reply {
+        let origin = Origin::from_code(self.origin);
+        let (name, value) = origin.split(&self.item);
         let mut fields = vec![
             Reply::Integer(self.id as i64),
-            Reply::Bulk(self.item.clone()),
+            Reply::Bulk(value),
             Reply::Integer((self.popped_at.nanos() / 1_000_000) as i64),
             Reply::Bulk(self.node.clone()),
             Reply::bulk(if self.undelivered { "undelivered" } else { "in-doubt" }),
         ];
-        match Origin::from_code(self.origin) {
+        match origin {
             Origin::List => {}
+            Origin::String => fields.push(Reply::bulk(Kind::String.name())),
+            Origin::Field(_) => fields.extend([Reply::bulk(Kind::Hash.name()), Reply::Bulk(name)]),
             Origin::Set => fields.push(Reply::bulk(Kind::Set.name())),
             Origin::SortedSet(score) => {
                 fields.extend([Reply::bulk(Kind::SortedSet.name()), Reply::Double(score.text())]);

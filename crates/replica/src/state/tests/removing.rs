@@ -2,10 +2,13 @@
 
 use super::*;
 
-/// A rig with the list `l`, the set `s` and the sorted set `z`, each of `a`, `b` and `c`.
+/// A rig with the list `l`, the set `s` and the sorted set `z`, each of `a`, `b` and `c`. The hash `h` has
+/// a record for `a` and for `b`, and the string `job:a` has another for `a`.
 fn filled() -> Rig {
     let mut rig = Rig::new();
-    for line in ["rpush l a b c", "sadd s a b c", "zadd z 1.5 a 2 b 3 c"] {
+    for line in
+        ["rpush l a b c", "sadd s a b c", "zadd z 1.5 a 2 b 3 c", "hset h a A b B", "set job:a J"]
+    {
         rig.run(line);
     }
     rig
@@ -42,6 +45,11 @@ fn a_transaction_gets_receipts_for_what_it_removes_and_returns() {
         ("smembers s; srem s a a x", "sa"),
         ("zrangebyscore z -inf 2; zremrangebyscore z -inf 2", "za zb"),
         ("zrange z 0 -1 withscores; zremrangebyrank z 0 -1", "za zb zc"),
+        ("hget h a; hdel h a b", "haA"),
+        ("hget h b; del h", "hbB"),
+        ("hgetall h; del h", "haA hbB"),
+        ("get job:a; del job:a", "job:aJ"),
+        ("getdel job:a", "job:aJ"),
         ("lpop l; zpopmax z; incr count", "la zc"),
         ("rename l mine; lrange mine 0 0; del mine", "la"),
         ("lpop l; rpush other a; rpop other", "othera"),
@@ -53,6 +61,8 @@ fn a_transaction_gets_receipts_for_what_it_removes_and_returns() {
         ("lindex l 2; ltrim l 1 -1", ""),
         ("zrange z 0 -1; srem z a", ""),
         ("lpop l; rpush other a", ""),
+        ("hget h a; hdel h a; rpush other A", ""),
+        ("hkeys h; del h job:a", ""),
         ("zrange z 0 0; zadd other 7 a; zrem z a", ""),
         ("lrange l 0 -1; lmove l other left left", ""),
         ("smembers s; smove s other a", ""),
@@ -68,6 +78,17 @@ fn a_script_gets_receipts_for_what_it_removes_and_returns() {
     for (source, expected) in [
         ("local due = call('zrange', 'z', 0, 0) call('zrem', 'z', due[1]) return due[1]", "za"),
         ("local due = call('zrange', 'z', 0, -1) call('del', 'z') return {{due[2]}}", "zb"),
+        (
+            "local id = call('zrange', 'z', 0, 0)[1] local job = call('hget', 'h', id) \
+          call('zrem', 'z', id, 'c') call('hdel', 'h', id) return job",
+            "haA za",
+        ),
+        (
+            "local id = call('lindex', 'l', 0) call('ltrim', 'l', 1, -1) \
+          return call('getdel', 'job:' .. id)",
+            "job:aJ la",
+        ),
+        ("if call('get', 'job:a') == 'J' then return call('del', 'job:a') end", ""),
         ("return call('lpop', 'l'):upper()", "la"),
         ("call('rpush', 'n', 7) return tonumber(call('lpop', 'n'))", "n7"),
         (
@@ -90,6 +111,32 @@ fn a_requeued_member_has_its_score_again() {
     assert_eq!(listed(rig, multi(["zrange z 0 0", "zremrangebyrank z 0 0"])), "za");
     assert_eq!(rig.run("wb.requeue z 1"), Reply::Integer(1));
     assert_eq!(rig.read("zscore z a"), Reply::Double("1.5".into()));
+}
+
+#[test]
+fn a_field_and_a_string_are_listed_by_their_values_and_go_back_to_their_places() {
+    let rig = &mut filled();
+    listed(rig, multi(["hget h a", "hdel h a", "getdel job:a"]));
+    rig.restart();
+    let Reply::Array(entries) = rig.read("wb.unclaimed h") else { panic!() };
+    let [Reply::Array(entry)] = &entries[..] else { panic!("{entries:?}") };
+    assert_eq!([&entry[1..2], &entry[5..]].concat(), ["A", "hash", "a"].map(Reply::bulk));
+    rig.run_op(multi(["wb.requeue h 1", "wb.requeue job:a 2"]));
+    assert_eq!([rig.read("hget h a"), rig.read("get job:a")], ["A", "J"].map(Reply::bulk));
+}
+
+#[test]
+fn the_largest_value_can_still_be_read_and_removed() {
+    for lines in [
+        "rpush k x:16777216; lpop k",
+        "rpush k x:16777216; lindex k 0; del k",
+        "set k x:16777216; get k; del k",
+        "hset k f x:16777216; hget k f; hdel k f",
+    ] {
+        let (rig, mut lines) = (&mut Rig::new(), lines.split("; "));
+        rig.run(lines.next().unwrap());
+        assert_eq!(rig.send(1, &[multi(lines)])[0].0, Outcome::Removed);
+    }
 }
 
 #[test]
