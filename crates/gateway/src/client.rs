@@ -13,7 +13,8 @@ use crate::commands::{self, Action, Attempt, Call, STRANGER_LIMITS};
 use crate::config::Config;
 use crate::connection::{Fate, Input, Login, Output, PasswordCheck, Popped, Profile, late_after};
 use crate::event::Event;
-use crate::follow_ups::{FollowUps, Parting, Peer, Removal, Signature, Written, items_pushed};
+use crate::follow_ups::{FollowUps, Parting, Peer, Removal, Taken, Written, items_pushed};
+use crate::grace::Signature;
 use crate::latency::Kind;
 use crate::pipeline::{
     Arrival, Command, Failure, Interruption, PAUSE, Pacer, Parts, Pipeline, Policy, Stage, Traffic,
@@ -90,6 +91,10 @@ pub struct Client {
     life: Life,
     /// Once the node is leaving, the time at which it stops taking commands in any case.
     leave_by: Option<Duration>,
+    /// It has asked a stopping node for more work.
+    is_turned_away: bool,
+    /// What its last pop took, until a stopping node waits for the follow-up.
+    last_taken: Option<Taken>,
     /// Its unanswered writes that may store something.
     stores: usize,
     /// How it has ended, or would have if its socket went now.
@@ -112,6 +117,8 @@ impl Client {
             output: Output::default(),
             life: Life::Open,
             leave_by: None,
+            is_turned_away: false,
+            last_taken: None,
             stores: 0,
             parting: Parting::Broken,
             is_subscriber: false,
@@ -307,16 +314,38 @@ impl Client {
         self.end_input(now, shards);
     }
 
-    /// A stopping node serves a host as usual for as long as that has follow-ups.
-    fn review_leaving(&mut self, now: Duration, shared: &Shared) {
+    /// A stopping node serves a client as usual while there are follow-ups, unless it asks for work.
+    fn review_leaving(&mut self, now: Duration, shared: &mut Shared) {
         self.pipeline.stop_sending_at(shared.follow_ups.grace_ends());
-        match (shared.follow_ups.protects(self.peer().host), self.leave_by) {
-            (false, None) => self.leave(now),
-            (true, Some(_)) if self.life < Life::Draining => {
+        self.report_pop(now, &mut shared.follow_ups);
+        if shared.follow_ups.refuse_pops() && self.pipeline.is_blocked_in_pop() {
+            self.turn_away(now);
+        }
+        match (shared.follow_ups.keep_node_up(), self.leave_by) {
+            (false, None) => {
+                shared.follow_ups.note_closing();
+                self.leave(now);
+            }
+            (true, Some(_)) if self.life < Life::Draining && !self.is_turned_away => {
                 self.leave_by = None;
                 self.apply_profile(&shared.server.config);
             }
             _ => {}
+        }
+    }
+
+    /// Once a stopping node refuses pops, has it wait for the follow-up of this client's last one.
+    pub fn report_pop(&mut self, now: Duration, follow_ups: &mut FollowUps) {
+        if let Some(taken) = self.last_taken.take_if(|_| follow_ups.refuse_pops()) {
+            follow_ups.begin_after_pop(now, self.peer(), taken);
+        }
+    }
+
+    /// It has asked a stopping node for more work, so it leaves whatever follow-ups there are.
+    fn turn_away(&mut self, now: Duration) {
+        self.is_turned_away = true;
+        if self.leave_by.is_none() {
+            self.leave(now);
         }
     }
 
@@ -335,9 +364,8 @@ impl Client {
     fn is_time_to_leave(&self, now: Duration) -> bool {
         self.pending_leave().is_some_and(|deadline| {
             let is_idle = self.pipeline.is_empty() && self.input.is_empty();
-            // The reply to a script or transaction may begin a follow-up.
             (is_idle || self.pipeline.is_blocked() || now >= deadline)
-                && !self.pipeline.has_compound()
+                && !self.pipeline.awaits_removal()
         })
     }
 
@@ -565,8 +593,8 @@ impl Client {
                 Plan::read(slot, op.encode_in(database, self.profile.protocol))
             }
         };
-        if !follow_ups.is_empty() && !self.admit(&plan, follow_ups, shards) {
-            (self.parting, self.leave_by) = (Parting::Orderly, Some(arrival.now));
+        let is_watched = !follow_ups.is_empty() || follow_ups.is_stopping();
+        if is_watched && !self.admit(&plan, arrival, follow_ups, shards) {
             self.dismiss(arrival.now, true);
             return 0;
         }
@@ -591,12 +619,32 @@ impl Client {
         0
     }
 
-    /// See [`FollowUps::admit`]. A pipeline that has begun is not cut for this.
-    fn admit(&self, plan: &Plan, follow_ups: &mut FollowUps, shards: &mut Shards) -> bool {
+    /// Returns false if a stopping node does not run the command. A pipeline that has begun is not cut
+    /// for that, but its connection is closed soon after.
+    fn admit(
+        &mut self,
+        plan: &Plan,
+        arrival: Arrival,
+        follow_ups: &mut FollowUps,
+        shards: &mut Shards,
+    ) -> bool {
         let peer = self.peer();
-        let matters = plan.is_compound() && (follow_ups.is_stopping() || follow_ups.is_taker(peer));
-        let Some(op) = matters.then(|| plan.decode()).flatten() else { return true };
-        follow_ups.admit(peer, Signature::of(&op), shards) || !self.pipeline.is_empty()
+        let (is_refused, is_first) = if plan.takes() {
+            (follow_ups.refuse_pops(), arrival.found_connection_idle)
+        } else {
+            let matters =
+                plan.is_compound() && (follow_ups.is_stopping() || follow_ups.is_taker(peer));
+            let request = matters.then(|| plan.decode()).flatten().map(|op| Signature::of(&op));
+            // The replies to `MULTI` and its commands may still be in the output.
+            (
+                request.is_some_and(|it| !follow_ups.admit(peer, it, shards)),
+                self.pipeline.is_empty(),
+            )
+        };
+        if is_refused {
+            self.turn_away(arrival.now);
+        }
+        !(is_refused && is_first)
     }
 
     /// Tells the follow-ups of its host what became of a write that may store something.
@@ -734,9 +782,11 @@ impl Client {
         } else if let Answer { receipt: Some(receipt), removed: items @ 1.., .. } = *answer
             && let Some(op) = plan.decode()
         {
-            let (request, is_exposed) = (Signature::of(&op), self.leave_by.is_some());
-            let removal = Removal { shard, receipt, items, request, is_exposed };
+            let removal = Removal { shard, receipt, items, request: Signature::of(&op) };
             shared.follow_ups.begin(now, self.peer(), removal, &mut shared.shards);
+        } else if plan.takes() {
+            let taken = Taken::of(now, &answer.reply, answer.receipt.is_some());
+            self.last_taken = taken.or(self.last_taken);
         }
     }
 

@@ -80,6 +80,8 @@ pub enum Rule {
     RemovalsAreNeverUndelivered,
     /// A stopping node goes on serving a client that may be writing them.
     StopsAwaitFollowUps,
+    /// It does the same, briefly, for a client that has just popped.
+    StopsAwaitPoppers,
     /// Nothing of its shard is served behind a redirected command.
     RedirectsStick,
     /// Nor does this node's own replica answer a read behind it, once the slot has moved here.

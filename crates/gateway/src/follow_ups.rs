@@ -9,7 +9,7 @@
 //! Time is counted in *beats*. A beat does not end while a write from before it is unanswered, so no
 //! outage or pause uses up the time that a client is given.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -20,10 +20,8 @@ use wire::{Op, ReceiptId};
 
 use crate::config::{Rule, Rules};
 use crate::event::ClientId;
+use crate::grace::{Grace, Signature};
 use crate::shards::Shards;
-
-/// How long a stopping node goes on serving the hosts that have follow-ups.
-pub const GRACE_PERIOD: Duration = Duration::from_secs(60);
 
 /// The least length of a beat. Any write fits in two beats.
 const BEAT: Duration = Duration::from_millis(250);
@@ -51,14 +49,15 @@ pub struct Removal {
     pub receipt: ReceiptId,
     pub items: u32,
     pub request: Signature,
-    /// The node is stopping, and may have closed other connections of the host already.
-    pub is_exposed: bool,
 }
 
-/// Tells whether a request asks for the same thing as an earlier one. It leaves out the numbers, such
-/// as the time up to which jobs are due.
-#[derive(Clone, Copy, PartialEq)]
-pub struct Signature(u32);
+/// What a lone pop or `ZREM` has taken. Its receipt, if it has one, ends with its delivery, so only a
+/// stopping node cares about its follow-up.
+#[derive(Clone, Copy)]
+pub struct Taken {
+    at: Duration,
+    items: u64,
+}
 
 /// What became of a write that may store something.
 pub enum Written {
@@ -73,7 +72,7 @@ pub enum Written {
 /// How a connection ended.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Parting {
-    /// Its client closed it, or asked for more from a node that was stopping.
+    /// Its client closed it.
     Orderly,
     /// It was reset, or the node closed it.
     Broken,
@@ -81,17 +80,13 @@ pub enum Parting {
     MidWrite,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Phase {
-    Serving,
-    Grace { until: Duration },
-    Over,
-}
-
 pub struct FollowUps {
     /// Only hosts that have a follow-up are here.
     hosts: BTreeMap<IpAddr, Host>,
-    phase: Phase,
+    /// Present once the node is stopping.
+    grace: Option<Grace>,
+    /// While it is, whether the follow-up of a script or transaction is open.
+    has_removals: bool,
     rules: Rules,
 }
 
@@ -118,9 +113,11 @@ struct Taker {
 }
 
 struct FollowUp {
-    /// Absent once the items are in doubt. The client still gets its time to write them.
+    /// Absent for a pop's, and once the items are in doubt. The client still gets its time to write them.
     receipt: Option<(ShardId, ReceiptId)>,
-    request: Signature,
+    /// Absent for a pop's.
+    request: Option<Signature>,
+    /// The node is stopping, and may have closed other connections of the host already.
     is_exposed: bool,
     /// [`Taker::pushed`] when it began, and once as many items have been pushed as were removed.
     pushed_before: u64,
@@ -130,7 +127,7 @@ struct FollowUp {
 
 impl FollowUps {
     pub fn new(rules: Rules) -> FollowUps {
-        FollowUps { hosts: BTreeMap::new(), phase: Phase::Serving, rules }
+        FollowUps { hosts: BTreeMap::new(), grace: None, has_removals: false, rules }
     }
 
     #[inline]
@@ -140,12 +137,17 @@ impl FollowUps {
 
     #[inline]
     pub fn is_stopping(&self) -> bool {
-        self.phase != Phase::Serving
+        self.grace.is_some()
     }
 
-    /// Whether a stopping node must go on serving this host.
-    pub fn protects(&self, host: IpAddr) -> bool {
-        self.hosts.contains_key(&host) && self.rules.keeps(Rule::StopsAwaitFollowUps)
+    /// Whether a stopping node must go on serving.
+    pub fn keep_node_up(&self) -> bool {
+        !self.is_empty() && self.rules.keeps(Rule::StopsAwaitFollowUps)
+    }
+
+    #[inline]
+    pub fn refuse_pops(&self) -> bool {
+        self.is_stopping() && !self.has_removals
     }
 
     /// Whether this connection has follow-ups of its own.
@@ -154,50 +156,50 @@ impl FollowUps {
     }
 
     pub fn begin_grace(&mut self, now: Duration) {
-        self.phase = Phase::Grace { until: now + GRACE_PERIOD };
+        let removers: BTreeSet<_> = self.requests().collect();
+        self.has_removals = !removers.is_empty();
+        self.grace = Some(Grace::new(now, removers));
+    }
+
+    /// See [`Grace::note_closing`].
+    pub fn note_closing(&mut self) {
+        self.grace.iter_mut().for_each(Grace::note_closing);
     }
 
     pub fn grace_ends(&self) -> Duration {
-        match self.phase {
-            Phase::Serving => Duration::MAX,
-            Phase::Grace { until } => until,
-            Phase::Over => Duration::ZERO,
-        }
+        self.grace.as_ref().map_or(Duration::MAX, Grace::ends)
     }
 
     /// Call this when the reply goes to the connection's output.
     pub fn begin(&mut self, now: Duration, peer: Peer, removal: Removal, shards: &mut Shards) {
-        let Removal { shard, receipt, items, request, is_exposed } = removal;
+        let Removal { shard, receipt, items, request } = removal;
         if !self.rules.keeps(Rule::ReceiptsAwaitFollowUps) {
             return;
         }
         shards.get_mut(shard).begin_follow_up(receipt);
-        if self.phase == Phase::Over {
-            return shards.get_mut(shard).end_follow_up(receipt, true);
+        self.grace.iter_mut().for_each(|grace| grace.note_remover(request));
+        match self.add(now, peer, items.into()) {
+            Some(added) => (added.receipt, added.request) = (Some((shard, receipt)), Some(request)),
+            None => return shards.get_mut(shard).end_follow_up(receipt, true),
         }
-        let new = || Host { beat_began: now, ..Host::default() };
-        let host = self.hosts.entry(peer.host).or_insert_with(new);
-        host.last_active = host.beat;
-        let taker = host.takers.entry(peer.client).or_default();
-        taker.running.push_back(FollowUp {
-            receipt: Some((shard, receipt)),
-            request,
-            is_exposed,
-            pushed_before: taker.pushed,
-            pushed_after: taker.pushed + u64::from(items),
-            last_beat: host.beat + QUIET_BEATS + BEATS_PER_ITEM * u64::from(items),
-        });
+        self.has_removals = true;
+    }
+
+    /// Has a stopping node wait for the follow-up of a pop, unless that is too long ago.
+    pub fn begin_after_pop(&mut self, now: Duration, peer: Peer, Taken { at, items }: Taken) {
+        let is_recent = now < at + BEAT * beats_for(items) as u32;
+        if is_recent && self.rules.keeps(Rule::StopsAwaitPoppers) {
+            self.add(now, peer, items);
+        }
     }
 
     /// Notes a new script or transaction. A connection that asks for more of the same is done with
-    /// what it got before. Returns false if the request must not run, because the node is stopping
-    /// and it would begin another follow-up.
+    /// what it got before. Returns false if a stopping node refuses the request.
     pub fn admit(&mut self, peer: Peer, request: Signature, shards: &mut Shards) -> bool {
-        let is_stopping = self.is_stopping();
-        let Some(host) = self.hosts.get_mut(&peer.host) else { return true };
-        let is_refused = is_stopping && host.follow_ups().any(|it| it.request == request);
-        if let Some(taker) = host.takers.get_mut(&peer.client) {
-            let is_same = |it: &mut FollowUp| it.request == request;
+        if let Some(host) = self.hosts.get_mut(&peer.host)
+            && let Some(taker) = host.takers.get_mut(&peer.client)
+        {
+            let is_same = |it: &mut FollowUp| it.request == Some(request);
             while let Some(mut done) =
                 taker.running.pop_front_if(is_same).or_else(|| taker.running.pop_back_if(is_same))
             {
@@ -207,7 +209,7 @@ impl FollowUps {
                 taker.end_soon(done, host.beat);
             }
         }
-        !is_refused
+        !self.grace.as_ref().is_some_and(|grace| grace.refuses(request))
     }
 
     /// Notes since when a connection has waited for a write that may store something, if it does.
@@ -254,11 +256,9 @@ impl FollowUps {
         }
     }
 
-    /// Ends the follow-ups whose time is up. Returns whether that has left a host without any.
-    pub fn tick(&mut self, now: Duration, shards: &mut Shards) -> bool {
-        let before = self.hosts.len();
-        if matches!(self.phase, Phase::Grace { until } if now >= until) {
-            self.phase = Phase::Over;
+    /// Ends the follow-ups whose time is up.
+    pub fn tick(&mut self, now: Duration, shards: &mut Shards) {
+        if self.grace.as_ref().is_some_and(|grace| grace.is_over(now)) {
             for mut host in std::mem::take(&mut self.hosts).into_values() {
                 host.follow_ups().for_each(|it| it.settle(true, shards));
             }
@@ -267,7 +267,53 @@ impl FollowUps {
             host.tick(now, shards);
             !host.takers.is_empty()
         });
-        self.hosts.len() < before
+        self.has_removals = self.is_stopping() && self.requests().next().is_some();
+    }
+
+    /// Adds a follow-up without a receipt, unless the grace period is over.
+    fn add(&mut self, now: Duration, peer: Peer, items: u64) -> Option<&mut FollowUp> {
+        if self.grace.as_ref().is_some_and(|grace| grace.is_over(now)) {
+            return None;
+        }
+        let new = || Host { beat_began: now, ..Host::default() };
+        let host = self.hosts.entry(peer.host).or_insert_with(new);
+        host.last_active = host.beat;
+        let taker = host.takers.entry(peer.client).or_default();
+        taker.running.push_back(FollowUp {
+            receipt: None,
+            request: None,
+            is_exposed: self.grace.as_ref().is_some_and(Grace::has_begun_closing),
+            pushed_before: taker.pushed,
+            pushed_after: taker.pushed + items,
+            last_beat: host.beat + beats_for(items),
+        });
+        taker.running.back_mut()
+    }
+
+    fn requests(&mut self) -> impl Iterator<Item = Signature> {
+        self.hosts.values_mut().flat_map(Host::follow_ups).filter_map(|it| it.request)
+    }
+}
+
+fn beats_for(items: u64) -> u64 {
+    QUIET_BEATS + BEATS_PER_ITEM * items
+}
+
+impl Taken {
+    /// `None` if the encoded reply to a `ZREM` or a pop shows that it took nothing. The number of items
+    /// is a guess from the reply's first line.
+    #[inline]
+    pub fn of(now: Duration, reply: &[u8], has_receipt: bool) -> Option<Taken> {
+        let count = |line: &[u8]| {
+            let digits = line.iter().take_while(|byte| byte.is_ascii_digit());
+            digits.fold(0, |sum, digit| 10 * sum + u64::from(digit - b'0'))
+        };
+        let items = match reply {
+            [b':', line @ ..] => count(line),
+            [b'*' | b'~', line @ ..] if has_receipt => count(line),
+            _ => has_receipt.into(),
+        };
+        (items > 0).then_some(Taken { at: now, items })
     }
 }
 
@@ -320,14 +366,6 @@ impl FollowUp {
     }
 }
 
-impl Signature {
-    pub fn of(op: &Op) -> Signature {
-        let is_number = |word: &[u8]| word.iter().all(|byte| b"0123456789.-".contains(byte));
-        let words = commands(op).iter().flatten().filter(|word| !is_number(word));
-        Signature(words.fold(0, |sum, word| sum.rotate_left(5) ^ wire::fingerprint(word)))
-    }
-}
-
 /// How many items an op pushes or adds. A script counts as one. So does a transaction that pushes one
 /// job and adds its name to an index.
 pub fn items_pushed(op: &Op) -> u64 {
@@ -339,13 +377,5 @@ pub fn items_pushed(op: &Op) -> u64 {
         Some(command) => usize::from(command.group == Group::Stream && command.grows),
         None => 0,
     };
-    commands(op).iter().map(count).max().unwrap_or(0) as u64
-}
-
-fn commands(op: &Op) -> &[Args] {
-    match op {
-        Op::Command(args) | Op::Once(_, args) => std::slice::from_ref(args),
-        Op::Transaction { commands, .. } => commands,
-        _ => &[],
-    }
+    op.commands().iter().map(count).max().unwrap_or(0) as u64
 }

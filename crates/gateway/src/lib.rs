@@ -6,7 +6,7 @@
 //! connection, commands   bytes and replies; logins, settings, MULTI, and commands that need no shard
 //! plan, topology, share  from a data command to ops for hash slots, and what cluster clients are told
 //! pipeline, pubsub       one connection's commands, in order; this node's subscribers
-//! follow_ups             the writes that follow a script or transaction which has removed items
+//! follow_ups, grace      the writes that follow a removal of items, and how a stopping node waits for them
 //! shards                 sessions and links to the replicas
 //! courier                beside the pipelines: the steps of a move, on a replica's behalf
 //! ```
@@ -25,6 +25,7 @@ mod courier;
 mod error_counts;
 mod event;
 mod follow_ups;
+mod grace;
 mod latency;
 pub mod load;
 mod pipeline;
@@ -60,9 +61,9 @@ use connection::{PasswordCheck, Profile};
 use courier::{COURIER, Courier};
 pub use event::{ClientId, Entrance, Event, ReplicaId};
 use follow_ups::FollowUps;
-pub use follow_ups::GRACE_PERIOD;
+pub use grace::GRACE_PERIOD;
 pub use latency::{Histogram, Latencies};
-use pipeline::{Interruption, Pacer, Wait};
+use pipeline::{Interruption, Pacer, Pipeline, Wait};
 use pubsub::PubSub;
 use scheduler::Scheduler;
 use server::Server;
@@ -127,7 +128,7 @@ impl Gateway {
         let id = stats.connections;
         let profile = Profile::new(now, id, peer, entrance, config.requires_login);
         let mut client = Box::new(Client::new(now, profile, config));
-        if self.is_leaving && !self.shared.follow_ups.protects(peer.ip()) {
+        if self.is_leaving && !self.shared.follow_ups.keep_node_up() {
             client.dismiss(now, true);
         }
         self.clients.insert(id, client);
@@ -356,15 +357,15 @@ impl Gateway {
         self.shared.server.config.directory = Some(directory);
     }
 
-    /// Answers the pipelines that have begun, takes no new ones, and closes each connection. A host
-    /// that has follow-ups is served as usual until they end, for [`GRACE_PERIOD`] at most.
+    /// Answers the pipelines that have begun, takes no new ones, and closes each connection. But
+    /// first it waits until its clients' follow-ups have ended, for [`GRACE_PERIOD`] at most.
     pub fn leave(&mut self, now: Duration) {
         self.is_leaving = true;
         self.shared.follow_ups.begin_grace(now);
-        self.wake_all();
+        self.review_grace(now);
     }
 
-    /// Whether a client may still be writing what a script or transaction has removed for it.
+    /// Whether a client may still be writing what it has removed.
     pub fn has_follow_ups(&self) -> bool {
         !self.shared.follow_ups.is_empty()
     }
@@ -378,10 +379,10 @@ impl Gateway {
 
     /// False once it is leaving, and no client may need a new connection for a follow-up.
     pub fn takes_connections(&self) -> bool {
-        let may_begin_one = |client: &Client| client.pipeline.has_compound();
+        let may_begin_one = |it: &Pipeline| it.is_blocked_in_pop() || it.awaits_removal();
         !self.is_leaving
             || self.has_follow_ups()
-            || self.clients.values().any(|it| may_begin_one(it))
+            || self.clients.values().any(|it| may_begin_one(&it.pipeline))
     }
 
     /// Every client is gone, and the shards know what became of their pops.
@@ -453,8 +454,13 @@ impl Gateway {
         }
     }
 
-    fn wake_all(&mut self) {
-        self.clients.keys().for_each(|&id| self.scheduler.wake(id));
+    /// Lets every client of a stopping node act on the state of the follow-ups. None may be closed
+    /// before all have reported theirs.
+    fn review_grace(&mut self, now: Duration) {
+        for (&id, client) in &mut self.clients {
+            client.report_pop(now, &mut self.shared.follow_ups);
+            self.scheduler.wake(id);
+        }
     }
 
     fn tick(&mut self, now: Duration) {
@@ -464,8 +470,11 @@ impl Gateway {
         let lost = now.saturating_sub(self.next_tick + busy_tick);
         self.next_tick = now + IDLE_TICK;
         self.shared.server.sampler.tick(now);
-        if self.shared.follow_ups.tick(now, &mut self.shared.shards) && self.is_leaving {
-            self.wake_all();
+        let stage = |it: &FollowUps| (it.keep_node_up(), it.refuse_pops());
+        let before = stage(&self.shared.follow_ups);
+        self.shared.follow_ups.tick(now, &mut self.shared.shards);
+        if self.is_leaving && before != stage(&self.shared.follow_ups) {
+            self.review_grace(now);
         }
         self.courier.probe(now, self.scheduler.is_waiting_for_move(), &mut self.shared.shards);
         for shard in self.shared.shards.ids() {

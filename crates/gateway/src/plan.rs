@@ -142,6 +142,8 @@ pub struct Change {
     pub growth: Growth,
     /// It takes items out of a collection.
     pub pops: bool,
+    /// It is a pop, or a `ZREM`, with which a scheduler claims a job that it has read.
+    pub takes: bool,
 }
 
 /// What few commands have. It is kept out of line so that millions of held writes stay small.
@@ -210,6 +212,11 @@ impl Plan {
     /// Whether it is a transaction or a script that may write, and so may remove and return items.
     pub fn is_compound(&self) -> bool {
         self.runs_script() || self.work.op(0).is_some_and(|op| Op::is_transaction(op))
+    }
+
+    #[inline]
+    pub fn takes(&self) -> bool {
+        self.change.as_ref().is_some_and(|change| change.takes)
     }
 
     /// Whether it may put an item into the store.
@@ -522,7 +529,7 @@ impl Planner<'_> {
                     Op::Transaction { watches, commands },
                 ),
             ),
-            change: Some(Change { slot, keys, growth, pops: false }),
+            change: Some(Change { slot, keys, growth, pops: false, takes: false }),
             special: (is_guarded || publishes || !splice.is_empty()).then(|| {
                 Box::new(Special {
                     splice,
@@ -564,6 +571,7 @@ impl Planner<'_> {
             keys: keys.iter().map(|key| fingerprint(key)).collect(),
             growth: command.growth(),
             pops: command.spec.is_some_and(|spec| spec.pops),
+            takes: command.spec.is_some_and(|spec| spec.pops || spec.name == "zrem"),
         };
         drop(keys);
         let op = match once {
@@ -586,8 +594,13 @@ impl Planner<'_> {
         // Every shard has the scripts, whatever the database.
         let is_confined = self.is_confined(&command) && !command.is_scripting();
         let slot = is_confined.then(|| self.first_slot());
-        let change =
-            Change { slot, keys: command.any_keys().collect(), growth: Growth::None, pops: false };
+        let change = Change {
+            slot,
+            keys: command.any_keys().collect(),
+            growth: Growth::None,
+            pops: false,
+            takes: false,
+        };
         let op = Op::Command(command.args).encode_in(self.database, self.protocol);
         let work = if slot.is_some() {
             Work::One(Piece { slot: self.first_slot(), op })

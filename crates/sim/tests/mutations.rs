@@ -172,6 +172,7 @@ fn a_scheduler_breaks_a_promise_without_the_rule_that_it_needs() {
         client_dies_between_pushes(without(BrokenConnectionsRaiseDoubt)),
         pushes_outlast_an_ordinary_receipt(without(FollowUpsRenewReceipts)),
         node_stops_between_pushes(without(StopsAwaitFollowUps)),
+        node_stops_after_a_pop(without(StopsAwaitPoppers)),
     ];
     println!("{verdicts:#?}");
     assert!(verdicts.iter().all(Result::is_err));

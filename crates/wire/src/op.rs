@@ -173,6 +173,15 @@ impl Op {
         }
     }
 
+    /// The commands that a client sent.
+    pub fn commands(&self) -> &[Args] {
+        match self {
+            Op::Command(args) | Op::Once(_, args) => std::slice::from_ref(args),
+            Op::Transaction { commands, .. } => commands,
+            _ => &[],
+        }
+    }
+
     /// Whether these bytes hold an [`Op::Transaction`], without decoding them.
     pub fn is_transaction(encoded: &[u8]) -> bool {
         encoded.first().is_some_and(|tag| tag & !FLAGS == TRANSACTION)

@@ -176,9 +176,15 @@ impl Pipeline {
         self.queue.last().is_some_and(Command::is_blocked)
     }
 
-    /// Whether a script or transaction is unanswered.
-    pub fn has_compound(&self) -> bool {
-        self.queue.range(0..u64::MAX).rev().any(|command| command.plan().is_compound())
+    /// Whether a command is unanswered whose reply may begin a follow-up, and that does not block.
+    pub fn awaits_removal(&self) -> bool {
+        let may_remove =
+            |plan: &Plan| plan.is_compound() || plan.takes() && plan.blocks_for().is_none();
+        self.queue.range(0..u64::MAX).rev().any(|command| may_remove(command.plan()))
+    }
+
+    pub fn is_blocked_in_pop(&self) -> bool {
+        self.queue.last().is_some_and(|last| last.is_blocked() && last.plan().takes())
     }
 
     /// When the oldest unanswered command arrived.

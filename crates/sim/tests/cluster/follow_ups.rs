@@ -177,17 +177,31 @@ pub fn client_resets_before_the_reply(plan: Plan) -> Verdict {
 pub fn node_stops_between_pushes(plan: Plan) -> Verdict {
     let mut scene = Scene::new(plan, 60, 600 * SECOND)?;
     scene.remove(50)?;
-    let stranger = scene.world.connect(0, Reads::Linearizable, Duration::ZERO);
     scene.push(scene.own)?;
     scene.world.leave(0);
     while !scene.held.is_empty() {
         let new = scene.world.connect_beside(scene.own);
         scene.push(new)?;
     }
-    require(!scene.world.is_open(stranger), "leaving", || "another host is served".into())?;
     scene.remove(50)?;
     require(scene.held.is_empty(), "leaving", || "it gave out more jobs".into())?;
     scene.expect_exit_within(4 * SECOND)?;
+    scene.end(0)
+}
+
+pub fn node_stops_after_a_pop(plan: Plan) -> Verdict {
+    let mut scene = Scene::new(plan, 2, 600 * SECOND)?;
+    let pop = |number| format!("LMPOP 2 {{0}}q {{0}}{number} LEFT COUNT 1");
+    let removal = scene.send(scene.own, pop);
+    scene.finish(removal)?;
+    scene.held.push_back(FollowUp { removal, item: "job0".into(), push: None, is_protected: true });
+    scene.world.leave(0);
+    scene.world.run_for(SECOND / 2)?;
+    scene.push(scene.own)?;
+    let next = scene.send(scene.own, pop);
+    scene.finish(next)?;
+    require(!scene.world.is_open(scene.own), "leaving", || "it gave out another job".into())?;
+    scene.expect_exit_within(3 * SECOND)?;
     scene.end(0)
 }
 
@@ -216,6 +230,7 @@ fn a_lost_reply_lists_what_was_removed_as_in_doubt_and_not_what_was_moved() {
 #[test]
 fn a_stopping_node_lets_a_scheduler_finish_and_gives_it_no_more() {
     assert_eq!(node_stops_between_pushes(plan()), Ok(()));
+    assert_eq!(node_stops_after_a_pop(plan()), Ok(()));
 }
 
 #[test]

@@ -84,6 +84,10 @@ pub fn check(history: &History, model: &Model) -> Verdict<u64> {
         }
         let is_excused = history.has_faults || !is_protected;
         promise!("grace", is_excused, "{item} was dropped, after {}", history.describe(*removal));
+        // The receipt of a lone pop ends with its delivery.
+        if !history.compounds.contains(removal) {
+            continue;
+        }
         items.entry(item.clone()).or_default().dropped +=
             usize::from(was_prompt(history, follow_up));
     }

@@ -135,6 +135,7 @@ impl Workload {
         let command = match scheduler.dice.below(6) {
             _ if key.ends_with(SORTED_SET) => scripted::removal("ZMPOP", key, number, *count),
             0 => scripted::transfer(key, &format!("{tag}r"), number),
+            3 if *count <= 3 => format!("LMPOP 2 {key} {tag}{number} LEFT COUNT {count}"),
             1 | 2 => {
                 let commands = vec![
                     format!("LRANGE {key} 0 {}", count - 1),
