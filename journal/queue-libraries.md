@@ -47,4 +47,4 @@ workers stay, and every later attempt is refused too. A database of its own avoi
   with a lock mismatch. We first took this for a livelock in Waybill.
 - **Gaps between two writes are a thousand times wider.** Sidekiq and Huey remove a due job with a script and then push it. The ledger covers only pops.
   Of the three fault trials that reached their count, one lost a delayed Sidekiq job that fell due as its region was killed. Giving a receipt to whatever a script both removes and returns would
-  close the half of that gap in which the reply is lost. That has not been built.
+  close the half of that gap in which the reply is lost. That had not been built then; see [follow-ups.md](follow-ups.md).
