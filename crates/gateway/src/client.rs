@@ -785,7 +785,7 @@ impl Client {
             let removal = Removal { shard, receipt, items, request: Signature::of(&op) };
             shared.follow_ups.begin(now, self.peer(), removal, &mut shared.shards);
         } else if plan.takes() {
-            let taken = Taken::of(now, &answer.reply, answer.receipt.is_some());
+            let taken = Taken::of((command.began(), now), &answer.reply, answer.receipt.is_some());
             self.last_taken = taken.or(self.last_taken);
         }
     }

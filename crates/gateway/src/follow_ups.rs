@@ -9,7 +9,7 @@
 //! Time is counted in *beats*. A beat does not end while a write from before it is unanswered, so no
 //! outage or pause uses up the time that a client is given.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -55,7 +55,8 @@ pub struct Removal {
 /// stopping node cares about its follow-up.
 #[derive(Clone, Copy)]
 pub struct Taken {
-    at: Duration,
+    asked: Duration,
+    answered: Duration,
     items: u64,
 }
 
@@ -80,13 +81,24 @@ pub enum Parting {
     MidWrite,
 }
 
+/// What a stopping node waits for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Awaited {
+    Nothing,
+    /// The follow-up of a lone pop.
+    Pop,
+    /// The follow-up of a script or transaction.
+    Removal,
+}
+
 pub struct FollowUps {
     /// Only hosts that have a follow-up are here.
     hosts: BTreeMap<IpAddr, Host>,
     /// Present once the node is stopping.
     grace: Option<Grace>,
-    /// While it is, whether the follow-up of a script or transaction is open.
-    has_removals: bool,
+    /// The most that it waits for then, and when it last began to refuse pops.
+    awaited: Awaited,
+    refuses_pops_since: Duration,
     rules: Rules,
 }
 
@@ -117,6 +129,7 @@ struct FollowUp {
     receipt: Option<(ShardId, ReceiptId)>,
     /// Absent for a pop's.
     request: Option<Signature>,
+    awaited: Awaited,
     /// The node is stopping, and may have closed other connections of the host already.
     is_exposed: bool,
     /// [`Taker::pushed`] when it began, and once as many items have been pushed as were removed.
@@ -127,7 +140,8 @@ struct FollowUp {
 
 impl FollowUps {
     pub fn new(rules: Rules) -> FollowUps {
-        FollowUps { hosts: BTreeMap::new(), grace: None, has_removals: false, rules }
+        let (awaited, refuses_pops_since) = (Awaited::Nothing, Duration::ZERO);
+        FollowUps { hosts: BTreeMap::new(), grace: None, awaited, refuses_pops_since, rules }
     }
 
     #[inline]
@@ -142,12 +156,12 @@ impl FollowUps {
 
     /// Whether a stopping node must go on serving.
     pub fn keep_node_up(&self) -> bool {
-        !self.is_empty() && self.rules.keeps(Rule::StopsAwaitFollowUps)
+        self.awaited != Awaited::Nothing && self.rules.keeps(Rule::StopsAwaitFollowUps)
     }
 
     #[inline]
     pub fn refuse_pops(&self) -> bool {
-        self.is_stopping() && !self.has_removals
+        self.is_stopping() && self.awaited != Awaited::Removal
     }
 
     /// Whether this connection has follow-ups of its own.
@@ -156,9 +170,10 @@ impl FollowUps {
     }
 
     pub fn begin_grace(&mut self, now: Duration) {
-        let removers: BTreeSet<_> = self.requests().collect();
-        self.has_removals = !removers.is_empty();
-        self.grace = Some(Grace::new(now, removers));
+        let follow_ups = self.hosts.values_mut().flat_map(Host::follow_ups);
+        self.grace = Some(Grace::new(now, follow_ups.filter_map(|it| it.request).collect()));
+        self.awaited = Awaited::Removal;
+        self.review_awaited(now);
     }
 
     /// See [`Grace::note_closing`].
@@ -177,19 +192,24 @@ impl FollowUps {
             return;
         }
         shards.get_mut(shard).begin_follow_up(receipt);
-        self.grace.iter_mut().for_each(|grace| grace.note_remover(request));
-        match self.add(now, peer, items.into()) {
+        let is_awaited = self.grace.as_mut().is_none_or(|grace| grace.note_remover(request));
+        let awaited = if is_awaited { Awaited::Removal } else { Awaited::Nothing };
+        match self.add(now, peer, items.into(), awaited) {
             Some(added) => (added.receipt, added.request) = (Some((shard, receipt)), Some(request)),
-            None => return shards.get_mut(shard).end_follow_up(receipt, true),
+            None => shards.get_mut(shard).end_follow_up(receipt, true),
         }
-        self.has_removals = true;
     }
 
-    /// Has a stopping node wait for the follow-up of a pop, unless that is too long ago.
-    pub fn begin_after_pop(&mut self, now: Duration, peer: Peer, Taken { at, items }: Taken) {
-        let is_recent = now < at + BEAT * beats_for(items) as u32;
-        if is_recent && self.rules.keeps(Rule::StopsAwaitPoppers) {
-            self.add(now, peer, items);
+    /// Has a stopping node wait for the follow-up of a pop, unless that is too long ago. It does not
+    /// wait for a pop that it ran only because a pipeline had begun, or it might wait for ever.
+    pub fn begin_after_pop(&mut self, now: Duration, peer: Peer, taken: Taken) {
+        let Taken { asked, answered, items } = taken;
+        let is_recent = now < answered + BEAT * beats_for(items) as u32;
+        if is_recent
+            && asked <= self.refuses_pops_since
+            && self.rules.keeps(Rule::StopsAwaitPoppers)
+        {
+            self.add(now, peer, items, Awaited::Pop);
         }
     }
 
@@ -267,14 +287,23 @@ impl FollowUps {
             host.tick(now, shards);
             !host.takers.is_empty()
         });
-        self.has_removals = self.is_stopping() && self.requests().next().is_some();
+        if self.is_stopping() {
+            self.review_awaited(now);
+        }
     }
 
     /// Adds a follow-up without a receipt, unless the grace period is over.
-    fn add(&mut self, now: Duration, peer: Peer, items: u64) -> Option<&mut FollowUp> {
+    fn add(
+        &mut self,
+        now: Duration,
+        peer: Peer,
+        items: u64,
+        awaited: Awaited,
+    ) -> Option<&mut FollowUp> {
         if self.grace.as_ref().is_some_and(|grace| grace.is_over(now)) {
             return None;
         }
+        self.awaited = self.awaited.max(awaited);
         let new = || Host { beat_began: now, ..Host::default() };
         let host = self.hosts.entry(peer.host).or_insert_with(new);
         host.last_active = host.beat;
@@ -282,6 +311,7 @@ impl FollowUps {
         taker.running.push_back(FollowUp {
             receipt: None,
             request: None,
+            awaited,
             is_exposed: self.grace.as_ref().is_some_and(Grace::has_begun_closing),
             pushed_before: taker.pushed,
             pushed_after: taker.pushed + items,
@@ -290,8 +320,12 @@ impl FollowUps {
         taker.running.back_mut()
     }
 
-    fn requests(&mut self) -> impl Iterator<Item = Signature> {
-        self.hosts.values_mut().flat_map(Host::follow_ups).filter_map(|it| it.request)
+    fn review_awaited(&mut self, now: Duration) {
+        if self.awaited == Awaited::Removal {
+            self.refuses_pops_since = now;
+        }
+        let follow_ups = self.hosts.values_mut().flat_map(Host::follow_ups);
+        self.awaited = follow_ups.map(|it| it.awaited).max().unwrap_or(Awaited::Nothing);
     }
 }
 
@@ -303,7 +337,11 @@ impl Taken {
     /// `None` if the encoded reply to a `ZREM` or a pop shows that it took nothing. The number of items
     /// is a guess from the reply's first line.
     #[inline]
-    pub fn of(now: Duration, reply: &[u8], has_receipt: bool) -> Option<Taken> {
+    pub fn of(
+        (asked, answered): (Duration, Duration),
+        reply: &[u8],
+        has_receipt: bool,
+    ) -> Option<Taken> {
         let count = |line: &[u8]| {
             let digits = line.iter().take_while(|byte| byte.is_ascii_digit());
             digits.fold(0, |sum, digit| 10 * sum + u64::from(digit - b'0'))
@@ -313,7 +351,7 @@ impl Taken {
             [b'*' | b'~', line @ ..] if has_receipt => count(line),
             _ => has_receipt.into(),
         };
-        (items > 0).then_some(Taken { at: now, items })
+        (items > 0).then_some(Taken { asked, answered, items })
     }
 }
 

@@ -13,21 +13,32 @@ use wire::Op;
 /// How long a stopping node waits for follow-ups.
 pub const GRACE_PERIOD: Duration = Duration::from_secs(60);
 
-/// Tells whether a request asks for the same thing as an earlier one. It leaves out the numbers, such
-/// as the time up to which jobs are due.
+/// Tells whether a request asks for the same thing as an earlier one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Signature(u32);
+pub struct Signature {
+    /// A hash of the script. All transactions have none.
+    script: Option<u32>,
+    /// A hash of all its words but the numbers, such as the time up to which jobs are due.
+    words: u32,
+}
 
 pub struct Grace {
     until: Duration,
     /// The scripts and transactions that have removed items.
     removers: BTreeSet<Signature>,
+    /// The scripts of those that have done so since the node began to stop.
+    late_scripts: BTreeSet<Option<u32>>,
     has_begun_closing: bool,
 }
 
 impl Grace {
     pub fn new(now: Duration, removers: BTreeSet<Signature>) -> Grace {
-        Grace { until: now + GRACE_PERIOD, removers, has_begun_closing: false }
+        Grace {
+            until: now + GRACE_PERIOD,
+            removers,
+            late_scripts: BTreeSet::new(),
+            has_begun_closing: false,
+        }
     }
 
     pub fn ends(&self) -> Duration {
@@ -38,8 +49,11 @@ impl Grace {
         now >= self.until
     }
 
-    pub fn note_remover(&mut self, request: Signature) {
+    /// Returns whether the node is to wait for this request's follow-up. A client whose requests all
+    /// differ cannot be refused and would never stop, so each script is waited for only once more.
+    pub fn note_remover(&mut self, request: Signature) -> bool {
         self.removers.insert(request);
+        self.late_scripts.insert(request.script)
     }
 
     pub fn refuses(&self, request: Signature) -> bool {
@@ -61,6 +75,11 @@ impl Signature {
     pub fn of(op: &Op) -> Signature {
         let is_number = |word: &[u8]| word.iter().all(|byte| b"0123456789.-".contains(byte));
         let words = op.commands().iter().flatten().filter(|word| !is_number(word));
-        Signature(words.fold(0, |sum, word| sum.rotate_left(5) ^ wire::fingerprint(word)))
+        let words = words.fold(0, |sum: u32, word| sum.rotate_left(5) ^ wire::fingerprint(word));
+        let script = match op {
+            Op::Command(args) | Op::Once(_, args) => args.get(1).map(|it| wire::fingerprint(it)),
+            _ => None,
+        };
+        Signature { script, words }
     }
 }

@@ -365,15 +365,15 @@ impl Gateway {
         self.review_grace(now);
     }
 
-    /// Whether a client may still be writing what it has removed.
-    pub fn has_follow_ups(&self) -> bool {
-        !self.shared.follow_ups.is_empty()
+    /// Whether it is leaving, and waits for a client to write what that has removed.
+    pub fn is_in_grace(&self) -> bool {
+        self.is_leaving && self.shared.follow_ups.keep_node_up()
     }
 
     /// Whether its clients have begun work for which a node that is leaving waits out its grace period.
     pub fn needs_grace(&self) -> bool {
         let is_sending = || self.clients.values().any(|it| it.pipeline.has_unsent_writes());
-        self.has_follow_ups()
+        self.is_in_grace()
             || self.last_advance < self.shared.follow_ups.grace_ends() && is_sending()
     }
 
@@ -381,7 +381,7 @@ impl Gateway {
     pub fn takes_connections(&self) -> bool {
         let may_begin_one = |it: &Pipeline| it.is_blocked_in_pop() || it.awaits_removal();
         !self.is_leaving
-            || self.has_follow_ups()
+            || self.is_in_grace()
             || self.clients.values().any(|it| may_begin_one(&it.pipeline))
     }
 

@@ -222,7 +222,7 @@ impl GatewayThread {
             Command::Leave => {
                 info!("leaving: finishing the commands in flight");
                 self.side.leave(now);
-                if self.side.gateway().has_follow_ups() {
+                if self.side.gateway().is_in_grace() {
                     let at_most = gateway::GRACE_PERIOD;
                     info!(?at_most, "leaving: waiting for clients to write what they have removed");
                 }

@@ -262,6 +262,25 @@ fn jobs_that_are_still_held_when_the_grace_period_ends_are_listed() -> Verdict {
 }
 
 #[test]
+fn a_client_whose_requests_all_differ_does_not_keep_a_node_from_stopping() -> Verdict {
+    let mut scene = Scene::new(plan(), 100, Duration::ZERO)?;
+    let take = |scene: &mut Scene| {
+        scene.number += 1;
+        let commands = vec![format!("LMPOP 2 {{0}}q {{0}}{} LEFT COUNT 1", scene.number)];
+        let call = scene.world.send(scene.own, vec![Ask::Transaction { guard: None, commands }]);
+        scene.finish(call.start)
+    };
+    take(&mut scene)?;
+    scene.world.leave(0);
+    let began = scene.world.now();
+    while scene.world.is_open(scene.own) {
+        take(&mut scene)?;
+        assert!(scene.world.now() < began + 6 * SECOND);
+    }
+    scene.expect_exit_within(4 * SECOND)
+}
+
+#[test]
 fn a_push_that_is_held_through_an_outage_stays_covered() -> Verdict {
     let mut scene = Scene::new(plan(), 1, 600 * SECOND)?;
     scene.remove(1)?;
