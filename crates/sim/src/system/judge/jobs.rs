@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::model::Model;
+use super::model::{Effect, Model};
 use crate::system::history::{Ask, Call, FollowUp};
 use crate::system::workload::large;
 use crate::system::{History, Verdict, promise};
@@ -21,6 +21,8 @@ const ARRIVAL_ERROR: Duration = Duration::from_millis(100);
 /// each item, unless a fault holds it up.
 const FOLLOW_UP: Duration = Duration::from_secs(5);
 const FOLLOW_UP_PER_ITEM: Duration = Duration::from_secs(2);
+
+const GIVER_WAITS: Duration = Duration::from_secs(5);
 
 /// A client may pause for less than this in the middle of a follow-up, beside its own slowness.
 const STILL_FOR: Duration = Duration::from_secs(1);
@@ -56,7 +58,8 @@ pub fn check(history: &History, model: &Model) -> Verdict<u64> {
         let is_compound = history.compounds.contains(&write);
         let may_be_unfinished = is_compound
             && !effect.took.is_empty()
-            && calls().any(|call| may_be_unfinished(history, call, effect.took.len()));
+            && (calls().any(|call| may_be_unfinished(history, call, effect.took.len()))
+                || may_outlast_a_move(model, effect));
         for item in &effect.took {
             let item = items.entry(item.clone()).or_default();
             let is_torn = calls().any(|call| history.connections[call.connection].is_torn);
@@ -133,6 +136,12 @@ pub fn check(history: &History, model: &Model) -> Verdict<u64> {
 fn unread_for(call: &Call, large_calls: &[&Call]) -> Duration {
     let is_ahead = |it: &&&Call| it.connection == call.connection && it.answered() > call.sent;
     large_calls.iter().find(is_ahead).map_or(Duration::ZERO, |it| call.sent.saturating_sub(it.sent))
+}
+
+/// A giver waits only so long for a follow-up, and then lists its items.
+fn may_outlast_a_move(model: &Model, removal: &Effect) -> bool {
+    let end = removal.stamp + FOLLOW_UP + FOLLOW_UP_PER_ITEM * removal.took.len() as u32;
+    model.ownership.gives().any(|give| removal.stamp <= give && give + GIVER_WAITS <= end)
 }
 
 /// False if the client stood still for a second or more, and so may have seemed to be done.
