@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anstream::println;
 use clap::Args;
 
-use super::Features;
 use super::adversary::{self, Weather};
 use super::features::Coverage;
 use super::judge::Tally;
 use super::operator::{self, Deed};
+use super::{Features, Verdict};
 use crate::seeds::sweep;
 
 /// Attack a whole cluster with seeded faults, and judge what its clients saw
@@ -47,32 +47,42 @@ impl Faults {
         let seeds = self.replay.map_or(self.from..self.from + self.seeds, |seed| seed..seed + 1);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let (began, mut total, mut broken) = (Instant::now(), Tally::default(), BTreeMap::new());
-        let mut coverage = Coverage::default();
+        let (mut coverage, mut slowest) = (Coverage::default(), (Duration::ZERO, 0));
         let features =
             |seed| if self.only { self.forced } else { self.forced | Features::draw(seed) };
         let is_traced = self.replay.is_some();
-        let run = |seed| match adversary::run_with(seed, self.weather, is_traced, features(seed)) {
-            Err(violation) if self.keep_going => {
-                println!("seed {seed} ({:?}) breaks {violation}", features(seed));
-                Ok(Err(violation.promise))
+        let run = |seed| {
+            let began = Instant::now();
+            match adversary::run_with(seed, self.weather, is_traced, features(seed)) {
+                Err(violation) if !self.keep_going => Err(violation),
+                verdict => Ok((seed, began.elapsed(), verdict)),
             }
-            verdict => verdict.map(|(tally, exercised)| Ok((tally, features(seed), exercised))),
         };
-        let collect = |result| match result {
-            Ok((tally, drawn, exercised)) => {
-                total += tally;
-                coverage.add(drawn, exercised);
+        let collect = |(seed, took, verdict): (_, _, Verdict<_>)| {
+            slowest = slowest.max((took, seed));
+            match verdict {
+                Ok((tally, exercised)) => {
+                    total += tally;
+                    coverage.add(features(seed), exercised);
+                }
+                Err(violation) => {
+                    println!("seed {seed} ({:?}) breaks {violation}", features(seed));
+                    *broken.entry(violation.promise).or_insert(0) += 1;
+                }
             }
-            Err(promise) => *broken.entry(promise).or_insert(0) += 1,
         };
-        match sweep(seeds, self.threads.unwrap_or(cores), run, collect) {
+        let verdict = sweep(seeds, self.threads.unwrap_or(cores), run, collect);
+        if verdict.is_ok() {
+            println!("{coverage}\nslowest: seed {} in {:.0?}", slowest.1, slowest.0);
+        }
+        match verdict {
             Ok(()) if broken.is_empty() => {
-                println!("{coverage}\nclean in {:.0?}: {total:?}", began.elapsed());
+                println!("clean in {:.0?}: {total:?}", began.elapsed());
                 return ExitCode::SUCCESS;
             }
             Ok(()) => {
                 let took = began.elapsed();
-                println!("{coverage}\nbroken in {took:.0?}: {broken:?}; the rest: {total:?}");
+                println!("broken in {took:.0?}: {broken:?}; the rest: {total:?}");
             }
             Err((seed, violation)) => {
                 let flags = features(seed);

@@ -110,7 +110,9 @@ impl Workload {
         // Large values split batches and fill windows.
         let is_padded =
             is_rude && dice.chance(0.03) && !plan.features.contains(Feature::LargeValues);
-        let largest_value = if is_padded { 300 << 10 } else { 1 };
+        // No write can have many more fragments than this with the sizes that ship.
+        let padding_max = (300 << 10).min(512 * plan.upload_sizes.fragment_bytes);
+        let largest_value = if is_padded { padding_max } else { 1 };
         let hoppers = (0..dice.pick(&[1, 2, 4])).map(|_| Hopper::default()).collect();
         let has_one_shard = plan.shards == 1 || plan.database.is_undivided();
         let apart = Keys { tags: plan.tags_apart().collect(), ..Keys::default() };
