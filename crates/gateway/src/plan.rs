@@ -460,9 +460,10 @@ impl Planner<'_> {
             Scope::Cursor => keyspace::cursor_slot(&command.args)?,
             Scope::Keys => self.confine(&command.keys())?.unwrap_or(0),
             Scope::EachKey(merge) => match self.confine(&command.keys()) {
-                Ok(slot) => slot.unwrap_or(0),
+                Ok(Some(slot)) => slot,
+                Ok(None) if self.map.listed().len() == 1 => 0,
                 // Even if one shard has them all now, it may not when the read is sent.
-                Err(_) => return Ok(Planned::Other(self.split(&command, merge))),
+                _ => return Ok(Planned::Other(self.split(&command, merge))),
             },
         };
         if let Some(spec) = command.spec.filter(|spec| spec.blocking) {

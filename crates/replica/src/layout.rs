@@ -10,7 +10,7 @@ use cluster::{ShardId, SlotSet};
 use keyspace::Keyspace;
 use order::Time;
 use sha2::{Digest, Sha256};
-use wire::OwnerMap;
+use wire::{OwnerMap, ShardState};
 
 use crate::state::moves::{Claims, Departure, Phase, Stage};
 use crate::{Backup, Snapshot, Tables};
@@ -144,8 +144,10 @@ impl Layout {
         // A free slot goes to its taker, or else to the shard that held it, or else to the first.
         let all = SlotSet::all();
         let takers = taken.iter().map(|it| (it.taker_id(), &it.slots));
-        let holders = restored.iter().filter_map(|&it| Some((it, self.held.get(&it)?)));
-        let first = restored.iter().min().map(|&it| (it, &all));
+        let map = merged_map(running);
+        let open = || restored.iter().filter(|&&it| map.state(it) != ShardState::Closed);
+        let holders = open().filter_map(|&it| Some((it, self.held.get(&it)?)));
+        let first = open().min().map(|&it| (it, &all));
         let mut slots = SlotSet::default();
         for (claimant, claimed) in takers.chain(holders).chain(first) {
             if claimant == shard {
@@ -163,7 +165,7 @@ impl Layout {
         share.draining.retain(|giver| !self.claims[giver].given.as_ref().is_some_and(is_resumed));
         share.leaving = share.unfinished_departure(running);
         let leaving = share.leaving.as_ref().map_or(SlotSet::EMPTY, |it| &it.slots);
-        share.bid = merged_map(running).outbid(&share.slots.difference(leaving), shard);
+        share.bid = map.outbid(&share.slots.difference(leaving), shard);
         if self.claims.contains_key(&shard) {
             share.sources.entry(shard).or_default();
         }

@@ -90,6 +90,7 @@ pub struct MapSync {
 }
 
 /// What `waybill status` needs in order to check the whole map.
+#[derive(Debug)]
 pub struct SlotsReport {
     pub is_serving: bool,
     pub owned: SlotSet,

@@ -20,7 +20,7 @@ const SUMS_LAST: Duration = Duration::from_secs(5);
 struct Report {
     /// The latest that any of the shard's replicas has sent.
     holdings: Option<Holdings>,
-    /// The map gives the shard slots that it says it does not own, or the shard has been removed.
+    /// The map gives the shard slots that it says it does not own, or the shard is closed or removed.
     has_unclaimed: bool,
 }
 
@@ -64,7 +64,8 @@ impl Owners {
 
     /// Returns whether commands that wait for a move should look again.
     pub fn learn(&mut self, now: Duration, shard: ShardId, holdings: Holdings) -> bool {
-        if self.knows_later(shard, holdings.as_of) {
+        // A closed shard that still names slots is a replica that is behind.
+        if self.knows_later(shard, holdings.as_of) || self.is_closed(shard) {
             return false;
         }
         let epoch = self.map.epoch();
@@ -88,6 +89,9 @@ impl Owners {
         self.map.assign(&gained, shard);
         self.pass_on(shard, &holdings);
         losers.into_iter().chain([shard]).for_each(|it| self.review(it));
+        if has_new_states {
+            ShardId::all(self.reports.len()).for_each(|it| self.review(it));
+        }
         if has_new_states || self.map.epoch() != epoch {
             self.review_active();
         }
@@ -183,8 +187,9 @@ impl Owners {
     }
 
     fn review(&mut self, shard: ShardId) {
+        let is_gone = !self.map.has(shard) || self.is_closed(shard);
         let (report, mapped) = (&mut self.reports[shard], self.map.slots(shard));
-        if !self.map.has(shard) {
+        if is_gone {
             *report = Report { holdings: None, has_unclaimed: !mapped.is_empty() };
         } else if let Some(holdings) = &report.holdings {
             report.has_unclaimed = !mapped.is_subset(&holdings.owned);

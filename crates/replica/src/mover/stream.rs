@@ -150,8 +150,11 @@ impl Stream {
 
     /// Whether the attempt can go on, after this answer to an errand.
     pub fn may_go_on(&self, errand: u64, standing: &Standing) -> bool {
+        // A taker with fewer parcels than it had has gone back in time, and those are not kept here.
+        let had = self.unanswered.front().map_or(self.next_number, |it| it.parcel.number);
         self.is_before_it(errand)
             || (standing.stage(), standing.attempt) == (Stage::Staging, self.attempt)
+                && standing.parcels >= had
     }
 
     /// Takes the result of any errand, since each answer says how many parcels the taker has.

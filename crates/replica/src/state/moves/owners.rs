@@ -222,7 +222,7 @@ impl State {
         let me = self.shard;
         // The map has only a giver's last move. Its earlier ones have ended, perhaps unheard.
         let moves = &self.tables.moves;
-        let unfinished = moves.arrivals.iter().filter(|it| it.is_staging()).map(|it| it.claim());
+        let unfinished = moves.arrivals.iter().filter(|it| !it.has_ended()).map(|it| it.claim());
         let is_superseded = |it: &ArrivalClaim| {
             moves
                 .owners
@@ -232,7 +232,7 @@ impl State {
                 && self.rules.keeps(Rule::LaterMoveFreesCopy)
         };
         for arrival in Vec::from_iter(unfinished.filter(is_superseded)) {
-            self.refuse_arrival(arrival.giver, arrival.id);
+            self.end_arrival(arrival.giver, arrival.id);
         }
         for (giver, last) in Vec::from_iter(self.tables.moves.owners.map.moves_to(me)) {
             if last.state() == MoveState::Begun {
