@@ -155,6 +155,8 @@ pub struct History {
     /// For each shard, the order in which its replicas say that they ran the writes.
     pub trails: Vec<BTreeMap<Time, Vec<Step>>>,
     pub maps: Maps,
+    /// How many of those were not founded with any slots.
+    pub spare_shards: usize,
     /// Each node that stood still, or whose clients did not read, from when to when.
     pub pauses: Vec<(usize, Duration, Duration)>,
     /// Each node that was asked to leave, and when.

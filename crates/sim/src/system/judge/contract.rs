@@ -220,8 +220,10 @@ fn check_strict_pipelines(history: &History, model: &Model) -> Verdict {
         }
         let Some(missing) = first_missing.get_mut(&call.connection) else { continue };
         if model.effect_of(id).is_none() {
-            let is_missing =
-                !call.ask.writes().is_empty() && call.success().is_none() && !model.is_starved(id);
+            let is_missing = !call.ask.writes().is_empty()
+                && call.success().is_none()
+                && !model.is_starved(id)
+                && !model.is_left_out(history, id);
             *missing = missing.or(is_missing.then_some(id));
         } else if let Some(missing) = missing.filter(|_| model.is_sole(id)) {
             let (first, second) = (history.describe(missing), history.describe(id));

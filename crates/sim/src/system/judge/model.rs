@@ -160,6 +160,20 @@ impl Model {
         Some((write, self.effects.get(&write)?))
     }
 
+    /// Whether the call is a part of a `FLUSHALL` for a shard that was joining or closed. The parts
+    /// that ran must then have covered every slot.
+    pub fn is_left_out(&self, history: &History, call: CallId) -> bool {
+        let is_later_part =
+            |id: CallId| matches!(history.calls[id].ask, Ask::Flush { is_first: false, .. });
+        if history.spare_shards == 0 || !is_later_part(call) || self.effect_of(call).is_some() {
+            return false;
+        }
+        let first = (0..call).rfind(|&id| !is_later_part(id)).expect("a first part comes first");
+        let ran = (first..call).filter_map(|part| self.effect_of(part));
+        let slots = ran.flat_map(|(_, it)| self.ownership.at(it.shard, it.stamp).ranges());
+        cluster::SlotSet::from_iter(slots).len() == cluster::ALL_SLOTS
+    }
+
     /// Whether the call is a pop of which an item has been requeued or dropped.
     pub fn is_revoked(&self, call: CallId) -> bool {
         self.write_of.get(&call).is_some_and(|write| self.revoked.contains(write))
@@ -383,6 +397,9 @@ impl Model {
             let (call, described) = (&history.calls[id], || history.describe(id));
             let Some((_, answer)) = call.success() else { continue };
             let Some((_, effect)) = self.effect_of(id) else {
+                if self.is_left_out(history, id) {
+                    continue;
+                }
                 // A transaction whose `WATCH` failed is aborted without being sent.
                 let is_guarded = matches!(call.ask, Ask::Transaction { guard: Some(_), .. });
                 promise!(
