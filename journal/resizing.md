@@ -1,6 +1,8 @@
 # Resizing with a command that keeps no state
 
-**Decision, which stands.** The cluster file says which nodes and shards exist, and only gains and loses them, by numbered revisions. The shards say who owns which
+[one-owner.md](one-owner.md) has replaced the way in which a shard is checked before it is removed. The rest stands.
+
+**Decision.** The cluster file says which nodes and shards exist, and only gains and loses them, by numbered revisions. The shards say who owns which
 slots. `waybill rebalance` stores nothing: it waits for the moves that are under way, and plans afresh from what the shards own.
 
 ## The problem

@@ -10,6 +10,9 @@ mod large_write;
 mod late_takes;
 #[path = "cluster/late_write.rs"]
 mod late_write;
+#[path = "cluster/old_disks.rs"]
+#[allow(dead_code, reason = "`cluster/owners.rs` uses the rest")]
+mod old_disks;
 #[path = "cluster/script_behind_oom.rs"]
 mod script_behind_oom;
 
@@ -222,4 +225,23 @@ fn a_late_take_breaks_a_promise_without_the_rule_that_it_needs() {
     ];
     let broken = verdicts.map(|verdict| verdict.err().map(|violation| violation.promise));
     assert_eq!(broken, ["progress", "one owner", "one owner", "progress"].map(Some));
+}
+
+#[test]
+fn a_slot_has_two_owners_or_none_without_any_one_rule_of_the_map() {
+    use old_disks::*;
+    use replica::Rule::*;
+    let without = |rule, shards| Plan { replica_without: Some(rule), ..plan(shards) };
+    let verdicts = [
+        giver_is_put_back(without(RestartAsksOthers, 2)),
+        giver_is_put_back(without(HigherEpochWins, 2)),
+        giver_is_put_back_after_a_move_in_private(without(MoveIsAnnounced, 4)),
+        giver_is_put_back_at_take(without(RestartAsksTaker, 4)),
+        most_shards_are_put_back(without(RestartAwaitsAll, 4)),
+    ];
+    assert_eq!(
+        verdicts.map(|it| it.err().map(|violation| violation.promise)),
+        [Some("one owner"); 5]
+    );
+    assert_eq!(move_to_a_closed_shard(without(ClosedTakesNone, 2)).unwrap_err().promise, "answers");
 }

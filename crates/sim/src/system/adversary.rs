@@ -10,6 +10,8 @@ use store::SimulatedDisk;
 
 use super::judge::{self, Tally};
 use super::rebalancer::Rebalancer;
+use super::resizer::Resizer;
+use super::restorer;
 use super::workload::Workload;
 use super::workload::broadcast::Broadcasters;
 use super::{Crash, Feature, Features, Plan, Side, Verdict, World, promise};
@@ -190,8 +192,13 @@ pub fn play_altered(
     let mut rebalancer =
         world.plan().moves_slots.then(|| Rebalancer::new(Dice::new(extras.bits())));
     let end = world.now() + dice.millis(&[3000, 6000, 12_000]) * slowness;
-    while world.now() < end {
+    let is_resized = world.plan().spare_shards > 0;
+    let mut resizer = is_resized.then(|| Resizer::new(Feature::Resizing.dice(seed)));
+    let overtime =
+        |resizer: &Option<Resizer>| resizer.as_ref().map_or(Duration::ZERO, Resizer::overtime);
+    while world.now() < end + overtime(&resizer) {
         workload.poll(&mut world);
+        resizer.iter_mut().for_each(|resizer| resizer.poll(&mut world));
         rebalancer.iter_mut().for_each(|rebalancer| rebalancer.poll(&mut world));
         broadcasters.poll(&mut world);
         match weather {
@@ -205,6 +212,7 @@ pub fn play_altered(
         }
     }
     broadcasters.finish(&mut world);
+    resizer.map_or(Ok(()), |resizer| resizer.finish(&mut world))?;
     world.wind_down()?;
     broadcasters.hear(&mut world);
     Ok(world)
@@ -231,8 +239,11 @@ pub fn run_with(
     features: Features,
 ) -> Verdict<(Tally, Features)> {
     without_panics(|| {
-        let world = play_altered(seed, weather, is_traced, |plan| features.add_to(plan))?;
-        let tally = judge::judge(&world)?;
+        let mut world = play_altered(seed, weather, is_traced, |plan| features.add_to(plan))?;
+        let mut tally = judge::judge(&world)?;
+        if features.contains(Feature::Restores) {
+            tally.rollbacks = restorer::play(&mut world, Feature::Restores.dice(seed))?;
+        }
         Ok((tally, Features::exercised(&world, &tally)))
     })
 }
@@ -395,7 +406,7 @@ impl Adversary {
                     }
                 }
             }
-            Fault::ResetLinks => world.reset_links(node, self.dice.below(plan.shards)),
+            Fault::ResetLinks => world.reset_links(node, self.dice.below(plan.all_shards())),
             Fault::StallLinks => world.stall_links(node, longest.min(Duration::from_secs(3))),
             Fault::StallDisk => world.stall_disk(node, length),
             Fault::StallClients => world.stall_clients(node, length),

@@ -122,6 +122,7 @@ impl World {
         reads: Reads,
         hold: Duration,
     ) -> ConnectionId {
+        let node = self.balanced(node);
         let (id, boot) = (self.clients.len(), self.net.boots[node]);
         self.net.trace(|| format!("c{id} connects to n{node}, {entrance:?}"));
         let host = host.unwrap_or(id);

@@ -25,6 +25,10 @@ pub enum Feature {
     Scripts,
     /// Add cluster clients, and give each region several nodes
     Redirects,
+    /// Add and remove shards, nodes and regions, while slots move
+    Resizing,
+    /// Afterwards form, restore and put back whole shards, while slots move
+    Restores,
     /// Put the plain clients in a database other than 0
     Database,
     /// Add publishers and subscribers
@@ -56,6 +60,8 @@ impl Feature {
             Feature::Moves => plan.add_moves(),
             Feature::Scripts => plan.add_scripts(),
             Feature::Redirects => plan.favour_redirects(),
+            Feature::Resizing => plan.add_resizing(),
+            Feature::Restores => plan.shards = plan.shards.max(2),
             Feature::Database => plan.use_a_database(),
             Feature::Pubsub => plan.add_subscribers(),
             Feature::Schedulers => {}
@@ -72,6 +78,10 @@ impl Feature {
             Feature::Moves => tally.gives > 0,
             Feature::Scripts => has_run(world, |op| op.windows(4).any(|word| word == b"EVAL")),
             Feature::Redirects => tally.redirected > 0,
+            Feature::Resizing => {
+                world.file().shards().count() < world.file().numbered() && tally.gives > 0
+            }
+            Feature::Restores => tally.rollbacks > 0,
             Feature::Database => has_answered(world, "SELECT") && tally.writes > 0,
             Feature::Pubsub => tally.messages > 0,
             Feature::Schedulers => !world.history.follow_ups.is_empty(),

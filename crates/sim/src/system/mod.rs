@@ -3,13 +3,15 @@
 //! A [`World`] runs the nodes and the network between them, and writes all that clients send and
 //! get into a [`History`]. The [`judge`] holds that against the promises. Worlds are driven by
 //! the [`adversary`], which draws a [`workload`] and faults from a seed, by the [`operator`], who
-//! founds a shard anew, and by the scripts in `tests/cluster`.
+//! founds a shard anew, and by the scripts in `tests/cluster`. The adversary has
+//! operators of its own, in `rebalancer`, `resizer` and `restorer`.
 //!
 //! Only sockets, threads and disks are stand-ins, in `node`, `sockets` and `storage`. Everything
 //! that they drive, from the `host` crate down, is the code that ships.
 
 pub mod adversary;
 mod clients;
+mod cluster_file;
 pub mod command;
 mod directory;
 pub mod features;
@@ -21,6 +23,9 @@ mod node;
 pub mod operator;
 pub mod plan;
 mod rebalancer;
+mod resizer;
+mod restorer;
+mod rollback;
 pub mod scale;
 mod sockets;
 mod storage;
@@ -32,6 +37,7 @@ pub use features::{Feature, Features};
 pub use history::History;
 pub use node::{Crash, Side};
 pub use plan::Plan;
+pub use rollback::Disks;
 pub use world::World;
 
 use crate::Violation;

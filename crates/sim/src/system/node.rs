@@ -15,6 +15,7 @@ use store::SimulatedDisk;
 use wire::{Question, Request, Response};
 
 use super::clients::Down;
+use super::cluster_file::ClusterFile;
 use super::network::{End, Event, Frame, Network, ProcessId};
 use super::sockets::{self, Sockets, Up};
 use super::storage::{Done, Hosted, founding_disk};
@@ -73,6 +74,7 @@ impl Input {
 
 pub struct Node {
     pub address: u64,
+    pub file: ClusterFile,
     /// Once it is replaced, it hears from its replicas' peers only after this.
     pub forgotten_until: Duration,
     /// By shard.
@@ -88,6 +90,7 @@ pub struct Node {
 /// Everything that a crash loses.
 pub struct Process {
     pub id: ProcessId,
+    file: ClusterFile,
     pub gateway_side: GatewaySide,
     pub replica_side: ReplicaSide<Hosted>,
     pub inbox: VecDeque<Input>,
@@ -116,9 +119,10 @@ pub struct Process {
 }
 
 impl Node {
-    pub fn new(shards: Vec<usize>) -> Node {
-        let disks = shards.into_iter().map(|shard| (shard, founding_disk())).collect();
+    pub fn new(node: usize, file: ClusterFile) -> Node {
+        let disks = file.shards_on(node).map(|shard| (shard, founding_disk())).collect();
         Node {
+            file,
             address: 0,
             forgotten_until: Duration::ZERO,
             disks,
@@ -135,24 +139,20 @@ impl Node {
             mono: Duration::ZERO,
             wall: wall(net.now + net.plan.drift(node), self.skew),
         };
-        let open = |(&shard, disk)| {
+        let open = |shard| {
+            let disk = self.disks.entry(shard).or_default();
             Hosted::open(shard, node, self.address, disk, now.trusting_wall(), net)
         };
-        let hosted = self.disks.iter().map(open).collect();
-        let lane = net.plan.region(node);
-        let local = self
-            .disks
-            .keys()
-            .map(|&shard| ReplicaId { shard: ShardId(shard), lane: Lane(lane) })
-            .collect();
-        let lanes = Vec::from_iter(net.plan.nearest_lanes(node).into_iter().map(Lane));
-        let routes = vec![lanes; net.plan.shards];
+        let hosted = self.file.shards_on(node).map(open).collect();
+        let (file, plan) = (&self.file, &net.plan);
+        let (local, routes) = (file.replicas_on(node, plan), file.routes(node, plan));
         let config = gateway::Config {
             generation: self.address as u32,
             start: net.boots[node] as u8,
             #[cfg(feature = "mutations")]
             rules: gateway::Rules::without(net.plan.gateway_without),
-            directory: Some(super::directory::of_node(&net.plan, node)),
+            founding_shards: plan.shards,
+            directory: Some(super::directory::of_node(plan, file, node)),
             max_queued_bytes: net.plan.max_queued_bytes,
             max_backlog_bytes: net.plan.max_backlog_bytes,
             upload_sizes: net.plan.upload_sizes,
@@ -160,12 +160,13 @@ impl Node {
         };
         let process = self.process.insert(Process {
             id: ProcessId { node, boot: net.boots[node] },
+            file: file.clone(),
             gateway_side: GatewaySide::new(
                 Gateway::new(config, net.dice.bits()),
                 NodeId(node),
                 local,
             ),
-            replica_side: ReplicaSide::new(hosted, net.plan.clock(node, net.boots[node]), now),
+            replica_side: ReplicaSide::new(hosted, file.clock(node, net.boots[node], plan), now),
             inbox: VecDeque::new(),
             next_turn: Duration::MAX,
             paused_until: Duration::ZERO,
@@ -183,6 +184,31 @@ impl Node {
         });
         process.wake_at(net.now, net);
         self.has_power = true;
+    }
+
+    /// Has the process take up the node's file, and host the shards that are new in it.
+    pub fn revise(&mut self, net: &mut Network) {
+        let (process, file) = (self.process.as_mut().expect("it runs"), &self.file);
+        let (ProcessId { node, boot }, now) = (process.id, process.clocks(net));
+        // What it has asked for so far may name shards that the new file lacks.
+        process.follow_gateway(now, net);
+        process.follow_replicas(now, net);
+        let time = process.replica_side.now(now.mono);
+        let new = file.shards_on(node).filter(|&shard| !process.hosts(shard));
+        let open = |shard| Hosted::open(shard, node, self.address, &self.disks[&shard], time, net);
+        let (founded, plan) = (new.map(open).collect(), &net.plan);
+        process.replica_side.revise(founded, &file.clock(node, boot, plan), now);
+        process.gateway_side.revise(
+            now.mono,
+            file.routes(node, plan),
+            file.replicas_on(node, plan),
+        );
+        process
+            .gateway_side
+            .gateway_mut()
+            .set_directory(super::directory::of_node(plan, file, node));
+        process.file = file.clone();
+        process.wake_at(net.now, net);
     }
 
     pub fn crash(&mut self, crash: Crash, net: &mut Network) {
@@ -225,6 +251,15 @@ pub fn wall(now: Duration, skew: i64) -> Time {
 }
 
 impl Process {
+    /// Whether both its threads run.
+    pub fn is_running(&self, now: Duration) -> bool {
+        self.paused_until <= now && self.stall.is_none()
+    }
+
+    pub fn hosts(&self, shard: usize) -> bool {
+        self.file.hosts(shard).contains(&self.id.node)
+    }
+
     pub fn clocks(&self, net: &Network) -> MachineTime {
         let drifted = net.now + net.plan.drift(self.id.node);
         MachineTime { mono: self.mono_at(net.now), wall: wall(drifted, self.skew) }
@@ -312,6 +347,17 @@ impl Process {
     fn feed_replicas(&mut self, now: MachineTime, inputs: VecDeque<Input>, net: &mut Network) {
         for input in inputs {
             let input = match input {
+                // A node has no connection with what its own file lacks.
+                Input::Peer { shard, .. } | Input::Disk(shard, _) if !self.hosts(shard) => continue,
+                Input::Clock { from, .. }
+                    if !self.file.is_clock_peer(self.id.node, from, &net.plan) =>
+                {
+                    continue;
+                }
+                Input::Link(index, _, Frame::Open) if !self.accepts(&net.links[index]) => {
+                    net.send(index, End::Gateway, Frame::Close);
+                    continue;
+                }
                 Input::Peer { shard, lane, bytes } => ReplicaInput::Peer {
                     from: ReplicaId { shard: ShardId(shard), lane: Lane(lane) },
                     socket: 0,
@@ -337,6 +383,11 @@ impl Process {
             };
             self.replica_side.handle_inputs(&mut vec![input], || now);
         }
+    }
+
+    fn accepts(&self, link: &super::network::Link) -> bool {
+        self.hosts(link.replica.shard.0)
+            && self.file.has_node(link.ends[End::Gateway as usize].node)
     }
 
     fn follow_clock(&mut self, now: MachineTime, net: &mut Network) {

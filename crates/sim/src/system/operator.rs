@@ -214,7 +214,8 @@ impl Operator {
 
     fn marked_disk(&mut self, backup: Option<&Backup>) -> SimulatedDisk {
         let token = self.dice.bits();
-        backup.map_or_else(|| formed_disk(token), |it| restored_disk(it, self.world.plan(), token))
+        let restored = |it| restored_disk(it, self.lanes().len(), self.world.plan(), token);
+        backup.map_or_else(|| formed_disk(token), restored)
     }
 
     /// One node may have been out of reach, and come back with its old disk.

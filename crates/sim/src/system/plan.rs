@@ -25,9 +25,16 @@ const INSIDE_A_REGION: Duration = Duration::from_micros(100);
 
 #[derive(Clone, Debug)]
 pub struct Plan {
+    /// Those with which the cluster is founded.
     pub shards: usize,
-    /// Each has one replica of every shard.
+    /// Each has one replica of every founding shard.
     pub regions: usize,
+    /// How many shards may be added, and the nodes of each that has been.
+    pub spare_shards: usize,
+    pub added: Vec<Vec<usize>>,
+    /// Machines that are off until a shard is added on them. They come after the founding nodes, one
+    /// in each region, and the last may be in a region of its own.
+    pub spare_nodes: usize,
     /// One node in each region hosts all shards. Otherwise each replica has a node of its own.
     pub is_packed: bool,
     /// Scales the round trips between regions.
@@ -93,6 +100,9 @@ impl Plan {
         Plan {
             shards,
             regions,
+            spare_shards: 0,
+            added: Vec::new(),
+            spare_nodes: 0,
             is_packed: false,
             distance: 1.0,
             jitter: Duration::ZERO,
@@ -182,6 +192,16 @@ impl Plan {
         self.shards = self.shards.max(2);
     }
 
+    pub fn add_resizing(&mut self) {
+        self.moves_slots = true;
+        (self.spare_shards, self.spare_nodes) = (2, ROUND_TRIPS.len().min(self.regions + 1));
+    }
+
+    /// Every shard that there may ever be.
+    pub fn all_shards(&self) -> usize {
+        self.shards + self.spare_shards
+    }
+
     pub fn drift(&self, node: usize) -> Duration {
         self.drifts.get(node).copied().unwrap_or_default()
     }
@@ -206,16 +226,38 @@ impl Plan {
     }
 
     pub fn nodes(&self) -> usize {
+        self.founding_nodes() + self.spare_nodes
+    }
+
+    pub fn founding_nodes(&self) -> usize {
         if self.is_packed { self.regions } else { self.regions * self.shards }
     }
 
     pub fn region(&self, node: usize) -> usize {
-        node % self.regions
+        node.checked_sub(self.founding_nodes()).unwrap_or(node % self.regions)
     }
 
     /// The node of a replica. A replica's lane is its region.
     pub fn host(&self, shard: usize, lane: usize) -> usize {
-        if self.is_packed { lane } else { shard * self.regions + lane }
+        self.host_in(shard, lane).expect("the shard has that lane")
+    }
+
+    /// The shard's node in a region, if it has one there.
+    pub fn host_in(&self, shard: usize, region: usize) -> Option<usize> {
+        match shard.checked_sub(self.shards) {
+            Some(position) => self.added.get(position)?.get(region).copied(),
+            None if region >= self.regions => None,
+            None => Some(if self.is_packed { region } else { shard * self.regions + region }),
+        }
+    }
+
+    pub fn lanes(&self, shard: usize) -> usize {
+        shard.checked_sub(self.shards).map_or(self.regions, |position| self.added[position].len())
+    }
+
+    /// Between two regions, in milliseconds, before it is scaled.
+    pub fn round_trip(&self, from: usize, to: usize) -> u64 {
+        ROUND_TRIPS[from][to]
     }
 
     pub fn clock(&self, me: usize, boot: u64) -> clock::Config {
@@ -228,8 +270,10 @@ impl Plan {
         }
     }
 
+    /// Also those that have since been removed.
     pub fn shards_on(&self, node: usize) -> Vec<usize> {
-        (0..self.shards).filter(|&shard| self.host(shard, self.region(node)) == node).collect()
+        let is_host = |&shard: &usize| self.host_in(shard, self.region(node)) == Some(node);
+        (0..self.all_shards()).filter(is_host).collect()
     }
 
     pub fn delay(&self, from: usize, to: usize) -> Duration {

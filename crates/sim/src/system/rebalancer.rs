@@ -22,8 +22,8 @@ pub struct Rebalancer {
     cancels: f64,
     cancels_late: bool,
     next_at: Duration,
-    /// For commands about moves, and for listing the markers.
-    lines: [Option<ConnectionId>; 2],
+    move_line: Line,
+    marker_line: Line,
     has_markers: bool,
 }
 
@@ -34,7 +34,8 @@ impl Rebalancer {
             cancels: dice.pick(&[0.0, 0.0, 0.1]),
             cancels_late: dice.chance(0.25),
             next_at: Duration::ZERO,
-            lines: [None; 2],
+            move_line: Line::default(),
+            marker_line: Line::default(),
             has_markers: false,
             dice,
         }
@@ -43,19 +44,15 @@ impl Rebalancer {
     pub fn poll(&mut self, world: &mut World) {
         if !std::mem::replace(&mut self.has_markers, true) {
             let tags = world.plan().plain_tags();
-            self.send(
-                1,
-                tags.map(|tag| Ask::Write(format!("APPEND {tag}marker 0,"))).collect(),
-                world,
-            );
+            let asks = tags.map(|tag| Ask::Write(format!("APPEND {tag}marker 0,"))).collect();
+            self.marker_line.send(asks, &mut self.dice, world);
         } else if self.dice.chance(0.03) {
-            self.send(1, vec![Ask::Setting(LIST_MARKERS.into())], world);
+            self.marker_line.ask(LIST_MARKERS.into(), &mut self.dice, world);
         }
-        let giver = self.dice.below(world.plan().shards);
-        let replicas = world.replicas().filter(|&(shard, _)| shard == giver);
-        let Some((_, replica)) = replicas.max_by_key(|(_, it)| it.order().applied_time()) else {
-            return;
-        };
+        let giver = self.dice.pick(&Vec::from_iter(world.file().shards()));
+        let Some(replica) = world.freshest(giver) else { return };
+        let mut takers = Vec::from_iter(world.takers.iter().copied().filter(|&it| it != giver));
+        takers.sort_by_key(|&taker| (taker < giver, taker));
         let is_due = world.now() >= self.next_at;
         let command = match replica.departure().filter(|it| !it.has_ended()) {
             Some(departure) => {
@@ -68,9 +65,8 @@ impl Rebalancer {
                 }
                 format!("WB.MOVE CANCEL {giver}")
             }
-            None if is_due && !replica.owned_slots().is_empty() => {
-                let shards = world.plan().shards;
-                let taker = (giver + 1 + self.dice.below(shards - 1)) % shards;
+            None if is_due && !replica.owned_slots().is_empty() && !takers.is_empty() => {
+                let taker = self.dice.pick(&takers);
                 let slots = self.pick_slots(replica.owned_slots(), world);
                 let pace = self.dice.pick(&[0, 0, 3000, 100_000]);
                 format!("WB.MOVE START {giver} {taker} {slots} PACE {pace}")
@@ -78,7 +74,7 @@ impl Rebalancer {
             None => return,
         };
         self.next_at = world.now() + self.dice.up_to(self.gap);
-        self.send(0, vec![Ask::Setting(command)], world);
+        self.move_line.ask(command, &mut self.dice, world);
     }
 
     /// All that the shard owns, or some of the slots in use with a few of their neighbours. A database
@@ -94,19 +90,28 @@ impl Rebalancer {
         let some = SlotSet::from_iter(some.ranges().chain(whole)).intersection(owned);
         if some.is_empty() || self.dice.chance(0.1) { owned.clone() } else { some }
     }
+}
 
-    /// Sends nothing while the line's last command is unanswered.
-    fn send(&mut self, line: usize, asks: Vec<Ask>, world: &mut World) {
-        let open = self.lines[line].filter(|&it| world.is_open(it));
+/// An operator's connection, which now and then goes to another node.
+#[derive(Default)]
+pub struct Line(Option<ConnectionId>);
+
+impl Line {
+    pub fn ask(&mut self, command: String, dice: &mut Dice, world: &mut World) {
+        self.send(vec![Ask::Setting(command)], dice, world);
+    }
+
+    /// Sends nothing while the last command is unanswered.
+    fn send(&mut self, asks: Vec<Ask>, dice: &mut Dice, world: &mut World) {
+        let open = self.0.filter(|&it| world.is_open(it));
         if open.is_some_and(|it| world.unanswered(it) > 0) {
             return;
         }
-        let connection = open.filter(|_| self.dice.chance(0.8)).unwrap_or_else(|| {
+        let connection = open.filter(|_| dice.chance(0.8)).unwrap_or_else(|| {
             open.inspect(|&it| world.hang_up(it, false));
-            let node = self.dice.below(world.plan().nodes());
-            world.connect(node, Reads::Linearizable, Duration::ZERO)
+            world.connect(dice.below(world.plan().nodes()), Reads::Linearizable, Duration::ZERO)
         });
-        self.lines[line] = Some(connection);
+        self.0 = Some(connection);
         world.send(connection, asks);
     }
 }

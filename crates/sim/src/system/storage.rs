@@ -35,10 +35,10 @@ pub fn formed_disk(token: u64) -> SimulatedDisk {
 }
 
 /// What `waybill restore` leaves.
-pub fn restored_disk(backup: &Backup, plan: &Plan, token: u64) -> SimulatedDisk {
+pub fn restored_disk(backup: &Backup, lanes: usize, plan: &Plan, token: u64) -> SimulatedDisk {
     let disk = SimulatedDisk::default();
     let mut opened = checkpoint::open(Arc::new(disk.clone()), options()).expect(DISK);
-    let founding = backup.clone().into_founding(plan.regions, token, opened.log.end());
+    let founding = backup.clone().into_founding(lanes, token, opened.log.end());
     let mut capture = founding.expect("a backup's time is valid");
     if plan.without_session_restarts {
         capture.snapshot.tables = backup.snapshot.tables.clone();
@@ -104,7 +104,7 @@ impl Hosted {
             .expect("a crash leaves a disk readable");
         let saved = found.cut.is_some().then(|| found.checkpointer.load().expect(DISK));
         let Plan { max_memory, max_outbox_bytes, batch_interval, .. } = net.plan;
-        let usual = order::Config::new(lane, net.plan.regions, net.dice.bits());
+        let usual = order::Config::new(lane, net.plan.lanes(shard), net.dice.bits());
         let config = order::Config {
             address,
             retained_bytes: net.plan.retained_bytes,

@@ -63,7 +63,7 @@ impl World {
         self.compare_states()
     }
 
-    fn end_holdups(&mut self) {
+    pub(super) fn end_holdups(&mut self) {
         let (now, last) = (self.now(), self.now() + PAUSE_MAX);
         for process in self.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
             process.paused_until = process.paused_until.min(last);
@@ -106,7 +106,7 @@ impl World {
         self.wait_until_whole()
     }
 
-    fn finish_moves(&mut self) -> Verdict {
+    pub(super) fn finish_moves(&mut self) -> Verdict {
         // The operator's slowest pace would take minutes over the slots that a flush has emptied.
         let departures = self.replicas().filter_map(|(_, replica)| replica.departure());
         let paced = departures.filter(|it| !it.has_ended() && it.pace > 0);
@@ -185,7 +185,10 @@ impl World {
                 let slots = cluster::SlotSet::from(slots.clone());
                 let mut owners =
                     self.replicas().filter(|(_, it)| !it.owned_slots().is_disjoint(&slots));
-                owners.all(|(shard, _)| plan.host(shard, plan.region(node)) == *advertised)
+                let region = plan.region(self.history.connections[connection].node);
+                owners.all(|(shard, _)| {
+                    plan.host_in(shard, region).is_none_or(|it| it == *advertised)
+                })
             };
             let ranges = directory::ranges_of(&self.history.calls[id]);
             let is_fine = ranges.is_some_and(|ranges| ranges.iter().all(is_home));

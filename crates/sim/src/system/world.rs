@@ -10,10 +10,12 @@ use replica::{Replica, StepKind};
 use store::SimulatedDisk;
 
 use super::clients::{ClientEnd, Down};
+use super::cluster_file::ClusterFile;
 use super::history::Clocks;
 use super::maps::Maps;
 use super::network::{End, Event, Frame, Network, ProcessId};
 use super::node::{Crash, Input, Node, Process, Side, wall};
+use super::rollback::Services;
 use super::storage::Done;
 use super::{History, Plan, Verdict, promise, sockets};
 use crate::dice::Dice;
@@ -30,6 +32,13 @@ pub struct World {
     /// The plan's nodes, and after them the machines that have been replaced but still run.
     pub(super) nodes: Vec<Node>,
     pub(super) clients: Vec<ClientEnd>,
+    /// The operator's copy.
+    pub(super) file: ClusterFile,
+    /// The nodes to which no new client comes, since they are being added or removed.
+    pub(super) unbalanced: BTreeSet<usize>,
+    /// The shards to which an operator may move slots.
+    pub(super) takers: Vec<usize>,
+    pub(super) services: Services,
     /// The nodes whose wall clocks have ever been wrong.
     wrong_clocks: BTreeSet<usize>,
     /// By node, the parts per million that its wall clock gains, and when it last gained them.
@@ -37,7 +46,7 @@ pub struct World {
     /// By node, the lag under which it last started. It cannot tell that from a clock that is ahead.
     starting_lags: BTreeMap<usize, Duration>,
     /// The state that each shard had after some number of envelopes, as first seen.
-    fingerprints: BTreeMap<(usize, u64), u64>,
+    pub(super) fingerprints: BTreeMap<(usize, u64), u64>,
     /// Nodes with a disk of another founding, which may therefore retire.
     pub(super) strays: BTreeSet<usize>,
     pub transfers: u64,
@@ -56,13 +65,19 @@ pub(super) struct Traffic {
 impl World {
     /// Starts every node. They take about a second to form the cluster.
     pub fn new(plan: Plan, seed: u64) -> World {
+        let file = ClusterFile::first(&plan);
         let mut world = World {
             history: History {
-                trails: vec![BTreeMap::new(); plan.shards],
+                trails: vec![BTreeMap::new(); plan.all_shards()],
+                spare_shards: plan.spare_shards,
                 maps: Maps::watching(plan.used_tags().map(|tag| plan.slot_of(&tag))),
                 ..History::default()
             },
-            nodes: (0..plan.nodes()).map(|node| Node::new(plan.shards_on(node))).collect(),
+            nodes: (0..plan.nodes()).map(|node| Node::new(node, file.clone())).collect(),
+            file,
+            unbalanced: (plan.founding_nodes()..plan.nodes()).collect(),
+            takers: (0..plan.shards).collect(),
+            services: Services::default(),
             net: Network::new(plan, Dice::new(seed)),
             clients: Vec::new(),
             wrong_clocks: BTreeSet::new(),
@@ -151,7 +166,8 @@ impl World {
         let is_serving =
             |it: &Process| it.gateway_side.is_serving() && it.paused_until <= self.now();
         self.nodes.len() == self.plan().nodes()
-            && self.nodes.iter().all(|node| node.process.as_ref().is_some_and(is_serving))
+            && (self.nodes.iter().enumerate())
+                .all(|(id, node)| node.process.as_ref().map_or(!self.is_member(id), is_serving))
             && self.replicas().all(|(_, replica)| {
                 let order = replica.order();
                 order.open_term().is_some()
@@ -176,7 +192,7 @@ impl World {
     }
 
     pub fn start(&mut self, node: usize) {
-        if !self.is_up(node) {
+        if !self.is_up(node) && self.is_member(node) {
             self.net.trace(|| format!("n{node} starts"));
             self.starting_lags.insert(node, self.net.lags[node]);
             self.nodes[node].launch(node, &mut self.net);
@@ -313,8 +329,19 @@ impl World {
 
     fn note_wrong_clock(&mut self, node: usize) {
         self.wrong_clocks.insert(node);
-        let is_minority = 2 * self.wrong_clocks.len() < self.plan().nodes();
-        self.history.clocks = if is_minority { Clocks::Faulty } else { Clocks::MostlyWrong };
+        self.review_wrong_clocks();
+    }
+
+    /// Wrong clocks on spare machines count as if the fewest other nodes were in use with them.
+    pub(super) fn review_wrong_clocks(&mut self) {
+        let nodes = (0..self.plan().nodes()).filter(|&node| self.file.has_node(node));
+        let right = nodes
+            .filter(|node| !self.wrong_clocks.contains(node) && !self.unbalanced.contains(node));
+        if self.wrong_clocks.len() >= right.count() {
+            self.history.clocks = Clocks::MostlyWrong;
+        } else if !self.wrong_clocks.is_empty() && self.history.clocks == Clocks::Right {
+            self.history.clocks = Clocks::Faulty;
+        }
     }
 
     pub fn copy_disks(&self, node: usize) -> BTreeMap<usize, SimulatedDisk> {
@@ -323,7 +350,7 @@ impl World {
 
     /// Crashes the node and gives it older disks, or empty ones, if its shards can bear that.
     pub fn swap_disks(&mut self, node: usize, old: Option<BTreeMap<usize, SimulatedDisk>>) {
-        let shards = self.plan().shards_on(node);
+        let shards = Vec::from_iter(self.nodes[node].file.shards_on(node));
         if !self.can_lose_disks(&shards) {
             return;
         }
@@ -336,7 +363,7 @@ impl World {
     /// Puts an empty machine, which is off, in the node's place, if its shards can bear that. The old
     /// one keeps its clients and links, and for `unaware_for` cannot learn that it should retire.
     pub fn replace(&mut self, node: usize, unaware_for: Duration) {
-        let shards = self.plan().shards_on(node);
+        let shards = Vec::from_iter(self.nodes[node].file.shards_on(node));
         if !self.can_lose_disks(&shards) {
             return;
         }
@@ -345,7 +372,7 @@ impl World {
             address: self.nodes[node].address + 1,
             disks: empty_disks(&shards),
             rebuilding: shards.into_iter().collect(),
-            ..Node::new(Vec::new())
+            ..Node::new(node, self.nodes[node].file.clone())
         };
         let old = std::mem::replace(&mut self.nodes[node], new);
         let old = Node { forgotten_until: self.net.now + unaware_for, ..old };
@@ -455,6 +482,7 @@ impl World {
             let order = hosted.replica.order();
             order.check_invariants();
             hosted.replica.check_invariants();
+            self.services.observe(id, hosted.shard, &hosted.replica);
             let is_stray = self.strays.contains(&machine);
             let may_retire = machine != id.node || is_stray;
             promise!("replacing", !order.is_retired() || may_retire, "n{machine} retires");
@@ -509,13 +537,15 @@ impl World {
         let (source, now) = (self.plan().host(shard, lane), self.net.now);
         let is_cut = self.net.is_cut(id.node, source) || self.net.is_cut(source, id.node);
         let process = self.nodes[source].process.as_mut();
-        let snapshot = process.filter(|it| !is_cut && it.paused_until <= now).map(|process| {
-            let replica = &mut process.replica_side.shard_mut(ShardId(shard)).replica;
-            let snapshot = replica.snapshot();
-            replica.order_mut().retain_from(&snapshot.cut, 0);
-            replica.order_mut().end_retention();
-            Box::new(snapshot)
-        });
+        let snapshot = process
+            .filter(|it| !is_cut && it.paused_until <= now && it.hosts(shard))
+            .map(|process| {
+                let replica = &mut process.replica_side.shard_mut(ShardId(shard)).replica;
+                let snapshot = replica.snapshot();
+                replica.order_mut().retain_from(&snapshot.cut, 0);
+                replica.order_mut().end_retention();
+                Box::new(snapshot)
+            });
         self.transfers += u64::from(snapshot.is_some());
         let bytes = snapshot.as_ref().map_or(0, |snapshot| snapshot.keyspace.used_bytes());
         let time = 2 * self.plan().delay(source, id.node)

@@ -12,6 +12,8 @@ mod large_write;
 mod late_takes;
 mod late_write;
 mod moves;
+mod old_disks;
+mod owners;
 mod pipelines;
 mod planted;
 mod promises;

@@ -28,8 +28,12 @@ fn await_finding(cluster: &TestCluster, words: &str) {
 }
 
 fn await_reply(client: &mut Client, command: &str, wanted: i64) {
-    let reply = eventually(command, || Some(call(client, command)).filter(|it| !it.is_error()));
-    assert_eq!(reply, Reply::Integer(wanted), "{command}");
+    assert_eq!(call(client, command), Reply::Integer(wanted), "{command}");
+}
+
+fn assert_unavailable(client: &mut Client, command: &str) {
+    let reply = client.call(&Vec::from_iter(command.split(' '))).unwrap();
+    assert!(matches!(&reply, Reply::Error(error) if error.starts_with("TRYAGAIN")), "{reply:?}");
 }
 
 #[test]
@@ -57,7 +61,7 @@ fn an_undone_restore_leaves_each_slot_one_owner_or_says_which_have_none() {
     let mut client = cluster.client("eu-0");
     await_reply(&mut client, "LLEN {f}later", 1);
     await_reply(&mut client, "LLEN {b}jobs", 1);
-    assert!(call(&mut client, "RPUSH {a}jobs 3").is_error());
+    assert_unavailable(&mut client, "RPUSH {a}jobs 3");
     await_finding(&cluster, &format!("has forgotten slots {SLOT_OF_A}"));
     await_finding(&cluster, "Keys of lost slots are kept");
 
@@ -91,7 +95,7 @@ fn a_restore_of_too_few_stopped_shards_takes_no_slot_from_the_others() {
     restore_shard(&cluster, 0, &backup, "");
     start_shard(&cluster, 0);
     await_finding(&cluster, "has not heard from shard 1");
-    assert!(call(&mut cluster.client("eu-0"), "LPOP {b}jobs").is_error());
+    assert_unavailable(&mut cluster.client("eu-0"), "LPOP {b}jobs");
     start_shard(&cluster, 1);
     await_reply(&mut cluster.client("eu-0"), "LLEN {b}jobs", 1);
 
@@ -155,7 +159,7 @@ fn a_shard_is_added_and_removed_before_it_starts_and_one_that_is_not_closed_stay
         await_reply(&mut client, "LLEN {b}jobs", 0);
         match is_served {
             true => await_reply(&mut client, "LLEN {a}jobs", 2),
-            false => assert!(call(&mut client, "LLEN {a}jobs").is_error()),
+            false => assert_unavailable(&mut client, "LLEN {a}jobs"),
         }
     }
 }

@@ -49,6 +49,8 @@ pub struct Tally {
     pub messages: u64,
     /// The times that a shard gave slots away.
     pub gives: u64,
+    /// The times that a shard was taken back in time.
+    pub rollbacks: u64,
 }
 
 impl AddAssign for Tally {
@@ -67,6 +69,7 @@ impl AddAssign for Tally {
         self.deleted += other.deleted;
         self.flushed += other.flushed;
         self.gives += other.gives;
+        self.rollbacks += other.rollbacks;
         self.rescheduled += other.rescheduled;
         self.messages += other.messages;
     }

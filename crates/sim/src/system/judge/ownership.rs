@@ -18,7 +18,7 @@ pub struct Ownership(Vec<Vec<(Time, SlotSet)>>);
 
 impl Ownership {
     pub fn of(history: &History) -> Ownership {
-        let shards = history.trails.len();
+        let shards = history.trails.len() - history.spare_shards;
         let changes = history.trails.iter().enumerate().map(|(shard, trail)| {
             let changes = trail.values().flatten().filter_map(|step| match &step.kind {
                 StepKind::Owns(slots) => Some((step.stamp, slots.clone())),

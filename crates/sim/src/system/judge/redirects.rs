@@ -139,7 +139,7 @@ fn check_target(history: &History, model: &Model, plan: &Plan, id: CallId, key: 
     let (slot, region) = (slot_of(key.as_bytes()), plan.region(connection.node));
     let owners = believed_owners(history, model, call, key, call.answered());
     let is_named = |&shard: &usize| {
-        let home = plan.host(shard, region);
+        let Some(home) = plan.host_in(shard, region) else { return false };
         // The reply names the home as of when it leaves, and the slot may have come here by then.
         (home != connection.node || owners.len() > 1)
             && model.ownership.has_owned(shard, slot)

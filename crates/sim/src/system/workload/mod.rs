@@ -114,7 +114,7 @@ impl Workload {
         let padding_max = (300 << 10).min(512 * plan.upload_sizes.fragment_bytes);
         let largest_value = if is_padded { padding_max } else { 1 };
         let hoppers = (0..dice.pick(&[1, 2, 4])).map(|_| Hopper::default()).collect();
-        let has_one_shard = plan.shards == 1 || plan.database.is_undivided();
+        let has_one_shard = plan.all_shards() == 1 || plan.database.is_undivided();
         let apart = Keys { tags: plan.tags_apart().collect(), ..Keys::default() };
         let has = |feature| plan.features.contains(feature);
         let schedulers = match has(Feature::Schedulers) {
@@ -281,7 +281,7 @@ impl Workload {
                 asks.extend((0..depth).map(|_| self.anything()));
                 if self.dice.chance(self.flushes) {
                     let place = start + self.dice.below(depth + 1);
-                    asks.splice(place..place, self.flush(world.plan().shards));
+                    asks.splice(place..place, self.flush(world.plan().all_shards()));
                 }
             }
             Role::Reader => asks.extend((0..depth.min(6)).map(|_| self.read())),

@@ -1,0 +1,162 @@
+//! A shard comes back with a state from before a move, at the worst moment.
+//!
+//! `tests/mutations.rs` plays each scene too, without the rule that it needs.
+
+use std::time::Duration;
+
+use waybill_sim::require;
+use waybill_sim::system::history::{Ask, Reads};
+use waybill_sim::system::{Crash, Disks, Plan, Verdict, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+pub fn plan(shards: usize) -> Plan {
+    Plan { moves_slots: true, distance: 0.3, ..Plan::new(shards, 3) }
+}
+
+pub struct Scene {
+    pub world: World,
+    /// A list in shard 0, with two jobs.
+    list: String,
+    pub slot: u16,
+}
+
+impl Scene {
+    pub fn new(plan: Plan) -> Verdict<Scene> {
+        let list = format!("{}jobs", plan.tags(0).next().unwrap());
+        let mut scene = Scene { slot: plan.slot_of(&list), list, world: World::new(plan, 1) };
+        scene.world.wait_until_whole()?;
+        scene.expect(0, "RPUSH LIST a b", "2")?;
+        scene.world.run_for(SECOND)?;
+        Ok(scene)
+    }
+
+    /// Sends a command through the first node of a shard, and checks its reply or its error's code.
+    pub fn expect(&mut self, shard: usize, command: &str, wanted: &str) -> Verdict {
+        let command = command.replace("LIST", &self.list).replace("SLOT", &self.slot.to_string());
+        let node = self.world.file().hosts(shard)[0];
+        let client = self.world.connect(node, Reads::Linearizable, Duration::ZERO);
+        let call = self.world.send(client, vec![Ask::Setting(command.clone())]).start;
+        self.world.run_until(10 * SECOND, |it| it.unanswered(client) == 0)?;
+        let answer = self.world.history.calls[call].answer.as_ref().map(|(_, answer)| answer);
+        let got = answer.map(|it| it.code().map_or(it.to_string(), String::from));
+        require(got.as_deref() == Some(wanted), "answers", || format!("{command} gets {answer:?}"))
+    }
+
+    pub fn tag(&self) -> &str {
+        self.list.trim_end_matches("jobs")
+    }
+
+    pub fn owns(&self, shard: usize) -> bool {
+        self.world.freshest(shard).is_some_and(|it| it.owned_slots().contains(self.slot))
+    }
+
+    fn await_take(&mut self, limit: Duration) -> Verdict {
+        let slot = self.slot;
+        let has_taken = |it: &World| it.freshest(1).unwrap().owned_slots().contains(slot);
+        self.world.run_until(limit, has_taken).map(drop)
+    }
+
+    /// Moves the slot to shard 1, where its first job is popped.
+    pub fn move_and_pop(&mut self) -> Verdict {
+        self.expect(0, "WB.MOVE START 0 1 SLOT", "OK")?;
+        self.world.run_for(5 * SECOND)?;
+        self.expect(1, "LPOP LIST", "a")
+    }
+
+    fn part(&mut self, ours: &[usize], theirs: &[usize]) {
+        let file = self.world.file().clone();
+        let nodes = |shards: &[usize]| {
+            Vec::from_iter(shards.iter().flat_map(|&it| file.hosts(it)).copied())
+        };
+        for one in nodes(ours) {
+            for other in nodes(theirs) {
+                self.world.cut(one, other);
+                self.world.cut(other, one);
+            }
+        }
+    }
+
+    pub fn restart_with(&mut self, shard: usize, disks: Disks) {
+        self.world.stop_shard(shard);
+        self.world.put_in(disks);
+        self.world.start_shard(shard);
+    }
+
+    /// Heals, and demands that the slot has had one owner throughout, and has this many jobs.
+    pub fn end(mut self, jobs: &str) -> Verdict {
+        self.world.heal();
+        self.world.wait_until_whole()?;
+        self.world.run_for(3 * SECOND)?;
+        self.world.check_services()?;
+        let shards = Vec::from_iter(self.world.file().shards());
+        shards.into_iter().try_for_each(|shard| self.expect(shard, "LLEN LIST", jobs))
+    }
+}
+
+pub fn giver_is_put_back(plan: Plan) -> Verdict {
+    let mut scene = Scene::new(plan)?;
+    let old = scene.world.copy_shard(0);
+    scene.move_and_pop()?;
+    scene.restart_with(0, old);
+    scene.part(&[0], &[1]);
+    scene.world.run_for(6 * SECOND)?;
+    scene.end("1")
+}
+
+/// Of four shards, the two that have no part in the move hear nothing of it.
+pub fn giver_is_put_back_after_a_move_in_private(plan: Plan) -> Verdict {
+    let mut scene = Scene::new(plan)?;
+    let old = scene.world.copy_shard(0);
+    scene.part(&[0, 1], &[2, 3]);
+    scene.expect(0, "WB.MOVE START 0 1 SLOT", "OK")?;
+    scene.await_take(5 * SECOND)?;
+    scene.restart_with(0, old);
+    scene.world.heal();
+    scene.part(&[1], &[0, 2, 3]);
+    scene.world.run_for(7 * SECOND)?;
+    scene.end("2")
+}
+
+/// The other two shards know that the move has begun, but not how it has ended.
+pub fn giver_is_put_back_at_take(plan: Plan) -> Verdict {
+    let mut scene = Scene::new(plan)?;
+    let old = scene.world.copy_shard(0);
+    scene.part(&[1], &[2, 3]);
+    scene.expect(0, "WB.MOVE START 0 1 SLOT", "OK")?;
+    scene.await_take(10 * SECOND)?;
+    assert!(scene.owns(1));
+    scene.restart_with(0, old);
+    scene.part(&[1], &[0]);
+    scene.world.run_for(7 * SECOND)?;
+    scene.end("2")
+}
+
+/// Only the taker remembers the move, and it is the last to answer.
+pub fn most_shards_are_put_back(plan: Plan) -> Verdict {
+    let mut scene = Scene::new(plan)?;
+    let old = [0, 2, 3].map(|shard| (shard, scene.world.copy_shard(shard)));
+    scene.move_and_pop()?;
+    old.into_iter().for_each(|(shard, disks)| scene.restart_with(shard, disks));
+    scene.part(&[1], &[0, 2, 3]);
+    scene.world.run_for(2 * SECOND)?;
+    scene.end("1")
+}
+
+/// A second operator fills a shard that the first has closed and is removing.
+pub fn move_to_a_closed_shard(plan: Plan) -> Verdict {
+    let mut scene = Scene::new(plan)?;
+    let slots = scene.world.freshest(1).unwrap().owned_slots().clone();
+    scene.expect(0, "WB.MOVE CLOSE 1", "ERR")?;
+    scene.expect(0, &format!("WB.MOVE START 1 0 {slots}"), "OK")?;
+    scene.world.run_until(10 * SECOND, |it| it.freshest(1).unwrap().is_drained())?;
+    scene.expect(0, "WB.MOVE CLOSE 1", "OK")?;
+    scene.expect(0, "WB.MOVE START 0 1 SLOT", "OK")?;
+    scene.world.run_for(5 * SECOND)?;
+    scene.world.remove_shard(1);
+    for node in 0..scene.world.plan().nodes() {
+        scene.world.crash(node, Crash::Kill);
+        scene.world.install_file(node);
+    }
+    scene.end("2")
+}

@@ -1,0 +1,120 @@
+//! What becomes of slots when shards go back in time, are added, or are closed.
+
+use std::time::Duration;
+
+use cluster::ShardId;
+use waybill_sim::system::{Crash, Verdict, World};
+
+use crate::old_disks::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn a_shard_that_goes_back_serves_no_slot_that_it_has_given_away() {
+    giver_is_put_back(plan(2)).unwrap();
+    giver_is_put_back_after_a_move_in_private(plan(4)).unwrap();
+    giver_is_put_back_at_take(plan(4)).unwrap();
+    most_shards_are_put_back(plan(4)).unwrap();
+}
+
+#[test]
+fn a_closed_shard_takes_no_slot() {
+    move_to_a_closed_shard(plan(2)).unwrap();
+}
+
+#[test]
+fn a_forgotten_slot_is_unavailable_until_it_is_adopted() -> Verdict {
+    let mut scene = Scene::new(plan(2))?;
+    let old = scene.world.copy_shard(1);
+    scene.move_and_pop()?;
+    scene.restart_with(1, old);
+    scene.world.wait_until_whole()?;
+    scene.expect(0, "RPUSH LIST c", "TRYAGAIN")?;
+    scene.expect(0, "WB.MOVE ADOPT 0 SLOT", "ERR")?;
+    scene.expect(0, "WB.MOVE ADOPT 1 SLOT", "OK")?;
+    scene.end("0")
+}
+
+#[test]
+fn lost_keys_are_kept_and_keep_their_slot_from_coming_back_until_they_are_discarded() -> Verdict {
+    let mut scene = Scene::new(plan(2))?;
+    let old = scene.world.copy_shard(0);
+    scene.move_and_pop()?;
+    scene.restart_with(0, old);
+    scene.world.wait_until_whole()?;
+    let set_aside = scene.world.freshest(0).unwrap().slots_report().set_aside;
+    assert_eq!(Vec::from_iter(set_aside.iter()), [scene.slot]);
+    for comes_back in [false, true] {
+        scene.expect(1, "WB.MOVE START 1 0 SLOT", "OK")?;
+        scene.world.run_for(5 * SECOND)?;
+        assert_eq!(scene.owns(0), comes_back);
+        scene.expect(1, "WB.MOVE DISCARD 0", "OK")?;
+    }
+    scene.end("1")
+}
+
+/// Each replica is cleared by those that run on, so only a restart of them all needs shard 1.
+#[test]
+fn a_rolling_restart_needs_no_other_shard() -> Verdict {
+    let mut scene = Scene::new(plan(2))?;
+    scene.world.stop_shard(1);
+    let serving = |it: &World| it.replicas().filter(|(_, it)| it.is_serving()).count();
+    for node in 0..3 {
+        scene.world.crash(node, Crash::Kill);
+        scene.world.start(node);
+        assert!(scene.world.run_until(10 * SECOND, |it| serving(it) == 3)?);
+    }
+    scene.expect(0, "LPOP LIST", "a")?;
+    scene.world.stop_shard(0);
+    scene.world.start_shard(0);
+    assert!(!scene.world.run_until(6 * SECOND, |it| serving(it) > 0)?);
+    scene.end("1")
+}
+
+#[test]
+fn a_shard_that_is_added_and_never_started_holds_up_nothing_and_can_be_removed() -> Verdict {
+    let mut plan = plan(1);
+    plan.add_resizing();
+    let mut scene = Scene::new(plan)?;
+    let added = scene.world.add_shard(vec![3, 4, 5]);
+    assert!((0..3).all(|node| scene.world.reload(node)));
+    scene.expect(0, "DBSIZE", "1")?;
+    scene.expect(0, "MSET one 1 other 2", "OK")?;
+    scene.expect(0, "PUBLISH news hello", "0")?;
+    assert!(!scene.world.freshest(0).unwrap().can_spare(ShardId(0)));
+    scene.world.remove_shard(added);
+    assert!((0..3).all(|node| scene.world.reload(node)));
+    scene.end("2")
+}
+
+/// Seeds 52 and 86 of `--restores`: the driver sent its next parcel for ever.
+#[test]
+fn a_move_ends_though_its_taker_goes_back_to_an_earlier_point_of_the_copy() -> Verdict {
+    let mut scene = Scene::new(plan(2))?;
+    scene.expect(0, &format!("SET {}large {}", scene.tag(), "x".repeat(30_000)), "OK")?;
+    scene.expect(0, "WB.MOVE START 0 1 SLOT PACE 10000", "OK")?;
+    scene.world.run_for(SECOND / 4)?;
+    let old = scene.world.copy_shard(1);
+    scene.world.run_for(SECOND / 2)?;
+    scene.restart_with(1, old);
+    scene.world.run_for(12 * SECOND)?;
+    assert!(scene.owns(1));
+    scene.end("2")
+}
+
+/// Seeds 30 and 46 of `--restores`: the map named only the giver's later move, so the taker kept its
+/// copy for ever, and could not adopt the slots.
+#[test]
+fn a_taker_that_goes_back_into_a_move_ends_it_though_the_giver_has_made_another() -> Verdict {
+    let mut scene = Scene::new(plan(3))?;
+    scene.expect(0, "WB.MOVE START 0 1 SLOT", "OK")?;
+    scene.world.run_for(SECOND / 2)?;
+    let old = scene.world.copy_shard(1);
+    scene.world.run_for(5 * SECOND)?;
+    scene.expect(0, "WB.MOVE START 0 2 0", "OK")?;
+    scene.world.run_for(SECOND)?;
+    scene.restart_with(1, old);
+    scene.world.wait_until_whole()?;
+    scene.expect(0, "WB.MOVE ADOPT 1 SLOT", "OK")?;
+    scene.end("0")
+}

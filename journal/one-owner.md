@@ -1,0 +1,75 @@
+# One owner for each slot, when a shard goes back in time
+
+**Decision, which stands.** Every shard logs a map of all owners, with an epoch for each slot. A giver announces its move to most shards
+before it gives. A shard whose replicas have all restarted asks most shards before it serves, and gives up what they say it has lost.
+[docs/owners.md](../docs/owners.md) has the rules.
+
+## The problem
+
+Give, take and refuse had held under every fault. But each shard was the only witness of what it owned, and gateways believed whichever
+claim was made last. A review reproduced five failures on real processes, at `22c94c3`:
+
+| The operator | What happened |
+|---|---|
+| Undid a restore as the guide said, after a slot had moved | Two jobs were popped twice and two vanished. If the slot had moved the other way, it had no owner. `status` said HEALTHY both times |
+| Formed a drained shard again | It claimed its founding slots, and hid another shard's data |
+| Added a shard to the file, and reloaded, as the guide said | Pub/sub, `DBSIZE` and backups failed on every node until the new shard ran |
+| Removed an empty shard while another operator filled it | Its slots had no owner, and nothing brought them back |
+| Started a node with a file that wrongly removed a shard | The node could not reach those slots, and then refused the right file |
+
+The simulator saw none of them. It never changed a cluster file, and founded a shard anew only while no slot moved.
+
+## The options
+
+Only the chosen one of each was built, unless the row says otherwise.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Who checks an undo? | The replicas, at every start of a whole shard | The `undo-restore` command. Disks also come back from snapshots and by `mv`, and the answer can be out of date by the time the nodes start |
+| What must most shards have logged, and by when? | That the move has *begun*, before *give* | Its result, before *release*, as first designed. The taker serves from *take* on, so a giver that goes back in between would hear nothing from the majority, and serve too. The price is one more rule: a restarted giver waits for the taker of a move that has not ended |
+| What is a restored slot's epoch? | None until the shard has asked and begun to serve, so it loses to any claim. `restore --shard`, which has asked every active shard, bids just above what they know | The time of the restore, as first designed. A restore of too few stopped shards would then take slots from a shard with newer keys, which might be running out of reach. Every node must also compute the same state, so that time could only have been the backup's |
+| How does a replica know that a peer ran on? | One flag in the order's messages, believed only from a message that names this boot | An envelope that asks and one that answers: two commits more for every restart. Or every replica asks the other shards itself: a rolling restart would then stop a shard while its only neighbour is down |
+| How many must answer? | All for three seconds, and then most | Most at once. When several shards are put back together, as the undo of `--shard 0,2,3` does, they are each other's majority, and answer in the same millisecond as the shard that knows better. Or all: one dead shard would keep the cluster from starting |
+| Who tells whom? | Each shard sends only its own news, to all | Passing on what was heard. A founding has one piece of news from each shard, so that would cost the cube of their number |
+| A forgotten slot | Unavailable until an operator restores or adopts it | Beginning it empty, which turns a mistake that can be undone into lost jobs and repeated `WB.ONCE` ids |
+| Does a gateway need epochs? | No. A replica says nothing of its slots until it may serve, so the later claim is right again | Sending the whole map on every link |
+
+**The price is paid by clusters of two or three shards.** After all its replicas have stopped, a shard needs all the others. Nothing on its
+own disks can stand in for them: a mark of a clean stop would come back with an old disk too. `trust-disk`, which already meant "this disk is
+not old", is the way out.
+
+With every shard up, the check costs almost nothing, since the question stays inside a region and needs a commit only if it brings news. In ten simulated
+foundings of two to four shards, the first replica took writes within 8 ms of the time at which it did at `22c94c3`, which was 0.39 to 0.64 s.
+`waybill-sim scale --shards 30` starts with 3,600 gateway links, as before.
+
+The map made three things needless: the reload's question to its gateway and its wait of 1.5 s, the flag by which a restored shard announced
+its holdings twice, and any special care for a copy that a cancelled move leaves in its taker.
+
+## What went wrong
+
+- **Asking dialled every replica.** The first version had the gateway connect to all of a shard's replicas for each question, as it does for a
+  write that waits. Two old scenes then changed, because every gateway kept its spare links for 30 s after a start. At 60 shards that would have
+  been four times the links. A question now goes to the nearest replica, and to the rest only after a second.
+- **A taker that went back into the middle of a move kept its copy for ever**, if the giver had begun another move since (`--restores`, seeds 30, 39
+  and 46). The map names only each giver's last move. A later one now ends all earlier ones.
+- **A driver sent the same parcel for ever** to a taker that had gone back to an earlier point of the same attempt (seeds 52 and 86). It now begins
+  a new attempt when the taker has fewer parcels than it had.
+- **`MGET` got `CROSSSLOT`** (`--resizing`, seed 36). It was planned as one op while the cluster had one active shard, and waited in its pipeline until
+  its keys had parted. It is now split as soon as the file lists a second shard.
+- **A node that restarted during a removal sent reads to the closed shard** (seed 49), which had lost its majority by then. A gateway now takes a closed
+  shard's slots to be unclaimed, and waits to hear who has them.
+- The simulator's own mistakes were a cut that was never healed, and a judge that demanded a `FLUSHALL` of shards that were joining or closed.
+
+## Is each rule needed?
+
+`crates/sim/tests/mutations.rs` plays a scene of `cluster/old_disks.rs` without each. Without the check at a restart, the wait for the taker, the wait
+for all, the announcement, or the higher epoch, two shards serve one slot. If a closed shard may be given slots, they are gone once it is removed.
+
+## What is still weak
+
+[docs/owners.md](../docs/owners.md#what-the-rules-do-not-cover) lists four cases in which two shards can still serve a slot. Besides:
+
+- A forgotten slot can get its keys back only by a restore of its whole shard, which takes that shard's other slots back to the backup too.
+- A command on a forgotten slot gets the ordinary `TRYAGAIN`, whose text speaks of a majority. Only `status` gives the cause.
+- A drained shard whose disks are gone must be formed and started once more, so that it can be closed.
+- In the simulator a restore comes after the ordinary judgement, with a judge that knows only owners and jobs.
