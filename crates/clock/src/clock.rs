@@ -5,14 +5,17 @@ use std::time::Duration;
 
 use prost::Message as _;
 
-use crate::message::{Error, Message, Ping, Pong, TIME_MAX, Voter};
-use crate::peer::Contact;
+use crate::message::{Error, Message, Ping, Pong, Saved, TIME_MAX, Voter};
+use crate::peer::{Contact, Route};
 use crate::proof::{PROOF_LIFE, Proof};
 use crate::roster::Roster;
 use crate::span::Span;
+use crate::start::{Found, Search, Surroundings, Wait};
 use crate::steady::Steady;
 use crate::view::{Group, Member};
-use crate::{MICROSECOND, MILLISECOND, Nanos, Rule, SECOND, Time, nanos, to_nanos, to_time};
+use crate::{
+    Calendar, FAR, MICROSECOND, MILLISECOND, Nanos, Rule, SECOND, Time, nanos, to_nanos, to_time,
+};
 
 /// Between two pings to one peer.
 const PING_INTERVAL: Nanos = 250 * MILLISECOND;
@@ -21,20 +24,9 @@ const FIRST_PING_INTERVAL: Nanos = 40 * MILLISECOND;
 /// In a large region, each peer is pinged less often, so that pings are this far apart on average.
 const REGION_PING_GAP: Nanos = 80 * MILLISECOND;
 /// How long a shard's votes are used, counted from the ping. It must outlast the slowest RTT.
-const SHARD_VOTE_LIFE: Nanos = 2 * SECOND;
+pub(crate) const SHARD_VOTE_LIFE: Nanos = 2 * SECOND;
 /// The longest time between two calls of `advance`.
 const TICK: Nanos = 125 * MILLISECOND;
-
-/// Once it hears a majority of a shard, a starting node listens this long for its other peers.
-const LISTEN: Nanos = 300 * MILLISECOND;
-/// The order time on a disk is usually up to this far ahead of the cluster's clock. Starting from it sooner
-/// than this after a stop would put the clock ahead of the wall clocks.
-const DISK_LEAD: Nanos = 1500 * MILLISECOND;
-/// Order time that is further ahead than this cannot have come from a sound clock.
-const ORDER_LEAD_MAX: Nanos = 5 * SECOND;
-
-/// How far a starting clock may leap on the word of a minority of the wall clocks.
-const UNCONFIRMED_LEAP_MAX: Nanos = 10 * SECOND;
 
 /// A clock that is certainly further than this from where it should be is moved, not trimmed.
 const MOVE_BEYOND: Nanos = 500 * MICROSECOND;
@@ -44,10 +36,9 @@ const REST_BEFORE_MOVING_BACK: Nanos = SECOND;
 const TRIM_TIME: Nanos = 500 * MILLISECOND;
 /// The wall clocks count as a gap of at most this, so that staying in step comes first.
 const WALL_PULL: Nanos = 110 * MICROSECOND;
-/// The cluster's clock is moved forward if it is further than this behind the wall clocks.
-const WALL_LAG_MAX: Nanos = 5 * MILLISECOND;
-/// Moving back is slow. So if one clock is this far ahead of the median, the others go to it.
-const FOLLOW_BEYOND: Nanos = 250 * MILLISECOND;
+/// The calendar is stepped if it is further than this from most of the wall clocks. Trimming takes
+/// care of less.
+const STEP_BEYOND: Nanos = 50 * MILLISECOND;
 
 /// One node's place in the cluster. Nodes and shards go by their numbers in the cluster file.
 #[derive(Clone, Debug)]
@@ -58,6 +49,10 @@ pub struct Config {
     pub regions: Vec<usize>,
     /// The nodes that host each shard. A node that hosts none has been removed.
     pub shards: Vec<Vec<usize>>,
+    /// By region, the RTT from this node's, where the cluster file states it.
+    pub round_trips: Vec<Option<Duration>>,
+    /// Whether this node hosts one of the shards that the cluster began with.
+    pub is_founder: bool,
     /// A random number, new at each start.
     pub life: u64,
 }
@@ -79,8 +74,10 @@ pub struct Status {
     pub has_region: bool,
     /// False while too few nodes vote to prove the order across shards, which is then assumed.
     pub is_proved_across_shards: bool,
-    /// The cluster's clock minus this machine's wall clock, in nanoseconds, once it is known.
+    /// The calendar's date minus this machine's wall clock, in nanoseconds, once it is known.
     pub ahead_of_wall: Option<i64>,
+    /// What keeps this node from knowing the time, if it does not.
+    pub wait: Option<Wait>,
 }
 
 /// One node's clock protocol. See the crate's documentation for how to drive it.
@@ -94,17 +91,23 @@ pub struct Clock {
     peers: BTreeMap<usize, Peer>,
     now: Nanos,
     wall: Nanos,
-    started: Nanos,
-    /// The last order time on this node's disk when it started.
-    saved: Nanos,
-    /// The last order time that it has seen since.
-    order_time: Nanos,
-    /// Since when a majority of some shard has been heard, while there is no steady clock yet.
-    listening_since: Option<Nanos>,
-    steady: Option<Steady>,
+    is_founder: bool,
+    keeping: Keeping,
+    /// The offset of the calendar, as a hosted replica last had it.
+    offset: Option<Nanos>,
+    /// See [`Group::wall_offsets`].
+    wall_offsets: Option<Span>,
+    /// See [`Voter::walls_ahead`].
+    walls_ahead: Option<Nanos>,
     has_region: bool,
     next_wake: Nanos,
     outbox: VecDeque<(usize, Vec<u8>)>,
+}
+
+enum Keeping {
+    /// The node has no time, and does not vote.
+    Searching(Search),
+    Running(Steady),
 }
 
 #[derive(Default)]
@@ -115,7 +118,7 @@ struct Shard {
 }
 
 struct Peer {
-    is_far: bool,
+    route: Route,
     region_size: usize,
     contact: Option<Contact>,
     next_ping: Nanos,
@@ -135,11 +138,11 @@ impl Clock {
             replicas: Vec::new(),
             now,
             wall: plausible(wall),
-            started: now,
-            saved: plausible(saved),
-            order_time: 0,
-            listening_since: None,
-            steady: None,
+            is_founder: config.is_founder,
+            keeping: Keeping::Searching(Search::new(now, plausible(saved))),
+            offset: None,
+            wall_offsets: None,
+            walls_ahead: None,
             has_region: false,
             next_wake: now,
             outbox: VecDeque::new(),
@@ -154,7 +157,10 @@ impl Clock {
         let (me, now) = (self.me, self.now);
         self.region.revise(me, config.region_of(me), now + self.notice());
         let notice = self.notice();
-        self.steady.iter_mut().for_each(|steady| steady.lengthen_notice(notice));
+        if let Keeping::Running(steady) = &mut self.keeping {
+            steady.lengthen_notice(notice);
+        }
+        self.is_founder = config.is_founder;
 
         let mut former = std::mem::take(&mut self.shards);
         for (id, hosts) in config.shards.iter().enumerate().filter(|(_, it)| it.contains(&me)) {
@@ -167,8 +173,11 @@ impl Clock {
 
         let mut former = std::mem::take(&mut self.peers);
         for &node in BTreeSet::from_iter(self.region.nodes().iter().chain(&self.replicas)) {
+            let region = config.regions[node];
+            let stated_rtt = config.round_trips.get(region).copied().flatten().map(nanos);
+            let is_near = region == config.regions[me];
             let peer = Peer {
-                is_far: config.regions[node] != config.regions[me],
+                route: if is_near { Route::Near } else { Route::Far { stated_rtt } },
                 region_size: config.region_of(node).len(),
                 contact: former.remove(&node).and_then(|peer| peer.contact),
                 next_ping: now,
@@ -189,9 +198,33 @@ impl Clock {
         }
     }
 
-    /// A hosted replica has seen this order time. If the clock is far behind it, the clock follows.
-    pub fn handle_order_time(&mut self, time: Time) {
-        self.order_time = self.order_time.max(plausible(time));
+    /// Whether [`Clock::handle_saved`] is wanted for this hosted shard.
+    pub fn awaits_saved(&self, shard: usize) -> bool {
+        matches!(&self.keeping, Keeping::Searching(search) if !search.has_confirmed(shard))
+    }
+
+    /// The peers of a hosted replica have confirmed its founding. The shard has applied nothing
+    /// after `time`, and this is the last calendar in its log.
+    pub fn handle_saved(&mut self, shard: usize, time: Time, calendar: Calendar) {
+        if let Keeping::Searching(search) = &mut self.keeping {
+            search.confirm(shard, Saved { time: plausible(time), offset: offset_of(calendar) });
+            self.next_wake = self.now;
+        }
+    }
+
+    /// A hosted replica that is up to date has this calendar.
+    pub fn handle_calendar(&mut self, calendar: Calendar) {
+        self.offset = Some(offset_of(calendar));
+    }
+
+    /// What a shard's calendar should be stepped to, if most of the cluster's wall clocks are ahead
+    /// of it, or most are behind. Any two majorities share a wall clock, so nodes that hear different
+    /// ones do not undo each other's steps.
+    pub fn calendar_for(&self, present: Calendar) -> Option<Calendar> {
+        let present = offset_of(present);
+        let nearest = self.wall_offsets?.nearest(present);
+        let is_off = nearest.abs_diff(present) > STEP_BEYOND as u64;
+        is_off.then(|| Calendar::from_millis((nearest + MILLISECOND / 2).div_euclid(MILLISECOND)))
     }
 
     /// Both clocks must have been read after the message arrived.
@@ -208,7 +241,7 @@ impl Clock {
         self.next_wake = now;
         let expiry = now + self.notice();
         let peer = self.peers.get_mut(&from).ok_or(Error::Stranger)?;
-        if let Some(pong) = pong.as_ref().filter(|_| !peer.is_far) {
+        if let Some(pong) = pong.as_ref().filter(|_| peer.route == Route::Near) {
             self.region.hear(from, pong.roster, expiry);
         }
         match (pong, &mut peer.contact) {
@@ -228,7 +261,7 @@ impl Clock {
             (Some(pong), Some(contact)) => contact.hear(now, ping.sent, pong),
             (Some(pong), None) => {
                 peer.contact = Some(Contact::new(now, ping.sent, pong));
-                if peer.is_far {
+                if peer.route != Route::Near {
                     peer.next_ping = now;
                 }
             }
@@ -238,18 +271,16 @@ impl Clock {
 
     /// Draws the conclusions from all input so far, and sends the pings that are due.
     pub fn advance(&mut self, mono: Duration, wall: Time) {
+        // Peers would go on using the votes of a clock that stands still.
+        assert!(nanos(mono) + SECOND > self.now, "this machine's monotonic clock has gone back");
         self.run_to(mono, wall);
-        if self.steady.is_none() {
-            self.try_to_start();
+        self.search();
+        if self.steady().is_some() && Rule::Steering.is_kept() {
+            self.steer();
         }
-        if self.steady.is_some() {
-            if Rule::Steering.is_kept() {
-                self.steer();
-            }
-            self.prove();
-        }
+        self.prove();
         self.ping();
-        let tick = self.now + if self.steady.is_some() { TICK } else { FIRST_PING_INTERVAL };
+        let tick = self.now + if self.steady().is_some() { TICK } else { FIRST_PING_INTERVAL };
         self.next_wake = self.peers.values().map(|peer| peer.next_ping).fold(tick, Nanos::min);
     }
 
@@ -269,9 +300,9 @@ impl Clock {
     }
 
     /// The cluster's clock at this instant, as best this node can tell. `None` until it has heard its
-    /// peers, because its own wall clock may be anything.
+    /// peers, because its own wall clock may be anything, and again after its monotonic clock has skipped.
     pub fn time(&self, mono: Duration) -> Option<Time> {
-        let mut time = self.steady.as_ref()?.time();
+        let mut time = self.steady().filter(|_| !self.has_skipped(nanos(mono)))?.time();
         for bounds in self.shards.values().map(|shard| shard.proof.at(self.mono())) {
             time = time.max(to_nanos(bounds.earliest));
             time = bounds.latest.map_or(time, |latest| time.min(to_nanos(latest)));
@@ -288,7 +319,9 @@ impl Clock {
             error: widest,
             has_region: self.has_region,
             is_proved_across_shards: self.shards.values().all(|it| it.is_proved_across_shards),
-            ahead_of_wall: self.steady.as_ref().map(|steady| steady.time() - self.wall),
+            ahead_of_wall: (self.steady().zip(self.offset))
+                .map(|(steady, offset)| (steady.time() - self.wall).saturating_add(offset)),
+            wait: self.searching().map(Search::wait),
         }
     }
 
@@ -296,12 +329,50 @@ impl Clock {
         Duration::from_nanos(self.now as u64)
     }
 
+    fn steady(&self) -> Option<&Steady> {
+        if let Keeping::Running(steady) = &self.keeping { Some(steady) } else { None }
+    }
+
+    fn searching(&self) -> Option<&Search> {
+        if let Keeping::Searching(search) = &self.keeping { Some(search) } else { None }
+    }
+
+    /// A node cannot tell a pause from a jump of its monotonic clock, so both are a *skip*.
+    fn has_skipped(&self, now: Nanos) -> bool {
+        now - self.now > PROOF_LIFE
+    }
+
     fn run_to(&mut self, mono: Duration, wall: Time) {
+        let has_skipped = self.has_skipped(nanos(mono));
         self.now = self.now.max(nanos(mono));
         self.wall = plausible(wall);
-        if let Some(steady) = &mut self.steady {
-            steady.run_to(self.now);
+        if has_skipped {
+            self.handle_skip();
         }
+        match &mut self.keeping {
+            Keeping::Running(steady) => steady.run_to(self.now),
+            Keeping::Searching(search) => search.run_to(self.now),
+        }
+    }
+
+    /// Forgets all that rests on the monotonic clock. With a new life, the answers to earlier pings
+    /// are ignored, and the peers measure this clock afresh.
+    fn handle_skip(&mut self) {
+        let now = self.now;
+        self.life = self.life.wrapping_add(1 << 32);
+        for peer in self.peers.values_mut() {
+            peer.contact.iter_mut().for_each(Contact::forget_offset);
+            peer.next_ping = now;
+        }
+        let searching = Keeping::Searching(Search::again(now, None));
+        self.keeping = Keeping::Searching(match std::mem::replace(&mut self.keeping, searching) {
+            Keeping::Running(steady) => Search::again(now, Some(steady)),
+            Keeping::Searching(mut search) => {
+                search.begin_waits_again(now);
+                search
+            }
+        });
+        self.prove();
     }
 
     fn ping(&mut self) {
@@ -324,7 +395,7 @@ impl Clock {
 
     /// What this node would answer to a ping now.
     fn pong(&self) -> Pong {
-        let voter = self.steady.as_ref().map(|steady| {
+        let voter = self.steady().map(|steady| {
             let (time, vote) = (steady.time(), steady.vote());
             Voter {
                 time,
@@ -332,16 +403,22 @@ impl Clock {
                 region_time: Span::point(time),
                 shard_vote: vote,
                 has_region: false,
+                walls_ahead: self.walls_ahead,
             }
         });
-        let Clock { life, now: mono, wall, saved, .. } = *self;
-        let is_saved_past = self.now - self.started >= DISK_LEAD;
-        let roster = self.region.claim();
-        let alone =
-            Pong { life, mono, wall, saved, is_saved_past, voter, roster, ..Pong::default() };
+        let alone = Pong {
+            life: self.life,
+            mono: self.now,
+            wall: self.wall,
+            unconfirmed: self.searching().map_or(0, Search::unconfirmed),
+            confirmed: self.searching().and_then(Search::confirmed),
+            voter,
+            roster: self.region.claim(self.now),
+            ..Pong::default()
+        };
         let region = self.region(&alone);
         let voter = voter.map(|own| {
-            let region_time = region.tally(|it| Span::point(it.time)).median().expect("we vote");
+            let region_time = region.median(|it| Span::point(it.time)).expect("we vote");
             let (bounds, has_region) = self.region_bounds(&region);
             let bounds = if Rule::VoteCoversRegion.is_kept() { bounds } else { own.vote };
             Voter { region_time, shard_vote: own.vote.cover(bounds), has_region, ..own }
@@ -368,7 +445,7 @@ impl Clock {
                 return Some(Member::own(own, self.region.nodes().len()));
             }
             let peer = &self.peers[node];
-            let reading = peer.contact.as_ref()?.read(self.now, life, peer.is_far)?;
+            let reading = peer.contact.as_ref()?.read(self.now, life, peer.route)?;
             Some(Member { reading, region_size: peer.region_size })
         };
         Group { members: nodes.len(), heard: nodes.iter().filter_map(member).collect() }
@@ -388,78 +465,62 @@ impl Clock {
         self.region_vote_life() + SHARD_VOTE_LIFE + PROOF_LIFE + 10 * MILLISECOND
     }
 
-    fn try_to_start(&mut self) {
+    fn search(&mut self) {
+        let Some(search) = self.searching() else { return };
         let own = self.pong();
-        let shards: Vec<_> = self.shards.values().map(|it| self.shard(&it.hosts, &own)).collect();
-        if !shards.iter().any(Group::is_majority_heard) {
-            self.listening_since = None;
-            return;
-        }
-        let since = self.listening_since.unwrap_or(self.now);
-        let has_listened = self.peers.is_empty() || self.now - since >= LISTEN;
-        let start = has_listened.then(|| self.choose_start(&own, &shards)).flatten();
-        self.listening_since = Some(since);
-        let Some((time, others)) = start else { return };
-        self.steady = Some(Steady::new(self.now, time, others, self.notice()));
+        let around = Surroundings {
+            now: self.now,
+            wall: self.wall,
+            offset: self.offset,
+            is_founder: self.is_founder,
+            is_alone: self.peers.is_empty(),
+            region: self.region(&own),
+            shards: self.shards.values().map(|it| self.shard(&it.hosts, &own)).collect(),
+            replicas: self.shard(&self.replicas, &own),
+        };
+        let (found, progress) = (search.decide(&around), around.progress());
+        let may_contradict_region = search.may_contradict(&around.region);
+        let notice = self.notice();
+        let Keeping::Searching(search) = &mut self.keeping else { return };
+        self.keeping = Keeping::Running(match found {
+            Err(wait) => return search.note(self.now, progress, wait),
+            Ok(Found::Former) => search.take_former().expect("it was just judged"),
+            Ok(Found::Anew { time, others, offset }) => {
+                (self.offset, self.walls_ahead) = (offset, None);
+                // An `earliest` that was proved with the old clock may be far ahead.
+                self.shards.values_mut().for_each(|shard| shard.proof = Proof::default());
+                if may_contradict_region {
+                    self.region.doubt_own_vote(self.now + notice);
+                }
+                Steady::new(self.now, time, others, notice)
+            }
+        });
+        self.tell_peers();
+    }
+
+    fn tell_peers(&mut self) {
         for peer in self.peers.values_mut() {
             peer.has_news_for_it = true;
             peer.next_ping = self.now;
         }
     }
 
-    /// The time to start at and what the other voters say, or `None` if it is better to wait.
-    fn choose_start(&self, own: &Pong, shards: &[Group]) -> Option<(Nanos, Option<Span>)> {
-        let (region, replicas) = (self.region(own), self.shard(&self.replicas, own));
-        let groups = shards.iter().chain([&region]);
-        let bounds = groups.filter_map(|it| it.tally(|voter| voter.vote).first_vote(it.members));
-        let others = bounds.reduce(Span::cover);
-        let span =
-            others.unwrap_or(Span::point(replicas.wall_of_those_heard().cautious_guess(self.wall)));
-        let clearest = [&region, &replicas].into_iter().filter_map(Group::clearest);
-        let guess =
-            clearest.min_by_key(|span| span.width()).unwrap_or(span).cautious_guess(self.wall);
-        let start = Some((span.nearest(guess), others));
-        let (saved, is_past) = replicas.last_saved().max(region.last_saved());
-        if others.is_none() && saved > 0 && !is_confirmed(span.low, saved, &replicas) {
-            return None;
-        }
-        if shards.iter().all(Group::meets_every_majority) {
-            return start;
-        }
-
-        // Too few vote to stand in for this node's former votes. A replica that is out of touch may
-        // still be using those, so they must expire first.
-        let are_all_heard = shards.iter().all(|it| it.heard.len() == it.members);
-        let have_expired = self.now - self.started > SHARD_VOTE_LIFE + PROOF_LIFE;
-        if !are_all_heard && !have_expired && self.saved > 0 {
-            return None;
-        }
-        // Every time that was ever applied is on most of the disks, so the clock starts above those.
-        if span.high >= saved || !Rule::StartAboveDisks.is_kept() {
-            return start;
-        }
-        // After a quick restart the disks are ahead of sound wall clocks, which soon pass them.
-        let foremost = replicas.walls().into_iter().max().expect("a node hears itself");
-        let are_walls_near = (saved - ORDER_LEAD_MAX..saved).contains(&foremost);
-        (is_past && !are_walls_near).then_some((saved, others))
-    }
-
     fn steer(&mut self) {
         let own = self.pong();
         let time = own.voter.expect("the clock has started").time;
-        let (region, replicas) = (self.region(&own), self.shard(&self.replicas, &own));
-        let median = replicas.tally(|voter| voter.region_time).median().expect("we vote");
+        let replicas = self.shard(&self.replicas, &own);
+        let median = replicas.median(|voter| voter.region_time).expect("we vote");
+        let target = median.nearest(time);
+        if (target - time).abs() > FAR {
+            self.keeping = Keeping::Searching(Search::again(self.now, None));
+            return self.tell_peers();
+        }
 
-        let foremost = region.foremost().max(replicas.foremost());
-        let leader = foremost.filter(|&foremost| foremost > median.high + FOLLOW_BEYOND);
-        let wall = replicas.wall_of_majority().map(|wall| wall.low - WALL_LAG_MAX);
-        let order = Rule::StartAboveDisks.is_kept().then_some(self.order_time - ORDER_LEAD_MAX);
-        let floors = [leader, wall, order].into_iter().flatten();
-        let target = floors.fold(median.nearest(time), Nanos::max);
-
-        let pull = (replicas.wall_of_those_heard().middle() - time).clamp(-WALL_PULL, WALL_PULL);
+        let ahead = |wall: Span| Some((wall.middle() - time).saturating_sub(self.offset?));
+        let pull = ahead(replicas.wall_of_those_heard()).unwrap_or(0).clamp(-WALL_PULL, WALL_PULL);
         let gap = median.middle() - time + pull;
-        let steady = self.steady.as_mut().expect("the clock has started");
+        self.walls_ahead = replicas.wall_of_majority().and_then(ahead).or(self.walls_ahead);
+        let Keeping::Running(steady) = &mut self.keeping else { return };
         steady.trim(gap / (TRIM_TIME / 1_000_000));
         let may_go_back = !steady.has_moved_within(REST_BEFORE_MOVING_BACK);
         if target > time + MOVE_BEYOND || target < time - MOVE_BEYOND && may_go_back {
@@ -469,30 +530,28 @@ impl Clock {
 
     fn prove(&mut self) {
         let own = self.pong();
-        let (region, has_region) = self.region_bounds(&self.region(&own));
+        let region = own.voter.map(|_| self.region_bounds(&self.region(&own)));
         let shards = self.shards.values().map(|it| self.shard(&it.hosts, &own).shard_bounds());
         let shards: Vec<_> = shards.collect();
-        self.has_region = has_region;
+        self.wall_offsets = own.voter.and_then(|_| self.shard(&self.replicas, &own).wall_offsets());
+        self.has_region = region.is_some_and(|(_, has_region)| has_region);
         for (shard, bounds) in self.shards.values_mut().zip(shards) {
-            let Some((bounds, has_regions)) = bounds else { continue };
-            let bounds = match (Rule::ShardMajority.is_kept(), Rule::RegionMajority.is_kept()) {
-                (true, true) => bounds.cover(region),
-                (true, false) => bounds,
-                (false, _) => region,
-            };
-            shard.proof = shard.proof.renewed(self.now, bounds);
-            shard.is_proved_across_shards = has_region && has_regions;
+            let votes = bounds.zip(region).map(|((bounds, has_regions), (region, has_region))| {
+                shard.is_proved_across_shards = has_region && has_regions;
+                match (Rule::ShardMajority.is_kept(), Rule::RegionMajority.is_kept()) {
+                    (true, true) => bounds.cover(region),
+                    (true, false) => bounds,
+                    (false, _) => region,
+                }
+            });
+            // Writes are stamped above `latest`, and a shard's time can never be set back.
+            shard.proof = shard.proof.renewed(self.now, votes.filter(|it| it.width() <= FAR));
         }
     }
 }
 
-/// Whether a clock that has no voter to follow may start at `wall`, given the time on the disks.
-///
-/// A few wall clocks that are far ahead look just like a long stop. All other shards would follow
-/// them, and keys would expire early. So a long stop is believed only on most of the cluster's word.
-fn is_confirmed(wall: Nanos, saved: Nanos, replicas: &Group) -> bool {
-    let known = replicas.wall_of_majority().map_or(saved, |reached| reached.high.max(saved));
-    wall <= known + UNCONFIRMED_LEAP_MAX
+fn offset_of(calendar: Calendar) -> Nanos {
+    calendar.millis().saturating_mul(MILLISECOND).clamp(-TIME_MAX, TIME_MAX)
 }
 
 fn plausible(time: Time) -> Nanos {

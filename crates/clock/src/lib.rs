@@ -9,8 +9,10 @@
 //!   region and the replicas of its shards.
 //! - `earliest` is a time that a majority of votes has reached, and `latest` is one that a majority
 //!   has not passed. Two majorities share a voter, so the invariant holds (`clock`).
-//! - Nodes steer towards each other and towards the majority's wall clocks. That keeps the bounds
-//!   narrow and the time right, but the invariant does not depend on it.
+//! - Nodes steer towards each other. That keeps the bounds narrow, but the invariant does not depend
+//!   on it.
+//! - The cluster's clock only counts. Wall clocks trim it, and move it only if no node knows the time
+//!   (`start`). Otherwise they move the *calendar*, which the replicas keep ([`Clock::calendar_for`]).
 //!
 //! `docs/clocks.md` tells the whole story, and lists what is assumed.
 //!
@@ -31,6 +33,7 @@ mod roster;
 #[cfg(test)]
 mod simulation;
 mod span;
+mod start;
 mod steady;
 mod view;
 
@@ -39,7 +42,8 @@ use std::time::Duration;
 pub use clock::{Clock, Config, Status};
 pub use message::Error;
 pub use proof::{Bounds, Proof};
-pub use timestamp::Time;
+pub use start::Wait;
+pub use timestamp::{Calendar, Time};
 
 /// A time, an instant of a monotonic clock, or a difference between two of them.
 type Nanos = i64;
@@ -47,6 +51,10 @@ type Nanos = i64;
 const MICROSECOND: Nanos = 1_000;
 const MILLISECOND: Nanos = 1_000_000;
 const SECOND: Nanos = 1_000_000_000;
+
+/// Clocks that are further apart than this are not steered together, and bounds that are wider prove
+/// nothing of use.
+const FAR: Nanos = 3 * SECOND;
 
 /// Two nodes' monotonic clocks are assumed to differ in rate by at most this many parts per million.
 const DRIFT_PPM: i64 = 200;
@@ -84,6 +92,16 @@ enum Rule {
     StartAboveDisks,
     MajorityOfWalls,
     RosterSettles,
+    /// After a skip of the monotonic clock, the steady clock is used only once others bear it out.
+    SkipsNeedWitnesses,
+    /// Half of the clocks that are ahead are followed only if the wall clocks side with them.
+    WallsBreakTies,
+    /// A shard that was added to a cluster starts no clock of its own.
+    FoundersStart,
+    StartLessCalendar,
+    DisksAreConfirmed,
+    /// A one-way trip is taken for half of the least RTT ever measured or stated.
+    LeastRoundTripEver,
     /// The one rule that the invariant must survive without.
     Steering,
 }

@@ -5,8 +5,10 @@ use prost::Message as _;
 use crate::Nanos;
 use crate::span::Span;
 
-/// Later times than this, in the year 2116, are taken as this. It keeps all sums from overflowing.
-pub const TIME_MAX: Nanos = 1 << 62;
+/// Later times than this, in the year 2189, are taken as this. It keeps all sums from overflowing.
+pub const TIME_MAX: Nanos = 6 << 60;
+/// No wall clock starts order time later than this, which leaves it 73 years to count.
+pub const START_MAX: Nanos = 4 << 60;
 /// Nine years of a monotonic clock.
 const MONO_MAX: Nanos = 1 << 58;
 
@@ -54,23 +56,32 @@ pub struct Pong {
     pub mono: Nanos,
     #[prost(sfixed64, tag = "3")]
     pub wall: Nanos,
-    /// The last order time on the node's disk.
+    /// The last order time on the node's disk, while it has no steady clock.
     #[prost(sfixed64, tag = "4")]
-    pub saved: Nanos,
-    /// The node has run for so long that a sound clock would have passed `saved`.
-    #[prost(bool, tag = "5")]
-    pub is_saved_past: bool,
+    pub unconfirmed: Nanos,
+    /// The same, once the peers of one of its replicas have confirmed that replica's founding.
+    #[prost(message, optional, tag = "5")]
+    pub confirmed: Option<Saved>,
     /// Absent until the node has started its steady clock.
     #[prost(message, optional, tag = "6")]
     pub voter: Option<Voter>,
     /// The wall clocks that it hears in its region, its own included. Only for peers in a shard.
     #[prost(sfixed64, repeated, tag = "7")]
     pub region_walls: Vec<Nanos>,
-    /// The least RTT that it has lately measured to the pinging node.
+    /// The least RTT that it has measured to the pinging node.
     #[prost(int64, optional, tag = "8")]
     pub least_rtt: Option<Nanos>,
     #[prost(message, required, tag = "9")]
     pub roster: RosterClaim,
+}
+
+/// A time at or above all that a shard has applied, and the offset of the shard's calendar.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, prost::Message)]
+pub struct Saved {
+    #[prost(sfixed64, tag = "1")]
+    pub time: Nanos,
+    #[prost(sfixed64, tag = "2")]
+    pub offset: Nanos,
 }
 
 /// Which nodes it takes its region to have.
@@ -78,7 +89,8 @@ pub struct Pong {
 pub struct RosterClaim {
     #[prost(fixed64, tag = "1")]
     pub digest: u64,
-    /// It has changed its roster, and has not yet heard that all the others have.
+    /// It has changed its roster, and has not yet heard that all the others have. Or it has started
+    /// without hearing enough of them to stand by its former votes.
     #[prost(bool, tag = "2")]
     pub awaits_others: bool,
 }
@@ -99,6 +111,9 @@ pub struct Voter {
     /// Whether a majority of its region cast those votes.
     #[prost(bool, tag = "5")]
     pub has_region: bool,
+    /// How far most wall clocks, less its shard's calendar, are ahead of its steady clock.
+    #[prost(sint64, optional, tag = "6")]
+    pub walls_ahead: Option<Nanos>,
 }
 
 impl Message {
@@ -112,13 +127,15 @@ impl Message {
 impl Pong {
     fn is_sound(&self) -> bool {
         let is_time = |time: &Nanos| (-MONO_MAX..=TIME_MAX + MONO_MAX).contains(time);
+        let is_offset = |offset: &Nanos| (-TIME_MAX..=TIME_MAX).contains(offset);
         let is_span = |it: &Span| is_time(&it.low) && is_time(&it.high) && it.low <= it.high;
         let is_voter = |it: Voter| {
             [Span::point(it.time), it.vote, it.region_time, it.shard_vote].iter().all(is_span)
         };
         is_mono(self.mono)
             && self.least_rtt.is_none_or(is_mono)
-            && [self.wall, self.saved].iter().chain(&self.region_walls).all(is_time)
+            && [self.wall, self.unconfirmed].iter().chain(&self.region_walls).all(is_time)
+            && self.confirmed.is_none_or(|it| is_time(&it.time) && is_offset(&it.offset))
             && self.voter.is_none_or(is_voter)
     }
 }

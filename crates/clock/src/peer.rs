@@ -8,11 +8,20 @@ use crate::message::Pong;
 use crate::span::Span;
 use crate::{DRIFT_PPM, MICROSECOND, MILLISECOND, Nanos, Rule, SECOND, parts_per_million};
 
-/// The least RTT is taken over the current period of this length and the one before.
+/// The least recent RTT is taken over the current period of this length and the one before.
 const RTT_PERIOD: Nanos = 60 * SECOND;
 const NEW_FOR: Nanos = 500 * MILLISECOND;
 /// The estimate of a one-way trip is never trusted more closely than this.
 const LEAST_DOUBT: Nanos = 50 * MICROSECOND;
+
+/// What is assumed of the way to a peer.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Route {
+    /// Within a region, nothing.
+    Near,
+    /// Between regions, that each direction takes at least half of the least RTT.
+    Far { stated_rtt: Option<Nanos> },
+}
 
 /// A peer, from its first answer on. What is known of the link outlives the peer's restarts.
 pub struct Contact {
@@ -24,8 +33,13 @@ pub struct Contact {
     offset: Span,
     heard: Nanos,
     first_heard: Nanos,
+    /// False from a skip of our monotonic clock until the next answer.
+    is_current: bool,
     /// In the current period and the one before.
     least_rtt: [Nanos; 2],
+    /// The least that two RTTs in a row have stayed under. One alone can be a clock's glitch, which
+    /// would widen the bounds for good.
+    least_rtt_ever: Nanos,
     /// How far the estimate of a one-way trip may be off. It shrinks as RTTs confirm each other.
     doubt: Nanos,
 }
@@ -36,15 +50,28 @@ pub struct Reading<'a> {
     pub pong: &'a Pong,
     /// How much the peer's steady clock has gained since.
     pub gained: Span,
-    /// The least that it has gained, even if the link is not symmetric.
-    pub surely_gained: Nanos,
 }
 
 impl Contact {
     pub fn new(now: Nanos, asked: Nanos, pong: Pong) -> Contact {
         let offset = measure(now, asked, &pong);
         let (least_rtt, doubt) = ([offset.width(); 2], offset.width() / 2);
-        Contact { pong, asked, offset, first_heard: now, heard: now, least_rtt, doubt }
+        Contact {
+            pong,
+            asked,
+            offset,
+            heard: now,
+            first_heard: now,
+            is_current: true,
+            least_rtt,
+            least_rtt_ever: Nanos::MAX,
+            doubt,
+        }
+    }
+
+    /// Our monotonic clock has skipped, so nothing says any more what the peer's reads.
+    pub fn forget_offset(&mut self) {
+        self.is_current = false;
     }
 
     pub fn hear(&mut self, now: Nanos, asked: Nanos, pong: Pong) {
@@ -54,7 +81,12 @@ impl Contact {
         // No overlap means that one of the monotonic clocks stood still, as on a suspended machine.
         let measured = measure(now, asked, &pong);
         let overlap = self.offset_at(now).overlap(measured);
-        let offset = overlap.filter(|_| pong.life == self.pong.life).unwrap_or(measured);
+        let is_comparable = self.is_current && pong.life == self.pong.life;
+        let offset = overlap.filter(|_| is_comparable).unwrap_or(measured);
+        if !std::mem::replace(&mut self.is_current, true) {
+            self.first_heard = now;
+        }
+        self.least_rtt_ever = self.least_rtt_ever.min((now - asked).max(self.heard - self.asked));
         // Pings that were under way together may have been held up by one and the same pause.
         if asked > self.first_heard {
             let disagreement = (now - asked - self.least_rtt()).abs();
@@ -75,24 +107,33 @@ impl Contact {
         now - self.first_heard < NEW_FOR
     }
 
-    /// `None` if the last answer is older than `life`. For a peer in another region, each direction
-    /// is assumed to take at least half of the least RTT. Within a region nothing is assumed.
-    pub fn read(&self, now: Nanos, life: Nanos, is_far: bool) -> Option<Reading<'_>> {
-        if now - self.asked > life && Rule::VotesExpire.is_kept() {
+    /// `None` if the last answer is older than `life`.
+    pub fn read(&self, now: Nanos, life: Nanos, route: Route) -> Option<Reading<'_>> {
+        if !self.is_current || now - self.asked > life && Rule::VotesExpire.is_kept() {
             return None;
         }
         let elapsed = self.offset_at(now).plus(Span::point(now - self.pong.mono));
         let proved = elapsed.widened(parts_per_million(elapsed.high, trim_ppm()));
-        // A node that has started while a link is slow learns the link's usual RTT from its peer.
-        let least_rtt = self.least_rtt().min(self.pong.least_rtt.unwrap_or(Nanos::MAX));
-        let estimate = (least_rtt / 2 - self.doubt - LEAST_DOUBT).max(0);
-        let one_way = if is_far { estimate } else { 0 };
+        let one_way = match route {
+            Route::Near => 0,
+            Route::Far { stated_rtt } => self.least_one_way(stated_rtt),
+        };
         let gained = proved.widened(-one_way.min(proved.width() / 2));
-        Some(Reading { pong: &self.pong, gained, surely_gained: proved.low })
+        Some(Reading { pong: &self.pong, gained })
     }
 
     pub fn least_rtt(&self) -> Nanos {
-        self.least_rtt[0].min(self.least_rtt[1])
+        let recent = self.least_rtt[0].min(self.least_rtt[1]);
+        if Rule::LeastRoundTripEver.is_kept() { recent.min(self.least_rtt_ever) } else { recent }
+    }
+
+    /// Congestion cannot raise this, so it widens the bounds and does not shift them. A node that has
+    /// started while a link is slow learns the link's usual RTT from its peer, or the cluster file.
+    fn least_one_way(&self, stated_rtt: Option<Nanos>) -> Nanos {
+        let measured = self.least_rtt().min(self.pong.least_rtt.unwrap_or(Nanos::MAX));
+        let stated_rtt = stated_rtt.filter(|_| Rule::LeastRoundTripEver.is_kept());
+        let one_way = (measured / 2 - self.doubt).min(stated_rtt.unwrap_or(Nanos::MAX) / 2);
+        (one_way - LEAST_DOUBT).max(0)
     }
 
     fn offset_at(&self, now: Nanos) -> Span {

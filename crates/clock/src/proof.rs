@@ -5,7 +5,8 @@ use std::time::Duration;
 use crate::span::Span;
 use crate::{MILLISECOND, Nanos, Time, nanos, to_nanos, to_time};
 
-/// A proof gives a `latest` for this long after it was made.
+/// A proof runs on for this long after it was made. The node renews it well before, so a monotonic
+/// clock that reads later than that has skipped, and cannot be believed.
 pub(crate) const PROOF_LIFE: Nanos = 500 * MILLISECOND;
 
 /// What a node knows about the cluster's clock at one instant.
@@ -29,6 +30,8 @@ enum Evidence {
     Trust(Nanos),
     /// At the instant `made`, votes gave `span`, and older proofs gave `reached` as `earliest`.
     Votes { made: Nanos, span: Span, reached: Nanos },
+    /// Too few votes were heard at that instant.
+    Past { made: Nanos, reached: Nanos },
 }
 
 impl Proof {
@@ -37,10 +40,14 @@ impl Proof {
         Proof(Evidence::Trust(to_nanos(wall) - nanos(mono)))
     }
 
-    /// The proof that follows this one, if votes give `span` now.
-    pub(crate) fn renewed(&self, now: Nanos, span: Span) -> Proof {
+    /// The proof that follows this one, given what the votes say now, if there are enough.
+    pub(crate) fn renewed(&self, now: Nanos, votes: Option<Span>) -> Proof {
         let reached = to_nanos(self.at(Duration::from_nanos(now as u64)).earliest);
-        Proof(Evidence::Votes { made: now, span, reached })
+        Proof(match votes {
+            Some(span) => Evidence::Votes { made: now, span, reached },
+            None if reached > 0 => Evidence::Past { made: now, reached },
+            None => Evidence::None,
+        })
     }
 
     /// The bounds at this instant of the monotonic clock, or when the proof was made if that is later.
@@ -52,15 +59,25 @@ impl Proof {
                 Bounds { earliest: now, latest: Some(now) }
             }
             Evidence::Votes { made, span, reached } => {
-                let age = (nanos(mono) - made).max(0);
-                let covered = age.min(PROOF_LIFE);
-                let span = span.plus(Span::point(covered)).aged(covered);
-                let earliest = (span.low + at_least(age - covered)).max(reached + at_least(age));
-                let latest = (age == covered).then(|| to_time(span.high.max(earliest)));
+                let Some(age) = age(made, mono) else {
+                    return Bounds { earliest: to_time(span.low.max(reached)), latest: None };
+                };
+                let span = span.plus(Span::point(age)).aged(age);
+                let earliest = span.low.max(reached + at_least(age));
+                let latest = Some(to_time(span.high.max(earliest)));
                 Bounds { earliest: to_time(earliest), latest }
+            }
+            Evidence::Past { made, reached } => {
+                let gained = age(made, mono).map_or(0, at_least);
+                Bounds { earliest: to_time(reached + gained), latest: None }
             }
         }
     }
+}
+
+/// `None` if the proof has run out.
+fn age(made: Nanos, mono: Duration) -> Option<Nanos> {
+    Some((nanos(mono) - made).max(0)).filter(|&age| age <= PROOF_LIFE)
 }
 
 /// Every steady clock gains at least this much in the given time, whatever it is doing.

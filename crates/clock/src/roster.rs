@@ -15,11 +15,18 @@ pub struct Roster {
     /// The nodes that were on the last roster too, and have not been heard to use this one.
     awaited: BTreeSet<usize>,
     unsettled_until: Nanos,
+    /// Until then this node's vote may contradict one that it has forgotten.
+    doubted_until: Nanos,
 }
 
 impl Roster {
     pub fn new(nodes: Vec<usize>) -> Roster {
-        Roster { nodes, awaited: BTreeSet::new(), unsettled_until: Nanos::MIN }
+        Roster {
+            nodes,
+            awaited: BTreeSet::new(),
+            unsettled_until: Nanos::MIN,
+            doubted_until: Nanos::MIN,
+        }
     }
 
     pub fn nodes(&self) -> &[usize] {
@@ -36,25 +43,32 @@ impl Roster {
         }
     }
 
+    /// This node has started, and too few of its region stood in for its former votes.
+    pub fn doubt_own_vote(&mut self, expiry: Nanos) {
+        self.doubted_until = expiry;
+    }
+
     /// Takes note of what a node of the region says. `expiry` is as above.
     pub fn hear(&mut self, from: usize, theirs: RosterClaim, expiry: Nanos) {
-        let agrees = theirs.digest == self.claim().digest;
+        let agrees = theirs.digest == self.digest();
         if !agrees || self.awaited.remove(&from) || theirs.awaits_others {
             self.unsettled_until = self.unsettled_until.max(expiry);
         }
     }
 
     pub fn is_settled(&self, now: Nanos) -> bool {
-        self.awaited.is_empty() && now >= self.unsettled_until
+        self.awaited.is_empty() && now >= self.unsettled_until.max(self.doubted_until)
     }
 
-    pub fn claim(&self) -> RosterClaim {
+    pub fn claim(&self, now: Nanos) -> RosterClaim {
+        let awaits_others = !self.awaited.is_empty() || now < self.doubted_until;
+        RosterClaim { digest: self.digest(), awaits_others }
+    }
+
+    fn digest(&self) -> u64 {
         let mix = |digest: u64, &node: &usize| {
             (digest ^ (node as u64 + 1)).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29)
         };
-        RosterClaim {
-            digest: self.nodes.iter().fold(0, mix),
-            awaits_others: !self.awaited.is_empty(),
-        }
+        self.nodes.iter().fold(0, mix)
     }
 }

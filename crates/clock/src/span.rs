@@ -1,6 +1,9 @@
 //! Intervals of time, and what a group of them agrees on.
 
-use crate::{DRIFT_PPM, MILLISECOND, Nanos, Rule, TRIM_PPM, parts_per_million};
+use crate::{DRIFT_PPM, MICROSECOND, MILLISECOND, Nanos, Rule, TRIM_PPM, parts_per_million};
+
+/// The most that the losing half of a tie can shift a median.
+const TIE_PULL: Nanos = 200 * MICROSECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
 pub struct Span {
@@ -16,7 +19,7 @@ impl Span {
     }
 
     pub fn width(self) -> Nanos {
-        self.high - self.low
+        self.high.saturating_sub(self.low)
     }
 
     pub fn middle(self) -> Nanos {
@@ -25,7 +28,7 @@ impl Span {
 
     /// The time in this span to start a clock at: the node's own wall clock if that fits, or else the
     /// middle. In a wide span it stays near the lower end, because a clock that starts behind is soon
-    /// moved forward, but one that starts far ahead takes the cluster with it.
+    /// moved forward, but one that starts ahead holds up its shard's writes.
     pub fn cautious_guess(self, wall: Nanos) -> Nanos {
         let fits = (self.low..=self.high.min(self.low + 100 * MILLISECOND)).contains(&wall);
         if fits { wall } else { self.middle().min(self.low + 20 * MILLISECOND) }
@@ -38,6 +41,10 @@ impl Span {
 
     pub fn plus(self, other: Span) -> Span {
         Span { low: self.low + other.low, high: self.high + other.high }
+    }
+
+    pub fn negated(self) -> Span {
+        Span { low: -self.high, high: -self.low }
     }
 
     pub fn widened(self, by: Nanos) -> Span {
@@ -100,13 +107,30 @@ impl Tally {
         let span = self.majority(members - 1)?;
         Some(if Rule::JoinAroundVotes.is_kept() { span } else { Span::point(span.middle()) })
     }
+}
 
-    /// Where the median lies, if each span holds one value.
-    pub fn median(&self) -> Option<Span> {
-        let (lower, upper) = (self.len().checked_sub(1)? / 2, self.len() / 2);
-        let middle = |ends: &[Nanos]| ends[lower].midpoint(ends[upper]);
-        Some(Span { low: middle(&self.lows), high: middle(&self.highs) })
-    }
+/// A clock, and how far its node finds most wall clocks, less the calendar, to be ahead of it.
+pub type Candidate = (Span, Option<Nanos>);
+
+/// Where the median of these clocks lies, if each span holds one value.
+///
+/// In a tie it stays with the half that the wall clocks are nearer to. The upper half is asked about
+/// that, so all nodes get one answer though their shards' calendars may differ. Without an answer the
+/// lower half wins, since keys expire early if the cluster follows a clock that is ahead.
+pub fn median(mut clocks: Vec<Candidate>) -> Option<Span> {
+    let (lower, upper) = (clocks.len().checked_sub(1)? / 2, clocks.len() / 2);
+    clocks.sort_unstable_by_key(|(span, _)| span.middle());
+    let gap = clocks[upper].0.middle() - clocks[lower].0.middle();
+    let upper_wins = match Rule::WallsBreakTies.is_kept() {
+        true => clocks[upper].1.is_some_and(|walls_ahead| walls_ahead >= -gap / 2),
+        false => true,
+    };
+    let middle = |ends: &[Nanos]| match (ends[lower].midpoint(ends[upper]), upper_wins) {
+        (middle, true) => middle.max(ends[upper] - TIE_PULL),
+        (middle, false) => middle.min(ends[lower] + TIE_PULL),
+    };
+    let Tally { lows, highs } = clocks.into_iter().map(|(span, _)| span).collect();
+    Some(Span { low: middle(&lows), high: middle(&highs) })
 }
 
 /// Where the last time lies that more than `weight` of these weighted clocks have reached.

@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 
+use crate::proof::PROOF_LIFE;
 use crate::span::Span;
 use crate::{Nanos, Rule, TRIM_PPM, parts_per_million};
 
@@ -49,7 +50,8 @@ impl Steady {
     pub fn run_to(&mut self, now: Nanos) {
         let elapsed = now - self.now;
         self.now = now;
-        self.base += elapsed + parts_per_million(elapsed, self.trim_ppm);
+        // A trim was chosen for the next moments, and not for the whole of a long pause.
+        self.base += elapsed + parts_per_million(elapsed.min(PROOF_LIFE), self.trim_ppm);
         // The descent goes first, so that it takes no credit for time when it was still held up.
         let descent = match Rule::SlowDescent.is_kept() {
             true => parts_per_million(elapsed, DESCENT_PPM),
@@ -91,7 +93,7 @@ impl Steady {
 
     fn covered(&self) -> Span {
         // The others' clocks drift and are trimmed, and so is this one.
-        let age = self.now - self.started;
+        let age = (self.now - self.started).min(self.notice);
         let others = self.others.map(|it| it.aged(age).widened(parts_per_million(age, TRIM_PPM)));
         let former = self.former.iter().map(|&(offset, _)| Span::point(offset));
         former.chain(others).fold(Span::point(self.offset), Span::cover)

@@ -1,8 +1,8 @@
 //! All that a node knows at one instant, and the conclusions that it draws. Nothing here has state.
 
-use crate::message::{Pong, Voter};
+use crate::message::{Pong, Saved, Voter};
 use crate::peer::Reading;
-use crate::span::{Span, Tally, reached_by};
+use crate::span::{Span, Tally, median, reached_by};
 use crate::{MILLISECOND, Nanos, Rule};
 
 /// Without a majority of its region, a node assumes that it is this close to those it cannot hear.
@@ -25,7 +25,7 @@ pub struct Member<'a> {
 impl<'a> Member<'a> {
     /// This node, which needs no ping.
     pub fn own(pong: &'a Pong, region_size: usize) -> Member<'a> {
-        Member { reading: Reading { pong, gained: Span::point(0), surely_gained: 0 }, region_size }
+        Member { reading: Reading { pong, gained: Span::point(0) }, region_size }
     }
 }
 
@@ -73,14 +73,18 @@ impl Group<'_> {
         self.readings().filter_map(time).min_by_key(|span| span.width())
     }
 
-    /// A time that the foremost steady clock has certainly reached.
-    pub fn foremost(&self) -> Option<Nanos> {
-        self.readings().filter_map(|it| Some(it.pong.voter?.time + it.surely_gained)).max()
+    /// The median of one clock from each member that votes.
+    pub fn median(&self, clock: impl Fn(Voter) -> Span) -> Option<Span> {
+        let candidate = |it: Reading| {
+            it.pong.voter.map(|voter| (clock(voter).plus(it.gained), voter.walls_ahead))
+        };
+        median(self.readings().filter_map(candidate).collect())
     }
 
-    /// The last order time on any member's disk, and whether a sound clock would have passed it.
-    pub fn last_saved(&self) -> (Nanos, bool) {
-        self.readings().map(|it| (it.pong.saved, it.pong.is_saved_past)).max().unwrap_or_default()
+    /// The last confirmed order time on any member's disk, and the last unconfirmed one.
+    pub fn last_saved(&self) -> (Option<Saved>, Nanos) {
+        let confirmed = self.readings().filter_map(|it| it.pong.confirmed).max();
+        (confirmed, self.readings().map(|it| it.pong.unconfirmed).max().unwrap_or_default())
     }
 
     /// The least that each member's wall clock can read.
@@ -91,28 +95,57 @@ impl Group<'_> {
     /// The last time that most of the wall clocks in touch have reached, whether they are counted
     /// by node or by region.
     pub fn wall_of_those_heard(&self) -> Span {
-        let median = |walls: Vec<(Span, u64)>| {
+        let reached = |walls: Vec<(Span, u64)>| {
             let weight: u64 = walls.iter().map(|(_, weight)| weight).sum();
             reached_by(walls, weight / 2).expect("a node hears itself")
         };
-        let by_node = median(self.region_walls(|member| member.region_size));
-        let by_region = median(self.region_walls(|member| member.reading.pong.region_walls.len()));
+        let by_node = reached(self.region_walls(|member| member.region_size, gained));
+        let heard = |member: &Member| member.reading.pong.region_walls.len();
+        let by_region = reached(self.region_walls(heard, gained));
         if by_node.low < by_region.low { by_node } else { by_region }
     }
 
     /// The last time that most of the cluster's wall clocks are known to have reached.
     pub fn wall_of_majority(&self) -> Option<Span> {
-        let half = self.members as u64 * REGION_WEIGHT / 2;
-        let half = if Rule::MajorityOfWalls.is_kept() { half } else { 0 };
-        reached_by(self.region_walls(|member| member.region_size), half)
+        reached_by(self.region_walls(|member| member.region_size, gained), self.half_of_walls())
     }
 
-    /// The wall clocks of the members' regions. Each region's weight is split into this many shares.
-    fn region_walls(&self, shares: impl Fn(&Member) -> usize) -> Vec<(Span, u64)> {
-        let walls = self.heard.iter().flat_map(|member| {
+    /// The last time that at least half of the cluster's wall clocks are known to have reached.
+    pub fn wall_of_half(&self) -> Option<Span> {
+        let walls = self.region_walls(|member| member.region_size, gained);
+        // A region's shares are rounded down, so they can fall short of its weight by one each.
+        let rounding = walls.len() as u64;
+        reached_by(walls, self.half_of_walls().saturating_sub(rounding))
+    }
+
+    /// From the offset from the cluster's clock that most of the cluster's wall clocks have reached,
+    /// to the one that most have not passed. Each is measured against its own region's median, so
+    /// no far link's delay enters into it, and no single node's steady clock.
+    pub fn wall_offsets(&self) -> Option<Span> {
+        let less_its_time = |it: Reading| Some(it.pong.voter?.region_time.negated());
+        let offsets = self.region_walls(|member| member.region_size, less_its_time);
+        let negated = offsets.iter().map(|&(it, weight)| (it.negated(), weight));
+        let high = -reached_by(negated.collect(), self.half_of_walls())?.low;
+        let low = reached_by(offsets, self.half_of_walls())?.low;
+        Some(Span { low, high: high.max(low) })
+    }
+
+    fn half_of_walls(&self) -> u64 {
+        if Rule::MajorityOfWalls.is_kept() { self.members as u64 * REGION_WEIGHT / 2 } else { 0 }
+    }
+
+    /// The wall clocks of the members' regions, each plus a shift. Each region's weight is split into
+    /// this many shares.
+    fn region_walls(
+        &self,
+        shares: impl Fn(&Member) -> usize,
+        shift: impl Fn(Reading) -> Option<Span>,
+    ) -> Vec<(Span, u64)> {
+        let members = self.heard.iter().filter_map(|member| Some((member, shift(member.reading)?)));
+        let walls = members.flat_map(|(member, shift)| {
             let weight = REGION_WEIGHT / shares(member).max(1) as u64;
             let walls = member.reading.pong.region_walls.iter().take(member.region_size);
-            walls.map(move |&wall| (Span::point(wall).plus(member.reading.gained), weight))
+            walls.map(move |&wall| (Span::point(wall).plus(shift), weight))
         });
         walls.collect()
     }
@@ -120,4 +153,8 @@ impl Group<'_> {
     fn readings(&self) -> impl Iterator<Item = Reading<'_>> {
         self.heard.iter().map(|member| member.reading)
     }
+}
+
+fn gained(reading: Reading) -> Option<Span> {
+    Some(reading.gained)
 }

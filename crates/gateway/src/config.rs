@@ -82,6 +82,8 @@ pub enum Rule {
     StopsAwaitFollowUps,
     /// It does the same, briefly, for a client that has just popped.
     StopsAwaitPoppers,
+    /// After a skip of the monotonic clock, no write is sent before its replica has told the time again.
+    SkipsOutdateStatuses,
     /// Nothing of its shard is served behind a redirected command.
     RedirectsStick,
     /// Nor does this node's own replica answer a read behind it, once the slot has moved here.

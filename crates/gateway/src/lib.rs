@@ -74,6 +74,9 @@ use unfinished::Unfinished;
 /// How often links and sessions are looked at while no work is outstanding.
 const IDLE_TICK: Duration = Duration::from_millis(100);
 
+/// A tick that is this late may be due to a jump of the monotonic clock, and not to a pause.
+const SKIP: Duration = Duration::from_millis(400);
+
 pub struct Gateway {
     clients: FxHashMap<ClientId, Box<Client>>,
     shared: Shared,
@@ -469,6 +472,9 @@ impl Gateway {
         // silence.
         let lost = now.saturating_sub(self.next_tick + busy_tick);
         self.next_tick = now + IDLE_TICK;
+        if lost > SKIP && self.shared.server.config.rules.keeps(Rule::SkipsOutdateStatuses) {
+            self.shared.shards.ask_time_again(now);
+        }
         self.shared.server.sampler.tick(now);
         let stage = |it: &FollowUps| (it.keep_node_up(), it.refuse_pops());
         let before = stage(&self.shared.follow_ups);

@@ -44,12 +44,9 @@ pub struct MachineTime {
     pub wall: order::Time,
 }
 
-impl MachineTime {
-    /// Takes the wall clock for the cluster's clock. A replica gets this time while it reads its
-    /// disk, when the node has heard from no one. If it is wrong, that costs only time.
-    pub fn trusting_wall(self) -> order::Now {
-        order::Now { mono: self.mono, cluster_time: self.wall }
-    }
+/// The time for a replica that reads its disk, when its node has heard from no one.
+pub fn time_unknown(mono: Duration) -> order::Now {
+    order::Now { mono, cluster_time: order::Time::ZERO }
 }
 
 /// Names one connection between a gateway and a replica. No name is used twice.

@@ -101,7 +101,7 @@ pub struct ReplicaSide<H> {
 impl<H: HostedReplica> ReplicaSide<H> {
     pub fn new(mut hosted: Vec<H>, clock: clock::Config, machine: MachineTime) -> Self {
         list_shards(&mut hosted, &clock);
-        let unknown = Now { mono: machine.mono, cluster_time: order::Time::ZERO };
+        let unknown = crate::time_unknown(machine.mono);
         let on_disk = |hosted: &H| hosted.replica().order().clock(unknown);
         let saved = hosted.iter().map(on_disk).max().unwrap_or_default();
         let clock = Clock::new(clock, machine.mono, machine.wall, saved);
@@ -229,8 +229,15 @@ impl<H: HostedReplica> ReplicaSide<H> {
             return;
         }
         for hosted in &self.hosted {
-            self.clock.handle_order_time(hosted.replica().order().horizon());
+            if self.clock.awaits_saved(hosted.shard().0)
+                && let Some((time, calendar)) = hosted.replica().saved_time()
+            {
+                self.clock.handle_saved(hosted.shard().0, time, calendar);
+            }
         }
+        let is_current = |it: &&Replica| it.order().is_caught_up();
+        let calendar = self.replicas().find(is_current).map(Replica::calendar);
+        calendar.into_iter().for_each(|calendar| self.clock.handle_calendar(calendar));
         self.clock.advance(machine.mono, machine.wall);
     }
 
@@ -249,6 +256,7 @@ impl<H: HostedReplica> ReplicaSide<H> {
             let proof = self.unproved.unwrap_or(proof);
             let replica = hosted.replica_mut();
             replica.set_clock(proof);
+            replica.want_calendar(self.clock.calendar_for(replica.calendar()));
             replica.advance(now);
         }
         self.phase = self.next_phase(now.mono);

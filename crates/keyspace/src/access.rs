@@ -15,7 +15,7 @@ use crate::value::{Entry, Label};
 use bytes::Bytes;
 use cluster::Database;
 use resp::Reply;
-use timestamp::Time;
+use timestamp::{Calendar, Time};
 
 /// What goes with one request through its commands: its budget, and what they did beyond replying.
 /// Commands only add to the lists; the caller drains them, and renews the meter for each request.
@@ -97,8 +97,21 @@ fn packed_cost(bytes: usize) -> usize {
     bytes.min(1000) + bytes / 4
 }
 
-fn unix_millis(time: u64) -> i64 {
-    (time / 1_000_000) as i64
+/// The order time of a command, and the calendar that dates it.
+#[derive(Clone, Copy)]
+pub(crate) struct Present {
+    pub millis: i64,
+    pub calendar: Calendar,
+}
+
+impl Present {
+    fn new(keyspace: &Keyspace, time: u64) -> Present {
+        Present { millis: (time / 1_000_000) as i64, calendar: keyspace.calendar() }
+    }
+
+    pub fn unix_millis(self) -> u64 {
+        self.calendar.unix_millis(self.millis).max(0) as u64
+    }
 }
 
 pub(crate) struct Reader<'a> {
@@ -138,9 +151,10 @@ impl<'a> Reader<'a> {
         Reading { reply, stamp, expires, is_repeatable, work: self.meter.work() }
     }
 
-    pub fn now_millis(&mut self) -> i64 {
+    pub fn present(&mut self) -> Present {
         self.is_repeatable = false;
-        unix_millis(self.time)
+        self.stamp = self.stamp.max(self.keyspace.stepped());
+        Present::new(self.keyspace, self.time)
     }
 
     #[inline]
@@ -229,8 +243,8 @@ impl<'a> Writer<'a> {
         Writer { keyspace, time, effects }
     }
 
-    pub fn now_millis(&self) -> i64 {
-        unix_millis(self.time)
+    pub fn present(&self) -> Present {
+        Present::new(self.keyspace, self.time)
     }
 
     #[inline]
@@ -406,7 +420,7 @@ impl<'a> Writer<'a> {
 
     /// Sets or clears the expiry of a key that is there. One that is not in the future removes it.
     pub fn set_expiry(&mut self, place: Place, expiry: Option<i64>) {
-        if expiry.is_some_and(|expiry| expiry <= self.now_millis()) {
+        if expiry.is_some_and(|expiry| expiry <= self.present().millis) {
             self.remove(place);
             return;
         }

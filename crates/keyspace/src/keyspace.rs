@@ -19,7 +19,7 @@ use cluster::{ALL_SLOTS, DATABASES, Database, SlotSet};
 use ecow::EcoVec;
 use resp::Reply;
 use std::sync::Arc;
-use timestamp::Time;
+use timestamp::{Calendar, Time};
 
 const ROW_SLOTS: usize = 128;
 const _: () = assert!(ALL_SLOTS.is_multiple_of(ROW_SLOTS));
@@ -56,6 +56,9 @@ pub struct Keyspace {
     counts: [KeyCounts; DATABASES],
     weight: usize,
     changed: u64,
+    calendar: Calendar,
+    /// When the calendar last stepped.
+    stepped: u64,
     lineage: Lineage,
 }
 
@@ -76,6 +79,8 @@ impl Keyspace {
             counts: Default::default(),
             weight: 0,
             changed: 0,
+            calendar: Calendar::default(),
+            stepped: 0,
             lineage,
         }
     }
@@ -234,6 +239,20 @@ impl Keyspace {
         }
         self.owned = Arc::new(owned);
         self.changed = self.changed.max(time.nanos());
+    }
+
+    /// Has commands read and show dates by this calendar, from `time` on. No key's life changes.
+    pub fn set_calendar(&mut self, calendar: Calendar, time: Time) {
+        (self.calendar, self.stepped) = (calendar, time.nanos());
+    }
+
+    #[inline]
+    pub fn calendar(&self) -> Calendar {
+        self.calendar
+    }
+
+    pub(crate) fn stepped(&self) -> u64 {
+        self.stepped
     }
 
     /// The keys in owned slots, with those that have expired but have not been swept.

@@ -1,6 +1,6 @@
 //! A slot's keys and their values, for writing them in another system's format.
 
-use timestamp::Time;
+use timestamp::{Calendar, Time};
 
 use crate::Keyspace;
 use crate::value::{Record, StreamMarks, Value};
@@ -26,11 +26,17 @@ pub enum Contents<'a> {
 
 impl Keyspace {
     /// The keys of a slot that are alive at `time`, whether or not the slot is owned.
-    pub fn list_slot(&self, slot: u16, time: Time) -> impl Iterator<Item = Listed<'_>> {
+    pub fn list_slot(
+        &self,
+        slot: u16,
+        time: Time,
+        calendar: Calendar,
+    ) -> impl Iterator<Item = Listed<'_>> {
         let entries = self.slot(slot).entries.iter().map(|(_, entry)| entry);
-        entries.filter(move |entry| entry.label().is_alive(time.nanos())).map(|entry| {
+        entries.filter(move |entry| entry.label().is_alive(time.nanos())).map(move |entry| {
             let label = entry.label();
-            Listed { key: label.key, expiry: label.expiry, contents: contents(entry.value()) }
+            let expiry = label.expiry.map(|it| calendar.unix_millis(it as i64).max(0) as u64);
+            Listed { key: label.key, expiry, contents: contents(entry.value()) }
         })
     }
 }

@@ -8,7 +8,7 @@ use crate::overview::Answer;
 #[derive(Clone, Debug, Serialize)]
 pub struct Clocks {
     pub error_ms: Option<f64>,
-    /// How far a wall clock is from the cluster's clock, in either direction.
+    /// How far a wall clock is from the cluster's date, in either direction.
     pub wall_offset_ms: Option<f64>,
     pub nodes_without_proof: usize,
     /// Nodes that have a proof, but hear too few others to prove the order across shards.

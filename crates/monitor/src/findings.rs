@@ -7,7 +7,7 @@ use cluster::{Config, NodeId, ShardId};
 use serde::Serialize;
 
 use crate::overview::{Answer, describe_healing};
-use crate::report::{Activity, Founding, Phase, Replica, Report};
+use crate::report::{Activity, ClockWait, Founding, Phase, Replica, Report};
 use crate::shard::{Member, Shard, State};
 use crate::{slots, words};
 
@@ -15,7 +15,7 @@ const DETAILS_MAX: usize = 3;
 const NEARLY_FULL: f64 = 0.85;
 /// A clock error above this makes reads of quiet keys wait too.
 const CLOCK_ERROR_MS: f64 = 40.0;
-/// The cluster's clock may trail sound wall clocks by a fraction of this.
+/// The calendar may differ from sound wall clocks by a fraction of this.
 const WALL_OFFSET_MS: f64 = 100.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -42,6 +42,8 @@ pub enum Kind {
     MemoryFull,
     DiskFull,
     Unreachable,
+    FencedOff,
+    NoTime,
     CutOff,
     Starting,
     Leaving,
@@ -110,6 +112,12 @@ impl Kind {
                 "The log keeps growing, and the node stops when it cannot. Free some disk."),
             Kind::Unreachable => ("No answer from",
                 "Other replicas serve in their place. Start them, or replace their machines."),
+            Kind::FencedOff => ("Fenced off for being ahead in time:",
+                "Each waits until the cluster's clock gets there. Give a single one an empty disk. For a whole \
+                 shard, see \"A replica that is fenced off\" in docs/clocks.md."),
+            Kind::NoTime => ("The time is not known on",
+                "Their replicas do not serve. After the whole cluster has been down, at least half of its \
+                 nodes must run, and their wall clocks must agree."),
             Kind::CutOff => ("Out of touch with a majority:",
                 "Writes there are refused or held, and only stale reads are answered. Check the network."),
             Kind::Starting => ("Starting:",
@@ -129,12 +137,11 @@ impl Kind {
             Kind::MemoryNearlyFull => ("Memory is nearly full in",
                 "Nothing is evicted: at the limit, writes that add data get OOM."),
             Kind::NoClockProof => ("No proof of the time on",
-                "Other replicas serve in their place. Each needs direct links to a majority of its shard. \
-                 After the whole cluster has been down, most of its nodes must run."),
+                "Other replicas serve in their place. Each needs direct links to a majority of its shard."),
             Kind::ClockError => ("The clock error is large on",
                 "Reads wait up to this long. It passes soon after a start or a correction; if not, look at the network."),
             Kind::WallClock => ("The wall clock is off on",
-                "No promise is at risk, but expiry and TIME follow most of the wall clocks. Fix NTP."),
+                "No promise is at risk, but TIME and EXPIREAT follow most of the wall clocks. Fix NTP."),
             Kind::Errors => ("Clients are getting errors from",
                 "TRYAGAIN and OOM are safe to send again; UNKNOWN only under WB.ONCE."),
             Kind::Unclaimed => ("Unclaimed jobs in",
@@ -264,6 +271,8 @@ impl Examiner<'_> {
         };
         let (kind, detail) = match (member.state, member.replica) {
             (State::Open, _) => return,
+            (State::Starting | State::CutOff, Some(it)) if it.fenced_ms.is_some() => return,
+            (State::Starting, Some(_)) if answer.as_ref().is_ok_and(awaits_time) => return,
             (State::Healing, Some(it)) if shard.is_stalled() && it.disk.transfer.is_none() => {
                 return;
             }
@@ -324,6 +333,15 @@ impl Examiner<'_> {
         let (Some(clock), subject) = (report.clock, Subject::Node(node)) else { return };
         // A node that is starting or cut off has no proof either, and has a finding already.
         let is_in_touch = |it: &Replica| it.phase != Phase::Starting && it.hears_majority;
+        if let Some(detail) = clock.waits_for.and_then(describe_wait) {
+            return self.note(Kind::NoTime, subject, 0.0, detail);
+        }
+        for replica in &report.replicas {
+            if let Some(ahead) = replica.fenced_ms {
+                let detail = format!("shard {} is {} ahead", replica.shard, words::span(ahead));
+                self.note(Kind::FencedOff, subject, ahead, detail);
+            }
+        }
         match clock.error_ms {
             None if report.replicas.iter().all(is_in_touch) => {
                 self.note(Kind::NoClockProof, subject, 0.0, "too few peers answer its pings");
@@ -335,10 +353,24 @@ impl Examiner<'_> {
         }
         if let Some(ahead) = clock.wall_ahead_ms.filter(|ahead| ahead.abs() > WALL_OFFSET_MS) {
             let side = if ahead > 0.0 { "ahead of" } else { "behind" };
-            let detail = format!("{} {side} the cluster's clock", words::span(ahead.abs()));
+            let detail = format!("{} {side} the cluster's date", words::span(ahead.abs()));
             self.note(Kind::WallClock, subject, ahead.abs(), detail);
         }
     }
+}
+
+/// `None` for the waits of every ordinary start, which other findings cover.
+fn describe_wait(wait: ClockWait) -> Option<&'static str> {
+    match wait {
+        ClockWait::Peers | ClockWait::Disks => None,
+        ClockWait::WallClocks => Some("too few of the cluster's wall clocks are heard, or agree"),
+        ClockWait::RunningCluster => Some("its shard is new, and no older node has answered yet"),
+        ClockWait::Agreement => Some("the nodes that it hears are seconds apart"),
+    }
+}
+
+fn awaits_time(report: &Report) -> bool {
+    report.clock.and_then(|clock| clock.waits_for).and_then(describe_wait).is_some()
 }
 
 /// Cases with the same detail share a line.

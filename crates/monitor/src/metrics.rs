@@ -59,7 +59,7 @@ const OF_CLOCK: &[Metric<Clock>] = &[
     ("clock_proved", Gauge, "Whether it has bounds on the cluster's clock", |it| flag(it.error_ms.is_some())),
     ("clock_proved_across_shards", Gauge, "Whether the order across shards is proved too", |it| flag(it.is_proved_across_shards)),
     ("clock_error_seconds", Gauge, "The width of those bounds", |it| seconds(it.error_ms)),
-    ("clock_wall_ahead_seconds", Gauge, "The machine's wall clock minus the cluster's clock", |it| seconds(it.wall_ahead_ms)),
+    ("clock_wall_ahead_seconds", Gauge, "The machine's wall clock minus the cluster's date", |it| seconds(it.wall_ahead_ms)),
 ];
 
 #[rustfmt::skip]

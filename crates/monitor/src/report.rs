@@ -70,8 +70,20 @@ pub struct Clock {
     pub error_ms: Option<f64>,
     /// False while it hears too few nodes to prove the order across shards.
     pub is_proved_across_shards: bool,
-    /// The machine's wall clock minus the cluster's clock. `None` until it has heard its peers.
+    /// The machine's wall clock minus the cluster's date. `None` until one of its replicas serves.
     pub wall_ahead_ms: Option<f64>,
+    /// What keeps it from knowing the time, if it does not.
+    pub waits_for: Option<ClockWait>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ClockWait {
+    Peers,
+    WallClocks,
+    RunningCluster,
+    Disks,
+    Agreement,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -111,6 +123,8 @@ pub struct Replica {
     pub founding: Founding,
     pub boot: u64,
     pub hears_majority: bool,
+    /// How far its order time is ahead of the cluster's clock, if that has fenced it off.
+    pub fenced_ms: Option<f64>,
     /// How far what it has applied trails its clock. `None` while it has applied nothing.
     pub lag_ms: Option<f64>,
     /// The highest lag since it was last up to date: what healing progress is measured from.

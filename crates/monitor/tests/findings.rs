@@ -2,7 +2,7 @@
 
 use cluster::{Config, Lane, NodeId, ShardId};
 use waybill_monitor::report::{
-    Activity, Clock, Data, LaneState, Need, Peer, Phase, Replica, Slots, Transfer,
+    Activity, Clock, ClockWait, Data, LaneState, Need, Peer, Phase, Replica, Slots, Transfer,
 };
 use waybill_monitor::{Answer, Kind, Overview, Report, Severity, StopVerdict};
 
@@ -39,8 +39,12 @@ fn healthy(region: usize, shard: usize) -> Answer {
         data: Data { keys: 10, used_bytes: 500, max_bytes: 1000, ..Data::default() },
         ..Replica::default()
     };
-    let clock =
-        Clock { error_ms: Some(0.5), is_proved_across_shards: true, wall_ahead_ms: Some(-3.0) };
+    let clock = Clock {
+        error_ms: Some(0.5),
+        is_proved_across_shards: true,
+        wall_ahead_ms: Some(-3.0),
+        waits_for: None,
+    };
     Ok(Report { clock: Some(clock), replicas: vec![replica], ..Report::default() })
 }
 
@@ -191,6 +195,21 @@ fn a_node_that_waits_for_the_time_says_so() {
 }
 
 #[test]
+fn a_starting_node_says_what_keeps_it_from_the_time_and_a_fenced_one_by_how_much() {
+    let mut fleet = Fleet::new();
+    fleet.clock(0, 1).waits_for = Some(ClockWait::RunningCluster);
+    fleet.replica(1, 2).fenced_ms = Some(90_000.0);
+    for (region, shard) in [(0, 1), (1, 2)] {
+        fleet.replica(region, shard).phase = Phase::Starting;
+    }
+    let findings = fleet.overview().findings;
+    let details = |kind| findings.iter().find(|it| it.kind == kind).map(|it| it.details.join(""));
+    assert!(details(Kind::NoTime).unwrap().starts_with("us-east-1: its shard is new"));
+    assert!(details(Kind::FencedOff).unwrap().starts_with("us-west-2: shard 2 is "));
+    assert_eq!(details(Kind::Starting), None);
+}
+
+#[test]
 fn each_trouble_with_a_clock_has_its_own_finding() {
     let mut fleet = Fleet::new();
     fleet.clock(0, 1).error_ms = None;
@@ -200,7 +219,7 @@ fn each_trouble_with_a_clock_has_its_own_finding() {
     fleet.expect(&[
         (Kind::NoClockProof, "us-east-1: too few peers answer its pings"),
         (Kind::ClockError, "us-west-2: 75 ms"),
-        (Kind::WallClock, "ap-9: 300 ms behind the cluster's clock"),
+        (Kind::WallClock, "ap-9: 300 ms behind the cluster's date"),
     ]);
     let clocks = fleet.overview().clocks;
     assert_eq!((clocks.error_ms, clocks.wall_offset_ms), (Some(75.0), Some(300.0)));

@@ -145,6 +145,12 @@ impl EventLog {
                      `restore`. Move away the shard's folder on whichever node is wrong"
                 );
             }
+            Event::FencedOff { ahead } => warn!(
+                event = "fenced_off",
+                %shard,
+                "this replica's order time is {ahead:.0?} ahead of the cluster's clock, so it takes no \
+                 part until that gets there. See docs/clocks.md"
+            ),
             Event::Outvoted => warn!(
                 event = "outvoted",
                 %shard,

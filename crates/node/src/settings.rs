@@ -86,10 +86,13 @@ pub fn clock(config: &Config, me: NodeId) -> ::clock::Config {
     let names = config.regions();
     let region = |node: &cluster::Node| names.iter().position(|&name| name == node.region);
     let hosts = |shard| config.hosts(shard).iter().map(|node| node.0).collect();
+    let node = &config.nodes[me];
     ::clock::Config {
         me: me.0,
         regions: config.nodes.iter().map(|node| region(node).unwrap_or(names.len())).collect(),
         shards: ShardId::all(config.next_shard().0).map(hosts).collect(),
+        round_trips: names.iter().map(|name| config.round_trip(&node.region, name)).collect(),
+        is_founder: node.shards.iter().any(|shard| shard.0 < config.founding_shards()),
         life: rand::random(),
     }
 }

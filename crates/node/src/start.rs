@@ -171,7 +171,7 @@ fn fit_clients_to_files(config: &Config, me: NodeId) -> Result<usize> {
 
 fn storage_hooks(clock: Clock, wake: Wake, identity: Arc<RwLock<Arc<Identity>>>) -> Hooks {
     Hooks {
-        now: Arc::new(move || clock.now().trusting_wall()),
+        now: Arc::new(move || host::time_unknown(clock.mono())),
         wake,
         dial: Arc::new(move |shard, lane| {
             let identity = identity.read().expect("no holder panics").clone();

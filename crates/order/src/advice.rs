@@ -29,7 +29,7 @@ impl Order {
         if message.sent > peer.newest || peer.newest == 0 {
             peer.newest = message.sent;
             peer.deaf_to = message.deaf_to;
-            self.links[author].note_message(now, message.cluster_time, message.sent);
+            self.links[author].note_message(now);
         }
     }
 

@@ -26,6 +26,8 @@ pub enum Rule {
     StartMerge,
     /// Messages and checkpoints of another founding are ignored.
     FoundingIdentity,
+    /// No message passes between replicas whose times are far apart.
+    Fencing,
     /// A large envelope travels in pieces, and a fetch's deadline stretches on a slow link.
     /// Without this rule a shard stays safe, but can stop.
     Pieces,
@@ -69,6 +71,9 @@ pub struct Config {
     pub repair_after: Duration,
     /// How far ahead of the clock the ceiling is written. A restart waits this long at most.
     pub ceiling_lead: Duration,
+    /// A time that is further ahead of the cluster's clock than this is fenced off. With `None`, a
+    /// shard follows any time, and its writes wait until the cluster's clock gets there.
+    pub fence: Option<Duration>,
     /// How many bytes of applied envelopes are kept in memory for peers that lack them.
     pub retained_bytes: usize,
     /// The limit on kept envelopes is this fraction of the state's size, if that is more than
@@ -106,6 +111,7 @@ impl Config {
             trail_limit: Duration::from_millis(150),
             commit_margin: Duration::from_millis(8),
             max_head_start: Duration::from_millis(500),
+            fence: Some(Duration::from_secs(15)),
             repair_after: Duration::from_millis(30),
             ceiling_lead: Duration::from_secs(1),
             retained_bytes: 128 << 20,

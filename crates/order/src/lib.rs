@@ -67,7 +67,7 @@ pub use safety::cut::{Cut, founding_at};
 pub use safety::disk::{LogRoom, Synced, Write, hurried};
 pub use safety::founding::{founding_record, is_founding_record};
 pub use status::{Counters, Event, LaneState, LaneStatus, PeerStatus, Phase, Status, Suspicion};
-pub use timestamp::Time;
+pub use timestamp::{Calendar, Time};
 pub use transport::Outgoing;
 
 /// The present moment, on the two clocks that a replica uses.
@@ -102,13 +102,13 @@ pub enum Error {
 
 /// The limit on every term, seq, ballot round and time in the input. No correct peer comes near it,
 /// and it keeps arithmetic on those numbers from overflowing.
-const MAX_NUMBER: u64 = 1 << 62;
+const MAX_NUMBER: u64 = 7 << 60;
 const MAX_TIME: Time = Time::from_nanos(MAX_NUMBER);
 
 /// Caps a time that came from outside, so that any time stamped after it is still below
 /// [`MAX_TIME`], which peers check.
 fn plausible(time: Time) -> Time {
-    time.min(Time::from_nanos(MAX_NUMBER / 2))
+    time.min(Time::from_nanos(MAX_NUMBER - (1 << 59)))
 }
 
 fn ensure(holds: bool, what: &'static str) -> Result<(), Error> {

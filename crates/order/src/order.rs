@@ -213,7 +213,7 @@ impl Order {
         let message = Message::from_bytes(bytes.clone(), replicas)?;
         let author = message.author as usize;
         ensure(from < replicas && from != me && author != me, "sender")?;
-        if self.is_retired() || !self.admit(&message) {
+        if self.is_retired() || !self.admit(&message) || self.is_fenced_from(&message) {
             return Ok(());
         }
         // Boots come first, so that nothing below is counted together with a vote they cancel.
@@ -253,6 +253,7 @@ impl Order {
         if self.is_retired() {
             return self.advance_disk();
         }
+        self.review_fence();
         self.advance_founding();
         self.advance_start();
         if self.is_started() {

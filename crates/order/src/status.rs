@@ -63,8 +63,6 @@ pub struct PeerStatus {
     pub silence: Option<Duration>,
     /// Whether it is heard over its own link.
     pub direct: bool,
-    /// Its cluster time minus this machine's, in nanoseconds.
-    pub clock_offset: Option<i64>,
 }
 
 /// Totals since the process began.
@@ -101,13 +99,15 @@ pub struct Status {
     pub hears_majority: bool,
     /// See [`Order::is_slow`].
     pub is_slow: bool,
+    /// See [`Order::fenced_by`].
+    pub fenced_by: Option<Duration>,
     /// See [`Order::horizon`].
     pub horizon: Time,
     /// See [`Order::applied_time`].
     pub applied_time: Time,
     /// How many envelopes the shard has ever applied, up to here.
     pub applied_count: u64,
-    /// How far the applied time trails the time of day.
+    /// How far the applied time trails the cluster's clock.
     pub lag: Duration,
     /// See [`Order::head_start`].
     pub head_start: Duration,
@@ -153,6 +153,7 @@ pub enum Event {
     Retired,
     OtherFounding { lane: usize },
     Outvoted,
+    FencedOff { ahead: Duration },
 }
 
 impl fmt::Display for Event {
@@ -181,6 +182,9 @@ impl fmt::Display for Event {
             Event::OtherFounding { lane } => {
                 write!(f, "ignoring lane {lane}: its disk belongs to another founding")
             }
+            Event::FencedOff { ahead } => {
+                write!(f, "fenced off: its order time is {ahead:.0?} ahead of the cluster's clock")
+            }
             Event::Outvoted => write!(f, "retired: a majority belongs to another founding"),
         }
     }
@@ -197,6 +201,7 @@ impl Order {
             boot: self.boot().number,
             hears_majority: self.hears_majority(),
             is_slow: self.is_slow(),
+            fenced_by: self.fenced_by(now),
             horizon: self.progress.horizon,
             applied_time: self.progress.applied_time,
             applied_count: self.progress.applied_count,
@@ -244,9 +249,6 @@ impl Order {
             rtt: peer.measured_rtt(),
             silence: peer.silence(now.mono),
             direct: self.hears_directly(lane),
-            clock_offset: peer.cluster_time(now.mono).map(|cluster_time| {
-                cluster_time.nanos().wrapping_sub(now.cluster_time.nanos()) as i64
-            }),
         }
     }
 }

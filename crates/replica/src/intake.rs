@@ -14,7 +14,7 @@ use prost::Message;
 use wire::{Malformed, OwnerMap, RESERVATION_LIFE, Reserve, Submit};
 
 use crate::payload::{Payload, check_batch};
-use crate::state::Announcement;
+use crate::state::{Announcement, CalendarStep};
 use crate::{Config, LinkId};
 
 /// Batches beyond this many bytes start another envelope, so that no envelope blocks a link for
@@ -28,10 +28,6 @@ const HURRY_BYTES: usize = 4 << 10;
 const MEMORY_SLACK: usize = 32 << 20;
 
 const MAX_LEAD: Duration = Duration::from_secs(1);
-
-/// A floor that is further ahead than this is refused. No correct gateway sends one, and the clock
-/// can never be set back.
-const MAX_CLOCK_JUMP: Duration = Duration::from_secs(10 * 365 * 86_400);
 
 /// How soon to try again while the clock ceiling is on its way to disk.
 const CEILING_WAIT: Duration = Duration::from_millis(1);
@@ -66,18 +62,6 @@ pub struct Intake {
     next_hurried_append: Duration,
 }
 
-/// Raises the order's clock to a time that a gateway sent, unless that is absurdly far ahead.
-fn observe(now: Now, time: Time, order: &mut Order) -> Result<(), Malformed> {
-    let clock = order.clock(now);
-    if time > clock + MAX_CLOCK_JUMP {
-        return Err(Malformed::Content("a time that is years ahead"));
-    }
-    // Record it even if the clock is above it now, since the head start that put it there can
-    // shrink.
-    order.observe(time);
-    Ok(())
-}
-
 impl Intake {
     pub fn new(config: &Config) -> Intake {
         let slack = config.max_memory / 8 + MEMORY_SLACK;
@@ -97,7 +81,7 @@ impl Intake {
     }
 
     /// Queues a batch for the lane. Returns false if it belongs to a run that came too late for its
-    /// reservation.
+    /// reservation, or asks for a time that is far ahead.
     pub fn submit(
         &mut self,
         now: Now,
@@ -106,7 +90,13 @@ impl Intake {
         order: &mut Order,
     ) -> Result<bool, Malformed> {
         check_batch(&submit.batch).map_err(Malformed::Content)?;
-        observe(now, submit.at.unwrap_or(submit.floor), order)?;
+        let floor = submit.at.unwrap_or(submit.floor);
+        if order.is_beyond_fence(now, floor) {
+            return Ok(false);
+        }
+        // Record it even if the clock is above it now, since the head start that put it there can
+        // shrink.
+        order.observe(floor);
         let Some(time) = submit.at else {
             self.push(now, submit, order);
             return Ok(true);
@@ -161,6 +151,10 @@ impl Intake {
 
     pub fn propose_owners(&mut self, map: OwnerMap) {
         self.unstamped.get_or_insert_default().owners = Some(map);
+    }
+
+    pub fn propose_step(&mut self, step: CalendarStep) {
+        self.unstamped.get_or_insert_default().calendar_step = Some(step);
     }
 
     /// Drops every batch, reservation and request. Call it when a term ends.

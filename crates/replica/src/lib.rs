@@ -40,7 +40,7 @@ use std::time::Duration;
 use clock::Proof;
 use cluster::{ShardId, SlotSet};
 use keyspace::{Keyspace, Level};
-use order::{Cut, Now, Order, Time};
+use order::{Calendar, Cut, Now, Order, Time};
 use wire::{Found, Malformed, Question, Request, Reservation, Response, Status, TimeBound};
 
 pub use consent::Consent;
@@ -55,9 +55,9 @@ pub use reads::ReadWaits;
 use reads::{Reads, View};
 pub use rules::{Rule, Rules};
 pub use salvage::{Backup, Salvaged};
-use state::Announcement;
 pub use state::moves::Claims;
 pub use state::moves::{Departure, Phase as MovePhase};
+use state::{Announcement, CalendarStep};
 pub use state::{Oversight, State, Step, StepKind, Tables, UnclaimedList, Witness};
 use tail::Tail;
 use timed_snapshots::TimedSnapshots;
@@ -169,6 +169,8 @@ enum Phase {
 pub struct Replica {
     config: Config,
     clock: Proof,
+    /// The step that this replica's node would have the calendar take.
+    wanted_step: Option<CalendarStep>,
     order: Order,
     state: State,
     intake: Intake,
@@ -184,6 +186,8 @@ pub struct Replica {
     status: Status,
     /// The order's clock less the monotonic one, as of when that status was sent.
     clock_origin: Time,
+    /// The calendar that dated that status.
+    status_calendar: Calendar,
     phase: Phase,
     /// `advance` stopped with committed envelopes left to apply.
     has_backlog: bool,
@@ -207,6 +211,7 @@ impl Replica {
             state,
             intake: Intake::new(&config),
             clock: Proof::default(),
+            wanted_step: None,
             reads: Reads::new(&config),
             links: Links::default(),
             moving: Moving::default(),
@@ -215,6 +220,7 @@ impl Replica {
             timed_snapshots: TimedSnapshots::default(),
             status: Status::default(),
             clock_origin: Time::ZERO,
+            status_calendar: Calendar::default(),
             phase: Phase::Running,
             has_backlog: false,
             commit_wait_ends: Duration::MAX,
@@ -227,6 +233,28 @@ impl Replica {
     /// Replaces what this replica knows of the cluster's clock. It applies nothing without a proof.
     pub fn set_clock(&mut self, proof: Proof) {
         self.clock = proof;
+    }
+
+    /// The calendar of the applied state.
+    pub fn calendar(&self) -> Calendar {
+        self.state.tables.calendar()
+    }
+
+    /// Says what the calendar should step to, if anything. This replica proposes it until it has.
+    pub fn want_calendar(&mut self, wanted: Option<Calendar>) {
+        self.wanted_step = wanted.map(|to| CalendarStep { from: self.calendar(), to });
+    }
+
+    /// A time at or above all that the shard has applied, and the last calendar in its log. Absent
+    /// until the peers have confirmed this disk's founding. It reads through the unapplied envelopes.
+    pub fn saved_time(&self) -> Option<(Time, Calendar)> {
+        let time = self.order.confirmed_time()?;
+        let step = |it: &order::Envelope| Some((it.time, payload::calendar_step(it.ops.clone())?));
+        let mut steps =
+            Vec::from_iter(self.order.unapplied(Time::ZERO, Time::MAX).filter_map(step));
+        steps.sort_by_key(|&(time, _)| time);
+        let applied = self.state.tables.calendar;
+        Some((time, steps.into_iter().fold(applied, |it, (time, step)| it.after(step, time)).get()))
     }
 
     /// The size of each owned slot that holds anything.
@@ -515,6 +543,9 @@ impl Replica {
             return;
         }
         self.announce_level(now);
+        if let Some(step) = self.wanted_step {
+            self.intake.propose_step(step);
+        }
         let applied = self.order.applied_time();
         let overdue = applied.since(self.state.next_chore());
         let is_behind = overdue > BACKLOG;
@@ -569,10 +600,12 @@ impl Replica {
         // Gateways compute their deadlines from the clock in the last status, so they must hear
         // when it jumps.
         let clock_origin = order.clock(now) - now.mono;
-        if status == self.status && clock_origin.abs_diff(self.clock_origin) < CLOCK_SURPRISE {
+        let is_time_known = clock_origin.abs_diff(self.clock_origin) < CLOCK_SURPRISE
+            && self.status_calendar == self.calendar();
+        if status == self.status && is_time_known {
             return;
         }
-        self.clock_origin = clock_origin;
+        (self.clock_origin, self.status_calendar) = (clock_origin, self.calendar());
         if status.serving && !self.status.serving {
             // Until now it has said nothing of its slots, since it might have lost some.
             self.links.broadcast(Response::Holdings(self.holdings()));
@@ -584,7 +617,7 @@ impl Replica {
     fn timed_status(&self, now: Now) -> Status {
         Status {
             clock: self.order.clock(now),
-            cluster_time: self.order.cluster_time(now),
+            date: (now.cluster_time != Time::ZERO).then(|| self.calendar().date(now.cluster_time)),
             ..self.status
         }
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use prost::Message;
 use wire::{Batch, OwnerMap};
 
-use crate::state::Announcement;
+use crate::state::{Announcement, CalendarStep};
 
 /// The most that a batch may grow when its ops' shared prefixes are restored. A gateway's batches
 /// stay far below this.
@@ -25,12 +25,22 @@ pub struct Payload {
     /// The author's [`crate::Config::max_outbox_bytes`], which all replicas must agree on too.
     #[prost(uint64, optional, tag = "3")]
     pub outbox_limit: Option<u64>,
+    /// Present if the author finds the shard's calendar wrong.
+    #[prost(message, optional, tag = "14")]
+    pub calendar_step: Option<CalendarStep>,
     /// Present if the shard has yet to learn which release the author runs.
     #[prost(message, optional, tag = "15")]
     pub announcement: Option<Announcement>,
     /// Present if the author knows more about who owns the slots than the shard has logged.
     #[prost(message, optional, tag = "30")]
     pub owners: Option<OwnerMap>,
+}
+
+/// The step of the calendar that a payload proposes. This skips over its batches.
+pub fn calendar_step(payload: Bytes) -> Option<CalendarStep> {
+    #[derive(Message)]
+    struct StepOnly(#[prost(message, optional, tag = "14")] Option<CalendarStep>);
+    StepOnly::decode(payload).ok()?.0
 }
 
 /// Checks a batch that a gateway has sent.

@@ -4,9 +4,11 @@
 
 use std::collections::VecDeque;
 
+use cluster::Database;
 use order::{Order, Time};
 use prost::Message;
 use rustc_hash::FxHashMap;
+use wire::{ANY_KEY, fingerprint_in};
 
 use crate::payload::Payload;
 
@@ -30,8 +32,11 @@ impl UnappliedWrites {
         }
         let mut writes = Vec::new();
         for envelope in order.unapplied(self.complete_through, time) {
-            let batches = Payload::decode(envelope.ops.clone()).unwrap_or_default().batches;
-            let keys = batches.into_iter().flat_map(|batch| batch.keys);
+            let payload = Payload::decode(envelope.ops.clone()).unwrap_or_default();
+            // A step of the calendar changes the date that any key shows.
+            let stepped = payload.calendar_step.iter().flat_map(|_| Database::all());
+            let stepped = stepped.map(|database| fingerprint_in(database, ANY_KEY));
+            let keys = payload.batches.into_iter().flat_map(|batch| batch.keys).chain(stepped);
             writes.extend(keys.map(|key| (envelope.time, key)));
         }
         writes.sort_unstable();

@@ -1,10 +1,14 @@
-//! The type of an order time, which nearly every other crate uses.
+//! The type of an order time, which nearly every other crate uses, and the calendar that dates it.
+
+mod calendar;
 
 use std::fmt;
 use std::ops::{Add, AddAssign, Sub};
 use std::time::Duration;
 
-/// An order time, or a reading of the cluster's clock: nanoseconds since the Unix epoch.
+pub use calendar::Calendar;
+
+/// An order time, in nanoseconds. It began as the time since the Unix epoch, and has only counted since.
 ///
 /// Times come from peers and disks, so the arithmetic saturates and cannot panic. A reading of a
 /// machine's monotonic clock is a [`Duration`], and cannot be passed for one of these.

@@ -108,7 +108,7 @@ impl Command {
                 println!("{name} is a founding member. Start it with `waybill node`.");
             }
             Command::Backup { node: Node { config, name }, to } => {
-                let backup::Backup { time, bytes, forgotten } =
+                let backup::Backup { date: time, bytes, forgotten } =
                     backup::take(&Config::load(&config)?, &name, &to)?;
                 println!(
                     "Saved the cluster as of {} in {} ({bytes} bytes).",
@@ -163,7 +163,7 @@ impl Command {
 }
 
 fn print_restored(restored: &backup::Restored, config: &Config) {
-    let backup::Restored { shard, time, slots, keys, bytes, set_aside } = restored;
+    let backup::Restored { shard, date: time, slots, keys, bytes, set_aside } = restored;
     println!("Restored shard {shard}: {keys} keys, going on from {}.", date(time.nanos()));
     println!("Its slots: {}.", if slots.is_empty() { "none".into() } else { slots.to_string() });
     if *bytes > config.limits.max_memory {

@@ -58,7 +58,7 @@ fn write(folder: &Path, set_aside: Option<ShardId>, to: &Path) -> Result<()> {
         Some(shard) => export_set_aside(&saved, shard, to)?,
         None => export(&saved, to)?,
     };
-    let (date, size) = (crate::data::date(saved.time.nanos()), ByteSize(bytes));
+    let (date, size) = (crate::data::date(saved.date.nanos()), ByteSize(bytes));
     println!("Wrote {keys} keys as of {date} to {} ({size}).", to.display());
     if unclaimed > 0 {
         println!(

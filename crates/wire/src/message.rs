@@ -217,9 +217,9 @@ pub struct Status {
     /// The order time that it would give a batch now.
     #[prost(message, required, tag = "5")]
     pub clock: Time,
-    /// The time of day on the cluster's clock.
-    #[prost(message, required, tag = "6")]
-    pub cluster_time: Time,
+    /// The present date by the shard's calendar, if its node knows the time.
+    #[prost(message, optional, tag = "6")]
+    pub date: Option<Time>,
     #[prost(message, required, tag = "25")]
     pub scripts: crate::ScriptsStatus,
 }

@@ -191,7 +191,7 @@ fn settings(call: &Call) -> Vec<(&'static str, String)> {
     fields.iter().map(|(name, value)| (*name, value.to_string())).collect()
 }
 
-/// The cluster's clock, by which keys expire, rather than this machine's.
+/// The date by the cluster's calendar, rather than by this machine's wall clock.
 pub fn time(call: &mut Call, _: &[Bytes]) -> Handled {
     // Not `TRYAGAIN`, on which some clients would repeat the writes of a pipeline or transaction.
     let unknown = Reply::error("ERR this node has not yet learnt the time from a replica");

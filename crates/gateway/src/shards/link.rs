@@ -47,6 +47,10 @@ pub struct Link {
     /// What the replica last said of itself, and when. All false until it has spoken.
     status: Status,
     status_heard: Duration,
+    /// The monotonic clock has skipped since, so the times in the status cannot be brought up to date.
+    is_status_outdated: bool,
+    /// The last date that the replica told while it served, and when.
+    date: Option<(Time, Duration)>,
     /// When something was last heard, or nothing was expected.
     quiet_since: Duration,
     ping_sent: Option<Duration>,
@@ -67,6 +71,8 @@ impl Link {
             failures: 0,
             status: Status::default(),
             status_heard: Duration::ZERO,
+            is_status_outdated: false,
+            date: None,
             quiet_since: Duration::ZERO,
             ping_sent: None,
             doubted_since: None,
@@ -106,7 +112,7 @@ impl Link {
     }
 
     pub fn takes_writes(&self) -> bool {
-        self.status.term.is_some() && !self.is_silent
+        self.status.term.is_some() && !self.is_silent && !self.is_status_outdated
     }
 
     /// Among the replicas that take writes, those with the least of this are used.
@@ -116,13 +122,22 @@ impl Link {
 
     /// An estimate of the order time that the replica would give a batch now.
     pub fn order_time(&self, now: Duration) -> Time {
-        self.status.clock + now.saturating_sub(self.status_heard)
+        let elapsed = now.saturating_sub(self.status_heard);
+        self.status.clock + if self.is_status_outdated { Duration::ZERO } else { elapsed }
     }
 
-    /// The time of day on the cluster's clock, if the replica has told it.
+    /// The date by the shard's calendar, if the replica has told it.
     pub fn time_of_day(&self, now: Duration) -> Option<Time> {
-        let elapsed = now.saturating_sub(self.status_heard);
-        self.status.serving.then(|| self.status.cluster_time + elapsed)
+        self.date.map(|(date, heard)| date + now.saturating_sub(heard))
+    }
+
+    /// The monotonic clock has skipped. If it jumped, deadlines that were worked out from the last
+    /// status would be far ahead, and so would the floors that follow from them.
+    pub fn ask_time_again(&mut self, now: Duration, outbox: &mut Outbox) {
+        if self.is_up() {
+            self.is_status_outdated = true;
+            self.ping(now, outbox);
+        }
     }
 
     /// An estimate of the RTT that one slow answer does not raise for long.
@@ -185,6 +200,9 @@ impl Link {
         if let Response::Status(status) | Response::Pong(status) = response {
             self.status = *status;
             self.status_heard = now;
+            self.is_status_outdated = false;
+            let date = status.date.filter(|_| status.serving);
+            self.date = date.map(|date| (date, now)).or(self.date);
         }
         self.quiet_since = now;
         self.doubted_since = None;

@@ -307,6 +307,14 @@ impl Shards {
         shard.tick(now, lost, outbox, done);
     }
 
+    /// The monotonic clock has skipped, so every estimate of a replica's time may be far ahead.
+    pub fn ask_time_again(&mut self, now: Duration) {
+        for id in self.ids() {
+            let (shard, outbox) = self.change(id);
+            shard.ask_time_again(now, outbox);
+        }
+    }
+
     /// The shard at this position among those that have changed since the last flush.
     pub fn changed(&self, position: usize) -> Option<ShardId> {
         self.changed.get(position).copied()

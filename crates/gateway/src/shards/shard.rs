@@ -373,6 +373,11 @@ impl Shard {
 
     // What the gateway drives.
 
+    /// See [`Link::ask_time_again`].
+    pub fn ask_time_again(&mut self, now: Duration, outbox: &mut Outbox) {
+        self.links.iter_mut().for_each(|link| link.ask_time_again(now, outbox));
+    }
+
     /// Watches the links, and gives up on what has waited too long. `lost` is time in which this
     /// node did not run.
     pub fn tick(

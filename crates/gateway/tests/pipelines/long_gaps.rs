@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wire::{ONCE_WINDOW, OpId, Outcome, Response, SESSION_LIFE, Status, Time};
 
-use crate::rig::{FIRST, NEAR, Rig, SECOND};
+use crate::rig::{FIRST, NEAR, Rig, SECOND, open};
 
 const ONCE: &str = "WB.ONCE {bar}id INCR bar\r\n";
 
@@ -50,6 +50,8 @@ fn neither_a_shorter_freeze_nor_an_idle_node_refuses_a_once() {
     rig.gateway.handle_unread_since(client, rig.now);
     rig.now += ONCE_WINDOW - Duration::from_secs(5);
     rig.send(client, ONCE);
+    assert_eq!(rig.requests(), [], "the freeze may have been a jump of the monotonic clock");
+    rig.respond(NEAR[0], Response::Pong(open()));
     assert_eq!(rig.requests(), [(NEAR[0], "write")]);
 }
 

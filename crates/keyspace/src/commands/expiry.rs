@@ -1,8 +1,11 @@
 //! The `EXPIRE` and `TTL` families. "Now" is always the command's order time.
+//!
+//! An expiry is kept as an order time. A date is converted once, as its command is applied, so no step
+//! of the calendar kills or revives a key.
 
 use super::args::{integer, is};
 use super::flag;
-use crate::access::{Reader, Writer};
+use crate::access::{Present, Reader, Writer};
 use crate::command::Outcome;
 use crate::errors::{error, quote};
 use bytes::Bytes;
@@ -25,26 +28,36 @@ impl Unit {
         options.into_iter().find(|(name, _)| is(word, name)).map(|(_, unit)| unit)
     }
 
-    /// The milliseconds in one unit, and the Unix millisecond that it counts from.
-    fn scale_and_origin(self, now: i64) -> (i64, i64) {
+    fn millis(self) -> i64 {
         match self {
-            Unit::Seconds => (1000, now),
-            Unit::Millis => (1, now),
-            Unit::UnixSeconds => (1000, 0),
-            Unit::UnixMillis => (1, 0),
+            Unit::Seconds | Unit::UnixSeconds => 1000,
+            Unit::Millis | Unit::UnixMillis => 1,
         }
     }
 
-    fn to_unix_millis(self, amount: i64, now: i64) -> Option<i64> {
-        let (scale, origin) = self.scale_and_origin(now);
-        amount.checked_mul(scale)?.checked_add(origin)
+    fn is_date(self) -> bool {
+        matches!(self, Unit::UnixSeconds | Unit::UnixMillis)
+    }
+
+    /// The millisecond of order time that an amount stands for.
+    fn to_expiry(self, amount: i64, now: Present) -> Option<i64> {
+        let millis = amount.checked_mul(self.millis())?;
+        match self.is_date() {
+            true => Some(now.calendar.order_millis(millis)),
+            false => millis.checked_add(now.millis),
+        }
     }
 
     /// The expiry for a command that insists on an amount above zero.
-    pub fn positive(self, amount: &[u8], now: i64, command: &[u8]) -> Result<u64, Reply> {
+    pub(crate) fn positive(
+        self,
+        amount: &[u8],
+        now: Present,
+        command: &[u8],
+    ) -> Result<u64, Reply> {
         let amount = integer(amount)?;
-        let expiry = self.to_unix_millis(amount, now).filter(|_| amount > 0);
-        expiry.map(i64::unsigned_abs).ok_or_else(|| invalid_time(command))
+        let expiry = self.to_expiry(amount, now).filter(|_| amount > 0);
+        expiry.map(|expiry| expiry.max(1) as u64).ok_or_else(|| invalid_time(command))
     }
 }
 
@@ -63,7 +76,7 @@ pub fn expire(db: &mut Writer, args: &[Bytes], unit: Unit) -> Outcome {
     } else if gt && lt {
         return Err(error("ERR GT and LT options at the same time are not compatible"));
     }
-    let new = unit.to_unix_millis(integer(&args[2])?, db.now_millis());
+    let new = unit.to_expiry(integer(&args[2])?, db.present());
     let new = new.ok_or_else(|| invalid_time(&args[0]))?;
     let place = db.place(&args[1])?;
     let allowed = match db.get(place).ok_or(flag(false))?.label().expiry {
@@ -88,7 +101,9 @@ pub fn persist(db: &mut Writer, args: &[Bytes]) -> Outcome {
 pub fn ttl(db: &mut Reader, args: &[Bytes], unit: Unit) -> Outcome {
     let entry = db.get(&args[1])?.ok_or(Reply::Integer(-2))?;
     let expiry = entry.label().expiry.ok_or(Reply::Integer(-1))?;
-    let (scale, origin) = unit.scale_and_origin(db.now_millis());
-    let millis = expiry.saturating_sub(origin as u64);
-    Ok(Reply::Integer(((millis + scale as u64 / 2) / scale as u64) as i64))
+    let (now, expiry) = (db.present(), expiry as i64);
+    let millis =
+        if unit.is_date() { now.calendar.unix_millis(expiry) } else { expiry - now.millis };
+    let (millis, scale) = (millis.max(0) as u64, unit.millis() as u64);
+    Ok(Reply::Integer(((millis + scale / 2) / scale) as i64))
 }

@@ -51,7 +51,7 @@ pub struct Label<'a> {
     pub key: &'a [u8],
     /// The order time of the last change.
     pub stamp: u64,
-    /// The last Unix millisecond in which the key is alive.
+    /// The last millisecond of order time in which the key is alive.
     pub expiry: Option<u64>,
 }
 

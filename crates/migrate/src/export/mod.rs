@@ -60,7 +60,8 @@ fn write(backup: &Saved, sources: &Sources, file: &File) -> Result<Exported> {
         let snapshot = backup.read(shard, slots)?;
         exported.unclaimed += snapshot.tables.unclaimed_in(slots).count();
         for slot in slots.iter() {
-            for listed in snapshot.keyspace.list_slot(slot, backup.time) {
+            for listed in snapshot.keyspace.list_slot(slot, backup.time, snapshot.tables.calendar())
+            {
                 rdb.add(Database::of_slot(slot), listed)?;
                 exported.keys += 1;
             }

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use cluster::{ShardId, SlotSet};
-use order::Time;
+use order::{Calendar, Time};
 use prost::Message;
 use replica::transfer::{Piece, Receiver};
 use replica::{Claims, Layout, Snapshot};
@@ -35,12 +35,21 @@ pub(super) struct Header {
     time: Time,
     #[prost(message, required, tag = "6")]
     claims: Claims,
+    /// It only dates the backup for people. Each shard's own calendar is in its state.
+    #[prost(message, required, tag = "17")]
+    calendar: Calendar,
 }
 
 impl Header {
-    pub fn new(shard: ShardId, together: &[ShardId], time: Time, claims: Claims) -> Header {
+    pub fn new(
+        shard: ShardId,
+        together: &[ShardId],
+        time: Time,
+        calendar: Calendar,
+        claims: Claims,
+    ) -> Header {
         let together = together.iter().map(|it| it.0 as u64).collect();
-        Header { format: FORMAT, shard: shard.0 as u64, together, time, claims }
+        Header { format: FORMAT, shard: shard.0 as u64, together, time, claims, calendar }
     }
 
     fn shard(&self) -> ShardId {
@@ -98,6 +107,7 @@ pub struct Saved {
     pub layout: Layout,
     /// The latest of its shards' times.
     pub time: Time,
+    pub date: Time,
 }
 
 impl Saved {
@@ -105,8 +115,15 @@ impl Saved {
         let headers = read_headers(folder)
             .with_context(|| format!("cannot read a backup in {}", folder.display()))?;
         let claims = headers.iter().map(|(&shard, header)| (shard, header.claims.clone()));
-        let time = headers.values().map(|header| header.time).max().expect("there is a header");
-        Ok(Saved { folder: folder.into(), layout: Layout::new(claims.collect()), headers, time })
+        let last = headers.values().max_by_key(|header| header.time).expect("there is a header");
+        let (time, date) = (last.time, last.calendar.date(last.time));
+        Ok(Saved {
+            folder: folder.into(),
+            layout: Layout::new(claims.collect()),
+            headers,
+            time,
+            date,
+        })
     }
 
     /// One saved shard's tables, and the contents of `slots`.

@@ -5,11 +5,11 @@
 //! this backup.
 
 use std::path::Path;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cluster::{Config, ShardId};
-use order::{Now, Time};
+use order::Time;
 use replica::{Replica, Salvaged};
 
 use super::folder::{Header, write_folder, write_shard};
@@ -18,7 +18,7 @@ use crate::{script_witness, settings};
 
 pub struct Recovery {
     pub keys: usize,
-    /// For each of the shard's nodes, the time up to which the survivor has its writes.
+    /// For each of the shard's nodes, the date up to which the survivor has its writes.
     pub last_heard: Vec<(String, Time)>,
 }
 
@@ -27,8 +27,8 @@ pub fn recover(config: &Config, name: &str, shard: ShardId, to: &Path) -> Result
     let folder = DataFolder::open(config, name)?;
     let lane = folder.lane(shard)?;
     let hosts = config.hosts(shard);
-    let wall = Time::ZERO + SystemTime::UNIX_EPOCH.elapsed()?;
-    let now = || Now { mono: Duration::ZERO, cluster_time: wall };
+    // This machine's wall clock may be anything, so the shard goes on from the time on the disk.
+    let now = || host::time_unknown(Duration::ZERO);
     let restarted =
         restart::read(&folder, shard, order::Config::new(lane.0, hosts.len(), 0), &now)?;
     let mut settings = settings::replica(config, shard, lane);
@@ -41,12 +41,13 @@ pub fn recover(config: &Config, name: &str, shard: ShardId, to: &Path) -> Result
         "{folder} holds nothing of shard {shard}"
     );
 
-    let header = Header::new(shard, &[], time, snapshot.tables.claims());
+    let calendar = snapshot.tables.calendar();
+    let header = Header::new(shard, &[], time, calendar, snapshot.tables.claims());
     let mut pieces = replica::transfer::pieces(&snapshot, &[]);
     write_folder(to, |to| write_shard(to, &header, || pieces.next().context("no end")))?;
     let names = hosts.iter().map(|&node| config.nodes[node].name.clone());
     Ok(Recovery {
         keys: snapshot.keyspace.key_count(),
-        last_heard: names.zip(last_heard).collect(),
+        last_heard: names.zip(last_heard.into_iter().map(|it| calendar.date(it))).collect(),
     })
 }

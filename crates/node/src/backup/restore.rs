@@ -28,7 +28,7 @@ pub struct Restore<'a> {
 
 pub struct Restored {
     pub shard: ShardId,
-    pub time: Time,
+    pub date: Time,
     pub slots: SlotSet,
     pub keys: usize,
     pub bytes: usize,
@@ -74,9 +74,10 @@ impl Restore<'_> {
             let backup = (share.assemble(saved.time, |source, slots| saved.read(source, slots)))
                 .with_context(|| format!("cannot restore from {}", self.from.display()))?;
             let keyspace = &backup.snapshot.keyspace;
-            let (time, keys, bytes) = (backup.time, keyspace.key_count(), keyspace.used_bytes());
+            let (keys, bytes) = (keyspace.key_count(), keyspace.used_bytes());
+            let date = backup.snapshot.tables.calendar().date(backup.time);
             stage(&folder, backup)?;
-            staged.push(Restored { shard, time, slots: share.slots, keys, bytes, set_aside: None });
+            staged.push(Restored { shard, date, slots: share.slots, keys, bytes, set_aside: None });
         }
         // Nothing is replaced until every file has proved sound.
         let adopt = |restored: Restored| {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use cluster::{Config, NodeId, ShardId};
-use order::Time;
+use order::{Calendar, Time};
 use replica::Claims;
 
 use crate::net::hello::Identity;
@@ -76,7 +76,13 @@ impl Running {
     pub fn pick_time(&self) -> Result<Time> {
         // Finding a source may have taken seconds, so the first clocks may be stale by now.
         let clocks = self.for_each(|shard| ask_clock(self.dial(shard)))?;
-        Ok(clocks.into_values().max().unwrap_or(Time::ZERO) + NOTICE)
+        Ok(clocks.into_values().map(|(time, _)| time).max().unwrap_or(Time::ZERO) + NOTICE)
+    }
+
+    /// The first shard's calendar. The others' are within a fraction of a second of it.
+    pub fn calendar(&self) -> Result<Calendar> {
+        let shard = *self.sources.keys().next().context("no shard is running")?;
+        Ok(ask_clock(self.dial(shard))?.1)
     }
 
     /// Asks each shard about `time`, and gives `receive` its claims and whatever follows them.
@@ -114,10 +120,11 @@ impl Running {
     }
 }
 
-fn ask_clock(link: io::Result<Stream>) -> Result<Time> {
+fn ask_clock(link: io::Result<Stream>) -> Result<(Time, Calendar)> {
     let mut link = link?;
     message::ask(&mut link, Ask::Clock(()))?;
-    Ok(message::read_answer(&mut link)?.clock)
+    let answer = message::read_answer(&mut link)?;
+    Ok((answer.clock, answer.calendar))
 }
 
 fn in_parallel<T: Send>(

@@ -12,7 +12,7 @@ use super::running::Running;
 use crate::transfer::message::{self, Ask};
 
 pub struct Backup {
-    pub time: Time,
+    pub date: Time,
     pub bytes: u64,
     /// The slots that it lacks, because their owners have forgotten them.
     pub forgotten: SlotSet,
@@ -25,9 +25,10 @@ pub fn take(config: &Config, name: &str, to: &Path) -> Result<Backup> {
     let save = |folder: &Path| {
         let running = Running::find(config, near, &shards)?;
         let shards = running.shards();
+        let calendar = running.calendar()?;
         let time = running.pick_time()?;
         let saved = running.at(time, Ask::StateAt, |shard, claims, input| {
-            let header = Header::new(shard, &shards, time, claims.clone());
+            let header = Header::new(shard, &shards, time, calendar, claims.clone());
             Ok((write_shard(folder, &header, || message::read_piece(input))?, claims))
         })?;
         let bytes = saved.values().map(|(bytes, _)| bytes).sum();
@@ -36,7 +37,7 @@ pub fn take(config: &Config, name: &str, to: &Path) -> Result<Backup> {
         let layout = Layout::new(claims);
         let whole = layout.check_whole();
         whole.map_err(|problem| anyhow!("{problem}; does the cluster file list every shard?"))?;
-        anyhow::Ok(Backup { time, bytes, forgotten: layout.missing() })
+        anyhow::Ok(Backup { date: calendar.date(time), bytes, forgotten: layout.missing() })
     };
     write_folder(to, |folder| save(folder).context("cannot back up the cluster"))
 }

@@ -72,7 +72,14 @@ impl Sample {
         self.report.clock = Some(report::Clock {
             error_ms: clock.error.map(millis),
             is_proved_across_shards: clock.is_proved_across_shards,
-            wall_ahead_ms: clock.ahead_of_wall.map(|nanos| -nanos as f64 / 1e6),
+            wall_ahead_ms: clock.ahead_of_wall.map(|nanos| -(nanos as f64) / 1e6),
+            waits_for: clock.wait.map(|wait| match wait {
+                clock::Wait::Peers => report::ClockWait::Peers,
+                clock::Wait::Walls => report::ClockWait::WallClocks,
+                clock::Wait::RunningCluster => report::ClockWait::RunningCluster,
+                clock::Wait::Disks => report::ClockWait::Disks,
+                clock::Wait::Agreement => report::ClockWait::Agreement,
+            }),
         });
         for hosted in hosted {
             let waits = hosted.replica.stats().read_waits;
@@ -172,6 +179,7 @@ impl Parts<'_> {
             },
             boot: status.boot,
             hears_majority: status.hears_majority,
+            fenced_ms: status.fenced_by.map(millis),
             lag_ms: (status.applied_time > order::Time::ZERO).then(|| millis(status.lag)),
             peak_lag_ms: 0.0,
             head_start_ms: millis(status.head_start),

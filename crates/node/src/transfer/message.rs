@@ -75,6 +75,8 @@ pub struct Answer {
     pub state_bytes: u64,
     #[prost(message, optional, tag = "20")]
     pub claims: Option<replica::Claims>,
+    #[prost(message, required, tag = "27")]
+    pub calendar: order::Calendar,
 }
 
 /// The digests of a replica's state at `time`.

@@ -79,10 +79,13 @@ impl Acceptor {
             Some(Ask::Clock(())) => {
                 let clock = self.host.remote.call(|turn| {
                     let order = turn.replica.order();
-                    (order.is_caught_up() && order.hears_majority()).then(|| order.clock(turn.now))
+                    (order.is_caught_up() && order.hears_majority())
+                        .then(|| (order.clock(turn.now), turn.replica.calendar()))
                 })?;
-                let Some(clock) = clock else { bail!("this replica is behind or cut off") };
-                send(link, Answer { clock, ..Answer::default() })
+                let Some((clock, calendar)) = clock else {
+                    bail!("this replica is behind or cut off")
+                };
+                send(link, Answer { clock, calendar, ..Answer::default() })
             }
             Some(Ask::Digests(())) => {
                 send(link, Answer { digests: self.digests.all(), ..Answer::default() })

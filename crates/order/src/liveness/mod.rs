@@ -8,7 +8,6 @@
 //! updates a copy, and stores that back.
 
 pub mod ballots;
-mod cluster_time;
 pub mod failure_detector;
 pub mod fetch_server;
 pub mod head_start;

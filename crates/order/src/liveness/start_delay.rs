@@ -2,7 +2,7 @@
 //!
 //! A restart begins above its old ceiling, which is about a second ahead. Starting at once would
 //! drag the shard's clock there, and every write would then wait for it. So a start waits until the
-//! cluster's clock or a running peer gets that far.
+//! cluster's clock or a running peer gets that far. Nor does it go on before the node knows the time.
 
 use std::time::Duration;
 
@@ -32,9 +32,12 @@ impl StartDelay {
     pub fn ends_at(&self, order: &Order) -> Duration {
         let now = order.now;
         // This is the furthest that a ceiling can be ahead, which is after a slow fsync or a pause
-        // that looked like one.
-        let longest = order.config.ceiling_lead * 2 + SYNC_TIME_MAX * 3;
-        let at_latest = self.since.unwrap_or(now.mono) + longest;
+        // that looked like one. Behind a fence, no time is so far ahead as not to be worth waiting for.
+        let longest = match order.config.fence {
+            Some(_) => Duration::MAX,
+            None => order.config.ceiling_lead * 2 + SYNC_TIME_MAX * 3,
+        };
+        let at_latest = self.since.unwrap_or(now.mono).saturating_add(longest);
         let ahead = order.clock.latest.since(self.shard_time.max(order.cluster_time(now)));
         if now.cluster_time == Time::ZERO {
             // The node does not know the time yet.

@@ -4,9 +4,17 @@
 //! above a *ceiling* that it has on disk, and restarts above that. Following the cluster's clock is
 //! for speed: when clocks agree, a peer's promise is already on its way before an envelope reaches
 //! it.
+//!
+//! A shard's time can never be set back, and its writes wait for the cluster's clock to reach their
+//! times. So a time that is far ahead is *fenced off*: whole messages are dropped, to and from the
+//! replica that has it. No time is ever altered.
 
+use std::time::Duration;
+
+use crate::message::{Body, Message};
 use crate::order::Order;
 use crate::record::Record;
+use crate::status::Event;
 use crate::{Now, Rule, Time, plausible};
 
 #[derive(Default)]
@@ -15,6 +23,8 @@ pub(crate) struct Clock {
     pub latest: Time,
     /// The highest ceiling logged, which may not be on disk yet.
     pub ceiling: Time,
+    /// Whether the operator has been told that this replica is fenced off.
+    is_reported_fenced: bool,
 }
 
 impl Clock {
@@ -24,10 +34,53 @@ impl Clock {
 }
 
 impl Order {
+    /// The cluster's clock, or zero while this node does not know it.
+    pub fn cluster_time(&self, now: Now) -> Time {
+        plausible(now.cluster_time)
+    }
+
     /// The time for a new envelope: the cluster's clock plus the head start, and at least every
     /// time sent, received or observed.
     pub fn clock(&self, now: Now) -> Time {
         self.clock.latest.max(self.cluster_time(now) + self.head_start())
+    }
+
+    /// Whether `time` is too far ahead to have come from the cluster's clock. A node that does not
+    /// know the time cannot tell.
+    pub fn is_beyond_fence(&self, now: Now, time: Time) -> bool {
+        let fence = self.config.fence.filter(|_| self.config.keeps(Rule::Fencing));
+        now.cluster_time != Time::ZERO && fence.is_some_and(|it| time > now.cluster_time + it)
+    }
+
+    /// How far this replica's own time is ahead of the cluster's clock, if that has fenced it off.
+    pub fn fenced_by(&self, now: Now) -> Option<Duration> {
+        let latest = self.clock.latest;
+        self.is_beyond_fence(now, latest).then(|| latest.since(now.cluster_time))
+    }
+
+    pub(crate) fn review_fence(&mut self) {
+        let fenced_by = self.fenced_by(self.now);
+        let was_reported =
+            std::mem::replace(&mut self.clock.is_reported_fenced, fenced_by.is_some());
+        if let Some(ahead) = fenced_by.filter(|_| !was_reported) {
+            self.emit(Event::FencedOff { ahead });
+        }
+    }
+
+    /// Whether a message must be dropped. Envelopes come with a heartbeat, or are fetched after one.
+    pub(crate) fn is_fenced_from(&self, message: &Message) -> bool {
+        let theirs = match &message.body {
+            Some(Body::Heartbeat(heartbeat)) => heartbeat.time,
+            Some(Body::Answer(answer)) => answer.clock,
+            _ => Time::ZERO,
+        };
+        self.is_beyond_fence(self.now, theirs.max(self.clock.latest))
+    }
+
+    /// A time at or above all that the shard has applied, once my peers have confirmed my founding
+    /// and told me what they know.
+    pub fn confirmed_time(&self) -> Option<Time> {
+        self.has_relearned().then_some(self.clock.latest)
     }
 
     /// Raises the clock to `time`, and tells the peers soon so that the horizon gets there.

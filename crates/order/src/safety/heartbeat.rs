@@ -138,7 +138,7 @@ impl Order {
         let peer = &mut self.peers[author];
         peer.my_term = peer.my_term.max(heartbeat.lanes[me].term);
         if let Some(echo) = heartbeat.lanes[me].echo.filter(|_| message.boots[me] == self.boot()) {
-            self.count_echo(author, echo, message.cluster_time);
+            self.count_echo(author, echo);
         }
         if heartbeat.hurry {
             // If my promises are limited just now, another heartbeat will follow once the limit is
@@ -170,13 +170,12 @@ impl Order {
         }
     }
 
-    fn count_echo(&mut self, author: usize, echo: Echo, cluster_time: Time) {
+    fn count_echo(&mut self, author: usize, echo: Echo) {
         let (now, peer) = (self.now.mono, &mut self.peers[author]);
         let sent = Duration::from_nanos(echo.sent);
         if let Some(elapsed) = now.checked_sub(sent) {
             let rtt = elapsed.saturating_sub(Duration::from_nanos(echo.age));
             self.links[author].record_rtt(now, rtt);
-            self.links[author].bound_cluster_time(now, cluster_time, rtt);
             peer.echoed = peer.echoed.max(Some((sent, echo.time)));
         }
     }

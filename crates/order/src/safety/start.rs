@@ -69,6 +69,15 @@ impl Order {
         matches!(self.life, Life::Running)
     }
 
+    /// Whether this boot has heard all that it must, though its start may still wait for the clock.
+    pub(crate) fn has_relearned(&self) -> bool {
+        match &self.life {
+            Life::Asking(asking) => !self.boot().is_tentative() && self.is_witnessed(asking),
+            Life::Flushing | Life::Running => true,
+            Life::Unfounded { .. } | Life::Retired => false,
+        }
+    }
+
     /// Whether a machine at another address has replaced this one, or a majority of the replicas
     /// are in another founding. It then does nothing more.
     pub fn is_retired(&self) -> bool {

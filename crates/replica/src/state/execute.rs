@@ -243,9 +243,12 @@ impl State {
 
     fn read_ledger(&self, database: Database, command: LedgerCommand, meter: &Meter) -> Reply {
         let reply = match command {
-            LedgerCommand::List { key, count, after } => {
-                self.tables.ledger.list(&qualified(database, key), count, after)
-            }
+            LedgerCommand::List { key, count, after } => self.tables.ledger.list(
+                &qualified(database, key),
+                count,
+                after,
+                self.tables.calendar(),
+            ),
             LedgerCommand::Keys => self.tables.ledger.list_keys(database, self.keyspace.owned()),
             _ => unreachable!("the caller runs the writes"),
         };

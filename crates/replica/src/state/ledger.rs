@@ -6,7 +6,7 @@ use cluster::{Database, SlotSet, slot_of_qualified};
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use keyspace::{Kind, Origin};
-use order::Time;
+use order::{Calendar, Time};
 use prost::Message;
 use resp::Reply;
 
@@ -85,13 +85,13 @@ impl Unclaimed {
         ENTRY_BYTES + self.key.len() + self.item.len()
     }
 
-    fn describe(&self) -> Reply {
+    fn describe(&self, calendar: Calendar) -> Reply {
         let origin = Origin::from_code(self.origin);
         let (name, value) = origin.split(&self.item);
         let mut fields = vec![
             Reply::Integer(self.id as i64),
             Reply::Bulk(value),
-            Reply::Integer((self.popped_at.nanos() / 1_000_000) as i64),
+            Reply::Integer((calendar.date(self.popped_at).nanos() / 1_000_000) as i64),
             Reply::Bulk(self.node.clone()),
             Reply::bulk(if self.undelivered { "undelivered" } else { "in-doubt" }),
         ];
@@ -197,7 +197,7 @@ impl Ledger {
     }
 
     /// The reply to `WB.UNCLAIMED`: the entries with ids above `after`, oldest first.
-    pub fn list(&self, key: &Bytes, count: usize, after: u64) -> Reply {
+    pub fn list(&self, key: &Bytes, count: usize, after: u64, calendar: Calendar) -> Reply {
         let mut bytes = 0;
         let entries = self.entries.range((key.clone(), after + 1)..=(key.clone(), u64::MAX));
         let fitting = entries.take(count.min(LISTING_ENTRIES)).take_while(|(_, entry)| {
@@ -209,7 +209,7 @@ impl Ledger {
             }
             fits
         });
-        Reply::Array(fitting.map(|(_, entry)| entry.describe()).collect())
+        Reply::Array(fitting.map(|(_, entry)| entry.describe(calendar)).collect())
     }
 
     /// The reply to `WB.UNCLAIMED` with no key: pairs of a key and its number of entries.

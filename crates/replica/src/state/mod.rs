@@ -6,6 +6,7 @@
 
 mod blocking;
 mod budget;
+mod calendar;
 mod execute;
 mod ledger;
 mod levels;
@@ -43,6 +44,7 @@ use wire::{
 
 use blocking::Parking;
 use budget::Budget;
+pub use calendar::CalendarStep;
 pub use execute::Footprint;
 pub use ledger::{Ledger, Unclaimed, UnclaimedList};
 pub use levels::Announcement;
@@ -101,6 +103,7 @@ impl State {
             tables.moves.owned = founding.into();
         }
         keyspace.set_owned(tables.moves.owned.clone(), tables.moves.owned_since);
+        tables.calendar.show_to(&mut keyspace);
         State {
             effects: Effects { audience: tables.audience.clone(), ..Effects::default() },
             keyspace,
@@ -129,6 +132,7 @@ impl State {
         self.builders.clear();
         self.effects.audience = tables.audience.clone();
         keyspace.set_owned(tables.moves.owned.clone(), tables.moves.owned_since);
+        tables.calendar.show_to(&mut keyspace);
         (replace(&mut self.keyspace, keyspace), replace(&mut self.tables, tables))
     }
 
@@ -142,6 +146,10 @@ impl State {
         if let Some(announcement) = payload.announcement {
             self.tables.levels.hear(announcement);
             self.tables.levels.assert_supported();
+        }
+        if let Some(step) = payload.calendar_step {
+            self.tables.calendar = self.tables.calendar.after(step, self.tables.stamp);
+            self.tables.calendar.show_to(&mut self.keyspace);
         }
         self.budget = Budget::new(&payload);
         self.effects.unshared_string = None;

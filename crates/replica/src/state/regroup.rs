@@ -37,6 +37,8 @@ impl Tables {
             wake_backlog: Default::default(),
             ..own.clone()
         };
+        let latest = saved.values().max_by_key(|source| source.stamp);
+        tables.calendar = latest.map_or(own.calendar, |source| source.calendar);
         for (shard, source) in &saved {
             let slots = &share.sources[shard];
             source.unclaimed_in(slots).for_each(|entry| tables.ledger.restore(entry.clone()));

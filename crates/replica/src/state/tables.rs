@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use order::Time;
+use order::{Calendar, Time};
 use prost::Message;
 use wire::{Malformed, Op, Outcomes, Settlement};
 
+use super::calendar::ShardCalendar;
 use super::ledger::{Ledger, Unclaimed};
 use super::levels::Levels;
 use super::moves::{Moves, SavedMoves};
@@ -25,6 +26,7 @@ pub struct Tables {
     /// The stamp that the last applied envelope gave to the keys that it wrote.
     pub(crate) stamp: Time,
     pub(super) next_chores: Time,
+    pub(crate) calendar: ShardCalendar,
     pub(super) sessions: BTreeMap<u64, Session>,
     pub(super) waiters: Waiters,
     /// Lists that may have items for blocked pops, which no envelope has yet had the budget to
@@ -46,6 +48,8 @@ struct SavedTables {
     stamp: Time,
     #[prost(message, required, tag = "2")]
     next_chores: Time,
+    #[prost(message, required, tag = "57")]
+    calendar: ShardCalendar,
     #[prost(message, repeated, tag = "3")]
     sessions: Vec<SavedSession>,
     #[prost(message, repeated, tag = "4")]
@@ -110,6 +114,7 @@ impl Tables {
         let saved = SavedTables {
             stamp: self.stamp,
             next_chores: self.next_chores,
+            calendar: self.calendar,
             sessions: sessions.collect(),
             waiters: self.waiters.iter().cloned().collect(),
             last_ticket: self.waiters.last_ticket,
@@ -156,6 +161,7 @@ impl Tables {
         saved.ledger.into_iter().for_each(|entry| tables.ledger.restore(entry));
         tables.ledger.last_id = saved.last_ledger_id;
         tables.scripts = ScriptCache::load(saved.scripts)?;
+        tables.calendar = saved.calendar;
         tables.levels = saved.levels;
         tables.uploads = Uploads::load(saved.uploads);
         tables.once = OnceTable::load(saved.once)?;
@@ -164,6 +170,10 @@ impl Tables {
         tables.audience = pubsub::load(saved.audience);
         tables.counting_debt = keyspace::CountingDebt(saved.counting_debt);
         Ok(tables)
+    }
+
+    pub fn calendar(&self) -> Calendar {
+        self.calendar.get()
     }
 
     /// The memory taken by the tables that writers can make grow. The audience has a limit of its

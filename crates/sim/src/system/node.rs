@@ -107,6 +107,8 @@ pub struct Process {
     /// States to fetch: the shard, and the lane that has it.
     pub fetches: Vec<(usize, usize)>,
     launched: Duration,
+    /// How far its monotonic clock has jumped, less the time that it has stood still, in nanoseconds.
+    mono_shift: i128,
     skew: i64,
     sockets: Sockets,
     /// The gateway's links, each with its index in the network. Local links go through the network
@@ -141,7 +143,7 @@ impl Node {
         };
         let open = |shard| {
             let disk = self.disks.entry(shard).or_default();
-            Hosted::open(shard, node, self.address, disk, now.trusting_wall(), net)
+            Hosted::open(shard, node, self.address, disk, host::time_unknown(now.mono), net)
         };
         let hosted = self.file.shards_on(node).map(open).collect();
         let (file, plan) = (&self.file, &net.plan);
@@ -176,6 +178,7 @@ impl Node {
             gateway_read_at: now.mono,
             fetches: Vec::new(),
             launched: net.now,
+            mono_shift: 0,
             skew: self.skew,
             sockets: Sockets::default(),
             dialled: BTreeMap::new(),
@@ -267,12 +270,24 @@ impl Process {
 
     fn mono_at(&self, time: Duration) -> Duration {
         let nanos = (time - self.launched).as_nanos() * mono_rate(self.id.node) / MILLION;
-        Duration::from_nanos(nanos as u64)
+        Duration::from_nanos(nanos.saturating_add_signed(self.mono_shift) as u64)
+    }
+
+    pub fn jump_monotonic(&mut self, by: Duration) {
+        self.mono_shift += by.as_nanos() as i128;
+    }
+
+    /// Freezes the process together with its monotonic clock.
+    pub fn suspend(&mut self, length: Duration, net: &mut Network) {
+        self.mono_shift -= (length.as_nanos() * mono_rate(self.id.node) / MILLION) as i128;
+        (self.paused_until, self.next_turn) = (net.now + length, Duration::MAX);
+        self.wake_at(net.now, net);
     }
 
     /// The first true time at which the monotonic clock reads this much.
     fn time_of(&self, mono: Duration) -> Duration {
-        let nanos = (mono.as_nanos() * MILLION).div_ceil(mono_rate(self.id.node));
+        let unshifted = mono.as_nanos().saturating_add_signed(-self.mono_shift);
+        let nanos = (unshifted * MILLION).div_ceil(mono_rate(self.id.node));
         self.launched + Duration::from_nanos(nanos as u64)
     }
 

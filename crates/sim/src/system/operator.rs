@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use cluster::ShardId;
-use order::Now;
 use replica::transfer::{self, Receiver};
 use replica::{Backup, Snapshot};
 use store::SimulatedDisk;
@@ -195,7 +194,7 @@ impl Operator {
 
     /// As `waybill recover` does, applies all that a stopped node holds.
     fn recover(&mut self, node: usize) -> Backup {
-        let now = Now { mono: Duration::ZERO, cluster_time: wall(self.world.now(), 0) };
+        let now = host::time_unknown(Duration::ZERO);
         let disk = self.world.nodes[node].disks[&SHARD].copy();
         let replica = Hosted::open(SHARD, node, 0, &disk, now, &mut self.world.net).replica;
         let time = replica.order().clock(now);

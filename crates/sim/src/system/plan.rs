@@ -50,6 +50,8 @@ pub struct Plan {
     pub drifts: Vec<Duration>,
     /// The nodes whose clocks are wrong from the start, each with its error in milliseconds.
     pub skews: Vec<(usize, i64)>,
+    /// Whether the cluster file states the RTTs between regions.
+    pub states_round_trips: bool,
     /// Every read also waits for a round of heartbeats.
     pub reads_need_quorum: bool,
     /// Those that the seed has drawn, or was given.
@@ -111,6 +113,7 @@ impl Plan {
             batch_interval: Duration::from_millis(1),
             drifts: Vec::new(),
             skews: Vec::new(),
+            states_round_trips: true,
             reads_need_quorum: false,
             features: Features::NONE,
             routers: 0,
@@ -266,6 +269,10 @@ impl Plan {
             me,
             regions: (0..self.nodes()).map(|node| self.region(node)).collect(),
             shards: (0..self.shards).map(hosts).collect(),
+            round_trips: (0..self.regions)
+                .map(|it| self.states_round_trips.then(|| 2 * self.delay(me, it)))
+                .collect(),
+            is_founder: self.shards_on(me).iter().any(|&shard| shard < self.shards),
             life: boot * 1000 + me as u64 * 271,
         }
     }

@@ -289,7 +289,11 @@ impl Message for Response {
             Response::Reserved(it) => vec![&mut it.round, it.time.as_mut()],
             Response::Progress(()) => Vec::new(),
             Response::Status(it) | Response::Pong(it) => {
-                vec![it.clock.as_mut(), it.cluster_time.as_mut(), it.term.get_or_insert(0)]
+                vec![
+                    it.clock.as_mut(),
+                    it.date.get_or_insert_default().as_mut(),
+                    it.term.get_or_insert(0),
+                ]
             }
             Response::Outcomes(it) => {
                 let header = [&mut it.number, &mut it.first.seq, it.time.as_mut()];

@@ -64,7 +64,7 @@ impl NewId {
         }
     }
 
-    /// The id of the entry that follows `last`. `now_millis` is the order time, so replicas agree.
+    /// The id of the entry that follows `last`. `now_millis` is the shard's date, so replicas agree.
     pub fn after(self, last: StreamId, now_millis: u64) -> Result<StreamId, Reply> {
         let next = last.next().ok_or(error(
             "ERR The stream has exhausted the last possible ID, unable to add more items",

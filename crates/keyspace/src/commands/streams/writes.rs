@@ -45,7 +45,7 @@ pub fn xadd(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let (place, mut fresh) = (db.place(&args[1])?, Stream::default());
     let existing = current(db, place)?;
     let stream = existing.or(may_create.then_some(&fresh)).ok_or(Reply::Nil)?;
-    let id = wanted.after(stream.marks().last_id, db.now_millis().unsigned_abs())?;
+    let id = wanted.after(stream.marks().last_id, db.present().unix_millis())?;
     let dropped = trimming.count(stream, Some(id), db);
     let add = |stream: &mut Stream| {
         stream.append(id, words);

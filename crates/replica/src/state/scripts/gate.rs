@@ -5,7 +5,7 @@ use cluster::{Database, slot_of};
 use keyspace::errors::NOT_INTEGER;
 use keyspace::limits::cost;
 use keyspace::{Access, Command, Group, Guard, Level, Listing, Meter};
-use order::Time;
+use order::{Calendar, Time};
 use resp::Reply;
 use script::{Flags, Host};
 use wire::{Eval, Grant};
@@ -35,6 +35,7 @@ pub trait Data {
     fn run(&mut self, command: &'static Command, args: &[Bytes]) -> Reply;
     fn meter(&self) -> &Meter;
     fn level(&self) -> Level;
+    fn calendar(&self) -> Calendar;
 }
 
 pub struct Gate<'a> {
@@ -138,7 +139,7 @@ impl<'a> Gate<'a> {
                 None => NOT_INTEGER,
             },
             (Some("time"), []) => {
-                let micros = self.time.nanos() / 1000;
+                let micros = self.data.calendar().date(self.time).nanos() / 1000;
                 let parts = [micros / 1_000_000, micros % 1_000_000];
                 Reply::Array(parts.map(|part| Reply::bulk(part.to_string())).into())
             }

@@ -96,6 +96,10 @@ impl Data for Reader<'_> {
         self.meter
     }
 
+    fn calendar(&self) -> order::Calendar {
+        self.state.keyspace.calendar()
+    }
+
     fn level(&self) -> Level {
         self.state.level()
     }
@@ -111,6 +115,10 @@ impl Data for State {
 
     fn meter(&self) -> &Meter {
         &self.effects.meter
+    }
+
+    fn calendar(&self) -> order::Calendar {
+        self.keyspace.calendar()
     }
 
     fn level(&self) -> Level {

@@ -1,0 +1,280 @@
+//! How a node that has no time finds it.
+//!
+//! It takes the time from any voters that it hears. Only if there are none does it start a clock,
+//! which is the one occasion on which wall clocks can move order time. That is a *cold start*.
+
+use std::collections::BTreeMap;
+
+use crate::clock::SHARD_VOTE_LIFE;
+use crate::message::{START_MAX, Saved};
+use crate::proof::PROOF_LIFE;
+use crate::span::Span;
+use crate::steady::Steady;
+use crate::view::Group;
+use crate::{FAR, MILLISECOND, Nanos, Rule, SECOND};
+
+/// Once it hears a majority of a shard, a starting node listens this long for its other peers.
+const LISTEN: Nanos = 300 * MILLISECOND;
+/// After this long, no peer still uses a vote that this node cast before it lost the time.
+const VOTES_EXPIRE: Nanos = SHARD_VOTE_LIFE + PROOF_LIFE;
+/// The order time on a disk is at most this far ahead of the clock that wrote it.
+const DISK_LEAD_MAX: Nanos = 5 * SECOND;
+/// A cold start waits if more wall clocks might put it this much later than those that agree now.
+const WALLS_AGREE_WITHIN: Nanos = 10 * SECOND;
+/// A clock that has skipped is believed if it is this close to its witnesses.
+const WITNESSED_WITHIN: Nanos = 200 * MILLISECOND;
+
+/// What keeps a node from knowing the time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    /// It hears no majority of any of its shards, or has only just begun to.
+    Peers,
+    /// Nobody in touch knows the time, and too few wall clocks agree on it.
+    Walls,
+    /// Nobody in touch knows the time, and this node's shards were added to a running cluster.
+    RunningCluster,
+    /// The times on the disks have yet to be confirmed, or to pass.
+    Disks,
+    /// The voters that it hears are far apart.
+    Agreement,
+}
+
+/// What a node hears while it has no time.
+pub struct Surroundings<'a> {
+    pub now: Nanos,
+    pub wall: Nanos,
+    /// The calendar's offset, if this node has had it from a replica that served.
+    pub offset: Option<Nanos>,
+    pub is_founder: bool,
+    /// The cluster has no other node.
+    pub is_alone: bool,
+    pub region: Group<'a>,
+    pub shards: Vec<Group<'a>>,
+    /// The nodes of all hosted shards.
+    pub replicas: Group<'a>,
+}
+
+pub enum Found {
+    /// The clock that skipped is right after all.
+    Former,
+    /// A new clock starts at `time`. Its vote must cover what the `others` vote.
+    Anew { time: Nanos, others: Option<Span>, offset: Option<Nanos> },
+}
+
+/// What a search times its waits by.
+pub struct Progress {
+    hears_majority: bool,
+    confirmed: Nanos,
+}
+
+/// A search for the time.
+pub struct Search {
+    began: Nanos,
+    /// Since when a majority of some shard has been heard.
+    listening_since: Option<Nanos>,
+    /// The steady clock, if the search began because the monotonic clock skipped.
+    former: Option<Steady>,
+    /// Whether this node may have voted before.
+    has_voted: bool,
+    /// The last order time on this node's disk, which may belong to another founding.
+    unconfirmed: Nanos,
+    /// By shard. Each is taken once, since a replica's time rises as it hears its peers.
+    confirmed: BTreeMap<usize, Saved>,
+    /// The last confirmed time on any disk that has been heard of, and since when.
+    last_disk: (Nanos, Nanos),
+    wait: Wait,
+}
+
+impl Search {
+    /// At the start of the process. `saved` is the last order time on the disk.
+    pub fn new(now: Nanos, saved: Nanos) -> Search {
+        Search { unconfirmed: saved, has_voted: saved > 0, ..Search::again(now, None) }
+    }
+
+    /// For a node that has had the time.
+    pub fn again(now: Nanos, former: Option<Steady>) -> Search {
+        Search {
+            began: now,
+            listening_since: None,
+            former,
+            has_voted: true,
+            unconfirmed: 0,
+            confirmed: BTreeMap::new(),
+            last_disk: (0, now),
+            wait: Wait::Peers,
+        }
+    }
+
+    pub fn run_to(&mut self, now: Nanos) {
+        self.former.iter_mut().for_each(|former| former.run_to(now));
+    }
+
+    /// The monotonic clock has skipped during the search, so no wait has provably passed.
+    pub fn begin_waits_again(&mut self, now: Nanos) {
+        (self.began, self.listening_since, self.last_disk.1) = (now, None, now);
+    }
+
+    pub fn take_former(&mut self) -> Option<Steady> {
+        self.former.take()
+    }
+
+    pub fn wait(&self) -> Wait {
+        self.wait
+    }
+
+    pub fn unconfirmed(&self) -> Nanos {
+        self.unconfirmed
+    }
+
+    pub fn confirmed(&self) -> Option<Saved> {
+        self.confirmed.values().copied().max()
+    }
+
+    pub fn has_confirmed(&self, shard: usize) -> bool {
+        self.confirmed.contains_key(&shard)
+    }
+
+    pub fn confirm(&mut self, shard: usize, saved: Saved) {
+        self.confirmed.entry(shard).or_insert(saved);
+    }
+
+    /// Works out what follows from the surroundings. [`Search::note`] must be given the result.
+    pub fn decide(&self, around: &Surroundings) -> Result<Found, Wait> {
+        let groups = around.shards.iter().chain([&around.region]);
+        let bounds = groups.filter_map(|it| it.tally(|voter| voter.vote).first_vote(it.members));
+        let others = bounds.reduce(Span::cover);
+        if others.is_some_and(|others| others.width() > FAR) {
+            return Err(Wait::Agreement);
+        }
+        let listened = self.listening_since.map_or(0, |since| around.now - since);
+        let has_listened = around.is_alone || listened >= LISTEN;
+        if self.is_former_right(around, others, has_listened) {
+            return Ok(Found::Former);
+        }
+        if !around.hears_majority() || !has_listened {
+            return Err(Wait::Peers);
+        }
+        let have_expired = around.now - self.began > VOTES_EXPIRE;
+        if !have_expired && around.shards.iter().any(|shard| self.may_contradict(shard)) {
+            return Err(Wait::Peers);
+        }
+        match others {
+            Some(others) => join(around, others),
+            None => self.start_cold(around, listened),
+        }
+    }
+
+    pub fn note(&mut self, now: Nanos, progress: Progress, wait: Wait) {
+        self.listening_since = progress.hears_majority.then(|| self.listening_since.unwrap_or(now));
+        if progress.confirmed > self.last_disk.0 {
+            self.last_disk = (progress.confirmed, now);
+        }
+        self.wait = wait;
+    }
+
+    /// Whether a new vote could contradict this node's former ones, which a member of the group that is
+    /// out of touch may still be using. It cannot if enough others vote to stand in for those.
+    pub fn may_contradict(&self, group: &Group) -> bool {
+        self.has_voted && !group.meets_every_majority() && group.heard.len() < group.members
+    }
+
+    /// A skip is usually a pause, across which the clock has kept running. Voters can bear that out.
+    /// If all were paused there are none, and it is enough that the wall clocks have got as far.
+    fn is_former_right(
+        &self,
+        around: &Surroundings,
+        others: Option<Span>,
+        has_listened: bool,
+    ) -> bool {
+        let Some(time) = self.former.as_ref().map(Steady::time) else { return false };
+        if !Rule::SkipsNeedWitnesses.is_kept() {
+            return true;
+        }
+        if let Some(others) = others {
+            return (others.nearest(time) - time).abs() <= WITNESSED_WITHIN;
+        }
+        let Some(offset) = around.offset.filter(|_| around.hears_majority()) else { return false };
+        let heard = has_listened.then(|| around.replicas.wall_of_those_heard());
+        let mut walls = heard.into_iter().chain(around.replicas.wall_of_majority());
+        walls.any(|wall| time <= wall.high.saturating_sub(offset).saturating_add(WITNESSED_WITHIN))
+    }
+
+    /// Starts at what most of the wall clocks read, less the calendar, and above the disks.
+    fn start_cold(&self, around: &Surroundings, listened: Nanos) -> Result<Found, Wait> {
+        self.confirmed().ok_or(Wait::Disks)?;
+        let (confirmed, unconfirmed) = around.saved();
+        let Saved { time: saved, offset } = confirmed.expect("this node's is among them");
+        if saved == 0 && !around.is_founder && Rule::FoundersStart.is_kept() {
+            return Err(Wait::RunningCluster);
+        }
+        let less = if Rule::StartLessCalendar.is_kept() { offset } else { 0 };
+        let order_time = |wall: Nanos| wall.saturating_sub(less).min(START_MAX);
+        // A few wall clocks that are far ahead look just like a long stop. If most do not answer, half
+        // will do, since they include a sound one. With fewer, a short stop is not counted at all.
+        let most = match around.replicas.wall_of_majority() {
+            Some(wall) => order_time(wall.high),
+            None if listened < VOTES_EXPIRE => return Err(Wait::Walls),
+            None => around.replicas.wall_of_half().map_or(saved, |wall| order_time(wall.high)),
+        };
+        let heard = order_time(around.replicas.wall_of_those_heard().cautious_guess(around.wall));
+        if heard > most.max(saved) + WALLS_AGREE_WITHIN {
+            return Err(Wait::Walls);
+        }
+        let time = heard.min(most);
+        let saved = match (Rule::StartAboveDisks.is_kept(), Rule::DisksAreConfirmed.is_kept()) {
+            (true, true) => saved,
+            (true, false) => saved.max(unconfirmed),
+            (false, _) => 0,
+        };
+        // After a quick restart the disks are ahead of sound wall clocks, which soon pass them. If
+        // they are far ahead, the wall clocks have been set back, or a disk is a stray. Its peers
+        // get the time to confirm it.
+        let (last, since) = self.last_disk;
+        let waited = if around.progress().confirmed > last { 0 } else { around.now - since };
+        let patience =
+            |disk| if is_about_to_pass(time, disk) { DISK_LEAD_MAX } else { VOTES_EXPIRE };
+        let must_wait =
+            |disk| disk > time && waited < patience(disk) && Rule::StartAboveDisks.is_kept();
+        if must_wait(saved) || must_wait(unconfirmed) {
+            return Err(Wait::Disks);
+        }
+        Ok(Found::Anew { time: time.max(saved), others: None, offset: Some(offset) })
+    }
+}
+
+impl Surroundings<'_> {
+    pub fn progress(&self) -> Progress {
+        let confirmed = self.saved().0.map_or(0, |saved| saved.time);
+        Progress { hears_majority: self.hears_majority(), confirmed }
+    }
+
+    fn hears_majority(&self) -> bool {
+        self.shards.iter().any(Group::is_majority_heard)
+    }
+
+    /// The last confirmed time, and the last unconfirmed one, of the nodes that have no time.
+    fn saved(&self) -> (Option<Saved>, Nanos) {
+        let (region, replicas) = (self.region.last_saved(), self.replicas.last_saved());
+        (region.0.max(replicas.0), region.1.max(replicas.1))
+    }
+}
+
+/// Takes the time from the voters. No disk can move it: a replica that is far ahead is fenced off.
+fn join(around: &Surroundings, others: Span) -> Result<Found, Wait> {
+    // Every time that was ever applied is on most of the disks, so the clock starts above those.
+    let (confirmed, unconfirmed) = around.saved();
+    let disks = [confirmed.map_or(0, |saved| saved.time), unconfirmed];
+    let is_covered = around.shards.iter().all(Group::meets_every_majority);
+    if !is_covered && disks.into_iter().any(|disk| is_about_to_pass(others.high, disk)) {
+        return Err(Wait::Disks);
+    }
+    let offset = around.offset.or(confirmed.map(|saved| saved.offset));
+    let clearest = [&around.region, &around.replicas].into_iter().filter_map(Group::clearest);
+    let clearest = clearest.min_by_key(|span| span.width()).unwrap_or(others);
+    let guess = clearest.cautious_guess(around.wall.saturating_sub(offset.unwrap_or(0)));
+    Ok(Found::Anew { time: others.nearest(guess), others: Some(others), offset: around.offset })
+}
+
+fn is_about_to_pass(time: Nanos, disk: Nanos) -> bool {
+    (disk - DISK_LEAD_MAX..disk).contains(&time) && Rule::StartAboveDisks.is_kept()
+}
