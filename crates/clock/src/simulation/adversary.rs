@@ -9,12 +9,14 @@ use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 
 const DAY: Nanos = 86_400 * SECOND;
 const FAULTS: usize = 14;
+/// Without a stop, walls cannot move order time. This much is for its start, and for trimming.
+const AHEAD_MAX: Nanos = 100 * MILLISECOND;
 /// A node must have a proof after this long without a new fault. It may first wait out its disk.
 const PROOF_WITHIN: Nanos = 4 * SECOND;
 
 struct Adversary {
     world: World,
-    /// The nodes whose wall clocks may be anything: one region, or a few nodes.
+    /// The nodes whose clocks may do anything: one region, or a few nodes.
     unreliable: Vec<usize>,
     /// The error that all other wall clocks share, give or take 20 ms.
     common_error: Nanos,
@@ -28,6 +30,7 @@ pub fn run(seed: u64) -> Verdict {
         shards: pick(&[1, 2, 3, 3, 4, 5]) as usize,
         jitter: pick(&[0, 0, 100, 3_000]) * MICROSECOND,
         asymmetry: pick(&[0, 0, 0, 20]) * MILLISECOND,
+        states_round_trips: pick(&[0, 1]) == 1,
     };
     let common_error = pick(&[0, 0, 0, -EPOCH + DAY]);
     let world = World::new(seed, shape);
@@ -46,6 +49,7 @@ impl Adversary {
             self.world.nodes[node].drift_ppm = self.pick(&[-99, -30, 0, 50, 99]);
         }
         self.set_walls(self.common_error);
+        self.allow_cold_start();
         self.world.start_all()?;
         self.world.run(SECOND)?;
         for _ in 0..FAULTS {
@@ -73,7 +77,11 @@ impl Adversary {
         let until = self.world.now + self.pick(&[30, 400, 900]) * MILLISECOND;
         let side = self.pick(&[1, 2]);
         let slowness = self.pick(&[2, 30, 300]) * MILLISECOND;
-        match self.world.dice.random_range(0..12) {
+        let fault = self.world.dice.random_range(0..14);
+        if fault <= 3 || fault == 11 {
+            self.allow_cold_start();
+        }
+        match fault {
             0 => victims.iter().for_each(|&node| self.world.nodes[node].clock = None),
             1 | 2 => victims.iter().for_each(|&node| self.world.start(node)),
             3 => victims.iter().for_each(|&node| self.world.nodes[node].paused_until = until),
@@ -82,7 +90,9 @@ impl Adversary {
             7 => self.mend(),
             8 => self.jump_unreliable_walls(),
             9 => self.set_walls(self.common_error),
-            10 => self.correct_walls_forward(),
+            10 => self.step_walls(),
+            11 => self.jump_unreliable_monotonic_clocks(),
+            12 => return self.start_on_a_slow_link(victim, slowness),
             _ => return self.start_cold(),
         }
         Ok(())
@@ -98,24 +108,60 @@ impl Adversary {
         self.check_proofs()
     }
 
+    /// Without the stated RTTs, nothing tells the node that it is not simply further away.
+    fn start_on_a_slow_link(&mut self, node: usize, slowness: Nanos) -> Verdict {
+        if !self.world.shape.states_round_trips {
+            return Ok(());
+        }
+        self.allow_cold_start();
+        self.world.nodes[node].slowness = slowness;
+        self.world.start(node);
+        self.world.run(PROOF_WITHIN)?;
+        self.world.nodes[node].slowness = 0;
+        Ok(())
+    }
+
+    fn jump_unreliable_monotonic_clocks(&mut self) {
+        let by = self.pick(&[700 * MILLISECOND, 5 * SECOND, DAY]);
+        let wall_too = self.pick(&[0, 1]);
+        for &node in &self.unreliable {
+            self.world.jump_monotonic(node, by);
+            self.world.nodes[node].wall_error += by * wall_too;
+        }
+    }
+
+    /// A cold start believes most of the wall clocks, less a calendar that may not have followed them.
+    fn allow_cold_start(&mut self) {
+        let calendars = self.world.calendars.iter().map(|it| it.millis() * MILLISECOND);
+        let leap = self.common_error - calendars.min().expect("there is a shard");
+        self.world.ahead_max = self.world.ahead_max.max(leap + AHEAD_MAX);
+    }
+
     fn start_cold(&mut self) -> Verdict {
         self.world.nodes.iter_mut().for_each(|node| node.clock = None);
         let outage = self.pick(&[0, 2 * SECOND]);
         self.world.run(outage)?;
         let set_back = self.pick(&[0, 0, DAY]);
-        self.set_walls(self.common_error - set_back);
+        self.set_walls((self.common_error - set_back).max(-EPOCH + DAY / 2));
+        self.allow_cold_start();
         self.world.nodes.iter_mut().for_each(|node| node.side = 0);
         self.world.start_all()
     }
 
-    fn correct_walls_forward(&mut self) {
-        let corrected = self.common_error.max(0) + self.pick(&[60 * MILLISECOND, DAY]);
-        self.set_walls(corrected);
+    fn step_walls(&mut self) {
+        let stepped = self.common_error.max(0) + self.pick(&[0, 60 * MILLISECOND, 2 * SECOND, DAY]);
+        self.set_walls(stepped);
+        if (0..self.world.nodes.len()).any(|node| self.world.ahead(node).is_none()) {
+            self.allow_cold_start();
+        }
     }
 
     fn set_walls(&mut self, common_error: Nanos) {
         self.common_error = common_error;
-        self.world.ahead_max = self.world.ahead_max.max(common_error + 100 * MILLISECOND);
+        if common_error != 0 {
+            // The date is then judged only after the healing.
+            self.world.date_ahead_max = Nanos::MAX;
+        }
         for node in &mut self.world.nodes {
             node.wall_error = common_error + self.world.dice.random_range(-20..=20) * MILLISECOND;
         }
@@ -162,7 +208,6 @@ impl Adversary {
         let in_touch = Vec::from_iter((0..nodes.len()).filter(is_heard_of));
         in_touch.iter().all(|&it| self.world.ahead(it).is_none())
             && 2 * in_touch.len() <= nodes.len()
-            && self.world.wall_past_disk(index) > 10 * SECOND
     }
 
     fn heal(&mut self) -> Verdict {
@@ -175,9 +220,9 @@ impl Adversary {
             if width.is_none_or(|width| width > widest) {
                 return Err(format!("after healing, the bounds of node {node} span {width:?} ns"));
             }
-            let behind = self.common_error - self.world.ahead(node).expect("it runs");
-            if behind > 80 * MILLISECOND {
-                return Err(format!("after healing, node {node} is {behind} ns behind the walls"));
+            let error = self.world.date_ahead(node).expect("it runs") - self.common_error;
+            if error.abs() > 80 * MILLISECOND {
+                return Err(format!("after healing, the date on node {node} is off by {error} ns"));
             }
         }
         Ok(())

@@ -3,6 +3,7 @@
 //! `CLOCK_SEEDS=5000 cargo test -p waybill-clock random` tries more seeds than usual.
 
 mod adversary;
+mod scenes;
 mod wild_steering;
 mod world;
 
@@ -13,7 +14,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::world::{EPOCH, Shape, Verdict, World};
-use crate::{Clock, Config, MICROSECOND, MILLISECOND, Nanos, Rule, SECOND, Time};
+use crate::{Calendar, Clock, Config, MICROSECOND, MILLISECOND, Nanos, Rule, SECOND, Time};
 
 const SEEDS: u64 = 100;
 
@@ -50,12 +51,13 @@ fn taking_out_any_rule_is_caught() {
         VoteCoversRegion,
         RoundTrip,
         Drift,
-        VotesExpire,
         Notice,
         SlowDescent,
         JoinAroundVotes,
         StartAboveDisks,
         MajorityOfWalls,
+        SkipsNeedWitnesses,
+        LeastRoundTripEver,
     ];
     let is_missed = |&rule: &Rule| {
         TAKEN_OUT.set(Some(rule));
@@ -71,7 +73,7 @@ fn taking_out_any_rule_is_caught() {
 /// Machines whose wall clocks are up to 40 ms apart, and which drift by up to 50 ppm.
 fn machines(regions: usize, shards: usize) -> World {
     let mut world =
-        World::new(1, Shape { regions, shards, jitter: 50 * MICROSECOND, asymmetry: 0 });
+        World::new(1, Shape { regions, shards, jitter: 50 * MICROSECOND, ..Shape::default() });
     for (index, node) in world.nodes.iter_mut().enumerate() {
         node.wall_error = (index as Nanos * 17 % 41 - 20) * MILLISECOND;
         node.drift_ppm = index as i64 * 37 % 101 - 50;
@@ -178,37 +180,6 @@ fn a_large_cluster_needs_few_messages() -> Verdict {
     Ok(())
 }
 
-#[test]
-fn the_clock_follows_the_majority_of_walls_both_ways() -> Verdict {
-    let mut world = machines(3, 1);
-    world.nodes.iter_mut().for_each(|node| node.wall_error = -EPOCH);
-    world.start_all()?;
-    world.run(5 * SECOND)?;
-    world.nodes[..2].iter_mut().for_each(|node| node.wall_error = 0);
-    world.run(6 * SECOND)?;
-    assert!(world.ahead(2).unwrap().abs() < 25 * MILLISECOND);
-    assert!(widest(&mut world, 0..3)? < 2 * MILLISECOND);
-
-    world.nodes[..2].iter_mut().for_each(|node| node.wall_error = -60 * MILLISECOND);
-    world.run(600 * SECOND)?;
-    let ahead_of_wall = world.nodes[0].clock.as_ref().unwrap().status().ahead_of_wall.unwrap();
-    assert!(ahead_of_wall.abs() < 2 * MILLISECOND, "{ahead_of_wall}");
-    Ok(())
-}
-
-#[test]
-fn the_clock_follows_order_time_that_is_far_ahead() -> Verdict {
-    let mut world = machines(3, 2);
-    world.ahead_max = 3601 * SECOND;
-    world.start_all()?;
-    world.run(5 * SECOND)?;
-    let order_time = crate::to_time(EPOCH + 3600 * SECOND);
-    world.nodes[0].clock.as_mut().unwrap().handle_order_time(order_time);
-    world.run(6 * SECOND)?;
-    assert!((0..6).all(|node| world.bounds(node).earliest > order_time));
-    Ok(())
-}
-
 /// A region of three nodes grows to seven while a minority of the old ones has the new file. The two
 /// with the old file are a majority of three, and the other five a majority of seven.
 fn grow_with_stale_nodes() -> Result<World, String> {
@@ -249,7 +220,14 @@ fn no_two_majorities_of_a_region_are_counted_while_its_nodes_change() -> Verdict
 
 #[test]
 fn senseless_messages_are_refused_or_harmless() {
-    let config = |me| Config { me, regions: vec![0, 1, 2], shards: vec![vec![0, 1]], life: 1 };
+    let config = |me| Config {
+        me,
+        regions: vec![0, 1, 2],
+        shards: vec![vec![0, 1]],
+        round_trips: Vec::new(),
+        is_founder: true,
+        life: 1,
+    };
     let mut dice = ChaCha8Rng::seed_from_u64(0);
     for _ in 0..2000 {
         let mut clocks = [0, 1].map(|me| {
@@ -258,7 +236,10 @@ fn senseless_messages_are_refused_or_harmless() {
         assert!(clocks[0].handle_message(Duration::ZERO, Time::ZERO, 2, &[]).is_err());
         for step in 0..40 {
             let (mono, from) = (Duration::from_millis(step as u64 * 25), step % 2);
+            clocks[from].handle_saved(0, Time::ZERO, Calendar::default());
             clocks[from].advance(mono, Time::from_nanos(EPOCH as u64));
+            clocks[from].handle_calendar(Calendar::default());
+            clocks[from].calendar_for(Calendar::default());
             clocks[from].status();
             while let Some((to, mut bytes)) = clocks[from].poll_message() {
                 if dice.random_bool(0.2) {

@@ -55,7 +55,7 @@ pub fn run(seed: u64) -> Verdict {
         };
         let votes: Tally = majority.into_iter().map(any_vote).collect();
         let proof = &mut proofs[dice.random_range(0..4)];
-        *proof = proof.renewed(now, votes.majority(count).unwrap());
+        *proof = proof.renewed(now, votes.majority(count));
 
         let bounds = proofs.map(|proof| proof.at(Duration::from_nanos(now as u64)));
         reached = bounds.iter().map(|it| it.earliest).fold(reached, Time::max);

@@ -8,10 +8,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Bounds, Clock, Config, MICROSECOND, MILLISECOND, Nanos, Proof, SECOND, Status, Time, to_nanos,
-    to_time,
+    Bounds, Calendar, Clock, Config, MICROSECOND, MILLISECOND, Nanos, Proof, SECOND, Status, Time,
 };
-use crate::{nanos, parts_per_million};
+use crate::{nanos, parts_per_million, to_nanos, to_time};
 
 /// What a right wall clock reads when a run begins.
 pub const EPOCH: Nanos = 1_800_000_000 * SECOND;
@@ -37,6 +36,8 @@ pub struct Shape {
     pub jitter: Nanos,
     /// The most that one direction of a link between regions is slower than the other.
     pub asymmetry: Nanos,
+    /// Whether the cluster file states the RTTs.
+    pub states_round_trips: bool,
 }
 
 pub struct Node {
@@ -51,10 +52,15 @@ pub struct Node {
     pub slowness: Nanos,
     /// The shards in its cluster file.
     pub known_shards: Range<usize>,
+    /// Its disk belongs to another founding, so no peer confirms it.
+    pub is_stray: bool,
+    pub disk: Time,
     pub clock: Option<Clock>,
     started: Nanos,
+    /// How far its monotonic clock has jumped since.
+    jumped: Nanos,
     wake: Nanos,
-    disk: Time,
+    /// As of its last turn.
     earliest: Time,
     /// Whether it claims the invariant across its region, and across the cluster.
     claims: [Claim; 2],
@@ -78,8 +84,16 @@ pub struct World {
     pub now: Nanos,
     pub nodes: Vec<Node>,
     pub messages: usize,
+    /// The shards that the cluster began with.
+    pub founding_shards: usize,
     /// No node may take the cluster's clock to be further ahead of the right time than this.
     pub ahead_max: Nanos,
+    /// No calendar may be stepped to a date that is further ahead than this.
+    pub date_ahead_max: Nanos,
+    /// Whether a node's monotonic clock keeps the assumptions, so that the invariant must hold for it.
+    pub is_judged: fn(usize) -> bool,
+    /// By shard.
+    pub calendars: Vec<Calendar>,
     trips: Vec<Vec<Nanos>>,
     events: BTreeMap<(Nanos, u64), Event>,
     last_event: u64,
@@ -106,8 +120,10 @@ impl World {
             side: 0,
             slowness: 0,
             known_shards: 0..shape.shards,
+            is_stray: false,
             clock: None,
             started: 0,
+            jumped: 0,
             wake: 0,
             disk: Time::ZERO,
             earliest: Time::ZERO,
@@ -127,7 +143,11 @@ impl World {
             now: 0,
             nodes: (0..shape.regions * shape.shards).map(new_node).collect(),
             messages: 0,
+            founding_shards: shape.shards,
             ahead_max: 100 * MILLISECOND,
+            date_ahead_max: 100 * MILLISECOND,
+            is_judged: |_| true,
+            calendars: vec![Calendar::default(); shape.shards],
             events: BTreeMap::new(),
             last_event: 0,
             reached_in_shard: vec![Time::ZERO; shape.shards],
@@ -141,12 +161,16 @@ impl World {
     pub fn start(&mut self, me: usize) {
         let config = self.config(me);
         let node = &mut self.nodes[me];
-        node.started = self.now;
+        (node.started, node.jumped) = (self.now, 0);
         node.earliest = Time::ZERO;
         node.claims = Default::default();
         node.paused_until = 0;
         node.clock = Some(Clock::new(config, Duration::ZERO, node.wall(self.now), node.disk));
         self.advance(me);
+    }
+
+    pub fn jump_monotonic(&mut self, node: usize, by: Nanos) {
+        self.nodes[node].jumped += by;
     }
 
     /// Has a running node take up a cluster file that has only these shards.
@@ -165,10 +189,16 @@ impl World {
             true => (0..regions).map(|region| region * shards + shard).collect(),
             false => Vec::new(),
         };
+        let stated = |region: usize| {
+            let trip = Duration::from_millis(TRIPS[self.nodes[me].region][region] as u64);
+            self.shape.states_round_trips.then_some(2 * trip)
+        };
         Config {
             me,
             regions: self.nodes.iter().map(|node| node.region).collect(),
             shards: (0..shards).map(hosts).collect(),
+            round_trips: (0..regions).map(stated).collect(),
+            is_founder: self.nodes[me].shard < self.founding_shards,
             life: self.dice.random(),
         }
     }
@@ -196,8 +226,34 @@ impl World {
         Some(to_nanos(node.clock.as_ref()?.time(node.mono(self.now))?) - EPOCH - self.now)
     }
 
-    pub fn wall_past_disk(&self, node: usize) -> Nanos {
-        to_nanos(self.nodes[node].wall(self.now)) - to_nanos(self.nodes[node].disk)
+    /// The date on this node, minus the right one.
+    pub fn date_ahead(&self, node: usize) -> Option<Nanos> {
+        Some(self.ahead(node)? + self.calendars[self.nodes[node].shard].millis() * MILLISECOND)
+    }
+
+    /// The nodes of this node's shard that could make a majority with it, if there are enough.
+    fn majority_with(&self, me: usize) -> Option<Vec<&Node>> {
+        let Node { shard, side, is_stray, .. } = self.nodes[me];
+        let replicas = self.nodes.iter().filter(|it| it.shard == shard && it.side == side);
+        let present = Vec::from_iter(replicas.filter(|it| it.clock.is_some() && !it.is_stray));
+        (present.len() > self.shape.regions / 2 && !is_stray).then_some(present)
+    }
+
+    /// Does what the node's replica would: it has its disk confirmed, and steps the calendar.
+    fn act_as_replica(&mut self, me: usize) {
+        let Some(majority) = self.majority_with(me) else { return };
+        let saved = majority.iter().map(|it| it.disk).max().expect("it is among them");
+        let has_proof = self.bounds(me).latest.is_some();
+        let node = &mut self.nodes[me];
+        let (clock, calendar) =
+            (node.clock.as_mut().expect("it runs"), &mut self.calendars[node.shard]);
+        if clock.awaits_saved(node.shard) {
+            clock.handle_saved(node.shard, saved, *calendar);
+        }
+        if has_proof {
+            *calendar = clock.calendar_for(*calendar).unwrap_or(*calendar);
+            clock.handle_calendar(*calendar);
+        }
     }
 
     pub fn run(&mut self, span: Nanos) -> Verdict {
@@ -233,11 +289,12 @@ impl World {
     }
 
     fn advance(&mut self, me: usize) {
+        self.act_as_replica(me);
         let node = &mut self.nodes[me];
         let (mono, wall) = (node.mono(self.now), node.wall(self.now));
         let clock = node.clock.as_mut().expect("it runs");
         clock.advance(mono, wall);
-        if let Some(time) = clock.time(mono) {
+        if let Some(time) = clock.time(mono).filter(|_| !node.is_stray) {
             node.disk = node.disk.max(to_time(to_nanos(time) + CEILING_LEAD));
         }
         let wake = self.now + nanos(clock.next_wake() - mono) + 30 * MICROSECOND;
@@ -248,7 +305,8 @@ impl World {
         }
         let shard = self.nodes[me].shard;
         let replicas = self.nodes.iter().filter(|node| node.shard == shard);
-        let mut disks: Vec<_> = replicas.map(|node| node.disk).collect();
+        let mut disks =
+            Vec::from_iter(replicas.map(|it| if it.is_stray { Time::ZERO } else { it.disk }));
         disks.sort_unstable();
         self.saved[shard] = disks[(disks.len() - 1) / 2];
         for (to, bytes) in messages {
@@ -275,9 +333,14 @@ impl World {
     fn check(&mut self) -> Verdict {
         let now = self.now;
         for (index, node) in self.nodes.iter_mut().enumerate() {
-            let Some(clock) = &node.clock else { continue };
+            let Some(clock) = node.clock.as_ref().filter(|_| (self.is_judged)(index)) else {
+                continue;
+            };
             let earliest = node.bounds(now).earliest;
-            if earliest < std::mem::replace(&mut node.earliest, earliest) {
+            let proved = clock.proof(node.shard).at(Duration::ZERO).earliest;
+            // A node that has lost the time may start a new clock, as after a restart.
+            let kept = if clock.status().wait.is_some() { Time::ZERO } else { proved };
+            if proved < std::mem::replace(&mut node.earliest, kept) {
                 return Err(format!("the `earliest` of node {index} went back"));
             }
             let Status { has_region, is_proved_across_shards, .. } = clock.status();
@@ -304,7 +367,8 @@ impl World {
                 raise(&mut self.reached);
             }
         }
-        (0..self.nodes.len()).try_for_each(|node| self.check_node(node))
+        let mut judged = (0..self.nodes.len()).filter(|&node| (self.is_judged)(node));
+        judged.try_for_each(|node| self.check_node(node))
     }
 
     fn check_node(&self, index: usize) -> Verdict {
@@ -313,6 +377,9 @@ impl World {
             return Err(format!("node {index} is {ahead} ns ahead of the right time"));
         }
         let Some(latest) = self.bounds(index).latest else { return Ok(()) };
+        if let Some(ahead) = self.date_ahead(index).filter(|&ahead| ahead > self.date_ahead_max) {
+            return Err(format!("node {index} is {ahead} ns ahead of the right date"));
+        }
         let covers = |reached: Time, slack: Nanos, place: &str| match reached
             .nanos()
             .checked_sub(latest.nanos())
@@ -323,7 +390,9 @@ impl World {
             _ => Ok(()),
         };
         // An estimate is off by at most half of a link's asymmetry, and two estimates are involved.
-        let unprovable = self.shape.asymmetry + self.shape.jitter;
+        // Where the RTTs are stated, no direction is quicker than assumed.
+        let Shape { asymmetry, jitter, states_round_trips, .. } = self.shape;
+        let unprovable = if states_round_trips { 0 } else { asymmetry + jitter };
         covers(self.reached_in_shard[node.shard], unprovable, "shard")?;
         if node.claims[0].is_made {
             covers(self.reached_in_region[node.region], 0, "region")?;
@@ -338,7 +407,8 @@ impl World {
 impl Node {
     fn mono(&self, now: Nanos) -> Duration {
         let age = now - self.started;
-        Duration::from_nanos((age + parts_per_million(age, self.drift_ppm)) as u64)
+        let mono = age + parts_per_million(age, self.drift_ppm) + self.jumped;
+        Duration::from_nanos(mono.max(0) as u64)
     }
 
     fn wall(&self, now: Nanos) -> Time {
