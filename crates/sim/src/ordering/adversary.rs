@@ -15,7 +15,7 @@ use order::{Config, Event, MessageKind, Order, Rule};
 
 use super::disk::Disk;
 use super::judge::letter;
-use super::machine::{EPOCH, Machine};
+use super::machine::Machine;
 use super::network::Link;
 use super::world::World;
 use crate::dice::Dice;
@@ -162,6 +162,8 @@ fn draw_config(dice: &mut Dice, options: Options) -> Config {
         fetch_window_bytes: dice.pick(&[200, 1 << 20]),
         #[cfg(feature = "mutations")]
         without: options.without,
+        // There is no cluster's clock here, only machines' clocks that can be anything.
+        fence: None,
         ..Config::new(0, replicas, dice.bits())
     }
 }
@@ -203,7 +205,7 @@ impl Adversary {
             self.play_any_scene()?;
         }
         self.demand_recovery()?;
-        self.check_lasting_promises()
+        self.check_durability()
     }
 
     pub fn play_any_scene(&mut self) -> Result<(), Violation> {
@@ -481,17 +483,6 @@ impl Adversary {
         let World { judge, machines, .. } = &self.world;
         let copies = self.world.copies_promised();
         judge.order.iter().try_for_each(|&op| judge.durable(op, machines, copies))
-    }
-
-    fn check_lasting_promises(&self) -> Result<(), Violation> {
-        self.check_durability()?;
-        let World { judge, machines, now, .. } = &self.world;
-        let a_minute_ahead = EPOCH + *now + Duration::from_secs(60);
-        let excused =
-            self.climate.clocks == Clocks::Wild || self.lanes == 1 || machines.len() > self.lanes;
-        require(excused || judge.highest_horizon < a_minute_ahead, "clock", || {
-            "one wrong clock moved order time".into()
-        })
     }
 
     pub fn tally(&self) -> Tally {

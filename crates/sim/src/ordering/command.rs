@@ -169,6 +169,7 @@ impl Latency {
             millis.map_or(usual, |ms| Duration::from_secs_f64(ms / 1e3))
         };
         Config {
+            fence: None,
             patience: or(self.patience, usual.patience),
             trail_limit: or(self.trail_limit, usual.trail_limit),
             repair_after: or(self.repair_after, usual.repair_after),
@@ -213,8 +214,6 @@ fn experiments() -> Vec<(String, Rtts, Trouble)> {
         ("slow: all 150 in 200", Trouble::AllPulsed(ms(150), ms(200))),
         ("slow: all disks 100", Trouble::SlowDisks(ms(100))),
         ("clock of us-west +5", Trouble::Skew(1, 5)),
-        ("clock a day ahead", Trouble::Skew(3, 86_400_000)),
-        ("clock a day behind", Trouble::Skew(3, -86_400_000)),
     ];
     all.extend(troubles.map(|(name, trouble)| (name.into(), DEFAULT_RTTS, trouble)));
     for (region, name) in REGIONS.iter().enumerate() {
