@@ -8,6 +8,7 @@ use anstream::println;
 use order::LogRoom;
 use store::SimulatedDisk;
 
+use super::clock_faults::ClockFaults;
 use super::judge::{self, Tally};
 use super::rebalancer::Rebalancer;
 use super::resizer::Resizer;
@@ -191,6 +192,8 @@ pub fn play_altered(
     let mut broadcasters = Broadcasters::new(&world, weather == Stormy, Feature::Pubsub.dice(seed));
     let mut rebalancer =
         world.plan().moves_slots.then(|| Rebalancer::new(Dice::new(extras.bits())));
+    let has_clock_faults = world.plan().features.contains(Feature::Clocks);
+    let mut clocks = has_clock_faults.then(|| ClockFaults::new(&world, seed, weather == Stormy));
     let end = world.now() + dice.millis(&[3000, 6000, 12_000]) * slowness;
     let is_resized = world.plan().spare_shards > 0;
     let mut resizer = is_resized.then(|| Resizer::new(Feature::Resizing.dice(seed)));
@@ -201,6 +204,7 @@ pub fn play_altered(
         resizer.iter_mut().for_each(|resizer| resizer.poll(&mut world));
         rebalancer.iter_mut().for_each(|rebalancer| rebalancer.poll(&mut world));
         broadcasters.poll(&mut world);
+        clocks.iter_mut().for_each(|clocks| clocks.poll(&mut world));
         match weather {
             Calm | Ticking => {}
             Rolling => adversary.roll(&mut world)?,

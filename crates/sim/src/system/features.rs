@@ -41,6 +41,8 @@ pub enum Feature {
     Streams,
     /// Now and then write a value of up to several megabytes
     LargeValues,
+    /// Step wall clocks; in storms also jump monotonic ones, make links lopsided, and start cold
+    Clocks,
     /// Send all but the shortest writes in fragments
     Uploads,
 }
@@ -65,6 +67,7 @@ impl Feature {
             Feature::Database => plan.use_a_database(),
             Feature::Pubsub => plan.add_subscribers(),
             Feature::Schedulers => {}
+            Feature::Clocks => {}
             Feature::Sets => plan.add_sets(),
             Feature::Streams => {}
             Feature::LargeValues => plan.upload_sizes = Default::default(),
@@ -85,6 +88,7 @@ impl Feature {
             Feature::Database => has_answered(world, "SELECT") && tally.writes > 0,
             Feature::Pubsub => tally.messages > 0,
             Feature::Schedulers => !world.history.follow_ups.is_empty(),
+            Feature::Clocks => world.clock_jumps > 0,
             Feature::Sets => has_answered(world, "ZMPOP") || has_answered(world, "BZPOP"),
             Feature::Streams => has_answered(world, "XREAD BLOCK"),
             Feature::LargeValues => has_run(world, |op| op.len() > 1 << 20),

@@ -159,6 +159,8 @@ pub struct History {
     pub spare_shards: usize,
     /// Each node that stood still, or whose clients did not read, from when to when.
     pub pauses: Vec<(usize, Duration, Duration)>,
+    /// Each node whose monotonic clock jumped or stood still, from when to when.
+    pub false_timers: Vec<(usize, Duration, Duration)>,
     /// Each node that was asked to leave, and when.
     pub leaves: Vec<(usize, Duration)>,
     /// By shard and node, from when to when a replica was down, was leaving or had no open lane.
@@ -184,6 +186,14 @@ impl History {
 
     pub fn node_of(&self, call: &Call) -> usize {
         self.connections[call.connection].node
+    }
+
+    /// Whether the call's node could not tell how long it took, so that timeouts ended early or late.
+    pub fn had_false_timers(&self, call: &Call) -> bool {
+        let is_during = |&(node, from, to): &(usize, Duration, Duration)| {
+            node == self.node_of(call) && from <= call.answered() && call.sent <= to
+        };
+        self.false_timers.iter().any(is_during)
     }
 
     /// How long a client must take between two nodes for its calls to keep their order.

@@ -11,6 +11,7 @@
 
 pub mod adversary;
 mod clients;
+mod clock_faults;
 mod cluster_file;
 pub mod command;
 mod directory;
@@ -29,6 +30,7 @@ mod rollback;
 pub mod scale;
 mod sockets;
 mod storage;
+mod timekeeping;
 mod wind_down;
 pub mod workload;
 mod world;

@@ -22,7 +22,7 @@ const PAUSE_MAX: Duration = Duration::from_secs(7);
 const WRITERS_MAX: usize = 64;
 
 /// Longer than any table remembers anything.
-const LEAP: i64 = 3 * 86_400 * 1_000_000_000;
+const LEAP: Duration = Duration::from_secs(3 * 86_400);
 
 impl World {
     pub fn wait_until_whole(&mut self) -> Verdict {
@@ -47,6 +47,7 @@ impl World {
         // An idle link to a machine that lost power is found dead only when it is used.
         self.write_everywhere("probe");
         self.finish_calls()?;
+        self.expect_right_calendar()?;
         self.expect_drained()?;
         self.audit()?;
         if self.history.connections.iter().any(|connection| connection.is_cluster) {
@@ -197,22 +198,25 @@ impl World {
         Ok(())
     }
 
-    /// The cluster's clock gives notice before it moves, and meanwhile its bounds span the whole move.
     fn knows_the_time(&self) -> bool {
         let mut processes = self.nodes.iter().filter_map(|node| node.process.as_ref());
         processes.all(|it| it.replica_side.clock_status().error.is_some_and(|error| error < SECOND))
     }
 
-    /// Sessions and ids go when the order's clock says so, so all clocks leap ahead until they do.
+    /// Sessions and ids go when the order's clock says so, so all machines sleep for days until they do.
     fn expect_drained(&mut self) -> Verdict {
         let leftover = |world: &World| {
             let mut stats = world.replicas().map(|(_, replica)| replica.stats());
             stats.find(|it| it.sessions + it.waiters + it.once_ids + it.waiting_reads > 0)
         };
         for _ in 0..12 {
-            let skew = self.nodes.iter().map(|node| node.skew).max().unwrap_or(0).max(0) + LEAP;
-            self.nodes.iter_mut().for_each(|node| node.set_skew(skew));
-            let leapt = super::node::wall(self.now(), skew);
+            let times = self.replicas().map(|(_, replica)| replica.order().applied_time());
+            let leapt = times.max().unwrap_or_default() + LEAP / 2;
+            self.timekeeping.excuse();
+            for node in &mut self.nodes {
+                node.set_skew(node.skew + LEAP.as_nanos() as i64);
+                node.process.iter_mut().for_each(|process| process.jump_monotonic(LEAP));
+            }
             let has_leapt = |it: &World| {
                 it.replicas().all(|(_, it)| it.order().applied_time() > leapt)
                     && it.knows_the_time()

@@ -5,7 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use cluster::ShardId;
-use order::LogRoom;
+use order::{LogRoom, Time};
 use replica::{Replica, StepKind};
 use store::SimulatedDisk;
 
@@ -17,6 +17,7 @@ use super::network::{End, Event, Frame, Network, ProcessId};
 use super::node::{Crash, Input, Node, Process, Side, wall};
 use super::rollback::Services;
 use super::storage::Done;
+use super::timekeeping::Timekeeping;
 use super::{History, Plan, Verdict, promise, sockets};
 use crate::dice::Dice;
 
@@ -25,6 +26,9 @@ const REACTION: Duration = Duration::from_micros(100);
 
 /// Replicas know each other's clocks only this well.
 const MOST_LEAD: Duration = Duration::from_millis(10);
+
+/// A jump of a monotonic clock is noticed for certain from this size on.
+const NOTICED_JUMP: Duration = Duration::from_millis(600);
 
 pub struct World {
     pub history: History,
@@ -49,6 +53,9 @@ pub struct World {
     pub(super) fingerprints: BTreeMap<(usize, u64), u64>,
     /// Nodes with a disk of another founding, which may therefore retire.
     pub(super) strays: BTreeSet<usize>,
+    pub(super) timekeeping: Timekeeping,
+    /// How often all wall clocks have stepped, or a monotonic one has jumped or stood still.
+    pub clock_jumps: u64,
     pub transfers: u64,
     pub retirements: u64,
     pub(super) traffic: Traffic,
@@ -85,6 +92,8 @@ impl World {
             starting_lags: BTreeMap::new(),
             fingerprints: BTreeMap::new(),
             strays: BTreeSet::new(),
+            timekeeping: Timekeeping::default(),
+            clock_jumps: 0,
             transfers: 0,
             retirements: 0,
             traffic: Traffic::default(),
@@ -194,6 +203,7 @@ impl World {
     pub fn start(&mut self, node: usize) {
         if !self.is_up(node) && self.is_member(node) {
             self.net.trace(|| format!("n{node} starts"));
+            self.excuse_cold_start();
             self.starting_lags.insert(node, self.net.lags[node]);
             self.nodes[node].launch(node, &mut self.net);
         }
@@ -339,13 +349,61 @@ impl World {
             .filter(|node| !self.wrong_clocks.contains(node) && !self.unbalanced.contains(node));
         if self.wrong_clocks.len() >= right.count() {
             self.history.clocks = Clocks::MostlyWrong;
+            self.timekeeping.note_walls_mostly_wrong();
         } else if !self.wrong_clocks.is_empty() && self.history.clocks == Clocks::Right {
             self.history.clocks = Clocks::Faulty;
         }
     }
 
+    /// Sets every wall clock off by the same amount. That is no fault, so it excuses no error.
+    pub fn step_all_walls(&mut self, millis: i64) {
+        self.net.trace(|| format!("every wall clock is off by {millis} ms"));
+        self.clock_jumps += 1;
+        self.timekeeping.note_walls_mostly_wrong();
+        self.nodes.iter_mut().for_each(|node| node.set_skew(millis * 1_000_000));
+    }
+
+    /// A large jump excuses no stale read. A small one breaks what linearizable reads assume.
+    pub fn jump_monotonic(&mut self, node: usize, by: Duration) {
+        self.fault(|| format!("n{node}'s monotonic clock jumps by {by:?}"));
+        let Some(process) = &mut self.nodes[node].process else { return };
+        process.jump_monotonic(by);
+        self.clock_jumps += 1;
+        self.history.false_timers.push((
+            node,
+            self.net.now,
+            self.net.now.max(process.paused_until),
+        ));
+        if by < NOTICED_JUMP {
+            self.disturb(node, by);
+        }
+    }
+
+    /// Freezes the node, and its monotonic clock with it.
+    pub fn suspend(&mut self, node: usize, length: Duration) {
+        self.fault(|| format!("n{node} is suspended for {length:?}"));
+        let (now, process) = (self.net.now, self.nodes[node].process.as_mut());
+        let Some(process) = process.filter(|it| it.paused_until <= now) else { return };
+        process.suspend(length, &mut self.net);
+        self.clock_jumps += 1;
+        self.history.pauses.push((node, now, now + length));
+        self.history.false_timers.push((node, now, now + length));
+        self.disturb(node, Duration::ZERO);
+    }
+
+    fn disturb(&mut self, node: usize, jump: Duration) {
+        self.history.clocks = Clocks::MostlyWrong;
+        self.timekeeping.note_disturbance(node, jump);
+    }
+
     pub fn copy_disks(&self, node: usize) -> BTreeMap<usize, SimulatedDisk> {
         self.nodes[node].disks.iter().map(|(&shard, disk)| (shard, disk.copy())).collect()
+    }
+
+    /// Gives a stopped node older disks, whatever its shards can bear.
+    pub fn put_disks_back(&mut self, node: usize, disks: BTreeMap<usize, SimulatedDisk>) {
+        self.nodes[node].disks = disks;
+        self.fingerprints.clear();
     }
 
     /// Crashes the node and gives it older disks, or empty ones, if its shards can bear that.
@@ -473,7 +531,8 @@ impl World {
         }
         let clocks = process.replica_side.now(process.clocks(&self.net).mono);
         let most_lead = MOST_LEAD + self.net.plan.drifts.iter().max().copied().unwrap_or_default();
-        let has_true_time = self.wrong_clocks.is_empty() && node.skew == 0;
+        let has_true_time =
+            self.wrong_clocks.is_empty() && node.skew == 0 && self.timekeeping.has_true_time();
         let is_staying = process.replica_side.is_serving();
         for hosted in process.replica_side.hosted_mut() {
             if hosted.replica.order().is_started() {
@@ -489,7 +548,8 @@ impl World {
             promise!("founding", !is_stray || !order.is_started(), "n{machine}'s old disk votes");
             let is_open = is_staying && order.open_term().is_some();
             self.history.note_lane(hosted.shard, id.node, now, is_open);
-            if order.open_term().is_some() && has_true_time {
+            // A replica whose node does not know the time takes no writes.
+            if order.open_term().is_some() && has_true_time && clocks.cluster_time != Time::ZERO {
                 let behind = wall(now, 0).since(order.clock(clocks));
                 promise!(
                     "clocks",
@@ -530,7 +590,7 @@ impl World {
             }
         }
         fetches.into_iter().for_each(|(shard, lane)| self.fetch(id, shard, lane));
-        Ok(())
+        self.judge_timekeeping(self.machine_of(id))
     }
 
     fn fetch(&mut self, id: ProcessId, shard: usize, lane: usize) {

@@ -25,4 +25,5 @@ mod script_behind_oom;
 mod seeds;
 mod streams;
 mod subscribers;
+mod timekeeping;
 mod uploads;

@@ -249,6 +249,7 @@ fn check_holds(history: &History) -> Verdict {
         let node = history.node_of(call);
         let is_excused = *at + ANSWER_WITHIN >= call.sent + connection.hold
             || text.starts_with("OOM")
+            || history.had_false_timers(call)
             || connection.stopped_sending.is_some_and(|stopped| stopped <= *at)
             || history.leaves.iter().any(|&(left, since)| left == node && since <= *at)
             || matches!(call.ask, Ask::Once(..)) && call.error_code() == Some("UNKNOWN");
@@ -300,6 +301,7 @@ fn check_waits(history: &History) -> Verdict {
         let is_early = timeout.is_some_and(|it| it.is_zero() || end < call.sent + it)
             && matches!(call.answer, Some((_, Answer::Nil)))
             && !matches!(call.ask, Ask::Once(..))
+            && !history.had_false_timers(call)
             && !history.leaves.iter().any(|&(left, _)| left == node);
         promise!("waiters", !is_early, "timed out too soon: {}", history.describe(id));
     }

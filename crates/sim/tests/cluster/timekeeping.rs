@@ -1,0 +1,229 @@
+//! No machine's clock moves order time, and the calendar follows the wall clocks both ways. The
+//! simulator itself objects if order time gains on the true time.
+
+use waybill_sim::system::history::{Ask, ConnectionId};
+use waybill_sim::system::{Crash, Plan, World};
+
+use crate::script::{Script, millis, read, write};
+
+const DAY: u64 = 86_400_000;
+
+/// Asks what the judge's model does not know.
+fn ask(script: &mut Script, client: ConnectionId, command: &str) -> String {
+    script.ask(client, Ask::Setting(command.into()))
+}
+
+fn number(script: &mut Script, client: ConnectionId, command: &str) -> i64 {
+    let answer = ask(script, client, command);
+    let digits = answer.trim_start_matches('[').split([' ', '-']).next().unwrap();
+    digits.parse().unwrap_or_else(|_| panic!("{command} gave {answer}"))
+}
+
+/// By the true time.
+fn unix_millis(script: &Script) -> i64 {
+    1_800_000_000_000 + script.now().as_millis() as i64
+}
+
+fn restart_all(script: &mut Script, outage: u64) {
+    let nodes = 0..script.plan().nodes();
+    nodes.clone().for_each(|node| script.crash(node, Crash::PowerLoss));
+    script.wait(outage);
+    nodes.for_each(|node| script.start(node));
+}
+
+fn await_lanes(script: &mut Script) {
+    assert!(script.run_until(millis(20_000), World::is_whole).unwrap());
+}
+
+#[test]
+fn dates_follow_the_wall_clocks_both_ways_and_no_step_kills_or_revives_a_key() {
+    let mut script = Script::new(Plan::new(1, 3));
+    let client = script.client(0);
+    let end = unix_millis(&script) + 3_600_000;
+    ask(&mut script, client, &format!("SET long 1 PXAT {end}"));
+    ask(&mut script, client, "SET short 1 PX 500");
+    let mut last_id = 0;
+    for error in [7000 * DAY as i64, -(DAY as i64), 0] {
+        script.step_all_walls(error);
+        script.wait(1500);
+        let date = unix_millis(&script) + error;
+        assert!((number(&mut script, client, "TIME") - date / 1000).abs() <= 1);
+        let script_time = "EVAL return(redis.call('TIME')[1]) 0";
+        assert!((number(&mut script, client, script_time) - date / 1000).abs() <= 1);
+        assert!((number(&mut script, client, "PEXPIRETIME long") - end - error).abs() <= 50);
+        assert!(number(&mut script, client, "TTL long") > 3500);
+        assert_eq!(ask(&mut script, client, "EXISTS short"), "0");
+
+        ask(&mut script, client, &format!("SET dated 1 PXAT {}", date + 60_000));
+        assert_eq!(number(&mut script, client, "PEXPIRETIME dated"), date + 60_000);
+        assert!((58..=60).contains(&number(&mut script, client, "TTL dated")));
+
+        let id = number(&mut script, client, "XADD stream * a b");
+        assert!(id == last_id || (date..date + 2000).contains(&id), "{id} at {date}");
+        last_id = id;
+    }
+}
+
+#[test]
+fn a_cold_start_counts_the_stop_and_not_the_error_that_the_calendar_has_taken_up() {
+    // The step is only in the log, and then also in a checkpoint.
+    for checkpoint_every in [millis(3_600_000), millis(500)] {
+        let mut script = Script::new(Plan { checkpoint_every, ..Plan::new(1, 3) });
+        let client = script.client(0);
+        ask(&mut script, client, "SET key 1 EX 3600");
+        script.step_all_walls(DAY as i64);
+        script.wait(2000);
+        restart_all(&mut script, 100_000);
+        await_lanes(&mut script);
+        let client = script.client(0);
+        assert!((3490..=3498).contains(&number(&mut script, client, "TTL key")));
+    }
+}
+
+#[test]
+fn writes_take_no_longer_with_one_wall_clock_a_day_off() {
+    let slowest = |skews| {
+        let mut script = Script::new(Plan { skews, ..Plan::new(1, 4) });
+        [0, 1, 2, 3].map(|node| {
+            let client = script.client(node);
+            let times = (0..10).map(|_| {
+                let calls = script.send(client, vec![write("INCR counter")]);
+                script.finish(calls)
+            });
+            times.max().unwrap()
+        })
+    };
+    let usual = slowest(Vec::new());
+    for wrong in [(3, DAY as i64), (0, -(DAY as i64))] {
+        let times = slowest(vec![wrong]);
+        let is_fine = times.iter().zip(usual).all(|(&time, usual)| time < usual + millis(2));
+        assert!(is_fine, "{times:?}, and usually {usual:?}");
+    }
+}
+
+/// Jumps one node's monotonic clock while a write through it is in doubt, and writes on.
+fn write_through_a_jump(plan: Plan) -> bool {
+    let mut script = Script::new(plan);
+    let (client, tag) = (script.client(0), script.tag(1));
+    let once = Ask::Once(format!("{tag}1"), format!("APPEND {tag}a 1,"));
+    script.ask(client, once.clone());
+    script.jump_monotonic(0, millis(DAY));
+    (3..6).for_each(|node| script.stall_disk(node, millis(2500)));
+    script.ask(client, write(format!("APPEND {tag}b 2,")));
+    script.wait_until_whole().unwrap();
+    script.wait(4000);
+    let is_served = script.ask(client, write(format!("APPEND {tag}a 3,"))) == "4";
+    if is_served {
+        assert_eq!(script.ask(client, once), "2");
+        script.end();
+    }
+    is_served
+}
+
+#[test]
+fn a_jump_of_one_monotonic_clock_ends_no_record_and_leaves_no_floor_in_the_future() {
+    assert!(write_through_a_jump(Plan::new(2, 3)));
+    #[cfg(feature = "mutations")]
+    {
+        let gateway_without = Some(gateway::Rule::SkipsOutdateStatuses);
+        assert!(!write_through_a_jump(Plan { gateway_without, ..Plan::new(2, 3) }));
+    }
+}
+
+/// One disk keeps the time of a cold start with wrong wall clocks, which the others have never had.
+fn write_beside_a_disk_that_is_a_day_ahead(plan: Plan) -> bool {
+    let mut script = Script::new(plan);
+    (0..4).for_each(|node| script.crash(node, Crash::Kill));
+    let disks = Vec::from_iter((0..3).map(|node| script.copy_disks(node)));
+    script.step_all_walls(DAY as i64);
+    restart_all(&mut script, 0);
+    await_lanes(&mut script);
+    (0..4).for_each(|node| script.crash(node, Crash::Kill));
+    script.step_all_walls(0);
+    for (node, disks) in disks.into_iter().enumerate() {
+        script.put_disks_back(node, disks);
+        script.start(node);
+    }
+    script.wait(5000);
+    script.start(3);
+    script.wait(3000);
+    // A starting replica takes over the time of each peer that answers it.
+    script.crash(0, Crash::Kill);
+    script.start(0);
+    script.wait(5000);
+
+    let client = script.client(3);
+    let is_served = ask(&mut script, client, "APPEND a 1,") == "2";
+    if is_served {
+        let now = order::Now { mono: millis(0), cluster_time: script.true_time() };
+        let fenced = script.replicas().map(|(_, it)| it.order().status(now).fenced_by.is_some());
+        assert_eq!(Vec::from_iter(fenced), [false, false, false, true]);
+    }
+    is_served
+}
+
+#[test]
+fn a_replica_that_is_far_ahead_is_fenced_off_and_says_so() {
+    assert!(write_beside_a_disk_that_is_a_day_ahead(Plan::new(1, 4)));
+    #[cfg(feature = "mutations")]
+    {
+        let plan = Plan { without: Some(order::Rule::Fencing), ..Plan::new(1, 4) };
+        assert!(!write_beside_a_disk_that_is_a_day_ahead(plan));
+    }
+}
+
+/// Seeds 403679 and 785230039. The first RTTs that the nodes measured included a delay in one
+/// direction, so they took their peers' clocks to be half of that further on, or further back.
+fn reads_are_fresh_after_a_cold_start_on_a_lopsided_link(plan: Plan) -> bool {
+    let mut script = Script::new(plan);
+    script.lag(0, millis(200));
+    restart_all(&mut script, 500);
+    await_lanes(&mut script);
+    let (reader, writer) = (script.client(0), script.client(1));
+    (0..20).all(|turn| {
+        let calls = script.send(writer, vec![Ask::Setting(format!("SET key {turn}"))]);
+        script.finish(calls.clone());
+        let value = script.ask(reader, read("GET key"));
+        !script.all_succeeded(calls) || value == turn.to_string() || value == "TRYAGAIN"
+    })
+}
+
+#[test]
+fn stated_round_trips_keep_reads_fresh_after_a_cold_start_on_a_lopsided_link() {
+    let plan = Plan { distance: 0.02, ..Plan::new(1, 3) };
+    assert!(reads_are_fresh_after_a_cold_start_on_a_lopsided_link(plan.clone()));
+    let plan = Plan { states_round_trips: false, ..plan };
+    assert!(!reads_are_fresh_after_a_cold_start_on_a_lopsided_link(plan));
+}
+
+/// Seed 781000065. The order used to check the cluster's clock against its own readings of its peers'.
+/// A long delay one way let two clocks drift a little apart, and a new one the other way then made the
+/// peer's seem far behind. The simulator objects to a clock that is slow.
+#[test]
+fn a_delay_that_changes_sides_holds_no_replicas_time_back() {
+    let mut script = Script::new(Plan { distance: 0.02, ..Plan::new(1, 2) });
+    for (first, second) in [(0, 1), (1, 0)] {
+        script.lag(first, millis(200));
+        script.wait(12_000);
+        script.lag(first, millis(0));
+        script.wait(210);
+        script.lag(second, millis(20));
+        script.wait(500);
+    }
+    script.end();
+}
+
+/// Seed 771000038. A node started its clock on a lopsided link, and so 100 ms behind. Nodes that then
+/// heard no other region took the mean of the two for the median, and moved back.
+#[test]
+fn a_node_that_started_on_a_lopsided_link_sets_no_other_clock_back() {
+    let mut script = Script::new(Plan { distance: 0.02, ..Plan::new(2, 4) });
+    script.lag(7, millis(200));
+    restart_all(&mut script, 2000);
+    script.wait(1000);
+    script.lag(7, millis(0));
+    [4, 5].into_iter().for_each(|node| script.crash(node, Crash::Kill));
+    let is_off = |world: &World| world.date_error(6).is_some_and(|error| error > millis(10));
+    assert!(!script.run_until(millis(3000), is_off).unwrap());
+    script.end();
+}
