@@ -99,6 +99,7 @@ stands, the entry's first line says what replaced it.
 - [ordering-simulator.md](ordering-simulator.md): a simulator that can fail
 - [cluster-simulator.md](cluster-simulator.md): simulating a whole cluster, and what that found
 - [deleting-and-replacing.md](deleting-and-replacing.md): simulating `DEL`, `FLUSHALL`, expiries and replaced machines
+- [drawing-features.md](drawing-features.md): every seed draws its features, and the judge keeps its rules while slots move
 - [check.md](check.md): judging millions of operations from outside
 - [audit.md](audit.md): an audit from the documents alone, and what it found
 - [judging-real-time.md](judging-real-time.md): strict serializability in all three checkers, and what wrong clocks excuse
