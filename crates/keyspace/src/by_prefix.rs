@@ -26,12 +26,12 @@ impl<K: Ord + Clone + Default> ByPrefix<K> {
     }
 
     pub fn get(&self, pattern: &Bytes, key: K) -> u32 {
-        self.0.get(&(prefix(pattern), Reverse(key))).copied().unwrap_or(0)
+        self.0.get(&(prefix_of(pattern), Reverse(key))).copied().unwrap_or(0)
     }
 
     /// A count of zero removes the entry.
     pub fn set(&mut self, pattern: &Bytes, key: K, count: u32) {
-        let place = (prefix(pattern), Reverse(key));
+        let place = (prefix_of(pattern), Reverse(key));
         match count {
             0 => self.0.remove(&place),
             _ => self.0.insert(place, count),
@@ -61,7 +61,7 @@ impl<K: Ord + Clone + Default> ByPrefix<K> {
     }
 }
 
-fn prefix(pattern: &Bytes) -> Bytes {
+pub fn prefix_of(pattern: &Bytes) -> Bytes {
     let plain = pattern.iter().take(PREFIX_BYTES_MAX).take_while(|it| !b"*?[\\".contains(it));
     // Copied, since one entry can stand for many patterns and outlive this one.
     Bytes::copy_from_slice(&pattern[..plain.count()])
@@ -95,7 +95,7 @@ mod tests {
             });
             for pattern in &patterns {
                 let times = found.iter().filter(|&it| it == pattern).count();
-                assert_eq!(times, usize::from(name.starts_with(&prefix(pattern))));
+                assert_eq!(times, usize::from(name.starts_with(&prefix_of(pattern))));
                 assert!(times == 1 || !glob_matches(pattern, &name), "{pattern:?}, {name:?}");
             }
         }

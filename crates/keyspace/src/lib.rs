@@ -41,7 +41,7 @@ mod value;
 
 pub use access::{Effects, Reading};
 pub use audience::{Audience, Listener, Published, Topic, TopicKind};
-pub use by_prefix::{ByPrefix, Visit};
+pub use by_prefix::{ByPrefix, Visit, prefix_of};
 pub use chunks::{ChunkError, SlotBuilder};
 pub use command::{Access, Command, Group, KeySpec, Merge, Scope, commands, fits_arity, lookup};
 pub use commands::streams::Resumption;

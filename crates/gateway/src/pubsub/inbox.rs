@@ -11,7 +11,9 @@ use bytes::Bytes;
 use keyspace::{Matching, Topic, TopicKind};
 
 use super::census::Version;
-use super::notice::{Answer, Content, Counted, Delivery, Effect, Message, Notice, Pool, Serial};
+use super::notice::{
+    Answer, Bundle, Content, Counted, Delivery, Effect, Message, Notice, Pool, Serial,
+};
 use crate::connection::SHARED_BYTES_MIN;
 
 /// A connection is handed notices until they make this much output. A payload that the output
@@ -19,7 +21,7 @@ use crate::connection::SHARED_BYTES_MIN;
 const BATCH_BYTES: usize = SHARED_BYTES_MIN;
 
 /// The work of trying a pattern, beside its steps. Work is in estimated nanoseconds.
-const PATTERN_WORK: usize = 10;
+const PATTERN_WORK: usize = 50;
 
 /// Why an inbox has stopped handing out notices.
 pub enum Pause {
@@ -38,16 +40,21 @@ pub struct Allowance {
     pub work: usize,
 }
 
+/// The patterns that are in effect for the first notice.
+#[derive(Default)]
+struct Patterns {
+    all: BTreeSet<Bytes>,
+    /// If a message has been tried on only some: the pattern to go on with.
+    resume_at: Option<(Bytes, Matching)>,
+}
+
 #[derive(Default)]
 pub struct Inbox {
     notices: VecDeque<Notice>,
     bytes: usize,
-    /// The patterns that are in effect for the first notice.
-    patterns: BTreeSet<Bytes>,
-    /// If the first notice is a candidate that has been begun: the pattern to go on with.
-    resume_at: Option<(Bytes, Matching)>,
-    /// The last message that was handed out, whose payload the connection's output may share.
-    writing: Option<Arc<Message>>,
+    patterns: Patterns,
+    /// The last bundle that was handed out, with which the connection's output may share a payload.
+    writing: Option<Arc<Bundle>>,
     answers: usize,
 }
 
@@ -84,54 +91,58 @@ impl Inbox {
         pool: &mut Pool,
         write: &mut impl FnMut(Delivery),
     ) -> Pause {
-        self.writing.take().into_iter().for_each(|message| pool.free_message(message));
+        self.writing.take().into_iter().for_each(|bundle| pool.free_bundle(bundle));
+        // The pool counts the queue's memory by its length.
+        self.notices.shrink_to((4 * self.notices.len()).max(8));
         let mut room = BATCH_BYTES;
         while room > 0 {
-            match self.notices.front() {
+            let (bundle, part) = match self.notices.front_mut() {
                 None => {
-                    self.notices.shrink_to(16);
+                    self.notices.shrink_to(8);
                     return Pause::Empty;
                 }
+                Some(Notice::Messages(bundle, part)) => (bundle, part),
                 Some(Notice::Answer(answer)) => {
                     let counted = answer.counted;
                     if counted.version > allowance.counted && allowance.now < counted.or_at {
                         return Pause::Uncounted(counted);
                     }
                     room = room.saturating_sub(answer.bytes());
-                    deliver_answer(answer, &mut self.patterns, write);
-                    self.answers -= 1;
+                    deliver_answer(answer, &mut self.patterns.all, write);
+                    (self.answers, self.bytes) = (self.answers - 1, self.bytes - answer.bytes());
+                    pool.free(self.notices.pop_front().expect("it was just delivered"));
+                    continue;
                 }
-                Some(Notice::Message(message)) => {
-                    room = room.saturating_sub(message.deliver(None, write));
-                }
-                Some(Notice::Candidate(message)) => {
-                    let message = message.clone();
-                    if let Some(pause) = self.try_patterns(&message, allowance, &mut room, write) {
-                        return pause;
-                    }
-                }
+            };
+            let index = (part.by_name | part.by_pattern).trailing_zeros();
+            let (message, bit) = (&bundle.messages[index as usize], 1 << index);
+            if part.by_name & bit != 0 {
+                room = room.saturating_sub(message.deliver(None, write));
+                part.by_name &= !bit;
+            } else if let Some(pause) = self.patterns.try_all(message, allowance, &mut room, write)
+            {
+                return pause;
+            } else {
+                part.by_pattern &= !bit;
             }
-            let notice = self.notices.pop_front().expect("it was just handed out");
-            self.bytes -= notice.bytes();
-            match notice {
-                Notice::Message(message) | Notice::Candidate(message) if room == 0 => {
-                    self.writing = Some(message);
-                }
-                notice => pool.free(notice),
+            self.bytes -= message.bytes();
+            if part.by_name | part.by_pattern == 0 {
+                self.writing = (room == 0).then(|| pool.share(bundle));
+                pool.free(self.notices.pop_front().expect("it was just delivered"));
             }
         }
-        // Its memory is counted by its length.
-        self.notices.shrink_to((4 * self.notices.len()).max(16));
         Pause::BatchIsFull
     }
 
     pub fn free(self, pool: &mut Pool) {
-        self.writing.into_iter().for_each(|message| pool.free_message(message));
+        self.writing.into_iter().for_each(|bundle| pool.free_bundle(bundle));
         self.notices.into_iter().for_each(|notice| pool.free(notice));
     }
+}
 
+impl Patterns {
     /// Delivers the message for each pattern that fits. Returns a pause unless all have been tried.
-    fn try_patterns(
+    fn try_all(
         &mut self,
         message: &Message,
         allowance: &mut Allowance,
@@ -140,7 +151,7 @@ impl Inbox {
     ) -> Option<Pause> {
         let (first, mut matching) = self.resume_at.take().unwrap_or_default();
         let work = &mut allowance.work;
-        for pattern in self.patterns.range(first..) {
+        for pattern in self.all.range(first..) {
             let fits = (*room > 0 && *work > 0).then(|| {
                 *work = work.saturating_sub(PATTERN_WORK);
                 matching.resume(pattern, &message.channel, |step| {

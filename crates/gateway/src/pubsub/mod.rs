@@ -6,7 +6,7 @@
 //! subscribers  all of them, and the bounds on their backlogs
 //!   subscriber   one connection's subscriptions
 //!   inbox        its notices, and the matching of its patterns
-//!   notice       a message or a reply that waits, and the memory of all such
+//!   notice       messages or a reply that wait, and the memory of all such
 //! census       tells the shards how many subscribers there are
 //! ```
 //!
@@ -31,7 +31,7 @@ use keyspace::errors::CHANNEL_TOO_LONG;
 use keyspace::limits::{CHANNEL_BYTES_MAX, cost};
 use keyspace::{Topic, TopicKind};
 use resp::Reply;
-use wire::{Publication, Time};
+use wire::Time;
 
 use crate::config::Config;
 use crate::event::ClientId;
@@ -39,8 +39,8 @@ use crate::shards::{Completion, Shards};
 use census::{Census, Version};
 use feed::{Feed, Gap, POLL, Question};
 pub use notice::Delivery;
-use notice::{Content, Counted, Effect, Notice};
-use routes::Routes;
+use notice::{Content, Counted, Effect};
+use routes::{Routed, Routes};
 pub use subscriber::Subscriber;
 use subscriber::{Listing, Remnant, SubscriberId};
 use subscribers::Subscribers;
@@ -57,7 +57,7 @@ const SHARE_BYTES: usize = 8 << 10;
 
 /// The work of one call to [`PubSub::advance`], and its prices, in estimated nanoseconds.
 const TURN_WORK: usize = 1_000_000;
-const OFFER_WORK: usize = 50;
+const ROUTE_WORK: usize = 100;
 const CHANGE_WORK: usize = 1000;
 
 /// Why a subscriber's connection must be closed.
@@ -297,12 +297,17 @@ impl PubSub {
         let answered = self.changes.range_mut(timed..).take_while(|it| it.question <= question);
         answered.for_each(|change| change.time = Some(time));
         let reached = self.feed.reached();
+        let mut routed = Routed::default();
         while *work > 0 {
             let next = self.changes.front().and_then(|it| it.time).filter(|&it| it <= reached);
             let spent = if let Some(message) = self.feed.pop(now, next.unwrap_or(reached)) {
                 shards.raise_floor(message.time);
-                self.offer(&message)
+                let dealing =
+                    if routed.has_room_for(&message) { 0 } else { self.deal(&mut routed) };
+                let copying = cost::copy(message.payload.len());
+                dealing + copying + self.routes.route(message, &mut routed) * ROUTE_WORK
             } else if let Some(time) = next {
+                let dealing = self.deal(&mut routed);
                 // A read through this node then misses only what the subscription gets, with any clocks.
                 shards.raise_floor(time);
                 let id = self.changes.pop_front().expect("it gave the time").subscriber;
@@ -310,21 +315,24 @@ impl PubSub {
                     Effect::Join(topic) => self.routes.add(topic, id),
                     Effect::Leave(topic) => self.routes.remove(topic, id),
                 });
-                CHANGE_WORK
+                dealing + CHANGE_WORK
             } else {
-                return;
+                break;
             };
             *work = work.saturating_sub(spent);
         }
+        self.deal(&mut routed);
     }
 
-    /// Returns the work that it took.
-    fn offer(&mut self, message: &Publication) -> usize {
-        let (candidates, steps) = self.routes.candidates(message);
-        let by_name = self.routes.receivers(message).map(|id| (id, Notice::Message as fn(_) -> _));
-        let by_pattern = candidates.into_iter().map(|id| (id, Notice::Candidate as fn(_) -> _));
-        let offers = self.subscribers.offer(message, by_name.chain(by_pattern));
-        cost::copy(message.payload.len()) + (1 + steps + offers) * OFFER_WORK
+    /// Empties `routed` into the inboxes. Returns the work that it took.
+    fn deal(&mut self, routed: &mut Routed) -> usize {
+        if routed.messages().is_empty() {
+            return 0;
+        }
+        let routed = std::mem::take(routed);
+        let (parts, subscriptions) = self.routes.parts(&routed);
+        self.subscribers.deal(routed.messages(), parts);
+        subscriptions * ROUTE_WORK
     }
 
     fn drop_all(&mut self, gap: Gap, losses: &mut Vec<(ClientId, Loss)>) {

@@ -17,12 +17,28 @@ const PLACE_BYTES: usize = 2 * size_of::<Notice>();
 /// Roughly what RESP adds to a message.
 const FRAMING_BYTES: usize = 32;
 
-/// Numbers messages and answers in the order in which this node made them.
+/// Numbers bundles and answers in the order in which this node made them.
 pub type Serial = u64;
 
-/// A published message. All its receivers share one.
-pub struct Message {
+/// Has a bit for each message of a bundle.
+pub type Mask = u64;
+
+/// Messages that were released together, in order. All their receivers share one.
+pub struct Bundle {
     pub serial: Serial,
+    pub messages: Vec<Message>,
+}
+
+/// The messages of a bundle that are for one subscriber.
+#[derive(Clone, Copy)]
+pub struct Part {
+    /// It has subscribed to their channels.
+    pub by_name: Mask,
+    /// Each is delivered once for every one of its patterns that fits, if any does.
+    pub by_pattern: Mask,
+}
+
+pub struct Message {
     pub time: Time,
     pub is_sharded: bool,
     pub channel: Bytes,
@@ -57,10 +73,7 @@ pub struct Counted {
 }
 
 pub enum Notice {
-    /// A message on a channel to which the connection has subscribed by name.
-    Message(Arc<Message>),
-    /// A message that is delivered once for each of the connection's patterns that fits, if any does.
-    Candidate(Arc<Message>),
+    Messages(Arc<Bundle>, Part),
     Answer(Box<Answer>),
 }
 
@@ -69,6 +82,17 @@ pub enum Delivery<'a> {
     Message { words: &'a [&'a [u8]], payload: &'a Bytes, time: Time },
     Confirmation(&'a Reply),
     Reply(&'a Reply),
+}
+
+impl Bundle {
+    fn memory(&self) -> usize {
+        self.messages.iter().map(|message| OVERHEAD_BYTES + message.bytes()).sum()
+    }
+
+    fn bytes_in(&self, mask: Mask) -> usize {
+        let messages = self.messages.iter().enumerate();
+        messages.filter(|(index, _)| mask >> index & 1 == 1).map(|(_, it)| it.bytes()).sum()
+    }
 }
 
 impl Message {
@@ -98,7 +122,7 @@ impl Answer {
 impl Notice {
     pub fn serial(&self) -> Serial {
         match self {
-            Notice::Message(message) | Notice::Candidate(message) => message.serial,
+            Notice::Messages(bundle, _) => bundle.serial,
             Notice::Answer(answer) => answer.serial,
         }
     }
@@ -106,13 +130,15 @@ impl Notice {
     /// Roughly how much output it makes.
     pub fn bytes(&self) -> usize {
         match self {
-            Notice::Message(message) | Notice::Candidate(message) => message.bytes(),
+            Notice::Messages(bundle, part) => {
+                bundle.bytes_in(part.by_name) + bundle.bytes_in(part.by_pattern)
+            }
             Notice::Answer(answer) => answer.bytes(),
         }
     }
 }
 
-/// Counts the memory of all notices, in which a message is counted once however many wait for it.
+/// Counts the memory of all notices, in which a bundle is counted once however many wait for it.
 /// Whatever is made here must be given back here.
 #[derive(Default)]
 pub struct Pool {
@@ -125,18 +151,21 @@ impl Pool {
         self.bytes
     }
 
-    pub fn message(&mut self, publication: &Publication) -> Arc<Message> {
-        let &Publication { time, is_sharded, ref channel, ref payload, .. } = publication;
-        // Copied, or a short message would keep a poll's whole answer in memory.
-        let [channel, payload] = [channel, payload].map(|it| Bytes::copy_from_slice(it));
-        let message = Message { serial: self.next_serial(), time, is_sharded, channel, payload };
-        self.bytes += OVERHEAD_BYTES + PLACE_BYTES + message.bytes();
-        Arc::new(message)
+    pub fn bundle(&mut self, publications: &[Publication]) -> Arc<Bundle> {
+        let messages = publications.iter().map(|publication| {
+            let &Publication { time, is_sharded, ref channel, ref payload, .. } = publication;
+            // Copied, or a short message would keep a poll's whole answer in memory.
+            let [channel, payload] = [channel, payload].map(|it| Bytes::copy_from_slice(it));
+            Message { time, is_sharded, channel, payload }
+        });
+        let bundle = Bundle { serial: self.next_serial(), messages: messages.collect() };
+        self.bytes += PLACE_BYTES + bundle.memory();
+        Arc::new(bundle)
     }
 
-    pub fn share(&mut self, message: &Arc<Message>) -> Arc<Message> {
+    pub fn share(&mut self, bundle: &Arc<Bundle>) -> Arc<Bundle> {
         self.bytes += PLACE_BYTES;
-        message.clone()
+        bundle.clone()
     }
 
     pub fn answer(&mut self, content: Content, effect: Option<Effect>, counted: Counted) -> Answer {
@@ -147,14 +176,13 @@ impl Pool {
 
     pub fn free(&mut self, notice: Notice) {
         match notice {
-            Notice::Message(message) | Notice::Candidate(message) => self.free_message(message),
+            Notice::Messages(bundle, _) => self.free_bundle(bundle),
             Notice::Answer(answer) => _ = self.free_answer(*answer),
         }
     }
 
-    pub fn free_message(&mut self, message: Arc<Message>) {
-        let last = Arc::into_inner(message);
-        self.bytes -= PLACE_BYTES + last.map_or(0, |message| OVERHEAD_BYTES + message.bytes());
+    pub fn free_bundle(&mut self, bundle: Arc<Bundle>) {
+        self.bytes -= PLACE_BYTES + Arc::into_inner(bundle).map_or(0, |last| last.memory());
     }
 
     pub fn free_answer(&mut self, answer: Answer) -> Option<Effect> {

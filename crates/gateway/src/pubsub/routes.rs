@@ -1,69 +1,128 @@
 //! Which subscribers get a message, or may if their patterns fit it.
+//!
+//! Messages are routed in bundles, and a subscriber is dealt its part of a bundle in one step. So the
+//! more the feed has waiting, the less each message costs, and a crowd cannot slow it for the others.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use keyspace::{ByPrefix, Topic, TopicKind, Visit};
+use keyspace::{ByPrefix, Topic, TopicKind, Visit, prefix_of};
 use wire::Publication;
 
+use super::notice::{Mask, Part};
 use super::subscriber::SubscriberId;
 
 /// The subscriptions that are in effect. Those of a subscriber that has gone may linger a little.
 #[derive(Default)]
 pub struct Routes {
-    channels: BTreeMap<Bytes, BTreeSet<SubscriberId>>,
-    shard_channels: BTreeMap<Bytes, BTreeSet<SubscriberId>>,
-    /// How many patterns each subscriber has with each prefix.
-    patterns: ByPrefix<SubscriberId>,
+    /// How many subscriptions each subscriber has in each group. A group is a channel, a shard
+    /// channel, or all the patterns with one prefix.
+    groups: BTreeMap<Topic, BTreeMap<SubscriberId, u32>>,
+    prefixes: ByPrefix<Bytes>,
+}
+
+/// The messages of a bundle that is being gathered, and those of them that each group gets.
+#[derive(Default)]
+pub struct Routed {
+    messages: Vec<Publication>,
+    bytes: usize,
+    masks: BTreeMap<Topic, Mask>,
+}
+
+impl Routed {
+    /// Whether the message can be added. One that is large is alone, since a bundle stays in memory
+    /// for as long as anyone waits for any of it.
+    pub fn has_room_for(&self, message: &Publication) -> bool {
+        const BUNDLE_BYTES: usize = 16 << 10;
+        let fits = self.bytes + message.channel.len() + message.payload.len() <= BUNDLE_BYTES;
+        self.messages.is_empty() || fits && self.messages.len() < Mask::BITS as usize
+    }
+
+    pub fn messages(&self) -> &[Publication] {
+        &self.messages
+    }
 }
 
 impl Routes {
     pub fn add(&mut self, topic: &Topic, id: SubscriberId) {
-        match self.by_name(topic.kind) {
-            Some(names) => _ = names.entry(topic.name.clone()).or_default().insert(id),
-            None => self.patterns.set(&topic.name, id, self.patterns.get(&topic.name, id) + 1),
+        let group = group_of(topic);
+        if group.kind == TopicKind::Pattern {
+            self.prefixes.set(&group.name, group.name.clone(), 1);
         }
+        *self.groups.entry(group).or_default().entry(id).or_default() += 1;
     }
 
     /// For a subscriber that has gone, it does no harm to name a subscription that never began.
     pub fn remove(&mut self, topic: &Topic, id: SubscriberId) {
-        let Some(names) = self.by_name(topic.kind) else {
-            let count = self.patterns.get(&topic.name, id).saturating_sub(1);
-            return self.patterns.set(&topic.name, id, count);
-        };
-        if names.get_mut(&topic.name).is_some_and(|it| it.remove(&id) && it.is_empty()) {
-            names.remove(&topic.name);
+        let group = group_of(topic);
+        let Some(members) = self.groups.get_mut(&group) else { return };
+        match members.get_mut(&id) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = members.remove(&id),
+        }
+        if members.is_empty() {
+            self.groups.remove(&group);
+            if group.kind == TopicKind::Pattern {
+                self.prefixes.set(&group.name, group.name.clone(), 0);
+            }
         }
     }
 
-    /// Those that have subscribed to the message's channel by name.
-    pub fn receivers(&self, message: &Publication) -> impl Iterator<Item = SubscriberId> {
-        let names = if message.is_sharded { &self.shard_channels } else { &self.channels };
-        names.get(&message.channel).into_iter().flatten().copied()
-    }
-
-    /// Those that have a pattern which may fit, each once, and the steps that it took to find them.
-    pub fn candidates(&self, message: &Publication) -> (Vec<SubscriberId>, usize) {
-        let (mut found, mut steps) = (Vec::new(), 0);
+    /// Adds the message to `routed`, unless it is for nobody. Returns how many searches that took.
+    pub fn route(&self, message: Publication, routed: &mut Routed) -> usize {
+        let (bit, mut searches, mut is_wanted) = (1 << routed.messages.len(), 1, false);
+        let mut mark = |group| {
+            is_wanted = true;
+            *routed.masks.entry(group).or_default() |= bit;
+        };
+        let kind = if message.is_sharded { TopicKind::ShardChannel } else { TopicKind::Channel };
+        let channel = Topic { kind, name: message.channel.clone() };
+        if self.groups.contains_key(&channel) {
+            mark(channel);
+        }
         if !message.is_sharded {
-            self.patterns.candidates(&message.channel, |visit| {
-                steps += 1;
-                if let Visit::Candidate(&id, _) = visit {
-                    found.push(id);
+            self.prefixes.candidates(&message.channel, |visit| {
+                searches += 1;
+                if let Visit::Candidate(prefix, _) = visit {
+                    mark(Topic { kind: TopicKind::Pattern, name: prefix.clone() });
                 }
                 true
             });
         }
-        found.sort();
-        found.dedup();
-        (found, steps)
+        if is_wanted {
+            routed.bytes += message.channel.len() + message.payload.len();
+            routed.messages.push(message);
+        }
+        searches
     }
 
-    fn by_name(&mut self, kind: TopicKind) -> Option<&mut BTreeMap<Bytes, BTreeSet<SubscriberId>>> {
-        match kind {
-            TopicKind::Channel => Some(&mut self.channels),
-            TopicKind::ShardChannel => Some(&mut self.shard_channels),
-            TopicKind::Pattern => None,
+    /// Each subscriber's part of the bundle, and how many subscriptions went into them. No route may
+    /// have changed since its first message.
+    pub fn parts(&self, routed: &Routed) -> (Vec<(SubscriberId, Part)>, usize) {
+        let mut parts = Vec::new();
+        for (group, &mask) in &routed.masks {
+            let part = match group.kind {
+                TopicKind::Pattern => Part { by_name: 0, by_pattern: mask },
+                _ => Part { by_name: mask, by_pattern: 0 },
+            };
+            parts.extend(self.groups[group].keys().map(|&id| (id, part)));
         }
+        let subscriptions = parts.len();
+        parts.sort_by_key(|&(id, _)| id);
+        parts.dedup_by(|(id, part), (kept_id, kept)| {
+            if id == kept_id {
+                kept.by_name |= part.by_name;
+                kept.by_pattern |= part.by_pattern;
+            }
+            id == kept_id
+        });
+        (parts, subscriptions)
+    }
+}
+
+fn group_of(topic: &Topic) -> Topic {
+    match topic.kind {
+        TopicKind::Pattern => Topic { kind: topic.kind, name: prefix_of(&topic.name) },
+        _ => topic.clone(),
     }
 }

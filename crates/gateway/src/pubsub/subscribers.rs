@@ -1,14 +1,13 @@
 //! All subscribers of this node, and the bounds on what their inboxes may take.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
 use super::census::Version;
 use super::inbox::{Allowance, Pause};
-use super::notice::{Content, Counted, Delivery, Effect, Message, Notice, Pool};
+use super::notice::{Content, Counted, Delivery, Effect, Notice, Part, Pool};
 use super::subscriber::{Remnant, Subscriber, SubscriberId};
 use crate::event::ClientId;
 
@@ -19,7 +18,8 @@ const BACKLOG_SHARE: usize = 8;
 /// quarter of what the others have left, and always a little. Those that need more queue up, and
 /// share as much again.
 const TURN_WORK: usize = 500_000;
-const LEAST_WORK: usize = 10_000;
+const LEAST_WORK: usize = 1000;
+const LEAST_GRANT: usize = 20_000;
 
 /// The work that a subscriber may spend on its patterns.
 #[derive(Clone, Copy)]
@@ -137,26 +137,19 @@ impl Subscribers {
         }
     }
 
-    /// Puts a message in inboxes, as the kind of notice that goes with each. Returns how many.
-    pub fn offer(
-        &mut self,
-        publication: &wire::Publication,
-        receivers: impl Iterator<Item = (SubscriberId, fn(Arc<Message>) -> Notice)>,
-    ) -> usize {
-        let (mut shared, mut offers) = (None, 0);
-        for (id, notice) in receivers {
-            offers += 1;
+    /// Makes a bundle of the messages, and puts each subscriber's part of it in its inbox.
+    pub fn deal(&mut self, messages: &[wire::Publication], parts: Vec<(SubscriberId, Part)>) {
+        let bundle = self.pool.bundle(messages);
+        for (id, part) in parts {
             let Some(subscriber) = find(&mut self.entries, id) else { continue };
             if subscriber.backlog_bytes() > self.pool_bytes_max / BACKLOG_SHARE {
                 self.overflowed.insert(id);
             }
-            let message = shared.get_or_insert_with(|| self.pool.message(publication));
-            if subscriber.inbox.push(notice(self.pool.share(message))) {
+            if subscriber.inbox.push(Notice::Messages(self.pool.share(&bundle), part)) {
                 self.woken.push(id.client);
             }
         }
-        shared.into_iter().for_each(|message| self.pool.free_message(message));
-        offers
+        self.pool.free_bundle(bundle);
     }
 
     /// Takes the subscribers that must go because their own backlogs are too long.
@@ -186,7 +179,7 @@ impl Subscribers {
     /// `counted` is the version of the census that all shards have.
     pub fn begin_turn(&mut self, counted: Version) {
         (self.turn, self.turn_work) = (self.turn + 1, TURN_WORK);
-        let admitted = self.queue.len().min(TURN_WORK / LEAST_WORK);
+        let admitted = self.queue.len().min(TURN_WORK / LEAST_GRANT);
         for id in self.queue.drain(..admitted) {
             if let Some(entry) =
                 self.entries.get_mut(&id.client).filter(|it| it.subscriber.id() == id)

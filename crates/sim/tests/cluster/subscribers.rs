@@ -164,6 +164,23 @@ fn many_connections_with_costly_patterns_take_turns() {
 }
 
 #[test]
+fn a_crowd_whose_patterns_fit_nothing_does_not_hold_up_the_feed() {
+    let mut script = one_node();
+    for number in 0..1000 {
+        let line = script.connect_raw(0);
+        script.send_raw(line, &[format!("PSUBSCRIBE *z{number}")]);
+    }
+    let (line, publisher) =
+        (script.subscriber(0, "subscribe", &["c".into()]), script.connect_raw(0));
+    script
+        .send_raw(publisher, &["EVAL for\ti=1,2000\tdo\tredis.call('publish','c',i)end 0".into()]);
+    script.wait(20);
+    let heard = script.take_raw(line);
+    // To put each message in each inbox would take a hundred turns, of 10 µs here.
+    assert!(heard[1999].0 < heard[0].0 + millis(1) / 2);
+}
+
+#[test]
 fn the_census_of_very_many_subscriptions_holds_up_no_write() {
     let bandwidths = vec![Some(Bandwidth { bytes_per_second: 4 << 20, queue_bytes: 64 << 20 }); 3];
     let plan = Plan { bandwidths, max_backlog_bytes: 256 << 20, ..Plan::new(1, 3) };
