@@ -13,6 +13,8 @@ mod late_write;
 #[path = "cluster/old_disks.rs"]
 #[allow(dead_code, reason = "`cluster/owners.rs` uses the rest")]
 mod old_disks;
+#[path = "cluster/resized_feeds.rs"]
+mod resized_feeds;
 #[path = "cluster/script_behind_oom.rs"]
 mod script_behind_oom;
 
@@ -244,4 +246,21 @@ fn a_slot_has_two_owners_or_none_without_any_one_rule_of_the_map() {
         [Some("one owner"); 5]
     );
     assert_eq!(move_to_a_closed_shard(without(ClosedTakesNone, 2)).unwrap_err().promise, "answers");
+}
+
+#[test]
+fn a_subscriber_misses_messages_in_silence_without_any_one_rule_of_the_feed() {
+    use gateway::Rule::*;
+    use resized_feeds::*;
+    let without = |rule, shards| Plan { gateway_without: Some(rule), ..plan(shards) };
+    let any_shard_publishes =
+        Plan { replica_without: Some(replica::Rule::OnlyOwnersPublish), ..plan(2) };
+    let verdicts = [
+        old_file(without(SubscribersNeedEveryShard, 1)),
+        new_shard_out_of_reach(without(NewShardsAreHeardFromTheStart, 1)),
+        removal(without(ClosedShardsAreHeardOut, 2), Outage::EndsBeforeRemoval),
+        removal(without(ClosedShardsAreHeardOut, 2), Outage::LastsUntilRemoval),
+        late_publisher(any_shard_publishes),
+    ];
+    assert_eq!(verdicts.map(|it| it.map_err(|violation| violation.promise)), [Err("messages"); 5]);
 }

@@ -20,6 +20,7 @@ mod promises;
 mod pubsub;
 mod redirects;
 mod regressions;
+mod resized_feeds;
 mod script;
 mod script_behind_oom;
 mod seeds;
