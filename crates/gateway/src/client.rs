@@ -318,8 +318,9 @@ impl Client {
     fn review_leaving(&mut self, now: Duration, shared: &mut Shared) {
         self.pipeline.stop_sending_at(shared.follow_ups.grace_ends());
         self.report_pop(now, &mut shared.follow_ups);
+        // The pop may yet get an item, and the connection then stays for the follow-up.
         if shared.follow_ups.refuse_pops() && self.pipeline.is_blocked_in_pop() {
-            self.turn_away(now);
+            self.pipeline.interrupt(now, Interruption::Close);
         }
         match (shared.follow_ups.keep_node_up(), self.leave_by) {
             (false, None) => {
@@ -725,9 +726,12 @@ impl Client {
                     self.record_latency(now, &command, shared);
                 }
                 Stage::Replied(reply) => self.output.push_reply(reply, protocol),
-                // Without a reply its pipeline would look broken, and might be sent again.
-                Stage::Cancelled if self.leave_by.is_some() && !command.begins_pipeline() => {
-                    self.output.push_reply(&Reply::error(LEAVING), protocol);
+                Stage::Cancelled if shared.follow_ups.is_stopping() => {
+                    // Without a reply its pipeline would look broken, and might be sent again.
+                    if !command.begins_pipeline() {
+                        self.output.push_reply(&Reply::error(LEAVING), protocol);
+                    }
+                    self.dismiss(now, true);
                 }
                 Stage::Failed { failure: Failure::Moved, .. } => self.write_moved(&command, shared),
                 &Stage::Failed { failure, .. } => {

@@ -36,6 +36,10 @@ const BEATS_PER_ITEM: u64 = 4;
 /// shown that, so a write that is under way is still covered.
 const LAST_BEATS: u64 = 3;
 
+/// The same after a pop. In a pool of workers it is usually another thread, and a job may take two
+/// writes to begin.
+const LAST_BEATS_AFTER_POP: u64 = 6;
+
 /// A connection, and the host that it comes from.
 #[derive(Clone, Copy)]
 pub struct Peer {
@@ -335,7 +339,7 @@ fn beats_for(items: u64) -> u64 {
 
 impl Taken {
     /// `None` if the encoded reply to a `ZREM` or a pop shows that it took nothing. The number of items
-    /// is a guess from the reply's first line.
+    /// is a guess from the reply's first line, where each may come with its key or its score.
     #[inline]
     pub fn of(
         (asked, answered): (Duration, Duration),
@@ -348,7 +352,7 @@ impl Taken {
         };
         let items = match reply {
             [b':', line @ ..] => count(line),
-            [b'*' | b'~', line @ ..] if has_receipt => count(line),
+            [b'*' | b'~', line @ ..] if has_receipt => count(line).div_ceil(2),
             _ => has_receipt.into(),
         };
         (items > 0).then_some(Taken { asked, answered, items })
@@ -391,7 +395,8 @@ impl Taker {
     }
 
     fn end_soon(&mut self, follow_up: FollowUp, beat: u64) {
-        let last_beat = follow_up.last_beat.min(beat + LAST_BEATS);
+        let left = if follow_up.request.is_some() { LAST_BEATS } else { LAST_BEATS_AFTER_POP };
+        let last_beat = follow_up.last_beat.min(beat + left);
         self.ending.push(FollowUp { last_beat, ..follow_up });
     }
 }

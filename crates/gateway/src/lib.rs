@@ -63,7 +63,7 @@ pub use event::{ClientId, Entrance, Event, ReplicaId};
 use follow_ups::FollowUps;
 pub use grace::GRACE_PERIOD;
 pub use latency::{Histogram, Latencies};
-use pipeline::{Interruption, Pacer, Pipeline, Wait};
+use pipeline::{Interruption, Pacer, Wait};
 use pubsub::PubSub;
 use scheduler::Scheduler;
 use server::Server;
@@ -382,10 +382,9 @@ impl Gateway {
 
     /// False once it is leaving, and no client may need a new connection for a follow-up.
     pub fn takes_connections(&self) -> bool {
-        let may_begin_one = |it: &Pipeline| it.is_blocked_in_pop() || it.awaits_removal();
         !self.is_leaving
             || self.is_in_grace()
-            || self.clients.values().any(|it| may_begin_one(&it.pipeline))
+            || self.clients.values().any(|it| it.pipeline.awaits_removal())
     }
 
     /// Every client is gone, and the shards know what became of their pops.

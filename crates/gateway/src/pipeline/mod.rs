@@ -176,10 +176,9 @@ impl Pipeline {
         self.queue.last().is_some_and(Command::is_blocked)
     }
 
-    /// Whether a command is unanswered whose reply may begin a follow-up, and that does not block.
+    /// Whether a command is unanswered whose reply may begin a follow-up.
     pub fn awaits_removal(&self) -> bool {
-        let may_remove =
-            |plan: &Plan| plan.is_compound() || plan.takes() && plan.blocks_for().is_none();
+        let may_remove = |plan: &Plan| plan.is_compound() || plan.takes();
         self.queue.range(0..u64::MAX).rev().any(|command| may_remove(command.plan()))
     }
 

@@ -247,6 +247,19 @@ fn a_stopping_node_waits_for_the_push_behind_a_script_that_is_under_way() -> Ver
 }
 
 #[test]
+fn a_blocking_pop_that_gets_its_job_as_the_node_stops_keeps_its_connection() -> Verdict {
+    let mut scene = Scene::new(plan(), 1, 600 * SECOND)?;
+    let removal = scene.send(scene.own, |number| format!("BLPOP {{0}}q {{0}}{number} 1"));
+    scene.world.run_for(SECOND / 50)?;
+    scene.world.leave(0);
+    scene.finish(removal)?;
+    scene.held.push_back(FollowUp { removal, item: "job0".into(), push: None, is_protected: true });
+    scene.push(scene.own)?;
+    scene.expect_exit_within(5 * SECOND)?;
+    scene.end(0)
+}
+
+#[test]
 fn jobs_that_are_still_held_when_the_grace_period_ends_are_listed() -> Verdict {
     let mut scene = Scene::midway(plan(), 100, 0)?;
     scene.world.history.has_faults = true;
