@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::model::{Effect, Model};
+use super::model::Model;
 use crate::system::history::{Ask, Call, FollowUp};
 use crate::system::workload::large;
 use crate::system::{History, Verdict, promise};
@@ -17,10 +17,11 @@ const LATE_AFTER: Duration = Duration::from_millis(2000);
 /// A node knows only this well when a command arrived.
 const ARRIVAL_ERROR: Duration = Duration::from_millis(100);
 
-/// A node keeps the receipt of a script or transaction for at most this long, and this much more for
-/// each item, unless a fault holds it up.
-const FOLLOW_UP: Duration = Duration::from_secs(5);
-const FOLLOW_UP_PER_ITEM: Duration = Duration::from_secs(2);
+/// A follow-up lasts for this many beats, and this many more for each item. A beat is this long at most,
+/// unless a call from the same host takes longer.
+const BEATS: u32 = 10;
+const BEATS_PER_ITEM: u32 = 4;
+const BEAT: Duration = Duration::from_millis(400);
 
 const GIVER_WAITS: Duration = Duration::from_secs(5);
 
@@ -58,8 +59,14 @@ pub fn check(history: &History, model: &Model) -> Verdict<u64> {
         let is_compound = history.compounds.contains(&write);
         let may_be_unfinished = is_compound
             && !effect.took.is_empty()
-            && (calls().any(|call| may_be_unfinished(history, call, effect.took.len()))
-                || may_outlast_a_move(model, effect));
+            && calls().any(|call| {
+                let length = longest_follow_up(history, call, effect.took.len());
+                // A giver waits only so long for a follow-up, and then lists its items.
+                let is_too_soon =
+                    |give| effect.stamp <= give && give + GIVER_WAITS <= effect.stamp + length;
+                may_be_unfinished(history, call, effect.took.len(), length)
+                    || model.ownership.gives().any(is_too_soon)
+            });
         for item in &effect.took {
             let item = items.entry(item.clone()).or_default();
             let is_torn = calls().any(|call| history.connections[call.connection].is_torn);
@@ -142,10 +149,20 @@ fn unread_for(call: &Call, large_calls: &[&Call]) -> Duration {
     large_calls.iter().find(is_ahead).map_or(Duration::ZERO, |it| call.sent.saturating_sub(it.sent))
 }
 
-/// A giver waits only so long for a follow-up, and then lists its items.
-fn may_outlast_a_move(model: &Model, removal: &Effect) -> bool {
-    let end = removal.stamp + FOLLOW_UP + FOLLOW_UP_PER_ITEM * removal.took.len() as u32;
-    model.ownership.gives().any(|give| removal.stamp <= give && give + GIVER_WAITS <= end)
+fn longest_follow_up(history: &History, removal: &Call, items: usize) -> Duration {
+    let host = history.connections[removal.connection].host;
+    let is_write_of_host = |it: &&Call| {
+        history.connections[it.connection].host == host
+            && !it.ask.writes().is_empty()
+            && it.ask.timeout().is_none()
+    };
+    let answers = history
+        .calls
+        .iter()
+        .filter(is_write_of_host)
+        .filter_map(|it| Some((it.sent, it.answer.as_ref()?.0)));
+    let waits = answers.filter(|&(_, at)| at >= removal.sent).map(|(sent, at)| at - sent);
+    waits.fold(BEAT, Duration::max) * (BEATS + BEATS_PER_ITEM * items as u32)
 }
 
 /// False if the client stood still for a second or more, and so may have seemed to be done.
@@ -162,10 +179,10 @@ fn was_prompt(history: &History, follow_up: &FollowUp) -> bool {
 
 /// Whether the node had cause to think that the client of a script or transaction did not get to write
 /// its `items` elsewhere.
-fn may_be_unfinished(history: &History, removal: &Call, items: usize) -> bool {
+fn may_be_unfinished(history: &History, removal: &Call, items: usize, length: Duration) -> bool {
     let Some((answered, _)) = removal.success() else { return false };
     let own = &history.connections[removal.connection];
-    let end = answered + FOLLOW_UP + FOLLOW_UP_PER_ITEM * items as u32;
+    let end = answered + length;
     let is_meanwhile = |at: Duration| (removal.sent..=end).contains(&at);
     let has_left_mid_write =
         history.connections.iter().filter(|it| it.host == own.host).any(|it| {
@@ -179,7 +196,9 @@ fn may_be_unfinished(history: &History, removal: &Call, items: usize) -> bool {
     });
     let has_pushed_only_some = items > 1 && own.ended.is_some_and(is_meanwhile);
     let was_stopping = history.leaves.iter().any(|&(node, since)| {
-        node == own.node && (since..=since + gateway::GRACE_PERIOD).contains(&answered)
+        let was_closed = is_meanwhile(since) && own.ended.is_some_and(is_meanwhile);
+        node == own.node
+            && (was_closed || (since..=since + gateway::GRACE_PERIOD).contains(&answered))
     });
     has_left_mid_write || has_failed || has_pushed_only_some || was_stopping
 }
