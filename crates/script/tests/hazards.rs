@@ -361,3 +361,34 @@ fn numbers_out_of_range_become_what_x86_makes_of_them() {
         "-9223372036854775808 -9223372036854775808 ffffffffffffffff 8000000000000000 0 a -16";
     assert_eq!(eval(source), Ok(Reply::bulk(expected)));
 }
+
+/// Whatever the reply is, the process must live.
+#[test]
+fn library_functions_take_any_arguments() {
+    let functions = "assert error getmetatable ipairs loadstring next pairs pcall rawget rawset \
+        select setmetatable tonumber tostring unpack xpcall coroutine.create coroutine.resume \
+        coroutine.status coroutine.wrap coroutine.yield string.byte string.char string.dump \
+        string.find string.format string.gmatch string.gsub string.match string.rep string.sub \
+        table.concat table.foreach table.foreachi table.insert table.maxn table.remove table.sort \
+        math.fmod math.ldexp math.max math.random bit.lshift bit.tohex cjson.decode cjson.encode \
+        cjson.encode_number_precision cjson.encode_sparse_array cmsgpack.pack cmsgpack.unpack_limit \
+        cmsgpack.unpack_one struct.pack struct.size struct.unpack redis.call redis.error_reply \
+        redis.sha1hex";
+    // The length of the last table is near 2^31, though it has few items.
+    let sparse = String::from_iter((0..29).map(|power| format!("[{}] = 1, ", 5 << power)));
+    let values = format!(
+        "nil, 0/0, -1/0, 0, 2^31 - 1, -2^31, 2^63, '', '%c%99.99f', '!8i9c0', type, _G, cjson.null,
+        function() return 1 end, coroutine.create(function() end), {{1, 2, 3, 4, {sparse}}}"
+    );
+    for function in functions.split(' ') {
+        let source = format!(
+            "local all = {{{values}}} return {function}(all[ARGV[1] + 0], all[ARGV[2] + 0], all[ARGV[3] + 0])"
+        );
+        let script = Script::compile(source.as_bytes(), |_| Ok(())).unwrap();
+        for choice in (0..16 * 16 * 16).step_by(5) {
+            let arguments = [0, 4, 8].map(|shift| ((choice >> shift & 15) + 1).to_string().into());
+            let input = Input { keys: &[], arguments: &arguments, seed: 7 };
+            _ = run(&script, &input, &mut Meter { left: Some(50_000) });
+        }
+    }
+}

@@ -81,6 +81,42 @@ fn pattern_calls(count: usize) -> impl Iterator<Item = Vec<Bytes>> {
     })
 }
 
+/// Random conditions, as values and as branches, for the compiler's changed lists of jumps.
+fn condition_calls(count: usize) -> impl Iterator<Item = Vec<Bytes>> {
+    fn condition(rng: &mut impl RngExt, depth: u32) -> String {
+        if depth == 0 || rng.random_ratio(1, 5) {
+            let leaves = ["a", "b", "c", "d", "nil", "true", "false", "7", "a == b", "c ~= d"];
+            return leaves.choose(rng).unwrap().to_string();
+        }
+        let (left, right) = (condition(rng, depth - 1), condition(rng, depth - 1));
+        let joint = ["and", "or"].choose(rng).unwrap();
+        match rng.random_range(0..5) {
+            0 => format!("not ({left} {joint} {right})"),
+            1 | 2 => format!("({left} {joint} {right})"),
+            _ => format!("{left} {joint} {right}"),
+        }
+    }
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(2);
+    (0..count).map(move |_| {
+        let [value, first, second, last] = [5, 4, 4, 3].map(|depth| condition(&mut rng, depth));
+        let source = format!(
+            "local all = {{}}
+            for i = 0, 15 do
+                local function flag(n) return bit.band(i, n) > 0 and n end
+                local a, b, c, d = flag(1), flag(2), flag(4), flag(8)
+                all[#all + 1] = tostring({value})
+                repeat
+                    if {first} then break elseif {second} then all[#all + 1] = 'x' end
+                    if {last} then break end
+                    all[#all + 1] = 'y'
+                until true
+            end
+            return table.concat(all, ' ')"
+        );
+        command(&["eval", &source, "0"])
+    })
+}
+
 #[test]
 fn scripts_agree_with_redis() {
     let (cluster, redis) = (TestCluster::start(1), Redis::start());
@@ -110,6 +146,11 @@ fn scripts_agree_with_redis() {
         ];
         calls.extend(others.map(|line| command(&Vec::from_iter(line.split(' ')))));
         calls.extend(pattern_calls(3000));
+        calls.extend(condition_calls(500));
+        let numbers = "local all, x = {}, 1e-320
+            while x < 1e308 do x = x * 1.7 all[#all + 1] = x .. ' ' .. -math.floor(x) end
+            return all";
+        calls.push(command(&["eval", numbers, "0"]));
         let mut theirs = redis.connect(protocol);
         let mut ours = connect(&cluster, protocol);
         for calls in calls.chunks(200) {

@@ -19,7 +19,7 @@ use note::{Note, Running};
 
 /// A script is slow once it has been seen at so many looks in a row. Counting looks, and not time,
 /// keeps a pause of the whole process from being blamed on a script.
-const LOOKS_UNTIL_SLOW: u32 = 4;
+const LOOKS_UNTIL_SLOW: u64 = 4;
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
@@ -107,20 +107,71 @@ impl Watched {
 
 /// Runs on a thread of its own, so that it notices a script wherever that is stuck.
 fn watch(watched: Weak<Watched>) {
-    let (mut last, mut looks) = (None, 0);
+    let mut lookout = Lookout::default();
     while let Some(watched) = watched.upgrade() {
-        let running = watched.note.running();
-        if running != last {
-            if let Some(ended) = last.filter(|_| looks >= LOOKS_UNTIL_SLOW) {
-                watched.report("script_ended", ended, "the slow script has ended");
+        match lookout.look(watched.note.running()) {
+            Some(News::Slow(it)) => {
+                watched.report("script_slow", it, "a script holds up its shard")
             }
-            (last, looks) = (running, 0);
-        }
-        looks = looks.saturating_add(1);
-        if let Some(slow) = running.filter(|_| looks == LOOKS_UNTIL_SLOW) {
-            watched.report("script_slow", slow, "a script is holding up its shard");
+            Some(News::Ended(it)) => {
+                watched.report("script_ended", it, "the slow script has ended")
+            }
+            None => {}
         }
         drop(watched);
         thread::sleep(LOOK_INTERVAL);
+    }
+}
+
+#[derive(Default)]
+struct Lookout {
+    last: Option<Running>,
+    /// How many looks in a row have seen it.
+    looks: u64,
+}
+
+#[derive(Debug, PartialEq)]
+enum News {
+    Slow(Running),
+    Ended(Running),
+}
+
+impl Lookout {
+    fn look(&mut self, running: Option<Running>) -> Option<News> {
+        if running == self.last {
+            self.looks += 1;
+            return running.filter(|_| self.looks == LOOKS_UNTIL_SLOW).map(News::Slow);
+        }
+        let Lookout { last, looks } = std::mem::replace(self, Lookout { last: running, looks: 1 });
+        last.filter(|_| looks >= LOOKS_UNTIL_SLOW).map(News::Ended)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_long_call_is_slow_and_many_short_ones_are_not() {
+        let folder = tempfile::tempdir().unwrap();
+        let note = Note::open(&folder.path().join("scripts")).unwrap();
+        let (script, mut lookout) = (Sha::of(b"return 1"), Lookout::default());
+        for _ in 0..10 {
+            note.begin(script, None);
+            assert_eq!(lookout.look(note.running()), None);
+            note.end();
+        }
+
+        let call = Some(ScriptCall { number: 3, nanos: 4 });
+        note.begin(script, call);
+        let running = note.running().unwrap();
+        assert_eq!((running.script, running.call, note.finished()), (script, call, 0));
+        let news = Vec::from_iter((0..10).filter_map(|_| lookout.look(note.running())));
+        assert_eq!(news, [News::Slow(running)]);
+        note.end();
+        assert_eq!(
+            (lookout.look(note.running()), note.finished()),
+            (Some(News::Ended(running)), 3)
+        );
     }
 }
