@@ -41,8 +41,13 @@ static inline unsigned long wb_unsigned(double number) {
   return number >= 0x1p63 ? wb_integer(number - 0x1p63) ^ LONG_MIN : wb_integer(number);
 }
 
-/* Some processors take fifty times as long to multiply or divide when a number is subnormal. */
+/* Some processors take fifty times as long over arithmetic with a subnormal number. */
 static inline int wb_is_subnormal(double number) { return fabs(number) < DBL_MIN && number != 0; }
+
+static inline double wb_sum(double result) {
+  if (wb_is_subnormal(result)) wb_charge(WB_POWER);
+  return result;
+}
 
 static inline double wb_product(double a, double b, double result) {
   if (wb_is_subnormal(a) || wb_is_subnormal(b) || wb_is_subnormal(result)) wb_charge(WB_POWER);
@@ -53,15 +58,19 @@ static inline double wb_product(double a, double b, double result) {
 #undef lua_number2integer
 #undef lua_number2str
 #undef lua_str2number
+#undef luai_numadd
 #undef luai_numdiv
 #undef luai_nummod
 #undef luai_nummul
 #undef luai_numpow
+#undef luai_numsub
 #define lua_number2int(i, d) ((i) = (int)wb_integer(d))
 #define lua_number2integer(i, d) ((i) = wb_integer(d))
 #define lua_number2str(s, n) wb_charge(wb_write_number(s, n))
 #define lua_str2number(s, p) wb_read_number(s, p)
+#define luai_numadd(a, b) wb_sum((a) + (b))
 #define luai_numdiv(a, b) wb_product(a, b, (a) / (b))
 #define luai_nummod(a, b) ((a) - luai_nummul(floor(luai_numdiv(a, b)), b))
 #define luai_nummul(a, b) wb_product(a, b, (a) * (b))
 #define luai_numpow(a, b) (wb_charge(WB_POWER), wb_pow(a, b))
+#define luai_numsub(a, b) wb_sum((a) - (b))

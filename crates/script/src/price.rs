@@ -45,6 +45,7 @@ pub const IN_LUA: [(&str, usize); 15] = [
     // The fixed parts of finding a string by its contents, and of resizing a table.
     ("WB_STRING", 10),
     ("WB_REHASH", 50),
+    // Raising to a power, or any arithmetic with a subnormal number.
     ("WB_POWER", 60),
     // The fixed parts of `strtod` and `sprintf`.
     ("WB_PARSE", 40),

@@ -5,6 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -47,7 +48,7 @@ impl Note {
         match fs::metadata(path) {
             Ok(found) if found.len() >= WORDS_BYTES as u64 => {}
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-            _ => fs::write(path, [0; WORDS_BYTES])?,
+            _ => create(path)?.write_all(&[0; WORDS_BYTES])?,
         }
         let map = MmapRaw::map_raw(&File::options().read(true).write(true).open(path)?)?;
         Ok(Note { path: path.into(), map })
@@ -66,7 +67,7 @@ impl Note {
         bytes.truncate(WORDS_BYTES);
         bytes.extend(stops.iter().flat_map(|it| [it.number, it.nanos]).flat_map(u64::to_le_bytes));
         let draft = self.path.with_extension("new");
-        let mut file = File::create(&draft)?;
+        let mut file = create(&draft)?;
         file.write_all(&bytes)?;
         file.sync_all()?;
         fs::rename(draft, &self.path)?;
@@ -118,4 +119,8 @@ impl Note {
         // the lock on the data folder keeps other processes away.
         unsafe { &*self.map.as_ptr().cast() }
     }
+}
+
+fn create(path: &Path) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(true).mode(0o600).open(path)
 }
