@@ -33,7 +33,9 @@ stands, the entry's first line says what replaced it.
 - [leases.md](leases.md): why the gateway, and not the shard, says how long a parked pop lives
 - [pubsub.md](pubsub.md): messages from a tail that is not replicated, and counts from a census that is
 - [subscribers.md](subscribers.md): inboxes that keep a subscriber's costs to itself, and a feed that follows the shards
-- [lua.md](lua.md): scripts that every replica runs, and getting past one that does not end
+- [lua.md](lua.md): scripts that every replica runs
+- [patching-lua.md](patching-lua.md): charging for work inside the interpreter, and stopping it without its own errors
+- [stopping-a-script.md](stopping-a-script.md): naming the script that ends a node, and skipping it without losing a write
 - [sets-and-streams.md](sets-and-streams.md): new types from the old structures
 - [keyspace-structures.md](keyspace-structures.md): a B+ tree for keys, and packed blocks for lists
 - [redis-compatibility.md](redis-compatibility.md): matching Redis by asking it

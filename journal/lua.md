@@ -1,6 +1,8 @@
 # Every replica runs the script, in stock Lua 5.1.5 that is guarded from outside
 
-This stands. The log has the call and not its effects. Each call starts from a copy of one pristine interpreter, with the collector
+Partly replaced: Lua is now [patched](patching-lua.md), and the operator [stops one call](stopping-a-script.md) and not a span.
+
+The rest stands. The log has the call and not its effects. Each call starts from a copy of one pristine interpreter, with the collector
 off, and is charged to the request's meter. For the steps that the meter cannot price, the operator can stop a span of the order.
 
 ## The problem
