@@ -24,7 +24,7 @@ Reading the code for their relatives found these.
 
 - A pattern whose match cost more than 32 ms counted as not fitting, so its message was lost in silence.
 - One connection could take all of its node's 128 KiB of patterns or 32 MiB of subscriptions, and everyone else got `OOM`.
-- A message of 1 MiB for 500 subscribers that all read promptly disconnected 428 of them, since each had a copy.
+- A message of 1 MiB for 500 subscribers that all read promptly disconnected some 430 of them, since each had a copy.
 - Confirmations that waited for a commit were not counted toward any limit.
 - A census of 32 MiB went out at once, through the session that the node's clients' writes use.
 - The census also kept a removed shard, so every `SUBSCRIBE` would have waited its full second.
@@ -45,22 +45,33 @@ Only the last row was built. The others are reasoned.
 It removed the limit on patterns and the rule for a crowded node. A costly pattern now only makes its own backlog grow, and the limit on that
 does the rest. The price is that a pattern which many connections share is matched once for each.
 
-Connections that run out of work queue up for more. The first version gave each 10 µs in every turn, and 10,000 of them would have made every
-turn 100 ms long. When all backlogs together are too large, the subscriber with the *oldest* notice goes. The one with the largest backlog would be the
+The first version (*Let a subscriber cost only itself*) got two things wrong about crowds. It gave each connection 10 µs of matching in every turn, so 10,000
+of them would have made every turn 100 ms long. Those that run out now queue up for more. And it put each message into each inbox singly, which we guessed was
+cheap enough. It was not: beside 5,000 connections whose patterns fit nothing, an innocent subscriber waited 10 s for 5,000 messages. So messages are dealt
+in bundles of up to 64, with a bit mask for each subscriber, and the cost of a message falls as the feed gets behind.
+
+When all backlogs together are too large, the subscriber with the *oldest* notice goes. The one with the largest backlog would be the
 wrong choice: beside 10,000 stalled connections with 26 KB each, that is the prompt reader which has just been sent 1 MiB.
 
-One local cluster of one shard, Python clients, one run each, on 32 cores at a load of 60 to 70. "Before" is a release build of `22c94c3`, and "after"
+One local cluster of one shard, Python clients, on 32 cores at a load of 85 to 100, one run each. "Before" is a release build of `22c94c3`, and "after"
 a dev build, which is optimised but has debug assertions, so small differences in time say little. The figures are those of the subscribers' node.
 
 | | Peak MiB, before | after | CPU s, before | after | Longest `PING` gap in s, before | after |
 |---|---|---|---|---|---|---|
-| 1 subscriber, 200,000 short messages | 90 | 92 | 0.24 | 0.40 | 0.04 | 0.07 |
-| 1,000 subscribers, 2,000 short messages | 192 | 66 | 0.37 | 0.33 | 0.30 | 0.21 |
-| The same, all by one pattern | 193 | 63 | 0.37 | 0.61 | 0.25 | 0.35 |
-| 500 subscribers, 4 messages of 1 MiB | 688, and 428 dropped | 39, and none | 0.66 | 0.57 | 0.61 | 0.08 |
-| 1,000 that do not read, 8 of 1 MiB | 1,534 | 50 | 1.24 | 2.07 | 0.82 | 0.70 |
-| 260,000 subscriptions are made | | | | | 0.23 | 0.10 |
-| Their connection closes | | | | | 0.15 | 0.01 |
+| 1 subscriber, 200,000 short messages | 94 | 95 | 0.24 | 0.26 | 0.06 | 0.04 |
+| 1,000 subscribers, 2,000 short messages | 199 | 59 | 0.41 | 0.20 | 0.41 | 0.26 |
+| The same, all by one pattern | 200 | 39 | 0.42 | 0.48 | 0.30 | 0.07 |
+| 500 subscribers, 4 messages of 1 MiB | 675, and 429 dropped | 39, and none | 0.63 | 0.35 | 0.83 | 0.08 |
+| 1,000 that do not read, 8 of 1 MiB | 1,492 | 51 | 1.20 | 1.99 | 1.44 | 0.58 |
+| 260,000 subscriptions are made | | | | | 0.29 | 0.05 |
+| Their connection closes | | | | | 0.13 | 0.03 |
+
+An earlier run of the fifth row had a gap of 0.82 s, both before and after.
+
+| The time in which an innocent subscriber gets 5,000 messages, beside 5,000 connections | Before | Dealt singly | In bundles |
+|---|---|---|---|
+| with one pattern, which fits nothing | 0.15 s | 10.5 s | 0.54 s |
+| each with its own such pattern | 18.6 s | 10.2 s | 0.60 s |
 
 The review's 2,000 patterns now take the node from 23 to 29 MiB, and its 60 costly ones leave a gap of 0.01 to 0.02 s.
 
@@ -85,14 +96,15 @@ messages. So the closed shard itself must say that there are no more, and a node
 
 ## How it is checked
 
-`sim/tests/cluster/subscribers.rs` has a scene for each bound. `resized_feeds.rs` has one for each of the four rules about shards, and `mutations.rs` shows that
+`sim/tests/cluster/subscribers.rs` has a scene for each bound. We took eleven of those bounds out by hand. Two scenes did not notice, and were made stricter until they did. `resized_feeds.rs` has one for each of the four rules about shards, and `mutations.rs` shows that
 each scene loses a message without its rule. Seeds with `--pubsub` now publish from scripts, databases, cluster clients and `WB.ONCE`, on shard channels too, and have
 subscribers that stop reading during a flood. In calm weather no other subscriber may be dropped.
 
 ## What is still open
 
-- Subscribers that read promptly are real load, as any client is. Filling a thousand sockets at once held other clients of that node up for 0.7 s in the table above,
+- Subscribers that read promptly are real load, as any client is. Filling a thousand sockets at once held other clients of that node up for 0.6 to 0.8 s in the table above,
   since the node writes to its sockets in turn.
-- If a node cannot hand messages to its inboxes as fast as they come, its feed falls behind for all its subscribers, until the tail no longer covers it and they are disconnected.
+- Dealing a bundle still takes a step for each connection, and a message of over 8 KiB is a bundle of its own. If a node cannot keep up even so, its feed falls
+  behind for all its subscribers, until the tail no longer covers it and they are disconnected.
 - Costly patterns can make `PUBLISH` leave other clients' *patterns* out of its count, and very many channels can make `PUBSUB CHANNELS` too costly to answer, as many keys do to `KEYS`.
 - Restoring one shard under a running node can lose the messages that it had published and that node had not fetched. The writes that published them are lost too.
