@@ -7,6 +7,8 @@ use std::time::Duration;
 use replica::{Departure, Replica};
 
 use super::history::{Ask, ConnectionId, Reads};
+use super::node::Process;
+use super::storage::Hosted;
 use super::workload::{LISTS, STRINGS, members, streams};
 use super::{Feature, Verdict, World, directory, promise};
 
@@ -28,11 +30,32 @@ impl World {
     pub fn wait_until_whole(&mut self) -> Verdict {
         let deadline = self.now() + RECOVERY;
         while !self.is_whole() {
-            promise!("progress", self.now() < deadline, "some lane is still not open");
+            promise!("progress", self.now() < deadline, "not whole: {:?}", self.laggards());
             self.heal();
             self.run_for(SECOND / 10)?;
         }
         Ok(())
+    }
+
+    /// The replicas that keep the cluster from being whole, and what each lacks.
+    fn laggards(&self) -> Vec<String> {
+        let processes = self.nodes.iter().filter_map(|node| node.process.as_ref());
+        let replicas = processes
+            .flat_map(|it| it.replica_side.hosted().iter().map(move |hosted| (it, hosted)));
+        let describe = |(process, hosted): (&Process, &Hosted)| {
+            let order = hosted.replica.order();
+            let (_, lack) = [
+                (process.gateway_side.is_serving(), "is leaving"),
+                (order.hears_majority(), "hears no majority"),
+                (order.is_caught_up(), "is behind"),
+                (order.open_term().is_some(), "has no open lane"),
+                (hosted.replica.is_serving(), "does not serve"),
+            ]
+            .into_iter()
+            .find(|(has, _)| !has)?;
+            Some(format!("shard {} on n{} {lack}", hosted.shard, process.id.node))
+        };
+        replicas.filter_map(describe).collect()
     }
 
     pub fn wind_down(&mut self) -> Verdict {
