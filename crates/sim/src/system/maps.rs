@@ -49,10 +49,24 @@ impl Maps {
         during: RangeInclusive<Duration>,
     ) -> Option<BTreeSet<usize>> {
         let place = self.watched.iter().position(|&it| it == slot)?;
+        Some(self.beliefs_of(process, during)?.map(|owners| owners[place]).collect())
+    }
+
+    /// Whether the gateway took one shard to own all the watched slots, at some time in `during`.
+    pub fn had_one_owner(&self, process: Process, during: RangeInclusive<Duration>) -> bool {
+        let mut beliefs = self.beliefs_of(process, during).into_iter().flatten();
+        beliefs.any(|owners| owners.iter().all(|&owner| owner == owners[0]))
+    }
+
+    fn beliefs_of(
+        &self,
+        process: Process,
+        during: RangeInclusive<Duration>,
+    ) -> Option<impl Iterator<Item = &Vec<usize>>> {
         let beliefs = self.beliefs.get(&process)?;
         let first = beliefs.partition_point(|(since, _)| since < during.start()).saturating_sub(1);
-        let later = beliefs[first + 1..].iter().take_while(|(since, _)| since <= during.end());
-        Some([&beliefs[first]].into_iter().chain(later).map(|(_, owners)| owners[place]).collect())
+        let later = beliefs[first + 1..].iter().take_while(move |(since, _)| since <= during.end());
+        Some([&beliefs[first]].into_iter().chain(later).map(|(_, owners)| owners))
     }
 
     /// Whether another shard had taken the slot by `from`, and `shard` did not have it again by `to`.

@@ -28,8 +28,12 @@ const LEAP: Duration = Duration::from_secs(3 * 86_400);
 
 impl World {
     pub fn wait_until_whole(&mut self) -> Verdict {
-        let deadline = self.now() + RECOVERY;
+        let (began, mut deadline) = (self.now(), self.now() + RECOVERY);
         while !self.is_whole() {
+            // A node that was asked to stop may first wait out its grace period.
+            if (0..self.plan().nodes()).any(|node| self.needs_grace(node)) {
+                deadline = self.now().min(began + gateway::GRACE_PERIOD) + RECOVERY;
+            }
             promise!("progress", self.now() < deadline, "not whole: {:?}", self.laggards());
             self.heal();
             self.run_for(SECOND / 10)?;

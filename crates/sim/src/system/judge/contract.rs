@@ -25,7 +25,7 @@ pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     check_holes(history, model, plan)?;
     check_strict_pipelines(history, model)?;
     check_holds(history)?;
-    check_waits(history)?;
+    check_waits(history, model)?;
     check_retries(history, model)?;
     let is_quiet = !history.has_faults && history.connections.iter().all(|it| !it.is_torn);
     if let Some(&pop) = model.withdrawn.first().filter(|_| is_quiet) {
@@ -260,7 +260,7 @@ fn check_holds(history: &History) -> Verdict {
 
 /// A write is answered in time after it is taken up, or after the last reply ahead of it. A failure
 /// gives it no more time.
-fn check_waits(history: &History) -> Verdict {
+fn check_waits(history: &History, model: &Model) -> Verdict {
     let mut last_replies = vec![Duration::ZERO; history.connections.len()];
     // By connection, the size of each large write and when it was answered.
     let mut large_writes = vec![Vec::<(usize, Duration)>::new(); history.connections.len()];
@@ -294,7 +294,7 @@ fn check_waits(history: &History) -> Verdict {
         };
         let from_last_reply = timeout.unwrap_or_default() + ANSWER_WITHIN + paused;
         let is_late = is_late && end > last_replies[call.connection] + from_last_reply;
-        if call.success().is_some() || call.error_code() == Some("ERR") {
+        if call.success().is_some() || call.error_code() == Some("ERR") || model.is_starved(id) {
             last_replies[call.connection] = end;
         }
         promise!("answer time", !is_late, "{}, taken up at {began:?}", history.describe(id));

@@ -150,6 +150,10 @@ impl Model {
         parts
     }
 
+    pub fn is_script(&self, ask: &Ask) -> bool {
+        ask.commands().iter().any(|it| scripted::wrap(it, self.plan.has_scripts).contains(&"EVAL"))
+    }
+
     pub fn slot_of(&self, key: &str) -> u16 {
         self.plan.slot_of(key)
     }

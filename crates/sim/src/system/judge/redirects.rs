@@ -89,7 +89,18 @@ pub fn may_be_refused(history: &History, model: &Model, id: CallId) -> bool {
         return follows(call, since);
     }
     let slot = |call: &Call| call.ask.key().map(|key| slot_of(key.as_bytes()));
-    let cause = earlier().find(|it| is_behind_redirect(it) && slot(it) == slot(call));
+    // Once the cluster has shrunk to one shard, a script may touch every slot.
+    let connection = history.connections[call.connection];
+    let is_unconfined = |it: &Call| {
+        model.is_script(&it.ask)
+            && history
+                .maps
+                .had_one_owner((connection.node, connection.boot), it.sent..=it.answered())
+    };
+    let meets = |it: &Call| {
+        slot(it) == slot(call) || slot(it).is_some() && (is_unconfined(it) || is_unconfined(call))
+    };
+    let cause = earlier().find(|it| is_behind_redirect(it) && meets(it));
     let Some(since) = cause.filter(|_| slot(call).is_some()).map(Call::answered) else {
         return false;
     };
