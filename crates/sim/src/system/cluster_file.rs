@@ -86,6 +86,7 @@ impl World {
 
     /// Writes a revision without the shard. It checks nothing.
     pub fn remove_shard(&mut self, shard: usize) {
+        self.history.removals.push((shard, self.net.now));
         self.net.trace(|| format!("shard {shard} is removed"));
         self.file.hosts[shard].clear();
         let gone = (0..self.plan().nodes()).filter(|&node| !self.file.has_node(node));

@@ -161,6 +161,8 @@ pub struct History {
     pub pauses: Vec<(usize, Duration, Duration)>,
     /// Each node whose monotonic clock jumped or stood still, from when to when.
     pub false_timers: Vec<(usize, Duration, Duration)>,
+    /// Each shard that was taken out of the cluster file, and when.
+    pub removals: Vec<(usize, Duration)>,
     /// Each node that was asked to leave, and when.
     pub leaves: Vec<(usize, Duration)>,
     /// By shard and node, from when to when a replica was down, was leaving or had no open lane.

@@ -58,7 +58,9 @@ fn check_errors(history: &History, model: &Model, plan: &Plan) -> Verdict {
             None | Some("MOVED") => true,
             // The operator acts on what one replica has applied, which may be out of date.
             Some("BUSY" | "ERR") if is_about_move(call) => true,
-            Some("UNKNOWN") if is_about_move(call) => history.has_faults,
+            Some("UNKNOWN") if is_about_move(call) => {
+                history.has_faults || lost_its_shard(history, call)
+            }
             Some("ERR") if model.is_revoked(id) => matches!(call.ask, Ask::Once(..)),
             Some("OOM") => plan.max_memory < usize::MAX,
             Some("TRYAGAIN") if is_dismissed_pop(history, call) => true,
@@ -77,6 +79,12 @@ fn check_errors(history: &History, model: &Model, plan: &Plan) -> Verdict {
 
 fn is_about_move(call: &Call) -> bool {
     matches!(&call.ask, Ask::Setting(command) if command.starts_with("WB.MOVE"))
+}
+
+/// Whether the shard that a `WB.MOVE` is for was removed before it could answer.
+fn lost_its_shard(history: &History, call: &Call) -> bool {
+    let shard = call.ask.commands()[0].split(' ').nth(2).and_then(|it| it.parse().ok());
+    history.removals.iter().any(|&(removed, at)| Some(removed) == shard && at < call.answered())
 }
 
 /// A node that is stopping ends its blocked pops, and answers those in a pipeline with an error.

@@ -156,25 +156,24 @@ fn check_target(history: &History, model: &Model, plan: &Plan, id: CallId, key: 
             && model.ownership.has_owned(shard, slot)
             && directory::redirect_of(call) == Some((slot, home))
     };
-    let shard = owners.iter().copied().find(is_named);
-    promise!("redirects", shard.is_some(), "not its home: {}", described());
-    let (shard, learned) = (shard.unwrap_or_default(), call.sent.saturating_sub(LEARNS_WITHIN));
-    let is_stale =
-        !history.has_faults && history.maps.had_lost(shard, slot, learned, call.answered());
-    promise!("redirects", !is_stale, "no longer its home: {}", described());
+    // One node may host several of the slot's owners, and then any of them can have been meant.
+    let mut shards = Vec::from_iter(owners.iter().copied().filter(is_named));
+    promise!("redirects", !shards.is_empty(), "not its home: {}", described());
 
-    let home = plan.host(shard, region);
-    let (since, until) = (call.sent.saturating_sub(NOTICE_WITHIN), call.answered());
+    let (learned, until) = (call.sent.saturating_sub(LEARNS_WITHIN), call.answered());
+    shards.retain(|&it| history.has_faults || !history.maps.had_lost(it, slot, learned, until));
+    promise!("redirects", !shards.is_empty(), "no longer its home: {}", described());
+
+    let since = call.sent.saturating_sub(NOTICE_WITHIN);
     let was_watching = connection.opened <= since
         && !history.pauses.iter().any(|it| it.0 == connection.node && it.1 < until && since < it.2);
-    let mut closures = history.closures.get(&(shard, home)).into_iter().flatten();
-    let was_out = closures.any(|&(from, to)| from <= since && until <= to);
-    promise!(
-        "redirects",
-        !(was_watching && was_out),
-        "its home has long been out: {}",
-        described()
-    );
+    let was_out = |&shard: &usize| {
+        let mut closures =
+            history.closures.get(&(shard, plan.host(shard, region))).into_iter().flatten();
+        closures.any(|&(from, to)| from <= since && until <= to)
+    };
+    let is_wrong = was_watching && shards.iter().all(was_out);
+    promise!("redirects", !is_wrong, "its home has long been out: {}", described());
     Ok(())
 }
 
