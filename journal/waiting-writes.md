@@ -38,7 +38,17 @@ replaced a similar rule for pipelines of reads alone, which went through the who
 
 ## Options
 
-@@RESULTS@@
+Each row is seeds 0 to 119 of rolling restarts with moves and scripts, where no error is allowed. A change of code sends a seed down another path, and the
+first row had sets too, so compare only the counts.
+
+| | Seeds that failed |
+|---|---|
+| `22c94c3`, whose judge also excused strict pipelines | 12 |
+| Replies give more time, but a write still leaves within 0.7 s of the last | 7 |
+| **The same, and it may leave for 1 s, in a shorter copy** | **0** |
+
+The seven were refused after 0.7 s in which their connection had no reply. So replies alone are not enough. `ee1cae7` had tried the shorter copy
+alone, and [one rolling seed in 1,000 still failed](gateway-layers.md#answering-within-15-s), without moves. It would do nothing for a long pipeline.
 
 We did not let a lone write's own progress, such as the commit of its claim, extend its time. Its client sees none of that.
 
@@ -55,6 +65,8 @@ Nor does a write leave in its last 0.4 s. One that is refused is safe to send ag
 
 - **A stopping node first capped the deadline itself.** The last write to leave then had 0.4 s, and could end as `UNKNOWN` in a polite restart.
   The cap is now on when a write may leave.
+- **Only input in the gateway's buffer first counted as held back.** What waited in the socket behind it got a fresh 1.4 s, and one stormy seed
+  was answered after 1.59 s. Now everything counts that arrived before parsing went on.
 - **Seed 7040 looked like a hole that uploads had made.** It was the judge's mistake. On a connection that never pauses, a cut ends a second after
   its cause, [as documented](../docs/edge-cases.md#pipelines). The judge took an `ERR` for a new cause, though Redis's own errors cut nothing.
   With that one line changed, `22c94c3` passes the seed.

@@ -447,10 +447,10 @@ impl Client {
                 self.input.hold_back();
                 return None;
             }
-            let was_held_back = self.input.was_held_back();
             let limits =
                 self.profile.role().map_or(STRANGER_LIMITS, |_| shared.server.config.limits);
             let (parsed, waiting_since) = self.input.next(limits)?;
+            let was_held_back = self.input.was_held_back(now, waiting_since);
             let found_connection_idle = self.pipeline.is_empty() && self.output.is_empty();
             let arrival = Arrival { now, waiting_since, found_connection_idle, was_held_back };
             let action = match parsed {

@@ -16,6 +16,14 @@ const IDLE_BUFFER_BYTES: usize = 16 << 10;
 /// A buffer that grew beyond this is given back once most of it has been parsed. It may never empty.
 const LARGE_BUFFER_BYTES: usize = 2 * BACKLOG_BYTES;
 
+/// Whether parsing has had to stop for want of memory.
+#[derive(Clone, Copy)]
+enum Holdup {
+    Never,
+    Now,
+    Ended(Duration),
+}
+
 pub struct Input {
     buffer: BytesMut,
     /// The most that the buffer has held, and so roughly the memory that it keeps.
@@ -26,8 +34,7 @@ pub struct Input {
     deferred: Option<(Args, Duration)>,
     /// Parsing has stopped for another reason than a lack of input.
     is_stalled: bool,
-    /// Parsing has stopped for want of memory since it last ran out of whole commands.
-    was_held_back: bool,
+    holdup: Holdup,
     /// [`Input::wants_more`] has been false since then, so the socket may have been left unread.
     socket_paused: Option<Duration>,
     /// The end of the last silence that was the client's own.
@@ -44,7 +51,7 @@ impl Input {
             arrivals: Arrivals::default(),
             deferred: None,
             is_stalled: false,
-            was_held_back: false,
+            holdup: Holdup::Never,
             socket_paused: None,
             last_heard: now,
             resumed: Duration::ZERO,
@@ -61,10 +68,6 @@ impl Input {
 
     pub fn is_stalled(&self) -> bool {
         self.is_stalled
-    }
-
-    pub fn was_held_back(&self) -> bool {
-        self.was_held_back
     }
 
     pub fn has_deferred(&self) -> bool {
@@ -116,11 +119,8 @@ impl Input {
         if let Some((args, arrived)) = self.deferred.take() {
             return Some((Ok(args), arrived));
         }
-        let was_held_back = std::mem::take(&mut self.was_held_back);
         let arrived = self.arrivals.oldest(self.buffer.len())?;
-        let parsed = self.parser.parse(&mut self.buffer, limits).transpose()?;
-        self.was_held_back = was_held_back;
-        Some((parsed, arrived))
+        Some((self.parser.parse(&mut self.buffer, limits).transpose()?, arrived))
     }
 
     /// Puts a command back, to be returned by the next call to [`Input::next`].
@@ -136,7 +136,18 @@ impl Input {
     /// As [`Input::stall`], for want of memory.
     pub fn hold_back(&mut self) {
         self.stall();
-        self.was_held_back = self.is_stalled;
+        if self.is_stalled {
+            self.holdup = Holdup::Now;
+        }
+    }
+
+    /// Whether a command that is taken up now has been held back, here or in the socket.
+    #[inline]
+    pub fn was_held_back(&mut self, now: Duration, arrived: Duration) -> bool {
+        if let Holdup::Now = self.holdup {
+            self.holdup = Holdup::Ended(now);
+        }
+        matches!(self.holdup, Holdup::Ended(end) if arrived < end)
     }
 
     /// Drops all that is unparsed.

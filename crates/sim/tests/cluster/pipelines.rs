@@ -136,3 +136,17 @@ fn only_a_failure_renews_the_cut_of_a_connection_that_never_pauses() {
     *answer = Answer::Error("UNKNOWN".into());
     assert_eq!(judge(&script).unwrap_err().promise, "no holes");
 }
+
+/// The last write waits in the socket, and its time must run from its arrival all the same.
+#[test]
+fn a_write_behind_input_that_was_held_back_is_answered_in_time() {
+    let mut script = Script::new(Plan { max_queued_bytes: 1 << 20, ..Plan::new(1, 3) });
+    let client = script.client(0);
+    script.stall_disk(1, millis(5000));
+    script.stall_disk(2, millis(5000));
+    for command in ["RPUSH {0}q i1*600000*", "RPUSH {0}q i2*100000*", "APPEND {1}a 3,"] {
+        script.send(client, vec![write(command)]);
+        script.wait(50);
+    }
+    script.end();
+}
