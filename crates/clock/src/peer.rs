@@ -10,6 +10,8 @@ use crate::{DRIFT_PPM, MICROSECOND, MILLISECOND, Nanos, Rule, SECOND, parts_per_
 
 /// The least recent RTT is taken over the current period of this length and the one before.
 const RTT_PERIOD: Nanos = 60 * SECOND;
+/// A smaller jump of a monotonic clock passes for jitter, and its error fades as drift does.
+const GLITCH: Nanos = 5 * MILLISECOND;
 const NEW_FOR: Nanos = 500 * MILLISECOND;
 /// The estimate of a one-way trip is never trusted more closely than this.
 const LEAST_DOUBT: Nanos = 50 * MICROSECOND;
@@ -78,9 +80,11 @@ impl Contact {
         if asked <= self.asked {
             return;
         }
-        // No overlap means that one of the monotonic clocks stood still, as on a suspended machine.
+        // No overlap means that one of the monotonic clocks stood still, or jumped a little. So does an
+        // overlap that is suddenly narrower than both spans.
         let measured = measure(now, asked, &pong);
-        let overlap = self.offset_at(now).overlap(measured);
+        let narrowest = measured.width().min(self.offset.width()) - GLITCH;
+        let overlap = self.offset_at(now).overlap(measured).filter(|it| it.width() >= narrowest);
         let is_comparable = self.is_current && pong.life == self.pong.life;
         let offset = overlap.filter(|_| is_comparable).unwrap_or(measured);
         if !std::mem::replace(&mut self.is_current, true) {
