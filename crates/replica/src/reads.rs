@@ -147,7 +147,8 @@ pub struct Reads {
 impl Reads {
     pub fn new(config: &Config) -> Reads {
         let has_floor = config.rules().keeps(Rule::ReadFloor);
-        Reads { needs_quorum: config.reads_need_quorum, has_floor, ..Reads::default() }
+        let unapplied = UnappliedWrites::new(config.rules());
+        Reads { needs_quorum: config.reads_need_quorum, has_floor, unapplied, ..Reads::default() }
     }
 
     /// A read's floor: the clock's `latest` bound when it arrived, or the gateway's floor, `least`,

@@ -4,6 +4,8 @@
 pub enum Rule {
     CommitWait,
     ReadFloor,
+    /// An unapplied step of the calendar holds up every read at or above its time.
+    StepsStopReads,
     /// An item that a script or transaction removes and returns gets a receipt.
     ReturnedItemsGetReceipts,
     /// One that it also stores elsewhere gets none.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use clock::Proof;
-use order::{Now, Order, Time};
+use order::{Calendar, Now, Order, Time};
 use resp::{Protocol, Reply};
 use waybill_replica::{Config, Replica};
 use wire::{
@@ -27,11 +27,15 @@ fn command(text: &'static str) -> Op {
 
 impl Shard {
     fn new(lanes: usize) -> Shard {
+        Shard::with(lanes, |lane| Config::new(lane, 0..16384))
+    }
+
+    fn with(lanes: usize, config_of: impl Fn(usize) -> Config) -> Shard {
         let now = Now { mono: Duration::ZERO, cluster_time: Time::from_nanos(1 << 60) };
         let start = |lane| {
             let config = order::Config::new(lane, lanes, lane as u64);
             let order = Order::recover(config, None, [order::founding_record(0, 1)], now).unwrap();
-            let mut replica = Replica::new(Config::new(lane, 0..16384), order, None);
+            let mut replica = Replica::new(config_of(lane), order, None);
             replica.set_clock(Proof::trusting(now.mono, now.cluster_time));
             replica.handle_link_opened(now, LINK);
             replica
@@ -153,6 +157,46 @@ fn a_read_waits_for_an_unapplied_write_to_its_own_key_and_for_no_other() {
     assert_eq!(shard.answer(), None);
     shard.run(1);
     assert_eq!(shard.answer().unwrap().reply, "$1\r\n1\r\n");
+}
+
+/// Whether a key's date is read as the old one, though a step of the calendar has had its time.
+fn misses_a_step(config: impl Fn(usize) -> Config) -> bool {
+    let mut shard = Shard::with(1, config);
+    shard.write(0, 1, &["set a 1 pxat 2000000000000"], None);
+    shard.run(10);
+    let appended = |shard: &Shard| shard.replicas[0].order().status(shard.now).counters.appended;
+    let before = appended(&shard);
+    shard.replicas[0].want_calendar(Some(Calendar::from_millis(5)));
+    while appended(&shard) == before {
+        shard.run(1);
+    }
+    shard.replicas[0].want_calendar(None);
+    let early = shard.try_read("pexpiretime a", Time::ZERO);
+    shard.run(300);
+    assert_eq!(shard.read("pexpiretime a", Time::ZERO).reply, Reply::Integer(2_000_000_000_005));
+    early.is_some_and(|it| it.reply == Reply::Integer(2_000_000_000_000))
+}
+
+#[test]
+fn a_read_waits_for_an_unapplied_step_of_the_calendar() {
+    assert!(!misses_a_step(|lane| Config::new(lane, 0..16384)));
+    #[cfg(feature = "mutations")]
+    {
+        let without = Some(waybill_replica::Rule::StepsStopReads);
+        assert!(misses_a_step(|lane| Config { without, ..Config::new(lane, 0..16384) }));
+    }
+}
+
+#[test]
+fn a_write_that_asks_for_a_time_far_ahead_is_rejected_and_moves_no_clock() {
+    let mut shard = Shard::new(1);
+    let far = shard.now.cluster_time + Duration::from_secs(60);
+    shard.write(0, 1, &["incr a"], Some(far));
+    let mut responses = std::iter::from_fn(|| shard.replicas[0].poll_response());
+    assert!(responses.any(|(_, response)| matches!(response, Response::Rejected(_))));
+    assert!(
+        shard.replicas[0].order().clock(shard.now) < shard.now.cluster_time + MILLISECOND * 100
+    );
 }
 
 #[test]

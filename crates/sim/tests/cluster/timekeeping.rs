@@ -101,6 +101,32 @@ fn writes_take_no_longer_with_one_wall_clock_a_day_off() {
     }
 }
 
+/// The node's writes in flight time out at once, and their connections' next ones must follow their
+/// deadlines. So the shard's time runs ahead by up to the life of a copy.
+#[test]
+fn a_jump_of_one_monotonic_clock_delays_writes_elsewhere_by_under_a_second_and_fails_none() {
+    for (distance, node) in [(1.0, 0), (1.0, 3), (0.3, 1)] {
+        let mut script = Script::new(Plan { distance, ..Plan::new(1, 4) });
+        let [near, client] = [node, 2].map(|node| script.client(node));
+        let mut calls = Vec::new();
+        for turn in 0..200 {
+            if turn == 50 {
+                script.jump_monotonic(node, millis(60_000));
+            }
+            script.send(near, vec![write("INCR near")]);
+            calls.push(script.send(client, vec![write("INCR counter")]));
+            script.wait(10);
+        }
+        for call in calls {
+            let took = script.finish(call.clone());
+            assert!(
+                took < millis(1000) && script.all_succeeded(call),
+                "{took:?} after n{node}'s jump"
+            );
+        }
+    }
+}
+
 /// Jumps one node's monotonic clock while a write through it is in doubt, and writes on.
 fn write_through_a_jump(plan: Plan) -> bool {
     let mut script = Script::new(plan);

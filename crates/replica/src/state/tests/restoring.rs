@@ -166,3 +166,16 @@ fn a_shard_that_is_restored_beside_the_other_side_of_a_move_leaves_the_slot_one_
         assert_eq!(owner.read("LLEN {b}jobs"), Reply::Integer(1), "{case}");
     }
 }
+
+#[test]
+fn every_shard_of_a_restored_cluster_has_the_calendar_even_if_it_is_new() {
+    let mut saved = saves_of_a_move().remove(0);
+    let step = CalendarStep { from: Default::default(), to: order::Calendar::from_millis(-5000) };
+    for Snapshot { tables, .. } in &mut saved {
+        tables.calendar = tables.calendar.after(step, tables.stamp);
+    }
+    for shard in ShardId::all(3) {
+        let restored = found(&saved, &layout(&saved).share(shard, founding_slots(shard, 3)));
+        assert_eq!(restored.state.keyspace.calendar(), step.to);
+    }
+}
