@@ -393,6 +393,7 @@ impl World {
 
     fn disturb(&mut self, node: usize, jump: Duration) {
         self.history.clocks = Clocks::MostlyWrong;
+        self.note_wrong_clock(node);
         self.timekeeping.note_disturbance(node, jump);
     }
 
