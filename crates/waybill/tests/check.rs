@@ -115,6 +115,15 @@ fn so_it_does_with_wrong_clocks() {
 }
 
 #[test]
+fn so_it_does_when_all_wall_clocks_step_and_monotonic_ones_jump() {
+    let report = run(|check| {
+        check.duration = Duration::from_secs(15);
+        check.faults = Some(vec![Kind::ClockStep, Kind::ClockMonotonic]);
+    });
+    assert!(report.passed);
+}
+
+#[test]
 fn redis_with_asynchronous_replicas_fails() {
     let report = run(|check| {
         (check.redis, check.duration) = (Some(Redis::Replicas), Duration::from_secs(12));

@@ -1,4 +1,4 @@
-//! Faults of the wall clocks. The monotonic clocks keep running.
+//! Faults of the machines' clocks.
 
 use std::thread;
 use std::time::Duration;
@@ -8,8 +8,8 @@ use lab::local::REGIONS;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use super::Act;
 use super::shim::Knob;
+use super::{Act, DAY_MILLIS};
 use crate::record::{MILLISECOND, WrongClocks};
 
 /// In milliseconds. Errors about the size of a commit are the hardest to notice.
@@ -50,6 +50,27 @@ impl Act<'_> {
         }
         self.hold();
         self.set_clocks(0)
+    }
+
+    pub(super) fn step_all(&mut self) -> Result<()> {
+        self.aim_at("all");
+        let millis = [2000, DAY_MILLIS, 20 * 365 * DAY_MILLIS].choose(&mut self.random);
+        self.jump(*millis.expect("not empty"))
+    }
+
+    /// A monotonic clock cannot be put right again, so the jumps add up. They excuse nothing.
+    pub(super) fn jump_monotonic(&mut self) -> Result<()> {
+        self.aim_at_node_or_region();
+        let millis = *[2000, 60_000, DAY_MILLIS].choose(&mut self.random).expect("not empty");
+        self.window.remark = format!("{millis:+} ms");
+        let shim = self.shim()?;
+        let struck = shim.get(self.node, Knob::CallsStruck)?;
+        for node in &self.window.nodes {
+            let micros = shim.get(node, Knob::MonotonicOffsetMicros)? + millis * 1000;
+            shim.set(node, Knob::MonotonicOffsetMicros, micros)?;
+        }
+        self.hold();
+        self.remark_if_unfelt(struck)
     }
 
     pub(super) fn drift(&mut self) -> Result<()> {

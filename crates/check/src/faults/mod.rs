@@ -96,13 +96,15 @@ impl<'a> Injector<'a> {
 
     fn play_episode(&self, episode: &Episode) -> Result<()> {
         thread::scope(|scope| {
-            let spawn = |strike| scope.spawn(move || self.perform(strike));
+            let starts_clocks = episode.strikes.iter().any(|it| it.kind.starts_clocks_by_walls());
+            let spawn = |strike| scope.spawn(move || self.perform(strike, starts_clocks));
             let acts: Vec<_> = episode.strikes.iter().map(spawn).collect();
             acts.into_iter().try_for_each(|act| act.join().expect("a fault panicked"))
         })
     }
 
-    fn perform(&self, strike: &Strike) -> Result<()> {
+    /// Wrong wall clocks excuse something only in an episode that `starts_clocks` by them.
+    fn perform(&self, strike: &Strike, starts_clocks: bool) -> Result<()> {
         thread::sleep(strike.delay);
         let recorder = self.load.recorder;
         let region = REGIONS[strike.region];
@@ -114,7 +116,8 @@ impl<'a> Injector<'a> {
             Act { injector: self, cluster: self.cluster, strike, region, node, random, window };
         act.aim_at(node);
         act.perform()?;
-        recorder.add(&Entry::Fault(Window { ended: recorder.now(), ..act.window }));
+        let wrong_clocks = act.window.wrong_clocks.filter(|_| starts_clocks);
+        recorder.add(&Entry::Fault(Window { ended: recorder.now(), wrong_clocks, ..act.window }));
         Ok(())
     }
 
@@ -145,6 +148,8 @@ impl Act<'_> {
             Kind::ClockDrift => self.drift(),
             Kind::ClockAtStart => self.start_with_wrong_clock(),
             Kind::ClockShard => self.skew_shard(),
+            Kind::ClockStep => self.step_all(),
+            Kind::ClockMonotonic => self.jump_monotonic(),
             Kind::CutRegion => self.cut_region(),
             Kind::CutLink => self.cut_link(),
             Kind::CutOutbound => self.cut_outbound(),

@@ -59,6 +59,10 @@ pub enum Kind {
     ClockDrift,
     /// A node or a region is killed, and starts with wrong clocks
     ClockAtStart,
+    /// All wall clocks step ahead together, by 2 s to 20 years, and are then put right
+    ClockStep,
+    /// The monotonic clock of a node, or of all of a region's, jumps ahead by 2 s to a day
+    ClockMonotonic,
     KillAll,
     /// All nodes lose power in the middle of their writes
     PowerLoss,
@@ -93,6 +97,12 @@ impl Kind {
         use Kind::*;
         matches!(self, ClockSeconds | ClockDayAhead | ClockDayBehind | ClockShard)
             || matches!(self, ClockRegion | ClockAll | ClockDrift | ClockAtStart)
+            || matches!(self, ClockStep | ClockMonotonic)
+    }
+
+    /// Whether nodes start with nothing but wall clocks to go by, or with wrong ones.
+    pub(super) fn starts_clocks_by_walls(self) -> bool {
+        matches!(self, Kind::KillAll | Kind::PowerLoss | Kind::Brownout | Kind::ClockAtStart)
     }
 
     /// The promises allow a shard one such disk at a time.
@@ -108,6 +118,12 @@ impl Kind {
             matches!(kind, Kind::Brownout | Kind::SlowDisk | Kind::FullDisk | Kind::FailingDisk)
         };
         if both(sets_disks) && [self, other].contains(&Kind::Brownout) {
+            return false;
+        }
+        // A cold start just after every wall clock has stepped cannot tell the step from a long stop.
+        if [self, other].contains(&Kind::ClockStep)
+            && both(|it| it == Kind::ClockStep || it.starts_clocks_by_walls())
+        {
             return false;
         }
         !(both(Kind::loses_disk) || both(Kind::skews_clock) || both(is_pressure))

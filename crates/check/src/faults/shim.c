@@ -8,6 +8,7 @@
 #include <fcntl.h>
 #include <stdint.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -19,10 +20,11 @@ enum { SECTOR = 512, FILES = 1 << 20, BILLION = 1000000000 };
 
 /* As in shim.rs. */
 static volatile struct control {
-    int64_t disk, sync_delay_us, power_is_off, clock_offset_us, calls_struck;
+    int64_t disk, sync_delay_us, power_is_off, clock_offset_us, monotonic_offset_us, calls_struck;
 } idle, *control = &idle;
 
 static int (*real_clock_gettime)(clockid_t, struct timespec *);
+static void divert_vdso(void);
 /* Once the power has gone, it stays gone for this process. */
 static volatile int has_lost_power;
 /* By descriptor: a write was dropped, which the next sync must report. */
@@ -36,6 +38,7 @@ __attribute__((constructor)) static void attach(void) {
     void *mapped = mmap(0, sizeof idle, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
     if (mapped != MAP_FAILED) control = mapped;
     close(fd);
+    divert_vdso();
 }
 
 static void strike(void) { __sync_fetch_and_add(&control->calls_struck, 1); }
@@ -46,17 +49,50 @@ static int fail(int error) {
     return -1;
 }
 
+static void shift(struct timespec *now, int64_t micros) {
+    int64_t nanos = now->tv_sec * BILLION + now->tv_nsec + micros * 1000;
+    now->tv_sec = nanos / BILLION;
+    now->tv_nsec = nanos % BILLION;
+}
+
 int clock_gettime(clockid_t clock, struct timespec *now) {
     int result = real_clock_gettime ? real_clock_gettime(clock, now)
                                     : syscall(SYS_clock_gettime, clock, now);
     int64_t offset = control->clock_offset_us;
     if (result == 0 && offset && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) {
         strike();
-        int64_t nanos = now->tv_sec * BILLION + now->tv_nsec + offset * 1000;
-        now->tv_sec = nanos / BILLION;
-        now->tv_nsec = nanos % BILLION;
+        shift(now, offset);
     }
     return result;
+}
+
+/* Stands in for the vDSO's clock_gettime, which returns a negated errno. */
+static int vdso_clock_gettime(clockid_t clock, struct timespec *now) {
+    static int64_t felt;
+    if (syscall(SYS_clock_gettime, clock, now) != 0) return -errno;
+    if (clock != CLOCK_MONOTONIC_RAW) return 0;
+    int64_t offset = control->monotonic_offset_us;
+    if (offset != felt) strike();
+    shift(now, felt = offset);
+    return 0;
+}
+
+/* A node reads its monotonic clock straight from the vDSO, where no preloaded symbol reaches. So this
+ * writes a jump over the start of this process's own copy. Where it cannot, the fault goes unfelt,
+ * which the report says. */
+static void divert_vdso(void) {
+#ifdef __x86_64__
+    void *vdso = dlopen("linux-vdso.so.1", RTLD_LAZY | RTLD_NOLOAD);
+    void *entry = vdso ? dlsym(vdso, "__vdso_clock_gettime") : NULL;
+    int memory = entry ? open("/proc/self/mem", O_WRONLY) : -1;
+    if (memory < 0) return;
+    /* jmp *0(%rip), and then the address. */
+    uint8_t code[14] = {0xff, 0x25};
+    uintptr_t target = (uintptr_t)vdso_clock_gettime;
+    memcpy(code + 6, &target, sizeof target);
+    syscall(SYS_pwrite64, memory, code, sizeof code, (off_t)entry);
+    close(memory);
+#endif
 }
 
 /* Each sector reaches the disk or not, at random. */

@@ -20,6 +20,7 @@ pub enum Knob {
     SyncDelayMicros,
     PowerIsOff,
     ClockOffsetMicros,
+    MonotonicOffsetMicros,
     /// Counted by the shim, to show that a fault was felt.
     CallsStruck,
 }

@@ -1,6 +1,7 @@
 //! When one operation must follow another, because it was sent after that was answered.
 //!
-//! That is always so, with three exceptions, each of which the promises state:
+//! That is always so, with three exceptions. The last two are recorded only for wall clocks by which
+//! nodes may start their clocks, since running nodes ignore them.
 //!
 //! - A read under `READONLY` may be stale.
 //! - While a minority of clocks is wrong, a client must not cross between regions faster than
