@@ -16,6 +16,7 @@ stands, the entry's first line says what replaced it.
 - [safety-and-liveness.md](safety-and-liveness.md): keeping the heuristics from the safety rules' state
 - [beat-intervals.md](beat-intervals.md): how often to beat, for latency and for idle cost
 - [proved-clock.md](proved-clock.md): bounds on the cluster's clock, from majorities of votes
+- [order-time-and-calendar.md](order-time-and-calendar.md): why order time only counts, and dates are an offset from it
 
 **Clients and commands**
 

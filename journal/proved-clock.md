@@ -1,5 +1,7 @@
 # A clock that is proved by majorities
 
+> **The proof stands. The rules by which the clock followed wall clocks are replaced** by [order-time-and-calendar.md](order-time-and-calendar.md).
+
 **Decision.** Each node runs a steady clock and votes a span around it. A node's bounds on the cluster's
 clock cover what a majority of its shard and a majority of its region vote. Steering is separate from
 the proof, and may be as wrong as it likes. [docs/clocks.md](../docs/clocks.md) describes the result.

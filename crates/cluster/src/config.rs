@@ -16,7 +16,7 @@
 //! data = "/var/lib/waybill"     # a relative path starts at this file's folder
 //! shards = [0]
 //!
-//! [round_trips.us-east]         # optional, in ms; decides which remote replica is nearest
+//! [round_trips.us-east]         # optional; each link's least RTT in ms, rounded up
 //! eu = 80
 //!
 //! [dial.eu]                     # optional: how nodes in eu reach a peer port that is behind NAT

@@ -139,7 +139,8 @@ impl Kind {
             Kind::NoClockProof => ("No proof of the time on",
                 "Other replicas serve in their place. Each needs direct links to a majority of its shard."),
             Kind::ClockError => ("The clock error is large on",
-                "Reads wait up to this long. It passes soon after a start or a correction; if not, look at the network."),
+                "Reads wait up to this long. It passes soon after a start or a correction; if not, look at the network, \
+                 and for a round trip in the cluster file that is below the real one."),
             Kind::WallClock => ("The wall clock is off on",
                 "No promise is at risk, but TIME and EXPIREAT follow most of the wall clocks. Fix NTP."),
             Kind::Errors => ("Clients are getting errors from",

@@ -98,7 +98,7 @@ pub const COMMANDS: &[LocalCommand] = &[
     row(SERVER, "slowlog", -2, Refused, slowlog).alone().needs(Some(Role::Admin))
         .doc("<GET [count] | LEN | RESET>", "Shows commands that this node took long to answer."),
     row(SERVER, "time", 1, Queued, info::time)
-        .doc("", "Returns the time on the cluster's clock."),
+        .doc("", "Returns the date by the cluster's calendar."),
 
     row(CLUSTER, "asking", 1, Queued, cluster::asking)
         .doc("", "Does nothing, since no node answers ASK."),

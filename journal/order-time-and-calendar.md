@@ -1,0 +1,85 @@
+# Order time only counts, and dates are an offset from it
+
+**Decision.** No wall clock moves order time while the cluster runs. Each shard replicates a *calendar*, the date less the order time,
+which steps both ways. A node whose monotonic clock skips has its time confirmed by others, and a replica that is far ahead is fenced off.
+[docs/clocks.md](../docs/clocks.md) describes the result. [The proof](proved-clock.md) is unchanged.
+
+## The problem
+
+The cluster's clock was also its calendar. So it had to leap when wall clocks did, and could never come back. It followed the foremost
+clock, most wall clocks, and any shard's order time. A review of `22c94c3` showed on real processes what that let one machine do.
+
+| What was done | Then | Now |
+|---|---|---|
+| One node's monotonic clock jumps by a day | Every key with a TTL is gone, and a `WB.ONCE` push repeats | 200 of 200 keys stay |
+| Four new nodes of 16 start with wall clocks 9 h ahead | The keys are gone | They stay |
+| `recover` runs on a machine that is a day ahead | Other shards' keys are gone | They stay |
+| One stray disk is a day ahead at a cold start | The same | They stay |
+| All wall clocks read 2046 for 5 s | No read or backup ever again | All is served |
+| All wall clocks step by 2 s | No pop for 3.6 s, and jobs in the ledger | The longest gap is 0.1 s, with no error |
+| 200 ms of delay in one direction | Stale reads after some minutes | None in 573 s. The clock error has grown to 115 ms by then |
+
+## The calendar
+
+| Option | Why, or why not |
+|---|---|
+| The median of the lanes' proposals | It needs a table, and a lane that is closed or dead keeps its old proposal. With four lanes, one dead and one closed, the calendar could not step ahead. Not built. |
+| **One offset, which any lane steps by compare-and-set** | Built. A proposal already rests on most of the cluster's wall clocks. A lane steps only if most are on one side, and only to the nearest end of what it knows. Two majorities share a clock, so lanes do not undo each other's steps. |
+
+The offset is in whole milliseconds, so `PEXPIRETIME` returns exactly what `PEXPIREAT` was given. It steps at 50 ms, and trimming takes care of less,
+so on sound machines it stays zero. At first each region's wall clocks were measured against the steady clock of the replica that reported them.
+A shard whose machines had all been suspended would then step its calendar ahead, which we took for the cause of one that was 570 ms ahead in
+cluster seed 1227, without tracing it. They are now measured against the region's median.
+
+## Who is ahead
+
+- **Follow a clock that is ahead, as far as the wall clocks less the calendar agree.** This was built first, and failed about one seed in a hundred of the
+  clock's simulator. Each shard's calendar takes up that shard's own error. So two halves could each find that the wall clocks agreed with them, and
+  stay 43 ms apart for good (seed 997), or 5 s (seed 1120). It was replaced before it was committed.
+- **The median decides, and in a tie the upper half says where the wall clocks lie.** All nodes then get one answer, whatever their calendars are.
+  The mean of the two halves, which the median used to be, let one wrong clock of two take the other half of the way.
+
+## Skips
+
+A node cannot tell a pause from a jump. Starting anew after each would make a stall of a whole shard, as by one slow script, into a cold start of some seconds.
+So the node keeps its old clock as a candidate, and takes it up again if voters agree, or if there are none and the wall clocks have got as far. A cluster that
+was paused as a whole has its proofs again within 450 ms, over links of up to 220. That is cheap enough to put the threshold at a proof's life of half a second,
+which bounds what a jump can do unnoticed. A proof that has run out no longer lets `earliest` run on, since that alone would have expired keys.
+
+Found on the way:
+
+- A vote that covered the others' at its start was aged over the whole pause. After three days it was 155 s wide, and came down at a tenth of real time.
+- A gateway works out deadlines from its replica's last status and its own monotonic clock. After a jump, one write in doubt gave its connection a floor a day ahead.
+- A jump that is smaller than a link's RTT overlaps the old measurement, and left a narrow, wrong offset for minutes (cluster seed 2247). An overlap that
+  is suddenly narrower than both spans is now dropped.
+- A node that started while it heard too few of its region could contradict its former votes there (clock seed 503). That hole was old. Such a node now unsettles the roster for a while.
+
+## Cold starts
+
+With fewer than most of the cluster's wall clocks in touch, a shard used to believe its own for a stop of up to 10 s, which a minority could thus add to every key's age.
+Always waiting for most is simplest, but a cluster of two shards could then not start one of them alone. So half will do after 2.5 s, since half
+includes a sound clock. With fewer, a short stop is not counted: keys then expire late, and never early.
+
+A disk's time counts once its replica has been witnessed, which also confirms its founding. Counting a time that most disks have reached needs no
+help from the order, but with three replicas and one old disk allowed it comes to the highest of all.
+
+## Four seeds
+
+All were faults of the system, and each has a scene in `sim/tests/cluster/timekeeping.rs`.
+
+| Seed | Cause at `22c94c3` |
+|---|---|
+| 403679, and 785230039 `--database` | Every node started while one heard its peers 80 or 200 ms late. They took that RTT for the usual one, and its half for the one-way trip, so that node's bounds were behind and its reads stale. The stated round trips now cap the estimate. |
+| 771000038 | A node started in the same way, 100 ms behind. Others that then heard only its region and their own took the mean, and moved back by 16 ms. We first blamed the next cause, and the seed still failed without it. |
+| 781000065 `--uploads` | The order checked the cluster's clock against its own readings of its peers'. After two clocks had drifted 0.7 ms apart, a new delay of 20 ms made the peer's seem behind, and it held its own back by 11 ms. |
+
+That check dated from when the order was given wall clocks. After a jump its old readings would all have been a day ahead, so it is gone.
+
+## What is still known
+
+- A jump of a monotonic clock by under half a second is not noticed, and its node can see a key expire early by as much.
+- A suspended machine can answer stale reads as it wakes, as before.
+- A large jump times out that node's writes and holds at once. Their deadlines become floors, which delayed other nodes' writes by 0.64 s in the simulator, and by 1.06 s
+  with three failed pops in one run of `waybill check` at a load of about 80 on 32 cores.
+- Wall clocks that are mostly set ahead while the whole cluster is down cannot be told from a longer stop.
+- Without stated round trips, nodes that all start on a congested link still have shifted bounds. One that is stated too low widens them.
