@@ -50,6 +50,9 @@ its holdings twice, and any special care for a copy that a cancelled move leaves
 - **Asking dialled every replica.** The first version had the gateway connect to all of a shard's replicas for each question, as it does for a
   write that waits. Two old scenes then changed, because every gateway kept its spare links for 30 s after a start. At 60 shards that would have
   been four times the links. A question now goes to the nearest replica, and to the rest only after a second.
+- **A slot still had two owners** (`--restores`, seed 2025). It had gone from shard 0 to 1, and was on its way back, when shard 0 was put back to before it
+  ever left. The map named shard 0, which had the slot, so all seemed well, and it served keys from long ago. The giver found that its move was unknown,
+  and took the slot back. We had assumed that only a claim by *another* shard can be bad news. A claim now says whether the keys arrived with it.
 - **A taker that went back into the middle of a move kept its copy for ever**, if the giver had begun another move since (`--restores`, seeds 30, 39
   and 46). The map names only each giver's last move. A later one now ends all earlier ones.
 - **A driver sent the same parcel for ever** to a taker that had gone back to an earlier point of the same attempt (seeds 52 and 86). It now begins
@@ -63,7 +66,7 @@ its holdings twice, and any special care for a copy that a cancelled move leaves
 ## Is each rule needed?
 
 `crates/sim/tests/mutations.rs` plays a scene of `cluster/old_disks.rs` without each. Without the check at a restart, the wait for the taker, the wait
-for all, the announcement, or the higher epoch, two shards serve one slot. If a closed shard may be given slots, they are gone once it is removed.
+for all, the announcement, the higher epoch, or the loss of a slot that came back, two shards serve one slot. If a closed shard may be given slots, they are gone once it is removed.
 
 ## What is still weak
 

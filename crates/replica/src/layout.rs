@@ -38,7 +38,7 @@ pub struct Share {
     /// Its unfinished moves with running shards, as their givers are to know them.
     pub(crate) leaving: Option<Departure>,
     pub(crate) taken: Vec<Departure>,
-    /// Its claims to those of its slots that the running shards take for another's.
+    /// Its claims, which no other that the running shards know of is above.
     pub(crate) bid: OwnerMap,
 }
 
@@ -164,8 +164,9 @@ impl Layout {
         };
         share.draining.retain(|giver| !self.claims[giver].given.as_ref().is_some_and(is_resumed));
         share.leaving = share.unfinished_departure(running);
-        let leaving = share.leaving.as_ref().map_or(SlotSet::EMPTY, |it| &it.slots);
-        share.bid = map.outbid(&share.slots.difference(leaving), shard);
+        share.bid = map.outbid(&share.slots, shard);
+        // A running giver will claim these for it, as of *give*.
+        share.taken.iter().for_each(|it| share.bid.claim(&it.slots, shard, it.given_at.next()));
         if self.claims.contains_key(&shard) {
             share.sources.entry(shard).or_default();
         }

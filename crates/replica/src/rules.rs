@@ -56,6 +56,8 @@ pub enum Rule {
     MoveIsAnnounced,
     /// A shard gives up a slot for which it hears of a higher epoch.
     HigherEpochWins,
+    /// It also gives up one that it hears has left and come back since its own state.
+    ReturnedSlotsAreLost,
     /// No slot is given to a closed shard, and it takes none.
     ClosedTakesNone,
     /// A shard that has no slots publishes no messages.

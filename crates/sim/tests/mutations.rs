@@ -240,10 +240,11 @@ fn a_slot_has_two_owners_or_none_without_any_one_rule_of_the_map() {
         giver_is_put_back_after_a_move_in_private(without(MoveIsAnnounced, 4)),
         giver_is_put_back_at_take(without(RestartAsksTaker, 4)),
         most_shards_are_put_back(without(RestartAwaitsAll, 4)),
+        taker_is_put_back_to_when_it_had_the_slot(without(ReturnedSlotsAreLost, 3)),
     ];
     assert_eq!(
         verdicts.map(|it| it.err().map(|violation| violation.promise)),
-        [Some("one owner"); 5]
+        [Some("one owner"); 6]
     );
     assert_eq!(move_to_a_closed_shard(without(ClosedTakesNone, 2)).unwrap_err().promise, "answers");
 }

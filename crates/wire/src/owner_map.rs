@@ -37,6 +37,9 @@ struct Claim {
     epoch: Time,
     #[prost(uint32, tag = "2")]
     owner: u32,
+    /// The slot's keys came from another shard then, so any that the owner had before are outdated.
+    #[prost(bool, tag = "3")]
+    is_arrival: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -116,7 +119,27 @@ impl OwnerMap {
 
     /// Gives the slots to `owner`, but for those that have a later claim.
     pub fn claim(&mut self, slots: &SlotSet, owner: ShardId, epoch: Time) {
-        let claim = Some(Claim { epoch, owner: owner.0 as u32 });
+        self.add_claim(slots, Claim { epoch, owner: owner.0 as u32, is_arrival: false });
+    }
+
+    /// The same for slots that have come to `owner` with other keys than any that it had for them.
+    pub fn claim_arrival(&mut self, slots: &SlotSet, owner: ShardId, epoch: Time) {
+        self.add_claim(slots, Claim { epoch, owner: owner.0 as u32, is_arrival: true });
+    }
+
+    /// The slots that have arrived at `owner` later than `earlier` knows.
+    pub fn arrived_since(&self, earlier: &OwnerMap, owner: ShardId) -> SlotSet {
+        let arrivals =
+            self.claims().filter(|(_, it)| it.is_arrival && it.owner as usize == owner.0);
+        let unknown = arrivals.map(|(range, claim)| {
+            let known = earlier.claims().filter(|(_, it)| *it == claim).map(|(range, _)| range);
+            SlotSet::from(range).difference(&known.collect())
+        });
+        unknown.fold(SlotSet::default(), |all, slots| all.union(&slots))
+    }
+
+    fn add_claim(&mut self, slots: &SlotSet, claim: Claim) {
+        let (owner, claim) = (ShardId(claim.owner as usize), Some(claim));
         let edges = slots.ranges().flat_map(|range| [(range.start, claim), (range.end, None)]);
         let spans = edges.map(|(start, claim)| Span { start: start.into(), claim });
         let spans = Vec::from_iter(spans.filter(|span| (span.start as usize) < ALL_SLOTS));
@@ -126,11 +149,14 @@ impl OwnerMap {
         }
     }
 
-    /// The least claims by which `owner` would win those of `slots` that are another shard's here.
+    /// The least claims by which `owner` has those of `slots` that have any claim here. Its own stay as
+    /// they are, so the bid is the same before and after it has been merged.
     pub fn outbid(&self, slots: &SlotSet, owner: ShardId) -> OwnerMap {
-        let mut bid = OwnerMap::default();
-        for (range, claim) in self.claims().filter(|(_, it)| it.owner as usize != owner.0) {
-            bid.claim(&slots.intersection(&range.into()), owner, claim.epoch.next());
+        let (mut bid, owner) = (OwnerMap::default(), owner.0 as u32);
+        for (range, claim) in self.claims() {
+            let higher = Claim { epoch: claim.epoch.next(), owner, is_arrival: false };
+            let claim = if claim.owner == owner { claim } else { higher };
+            bid.add_claim(&slots.intersection(&range.into()), claim);
         }
         bid
     }
@@ -278,7 +304,10 @@ mod tests {
     #[test]
     fn a_bid_wins_only_the_slots_that_it_names() {
         let mut map = claiming(&[("0-9", 0, 5), ("10-19", 1, 7)]);
-        map.merge(&map.outbid(&"5-25".parse().unwrap(), ShardId(2)));
+        let bid = |map: &OwnerMap| map.outbid(&"5-25".parse().unwrap(), ShardId(2));
+        let first = bid(&map);
+        map.merge(&first);
+        assert_eq!(bid(&map), first);
         assert_eq!(map.slots_of(ShardId(2)).to_string(), "5-19");
     }
 }

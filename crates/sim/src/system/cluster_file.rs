@@ -55,7 +55,8 @@ impl ClusterFile {
     }
 
     pub(super) fn clock(&self, node: usize, boot: u64, plan: &Plan) -> clock::Config {
-        clock::Config { shards: self.hosts.clone(), ..plan.clock(node, boot) }
+        let is_founder = self.shards_on(node).any(|shard| shard < plan.shards);
+        clock::Config { shards: self.hosts.clone(), is_founder, ..plan.clock(node, boot) }
     }
 
     /// Whether `node` would accept a connection for clock messages from `other`.

@@ -270,6 +270,7 @@ impl Plan {
             regions: (0..self.nodes()).map(|node| self.region(node)).collect(),
             shards: (0..self.shards).map(hosts).collect(),
             round_trips: (0..self.regions)
+                .chain((self.regions..self.spare_nodes).map(|it| self.founding_nodes() + it))
                 .map(|it| self.states_round_trips.then(|| 2 * self.delay(me, it)))
                 .collect(),
             is_founder: self.shards_on(me).iter().any(|&shard| shard < self.shards),

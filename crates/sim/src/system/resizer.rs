@@ -61,7 +61,7 @@ impl Resizer {
 
     /// Brings every node to the latest file. A shard that is being drained stays.
     pub fn finish(mut self, world: &mut World) -> Verdict {
-        let deadline = world.now() + Duration::from_secs(60);
+        let deadline = world.now() + gateway::GRACE_PERIOD + Duration::from_secs(60);
         world.end_holdups();
         while !matches!(self.step, Step::Rest | Step::Drain(..)) {
             promise!("progress", world.now() < deadline, "resizing is stuck at {:?}", self.step);
@@ -175,7 +175,12 @@ impl Resizer {
         }
         if behind.is_empty() {
             self.has_removed = true;
-            return Step::Rest;
+            let is_leaving = |node| world.is_up(node) && !world.is_member(node);
+            return if (0..world.plan().nodes()).any(is_leaving) {
+                Step::Remove
+            } else {
+                Step::Rest
+            };
         }
         let node = self.dice.pick(&behind);
         if !world.is_up(node) {

@@ -143,6 +143,27 @@ pub fn most_shards_are_put_back(plan: Plan) -> Verdict {
     scene.end("1")
 }
 
+/// Seed 2025 of `--restores`. The slot is on its way back, and the giver has not heard of *take*,
+/// when the taker goes back to a state from before the slot ever left.
+pub fn taker_is_put_back_to_when_it_had_the_slot(plan: Plan) -> Verdict {
+    let mut scene = Scene::new(plan)?;
+    let (old, slot) = (scene.world.copy_shard(0), scene.slot);
+    scene.move_and_pop()?;
+    scene.expect(1, "WB.MOVE START 1 0 SLOT", "OK")?;
+    let is_given = |it: &World| !it.freshest(1).unwrap().owned_slots().contains(slot);
+    scene.world.run_until(10 * SECOND, is_given)?;
+    // The giver's nodes stop with the last parcel on its way. A third shard hears of *take*.
+    scene.world.run_for(SECOND / 200)?;
+    scene.world.stop_shard(1);
+    scene.world.run_for(SECOND)?;
+    assert!(scene.owns(0));
+    scene.restart_with(0, old);
+    scene.world.run_for(SECOND)?;
+    scene.world.start_shard(1);
+    scene.world.run_for(5 * SECOND)?;
+    scene.end("1")
+}
+
 /// A second operator fills a shard that the first has closed and is removing.
 pub fn move_to_a_closed_shard(plan: Plan) -> Verdict {
     let mut scene = Scene::new(plan)?;

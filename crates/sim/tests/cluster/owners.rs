@@ -15,6 +15,7 @@ fn a_shard_that_goes_back_serves_no_slot_that_it_has_given_away() {
     giver_is_put_back_after_a_move_in_private(plan(4)).unwrap();
     giver_is_put_back_at_take(plan(4)).unwrap();
     most_shards_are_put_back(plan(4)).unwrap();
+    taker_is_put_back_to_when_it_had_the_slot(plan(3)).unwrap();
 }
 
 #[test]

@@ -80,16 +80,21 @@ impl State {
     /// Takes in a map that a replica has heard from other shards, or has added its own claims to.
     pub(in crate::state) fn learn_owners(&mut self, heard: &OwnerMap) {
         let me = self.shard;
-        let own_before = self.tables.moves.owners.map.slots_of(me);
+        let before = self.tables.moves.owners.map.clone();
         self.change_map(|map| _ = map.merge(heard));
         let moves = &mut self.tables.moves;
-        if !moves.owners.map.slots_of(me).is_subset(&own_before) {
+        if !moves.owners.map.slots_of(me).is_subset(&before.slots_of(me)) {
             moves.owners.last_news = self.tables.stamp;
         }
         self.follow_own_move();
         self.follow_givers();
-        let moves = &self.tables.moves;
-        let lost = moves.owners.map.slots_where(|owner| owner != me).intersection(&moves.owned);
+        let (map, owned) = (&self.tables.moves.owners.map, &self.tables.moves.owned);
+        let mut lost = map.slots_where(|owner| owner != me).intersection(owned);
+        // These left and came back in a past that the shard has lost. Their giver may still have them
+        // frozen, and takes them back when it finds that this shard does not know its move.
+        if self.rules.keeps(Rule::ReturnedSlotsAreLost) {
+            lost = lost.union(&map.arrived_since(&before, me).intersection(owned));
+        }
         if !lost.is_empty() && self.rules.keeps(Rule::HigherEpochWins) {
             self.lose(&lost);
         }
@@ -107,7 +112,7 @@ impl State {
                 let state = if departure.has_ended() { MoveState::Ended } else { MoveState::Begun };
                 map.set_last_move(me, LastMove { id, state: state as i32, taker });
                 if departure.has_been_taken() {
-                    map.claim(&departure.slots, departure.taker_id(), departure.given_at);
+                    map.claim_arrival(&departure.slots, departure.taker_id(), departure.given_at);
                 }
             }
             if let Some(known) = known.filter(|it| departure.is_none_or(|own| own.id != it.id)) {
@@ -119,8 +124,14 @@ impl State {
     /// Gives the slots that the shard has just gained the present time as their epoch.
     pub(super) fn record_gain(&mut self, slots: &SlotSet) {
         let (me, time) = (self.shard, self.tables.stamp);
+        let is_taken_back = slots.is_subset(self.tables.moves.frozen());
         self.make_news(|map| {
-            map.claim(slots, me, time);
+            if is_taken_back {
+                map.claim(slots, me, time);
+            } else {
+                map.claim_arrival(slots, me, time);
+            }
+            // Another shard's clock may have been ahead.
             map.merge(&map.outbid(slots, me));
         });
     }
