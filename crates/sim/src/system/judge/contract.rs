@@ -24,8 +24,8 @@ pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     check_errors(history, model, plan)?;
     check_holes(history, model, plan)?;
     check_strict_pipelines(history, model)?;
-    check_holds(history)?;
     check_waits(history, model)?;
+    check_holds(history, model)?;
     check_retries(history, model)?;
     let is_quiet = !history.has_faults && history.connections.iter().all(|it| !it.is_torn);
     if let Some(&pop) = model.withdrawn.first().filter(|_| is_quiet) {
@@ -242,7 +242,7 @@ fn check_strict_pipelines(history: &History, model: &Model) -> Verdict {
 }
 
 /// Held writes wait out any fault, if they are strict or all in one shard.
-fn check_holds(history: &History) -> Verdict {
+fn check_holds(history: &History, model: &Model) -> Verdict {
     let mut is_covered = vec![history.trails.len() == 1; history.connections.len()];
     let mut has_failed = vec![false; history.connections.len()];
     for (id, call) in history.calls.iter().enumerate() {
@@ -258,6 +258,7 @@ fn check_holds(history: &History) -> Verdict {
         let is_excused = *at + ANSWER_WITHIN >= call.sent + connection.hold
             || text.starts_with("OOM")
             || history.had_false_timers(call)
+            || call.error_code() == Some("UNKNOWN") && model.is_split_by_move(history, id)
             || connection.stopped_sending.is_some_and(|stopped| stopped <= *at)
             || history.leaves.iter().any(|&(left, since)| left == node && since <= *at)
             || matches!(call.ask, Ask::Once(..)) && call.error_code() == Some("UNKNOWN");

@@ -178,6 +178,19 @@ impl Model {
         cluster::SlotSet::from_iter(slots).len() == cluster::ALL_SLOTS
     }
 
+    /// Whether the call is a part of a `FLUSHALL` that ran in some shards before slots were given, and
+    /// in another afterwards. Those slots may have been missed.
+    pub fn is_split_by_move(&self, history: &History, call: CallId) -> bool {
+        let is_first =
+            |&id: &CallId| matches!(history.calls[id].ask, Ask::Flush { is_first: true, .. });
+        let first = (0..=call).rfind(is_first).filter(|first| call < first + history.trails.len());
+        let parts = first.into_iter().flat_map(|first| first..first + history.trails.len());
+        let times = Vec::from_iter(parts.filter_map(|it| Some(self.effect_of(it)?.1.stamp)));
+        let is_between =
+            |give| times.iter().any(|&it| it <= give) && times.iter().any(|&it| it > give);
+        self.ownership.gives().any(is_between)
+    }
+
     /// Whether the call is a pop of which an item has been requeued or dropped.
     pub fn is_revoked(&self, call: CallId) -> bool {
         self.write_of.get(&call).is_some_and(|write| self.revoked.contains(write))
