@@ -199,10 +199,7 @@ impl Shards {
         }
         let (shard, outbox) = self.change(to);
         if !exchange.is_answer {
-            if exchange.is_overdue {
-                shard.note_demand(now);
-            }
-            shard.send_to_any(now, &Request::MapExchange(exchange), outbox);
+            shard.pass_on(now, exchange, outbox);
         } else if shard.has_lane(lane) {
             shard.send(lane, Request::MapExchange(exchange), outbox);
         }

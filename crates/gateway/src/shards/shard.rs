@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::{Lane, ShardId};
-use wire::{OpId, Read, ReceiptId, Request, Reserve, Response, Time};
+use wire::{MapExchange, OpId, Read, ReceiptId, Request, Reserve, Response, Time};
 
 use super::home::Home;
 use super::link::{Link, Outbox};
@@ -218,12 +218,17 @@ impl Shard {
         self.links[link].send(request, outbox);
     }
 
-    /// Sends a request to the nearest replica, or to all that are connected if that takes no writes.
-    /// Nothing here awaits the answer, so this also finds out whether the nearest is alive.
-    pub fn send_to_any(&mut self, now: Duration, request: &Request, outbox: &mut Outbox) {
-        let count = if self.links[0].takes_writes() { 1 } else { self.links.len() };
+    /// Passes another shard's question on to the nearest replica, or to all if that takes no writes or
+    /// has not answered. Nothing here awaits the answer, so this also finds out whether they are alive.
+    pub fn pass_on(&mut self, now: Duration, question: MapExchange, outbox: &mut Outbox) {
+        if question.is_overdue {
+            self.note_demand(now);
+            self.links.iter_mut().for_each(|link| link.dial(now, false, outbox));
+        }
+        let is_nearest_enough = self.links[0].takes_writes() && !question.is_overdue;
+        let count = if is_nearest_enough { 1 } else { self.links.len() };
         for link in self.links[..count].iter_mut().filter(|link| link.is_up()) {
-            link.send(request.clone(), outbox);
+            link.send(Request::MapExchange(question.clone()), outbox);
             link.ping(now, outbox);
         }
     }

@@ -97,6 +97,10 @@ impl Rebalancer {
 pub struct Line(Option<ConnectionId>);
 
 impl Line {
+    pub fn is_waiting(&self, world: &World) -> bool {
+        self.0.is_some_and(|it| world.is_open(it) && world.unanswered(it) > 0)
+    }
+
     pub fn ask(&mut self, command: String, dice: &mut Dice, world: &mut World) {
         self.send(vec![Ask::Setting(command)], dice, world);
     }

@@ -140,6 +140,9 @@ impl Resizer {
     }
 
     fn drain(&mut self, shard: usize, taker: usize, world: &mut World) -> Step {
+        if self.line.is_waiting(world) {
+            return self.step;
+        }
         let current = || world.replicas().filter(|(_, it)| it.is_serving());
         if current().next().is_some() && current().all(|(_, it)| it.can_spare(ShardId(shard))) {
             world.takers.retain(|&it| it != shard);

@@ -119,3 +119,14 @@ fn a_taker_that_goes_back_into_a_move_ends_it_though_the_giver_has_made_another(
     scene.expect(0, "WB.MOVE ADOPT 1 SLOT", "OK")?;
     scene.end("0")
 }
+
+/// The nearest replica keeps talking to the giver's gateway, and so never seems dead.
+#[test]
+fn a_move_is_announced_though_the_takers_nearest_replica_hears_nothing() -> Verdict {
+    let mut scene = Scene::new(plan(2))?;
+    (0..3).for_each(|node| scene.world.cut(node, 3));
+    scene.expect(0, "WB.MOVE START 0 1 SLOT", "OK")?;
+    scene.world.run_for(8 * SECOND)?;
+    assert!(scene.owns(1));
+    scene.end("2")
+}
