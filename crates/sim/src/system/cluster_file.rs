@@ -132,6 +132,15 @@ impl World {
         true
     }
 
+    /// The nodes that stay accept no new link from a removed one.
+    pub(super) fn note_outcasts(&mut self, left: usize) {
+        let is_outcast = |&node: &usize| self.is_up(node) && !self.file.has_node(node);
+        let outcasts = Vec::from_iter((0..self.plan().nodes()).filter(is_outcast));
+        if self.file.has_node(left) {
+            self.history.outcasts.extend(outcasts.into_iter().map(|node| (node, self.net.now)));
+        }
+    }
+
     /// Lets clients come to a node that has been added.
     pub fn add_to_balancer(&mut self, node: usize) {
         self.unbalanced.remove(&node);

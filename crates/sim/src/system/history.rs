@@ -163,6 +163,8 @@ pub struct History {
     pub false_timers: Vec<(usize, Duration, Duration)>,
     /// Each shard that was taken out of the cluster file, and when.
     pub removals: Vec<(usize, Duration)>,
+    /// Each removed node that still ran when another left, and when. It could not link to that one again.
+    pub outcasts: Vec<(usize, Duration)>,
     /// Each node that was asked to leave, and when.
     pub leaves: Vec<(usize, Duration)>,
     /// By shard and node, from when to when a replica was down, was leaving or had no open lane.
@@ -184,6 +186,11 @@ impl History {
             None if !is_open => closures.push((now, Duration::MAX)),
             _ => {}
         }
+    }
+
+    /// When the call's node became one of the `outcasts`, if it did.
+    pub fn cast_out(&self, call: &Call) -> Option<Duration> {
+        self.outcasts.iter().find(|&&(node, _)| node == self.node_of(call)).map(|&(_, at)| at)
     }
 
     pub fn node_of(&self, call: &Call) -> usize {

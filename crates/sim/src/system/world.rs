@@ -589,6 +589,7 @@ impl World {
                 self.nodes.remove(machine);
                 self.retirements += 1;
             }
+            self.note_outcasts(id.node);
         }
         fetches.into_iter().for_each(|(shard, lane)| self.fetch(id, shard, lane));
         self.judge_timekeeping(self.machine_of(id))
