@@ -19,7 +19,7 @@ use super::receipts::{Receipt, Receipts};
 use super::waiters::Waiter;
 
 /// A pop that is not confirmed by then goes to the ledger.
-pub const CONFIRM_WITHIN: Duration = Duration::from_secs(5);
+const CONFIRM_WITHIN: Duration = Duration::from_secs(5);
 
 /// A restarted session numbers its outcomes this far above the last that its gateway had. So none
 /// can be mistaken for one from before the restart that was still on its way.

@@ -13,7 +13,6 @@ use crate::Rule;
 use crate::state::State;
 use crate::state::ledger::{Ledger, Unclaimed};
 use crate::state::placement::reach;
-use crate::state::session::CONFIRM_WITHIN;
 
 /// *Give* must be ordered this soon after the time that the gateways were warned of. Otherwise the
 /// warning lapses, so a driver that fails before *give* holds up no write for long.
@@ -22,6 +21,10 @@ pub const GIVE_WINDOW: Duration = Duration::from_millis(200);
 /// Another replica may take over from a driver that has not heard from the taker for this long. A
 /// new driver sends every changed key again, and no hand-over waits for one, so there is no hurry.
 const DRIVER_LEASE: Duration = ERRAND_LIFE.saturating_add(Duration::from_millis(500));
+
+/// The longest that a giver waits for the receipts of the slots that it gave. A pop's is settled within
+/// seconds, but that of a script which removed many items can be renewed for hours.
+const DRAIN_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
 pub enum Phase {
@@ -324,13 +327,11 @@ impl State {
         }
     }
 
-    /// A move waits no longer for a receipt than a pop's would last. Its item is then in doubt.
+    /// Puts in doubt the items whose receipts have held up the move for [`DRAIN_MAX`].
     pub(in crate::state) fn doubt_moved_receipts(&mut self) {
         let tables = &mut self.tables;
         let Some(departure) = &tables.moves.departure else { return };
-        if departure.phase() == Phase::Draining
-            && tables.stamp >= departure.given_at + CONFIRM_WITHIN
-        {
+        if departure.phase() == Phase::Draining && tables.stamp >= departure.given_at + DRAIN_MAX {
             let moved = (&departure.slots, departure.given_at);
             for session in tables.sessions.values_mut() {
                 session.doubt_receipts_of(moved, &mut tables.ledger, &mut self.budget);

@@ -205,3 +205,28 @@ fn a_late_entry_with_a_large_item_comes_in_parts() {
     let items = |rig: &Rig| Vec::from_iter(rig.state.ledger().iter().map(|it| it.item.clone()));
     assert!(items(&it.taker) == items(&it.giver) && items(&it.taker).len() == 3);
 }
+
+#[test]
+fn a_receipt_that_is_renewed_without_end_holds_up_its_own_slots_move_for_a_minute() {
+    let mut it = Move::start(None);
+    it.giver.run("RPUSH {b}q moves");
+    it.giver.run("RPUSH {c}q stays");
+    it.giver.send(2, &[multi(["LPOP {b}q"]), multi(["LPOP {c}q"])]);
+    it.give();
+    it.copy();
+    let standing = it.step(Action::Refuse(()));
+    it.step(Action::Release(()));
+    let mut seconds = 0;
+    let late = loop {
+        let late = crate::mover::late_entries(&it.giver.state, &it.departure(), &standing);
+        if late.is_last || seconds > 100 {
+            break late;
+        }
+        (seconds, it.giver.time) = (seconds + 1, it.giver.time + SECOND);
+        let settlement = Some(Settlement { through: 1, renewed: vec![1], ..Settlement::default() });
+        let batch = Batch { settlement, ..it.giver.batch(2, &[]) };
+        it.giver.apply(2, vec![batch]);
+    };
+    assert_eq!((seconds, it.giver.state.ledger().len()), (60, 1));
+    assert_eq!((&late.entries[0].item[..], late.entries[0].undelivered), (&b"moves"[..], false));
+}
