@@ -573,7 +573,8 @@ fn patches_keep_a_copy_equal_through_any_commands() {
 fn a_patch_of_a_large_collection_holds_little_more_than_its_changes() {
     let slot = cluster::slot_of(b"t");
     let queue = ["rpush {t} newN", "lpop {t}", "lpush {t} newN", "rpop {t}", "lset {t} 9 N"];
-    let kinds: [(&str, &[&str]); 7] = [
+    let kinds: [(&str, &[&str]); 8] = [
+        ("append {t} N", &["append {t} N", "setrange {t} 9K N", "setbit {t} 3000K 1"]),
         ("rpush {t} N", &queue),
         ("rpush {t} N", &["lset {t} 5000 N", "lset {t} 15000 N", "linsert {t} after 0M N"]),
         ("xadd {t} 1-K f N", &["xdel {t} 1-5K", "xdel {t} 1-15K"]),
@@ -602,5 +603,17 @@ fn a_patch_of_a_large_collection_holds_little_more_than_its_changes() {
             let sent = send_patch(&giver, &earlier, &mut taker, slot);
             assert!(sent < whole / 10, "{sent} of {whole} bytes after `{fill}`");
         }
+    }
+}
+
+#[test]
+fn patches_keep_a_large_string_equal_as_it_grows_and_shrinks() {
+    let slot = cluster::slot_of(b"t");
+    let (mut giver, mut taker) = (Keyspace::new(slot..slot + 1), Keyspace::new(0..0));
+    let lengths = [10_000, 12_288, 50_001, 12_288, 12_287, 9_000, 100, 20_000];
+    for (step, length) in (0..).zip(lengths) {
+        let earlier = giver.clone();
+        run(&mut giver, &format!("set {{t}} {}", "x".repeat(length)), START + step * MS);
+        send_patch(&giver, &earlier, &mut taker, slot);
     }
 }

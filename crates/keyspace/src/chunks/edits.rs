@@ -1,11 +1,11 @@
-//! A collection as its differences from an earlier state, which the builder's base must hold.
+//! A collection or a large string as its differences from an earlier state, which the builder's base must hold.
 //!
 //! A move copies a large queue once, and afterwards only what has changed in it. Otherwise its
 //! last pass, for which clients wait, would take as long as its first.
 //!
 //! ```text
-//! edited = earlier-stamp:8 [marks:40] count:8
-//! edit   = string verb:1 [value | score:8 | skip:8 keep:8]
+//! edited = earlier-stamp:8 [marks:40 | length:8] count:8
+//! edit   = string verb:1 [value | score:8 | skip:8 keep:8 | offset:8]
 //! ```
 
 use super::{
@@ -20,6 +20,9 @@ const PUT: u8 = 1;
 const KEEP: u8 = 2;
 const PUSH: u8 = 3;
 
+/// A string is compared in pages of this size, and goes whole unless it has several.
+const PAGE_BYTES: usize = 4096;
+
 const MISFIT: ChunkError = ChunkError::Damaged("an edit does not fit its key");
 
 enum Edit<'a> {
@@ -28,6 +31,8 @@ enum Edit<'a> {
     Field(&'a [u8], &'a [u8]),
     Scored(&'a [u8], Score),
     Splice(Splice<'a>),
+    /// A page of a string, and its offset.
+    Page(&'a [u8], usize),
 }
 
 impl Edit<'_> {
@@ -37,11 +42,13 @@ impl Edit<'_> {
             Edit::Member(name) | Edit::Field(name, _) | Edit::Scored(name, _) => (name, PUT),
             Edit::Splice(Splice::Keep { .. }) => (&[][..], KEEP),
             Edit::Splice(Splice::Push(item)) => (item, PUSH),
+            Edit::Page(page, _) => (page, PUT),
         };
         put_string(string, out);
         out.push(verb);
         match self {
             Edit::Field(_, value) => put_string(value, out),
+            Edit::Page(_, offset) => put_numbers(&[offset as u64], out),
             Edit::Scored(_, score) => put_numbers(&[score.get().to_bits()], out),
             Edit::Splice(Splice::Keep { skip, len }) => {
                 put_numbers(&[skip as u64, len as u64], out)
@@ -51,11 +58,14 @@ impl Edit<'_> {
     }
 }
 
-/// Whether the one can be sent as edits of the other. Strings and packed hashes always go whole.
+/// Whether the one can be sent as edits of the other. Small strings and packed hashes go whole.
 pub fn is_possible(entry: &Entry, earlier: &Entry) -> bool {
-    let has_elements =
-        |it: &Entry| !matches!(it.value(), Value::String(_) | Value::Hash(Hash::Packed(_)));
-    entry.kind() == earlier.kind() && has_elements(entry) && has_elements(earlier)
+    let has_parts = |it: &Entry| match it.value() {
+        Value::String(string) => string.as_slice().len() > 2 * PAGE_BYTES,
+        Value::Hash(Hash::Packed(_)) => false,
+        _ => true,
+    };
+    entry.kind() == earlier.kind() && has_parts(entry) && has_parts(earlier)
 }
 
 /// Writes what precedes the edits, and returns those.
@@ -63,6 +73,13 @@ pub fn put<'a>(entry: &'a Entry, earlier: &'a Entry, out: &mut Vec<u8>) -> Piece
     put_numbers(&[earlier.label().stamp], out);
     let mut edits = Vec::new();
     match (entry.value(), earlier.value()) {
+        (Value::String(new), Value::String(old)) => {
+            let (new, mut old) = (new.as_slice(), old.as_slice().chunks(PAGE_BYTES));
+            put_numbers(&[new.len() as u64], out);
+            let pages = new.chunks(PAGE_BYTES).zip((0..).step_by(PAGE_BYTES));
+            let changed = pages.filter(|&(page, _)| old.next() != Some(page));
+            edits.extend(changed.map(|(page, offset)| Edit::Page(page, offset)));
+        }
         (Value::List(new), Value::List(old)) => return put_splices(new, old, out),
         (Value::Stream(new), Value::Stream(old)) => {
             put_numbers(&new.marks().to_numbers(), out);
@@ -109,7 +126,12 @@ pub(super) fn begin(
         Value::Hash(Hash::Table(table)) => Elements::Table(table.clone()),
         Value::Set(set) => Elements::Set(set.clone()),
         Value::SortedSet(set) => Elements::SortedSet(set.clone()),
-        Value::String(_) | Value::Hash(Hash::Packed(_)) => return Err(MISFIT),
+        Value::String(string) => {
+            let length = usize::try_from(take_number(input)?).or(Err(MISFIT))?;
+            let kept = &string.as_slice()[..length.min(string.as_slice().len())];
+            Elements::String { bytes: kept.to_vec(), length }
+        }
+        Value::Hash(Hash::Packed(_)) => return Err(MISFIT),
     };
     Ok((elements, List::default()))
 }
@@ -132,6 +154,13 @@ pub(super) fn apply(
 ) -> Result<(), ChunkError> {
     let (string, verb) = (take_string(input)?, take_byte(input)?);
     match (elements, verb) {
+        (Elements::String { bytes, .. }, PUT) => {
+            // Pages come in order, so one that makes the string longer leaves no gap.
+            let offset = usize::try_from(take_number(input)?).ok().filter(|&it| it <= bytes.len());
+            let start = offset.ok_or(MISFIT)?;
+            bytes.resize(bytes.len().max(start + string.len()), 0);
+            bytes[start..start + string.len()].copy_from_slice(string);
+        }
         (Elements::List(list), PUSH) => list.push(End::Right, string),
         (Elements::List(list), KEEP) => {
             let len = skip(earlier, input)?;

@@ -60,7 +60,7 @@ fn no_pieces<'a>() -> Pieces<'a> {
     Box::new(|_| false)
 }
 
-/// A collection that `earlier` has too goes as edits of that.
+/// A collection or a large string that `earlier` has too goes as edits of that.
 pub(crate) fn encode<'a>(
     number: u16,
     slot: &'a Slot,
@@ -184,6 +184,11 @@ struct OpenKey {
 }
 
 enum Elements {
+    /// A string that is being edited, and the length that it must come to.
+    String {
+        bytes: Vec<u8>,
+        length: usize,
+    },
     List(List),
     Stream(Stream),
     Packed(Vec<(Vec<u8>, Vec<u8>)>),
@@ -293,6 +298,7 @@ impl SlotBuilder {
             }
             let first = take_string(input)?;
             match &mut open.elements {
+                Elements::String { .. } => unreachable!("a string has elements only as edits"),
                 Elements::List(list) => list.push(End::Right, first),
                 Elements::Stream(stream) => {
                     if !stream.restore(first) {
@@ -311,6 +317,10 @@ impl SlotBuilder {
         }
         let label = Label { key: &open.key, stamp: open.stamp, expiry: open.expiry };
         self.put(match open.elements {
+            Elements::String { bytes, length } if bytes.len() == length => {
+                Entry::of_string(label, &bytes)
+            }
+            Elements::String { .. } => return Err(CUT_SHORT),
             Elements::List(list) => Entry::of_list(label, list),
             Elements::Stream(stream) => Entry::of_stream(label, stream),
             Elements::Table(table) => Entry::of_table(label, table),
