@@ -111,6 +111,20 @@ pub fn pipelines(plan: Plan) -> Verdict {
     end(world)
 }
 
+/// Each write of a strict pipeline waits for a commit in the other shard, and one for the hand-over
+/// too. That takes longer than a lone write may wait, but replies keep coming.
+pub fn strict_pipeline(plan: Plan) -> Verdict {
+    let (mut world, tag) = found(plan)?;
+    let other = world.plan().tags(1).next().unwrap();
+    let client = send(&mut world, 3, Ask::begin_strict_pipeline());
+    start(&mut world, &tag);
+    approach_give(&mut world, SECOND / 2)?;
+    let append = |(number, tag)| Ask::Write(format!("APPEND {tag}a {number},"));
+    world.send(client, (1..).zip([&tag, &other, &tag, &other]).map(append).collect());
+    world.run_for(2 * SECOND)?;
+    end(world)
+}
+
 /// A pop is applied just before *give*, and turns out long after *take* to have reached nobody.
 fn lose_a_reply(plan: Plan, pop: impl FnOnce(String) -> Ask) -> Verdict {
     let (mut world, tag) = found(plan)?;
@@ -265,6 +279,7 @@ fn no_scene_breaks_a_promise() {
         repeat_after_the_move,
         parked_pops,
         pipelines,
+        strict_pipeline,
         pop_in_doubt,
         once_pop_in_doubt,
         confirmation_after_a_move_back,
