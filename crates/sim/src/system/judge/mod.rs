@@ -83,6 +83,7 @@ pub fn judge(world: &World) -> Verdict<Tally> {
 pub fn judge_history(history: &History, plan: &Plan) -> Verdict<Tally> {
     let model = Model::replay(history, plan)?;
     ownership::check_coverage(history, &model)?;
+    ownership::check_hand_overs(history, &model)?;
     redirects::check(history, &model, plan)?;
     contract::check(history, &model, plan)?;
     serial::check(history, &model, plan)?;

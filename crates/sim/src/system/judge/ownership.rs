@@ -12,6 +12,8 @@ use crate::system::history::{Ask, Call};
 use crate::system::rebalancer::LIST_MARKERS;
 use crate::system::{History, Verdict, promise};
 
+const HAND_OVER_MAX: Duration = Duration::from_millis(500);
+
 /// For each shard, what it has owned since each time.
 #[derive(Default)]
 pub struct Ownership(Vec<Vec<(Time, SlotSet)>>);
@@ -58,6 +60,20 @@ impl Ownership {
         }
         Ok(())
     }
+}
+
+/// With no fault, slots that are given soon have an owner again, whatever is written and whoever leaves.
+pub fn check_hand_overs(history: &History, model: &Model) -> Verdict {
+    let changes = &model.ownership.0;
+    for pair in changes.iter().flat_map(|it| it.windows(2)).filter(|_| !history.has_faults) {
+        let (given_at, given) = (pair[1].0, pair[0].1.difference(&pair[1].1));
+        let later = changes.iter().flatten().filter(|(time, _)| *time > given_at);
+        let regained = later.filter(|(_, owned)| given.is_subset(owned)).map(|it| it.0).min();
+        let length = regained.unwrap_or(Time::MAX).since(given_at);
+        let is_short = given.is_empty() || length <= HAND_OVER_MAX;
+        promise!("short hand-overs", is_short, "{length:?} for {given}, from {given_at}");
+    }
+    Ok(())
 }
 
 /// Every shard that a call's gateway may have taken to own the key, from the call's sending `until`.
