@@ -46,9 +46,9 @@ impl Order {
 
     /// Notes that the lane's owner is sending the lane's next envelopes in chunks, so that they are
     /// not fetched as well.
-    pub(crate) fn expect_chunks(&mut self, lane: usize) {
+    pub(crate) fn expect_chunks(&mut self, lane: usize, after: Position) {
         let mut repair = self.repair.lane(lane);
-        repair.expect_chunks(self, lane);
+        repair.expect_chunks(self, lane, after);
         self.repair.set_lane(lane, repair);
     }
 

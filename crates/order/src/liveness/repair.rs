@@ -54,6 +54,8 @@ pub(crate) struct LaneRepair {
     /// By when the next chunk of a stream that is under way should have come. Asking before then
     /// would only queue the same bytes again behind that stream.
     chunk_due: Duration,
+    /// The lane's owner has said that it sends what follows this in chunks.
+    announced_after: Option<Position>,
     /// Whether the lane's owner was heard directly at the last review.
     was_heard: bool,
     is_stranded: bool,
@@ -188,9 +190,12 @@ impl LaneRepair {
         order.now.mono + order.links[source].rtt() * 2 + FETCH_SLACK * (1 << doublings)
     }
 
-    /// Notes that `source` is sending what comes next in the lane.
-    pub fn expect_chunks(&mut self, order: &Order, source: usize) {
-        self.chunk_due = self.chunk_deadline(order, source);
+    /// Notes that `source` is sending what follows `after` in its lane.
+    pub fn expect_chunks(&mut self, order: &Order, source: usize, after: Position) {
+        self.announced_after = self.announced_after.max(Some(after));
+        if order.lanes[source].holds(after) {
+            self.chunk_due = self.chunk_deadline(order, source);
+        }
     }
 
     /// Notes a chunk whose envelopes have been stored. `before` is the lane's frontier before that.
@@ -198,7 +203,10 @@ impl LaneRepair {
         let frontier = order.lanes[chunk.lane as usize].frontier();
         let expires = self.chunk_deadline(order, source);
         if frontier != before {
-            self.chunk_due = if chunk.last { Duration::ZERO } else { expires };
+            // Heartbeats pass chunks, so the owner's next stream may be queued behind this one.
+            let is_unasked = chunk.id == 0 && source == chunk.lane as usize;
+            let is_followed = is_unasked && Some(frontier.0) <= self.announced_after;
+            self.chunk_due = if chunk.last && !is_followed { Duration::ZERO } else { expires };
         }
         let Some(asked) = self.gap.asked.as_mut().filter(|asked| asked.source == source) else {
             return;

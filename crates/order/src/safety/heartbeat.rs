@@ -108,8 +108,8 @@ impl Order {
                 self.learn(TermRecord::sealed(lane, end))?;
             }
         }
-        if heartbeat.chunks_after.is_some_and(|after| self.lanes[author].holds(after)) {
-            self.expect_chunks(author);
+        if let Some(after) = heartbeat.chunks_after {
+            self.expect_chunks(author, after);
         }
         let peer = &mut self.peers[author];
         if message.sent == peer.newest {
