@@ -114,13 +114,14 @@ pub fn pipelines(plan: Plan) -> Verdict {
 /// Each write of a strict pipeline waits for a commit in the other shard, and one for the hand-over
 /// too. That takes longer than a lone write may wait, but replies keep coming.
 pub fn strict_pipeline(plan: Plan) -> Verdict {
-    let (mut world, tag) = found(plan)?;
+    let (mut world, tag) = found(Plan { batch_interval: Duration::from_millis(24), ..plan })?;
     let other = world.plan().tags(1).next().unwrap();
     let client = send(&mut world, 3, Ask::begin_strict_pipeline());
     start(&mut world, &tag);
-    approach_give(&mut world, SECOND / 2)?;
+    approach_give(&mut world, SECOND * 2 / 5)?;
     let append = |(number, tag)| Ask::Write(format!("APPEND {tag}a {number},"));
-    world.send(client, (1..).zip([&tag, &other, &tag, &other]).map(append).collect());
+    let stays = world.plan().tags(0).nth(1).unwrap();
+    world.send(client, (1..).zip([&tag, &other, &tag, &stays]).map(append).collect());
     world.run_for(2 * SECOND)?;
     end(world)
 }

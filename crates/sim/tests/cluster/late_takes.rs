@@ -184,6 +184,20 @@ fn a_heavy_writer_is_slowed_and_a_light_one_in_its_slot_is_not() -> Verdict {
 }
 
 #[test]
+fn a_writer_of_large_values_is_slowed_and_not_refused() -> Verdict {
+    let (mut world, tag) = found(narrow(plan(), 2))?;
+    let (key, value) = (tag.clone(), |step: usize| format!("{}", step % 7).repeat(200_000));
+    let write = move |step| format!("SET {key}{} {}", step % 11, value(step));
+    let mut writers = [1, 2].map(|node| Writer::new(&mut world, node, 130, write.clone()));
+    start(&mut world, &tag);
+    write_during_the_move(&mut world, 30 * SECOND, &mut writers)?;
+    check_hand_overs(&world)?;
+    world.run_for(5 * SECOND)?;
+    writers.iter().for_each(|writer| _ = writer.slowest(&mut world));
+    Ok(())
+}
+
+#[test]
 fn a_large_value_that_is_written_just_before_give_only_puts_the_hand_over_off() -> Verdict {
     let (mut world, tag) = found(narrow(plan(), 5))?;
     start(&mut world, &tag);
@@ -197,18 +211,18 @@ fn a_large_value_that_is_written_just_before_give_only_puts_the_hand_over_off() 
 
 #[test]
 fn a_large_queue_that_changes_in_its_middle_moves_at_the_first_try() -> Verdict {
-    let (mut world, tag) = found(plan())?;
+    let (mut world, tag) = found(narrow(plan(), 8))?;
     let job = |number: usize| format!("{number:020000}");
     for hundred in 0..5_usize {
         let filler = world.connect_raw(0);
         let push = |number: usize| format!("RPUSH {tag}q {}", job(hundred * 100 + number));
         world.send_raw(filler, &Vec::from_iter((0..100).map(push)));
-        world.run_for(SECOND / 5)?;
+        world.run_for(SECOND / 2)?;
     }
     start(&mut world, &tag);
     let cancel = move |step| format!("LREM {tag}q 1 {}", job(100 + step / 10 * 37 % 300));
     let mut writers = [Writer::new(&mut world, 2, 100, cancel)];
-    write_during_the_move(&mut world, 5 * SECOND, &mut writers)?;
+    write_during_the_move(&mut world, 8 * SECOND, &mut writers)?;
     assert_eq!(check_hand_overs(&world)?, 1);
     assert!(writers[0].slowest(&mut world) < HAND_OVER_MAX);
     Ok(())
@@ -223,7 +237,7 @@ fn a_large_value_on_narrow_links_does_not_stall_the_taker() -> Verdict {
     start(&mut world, &tag);
     write_during_the_move(&mut world, 10 * SECOND, &mut writers)?;
     check_hand_overs(&world)?;
-    assert!(writers.iter().all(|it| it.slowest(&mut world) < SECOND * 2 / 5));
+    assert!(writers.iter().all(|it| it.slowest(&mut world) < SECOND / 4));
     Ok(())
 }
 
@@ -231,9 +245,13 @@ fn a_large_value_on_narrow_links_does_not_stall_the_taker() -> Verdict {
 /// the answers to its latest copies heard nothing, and lost its lease to one that did the same.
 #[test]
 fn a_move_ends_though_the_taker_voids_most_parcels() -> Verdict {
-    let (mut world, _) = found(Plan { max_outbox_bytes: 30, ..plan() })?;
+    let (mut world, tag) = found(Plan { max_outbox_bytes: 30, ..plan() })?;
+    call(&mut world, format!("SET {tag}a 1"))?;
     call(&mut world, "FLUSHALL".into())?;
-    call(&mut world, "WB.MOVE START 0 1 0-8191".into())?;
+    call(
+        &mut world,
+        format!("WB.MOVE START 0 1 {}", cluster::founding_slots(cluster::ShardId(0), 2)),
+    )?;
     let mut drivers = Vec::new();
     for _ in 0..100 {
         world.run_for(SECOND / 10)?;
