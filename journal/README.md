@@ -93,6 +93,8 @@ stands, the entry's first line says what replaced it.
 - [following-the-guide.md](following-the-guide.md): the operations guide on real machines, and a balancer that split a pool
 - [fleet.md](fleet.md): 88 machines, a direct route that lost to the gateway, and a rebuild bound by one connection
 - [slot-moves.md](slot-moves.md): moving slots through the two shards' own logs
+- [short-hand-overs.md](short-hand-overs.md): declining a late *take*, and braking the writers that outrun a copy
+- [draining.md](draining.md): why receipts stay with the giver, and three wrong answers after a move
 - [one-owner.md](one-owner.md): one owner for each slot, through restores, old disks, and shards that come and go
 - [resizing.md](resizing.md): growing and shrinking with a command that keeps no state
 - [scale.md](scale.md): what grows with the cluster, what breaks at 1,000 nodes, and adding shards

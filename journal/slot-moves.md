@@ -1,7 +1,8 @@
 # Moving slots through the two shards' own logs
 
 **Decision, which stands.** The giver's replicas copy the slots through the taker's log, warn the gateways, commit *give*, and send
-what changed meanwhile with *take*. [docs/moves.md](../docs/moves.md) describes the steps.
+what changed meanwhile with *take*. [docs/moves.md](../docs/moves.md) describes the steps. [short-hand-overs.md](short-hand-overs.md) replaces
+how the driver judges its passes, and what happens when it fails.
 
 ## The problem
 
@@ -49,13 +50,23 @@ saw none of these.
 | The giver drains | A popped item is nowhere. |
 | Unsettled items of `WB.ONCE` pops move | Likewise. |
 | Warnings hold writes back | Clients get errors with no fault. |
+| *Give* holds up the reads at or above its time | A replica that wakes after the hand-over answers with an old value. |
+| A write to a slot's new owner waits for those sent to the old | A pipeline has a hole. |
 
-Five more rules can be switched off, and no scene or seed is known yet that needs them: `GiveStopsReads`, `ParcelsInOrder`,
-`KeylessWaitsForTake`, `BounceStallsSession` and `MovedSlotsAwaitOutcomes`. They rest on argument.
+Those two rested on argument for a while, since no seed needed them. The first wrong guess for *give* was a replica with a stalled disk and a
+cut link. It never lagged, because acknowledgements come in the same heartbeats that move its horizon. The gap is inside one turn: a replica
+that wakes holds *give* and the horizon at once, and looks at its reads before it applies.
+
+Three more need timings that are hard to script in a whole cluster. `replica/src/state/tests/moving.rs` gives the two shards those steps
+directly, with and without the rule.
+
+| Without this rule | The test finds |
+|---|---|
+| A taker applies parcels in order | *Take* passes a lost parcel, and an acknowledged write is gone. |
+| Commands on all keys wait for *take* | A key outlives a `FLUSHALL` that both shards answered. |
+| A write that is turned away stalls its session | The slot comes back, and the next write of the pipeline passes it. |
 
 ## What is still weak
 
-- A large string that keeps changing is sent whole in each pass. So is the shorter part of a list that changes in its middle.
 - A slot that is still arriving takes memory twice in the taker: as chunks in the replicated state, and as the value being built.
-- The pause uses up most of the 700 ms in which a write may be sent. A write that must also wait for others in its pipeline can then get
-  `TRYAGAIN`: in a strict pipeline even with no fault. `waybill-sim cluster --moves` reports such seeds under "no errors".
+- A new driver has no earlier snapshot to compare with, so it sends each changed key whole, once.
