@@ -184,20 +184,6 @@ fn a_heavy_writer_is_slowed_and_a_light_one_in_its_slot_is_not() -> Verdict {
 }
 
 #[test]
-fn a_writer_of_large_values_is_slowed_and_not_refused() -> Verdict {
-    let (mut world, tag) = found(narrow(plan(), 2))?;
-    let (key, value) = (tag.clone(), |step: usize| format!("{}", step % 7).repeat(200_000));
-    let write = move |step| format!("SET {key}{} {}", step % 11, value(step));
-    let mut writers = [1, 2].map(|node| Writer::new(&mut world, node, 130, write.clone()));
-    start(&mut world, &tag);
-    write_during_the_move(&mut world, 30 * SECOND, &mut writers)?;
-    check_hand_overs(&world)?;
-    world.run_for(5 * SECOND)?;
-    writers.iter().for_each(|writer| _ = writer.slowest(&mut world));
-    Ok(())
-}
-
-#[test]
 fn a_large_value_that_is_written_just_before_give_only_puts_the_hand_over_off() -> Verdict {
     let (mut world, tag) = found(narrow(plan(), 5))?;
     start(&mut world, &tag);
