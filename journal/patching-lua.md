@@ -53,7 +53,15 @@ The patch costs ordinary scripts some of their budget, because they now pay for 
 | `cjson.decode` of 40 bytes | 72,000 | 44,000 |
 
 A whole node spent 4.2 to 4.6 µs on `return 1` before and 4.7 to 4.8 after, and 59 to 62 µs on a script of 100 `GET`s before and 50 to 52 after
-(three runs of 10,000 each).
+(three runs of 10,000 each, before the change below).
+
+### A transaction of BullMQ's no longer fitted
+
+The new prices cut the largest flow that BullMQ can add from 1,095 children to 662, which `scripts/queues features` caught. Each child calls a script of 26 KB, and
+each call loaded its bytecode anew. That took 36 µs, which we now charged in full. Lowering the price would have hidden real time. So a thread keeps the state that it had
+just after loading its last script, and a call of the same script starts from a copy of that, in 2.7 µs. What a thread holds differs between replicas and must not decide a
+price. So the discount goes only to a call that follows one of the same script in the same envelope, which every replica knows. A flow could then have 1,198 children.
+BullMQ's `drain` went from 6,500 jobs to 5,700, and `clean` from 1,630 to 1,490, with the new receipts of scripts in the same build.
 
 ## The choices
 
@@ -88,6 +96,8 @@ every read of every database would have to wait for every script of an admin.
   1.6 s on a number of 75 digits near the smallest double.
 - With the first patch, arithmetic on subnormal numbers still took 8 times its price, and `table.maxn` 8.5 times.
 - The targets of an assignment did not count as nesting, so a text could recurse about 9,000 frames deep in the parser. Reading found this, and no timing would have.
+- Bytecode need not be about as long as its text. Each nested function repeats the names of the variables that it passes on, so a text of 200 KB made 15 MB, which no limit counted.
+  Bytecode may now be 16 times as long as its text.
 
 ## Still known
 

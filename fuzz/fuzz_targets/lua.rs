@@ -31,7 +31,8 @@ impl Host for Budget {
 }
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
-    let input = Input { keys: &[], arguments: &[Bytes::copy_from_slice(data)], seed: 7 };
+    let input =
+        Input { keys: &[], arguments: &[Bytes::copy_from_slice(data)], seed: 7, is_repeat: false };
     for script in [data, DECODERS].into_iter().flat_map(|it| Script::compile(it, |_| Ok(()))) {
         _ = script::run(&script, &input, &mut Budget(Some(1_000_000)));
     }

@@ -2,8 +2,8 @@
 //!
 //! The interpreter is Lua 5.1.5. The folder `lua` has our changes to it, most of which only charge for work.
 //!
-//! - **No call sees another.** Each begins with a byte-for-byte copy of one pristine state, and the
-//!   collector never runs. Even the addresses of objects are the same everywhere, as far as Lua
+//! - **No call sees another.** Each begins with a byte-for-byte copy of one pristine state that has
+//!   loaded its script, and the collector never runs. Even the addresses of objects are the same everywhere, as far as Lua
 //!   looks at them, so tables have the same order and memory runs out at the same point.
 //! - **Everything is charged** to the caller's budget: steps, memory, and each loop of the interpreter,
 //!   the compiler or a library whose length a script can choose. No clock is involved. `price` has the
@@ -47,6 +47,9 @@ pub struct Input<'a> {
     pub arguments: &'a [Bytes],
     /// Where `math.random` starts.
     pub seed: u64,
+    /// The call comes straight after one of the same script, as every replica knows. The script is
+    /// then still loaded, so the call costs less.
+    pub is_repeat: bool,
 }
 
 /// The script ran out of work, memory or stack, or its host stopped it. The caller must undo what it
@@ -58,12 +61,12 @@ pub struct Stopped;
 pub fn run(script: &Script, input: &Input, host: &mut dyn Host) -> Result<Reply, Stopped> {
     // This may compile the script, which takes the interpreter too.
     let bytecode = script.bytecode();
-    vm::with_fresh_state(host, |lua| {
+    vm::with_script(bytecode, input.is_repeat, host, |lua| {
         lua.charge(price::CALL)?;
         library::begin_call(lua, input)?;
         lua.push_native(library::note_error_position)?;
-        let handler = lua.top();
-        if lua.load_bytecode(bytecode)? && lua.call_protected(0, Some(1), Some(handler))? {
+        lua.insert(1);
+        if matches!(lua.last(), Value::Function(_)) && lua.call_protected(0, Some(1), Some(1))? {
             convert::to_reply(lua, lua.top())
         } else if matches!(lua.last(), Value::String(text) if text.ends_with(b"stack overflow")) {
             // Endless recursion ends in an ordinary error of Lua's, which would undo nothing.

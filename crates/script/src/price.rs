@@ -7,8 +7,8 @@ pub const MEMORY_MAX: usize = 64 << 20;
 /// The longest script. Lua's lexer is not safe on texts of gigabytes, and compiling takes time.
 pub const SOURCE_BYTES_MAX: usize = 512 << 10;
 
-/// Restoring the pristine state, and entering and leaving the interpreter.
-pub const CALL: usize = 3000;
+/// Entering and leaving the interpreter. Restoring its state is charged by size.
+pub const CALL: usize = 1000;
 /// One instruction of the interpreter.
 pub const STEP: usize = 5;
 /// Calling a library function.
@@ -69,11 +69,17 @@ pub fn scan(bytes: usize) -> usize {
 
 /// Compiling a source of this length, apart from the work that the compiler meters.
 pub fn compiling_price(bytes: usize) -> usize {
-    CALL + bytes.saturating_mul(40)
+    3 * CALL + bytes.saturating_mul(40)
 }
 
 /// The most that the compiler may meter for a source of this length. It is linear because a replica
 /// compiles the scripts of a checkpoint again, and nothing but their length bounds that.
 pub fn compiling_limit(bytes: usize) -> usize {
     (100_000 + bytes.saturating_mul(200)).min(24_000_000)
+}
+
+/// The most bytecode for a source of this length. Each nested function repeats the names of the
+/// variables that it passes on, so a text could stand for hundreds of times its size.
+pub fn bytecode_limit(bytes: usize) -> usize {
+    256 + bytes.saturating_mul(16)
 }

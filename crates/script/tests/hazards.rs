@@ -232,7 +232,11 @@ fn a_script_from_a_checkpoint_runs_as_one_that_was_just_compiled() {
     let source = "return tostring({})";
     let (script, mut meter) =
         (Script::compiled_before(source.as_bytes()), Meter { left: Some(WORK) });
-    let result = run(&script.unwrap(), &Input { keys: &[], arguments: &[], seed: 7 }, &mut meter);
+    let result = run(
+        &script.unwrap(),
+        &Input { keys: &[], arguments: &[], seed: 7, is_repeat: false },
+        &mut meter,
+    );
     assert_eq!((result, meter.left), run_within(WORK, source));
 }
 
@@ -387,7 +391,7 @@ fn library_functions_take_any_arguments() {
         let script = Script::compile(source.as_bytes(), |_| Ok(())).unwrap();
         for choice in (0..16 * 16 * 16).step_by(5) {
             let arguments = [0, 4, 8].map(|shift| ((choice >> shift & 15) + 1).to_string().into());
-            let input = Input { keys: &[], arguments: &arguments, seed: 7 };
+            let input = Input { keys: &[], arguments: &arguments, seed: 7, is_repeat: false };
             _ = run(&script, &input, &mut Meter { left: Some(50_000) });
         }
     }

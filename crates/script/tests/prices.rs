@@ -3,8 +3,8 @@
 mod support;
 
 use resp::Reply;
-use support::{Case, WORK, run_within};
-use waybill_script::Script;
+use support::{Case, Meter, WORK, run_within};
+use waybill_script::{Input, Script, run};
 
 fn price(source: &str) -> usize {
     let (result, left) = run_within(10 * WORK, source);
@@ -65,4 +65,32 @@ fn a_text_that_is_slow_to_compile_is_refused() {
     let (work, error) = compile(&source);
     assert!(matches!(&error, Some(Reply::Error(it)) if it.contains("too long to compile")));
     assert!(work < WORK);
+}
+
+#[test]
+fn a_text_whose_bytecode_would_be_huge_is_refused() {
+    let name = "n".repeat(100_000);
+    let (open, close) = ("function f() ".repeat(150), "end ".repeat(150));
+    let (_, error) = compile(&format!("local {name} {open} return {name} {close}"));
+    assert!(matches!(&error, Some(Reply::Error(it)) if it.contains("too large")), "{error:?}");
+    assert_eq!(compile(&format!("local f = type {}", "f{}f''".repeat(20_000))).1, None);
+}
+
+/// Replicas differ in what their threads ran before, and that must not show.
+#[test]
+fn only_a_declared_repeat_makes_loading_cheaper() {
+    let locals = String::from_iter((0..2000).map(|it| format!("do local name{it} end ")));
+    let source = format!("KEYS[#KEYS + 1] = 1 do return #KEYS .. tostring({{}}) end {locals}");
+    let script = Script::compile(source.as_bytes(), |_| Ok(())).unwrap();
+    let call = |is_repeat| {
+        let mut meter = Meter { left: Some(WORK) };
+        let reply =
+            run(&script, &Input { keys: &[], arguments: &[], seed: 7, is_repeat }, &mut meter);
+        (reply.unwrap(), WORK - meter.left.unwrap())
+    };
+    let (first, again, repeat) = (call(false), call(false), call(true));
+    assert_eq!(first, again);
+    assert!(repeat.0 == first.0 && repeat.1 < first.1 / 4, "{repeat:?} {first:?}");
+    price("return 1");
+    assert_eq!(call(true), repeat);
 }

@@ -85,6 +85,8 @@ pub struct State {
     /// The limits and the work of the envelope that is being applied.
     budget: Budget,
     oversight: Oversight,
+    /// The script that the current envelope has run last.
+    last_script: Option<script::Sha>,
     /// The sessions that have new outcomes. Neither this nor the fields below are replicated.
     notified: Vec<u64>,
     /// What the last envelope published.
@@ -113,6 +115,7 @@ impl State {
             tables_before: None,
             budget: Budget::new(&Payload::default()),
             oversight: Oversight::default(),
+            last_script: None,
             notified: Vec::new(),
             publications: Vec::new(),
             ops_applied: 0,
@@ -138,6 +141,7 @@ impl State {
 
     /// Applies the next envelope. Returns what its batches' gateways should hear besides outcomes.
     pub fn apply(&mut self, time: Time, payload: Bytes) -> Vec<(u64, Response)> {
+        self.last_script = None;
         self.effects.counting_debt = self.tables.counting_debt.after(time.since(self.tables.stamp));
         // Two lanes can share a time, and `WATCH` must still tell their writes apart.
         self.tables.stamp = time.max(self.tables.stamp.next());

@@ -87,6 +87,7 @@ pub fn install(lua: &Lua) -> Result<(), Error> {
 
 /// Gives a fresh state its `KEYS`, `ARGV` and random seed.
 pub fn begin_call(lua: &Lua, input: &Input) -> Result<(), Error> {
+    let top = lua.top();
     lua.settings().random.set(input.seed);
     lua.field(lua.push_registry()?, GLOBALS)?;
     let globals = lua.table(lua.top())?;
@@ -94,7 +95,7 @@ pub fn begin_call(lua: &Lua, input: &Input) -> Result<(), Error> {
         convert::push_array(lua, strings, |string| lua.push_string(string))?;
         lua.set_field(globals, name)?;
     }
-    lua.truncate(0);
+    lua.truncate(top);
     Ok(())
 }
 

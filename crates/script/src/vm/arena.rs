@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::mem::MaybeUninit;
 use std::ptr;
 
-use crate::price::MEMORY_MAX;
+use crate::price::{self, MEMORY_MAX};
 
 const REGION_ALIGNMENT: usize = 1 << 32;
 const BLOCK_ALIGNMENT: usize = 8;
@@ -83,15 +83,24 @@ impl Arena {
 
     /// Forgets every block, and puts back those of the image.
     pub fn restore(&mut self, Image(image): &Image) {
-        let used = self.used.replace(image.len());
-        // SAFETY: both ranges are within the region, and `&mut` shows that nothing uses it.
-        unsafe {
-            if used > KEPT_BYTES {
-                let spare = self.start.add(KEPT_BYTES).cast();
-                libc::madvise(spare, used - KEPT_BYTES, libc::MADV_DONTNEED);
-            }
-            ptr::copy_nonoverlapping(image.as_ptr(), self.start.cast(), image.len());
+        self.used.set(image.len());
+        // SAFETY: the range is within the region, and `&mut` shows that nothing uses it.
+        unsafe { ptr::copy_nonoverlapping(image.as_ptr(), self.start.cast(), image.len()) };
+    }
+
+    /// Forgets every block.
+    pub fn clear(&mut self) {
+        if let Some(spare @ 1..) = self.used.take().checked_sub(KEPT_BYTES) {
+            // SAFETY: as above.
+            unsafe { libc::madvise(self.start.add(KEPT_BYTES).cast(), spare, libc::MADV_DONTNEED) };
         }
+    }
+}
+
+impl Image {
+    /// The price of taking or restoring it.
+    pub fn price(&self) -> usize {
+        price::bulk(self.0.len()) / 2 + price::memory(self.0.len().saturating_sub(KEPT_BYTES))
     }
 }
 

@@ -20,6 +20,7 @@ mod stack;
 use std::cell::RefCell;
 use std::ffi::c_void;
 use std::ptr;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use mlua_sys as ffi;
@@ -34,7 +35,8 @@ pub use native::{Guard, Native};
 pub use stack::{Error, Lua, Table, Value};
 
 /// A compiled script. Lua does not check bytecode, so only [`compile`] may make this.
-pub struct Bytecode(Box<[u8]>);
+#[derive(Clone)]
+pub struct Bytecode(Arc<[u8]>);
 
 /// What belongs to one call. Lua keeps a pointer to it, as its allocator's argument.
 struct Context<'a> {
@@ -43,11 +45,21 @@ struct Context<'a> {
     settings: Settings,
 }
 
-/// A thread's interpreter. Between calls, its arena holds the pristine state.
+/// A thread's interpreter.
 struct Machine {
     arena: Arena,
     state: *mut ffi::lua_State,
     pristine: Image,
+    last_loaded: Option<Loaded>,
+}
+
+/// The state just after a script was loaded into the pristine one. Loading a library's script takes
+/// longer than running it, and one script is often called many times in a row.
+struct Loaded {
+    bytecode: Bytecode,
+    image: Image,
+    /// What loading it was charged.
+    work: usize,
 }
 
 thread_local! {
@@ -113,27 +125,72 @@ impl Machine {
             ffi::lua_settop(state, 0);
             state
         };
-        Machine { state, pristine: arena.image(), arena }
+        Machine { state, pristine: arena.image(), arena, last_loaded: None }
     }
 }
 
-/// Gives `work` a state that nothing has used.
-pub fn with_fresh_state<R>(
+/// Gives `work` a state that holds only the script's function, or else the reason why Lua refused it.
+/// Loading is charged whether or not this thread must do it again, unless the call `is_repeat`.
+pub fn with_script<R>(
+    bytecode: &Bytecode,
+    is_repeat: bool,
     host: &mut dyn Host,
     work: impl FnOnce(&Lua) -> Result<R, Error>,
 ) -> Result<R, Stopped> {
-    MACHINE.with_borrow_mut(|machine| {
-        let context = Context::new(&machine.arena, host);
-        // SAFETY: the state is not used again before the next call has set its own context.
-        let lua = unsafe {
-            ffi::lua_setallocf(machine.state, allocate, context.as_pointer());
-            Lua::new(machine.state, &context)
+    MACHINE.with_borrow_mut(|Machine { arena, state, pristine, last_loaded }| {
+        let loaded = match last_loaded.take().filter(|it| Arc::ptr_eq(&it.bytecode.0, &bytecode.0))
+        {
+            Some(loaded) => {
+                arena.restore(&loaded.image);
+                loaded
+            }
+            None => {
+                // The compiler has made the same strings within its limit, which so bounds this too.
+                let mut allowance = Allowance(usize::MAX);
+                arena.restore(pristine);
+                enter(arena, *state, &mut allowance, |lua| lua.load_bytecode(bytecode))
+                    .inspect_err(|_| arena.clear())?;
+                let image = arena.image();
+                let work = usize::MAX - allowance.0 + image.price();
+                Loaded { bytecode: bytecode.clone(), image, work }
+            }
         };
-        let result = work(&lua);
-        let verdict = context.budget.settle();
-        machine.arena.restore(&machine.pristine);
-        verdict.and(result.or(Err(Stopped)))
+        let price = if is_repeat { loaded.image.price() } else { loaded.work };
+        *last_loaded = Some(loaded);
+        let result = enter(arena, *state, host, |lua| lua.charge(price).and_then(|()| work(lua)));
+        arena.clear();
+        result
     })
+}
+
+/// Gives `work` a state that nothing has used.
+fn with_fresh_state<R>(
+    host: &mut dyn Host,
+    work: impl FnOnce(&Lua) -> Result<R, Error>,
+) -> Result<R, Stopped> {
+    MACHINE.with_borrow_mut(|Machine { arena, state, pristine, .. }| {
+        arena.restore(pristine);
+        let result = enter(arena, *state, host, work);
+        arena.clear();
+        result
+    })
+}
+
+/// Gives `work` the machine's state, which its arena must hold whole.
+fn enter<R>(
+    arena: &Arena,
+    state: *mut ffi::lua_State,
+    host: &mut dyn Host,
+    work: impl FnOnce(&Lua) -> Result<R, Error>,
+) -> Result<R, Stopped> {
+    let context = Context::new(arena, host);
+    // SAFETY: the state is not used again before the next call has set its own context.
+    let lua = unsafe {
+        ffi::lua_setallocf(state, allocate, context.as_pointer());
+        Lua::new(state, &context)
+    };
+    let result = work(&lua);
+    context.budget.settle().and(result.or(Err(Stopped)))
 }
 
 /// Compiles a text, which is never taken for bytecode. The error is the compiler's message. Also
@@ -143,7 +200,10 @@ pub fn compile(code: &[u8]) -> (Result<Bytecode, String>, usize) {
     let mut allowance = Allowance(limit);
     let compiled = with_fresh_state(&mut allowance, |lua| {
         Ok(match lua.load_text(code, c"@user_script")? {
-            true => Ok(Bytecode(lua.dump().into())),
+            true => match lua.dump(price::bytecode_limit(code.len())) {
+                Some(bytecode) => Ok(Bytecode(bytecode.into())),
+                None => Err("its compiled form would be too large".into()),
+            },
             false => Err(String::from_utf8_lossy(lua.string(lua.top())?).into_owned()),
         })
     });

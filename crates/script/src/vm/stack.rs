@@ -352,29 +352,32 @@ impl<'a> Lua<'a> {
     }
 
     /// As [`Lua::load_text`]. Lua checks the code again, and its checker has refused valid code before.
-    pub fn load_bytecode(&self, Bytecode(bytecode): &Bytecode) -> Result<bool, Error> {
+    pub(super) fn load_bytecode(&self, Bytecode(bytecode): &Bytecode) -> Result<bool, Error> {
         self.charge(price::bulk(bytecode.len()))?;
         self.load(bytecode, c"bytecode")
     }
 
-    /// The bytecode of the Lua function on top of the stack.
-    pub(super) fn dump(&self) -> Vec<u8> {
+    /// The bytecode of the Lua function on top of the stack, unless it is longer than `limit`.
+    pub(super) fn dump(&self, limit: usize) -> Option<Vec<u8>> {
         unsafe extern "C-unwind" fn append(
             _: *mut ffi::lua_State,
             piece: *const c_void,
             length: usize,
             out: *mut c_void,
         ) -> c_int {
+            let (out, limit) = unsafe { &mut *out.cast::<(Vec<u8>, usize)>() };
+            if out.len() + length > *limit {
+                return 1;
+            }
             if length > 0 {
-                let piece = unsafe { std::slice::from_raw_parts(piece.cast(), length) };
-                unsafe { &mut *out.cast::<Vec<u8>>() }.extend_from_slice(piece);
+                out.extend_from_slice(unsafe { std::slice::from_raw_parts(piece.cast(), length) });
             }
             0
         }
         assert!(matches!(self.last(), Value::Function(_)));
-        let mut out = Vec::<u8>::new();
-        unsafe { ffi::lua_dump_(self.state, append, (&raw mut out).cast()) };
-        out
+        let mut out = (Vec::<u8>::new(), limit);
+        let status = unsafe { ffi::lua_dump_(self.state, append, (&raw mut out).cast()) };
+        (status == 0).then_some(out.0)
     }
 
     /// The place in a script from which this function was called, as `user_script:3: `.

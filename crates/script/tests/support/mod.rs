@@ -31,7 +31,7 @@ impl Host for Meter {
 /// The result, and the work that was left. Compiling is free.
 pub fn run_within(work: usize, source: &str) -> (Result<Reply, Stopped>, Option<usize>) {
     let mut meter = Meter { left: Some(work) };
-    let input = Input { keys: &[], arguments: &[], seed: 7 };
+    let input = Input { keys: &[], arguments: &[], seed: 7, is_repeat: false };
     let result = match Script::compile(source.as_bytes(), |_| Ok(())) {
         Ok(script) => run(&script, &input, &mut meter),
         Err(refusal) => Ok(refusal),

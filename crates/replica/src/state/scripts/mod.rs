@@ -145,7 +145,8 @@ impl State {
                     }
                     state.effects.removals.get_or_insert_default();
                     let at = (state.effects.database, time);
-                    run(&script, &eval, grant, state, at, call.number)
+                    let is_repeat = state.last_script.replace(script.sha()) == Some(script.sha());
+                    run(&script, &eval, grant, state, at, call.number, is_repeat)
                 })
             }
             ScriptCommand::Load(source) => {
@@ -179,7 +180,7 @@ impl State {
                 self.oversight.note_beginning(found.sha(), None);
                 let reply = found
                     .compile(&meter)
-                    .and_then(|script| run(&script, &eval, grant, &mut reader, at, salt));
+                    .and_then(|script| run(&script, &eval, grant, &mut reader, at, salt, false));
                 self.oversight.note_end();
                 reply
             }
@@ -291,9 +292,15 @@ fn run(
     data: &mut dyn Data,
     at: (Database, Time),
     salt: u64,
+    is_repeat: bool,
 ) -> Result<Reply, Reply> {
     let seed = wire::fingerprint([at.1.nanos(), salt].map(u64::to_le_bytes).as_flattened());
-    let input = Input { keys: eval.keys, arguments: eval.arguments, seed: u64::from(seed) << 16 };
+    let input = Input {
+        keys: eval.keys,
+        arguments: eval.arguments,
+        seed: u64::from(seed) << 16,
+        is_repeat,
+    };
     let mut gate = Gate::new(data, (eval, script.flags()), grant, at)?;
     script::run(script, &input, &mut gate).map_err(|_| data.meter().stop_script().reply())
 }

@@ -106,3 +106,17 @@ fn a_stop_covers_its_call_and_the_next_seconds_but_nothing_before() {
     rig.wait(1, SECOND);
     assert_eq!(rig.run_op(incr()), Reply::Integer(3));
 }
+
+/// A replica that starts from a checkpoint does not know what ran in the envelope before.
+#[test]
+fn a_script_is_cheaper_when_repeated_in_one_envelope_and_only_then() {
+    let mut rig = Rig::new();
+    let source = String::from_iter((0..2000).map(|it| format!("do local name{it} end ")));
+    rig.run_op(scripting(&["script", "load", &source]));
+    let call = || scripting(&["evalsha", &Sha::of(source.as_bytes()).to_string(), "0"]);
+    let [first, second, twice] = [1, 1, 2].map(|count| {
+        rig.send(1, &Vec::from_iter((0..count).map(|_| call())));
+        rig.state.last_work()
+    });
+    assert!(first == second && twice < first * 3 / 2, "{first} {second} {twice}");
+}
