@@ -102,14 +102,15 @@ impl Keyspace {
         time: Time,
         effects: &mut Effects,
     ) -> Reply {
-        let reply = self.run(command, args, time, effects);
-        if let Some(removals) = &mut effects.removals {
-            removals.note_command(command, args, &reply);
+        // A lone command's reply is not copied on its way out.
+        if effects.removals.is_none() {
+            return self.run(command, args, time, effects);
         }
+        let reply = self.run(command, args, time, effects);
+        effects.removals.iter_mut().for_each(|it| it.note_command(command, args, &reply));
         reply
     }
 
-    #[inline(always)]
     fn run(
         &mut self,
         command: &Command,
