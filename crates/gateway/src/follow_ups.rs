@@ -40,6 +40,10 @@ const LAST_BEATS: u64 = 3;
 /// writes to begin.
 const LAST_BEATS_AFTER_POP: u64 = 6;
 
+/// A connection that begins more follow-ups than this is taken to be done with its oldest. That bounds
+/// the receipts of a consumer whose requests all differ.
+const RUNNING_MAX: usize = 64;
+
 /// A connection, and the host that it comes from.
 #[derive(Clone, Copy)]
 pub struct Peer {
@@ -312,6 +316,10 @@ impl FollowUps {
         let host = self.hosts.entry(peer.host).or_insert_with(new);
         host.last_active = host.beat;
         let taker = host.takers.entry(peer.client).or_default();
+        if taker.running.len() == RUNNING_MAX {
+            let oldest = taker.running.pop_front().expect("there are some");
+            taker.end_soon(oldest, host.beat);
+        }
         taker.running.push_back(FollowUp {
             receipt: None,
             request: None,

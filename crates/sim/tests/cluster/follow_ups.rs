@@ -294,6 +294,20 @@ fn a_client_whose_requests_all_differ_does_not_keep_a_node_from_stopping() -> Ve
 }
 
 #[test]
+fn a_client_whose_requests_all_differ_keeps_only_its_latest_receipts() -> Verdict {
+    let mut scene = Scene::new(plan(), 80 * 5, 600 * SECOND)?;
+    let take = |number| Ask::Transaction {
+        guard: None,
+        commands: vec![format!("LMPOP 2 {{0}}q {{0}}{number} LEFT COUNT 5")],
+    };
+    let last = scene.world.send(scene.own, (0..80).map(take).collect()).end - 1;
+    scene.finish(last)?;
+    scene.world.run_for(SECOND * 7 / 4)?;
+    scene.world.crash(0, Crash::Kill);
+    scene.end(64 * 5)
+}
+
+#[test]
 fn a_push_that_is_held_through_an_outage_stays_covered() -> Verdict {
     let mut scene = Scene::new(plan(), 1, 600 * SECOND)?;
     scene.remove(1)?;
