@@ -59,6 +59,8 @@ In the system:
   stricter judge showed this in 4 seeds of 100.
 - **One client's costly script let a new pop pass one that was waiting**, since it used up the envelope's time for waking. Waking now has
   a reserve of 1 ms. Serving the backlog first in the next envelope would not have helped a pop in the same one.
+- **One large write under a move's brake** held its connection for 9 s, and the next write got `TRYAGAIN` with no fault. A write now costs at
+  most 400 ms. Writers that outrun the copy all the same are stopped by the tighter brakes that follow.
 
 In the judge, each a documented limit that no workload had reached:
 
@@ -70,8 +72,17 @@ In the judge, each a documented limit that no workload had reached:
 A wrong guess: a pop that was answered 57 ms late looked like a cancel with a fresh deadline. The node had been short of memory, and had
 taken the pop up late.
 
+## Speed
+
+A seed took about 2 s of CPU, of which 55% went on waiting for order time to follow the wall clocks' leaps at the end. That went with the
+leaps. One seed took 78 s, because values of 300 KB went in fragments of 16 bytes. No write has more than about 500 now, as with the sizes that
+ship. What is left has no single large part: the nodes' invariants, which are checked after every turn, take 16%.
+
 ## Still open
 
 - An `OOM` that a script meets while it runs does not cut its pipeline. If the shard gets room in that very moment, a later write of the
   pipeline can succeed. The gateway learns of that error only with the reply, so it would have to hold back all that follows a script.
+- A removed node that still runs gets no new links. If a node that stays restarts meanwhile, the removed one's clients can get errors, and
+  jobs that it has delivered can be listed as in doubt. The judge counts that node as cut off. Stopping removed nodes first is no way out, since
+  the others go on counting them as part of the cluster until they reload.
 - The workload sends no read from within a script, and no `XREAD` of several streams.
