@@ -35,7 +35,7 @@ impl Errands {
         let shard = if action.is_for_taker() { departure.taker } else { departure.giver };
         let floor = match &action {
             Action::Give(_) => departure.give_at.unwrap_or_default(),
-            Action::Decline(_) => departure.take_by,
+            Action::Decline(_) => departure.take_by.unwrap_or_default(),
             // The keys keep their stamps, and *take* must follow *give*, whatever the clocks do.
             Action::Parcel(_) => view.state.tables.stamp,
             _ => Time::ZERO,

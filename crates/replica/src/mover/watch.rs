@@ -32,12 +32,12 @@ impl Watch {
         if departure.phase() != Phase::Given {
             return;
         }
-        let (given_at, is_due) = (departure.given_at, view.clock >= departure.take_by);
+        let (given_at, is_due) = (departure.given_at, Some(view.clock) >= departure.take_by);
         let action = match self.standing.stage() {
             Stage::Taken | Stage::Finished => Action::Release(()),
             stage @ (Stage::Refused | Stage::Full) => Action::End(stage as i32),
             _ if !rules.keeps(Rule::ReleaseAfterTake) => Action::Release(()),
-            _ if departure.is_cancelling => Action::Refuse(()),
+            _ if departure.take_by.is_none() => Action::Refuse(()),
             _ if self.standing.declined >= given_at => Action::TakeBack(given_at),
             _ if !is_due || !rules.keeps(Rule::LateTakeIsDeclined) => return,
             _ if !rules.keeps(Rule::DeclineBeforeTakeBack) => Action::TakeBack(given_at),

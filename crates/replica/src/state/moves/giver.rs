@@ -55,7 +55,7 @@ pub struct Departure {
     pub pace: u64,
     #[prost(enumeration = "Phase", tag = "6")]
     pub phase: i32,
-    /// The slots have been given, and the taker is to be asked to refuse them for good.
+    /// The slots have been given, and the move is to end if they return.
     #[prost(bool, tag = "7")]
     pub is_cancelling: bool,
     /// The driver's last report, and its time.
@@ -71,9 +71,10 @@ pub struct Departure {
     pub given_at: Time,
     #[prost(uint64, tag = "12")]
     pub last_ledger_id: u64,
-    /// From this time on, the taker is asked to decline that *give*.
-    #[prost(message, required, tag = "13")]
-    pub take_by: Time,
+    /// From this time on, the taker is asked to decline that *give*. A restored giver has none, since
+    /// it does not know when it gave the slots. It has the taker refuse the whole move.
+    #[prost(message, optional, tag = "13")]
+    pub take_by: Option<Time>,
 }
 
 impl Departure {
@@ -211,7 +212,10 @@ impl State {
                 self.advance_departure(id, Action::End(Stage::Refused as i32));
                 return Ok(());
             }
-            _ => departure.is_cancelling = true,
+            _ => {
+                departure.is_cancelling = true;
+                departure.take_by = departure.take_by.min(Some(self.tables.stamp));
+            }
         }
         departure.give_at = None;
         departure.lift_brake();
@@ -242,14 +246,14 @@ impl State {
                 if departure.give_at.is_some_and(|it| it <= time) =>
             {
                 self.give(&mut departure);
-                departure.take_by = time + Duration::from_millis(millis.into());
+                departure.take_by = Some(time + Duration::from_millis(millis.into()));
             }
-            // A restored giver is cancelling, and does not know the time of its *give*.
             (Action::TakeBack(given_at), Phase::Given)
-                if given_at == departure.given_at && !departure.is_cancelling =>
+                if given_at == departure.given_at && departure.take_by.is_some() =>
             {
                 self.set_owned(self.tables.moves.owned.union(&departure.slots));
-                departure.set_phase(Phase::Copying);
+                let is_over = departure.is_cancelling;
+                departure.set_phase(if is_over { Phase::Cancelled } else { Phase::Copying });
             }
             (Action::Release(()), Phase::Given) => {
                 self.keyspace.forget_slots(&departure.slots, time);

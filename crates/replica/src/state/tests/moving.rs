@@ -230,3 +230,13 @@ fn a_receipt_that_is_renewed_without_end_holds_up_its_own_slots_move_for_a_minut
     assert_eq!((seconds, it.giver.state.ledger().len()), (60, 1));
     assert_eq!((&late.entries[0].item[..], late.entries[0].undelivered), (&b"moves"[..], false));
 }
+
+#[test]
+fn a_cancel_does_not_make_a_declined_hand_over_any_longer() {
+    let mut it = Move::start(None);
+    it.give();
+    it.giver.run_op(Op::Move(Box::new(MoveCommand::Cancel(()))));
+    it.take_back();
+    it.copy();
+    assert!(it.departure().has_ended() && it.owners() == [true, false]);
+}
