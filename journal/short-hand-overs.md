@@ -17,7 +17,7 @@ These are the scenes of `sim/tests/cluster/late_takes.rs`, in virtual time, in t
 | The driver is killed at *give* | 1,011 ms | 316 and back to the giver, then 124 |
 | `LREM` in a queue of 10 MB, links of 8 MB/s | 1,515 | 119 |
 | 6 MB written just before *give*, links of 5 MB/s | The move had not ended after 20 s | 316 and back, then 119 |
-| `COPY` of 1.5 MB ten times a second, links of 5 MB/s | 600 | 119, with that slot's writes stopped |
+| `COPY` of 1.5 MB ten times a second, links of 5 MB/s | 600 | 119, with that slot's writes stopped. The scene now renames the value, since an equal copy is no longer sent. |
 | Four writers of 0.8 MB/s each, links of 2 MB/s | 1,496 | 142. They wait up to 3.5 s, and a light writer in the same slot up to 586 ms. The move takes 14 s, and took 3. |
 | A value of 15 MB, links of 5 MB/s | The taker's own writers get `UNKNOWN` | Their slowest write takes 195 ms |
 

@@ -132,15 +132,15 @@ pub fn take_comes_late(plan: Plan) -> Verdict {
     end(world)
 }
 
-/// One small command makes a large value again and again, faster than the links could carry it.
+/// One small command makes a large value under a new key again and again, faster than the links could carry it.
 pub fn writer_outruns_the_copy(plan: Plan) -> Verdict {
     let (mut world, tag) = found(narrow(plan, 5))?;
     let calm = world.plan().tags(0).nth(1).unwrap();
     let slots = [&tag, &calm].map(|tag| cluster::slot_of(tag.as_bytes()));
-    call(&mut world, format!("SETRANGE {tag}large 1500000 x"))?;
-    let copy = move |_| format!("COPY {tag}large {tag}copy REPLACE");
+    call(&mut world, format!("SETRANGE {tag}large0 1500000 x"))?;
+    let rename = move |step| format!("RENAME {tag}large{step} {tag}large{}", step + 10);
     let mut writers =
-        [Writer::new(&mut world, 2, 100, copy), Writer::counting(&mut world, 2, &calm)];
+        [Writer::new(&mut world, 2, 100, rename), Writer::counting(&mut world, 2, &calm)];
     call(&mut world, format!("WB.MOVE START 0 1 {},{}", slots[0], slots[1]))?;
     write_during_the_move(&mut world, 30 * SECOND, &mut writers)?;
     check_hand_overs(&world)?;
