@@ -39,7 +39,7 @@ Each case loops until it is stopped at 48 ms of charged work. The figures are pr
 | **Cases over 100 ms** | 67, of which 17 were killed | 2 |
 
 The figures vary with the load. In the worst run, before sorts got their price, 12 cases were over 100 ms, and the random indexes took 251 to 396. The example
-failed that time, at 5.2 times the price.
+failed that time, at 5.2 times the price, and once more at 6.0, when that case took 285 to 551.
 
 The patch costs ordinary scripts some of their budget, because they now pay for what they always did. These are the most turns of a loop that fit:
 
@@ -101,6 +101,6 @@ every read of every database would have to wait for every script of an admin.
 
 ## Still known
 
-- A step that misses the processor's cache costs the same as one that does not. The case that does nothing else takes 4.3 to 5.2 times its price on a busy machine.
+- A step that misses the processor's cache costs the same as one that does not. The case that does nothing else takes 4.3 to 6 times its price on a busy machine.
 - A replica compiles a script from a checkpoint at its first call, for free, since its peers do no such work. A transaction that calls a full cache of contrived
   scripts could, by their prices, hold a restarted replica for four seconds, once. We did not try it.
