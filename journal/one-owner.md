@@ -76,3 +76,9 @@ for all, the announcement, the higher epoch, or the loss of a slot that came bac
 - A command on a forgotten slot gets the ordinary `TRYAGAIN`, whose text speaks of a majority. Only `status` gives the cause.
 - A drained shard whose disks are gone must be formed and started once more, so that it can be closed.
 - In the simulator a restore comes after the ordinary judgement, with a judge that knows only owners and jobs.
+
+## What was run
+
+When `resizing` and `restores` were first drawn, about 1,000 seeds forced one or both. They found the bugs above. In the last 490, which took a shard back
+over 600 times, no slot had two owners and every move ended. Three of those seeds broke the judge of the clocks instead. In one, five of twelve wall clocks were
+5 s ahead, and a calendar followed them while only some nodes had taken up a removal.
