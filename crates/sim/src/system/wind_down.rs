@@ -156,6 +156,9 @@ impl World {
     /// Pops from an empty list in every shard, through a new connection to each node.
     fn write_everywhere(&mut self, name: &str) -> Vec<ConnectionId> {
         let plan = self.plan().clone();
+        // A connection to a node that is out of the balancer would only add to another's load.
+        let nodes = (0..plan.nodes()).step_by(plan.nodes().div_ceil(WRITERS_MAX));
+        let nodes = Vec::from_iter(nodes.filter(|&node| self.balanced(node) == node));
         let write = |node| {
             let connection = self.connect(node, Reads::Linearizable, Duration::ZERO);
             let tags = (0..plan.shards).flat_map(|shard| plan.tags(shard).next());
@@ -163,7 +166,7 @@ impl World {
             self.send(connection, pops.collect());
             connection
         };
-        (0..plan.nodes()).step_by(plan.nodes().div_ceil(WRITERS_MAX)).map(write).collect()
+        nodes.into_iter().map(write).collect()
     }
 
     /// Has every node write to every shard, then reads all lists, strings and ledgers.

@@ -97,10 +97,12 @@ pub fn may_be_refused(history: &History, model: &Model, id: CallId) -> bool {
                 .maps
                 .had_one_owner((connection.node, connection.boot), it.sent..=it.answered())
     };
-    let meets = |it: &Call| {
-        slot(it) == slot(call) || slot(it).is_some() && (is_unconfined(it) || is_unconfined(call))
-    };
-    let cause = earlier().find(|it| is_behind_redirect(it) && meets(it));
+    // So a cut meets such a script, and its refusal then spreads the cut to all slots.
+    let mut has_spread = is_unconfined(call);
+    let cause = earlier().find(|it| {
+        has_spread |= it.error_code() == Some("TRYAGAIN") && is_unconfined(it);
+        is_behind_redirect(it) && (slot(it) == slot(call) || slot(it).is_some() && has_spread)
+    });
     let Some(since) = cause.filter(|_| slot(call).is_some()).map(Call::answered) else {
         return false;
     };
