@@ -42,7 +42,7 @@ cluster seed 1227, without tracing it. They are now measured against the region'
 ## Skips
 
 A node cannot tell a pause from a jump. Starting anew after each would make a stall of a whole shard, as by one slow script, into a cold start of some seconds.
-So the node keeps its old clock as a candidate, and takes it up again if voters agree, or if there are none and the wall clocks have got as far. A cluster that
+So the node keeps its old clock as a candidate, and takes it up again if voters agree, or if there are none and half of the cluster's wall clocks have got as far. A cluster that
 was paused as a whole has its proofs again within 450 ms, over links of up to 220. That is cheap enough to put the threshold at a proof's life of half a second,
 which bounds what a jump can do unnoticed. A proof that has run out no longer lets `earliest` run on, since that alone would have expired keys.
 
@@ -52,6 +52,8 @@ Found on the way:
 - A gateway works out deadlines from its replica's last status and its own monotonic clock. After a jump, one write in doubt gave its connection a floor a day ahead.
 - A jump that is smaller than a link's RTT overlaps the old measurement, and left a narrow, wrong offset for minutes (cluster seed 2247). An overlap that
   is suddenly narrower than both spans is now dropped.
+- At first the wall clocks in touch were enough to bear a skip out. In cluster seed 10480 both clocks of four replicas of five jumped by 10 s while the voters
+  that they could have heard were paused, and that shard's keys aged by 10 s.
 - A node that started while it heard too few of its region could contradict its former votes there (clock seed 503). That hole was old. Such a node now unsettles the roster for a while.
 
 ## Cold starts
@@ -78,7 +80,10 @@ That check dated from when the order was given wall clocks. After a jump its old
 ## What is still known
 
 - A jump of a monotonic clock by under half a second is not noticed, and its node can see a key expire early by as much.
-- A suspended machine can answer stale reads as it wakes, as before.
+- A suspended machine can answer stale reads as it wakes, as before. It also votes for its old time until its peers correct it, and nodes that restart
+  and hear only it take that time. In cluster seed 10401 most of a cluster thus fell 2.7 s behind, and a sound node's date was 1.7 s ahead for a moment. The judge
+  allows a suspension's length for that. A long one could fence the sound replicas off for as long. The machine's wall clock could reveal a suspension, but then
+  every step of a wall clock would cost a round trip without a proof. That was not tried.
 - A large jump times out that node's writes and holds at once. Their deadlines become floors, which delayed other nodes' writes by 0.64 s in the simulator, and by 1.06 s
   with three failed pops in one run of `waybill check` at a load of about 80 on 32 cores.
 - Wall clocks that are mostly set ahead while the whole cluster is down cannot be told from a longer stop.

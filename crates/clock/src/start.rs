@@ -179,7 +179,8 @@ impl Search {
     }
 
     /// A skip is usually a pause, across which the clock has kept running. Voters can bear that out.
-    /// If all were paused there are none, and it is enough that the wall clocks have got as far.
+    /// If all were paused there are none, and it is enough that half of the cluster's wall
+    /// clocks have got as far.
     fn is_former_right(
         &self,
         around: &Surroundings,
@@ -194,8 +195,8 @@ impl Search {
             return (others.nearest(time) - time).abs() <= WITNESSED_WITHIN;
         }
         let Some(offset) = around.offset.filter(|_| around.hears_majority()) else { return false };
-        let heard = has_listened.then(|| around.replicas.wall_of_those_heard());
-        let mut walls = heard.into_iter().chain(around.replicas.wall_of_majority());
+        let half = around.replicas.wall_of_half().filter(|_| has_listened);
+        let mut walls = half.into_iter().chain(around.replicas.wall_of_majority());
         walls.any(|wall| time <= wall.high.saturating_sub(offset).saturating_add(WITNESSED_WITHIN))
     }
 

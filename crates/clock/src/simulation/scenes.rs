@@ -92,6 +92,22 @@ fn a_jump_of_the_monotonic_clocks_of_a_node_a_shard_or_all_moves_nothing() {
     });
 }
 
+/// It looks just like a pause, and the voters that could tell are paused themselves.
+#[test]
+fn a_jump_of_both_clocks_of_a_shard_that_hears_no_voter_moves_nothing() -> Verdict {
+    let mut world = running(3, 3)?;
+    for node in 0..9 {
+        if node % 3 == 0 {
+            world.jump_monotonic(node, DAY);
+            world.nodes[node].wall_error = DAY;
+        } else {
+            world.nodes[node].paused_until = world.now + 4 * SECOND;
+        }
+    }
+    world.run(14 * SECOND)?;
+    widest(&mut world, 0..9).map(drop)
+}
+
 #[test]
 fn a_cluster_that_was_paused_as_a_whole_goes_on_within_two_round_trips() -> Verdict {
     let mut world = running(4, 2)?;
