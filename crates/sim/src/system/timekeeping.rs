@@ -22,17 +22,17 @@ pub struct Timekeeping {
     least_lead: Option<i64>,
     /// The nodes whose monotonic clocks have stood still, or jumped too little to be noticed.
     disturbed: BTreeSet<usize>,
-    /// The sum of those jumps, by which order time may gain.
-    small_jumps: Duration,
+    /// The sum of those errors, by which order time may gain. Starting nodes can take them over.
+    errors: Duration,
     were_walls_mostly_wrong: bool,
     /// Order time may have leapt with reason.
     is_excused: bool,
 }
 
 impl Timekeeping {
-    pub fn note_disturbance(&mut self, node: usize, jump: Duration) {
+    pub fn note_disturbance(&mut self, node: usize, error: Duration) {
         self.disturbed.insert(node);
-        self.small_jumps += jump;
+        self.errors += error;
     }
 
     pub fn note_walls_mostly_wrong(&mut self) {
@@ -63,7 +63,7 @@ impl World {
     /// Call it after a turn of this machine.
     pub(super) fn judge_timekeeping(&mut self, machine: usize) -> Verdict {
         self.excuse_cold_start();
-        let slack = self.doubt_of_clocks() + self.timekeeping.small_jumps;
+        let slack = self.doubt_of_clocks() + self.timekeeping.errors;
         let (now, judge) = (self.net.now, &mut self.timekeeping);
         let process = self.nodes[machine].process.as_ref();
         let Some(process) = process.filter(|_| !judge.is_excused) else { return Ok(()) };

@@ -388,13 +388,13 @@ impl World {
         self.clock_jumps += 1;
         self.history.pauses.push((node, now, now + length));
         self.history.false_timers.push((node, now, now + length));
-        self.disturb(node, Duration::ZERO);
+        self.disturb(node, length);
     }
 
-    fn disturb(&mut self, node: usize, jump: Duration) {
+    fn disturb(&mut self, node: usize, error: Duration) {
         self.history.clocks = Clocks::MostlyWrong;
         self.note_wrong_clock(node);
-        self.timekeeping.note_disturbance(node, jump);
+        self.timekeeping.note_disturbance(node, error);
     }
 
     pub fn copy_disks(&self, node: usize) -> BTreeMap<usize, SimulatedDisk> {
