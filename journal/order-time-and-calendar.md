@@ -53,7 +53,9 @@ Found on the way:
 - A jump that is smaller than a link's RTT overlaps the old measurement, and left a narrow, wrong offset for minutes (cluster seed 2247). An overlap that
   is suddenly narrower than both spans is now dropped.
 - At first the wall clocks in touch were enough to bear a skip out. In cluster seed 10480 both clocks of four replicas of five jumped by 10 s while the voters
-  that they could have heard were paused, and that shard's keys aged by 10 s.
+  that they could have heard were paused, and that shard's keys aged by 10 s. Demanding half of the cluster's ("Believe a clock that has skipped only on the word of a voter or half of
+  the wall clocks") was worse: a shard that was merely cut off and paused then started cold, and fell 2.5 s behind (clock seed 562). It now listens for 5 s, and then believes them.
+- That seed also showed a node without the time whose `earliest` ran on past the others' new clock. Such a node now has no proof at all.
 - A node that started while it heard too few of its region could contradict its former votes there (clock seed 503). That hole was old. Such a node now unsettles the roster for a while.
 
 ## Cold starts

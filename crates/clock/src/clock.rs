@@ -487,8 +487,6 @@ impl Clock {
             Ok(Found::Former) => search.take_former().expect("it was just judged"),
             Ok(Found::Anew { time, others, offset }) => {
                 (self.offset, self.walls_ahead) = (offset, None);
-                // An `earliest` that was proved with the old clock may be far ahead.
-                self.shards.values_mut().for_each(|shard| shard.proof = Proof::default());
                 if may_contradict_region {
                     self.region.doubt_own_vote(self.now + notice);
                 }
@@ -544,8 +542,10 @@ impl Clock {
                     (false, _) => region,
                 }
             });
+            // A node that has lost the time may start a new clock, which an old `earliest` would outrun.
+            let former = if own.voter.is_some() { shard.proof } else { Proof::default() };
             // Writes are stamped above `latest`, and a shard's time can never be set back.
-            shard.proof = shard.proof.renewed(self.now, votes.filter(|it| it.width() <= FAR));
+            shard.proof = former.renewed(self.now, votes.filter(|it| it.width() <= FAR));
         }
     }
 }

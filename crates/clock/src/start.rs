@@ -24,6 +24,10 @@ const WALLS_AGREE_WITHIN: Nanos = 10 * SECOND;
 /// A clock that has skipped is believed if it is this close to its witnesses.
 const WITNESSED_WITHIN: Nanos = 200 * MILLISECOND;
 
+/// How long a clock that has skipped waits for better witnesses than a few wall clocks. A peer that hears
+/// a voter has taken the time from it well before.
+const WITNESSES_AWAITED: Nanos = 2 * VOTES_EXPIRE;
+
 /// What keeps a node from knowing the time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
@@ -59,6 +63,14 @@ pub enum Found {
     Former,
     /// A new clock starts at `time`. Its vote must cover what the `others` vote.
     Anew { time: Nanos, others: Option<Span>, offset: Option<Nanos> },
+}
+
+/// On a clock that has skipped.
+enum Verdict {
+    Right,
+    /// It will be believed unless a voter is heard first.
+    Likely,
+    Unfounded,
 }
 
 /// What a search times its waits by.
@@ -148,8 +160,10 @@ impl Search {
         }
         let listened = self.listening_since.map_or(0, |since| around.now - since);
         let has_listened = around.is_alone || listened >= LISTEN;
-        if self.is_former_right(around, others, has_listened) {
-            return Ok(Found::Former);
+        match self.judge_former(around, others, listened) {
+            Verdict::Right => return Ok(Found::Former),
+            Verdict::Likely => return Err(Wait::Walls),
+            Verdict::Unfounded => {}
         }
         if !around.hears_majority() || !has_listened {
             return Err(Wait::Peers);
@@ -179,25 +193,35 @@ impl Search {
     }
 
     /// A skip is usually a pause, across which the clock has kept running. Voters can bear that out.
-    /// If all were paused there are none, and it is enough that half of the cluster's wall
-    /// clocks have got as far.
-    fn is_former_right(
+    /// If all were paused there are none, and it is enough that the wall clocks have got as far. The
+    /// fewer of those are heard, the longer the node listens for a voter first.
+    fn judge_former(
         &self,
         around: &Surroundings,
         others: Option<Span>,
-        has_listened: bool,
-    ) -> bool {
-        let Some(time) = self.former.as_ref().map(Steady::time) else { return false };
-        if !Rule::SkipsNeedWitnesses.is_kept() {
-            return true;
+        listened: Nanos,
+    ) -> Verdict {
+        let Some(time) = self.former.as_ref().map(Steady::time) else { return Verdict::Unfounded };
+        let is_witnessed = |others: Span| (others.nearest(time) - time).abs() <= WITNESSED_WITHIN;
+        if others.is_some_and(is_witnessed) || !Rule::SkipsNeedWitnesses.is_kept() {
+            return Verdict::Right;
         }
-        if let Some(others) = others {
-            return (others.nearest(time) - time).abs() <= WITNESSED_WITHIN;
+        let offset = around.offset.filter(|_| others.is_none() && around.hears_majority());
+        let Some(offset) = offset else { return Verdict::Unfounded };
+        let walls = [
+            (around.replicas.wall_of_majority(), 0),
+            (around.replicas.wall_of_half(), LISTEN),
+            (Some(around.replicas.wall_of_those_heard()), WITNESSES_AWAITED),
+        ];
+        let wait = walls.into_iter().find_map(|(wall, wait)| {
+            let reached = wall?.high.saturating_sub(offset).saturating_add(WITNESSED_WITHIN);
+            (time <= reached).then_some(wait)
+        });
+        match wait {
+            Some(wait) if listened >= wait => Verdict::Right,
+            Some(_) => Verdict::Likely,
+            None => Verdict::Unfounded,
         }
-        let Some(offset) = around.offset.filter(|_| around.hears_majority()) else { return false };
-        let half = around.replicas.wall_of_half().filter(|_| has_listened);
-        let mut walls = half.into_iter().chain(around.replicas.wall_of_majority());
-        walls.any(|wall| time <= wall.high.saturating_sub(offset).saturating_add(WITNESSED_WITHIN))
     }
 
     /// Starts at what most of the wall clocks read, less the calendar, and above the disks.

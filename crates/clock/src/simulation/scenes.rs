@@ -109,6 +109,18 @@ fn a_jump_of_both_clocks_of_a_shard_that_hears_no_voter_moves_nothing() -> Verdi
 }
 
 #[test]
+fn a_shard_that_was_paused_while_cut_off_from_the_others_loses_no_time() -> Verdict {
+    let mut world = running(3, 3)?;
+    for node in [0, 3, 6] {
+        (world.nodes[node].side, world.nodes[node].paused_until) = (1, world.now + SECOND);
+    }
+    world.run(7 * SECOND)?;
+    assert_dates(&world, 0);
+    assert_eq!(world.calendars[0].millis(), 0);
+    Ok(())
+}
+
+#[test]
 fn a_cluster_that_was_paused_as_a_whole_goes_on_within_two_round_trips() -> Verdict {
     let mut world = running(4, 2)?;
     world.nodes.iter_mut().for_each(|node| node.paused_until = world.now + 5 * SECOND);

@@ -277,6 +277,10 @@ impl World {
         }
         let (mono, wall) = (node.mono(self.now), node.wall(self.now));
         let Some(clock) = &mut node.clock else { return };
+        if clock.time(mono).is_none() {
+            // A node that has lost the time drops its proof, as in a restart.
+            node.earliest = Time::ZERO;
+        }
         match event {
             Event::Wake(_) if node.wake > self.now => return,
             Event::Wake(_) => {}
@@ -338,9 +342,9 @@ impl World {
             };
             let earliest = node.bounds(now).earliest;
             let proved = clock.proof(node.shard).at(Duration::ZERO).earliest;
-            // A node that has lost the time may start a new clock, as after a restart.
-            let kept = if clock.status().wait.is_some() { Time::ZERO } else { proved };
-            if proved < std::mem::replace(&mut node.earliest, kept) {
+            if proved < std::mem::replace(&mut node.earliest, proved)
+                && clock.status().wait.is_none()
+            {
                 return Err(format!("the `earliest` of node {index} went back"));
             }
             let Status { has_region, is_proved_across_shards, .. } = clock.status();
