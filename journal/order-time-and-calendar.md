@@ -88,5 +88,6 @@ That check dated from when the order was given wall clocks. After a jump its old
   every step of a wall clock would cost a round trip without a proof. That was not tried.
 - A large jump times out that node's writes and holds at once. Their deadlines become floors, which delayed other nodes' writes by 0.64 s in the simulator, and by 1.06 s
   with three failed pops in one run of `waybill check` at a load of about 80 on 32 cores.
+- A cold start on congested links can begin as far behind as they are slow (cluster seeds 2551 and 2693). Keys then live that much longer, and the calendar makes up the date.
 - Wall clocks that are mostly set ahead while the whole cluster is down cannot be told from a longer stop.
 - Without stated round trips, nodes that all start on a congested link still have shifted bounds. One that is stated too low widens them.

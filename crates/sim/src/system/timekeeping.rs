@@ -25,6 +25,10 @@ pub struct Timekeeping {
     /// The sum of those errors, by which order time may gain. Starting nodes can take them over.
     errors: Duration,
     were_walls_mostly_wrong: bool,
+    /// The longest lag during each cold start. A clock starts by the least that the wall clocks can
+    /// read, so it may start that much behind, and nothing moves order time forward afterwards.
+    cold_start_lags: Vec<Duration>,
+    is_starting_cold: bool,
     /// Order time may have leapt with reason.
     is_excused: bool,
 }
@@ -42,6 +46,11 @@ impl Timekeeping {
     /// Whether order time must still be the true time, if no single wall clock has been wrong.
     pub fn has_true_time(&self) -> bool {
         self.disturbed.is_empty() && !self.is_excused
+    }
+
+    /// How far order time may trail the true time, for the lags under which it has started.
+    pub fn lost_in_cold_starts(&self) -> Duration {
+        self.cold_start_lags.iter().sum()
     }
 
     /// The simulator itself makes time leap.
@@ -62,7 +71,9 @@ impl World {
 
     /// Call it after a turn of this machine.
     pub(super) fn judge_timekeeping(&mut self, machine: usize) -> Verdict {
-        self.excuse_cold_start();
+        if self.timekeeping.is_starting_cold || self.time_on(machine).is_none() {
+            self.excuse_cold_start();
+        }
         let slack = self.doubt_of_clocks() + self.timekeeping.errors;
         let (now, judge) = (self.net.now, &mut self.timekeeping);
         let process = self.nodes[machine].process.as_ref();
@@ -93,8 +104,14 @@ impl World {
 
     /// A cold start has nothing to go by but most of the wall clocks.
     pub(super) fn excuse_cold_start(&mut self) {
-        if self.timekeeping.were_walls_mostly_wrong && self.has_shard_without_time() {
-            self.timekeeping.is_excused = true;
+        let is_cold = self.has_shard_without_time();
+        let judge = &mut self.timekeeping;
+        if !std::mem::replace(&mut judge.is_starting_cold, is_cold) && is_cold {
+            judge.cold_start_lags.push(Duration::ZERO);
+        }
+        if let Some(longest) = judge.cold_start_lags.last_mut().filter(|_| is_cold) {
+            *longest = self.net.lags.iter().copied().fold(*longest, Duration::max);
+            judge.is_excused |= judge.were_walls_mostly_wrong;
         }
     }
 

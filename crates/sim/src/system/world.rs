@@ -551,10 +551,11 @@ impl World {
             self.history.note_lane(hosted.shard, id.node, now, is_open);
             // A replica whose node does not know the time takes no writes.
             if order.open_term().is_some() && has_true_time && clocks.cluster_time != Time::ZERO {
+                let lost = self.timekeeping.lost_in_cold_starts();
                 let behind = wall(now, 0).since(order.clock(clocks));
                 promise!(
                     "clocks",
-                    behind < MOST_LEAD + self.starting_lags[&id.node],
+                    behind < MOST_LEAD + self.starting_lags[&id.node] + lost,
                     "n{} is {behind:?} slow at {now:?}",
                     id.node
                 );
