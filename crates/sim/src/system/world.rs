@@ -453,6 +453,12 @@ impl World {
         self.net.lags.fill(Duration::ZERO);
         self.nodes.iter_mut().for_each(|node| node.forgotten_until = Duration::ZERO);
         (0..self.plan().nodes()).for_each(|node| self.start(node));
+        // A replaced machine of a removed node has no peers left that could tell it to retire.
+        for machine in (self.plan().nodes()..self.nodes.len()).rev() {
+            if self.nodes[machine].process.as_ref().is_some_and(|it| !self.is_member(it.id.node)) {
+                self.nodes.remove(machine).crash(Crash::Kill, &mut self.net);
+            }
+        }
     }
 
     /// Holds each replica's state against what any other had at the same position.

@@ -28,7 +28,9 @@ pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     check_holds(history, model)?;
     check_retries(history, model)?;
     let is_quiet = !history.has_faults && history.connections.iter().all(|it| !it.is_torn);
-    if let Some(&pop) = model.withdrawn.first().filter(|_| is_quiet) {
+    let is_dismissed =
+        |pop| model.attempts[pop].iter().any(|&it| is_dismissed_pop(history, &history.calls[it]));
+    if let Some(&pop) = model.withdrawn.iter().find(|pop| is_quiet && !is_dismissed(*pop)) {
         promise!("waiters", false, "it lost its place for no reason: {}", history.describe(pop));
     }
     Ok(())
