@@ -307,7 +307,9 @@ impl State {
         for op in split_ops(&ops) {
             let (mut op, mut decoded) = (op, decoder.decode(op));
             self.ops_applied += 1;
-            is_stalled |= is_outbox_full || self.budget.is_spent();
+            // A move has few steps in flight, with short replies, and must not starve behind long ones.
+            let must_fit = !matches!(decoded, Ok((Op::MoveStep(_), _)));
+            is_stalled |= is_outbox_full && must_fit || self.budget.is_spent();
             let uploaded;
             if let (Ok((Op::Uploaded(id), _)), false) = (decoded, is_stalled) {
                 match self.tables.uploads.take(session, *id) {

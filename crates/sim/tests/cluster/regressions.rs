@@ -255,3 +255,23 @@ fn pops_that_are_woken_late_behind_large_items_are_judged_at_their_own_time() {
     assert_ne!(script.ask(reader, read("LRANGE {0}q 0 -1")), "[]", "no waking was put off");
     assert_eq!(script.end().woken, 7);
 }
+
+/// Each move's parcels used to fill the session's outbox just ahead of the other's steps. That put its
+/// hand-over off, and could do so for ever.
+#[test]
+fn two_moves_end_at_the_first_try_although_each_reply_fills_the_outbox() {
+    for delay in [0, 40, 80] {
+        let plan = Plan { is_packed: true, max_outbox_bytes: 30, ..Plan::new(2, 4) };
+        let mut script = Script::new(plan);
+        script.history.has_faults = true;
+        for (giver, taker, slot) in [(0, 1, 1), (1, 0, 9000)] {
+            let operator = script.client(1);
+            script.send(
+                operator,
+                vec![Ask::Setting(format!("WB.MOVE START {giver} {taker} {slot}"))],
+            );
+            script.wait(delay);
+        }
+        assert_eq!(script.end().gives, 2);
+    }
+}
