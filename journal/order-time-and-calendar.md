@@ -31,6 +31,9 @@ so on sound machines it stays zero. At first each region's wall clocks were meas
 A shard whose machines had all been suspended would then step its calendar ahead, which we took for the cause of one that was 570 ms ahead in
 cluster seed 1227, without tracing it. They are now measured against the region's median.
 
+While shards were being removed, a node weighed a peer's list of wall clocks by its own newer cluster file, and cut it to that length. Five wrong ones of twelve thus
+became five of nine (cluster seed 6066). A list now counts whole.
+
 ## Who is ahead
 
 - **Follow a clock that is ahead, as far as the wall clocks less the calendar agree.** This was built first, and failed about one seed in a hundred of the
@@ -62,7 +65,8 @@ Found on the way:
 
 With fewer than most of the cluster's wall clocks in touch, a shard used to believe its own for a stop of up to 10 s, which a minority could thus add to every key's age.
 Always waiting for most is simplest, but a cluster of two shards could then not start one of them alone. So half will do after 2.5 s, since half
-includes a sound clock. With fewer, a short stop is not counted: keys then expire late, and never early.
+includes a sound clock. With fewer, we first let a short stop go uncounted. A node that restarted while cut off then ran 1.65 s behind with no clock at fault
+(cluster seed 5125), and for nothing, since [a shard that has restarted](../docs/owners.md) does not serve before others answer. It now waits.
 
 A disk's time counts once its replica has been witnessed, which also confirms its founding. Counting a time that most disks have reached needs no
 help from the order, but with three replicas and one old disk allowed it comes to the highest of all.

@@ -235,12 +235,10 @@ impl Search {
         let less = if Rule::StartLessCalendar.is_kept() { offset } else { 0 };
         let order_time = |wall: Nanos| wall.saturating_sub(less).min(START_MAX);
         // A few wall clocks that are far ahead look just like a long stop. If most do not answer, half
-        // will do, since they include a sound one. With fewer, a short stop is not counted at all.
-        let most = match around.replicas.wall_of_majority() {
-            Some(wall) => order_time(wall.high),
-            None if listened < VOTES_EXPIRE => return Err(Wait::Walls),
-            None => around.replicas.wall_of_half().map_or(saved, |wall| order_time(wall.high)),
-        };
+        // will do, since they include a sound one.
+        let half = || around.replicas.wall_of_half().filter(|_| listened >= VOTES_EXPIRE);
+        let most =
+            order_time(around.replicas.wall_of_majority().or_else(half).ok_or(Wait::Walls)?.high);
         let heard = order_time(around.replicas.wall_of_those_heard().cautious_guess(around.wall));
         if heard > most.max(saved) + WALLS_AGREE_WITHIN {
             return Err(Wait::Walls);

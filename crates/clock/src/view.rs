@@ -143,9 +143,10 @@ impl Group<'_> {
     ) -> Vec<(Span, u64)> {
         let members = self.heard.iter().filter_map(|member| Some((member, shift(member.reading)?)));
         let walls = members.flat_map(|(member, shift)| {
-            let weight = REGION_WEIGHT / shares(member).max(1) as u64;
-            let walls = member.reading.pong.region_walls.iter().take(member.region_size);
-            walls.map(move |&wall| (Span::point(wall).plus(shift), weight))
+            // By its cluster file, the member's region may have more nodes than by ours.
+            let walls = &member.reading.pong.region_walls;
+            let weight = REGION_WEIGHT / shares(member).max(walls.len()).max(1) as u64;
+            walls.iter().map(move |&wall| (Span::point(wall).plus(shift), weight))
         });
         walls.collect()
     }

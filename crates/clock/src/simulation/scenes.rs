@@ -166,6 +166,25 @@ fn a_cold_start_takes_the_calendar_off_the_walls() {
 }
 
 #[test]
+fn a_node_that_restarts_cut_off_from_most_starts_no_clock() -> Verdict {
+    let mut world = running(1, 4)?;
+    world.nodes[1].side = 1;
+    world.start(1);
+    world.run(10 * SECOND)?;
+    assert_eq!(wait_of(&world, 1), Some(Wait::Walls));
+    Ok(())
+}
+
+/// Five wall clocks of twelve are wrong, and three of the nine that will stay.
+#[test]
+fn a_node_with_a_newer_cluster_file_does_not_take_a_minority_of_walls_for_most() -> Verdict {
+    let mut world = running(3, 4)?;
+    [0, 5, 6, 8, 9].into_iter().for_each(|node| world.nodes[node].wall_error = 5 * SECOND);
+    world.revise(7, 1..4);
+    world.run(2 * SECOND)
+}
+
+#[test]
 fn a_stray_disk_does_not_move_a_cold_start() {
     assert_needs(Rule::DisksAreConfirmed, "ahead of the right time", || {
         let mut world = running(3, 1)?;
