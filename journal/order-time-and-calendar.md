@@ -59,6 +59,7 @@ Found on the way:
   that they could have heard were paused, and that shard's keys aged by 10 s. Demanding half of the cluster's ("Believe a clock that has skipped only on the word of a voter or half of
   the wall clocks") was worse: a shard that was merely cut off and paused then started cold, and fell 2.5 s behind (clock seed 562). It now listens for 5 s, and then believes them.
 - That seed also showed a node without the time whose `earliest` ran on past the others' new clock. Such a node now has no proof at all.
+- A starting node took the time from an answer that had waited out a pause of 0.4 s, and began that far behind (cluster seed 20321). It now waits a while for a clearer one.
 - A node that started while it heard too few of its region could contradict its former votes there (clock seed 503). That hole was old. Such a node now unsettles the roster for a while.
 
 ## Cold starts
@@ -88,7 +89,7 @@ That check dated from when the order was given wall clocks. After a jump its old
 - A jump of a monotonic clock by under half a second is not noticed, and its node can see a key expire early by as much.
 - A suspended machine can answer stale reads as it wakes, as before. It also votes for its old time until its peers correct it, and nodes that restart
   and hear only it take that time. In cluster seed 10401 most of a cluster thus fell 2.7 s behind, and a sound node's date was 1.7 s ahead for a moment. The judge
-  allows a suspension's length for that. A long one could fence the sound replicas off for as long. The machine's wall clock could reveal a suspension, but then
+  allows a suspension's length for that. A starting node now prefers a voter that its wall clock bears out, which helps only if it hears one. A long one could fence the sound replicas off for as long. The machine's wall clock could reveal a suspension, but then
   every step of a wall clock would cost a round trip without a proof. That was not tried.
 - A large jump times out that node's writes and holds at once. Their deadlines become floors, which delayed other nodes' writes by 0.64 s in the simulator, and by 1.06 s
   with three failed pops in one run of `waybill check` at a load of about 80 on 32 cores.

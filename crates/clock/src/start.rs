@@ -21,6 +21,8 @@ const VOTES_EXPIRE: Nanos = SHARD_VOTE_LIFE + PROOF_LIFE;
 const DISK_LEAD_MAX: Nanos = 5 * SECOND;
 /// A cold start waits if more wall clocks might put it this much later than those that agree now.
 const WALLS_AGREE_WITHIN: Nanos = 10 * SECOND;
+/// A starting node waits a while for a voter's clock to be known this well.
+const CLEAR_WITHIN: Nanos = 100 * MILLISECOND;
 /// A clock that has skipped is believed if it is this close to its witnesses.
 const WITNESSED_WITHIN: Nanos = 200 * MILLISECOND;
 
@@ -173,7 +175,7 @@ impl Search {
             return Err(Wait::Peers);
         }
         match others {
-            Some(others) => join(around, others),
+            Some(others) => join(around, others, listened),
             None => self.start_cold(around, listened),
         }
     }
@@ -283,7 +285,7 @@ impl Surroundings<'_> {
 }
 
 /// Takes the time from the voters. No disk can move it: a replica that is far ahead is fenced off.
-fn join(around: &Surroundings, others: Span) -> Result<Found, Wait> {
+fn join(around: &Surroundings, others: Span, listened: Nanos) -> Result<Found, Wait> {
     // Every time that was ever applied is on most of the disks, so the clock starts above those.
     let (confirmed, unconfirmed) = around.saved();
     let disks = [confirmed.map_or(0, |saved| saved.time), unconfirmed];
@@ -292,9 +294,16 @@ fn join(around: &Surroundings, others: Span) -> Result<Found, Wait> {
         return Err(Wait::Disks);
     }
     let offset = around.offset.or(confirmed.map(|saved| saved.offset));
-    let clearest = [&around.region, &around.replicas].into_iter().filter_map(Group::clearest);
-    let clearest = clearest.min_by_key(|span| span.width()).unwrap_or(others);
-    let guess = clearest.cautious_guess(around.wall.saturating_sub(offset.unwrap_or(0)));
+    let wall = around.wall.saturating_sub(offset.unwrap_or(0));
+    // A voter that has been suspended is behind, so those that the wall clock bears out come first.
+    let is_odd = |clock: &Span| clock.nearest(wall).abs_diff(wall) > WITNESSED_WITHIN as u64;
+    let clocks = around.region.clocks().chain(around.replicas.clocks());
+    let clearest = clocks.min_by_key(|clock| (is_odd(clock), clock.width())).unwrap_or(others);
+    // The answer may have waited out a pause, and the next will then be clearer.
+    if clearest.width() > CLEAR_WITHIN && listened < VOTES_EXPIRE {
+        return Err(Wait::Peers);
+    }
+    let guess = clearest.cautious_guess(wall);
     Ok(Found::Anew { time: others.nearest(guess), others: Some(others), offset: around.offset })
 }
 

@@ -67,10 +67,9 @@ impl Group<'_> {
         })
     }
 
-    /// The steady clock that is known most precisely.
-    pub fn clearest(&self) -> Option<Span> {
-        let time = |it: Reading| Some(Span::point(it.pong.voter?.time).plus(it.gained));
-        self.readings().filter_map(time).min_by_key(|span| span.width())
+    /// The steady clock of each member that votes.
+    pub fn clocks(&self) -> impl Iterator<Item = Span> {
+        self.readings().filter_map(|it| Some(Span::point(it.pong.voter?.time).plus(it.gained)))
     }
 
     /// The median of one clock from each member that votes.
