@@ -94,5 +94,8 @@ That check dated from when the order was given wall clocks. After a jump its old
 - A large jump times out that node's writes and holds at once. Their deadlines become floors, which delayed other nodes' writes by 0.64 s in the simulator, and by 1.06 s
   with three failed pops in one run of `waybill check` at a load of about 80 on 32 cores.
 - A cold start on congested links can begin as far behind as they are slow (cluster seeds 2551 and 2693). Keys then live that much longer, and the calendar makes up the date.
+- A node that hears half of the cluster but none of its voters starts cold, though the cluster runs. If most wall clocks have stepped ahead since its shard's calendar last did, it starts
+  that far ahead. Two of 400 seeds of the clock's simulator show this (`CLOCK_SEEDS=400`; the usual 100 pass). In seed 313 the node then rejoins, with a disk that would fence it off. In
+  seed 362 it stays the only voter of its shard, and that shard's other nodes wait for the voters to agree until it is restarted.
 - Wall clocks that are mostly set ahead while the whole cluster is down cannot be told from a longer stop.
 - Without stated round trips, nodes that all start on a congested link still have shifted bounds. One that is stated too low widens them.
