@@ -61,6 +61,10 @@ In the system:
   a reserve of 1 ms. Serving the backlog first in the next envelope would not have helped a pop in the same one.
 - **One large write under a move's brake** held its connection for 9 s, and the next write got `TRYAGAIN` with no fault. A write now costs at
   most 400 ms. Writers that outrun the copy all the same are stopped by the tighter brakes that follow.
+- **A move's steps starved behind a full outbox.** Two moves through one gateway voided each other's warnings for ever, with the simulator's
+  outbox of 30 bytes. Steps no longer need room there.
+- **A valid script got `CROSSSLOT` just after a cluster had grown from one shard**, since its gateway had granted it every slot. If its keys
+  are in one slot, the shard now confines it to that, as the gateway would have a moment later.
 
 In the judge, each a documented limit that no workload had reached:
 

@@ -105,6 +105,8 @@ impl Reach {
         match grant.is_confined {
             true => {}
             false if database.is_undivided() => self.add_slot(database.slots().start),
+            // If the cluster has grown since, it runs as its gateway would now have it run: confined.
+            false if have_one_slot(eval.keys) => {}
             false => self.is_unconfined = true,
         }
     }
@@ -130,7 +132,19 @@ impl Reach {
     }
 }
 
+fn have_one_slot(keys: &[Bytes]) -> bool {
+    let mut slots = keys.iter().map(|key| cluster::slot_of(key));
+    slots.next().is_some_and(|first| slots.all(|slot| slot == first))
+}
+
 impl State {
+    /// Confines a script that was granted all of database 0, if that is no longer all here.
+    pub(super) fn confine(&self, mut grant: Grant, database: Database) -> Grant {
+        let owns_all = || SlotSet::from(database.slots()).is_subset(self.keyspace.owned());
+        grant.is_confined = grant.is_confined || !database.is_undivided() && !owns_all();
+        grant
+    }
+
     /// A plain command on a key that is not owned fails without changing anything. So it need not
     /// be placed before it runs, but only if it fails, and ordinary commands pay nothing.
     #[inline]

@@ -131,6 +131,7 @@ impl State {
     #[inline(never)]
     pub(super) fn run_script_command(&mut self, args: &[Bytes]) -> Result<Reply, Reply> {
         let (grant, command) = parse(args)?;
+        let grant = self.confine(grant, self.effects.database);
         self.effects.meter.admit_script();
         match command {
             ScriptCommand::Eval(eval) => {
@@ -178,9 +179,9 @@ impl State {
             ScriptCommand::Eval(eval) if eval.is_read_only => {
                 let found = self.find_script(eval.code, &meter)?;
                 self.oversight.note_beginning(found.sha(), None);
-                let reply = found
-                    .compile(&meter)
-                    .and_then(|script| run(&script, &eval, grant, &mut reader, at, salt, false));
+                let reply = found.compile(&meter).and_then(|script| {
+                    run(&script, &eval, self.confine(grant, at.0), &mut reader, at, salt, false)
+                });
                 self.oversight.note_end();
                 reply
             }

@@ -120,3 +120,19 @@ fn a_script_is_cheaper_when_repeated_in_one_envelope_and_only_then() {
     });
     assert!(first == second && twice < first * 3 / 2, "{first} {second} {twice}");
 }
+
+/// Its gateway still took the cluster to have one shard. It used to get `CROSSSLOT` whatever it did.
+#[test]
+fn a_script_for_one_slot_runs_confined_once_the_cluster_has_grown() {
+    let state = State::new(0..8192, Keyspace::new(0..8192), Tables::default());
+    let mut rig = Rig { state, ..Rig::new() };
+    let mut call = |keys: &str, key: &str| {
+        let mut args = words(&format!("eval return(redis.call('incr',ARGV[1])) {keys} {key}"));
+        args.push(wire::Grant::default().to_argument());
+        rig.run_op(Op::Command(args))
+    };
+    // Both tags are in this shard.
+    assert_eq!(call("1 {2}a", "{2}b"), Reply::Integer(1));
+    assert_error(call("1 {2}a", "{3}b"), "CROSSSLOT");
+    assert_error(call("0", "{2}b"), "CROSSSLOT");
+}
