@@ -42,6 +42,9 @@ became five of nine (cluster seed 6066). A list now counts whole.
 - **The median decides, and in a tie the upper half says where the wall clocks lie.** All nodes then get one answer, whatever their calendars are.
   The mean of the two halves, which the median used to be, let one wrong clock of two take the other half of the way.
 
+A starting node waits while the voters that it hears are seconds apart. At first it waited for ever, and they could be waiting for its vote: after three
+nodes of eight were suspended, three shards never served again (cluster seed 50339, found in review). After 5 s it now joins the voter that the wall clocks are nearest to.
+
 ## Skips
 
 A node cannot tell a pause from a jump. Starting anew after each would make a stall of a whole shard, as by one slow script, into a cold start of some seconds.
@@ -95,7 +98,7 @@ That check dated from when the order was given wall clocks. After a jump its old
   with three failed pops in one run of `waybill check` at a load of about 80 on 32 cores.
 - A cold start on congested links can begin as far behind as they are slow (cluster seeds 2551 and 2693). Keys then live that much longer, and the calendar makes up the date.
 - A node that hears half of the cluster but none of its voters starts cold, though the cluster runs. If most wall clocks have stepped ahead since its shard's calendar last did, it starts
-  that far ahead. Two of 400 seeds of the clock's simulator show this (`CLOCK_SEEDS=400`; the usual 100 pass). In seed 313 the node then rejoins, with a disk that would fence it off. In
-  seed 362 it stays the only voter of its shard, and that shard's other nodes wait for the voters to agree until it is restarted.
+  that far ahead. Seed 313 of the clock's simulator shows this and fails (`CLOCK_SEEDS=400`; the usual 100 pass). The node then rejoins, with a disk that would
+  fence it off. If it has half of the cluster on its side, all may follow it.
 - Wall clocks that are mostly set ahead while the whole cluster is down cannot be told from a longer stop.
 - Without stated round trips, nodes that all start on a congested link still have shifted bounds. One that is stated too low widens them.

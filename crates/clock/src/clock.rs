@@ -509,15 +509,19 @@ impl Clock {
         let replicas = self.shard(&self.replicas, &own);
         let median = replicas.median(|voter| voter.region_time).expect("we vote");
         let target = median.nearest(time);
+        let ahead = |wall: Span| Some((wall.middle() - time).saturating_sub(self.offset?));
+        let pull = ahead(replicas.wall_of_those_heard()).unwrap_or(0).clamp(-WALL_PULL, WALL_PULL);
+        let gap = median.middle() - time + pull;
+        let walls_ahead = replicas.wall_of_majority().and_then(ahead).or(self.walls_ahead);
+        if std::mem::replace(&mut self.walls_ahead, walls_ahead).is_none() && walls_ahead.is_some()
+        {
+            // That median may have been a tie, which this node could not yet break.
+            return;
+        }
         if (target - time).abs() > FAR {
             self.keeping = Keeping::Searching(Search::again(self.now, None));
             return self.tell_peers();
         }
-
-        let ahead = |wall: Span| Some((wall.middle() - time).saturating_sub(self.offset?));
-        let pull = ahead(replicas.wall_of_those_heard()).unwrap_or(0).clamp(-WALL_PULL, WALL_PULL);
-        let gap = median.middle() - time + pull;
-        self.walls_ahead = replicas.wall_of_majority().and_then(ahead).or(self.walls_ahead);
         let Keeping::Running(steady) = &mut self.keeping else { return };
         steady.trim(gap / (TRIM_TIME / 1_000_000));
         let may_go_back = !steady.has_moved_within(REST_BEFORE_MOVING_BACK);

@@ -158,7 +158,7 @@ impl Search {
         let bounds = groups.filter_map(|it| it.tally(|voter| voter.vote).first_vote(it.members));
         let others = bounds.reduce(Span::cover);
         if others.is_some_and(|others| others.width() > FAR) {
-            return Err(Wait::Agreement);
+            return self.take_sides(around).ok_or(Wait::Agreement);
         }
         let listened = self.listening_since.map_or(0, |since| around.now - since);
         let has_listened = around.is_alone || listened >= LISTEN;
@@ -192,6 +192,20 @@ impl Search {
     /// out of touch may still be using. It cannot if enough others vote to stand in for those.
     pub fn may_contradict(&self, group: &Group) -> bool {
         self.has_voted && !group.meets_every_majority() && group.heard.len() < group.members
+    }
+
+    /// Voters that are far apart may need this node's vote to settle it. So once its former votes have
+    /// expired, it joins the one that most wall clocks, less the calendar, are nearest to.
+    fn take_sides(&self, around: &Surroundings) -> Option<Found> {
+        if around.now - self.began < WITNESSES_AWAITED {
+            return None;
+        }
+        let offset = around.offset.or(self.confirmed().map(|saved| saved.offset))?;
+        let wall = around.replicas.wall_of_majority()?.middle().saturating_sub(offset);
+        let clocks = around.region.clocks().chain(around.replicas.clocks());
+        let nearest = clocks.min_by_key(|clock| clock.nearest(wall).abs_diff(wall))?;
+        let time = nearest.cautious_guess(wall);
+        Some(Found::Anew { time, others: Some(nearest), offset: Some(offset) })
     }
 
     /// A skip is usually a pause, across which the clock has kept running. Voters can bear that out.

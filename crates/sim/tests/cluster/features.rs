@@ -49,6 +49,8 @@ fn seeds_that_once_failed_pass() {
         (5155, Some(Rolling), &[Moves]),
         (6167, Some(Ticking), &[Moves]),
         (7020, Some(Stormy), mixed),
+        // Nodes waited for ever for voters that were far apart.
+        (50_339, Some(Stormy), &[Schedulers, Clocks]),
         // A clock left its bounds.
         (771_000_038, None, &[]),
         (781_000_065, Some(Stormy), &[Uploads]),
