@@ -73,6 +73,10 @@ Nor does a write leave in its last 0.4 s. One that is refused is safe to send ag
 
 ## What is left
 
+- **A known bug: a pipeline across shards can still get `TRYAGAIN` with no fault.** A shard stopped a batch halfway, probably because large replies had used up its
+  envelope's work. A later write of the same connection had already taken effect in another shard, so the void one could not be sent again. The refusal is safe,
+  but its text blames a replica. One of 200 seeds with `--uploads --large-values` showed it: 32003, in calm weather, with resizing and restores. A shard would have to carry the rest of such a
+  batch over to its next envelope, ahead of any other write.
 - A client whose timeout covers a whole pipeline, as go-redis's does, can now reach it while replies flow. It could before, in a bulk load.
 - A pop that is answered over 2 s after it arrived is still listed as in doubt, even if replies flowed all that time.
 - A connection that never pauses can still leave a hole once its cut has lapsed. We see no way around that but to close it. A strict pipeline has none.
