@@ -65,6 +65,11 @@ fn seeds_that_once_failed_pass() {
         (7028, Some(Stormy), mixed),
         (7084, Some(Stormy), mixed),
         (7112, Some(Stormy), mixed),
+        (20_810, None, &[Restores, Sets, Streams, Clocks, Uploads]),
+        // The judge or the simulated operator was wrong.
+        (10_253, None, &[Scripts, Redirects, Resizing, Database, Schedulers, Sets, Clocks]),
+        (10_360, None, &[Resizing, Sets, Streams, LargeValues]),
+        (20_851, None, &[Redirects, Resizing, Restores, Database, Pubsub, Schedulers, Streams]),
     ];
     let run = |place| {
         let (seed, weather, features) = seeds[place as usize];
