@@ -109,7 +109,9 @@ pub fn check_coverage(history: &History, model: &Model) -> Verdict {
                 earlier.success().is_some_and(|(at, _)| at + super::LONGEST_TRIP < call.sent)
             };
             let keys = history.calls.iter().filter(is_known).filter_map(|it| it.ask.key());
-            let is_whole = first_flush.is_some_and(|flush| flush.sent < answered)
+            // Reads assume that the monotonic clock keeps running.
+            let is_whole = history.had_false_timers(call)
+                || first_flush.is_some_and(|flush| flush.sent < answered)
                 || keys.filter(|key| key.ends_with("marker")).all(|key| listed.contains(key));
             let is_fine = is_whole && listed.len() == answer.items().len();
             promise!("coverage", is_fine, "{}", history.describe(id));
