@@ -84,6 +84,9 @@ ship. What is left has no single large part: the nodes' invariants, which are ch
 
 ## Still open
 
+- No sweep of 20,000 seeds has passed yet. The last 2,000 were run while their causes were being fixed, and 12 of them failed.
+- Seed 21916 with `--only --resizing --pubsub --schedulers --sets --uploads`: with no fault, a `KEYS` that is under way while a shard is closed and
+  removed gets `TRYAGAIN` after 1.4 s. It is not traced further.
 - An `OOM` that a script meets while it runs does not cut its pipeline. If the shard gets room in that very moment, a later write of the
   pipeline can succeed. The gateway learns of that error only with the reply, so it would have to hold back all that follows a script.
 - A removed node that still runs gets no new links. If a node that stays restarts meanwhile, the removed one's clients can get errors, and
