@@ -103,7 +103,7 @@ impl OwnerMap {
 
     /// Takes in all that `other` knows. Returns whether any of it was news.
     pub fn merge(&mut self, other: &OwnerMap) -> bool {
-        let spans = higher_of(&self.spans, &other.spans);
+        let spans = combine(&self.spans, &other.spans, Ord::max);
         let mut is_news = spans != self.spans;
         self.spans = spans;
         for (&shard, &entry) in &other.shards {
@@ -129,34 +129,32 @@ impl OwnerMap {
 
     /// The slots that have arrived at `owner` later than `earlier` knows.
     pub fn arrived_since(&self, earlier: &OwnerMap, owner: ShardId) -> SlotSet {
-        let arrivals =
-            self.claims().filter(|(_, it)| it.is_arrival && it.owner as usize == owner.0);
-        let unknown = arrivals.map(|(range, claim)| {
-            let known = earlier.claims().filter(|(_, it)| *it == claim).map(|(range, _)| range);
-            SlotSet::from(range).difference(&known.collect())
+        let spans = combine(&self.spans, &earlier.spans, |claim, known| {
+            claim.filter(|it| it.is_arrival && claim != known)
         });
-        unknown.fold(SlotSet::default(), |all, slots| all.union(&slots))
+        OwnerMap { spans, ..OwnerMap::default() }.slots_of(owner)
     }
 
     fn add_claim(&mut self, slots: &SlotSet, claim: Claim) {
-        let (owner, claim) = (ShardId(claim.owner as usize), Some(claim));
-        let edges = slots.ranges().flat_map(|range| [(range.start, claim), (range.end, None)]);
-        let spans = edges.map(|(start, claim)| Span { start: start.into(), claim });
-        let spans = Vec::from_iter(spans.filter(|span| (span.start as usize) < ALL_SLOTS));
-        self.spans = higher_of(&self.spans, &spans);
+        self.spans = combine(&self.spans, &spans_of(slots, claim), Ord::max);
         if !slots.is_empty() {
-            self.set_state(owner, ShardState::Active);
+            self.set_state(ShardId(claim.owner as usize), ShardState::Active);
         }
     }
 
     /// The least claims by which `owner` has those of `slots` that have any claim here. Its own stay as
     /// they are, so the bid is the same before and after it has been merged.
     pub fn outbid(&self, slots: &SlotSet, owner: ShardId) -> OwnerMap {
-        let (mut bid, owner) = (OwnerMap::default(), owner.0 as u32);
-        for (range, claim) in self.claims() {
-            let higher = Claim { epoch: claim.epoch.next(), owner, is_arrival: false };
-            let claim = if claim.owner == owner { claim } else { higher };
-            bid.add_claim(&slots.intersection(&range.into()), claim);
+        let own = Claim { owner: owner.0 as u32, ..Claim::default() };
+        let raise = |claim: Claim| match claim.owner == own.owner {
+            true => claim,
+            false => Claim { epoch: claim.epoch.next(), ..own },
+        };
+        let wanted = spans_of(slots, own);
+        let spans = combine(&wanted, &self.spans, |wanted, claim| wanted.and(claim).map(raise));
+        let mut bid = OwnerMap { spans, ..OwnerMap::default() };
+        if !bid.spans.is_empty() {
+            bid.set_state(owner, ShardState::Active);
         }
         bid
     }
@@ -233,8 +231,19 @@ impl OwnerMap {
     }
 }
 
-/// For each slot, the higher of its claims in two lists.
-fn higher_of(ours: &[Span], theirs: &[Span]) -> Vec<Span> {
+/// One claim to all these slots, and none to the others.
+fn spans_of(slots: &SlotSet, claim: Claim) -> Vec<Span> {
+    let edges = slots.ranges().flat_map(|range| [(range.start, Some(claim)), (range.end, None)]);
+    let spans = edges.map(|(start, claim)| Span { start: start.into(), claim });
+    spans.filter(|span| (span.start as usize) < ALL_SLOTS).collect()
+}
+
+/// For each slot, what `choose` makes of its claims in two lists. It goes through each list once.
+fn combine(
+    ours: &[Span],
+    theirs: &[Span],
+    choose: impl Fn(Option<Claim>, Option<Claim>) -> Option<Claim>,
+) -> Vec<Span> {
     let (mut lists, mut claims) = ([ours, theirs], [None; 2]);
     let mut merged = Vec::<Span>::with_capacity(ours.len());
     while let Some(start) = lists.iter().filter_map(|list| Some(list.first()?.start)).min() {
@@ -243,7 +252,7 @@ fn higher_of(ours: &[Span], theirs: &[Span]) -> Vec<Span> {
                 (*claim, *list) = (first.claim, rest);
             }
         }
-        let claim = claims[0].max(claims[1]);
+        let claim = choose(claims[0], claims[1]);
         if merged.last().and_then(|last| last.claim) != claim {
             merged.push(Span { start, claim });
         }
@@ -299,6 +308,19 @@ mod tests {
         assert!(maps.iter().all(|it| merged[0].covers(it) && !it.covers(&merged[0])));
         let owned = [0, 1, 2].map(|shard| merged[0].slots_of(ShardId(shard)).to_string());
         assert_eq!(owned, ["0-4,31-31743", "5-9,20", "10-19,21-30"]);
+    }
+
+    /// Every replica of a taker does this within an envelope, so it must not take quadratic time.
+    #[test]
+    fn every_other_slot_can_arrive_at_once() {
+        let (before, taker) = (claiming(&[("0-31743", 0, 1)]), ShardId(1));
+        let slots = SlotSet::from_iter((0..16384_u16).step_by(2));
+        let mut map = before.clone();
+        map.claim_arrival(&slots, taker, Time::from_nanos(2));
+        assert!(map.covers(&map.outbid(&slots, taker)));
+        assert_eq!(map.arrived_since(&before, taker), slots);
+        assert!(map.arrived_since(&map, taker).is_empty());
+        assert!(map.arrived_since(&before, ShardId(0)).is_empty());
     }
 
     #[test]
