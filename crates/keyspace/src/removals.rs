@@ -141,17 +141,17 @@ impl Removals {
                 self.push_field(key, name, value.as_slice(), meter);
             } else if let Some(score) = entry.sorted_set().ok().and_then(|it| it.score(name, meter))
             {
-                self.push(key, name.clone(), Origin::SortedSet(score), false);
+                self.push_named(key, name, Origin::SortedSet(score), meter);
             } else if entry.set().is_ok_and(|set| set.contains(name, meter)) {
-                self.push(key, name.clone(), Origin::Set, false);
+                self.push_named(key, name, Origin::Set, meter);
             }
         }
     }
 
     /// Call this before so many copies of an item are removed from a list.
-    pub(crate) fn note_copies(&mut self, key: &[u8], item: &Bytes, copies: usize) {
+    pub(crate) fn note_copies(&mut self, key: &[u8], item: &Bytes, copies: usize, meter: &Meter) {
         let shown = self.shown.get(key).copied().unwrap_or(0);
-        (0..copies.min(shown)).for_each(|_| self.push(key, item.clone(), Origin::List, false));
+        (0..copies.min(shown)).for_each(|_| self.push_named(key, item, Origin::List, meter));
     }
 
     /// Call this before the items of these ranks are removed. Dropping millions must stay cheap, so
@@ -202,6 +202,13 @@ impl Removals {
     pub(crate) fn note_string(&mut self, entry: &Entry) {
         if let Ok(Reply::Bulk(value)) = entry.string().map(Blob::to_reply) {
             self.push(entry.label().key, value, Origin::String, false);
+        }
+    }
+
+    /// For an item that the request has named. The note shares that, but has its own copy of the key.
+    fn push_named(&mut self, key: &[u8], item: &Bytes, origin: Origin, meter: &Meter) {
+        if meter.charge(cost::copy(key.len())) {
+            self.push(key, item.clone(), origin, false);
         }
     }
 

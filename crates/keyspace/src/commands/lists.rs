@@ -171,7 +171,9 @@ pub fn lrem(db: &mut Writer, args: &[Bytes]) -> Outcome {
     }
     let rewriting = (copies * list.rewrite_cost()).min(list.rewrite_cost() + bytes + 2 * passed);
     db.meter().charge(scan_cost(passed, bytes) + rewriting + copies * cost::copy(0));
-    db.before_removing(place, |removals, _, _| removals.note_copies(place.key, &args[3], copies));
+    db.before_removing(place, |removals, _, meter| {
+        removals.note_copies(place.key, &args[3], copies, meter)
+    });
     db.edit(place, |entry| Ok(entry.list_mut()?.remove(&args[3], end, copies)))?;
     Ok(count(copies))
 }

@@ -159,6 +159,23 @@ fn dropping_a_huge_list_stays_cheap_and_returning_one_is_refused() {
     assert!(rig.state.last_work() < WORK_MAX / 100);
 }
 
+/// Each note has a copy of the key, so these took a gigabyte, and a longer key took any amount.
+#[test]
+fn noting_many_removals_from_a_long_key_is_paid_for() {
+    let names = Vec::from_iter((0..4000).map(|it| it.to_string())).join(" ");
+    let scored = names.replace(' ', " 0 ");
+    for lines in [
+        format!("rpush KEY {names}{}; lrange KEY 0 3999; lrem KEY 0 a", " a".repeat(4000)),
+        format!("sadd KEY {names} other; srandmember KEY; srem KEY {names}"),
+        format!("zadd KEY 0 {scored} 1 other; zrange KEY -1 -1; zrem KEY {names}"),
+    ] {
+        let lines = lines.replace("KEY", "x:262144");
+        let (rig, mut lines) = (&mut Rig::new(), lines.split("; "));
+        rig.run(lines.next().unwrap());
+        assert_error(rig.run_op(multi(lines)), "EXECABORT");
+    }
+}
+
 #[test]
 fn renewed_receipts_stay_out_of_the_ledger_until_their_gateway_falls_silent() {
     let rig = &mut filled();
