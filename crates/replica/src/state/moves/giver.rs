@@ -176,6 +176,9 @@ impl State {
                 return Ok(());
             } else if is_same && last.phase() == Phase::Done && slots.is_disjoint(&moves.owned) {
                 return Ok(());
+            } else if last.id == self.tables.stamp {
+                // The time of its start names a move, so no two may start in one envelope.
+                return Err("BUSY this shard has only just ended another move");
             }
         }
         let parts_database = Database::all().filter(|it| it.is_undivided()).any(|database| {

@@ -240,3 +240,20 @@ fn a_cancel_does_not_make_a_declined_hand_over_any_longer() {
     it.copy();
     assert!(it.departure().has_ended() && it.owners() == [true, false]);
 }
+
+/// A move is named by the time of its start, and the map of owners would take a second move with the
+/// same name to have ended. The giver would then take its slots back without asking the taker.
+#[test]
+fn two_moves_that_start_in_one_envelope_do_not_share_a_name() {
+    let mut rig = Rig::new();
+    let start = |taker| {
+        let start = StartMove { giver: 0, taker, slots: SlotSet::from(SLOT..SLOT + 1), pace: 0 };
+        Op::Move(Box::new(MoveCommand::Start(start)))
+    };
+    let cancel = Op::Move(Box::new(MoveCommand::Cancel(())));
+    let (_, second) = rig.send(1, &[start(1), cancel, start(2)]).remove(2);
+    assert_eq!(rig.run_op(start(2)), Reply::OK);
+    let last = rig.state.tables.moves.owners().map().last_move(ShardId(0)).unwrap();
+    assert_eq!((last.taker, last.state()), (2, wire::MoveState::Begun));
+    assert_error(second, "BUSY");
+}
