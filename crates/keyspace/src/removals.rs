@@ -289,7 +289,10 @@ impl Removals {
                 Event::Removed(removal) => (&removal.key, removal.value()),
                 Event::Stored { key, item } => (key, item.clone()),
             };
-            if !meter.charge(match_cost(&value)) {
+            // A removal's key is compared here, and hashed as an id later. If it is a former name, no
+            // command has paid for that.
+            let key_cost = if let Event::Removed(_) = event { key.len() } else { 0 };
+            if !meter.charge(match_cost(&value) + key_cost) {
                 return Vec::new();
             }
             let Whereabouts { loose, copies } = items.entry(value).or_default();

@@ -176,6 +176,14 @@ fn noting_many_removals_from_a_long_key_is_paid_for() {
     }
 }
 
+/// The notes share the former name, so making them is cheap, but each is compared by that name.
+#[test]
+fn matching_many_removals_from_a_key_that_had_a_long_name_is_paid_for() {
+    let push = format!("rpush x:1048576{}{}", " a".repeat(4000), " b".repeat(4000));
+    let lines = ["lindex l 0", &push, "rename x:1048576 k", "lrange k 0 3999", "lrem k 0 b"];
+    assert_error(filled().run_op(multi(lines)), "EXECABORT");
+}
+
 #[test]
 fn renewed_receipts_stay_out_of_the_ledger_until_their_gateway_falls_silent() {
     let rig = &mut filled();
