@@ -161,6 +161,8 @@ pub struct History {
     pub pauses: Vec<(usize, Duration, Duration)>,
     /// Each node whose monotonic clock jumped or stood still, from when to when.
     pub false_timers: Vec<(usize, Duration, Duration)>,
+    /// Those of them that stood still.
+    pub suspensions: Vec<(usize, Duration, Duration)>,
     /// Each shard that was taken out of the cluster file, and when.
     pub removals: Vec<(usize, Duration)>,
     /// Each removed node that still ran when another left, and when. It could not link to that one again.
@@ -172,6 +174,8 @@ pub struct History {
     /// Something went wrong on purpose, so errors are allowed.
     pub has_faults: bool,
     pub clocks: Clocks,
+    /// When they became [`Clocks::MostlyWrong`], if they did. That excuses no earlier call.
+    pub clocks_failed_at: Duration,
     /// The most by which a fault has delayed messages between regions.
     pub longest_lag: Duration,
     /// The calls from here on were made once all had come to rest.
@@ -188,6 +192,17 @@ impl History {
         }
     }
 
+    pub fn note_clocks_mostly_wrong(&mut self, now: Duration) {
+        if std::mem::replace(&mut self.clocks, Clocks::MostlyWrong) != Clocks::MostlyWrong {
+            self.clocks_failed_at = now;
+        }
+    }
+
+    /// Whether the call was answered before the clocks were mostly wrong, if they ever were.
+    pub fn had_sound_clocks(&self, call: &Call) -> bool {
+        self.clocks != Clocks::MostlyWrong || call.answered() < self.clocks_failed_at
+    }
+
     /// When the call's node became one of the `outcasts`, if it did.
     pub fn cast_out(&self, call: &Call) -> Option<Duration> {
         self.outcasts.iter().find(|&&(node, _)| node == self.node_of(call)).map(|&(_, at)| at)
@@ -199,10 +214,18 @@ impl History {
 
     /// Whether the call's node could not tell how long it took, so that timeouts ended early or late.
     pub fn had_false_timers(&self, call: &Call) -> bool {
-        let is_during = |&(node, from, to): &(usize, Duration, Duration)| {
+        self.overlaps(call, &self.false_timers)
+    }
+
+    /// Whether the call's node was suspended meanwhile, and so could not tell that the reply was late.
+    pub fn was_suspended(&self, call: &Call) -> bool {
+        self.overlaps(call, &self.suspensions)
+    }
+
+    fn overlaps(&self, call: &Call, spans: &[(usize, Duration, Duration)]) -> bool {
+        spans.iter().any(|&(node, from, to)| {
             node == self.node_of(call) && from <= call.answered() && call.sent <= to
-        };
-        self.false_timers.iter().any(is_during)
+        })
     }
 
     /// How long a client must take between two nodes for its calls to keep their order.

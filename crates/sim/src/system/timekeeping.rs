@@ -1,6 +1,6 @@
 //! Judges order time and the calendar against the true time, at every turn of every node.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use order::Time;
@@ -21,9 +21,9 @@ pub struct Timekeeping {
     /// The least by which a write can have been stamped ahead of the true time, in nanoseconds.
     least_lead: Option<i64>,
     /// The nodes whose monotonic clocks have stood still, or jumped too little to be noticed.
-    disturbed: BTreeSet<usize>,
-    /// The sum of those errors, by which order time may gain. Starting nodes can take them over.
-    errors: Duration,
+    disturbed: BTreeMap<usize, Disturbance>,
+    /// The most that one node had been suspended when another had to ask for the time.
+    taken_over: Duration,
     were_walls_mostly_wrong: bool,
     /// The longest lag during each cold start. A clock starts by the least that the wall clocks can
     /// read, so it may start that much behind, and nothing moves order time forward afterwards.
@@ -33,10 +33,29 @@ pub struct Timekeeping {
     is_excused: bool,
 }
 
+/// The sums of one monotonic clock's errors.
+#[derive(Default)]
+struct Disturbance {
+    jumped: Duration,
+    suspended: Duration,
+}
+
 impl Timekeeping {
-    pub fn note_disturbance(&mut self, node: usize, error: Duration) {
-        self.disturbed.insert(node);
-        self.errors += error;
+    pub fn note_small_jump(&mut self, node: usize, by: Duration) {
+        self.disturbed.entry(node).or_default().jumped += by;
+    }
+
+    pub fn note_suspension(&mut self, node: usize, length: Duration) {
+        self.disturbed.entry(node).or_default().suspended += length;
+    }
+
+    /// A node without the time may take it from one that was suspended.
+    fn note_node_without_time(&mut self) {
+        self.taken_over = self.disturbed.values().map(|it| it.suspended).max().unwrap_or_default();
+    }
+
+    fn allowed_gain(&self) -> Duration {
+        self.disturbed.values().map(|it| it.jumped).max().unwrap_or_default() + self.taken_over
     }
 
     pub fn note_walls_mostly_wrong(&mut self) {
@@ -74,7 +93,10 @@ impl World {
         if self.timekeeping.is_starting_cold || self.time_on(machine).is_none() {
             self.excuse_cold_start();
         }
-        let slack = self.doubt_of_clocks() + self.timekeeping.errors;
+        if self.time_on(machine).is_none() {
+            self.timekeeping.note_node_without_time();
+        }
+        let slack = self.doubt_of_clocks() + self.timekeeping.allowed_gain();
         let (now, judge) = (self.net.now, &mut self.timekeeping);
         let process = self.nodes[machine].process.as_ref();
         let Some(process) = process.filter(|_| !judge.is_excused) else { return Ok(()) };
@@ -85,7 +107,7 @@ impl World {
             let takes_writes = replica.is_serving() && replica.order().open_term().is_some();
             if let Some(latest) = bounds.latest
                 && takes_writes
-                && !judge.disturbed.contains(&node)
+                && !judge.disturbed.contains_key(&node)
             {
                 let lead = lead(latest, now);
                 judge.least_lead = Some(judge.least_lead.map_or(lead, |least| least.min(lead)));
@@ -148,9 +170,10 @@ impl World {
 
     fn has_shard_without_time(&self) -> bool {
         let knows_time = |node| self.time_on(node).is_some();
-        let plan = self.plan();
-        let has_time = |shard| (0..plan.regions).any(|lane| knows_time(plan.host(shard, lane)));
-        !(0..plan.shards).all(has_time)
+        let has_time = |shard| self.file.hosts(shard).iter().copied().any(knows_time);
+        // A shard that is added takes the time from the running cluster, unless no founder is left.
+        let founders = || self.file.shards().filter(|&shard| shard < self.plan().shards);
+        !founders().all(has_time) || !self.file.shards().any(has_time)
     }
 
     /// How far apart clocks can start that nothing is wrong with.

@@ -348,7 +348,7 @@ impl World {
         let right = nodes
             .filter(|node| !self.wrong_clocks.contains(node) && !self.unbalanced.contains(node));
         if self.wrong_clocks.len() >= right.count() {
-            self.history.clocks = Clocks::MostlyWrong;
+            self.history.note_clocks_mostly_wrong(self.net.now);
             self.timekeeping.note_walls_mostly_wrong();
         } else if !self.wrong_clocks.is_empty() && self.history.clocks == Clocks::Right {
             self.history.clocks = Clocks::Faulty;
@@ -375,7 +375,8 @@ impl World {
             self.net.now.max(process.paused_until),
         ));
         if by < NOTICED_JUMP {
-            self.disturb(node, by);
+            self.disturb(node);
+            self.timekeeping.note_small_jump(node, by);
         }
     }
 
@@ -388,13 +389,14 @@ impl World {
         self.clock_jumps += 1;
         self.history.pauses.push((node, now, now + length));
         self.history.false_timers.push((node, now, now + length));
-        self.disturb(node, length);
+        self.history.suspensions.push((node, now, now + length));
+        self.disturb(node);
+        self.timekeeping.note_suspension(node, length);
     }
 
-    fn disturb(&mut self, node: usize, error: Duration) {
-        self.history.clocks = Clocks::MostlyWrong;
+    fn disturb(&mut self, node: usize) {
+        self.history.note_clocks_mostly_wrong(self.net.now);
         self.note_wrong_clock(node);
-        self.timekeeping.note_disturbance(node, error);
     }
 
     pub fn copy_disks(&self, node: usize) -> BTreeMap<usize, SimulatedDisk> {

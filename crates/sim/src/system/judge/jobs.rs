@@ -62,8 +62,12 @@ pub fn check(history: &History, model: &Model) -> Verdict<u64> {
             && calls().any(|call| {
                 let length = longest_follow_up(history, call, effect.took.len());
                 // A giver waits only so long for a follow-up, and then lists its items.
-                let is_too_soon =
-                    |give| effect.stamp <= give && give + GIVER_WAITS <= effect.stamp + length;
+                let is_too_soon = |give| {
+                    let kept = model.ownership.at(effect.shard, give);
+                    effect.stamp <= give
+                        && give + GIVER_WAITS <= effect.stamp + length
+                        && call.ask.key().is_some_and(|key| !kept.contains(model.slot_of(key)))
+                };
                 may_be_unfinished(history, call, effect.took.len(), length)
                     || model.ownership.gives().any(is_too_soon)
             });
@@ -90,7 +94,7 @@ pub fn check(history: &History, model: &Model) -> Verdict<u64> {
                 |call: &Call| !matches!(call.ask, Ask::Once(..)) && call.ask.timeout().is_none();
             let is_overdue = |it| {
                 is_plain(it)
-                    && !history.had_false_timers(it)
+                    && !history.was_suspended(it)
                     && is_later(history, it, LATE_AFTER + ARRIVAL_ERROR)
             };
             item.overdue += usize::from(calls().all(is_overdue));

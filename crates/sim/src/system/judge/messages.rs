@@ -166,11 +166,16 @@ fn check_calm(history: &History) -> Verdict {
     if !history.leaves.is_empty() || history.clocks != Clocks::Right {
         return Ok(());
     }
+    let mut redirected = BTreeSet::new();
     for message in &log.messages {
         let Some((answered, answer)) = &message.answer else { continue };
         // What follows a `MOVED` in its pipeline may be refused.
         let is_cluster = history.connections[message.connection].is_cluster;
-        if is_cluster && matches!(answer.code(), Some("MOVED" | "TRYAGAIN")) {
+        if is_cluster && answer.code() == Some("MOVED") {
+            redirected.insert(message.connection);
+            continue;
+        }
+        if answer.code() == Some("TRYAGAIN") && redirected.contains(&message.connection) {
             continue;
         }
         let count = answer.items().last().unwrap_or(answer).to_string().parse().ok();

@@ -151,7 +151,11 @@ impl Model {
     }
 
     pub fn is_script(&self, ask: &Ask) -> bool {
-        ask.commands().iter().any(|it| scripted::wrap(it, self.plan.has_scripts).contains(&"EVAL"))
+        ask.commands().iter().any(|it| self.is_wrapped(it))
+    }
+
+    fn is_wrapped(&self, command: &str) -> bool {
+        scripted::wrap(command, self.plan.has_scripts).contains(&"EVAL")
     }
 
     pub fn slot_of(&self, key: &str) -> u16 {
@@ -253,7 +257,7 @@ impl Model {
             .ok()
             .flatten()
             .map(|(reply, _)| Answer::new(reply, large::deflate));
-        if self.starves(&ask.writes()[0], claimed.as_ref()) {
+        if self.is_script(ask) && self.starves(&ask.writes()[0], claimed.as_ref()) {
             self.starved.insert(write);
             return Ok(());
         }
@@ -325,10 +329,9 @@ impl Model {
         self.effects.insert(write, Effect { shard, position, stamp: self.stamp, answer, took });
     }
 
-    /// Whether the command may have met a full shard inside a script, as its `claimed` answer says.
+    /// Whether a script's command may have met a full shard, as its `claimed` answer says.
     fn starves(&self, command: &str, claimed: Option<&Answer>) -> bool {
         claimed.is_some_and(|it| it.code() == Some("OOM"))
-            && self.plan.has_scripts
             && self.plan.max_memory < usize::MAX
             && grows(command)
     }
@@ -339,7 +342,7 @@ impl Model {
         command: &str,
         claimed: Option<&Answer>,
     ) -> Option<Answer> {
-        if self.starves(command, claimed) {
+        if self.is_wrapped(command) && self.starves(command, claimed) {
             claimed.cloned()
         } else if command.starts_with('X') {
             Some(self.keys.change_stream(write, command, claimed))

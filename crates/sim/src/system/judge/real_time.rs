@@ -2,6 +2,7 @@
 //!
 //! With right clocks a call follows every earlier answer, which makes the serial order a strict one.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use history::graph::{Moment, Timeline};
@@ -27,12 +28,16 @@ pub fn timeline(history: &History, model: &Model, plan: &Plan) -> Timeline<Audie
         let tie_break = u64::from(matches!(moment, Moment::Sent(_)));
         moments.push((audience, at.as_nanos() as u64 + tie_break, moment));
     };
+    // One node of each region, which includes any that was added.
+    let regions = BTreeMap::from_iter((0..plan.nodes()).map(|node| (plan.region(node), node)));
     for (id, call) in history.calls.iter().enumerate() {
         let connection = history.connections[call.connection];
         let own = Audience::Connection(call.connection);
-        let home = match history.clocks {
-            Clocks::MostlyWrong => Audience::Process(connection.node, connection.boot),
-            _ => Audience::Region(plan.region(connection.node)),
+        let process = Audience::Process(connection.node, connection.boot);
+        let had_sound_clocks = history.had_sound_clocks(call);
+        let home = match had_sound_clocks {
+            true => Audience::Region(plan.region(connection.node)),
+            false => process,
         };
         // With no fault every shard is in touch, and then all reads are linearizable.
         let allows_stale = connection.reads == Reads::ReadOnly && history.has_faults;
@@ -44,11 +49,10 @@ pub fn timeline(history: &History, model: &Model, plan: &Plan) -> Timeline<Audie
             add(own, at, Moment::Answered(id));
         }
         if history.clocks == Clocks::MostlyWrong {
-            add(home, at, Moment::Answered(id));
-            continue;
+            add(process, at, Moment::Answered(id));
         }
-        for region in 0..plan.regions {
-            let trip = history.trip(plan, connection.node, plan.host(0, region));
+        for (&region, &node) in regions.iter().filter(|_| had_sound_clocks) {
+            let trip = history.trip(plan, connection.node, node);
             add(Audience::Region(region), at + trip, Moment::Answered(id));
         }
     }

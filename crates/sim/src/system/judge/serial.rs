@@ -36,9 +36,8 @@ pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     let story = || constraints.describe(&cycle, |id| history.describe(id));
     promise!("serial order", cycle.is_empty(), "each must come before the next:\n  {}", story());
     check_times(history, model)?;
-    if history.clocks != Clocks::MostlyWrong {
-        sightings.iter().try_for_each(|sighting| check_expiry(history, model, sighting))?;
-    }
+    let mut timed = sightings.iter().filter(|it| history.had_sound_clocks(&history.calls[it.call]));
+    timed.try_for_each(|sighting| check_expiry(history, model, sighting))?;
     check_floors(history, model, &sightings, &timeline)
 }
 
