@@ -104,6 +104,11 @@ const FLAWS: &[(&str, Flaw)] = &[
         it.clocks = Clocks::Faulty;
         miss_an_old_write(it);
     }),
+    // The clocks went wrong only afterwards.
+    ("serial order", |it| {
+        it.note_clocks_mostly_wrong(it.calls[find(it, "MGET {0}b")].answered() + millis(1));
+        miss_an_old_write(it);
+    }),
     // It allows stale reads, but its shard was in touch.
     ("serial order", |it| {
         allow_stale_reads(it, "MGET {0}b");
@@ -274,6 +279,17 @@ fn a_stale_read_is_excused_only_by_readonly_in_a_fault_or_by_mostly_wrong_clocks
     judge_history(&stale, &plan).unwrap_err();
     allow_stale_reads(&mut stale, "MGET {0}b");
     judge_history(&stale, &plan).unwrap();
+}
+
+#[test]
+fn a_stale_read_is_named_in_a_region_that_was_added() {
+    let (mut history, plan) = sound_history();
+    let plan = Plan { spare_nodes: plan.regions + 1, ..plan };
+    let reader = history.calls[find(&history, "MGET {0}b")].connection;
+    history.connections[reader].node = plan.nodes() - 1;
+    judge_history(&history, &plan).unwrap();
+    miss_an_old_write(&mut history);
+    assert_eq!(judge_history(&history, &plan).unwrap_err().promise, "serial order");
 }
 
 #[test]
