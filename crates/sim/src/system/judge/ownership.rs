@@ -110,7 +110,7 @@ pub fn check_coverage(history: &History, model: &Model) -> Verdict {
             };
             let keys = history.calls.iter().filter(is_known).filter_map(|it| it.ask.key());
             // Reads assume that the monotonic clock keeps running. A node needs news to learn that it did not.
-            let may_be_stale = history.false_timers.iter().any(|&(node, from, to)| {
+            let may_be_stale = history.suspensions.iter().any(|&(node, from, to)| {
                 node == history.node_of(call)
                     && from < answered
                     && call.sent < to.saturating_add(super::LONGEST_TRIP)
