@@ -23,7 +23,7 @@ const BEATS: u32 = 10;
 const BEATS_PER_ITEM: u32 = 4;
 const BEAT: Duration = Duration::from_millis(400);
 
-const GIVER_WAITS: Duration = Duration::from_secs(5);
+const GIVER_WAITS: Duration = Duration::from_secs(60);
 
 /// A client may pause for less than this in the middle of a follow-up, beside its own slowness.
 const STILL_FOR: Duration = Duration::from_secs(1);
