@@ -342,3 +342,22 @@ fn a_client_that_uses_the_jobs_itself_and_closes_leaves_no_entry() -> Verdict {
     scene.world.hang_up(scene.own, false);
     scene.end(0)
 }
+
+/// Seed 3199 of `--pubsub`: the giver listed a job five seconds after *give*.
+#[test]
+fn jobs_are_not_listed_because_their_slot_moves_while_they_are_being_pushed() -> Verdict {
+    let plan = Plan { moves_slots: true, ..Plan::new(2, 3) };
+    let (slot, giver) = (plan.slot_of("{0}q"), plan.shard_of("{0}q"));
+    let mut scene = Scene::midway(plan, 40, 0)?;
+    let start = Ask::Setting(format!("WB.MOVE START {giver} {} {slot}", 1 - giver));
+    let operator = scene.world.connect(1, Reads::Linearizable, Duration::ZERO);
+    scene.world.send(operator, vec![start]);
+    let has_moved = |it: &World| it.freshest(1 - giver).unwrap().owned_slots().contains(slot);
+    for pushed in 0..40 {
+        scene.push(scene.own)?;
+        scene.world.run_for(SECOND / 5)?;
+        assert!(pushed < 10 || has_moved(&scene.world));
+    }
+    scene.world.run_for(3 * SECOND)?;
+    scene.end(0)
+}

@@ -33,3 +33,34 @@ pub fn play(plan: Plan) -> Verdict {
 fn no_script_adds_data_behind_a_write_that_got_oom() {
     play(Plan::new(2, 4)).unwrap();
 }
+
+/// Seed 2195 of `--resizing --pubsub`. A script's own `OOM` is a reply from its shard, so it gives the
+/// write behind it more time, as a success does. The judge did not allow that.
+#[test]
+fn a_write_may_be_answered_late_behind_a_script_that_found_no_room() -> Verdict {
+    let plan = Plan { max_memory: 2 << 10, has_scripts: true, ..Plan::new(2, 4) };
+    let [full, stalled] = [0, 1].map(|shard| plan.tags(shard).next().unwrap());
+    let mut world = World::new(plan, 1);
+    world.wait_until_whole()?;
+    world.run_for(Duration::from_secs(1))?;
+    let client = world.connect(0, Reads::Linearizable, Duration::ZERO);
+    // Every shard gets the scripts now, so that no later write waits for that.
+    world.send(client, (0..20).map(|it| Ask::Write(format!("APPEND {full}a {it},"))).collect());
+    world.run_for(Duration::from_secs(2))?;
+    let mut ends_late = false;
+    // Their text decides that these go in scripts.
+    for round in 0..2 {
+        (0..4).for_each(|lane| world.stall_disk(4 + lane, Duration::from_secs(2)));
+        (0..4).for_each(|lane| world.stall_disk(lane, Duration::from_millis(300)));
+        let large = Ask::Write(format!("RPUSH {full}q {round:04000}"));
+        let calls =
+            world.send(client, vec![large, Ask::Write(format!("APPEND {stalled}a {round},"))]);
+        world.run_for(Duration::from_secs(4))?;
+        let [first, second] = [calls.start, calls.start + 1].map(|it| &world.history.calls[it]);
+        ends_late |= first.error_code() == Some("OOM")
+            && second.answered() > second.sent + Duration::from_millis(1550);
+    }
+    assert!(ends_late);
+    world.wind_down()?;
+    judge(&world).map(drop)
+}
