@@ -94,6 +94,18 @@ It is not enough to poll the active shards. A node that is behind can hear from 
 messages. So the closed shard itself must say that there are no more, and a node that removes it before then disconnects its subscribers. Accepting
 "I own nothing" in place of "I am closed" would come sooner, but the shard could take slots again.
 
+## A shard that goes back in time
+
+A replica used to vouch for all messages since its checkpoint, because it replays them from its log. After a restore, an undo or a new `form`, that log
+lacks the last messages, and shows no sign of it. A scene lost an acknowledged message in each of the three ways, with its subscriber still connected.
+
+**A replica now vouches only for the time since it began to serve.** If all of a shard's replicas have restarted, none answers the feed's poll, and the feed
+ends as any stalled one does. A shard that has never had a slot is exempt, since a feed asks an added shard for messages from before it existed.
+
+The price is that an honest restart of a whole shard, or of a shard's only replica, now disconnects subscribers too, and only after 10 s. We saw no way to spare them: a
+shard [cannot tell](one-owner.md) that its disks are old, and a node cannot name a message that it never fetched. Applying the rule only in replicas that
+had to ask the other shards would not do either. One that starts later is cleared by a peer, and its log has the same hole.
+
 ## How it is checked
 
 `sim/tests/cluster/subscribers.rs` has a scene for each bound. We took eleven of those bounds out by hand. Two scenes did not notice, and were made stricter until they did. `resized_feeds.rs` has one for each of the four rules about shards, and `mutations.rs` shows that
@@ -107,4 +119,3 @@ subscribers that stop reading during a flood. In calm weather no other subscribe
 - Dealing a bundle still takes a step for each connection, and a message of over 8 KiB is a bundle of its own. If a node cannot keep up even so, its feed falls
   behind for all its subscribers, until the tail no longer covers it and they are disconnected.
 - Costly patterns can make `PUBLISH` leave other clients' *patterns* out of its count, and very many channels can make `PUBSUB CHANNELS` too costly to answer, as many keys do to `KEYS`.
-- Restoring one shard under a running node can lose the messages that it had published and that node had not fetched. The writes that published them are lost too.

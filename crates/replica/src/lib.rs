@@ -609,6 +609,12 @@ impl Replica {
         if status.serving && !self.status.serving {
             // Until now it has said nothing of its slots, since it might have lost some.
             self.links.broadcast(Response::Holdings(self.holdings()));
+            // An added shard is asked for messages from before it existed, and has had none.
+            if self.state.tables.moves.has_ever_owned(self.config.shard)
+                && self.state.rules.keeps(Rule::TailBeginsWithService)
+            {
+                self.tail.begin_service(self.clock.at(now.mono).earliest);
+            }
         }
         self.status = status;
         self.links.broadcast(Response::Status(self.timed_status(now)));

@@ -62,6 +62,8 @@ pub enum Rule {
     ClosedTakesNone,
     /// A shard that has no slots publishes no messages.
     OnlyOwnersPublish,
+    /// A replica vouches for no messages from before it began to serve.
+    TailBeginsWithService,
 }
 
 /// The rules in force. Outside tests and without the feature `mutations`, that is all of them.

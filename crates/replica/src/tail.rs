@@ -50,7 +50,14 @@ impl Tail {
 
     /// The state has jumped to a snapshot, past messages that this replica never saw.
     pub fn skip_to(&mut self, applied: Time) {
-        *self = Tail { polls: std::mem::take(&mut self.polls), ..Tail::new(applied) };
+        let complete_after = self.complete_after.max(applied);
+        *self = Tail { polls: std::mem::take(&mut self.polls), ..Tail::new(complete_after) };
+    }
+
+    /// The replica begins to serve. Its whole shard may have gone back in time, and lost messages
+    /// that were published up to `now`. Its log would show no sign of those.
+    pub fn begin_service(&mut self, now: Time) {
+        self.complete_after = self.complete_after.max(now);
     }
 
     /// Adds the messages of the envelope with this time.

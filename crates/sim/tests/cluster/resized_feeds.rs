@@ -9,7 +9,7 @@ use cluster::{ShardId, SlotSet};
 use resp::Reply;
 use waybill_sim::require;
 use waybill_sim::system::history::ConnectionId;
-use waybill_sim::system::{Plan, Verdict, World};
+use waybill_sim::system::{Crash, Plan, Verdict, World};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -201,6 +201,56 @@ pub fn late_publisher(plan: Plan) -> Verdict<Fate> {
     assert!(!scene.await_reply(publisher)?.is_error());
     scene.published.push(channel);
     scene.end()
+}
+
+#[derive(Clone, Copy)]
+pub enum Return {
+    OldDisks,
+    Restored,
+    Formed,
+}
+
+/// A shard publishes, and goes back in time before the subscriber's node has fetched the message.
+pub fn shard_goes_back(plan: Plan, how: Return) -> Verdict<Fate> {
+    let mut scene = Scene::new(plan)?;
+    let disks = match how {
+        Return::OldDisks => scene.world.copy_shard(1),
+        Return::Formed => scene.world.formed(1),
+        Return::Restored => {
+            let backup = scene.world.save(&[0, 1])?.expect("all replicas are up");
+            scene.world.restored(1, &backup, Some(&backup))
+        }
+    };
+    scene.world.run_for(2 * SECOND)?;
+    scene.cut_off(0);
+    scene.publish(1, &scene.channel(1))?;
+    scene.world.stop_shard(1);
+    scene.world.put_in(disks);
+    scene.world.start_shard(1);
+    scene.world.heal();
+    let fate = scene.end()?;
+    assert!(!scene.call(0, "SUBSCRIBE c")?.is_error());
+    Ok(fate)
+}
+
+#[test]
+fn a_subscriber_is_disconnected_if_a_shard_may_have_lost_messages_by_going_back() {
+    for how in [Return::OldDisks, Return::Restored, Return::Formed] {
+        assert_eq!(shard_goes_back(plan(2), how), Ok(Fate::Disconnected));
+    }
+}
+
+#[test]
+fn a_subscriber_outlasts_a_restart_of_each_replica_in_turn() -> Verdict {
+    let mut scene = Scene::new(plan(2))?;
+    for node in 3..6 {
+        scene.world.crash(node, Crash::Kill);
+        scene.world.start(node);
+        scene.wait_until(|it| it.replicas().filter(|(_, it)| it.is_serving()).count() == 6)?;
+        scene.publish(1, &scene.channel(1))?;
+    }
+    assert_eq!(scene.end()?, Fate::GotAll);
+    Ok(())
 }
 
 #[test]

@@ -18,7 +18,7 @@ mod steps;
 mod taker;
 
 use bytes::Bytes;
-use cluster::SlotSet;
+use cluster::{ShardId, SlotSet};
 use order::Time;
 use prost::Message;
 use resp::Reply;
@@ -91,6 +91,14 @@ impl Moves {
     pub fn is_idle(&self) -> bool {
         self.departure.as_ref().is_none_or(|it| it.has_ended())
             && self.arrivals.iter().all(Arrival::has_ended)
+    }
+
+    /// Whether the shard has slots, or by its map of owners has had some.
+    pub fn has_ever_owned(&self, me: ShardId) -> bool {
+        let map = self.owners.map();
+        !self.owned.is_empty()
+            || map.last_move(me).is_some()
+            || !map.slots_where(|owner| owner == me).is_empty()
     }
 
     /// The slots of the moves to this shard that have not ended.
