@@ -61,6 +61,13 @@ its holdings twice, and any special care for a copy that a cancelled move leaves
   its keys had parted. It is now split as soon as the file lists a second shard.
 - **A node that restarted during a removal sent reads to the closed shard** (seed 49), which had lost its majority by then. A gateway now takes a closed
   shard's slots to be unclaimed, and waits to hear who has them.
+- **A new script waited for a closed shard** (`--resizing --pubsub`, seeds 2171 and 2176). A node that has just started takes every founding shard to be active,
+  and an `EVAL` chose then which shards to give its script to. If one was being removed, the `EVAL` waited for it until its time was up, with no fault. The error blamed a
+  large write, since those seeds upload everything. A load for a shard that is no longer active now goes to the command's own shard.
+- **News of an owner woke only the writes that waited for a move.** That was our first guess for those two seeds, and it was wrong: printing each wait showed that they had been woken.
+  But a scene showed it to be a bug too. A write that waited for an unreachable former owner slept on until it was refused.
+- **A command on a forgotten slot got a `TRYAGAIN` that blamed a majority.** A gateway cannot tell such a slot from one whose owner it cannot reach, so the new
+  text allows for both, and points to `status`.
 - The simulator's own mistakes were a cut that was never healed, and a judge that demanded a `FLUSHALL` of shards that were joining or closed.
 
 ## Is each rule needed?
@@ -73,7 +80,6 @@ for all, the announcement, the higher epoch, or the loss of a slot that came bac
 [docs/owners.md](../docs/owners.md#what-the-rules-do-not-cover) lists four cases in which two shards can still serve a slot. Besides:
 
 - A forgotten slot can get its keys back only by a restore of its whole shard, which takes that shard's other slots back to the backup too.
-- A command on a forgotten slot gets the ordinary `TRYAGAIN`, whose text speaks of a majority. Only `status` gives the cause.
 - A drained shard whose disks are gone must be formed and started once more, so that it can be closed.
 - In the simulator a restore comes after the ordinary judgement, with a judge that knows only owners and jobs.
 

@@ -102,6 +102,8 @@ pub enum Rule {
     ClosedShardsAreHeardOut,
     /// A shard that becomes active is asked for all messages that have not been released yet.
     NewShardsAreHeardFromTheStart,
+    /// A write that waits for a shard looks again when slots turn out to be elsewhere, or a shard closed.
+    NewOwnersWakeWaiters,
 }
 
 /// The rules in force. Without the feature `mutations`, that is all of them.

@@ -226,8 +226,14 @@ impl Gateway {
         let shards = &mut self.shared.shards;
         match response {
             Response::Holdings(holdings) => {
+                let version = |map: &cluster::SlotMap| (map.epoch(), map.shard_count());
+                let before = version(shards.map());
                 if shards.learn(now, replica.shard, holdings) {
                     self.scheduler.wake_for_move();
+                }
+                let rules = self.shared.server.config.rules;
+                if version(shards.map()) != before && rules.keeps(Rule::NewOwnersWakeWaiters) {
+                    self.scheduler.wake_all_waiters();
                 }
             }
             Response::Errand(errand) => {
@@ -345,6 +351,8 @@ impl Gateway {
     pub fn set_shards(&mut self, now: Duration, nearest_lanes: Vec<Vec<cluster::Lane>>) {
         self.shared.server.config.nearest_lanes = nearest_lanes;
         self.shared.shards.revise(now, &self.shared.server.config);
+        // A write that waited for a removed shard must now ask who has its slot.
+        self.scheduler.wake_all_waiters();
         self.next_tick = self.next_tick.min(now);
     }
 

@@ -254,7 +254,13 @@ impl Plan {
     /// The shard of each such op.
     pub fn claim_shards<'a>(&'a self, map: &'a SlotMap) -> impl Iterator<Item = ShardId> {
         self.special.iter().flat_map(|special| {
-            let loads = special.loads.iter().map(|(shard, _)| *shard);
+            // A shard may have turned out to be closed, and never answer. Its load goes to one that
+            // is needed anyway, where a second copy changes nothing.
+            let loads = special.loads.iter().map(|&(shard, _)| {
+                let mut choices = self.work.shards(map).chain(map.shards());
+                let is_active = map.shard_list().contains(&shard);
+                if is_active { shard } else { choices.next().unwrap_or(shard) }
+            });
             loads.chain(special.claim.iter().map(|claim| map.owner(claim.slot)))
         })
     }

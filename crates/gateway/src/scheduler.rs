@@ -112,6 +112,11 @@ impl Scheduler {
         self.ready.splice(..0, waiters);
     }
 
+    /// Wakes the clients that wait for any shard, since they may need another now.
+    pub fn wake_all_waiters(&mut self) {
+        self.waiting.clone().into_iter().for_each(|(_, _, id)| self.wake(id));
+    }
+
     pub fn is_waiting_for_move(&self) -> bool {
         !self.await_move.is_empty()
     }

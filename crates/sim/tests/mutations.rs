@@ -265,3 +265,20 @@ fn a_subscriber_misses_messages_in_silence_without_any_one_rule_of_the_feed() {
     ];
     assert_eq!(verdicts.map(|it| it.map_err(|violation| violation.promise)), [Err("messages"); 5]);
 }
+
+#[test]
+fn a_subscriber_misses_a_message_in_silence_if_a_restarted_shard_trusts_its_log() {
+    use resized_feeds::*;
+    for how in [Return::OldDisks, Return::Restored, Return::Formed] {
+        let plan = Plan { replica_without: Some(replica::Rule::TailBeginsWithService), ..plan(2) };
+        assert_eq!(shard_goes_back(plan, how).map_err(|it| it.promise), Err("messages"));
+    }
+}
+
+#[test]
+fn a_write_is_refused_if_news_of_its_slots_owner_does_not_wake_it() {
+    let without = Some(gateway::Rule::NewOwnersWakeWaiters);
+    let plan = Plan { gateway_without: without, ..old_disks::plan(2) };
+    let verdict = old_disks::write_waits_for_a_former_owner(plan);
+    assert_eq!(verdict.map_err(|it| it.promise), Err("answers"));
+}

@@ -5,6 +5,8 @@ use resp::Reply;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Failure {
     Unavailable,
+    /// The shard that was thought to have its slot has not, and no other has claimed it.
+    NoOwner,
     Overloaded,
     Full,
     /// A later command of the connection has already taken effect.
@@ -66,6 +68,10 @@ impl Failure {
         Some(match self {
             Failure::Unavailable => {
                 "not applied: this node cannot get a write through to a majority of the key's shard"
+            }
+            Failure::NoOwner => {
+                "not applied: no shard in reach owns a slot that this command needs; a shard may \
+                 have forgotten it, so run `waybill status`"
             }
             Failure::Overloaded => "not applied: this node is overloaded",
             Failure::Overtaken => {

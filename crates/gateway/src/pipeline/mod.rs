@@ -551,7 +551,9 @@ impl Pipeline {
     fn reason_for_lateness(&self, command: &Command, shards: &Shards) -> Failure {
         let mut targets = command.plan().work.shards(shards.map());
         let was_too_slow = command.is_unsent() && targets.all(|shard| shards.get(shard).is_open());
-        if was_too_slow && self.policy.is_strict {
+        if command.is_unsent() && moves::lacks_owner(command, shards) {
+            Failure::NoOwner
+        } else if was_too_slow && self.policy.is_strict {
             Failure::OutOfTime
         } else if was_too_slow && command.plan().is_large() {
             Failure::SlowUpload

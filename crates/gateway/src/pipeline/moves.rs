@@ -78,6 +78,18 @@ impl Pipeline {
     }
 }
 
+/// Whether it needs a slot that has no known owner, and is not in a hand-over either.
+pub(super) fn lacks_owner(command: &Command, shards: &Shards) -> bool {
+    let owners = shards.owners();
+    match &command.plan().work {
+        Work::Everywhere { .. } => shards.ids().any(|shard| owners.has_orphans(shard)),
+        work => work.pieces().iter().any(|piece| {
+            let shard = shards.map().owner(piece.slot);
+            owners.has_orphans(shard) && owners.would_bounce(shard, Some(piece.slot), None)
+        }),
+    }
+}
+
 #[inline]
 fn brake_on(command: &Command, shards: &Shards) -> Option<u64> {
     if !shards.has_brakes() || !command.plan().is_write() {

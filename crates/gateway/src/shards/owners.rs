@@ -140,6 +140,12 @@ impl Owners {
         self.reports.iter().any(|report| report.has_unclaimed)
     }
 
+    /// Whether the map gives the shard slots that it neither owns nor is handing over.
+    pub fn has_orphans(&self, shard: ShardId) -> bool {
+        let Report { holdings, has_unclaimed } = &self.reports[shard];
+        *has_unclaimed && !holdings.as_ref().is_some_and(|it| it.is_handing_over)
+    }
+
     /// Whether an op on `slot`, or on all of the shard's if that is absent, would be turned away.
     /// A write has the `time` at which it can be expected to be ordered.
     pub fn would_bounce(&self, shard: ShardId, slot: Option<u16>, time: Option<Time>) -> bool {

@@ -181,3 +181,19 @@ pub fn move_to_a_closed_shard(plan: Plan) -> Verdict {
     }
     scene.end("2")
 }
+
+/// A node that has just started takes the founding shard for the owner, and waits for that, until
+/// the true owner tells it better.
+pub fn write_waits_for_a_former_owner(plan: Plan) -> Verdict {
+    let mut scene = Scene::new(plan)?;
+    scene.move_and_pop()?;
+    let node = scene.world.file().hosts(1)[0];
+    for former in scene.world.file().hosts(0).to_vec() {
+        scene.world.cut(node, former);
+        scene.world.cut(former, node);
+    }
+    scene.world.crash(node, Crash::Kill);
+    scene.world.start(node);
+    scene.expect(1, "RPUSH LIST c", "2")?;
+    scene.end("2")
+}

@@ -3,11 +3,19 @@
 use std::time::Duration;
 
 use cluster::ShardId;
+use resp::Reply;
 use waybill_sim::system::{Crash, Verdict, World};
 
 use crate::old_disks::*;
 
 const SECOND: Duration = Duration::from_secs(1);
+
+fn call(world: &mut World, node: usize, command: &str) -> Verdict<Reply> {
+    let client = world.connect_raw(node);
+    world.send_raw(client, &[command.into()]);
+    assert!(world.run_until(10 * SECOND, |it| it.unanswered(client) == 0)?);
+    Ok(world.take_raw(client).remove(0).1)
+}
 
 #[test]
 fn a_shard_that_goes_back_serves_no_slot_that_it_has_given_away() {
@@ -31,6 +39,16 @@ fn a_forgotten_slot_is_unavailable_until_it_is_adopted() -> Verdict {
     scene.restart_with(1, old);
     scene.world.wait_until_whole()?;
     scene.expect(0, "RPUSH LIST c", "TRYAGAIN")?;
+    let list = format!("{}jobs", scene.tag());
+    for command in [format!("RPUSH {list} c"), format!("LLEN {list}"), "DBSIZE".into()] {
+        for node in [0, 3] {
+            let reply = call(&mut scene.world, node, &command)?;
+            assert!(
+                matches!(&reply, Reply::Error(it) if it.contains("waybill status")),
+                "{reply:?}"
+            );
+        }
+    }
     scene.expect(0, "WB.MOVE ADOPT 0 SLOT", "ERR")?;
     scene.expect(0, "WB.MOVE ADOPT 1 SLOT", "OK")?;
     scene.end("0")
@@ -129,4 +147,90 @@ fn a_move_is_announced_though_the_takers_nearest_replica_hears_nothing() -> Verd
     scene.world.run_for(8 * SECOND)?;
     assert!(scene.owns(1));
     scene.end("2")
+}
+
+#[test]
+fn a_write_that_waits_for_a_former_owner_goes_to_the_true_one() {
+    write_waits_for_a_former_owner(plan(2)).unwrap();
+}
+
+/// Seed 36 of `--resizing`. The `MGET` was planned as one op while one shard was active, and got
+/// `CROSSSLOT` when its turn came.
+#[test]
+fn an_mget_outlasts_the_first_move_to_a_second_shard_in_its_pipeline() -> Verdict {
+    let mut plan = plan(1);
+    plan.add_resizing();
+    let mut scene = Scene::new(plan)?;
+    scene.world.add_shard(vec![3, 4, 5]);
+    assert!((0..3).all(|node| scene.world.reload(node)));
+    (3..6).for_each(|node| scene.world.install_file(node));
+    scene.world.start_shard(1);
+    scene.world.wait_until_whole()?;
+    let moving = format!("{}key", scene.tag());
+    scene.expect(0, &format!("MSET {moving} 1 staying 2"), "OK")?;
+    // A write is held while its node is cut off, and the `MGET` waits behind it.
+    for other in [0, 1, 3, 4, 5] {
+        scene.world.cut(2, other);
+        scene.world.cut(other, 2);
+    }
+    let client = scene.world.connect_raw(2);
+    let mget = format!("MGET {moving} staying");
+    scene.world.send_raw(client, &["WB.HOLD 20000".into(), "SET staying 2".into(), mget]);
+    scene.expect(0, "WB.MOVE START 0 1 SLOT", "OK")?;
+    scene.world.run_for(5 * SECOND)?;
+    assert!(scene.owns(1) && scene.world.unanswered(client) == 2);
+    scene.world.heal();
+    assert!(scene.world.run_until(10 * SECOND, |it| it.unanswered(client) == 0)?);
+    let values = Reply::Array(vec![Reply::bulk("1"), Reply::bulk("2")]);
+    assert_eq!(scene.world.take_raw(client)[2].1, values);
+    scene.end("2")
+}
+
+/// Shard 0 is drained and closed, and its nodes are gone. A node of shard 2 restarts, and cannot hear
+/// shard 1, which has the slots now. Returns that node.
+fn restart_after_closing() -> Verdict<(Scene, usize)> {
+    let mut scene = Scene::new(plan(3))?;
+    let slots = scene.world.freshest(0).unwrap().owned_slots().clone();
+    scene.expect(0, &format!("WB.MOVE START 0 1 {slots}"), "OK")?;
+    assert!(scene.world.run_until(10 * SECOND, |it| it.freshest(0).unwrap().is_drained())?);
+    scene.expect(1, "WB.MOVE CLOSE 0", "OK")?;
+    scene.world.run_for(2 * SECOND)?;
+    scene.world.stop_shard(0);
+    let node = scene.world.file().hosts(2)[0];
+    scene.world.file().hosts(1).to_vec().into_iter().for_each(|it| scene.world.cut(it, node));
+    scene.world.crash(node, Crash::Kill);
+    scene.world.start(node);
+    Ok((scene, node))
+}
+
+/// Sends the command a moment before that node hears shard 1.
+fn call_before_mending(world: &mut World, node: usize, command: String) -> Verdict<Reply> {
+    let client = world.connect_raw(node);
+    world.send_raw(client, &[command]);
+    world.run_for(SECOND / 10)?;
+    world.file().hosts(1).to_vec().into_iter().for_each(|it| world.mend(it, node));
+    world.run_for(2 * SECOND)?;
+    Ok(world.take_raw(client).remove(0).1)
+}
+
+/// Seed 49 of `--resizing`. The node has heard of the closing from its own shard.
+#[test]
+fn a_read_does_not_go_to_a_closed_shard() -> Verdict {
+    let (mut scene, node) = restart_after_closing()?;
+    let serving = |it: &World| it.replicas().filter(|(_, it)| it.is_serving()).count();
+    assert!(scene.world.run_until(10 * SECOND, |it| serving(it) == 6)?);
+    let read = format!("LLEN {}jobs", scene.tag());
+    assert_eq!(call_before_mending(&mut scene.world, node, read)?, Reply::Integer(2));
+    Ok(())
+}
+
+/// Seeds 2171 and 2176 of `--resizing --pubsub`. The script waited to be loaded in the closed shard
+/// until its time was up.
+#[test]
+fn a_new_script_does_not_wait_for_a_closed_shard() -> Verdict {
+    let (mut scene, node) = restart_after_closing()?;
+    let key = scene.world.plan().tags(1).next().unwrap();
+    let count = format!("EVAL return(redis.call(ARGV[1],KEYS[1])) 1 {key} INCR");
+    assert_eq!(call_before_mending(&mut scene.world, node, count)?, Reply::Integer(1));
+    Ok(())
 }
