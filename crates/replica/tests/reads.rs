@@ -519,5 +519,7 @@ fn a_poll_is_refused_if_the_tail_has_lost_some_of_its_messages() {
     restarted.now = shard.now;
     restarted.run(3000);
     assert_eq!(restarted.poll(began, Time::ZERO), None);
-    assert!(restarted.poll(reached, Time::ZERO).is_some());
+    // Nor does it vouch for the time up to its start, since its shard may have gone back.
+    assert_eq!(restarted.poll(reached, Time::ZERO), None);
+    assert!(restarted.poll(restarted.now.cluster_time, Time::ZERO).is_some());
 }
