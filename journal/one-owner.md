@@ -61,6 +61,7 @@ its holdings twice, and any special care for a copy that a cancelled move leaves
   its keys had parted. It is now split as soon as the file lists a second shard.
 - **A node that restarted during a removal sent reads to the closed shard** (seed 49), which had lost its majority by then. A gateway now takes a closed
   shard's slots to be unclaimed, and waits to hear who has them.
+- **A read that was already waiting for the closed shard still failed** (`--resizing --pubsub`, seed 2173). The gateway now turns it away itself, as a replica would have.
 - **A new script waited for a closed shard** (`--resizing --pubsub`, seeds 2171 and 2176). A node that has just started takes every founding shard to be active,
   and an `EVAL` chose then which shards to give its script to. If one was being removed, the `EVAL` waited for it until its time was up, with no fault. The error blamed a
   large write, since those seeds upload everything. A load for a shard that is no longer active now goes to the command's own shard.

@@ -300,7 +300,11 @@ impl Shards {
     }
 
     pub fn tick(&mut self, now: Duration, id: ShardId, lost: Duration, done: &mut Vec<Completion>) {
+        let is_gone = self.owners.is_closed(id) || !self.map().has(id);
         let (shard, outbox) = self.change(id);
+        if is_gone {
+            shard.bounce_reads(done);
+        }
         shard.tick(now, lost, outbox, done);
     }
 

@@ -118,6 +118,15 @@ impl Reads {
         }
     }
 
+    /// Turns away the stranded reads, as a replica of a shard that has no slots would. Polls stay,
+    /// since they want the shard's last messages.
+    pub fn bounce(&mut self, completions: &mut Vec<Completion>) {
+        for (_, (_, open)) in self.stranded.extract_if(.., |_, (_, open)| !open.ticket.is_own()) {
+            let result = ShardResult::Void { age: Duration::ZERO };
+            completions.push(Completion { ticket: open.ticket, result });
+        }
+    }
+
     pub fn check_invariants(&self) {
         for (link, &count) in self.count_by_link.iter().enumerate() {
             assert_eq!(self.sent.values().filter(|(on, _)| *on == link).count(), count);

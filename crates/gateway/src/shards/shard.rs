@@ -97,6 +97,11 @@ impl Shard {
         }
     }
 
+    /// See [`Reads::bounce`].
+    pub fn bounce_reads(&mut self, completions: &mut Vec<Completion>) {
+        self.reads.bounce(completions);
+    }
+
     pub fn set_home(&mut self, lane: Option<Lane>, is_hosted_here: bool) {
         self.home.place(lane.map(|lane| self.link_of(lane)), is_hosted_here);
     }

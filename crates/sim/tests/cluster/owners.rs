@@ -234,3 +234,12 @@ fn a_new_script_does_not_wait_for_a_closed_shard() -> Verdict {
     assert_eq!(call_before_mending(&mut scene.world, node, count)?, Reply::Integer(1));
     Ok(())
 }
+
+/// Seed 2173 of `--resizing --pubsub`. The read is on its way before the node hears of the closing.
+#[test]
+fn a_read_that_waits_for_a_closed_shard_goes_to_the_owner() -> Verdict {
+    let (mut scene, node) = restart_after_closing()?;
+    let read = format!("LLEN {}jobs", scene.tag());
+    assert_eq!(call_before_mending(&mut scene.world, node, read)?, Reply::Integer(2));
+    Ok(())
+}
