@@ -509,3 +509,39 @@ running node, a peer's folder copied to another node, files deleted from a folde
 | The test of unfinished commands | Slightly weaker: its honest large command is only queued, and no longer run |
 | `detours.rs`, `tokens.rs`, and the tests of the grid and the faster commit rules | They went with their features. One case of `timeouts.rs`, a read behind a strict write, went with no replacement |
 | The judges of retries, holds, repeated pops and real time; the mutation sweep; the `rejoin` script; the replica's reads; oversized requests; `heal.rs`; the passwords' tests | As strict or stricter |
+
+## Tests that changed with order time, follow-ups and drawn features
+
+An independent check read the changes to the simulators' judges, to `waybill check` and to existing tests since `22c94c3`. Most are as strict,
+or looser only as the promises now say. These were not.
+
+### Excuses that cover a fault of the system
+
+| Excuse | What it covers |
+|---|---|
+| A late reply need not be in the ledger if its node was suspended | A client that has timed out and kept its socket loses the job without trace. Without the excuse, 12 of 400 stormy seeds with `--only --clocks --schedulers` failed, the first of them 50040. [edge-cases.md](../docs/edge-cases.md) now says so |
+| Order time may gain the length of a suspension | Keys expire early because of a minority's clocks |
+| Once most wall clocks have been wrong, any cold start ends the check of expiry for the run. Storms step them by 20 s at most, and `waybill check` never steps them around a cold start | Neither can find a cold start that takes a stale calendar, even if the clocks are right again by then |
+| A scheduler's pool is kept on one node | Its jobs can be lost unlisted if the pool spans two nodes, as in seed 3115. The workload was changed, and the system was not |
+| A removed node that still runs may give errors | It gets no new links, so a polite restart of another node can fail its clients |
+| A scene's writers have at most 40 commands unanswered | [A brake can refuse writes with no fault](short-hand-overs.md) |
+| An `OOM` inside a script cuts no pipeline | Later writes to its slot can succeed, on a strict connection too |
+
+### Excuses that were wider than their cause, and are now narrow
+
+| Before | Now |
+|---|---|
+| Calls in an added region were held to no real-time order, so a stale read there passed | They are judged like any others. A planted read shows it |
+| One suspension or small jump switched off the checks of real time between nodes, and of expiry as clients see it, for the whole run | Calls that were answered before it are judged. Later ones still are not, even with quorum reads |
+| Order time could gain the sum of all nodes' errors, from the first suspension on | It may gain one node's. A suspension counts only once some node has been without the time |
+| A removed shard counted as a cold start that never ended | It does not count |
+| A jump of a monotonic clock excused an unlisted late reply and an old list of keys | Only a suspension does |
+| With scripts in a run, any command that adds data could claim an `OOM`, even in the middle of a transaction | Only a script can |
+| Any move excused listing a follow-up's items | Only one of their slot does |
+| A cluster client's `PUBLISH` could be refused with no fault | It can only after a `MOVED` on its connection |
+
+No seed failed for these narrower rules, in 150 stormy ones with `--clocks --resizing` and 300 default ones. The sweeps did find runs that never recovered.
+In seeds 50339, 51095 and 52118, nodes waited for ever for voters that a suspension had left seconds apart, which has been fixed. Two were still open:
+
+- In `--only --resizing --clocks --weather stormy --replay 52134`, the founding shards end 13 s ahead of an added one, which never serves. One of two founders has a clock that jumps.
+- In default seed 53222, the simulated operator seems to restart a removed node each time before it can give it the new cluster file.
