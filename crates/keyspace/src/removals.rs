@@ -6,6 +6,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use resp::Reply;
@@ -28,10 +29,12 @@ fn match_cost(value: &[u8]) -> usize {
 /// The tables are only ever searched, so their order reaches no replicated state.
 #[derive(Default)]
 pub struct Removals {
-    /// How many strings the request has been shown of each key.
+    /// How many strings the request has been shown of each key, or has stored there itself.
     shown: HashMap<Bytes, usize>,
     /// The keys whose items the request has brought there from other keys.
     sources: HashMap<Bytes, Source>,
+    /// The keys that a command which adds nothing has changed, since the request first had sources.
+    shrunk: HashSet<Bytes>,
     events: Vec<Event>,
     /// The command in progress has changed a key.
     has_changed: bool,
@@ -39,8 +42,9 @@ pub struct Removals {
 
 #[derive(Clone)]
 enum Source {
-    /// They are copies, so clearing them away takes nothing out of the store.
-    Computed,
+    /// They are copies from these keys, so clearing them away takes nothing out of the store, unless
+    /// the request removes the originals too.
+    Computed(Arc<[Bytes]>),
     /// They belong back under this name.
     Renamed(Bytes),
 }
@@ -55,6 +59,8 @@ struct Removal {
     item: Bytes,
     origin: Origin,
     is_pop: bool,
+    /// If it is only a copy, the keys in which the original may be.
+    originals: Option<Arc<[Bytes]>>,
 }
 
 impl Removal {
@@ -96,7 +102,11 @@ impl Removals {
             if !self.shown.is_empty() {
                 let stored =
                     |item: &Bytes| Event::Stored { key: args[1].clone(), item: item.clone() };
+                let before = self.events.len();
                 self.events.extend(command.stored_values(args).map(stored));
+                if self.events.len() > before {
+                    *self.shown.entry(args[1].clone()).or_default() += self.events.len() - before;
+                }
             }
         }
         if command.group != Group::Key || command.name.starts_with("sort") {
@@ -109,14 +119,18 @@ impl Removals {
     }
 
     fn note_sources(&mut self, command: &Command, args: &[Bytes]) {
+        if !self.sources.is_empty() && !command.grows {
+            self.shrunk.extend(command.keys(args).into_iter().cloned());
+        }
         let (target, source) = match command.name {
             "rename" | "renamenx" => {
                 let source = self.sources.remove(&args[1]);
                 (&args[2], source.unwrap_or_else(|| Source::Renamed(args[1].clone())))
             }
-            "copy" => (&args[2], Source::Computed),
+            "copy" => (&args[2], Source::Computed(args[1..2].into())),
             name if name.ends_with("store") && !args[2..].contains(&args[1]) => {
-                (&args[1], Source::Computed)
+                let others = command.keys(args).into_iter().filter(|key| **key != args[1]);
+                (&args[1], Source::Computed(others.cloned().collect()))
             }
             _ => return,
         };
@@ -219,12 +233,25 @@ impl Removals {
     }
 
     fn push(&mut self, key: &[u8], item: Bytes, origin: Origin, is_pop: bool) {
-        let key = match self.sources.get(key) {
-            Some(Source::Computed) if !is_pop => return,
-            Some(Source::Renamed(earlier)) => earlier.clone(),
-            _ => Bytes::copy_from_slice(key),
+        let (key, originals) = match self.sources.get(key) {
+            Some(Source::Computed(keys)) if !is_pop => (Bytes::new(), Some(keys.clone())),
+            Some(Source::Renamed(earlier)) => (earlier.clone(), None),
+            _ => (Bytes::copy_from_slice(key), None),
         };
-        self.events.push(Event::Removed(Removal { key, item, origin, is_pop }));
+        self.events.push(Event::Removed(Removal { key, item, origin, is_pop, originals }));
+    }
+
+    /// Takes the removal of a copy for that of its original, if the original's key has shrunk.
+    /// Otherwise forgets it.
+    fn trace_copies(&mut self, meter: &Meter) {
+        let shrunk = &self.shrunk;
+        self.events.retain_mut(|event| {
+            let Event::Removed(removal) = event else { return true };
+            let Some(keys) = removal.originals.take() else { return true };
+            let mut keys =
+                keys.iter().take_while(|key| !shrunk.is_empty() && meter.charge(match_cost(key)));
+            keys.find(|key| shrunk.contains(*key)).map(|key| removal.key = key.clone()).is_some()
+        });
     }
 
     /// Forgets what the request has stored, as if it had moved nothing.
@@ -237,7 +264,8 @@ impl Removals {
     /// A script may pop an item and return it in another form, such as decoded or as the record that
     /// it names. So a popped item counts as returned if the reply has any string at all. An id that
     /// is removed together with its record counts as returned if the record is, since both must go back.
-    pub fn returned_in(&self, reply: &Reply, meter: &Meter, taken: &mut Taken) {
+    pub fn returned_in(mut self, reply: &Reply, meter: &Meter, taken: &mut Taken) {
+        self.trace_copies(meter);
         let loose = self.loose(meter);
         if loose.is_empty() {
             return;
@@ -246,6 +274,7 @@ impl Removals {
         visit_leaves(reply, &mut |leaf| {
             let text = match leaf {
                 Reply::Bulk(text) => text.clone(),
+                Reply::Simple(text) => text.to_string().into(),
                 // Lua's `tonumber` is the usual way to return a job's id.
                 Reply::Integer(number) => number.to_string().into(),
                 _ => return,

@@ -56,6 +56,9 @@ fn a_transaction_gets_receipts_for_what_it_removes_and_returns() {
         ("lpop l; rpush z a", "la"),
         ("lpop l; rpushx absent a", "la"),
         ("rpush l a; lrange l 0 -1; del l", "la la lb lc"),
+        ("sunionstore mine s; del s; smembers mine; del mine", "sa sb sc"),
+        ("zrangestore mine z 0 0; zrange mine 0 -1; del mine; zremrangebyrank z 0 0", "za"),
+        ("lpop l; rpush other a; del other", "othera"),
         // These return or remove nothing, or nothing that they do not also store.
         ("lrange l 0 -1; zrem z a; srem s a", ""),
         ("lindex l 2; ltrim l 1 -1", ""),
@@ -68,6 +71,7 @@ fn a_transaction_gets_receipts_for_what_it_removes_and_returns() {
         ("smembers s; smove s other a", ""),
         ("lrange l 0 -1; rename l other", ""),
         ("zunionstore sum 2 z s; zrange sum 0 -1; del sum", ""),
+        ("sunionstore other s; del s; smembers other", ""),
     ] {
         assert_eq!(listed(&mut filled(), multi(lines.split("; "))), expected, "{lines}");
     }
@@ -90,6 +94,7 @@ fn a_script_gets_receipts_for_what_it_removes_and_returns() {
         ),
         ("if call('get', 'job:a') == 'J' then return call('del', 'job:a') end", ""),
         ("return call('lpop', 'l'):upper()", "la"),
+        ("return {ok = call('lpop', 'l')}", "la"),
         ("call('rpush', 'n', 7) return tonumber(call('lpop', 'n'))", "n7"),
         (
             "call('rpush', 'n', 1) local id = call('lpop', 'n') call('incrby', 'x', 1) return id",
