@@ -129,7 +129,13 @@ impl<H: HostedReplica> ReplicaSide<H> {
             self.close(link);
         }
         self.clock.revise(clock, now.mono, now.wall);
+        let known = self.hosted.len();
         self.hosted.extend(founded);
+        if let Phase::Leaving { .. } = self.phase {
+            // The node would otherwise wait for a new replica that nobody has told to leave.
+            let now = self.now(now.mono);
+            self.hosted[known..].iter_mut().for_each(|hosted| hosted.replica_mut().leave(now));
+        }
         list_shards(&mut self.hosted, clock);
         self.hosted.extract_if(.., |hosted| is_dropped(hosted.shard())).collect()
     }
