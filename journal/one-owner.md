@@ -57,6 +57,9 @@ its holdings twice, and any special care for a copy that a cancelled move leaves
   and 46). The map names only each giver's last move. A later one now ends all earlier ones.
 - **A driver sent the same parcel for ever** to a taker that had gone back to an earlier point of the same attempt (seeds 52 and 86). It now begins
   a new attempt when the taker has fewer parcels than it had.
+- **A move stayed in its copy for ever** (seed 22046). Its taker went back to before *take* and declined, so the giver took the slots back. Then the taker
+  went forward again, and answered that it had taken them. The giver now cancels the move.
+- **A stopping node waited out its time** for a replica that a reload had founded after the others were told to leave (`--resizing --pubsub --weather rolling`, seeds 2106 and 2117).
 - **`MGET` got `CROSSSLOT`** (`--resizing`, seed 36). It was planned as one op while the cluster had one active shard, and waited in its pipeline until
   its keys had parted. It is now split as soon as the file lists a second shard.
 - **A node that restarted during a removal sent reads to the closed shard** (seed 49), which had lost its majority by then. A gateway now takes a closed
@@ -81,6 +84,8 @@ for all, the announcement, the higher epoch, or the loss of a slot that came bac
 [docs/owners.md](../docs/owners.md#what-the-rules-do-not-cover) lists four cases in which two shards can still serve a slot. Besides:
 
 - A forgotten slot can get its keys back only by a restore of its whole shard, which takes that shard's other slots back to the backup too.
+- Seed 2239 of `--resizing --pubsub --weather rolling` failed when last run. A stopping node served clients for 2.8 s and then carried a hand-over for 0.8 s more,
+  so it stayed just beyond the simulator's limit of 4 s.
 - A drained shard whose disks are gone must be formed and started once more, so that it can be closed.
 - In the simulator a restore comes after the ordinary judgement, with a judge that knows only owners and jobs.
 

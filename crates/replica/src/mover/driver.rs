@@ -92,7 +92,7 @@ impl Driver {
         let departure = view.departure;
         self.renew_lease(view, errands);
         match (departure.phase(), self.standing.stage()) {
-            (Phase::Copying, stage @ (Stage::Refused | Stage::Full))
+            (Phase::Copying, stage @ (Stage::Refused | Stage::Full | Stage::Taken))
             | (Phase::Draining, stage @ (Stage::Finished | Stage::Refused)) => {
                 self.own_step.send(view, errands, || Action::End(stage as i32));
             }

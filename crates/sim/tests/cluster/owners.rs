@@ -243,3 +243,48 @@ fn a_read_that_waits_for_a_closed_shard_goes_to_the_owner() -> Verdict {
     assert_eq!(call_before_mending(&mut scene.world, node, read)?, Reply::Integer(2));
     Ok(())
 }
+
+/// Seed 2106 of `--resizing --pubsub --weather rolling`: the node stayed until its time ran out.
+#[test]
+fn a_node_that_founds_a_replica_while_it_stops_does_not_wait_for_that() -> Verdict {
+    for delay in [2, 20, 60].map(Duration::from_millis) {
+        let mut plan = plan(1);
+        plan.add_resizing();
+        let mut scene = Scene::new(plan)?;
+        scene.world.add_shard(vec![0, 1, 2]);
+        assert!((0..2).all(|node| scene.world.reload(node)));
+        scene.world.leave(2);
+        scene.world.run_for(delay)?;
+        assert!(scene.world.reload(2));
+        assert!(scene.world.run_until(2 * SECOND, |it| !it.is_up(2))?);
+    }
+    Ok(())
+}
+
+/// Seed 22046. The taker goes back to before *take*, so the giver takes the slot back. Then the taker
+/// goes forward again, and answered for ever that it had taken it.
+#[test]
+fn a_move_ends_though_its_taker_goes_back_before_take_and_then_forward_again() -> Verdict {
+    let mut scene = Scene::new(plan(2))?;
+    let slot = scene.slot;
+    let owns = |it: &World, shard| it.freshest(shard).unwrap().owned_slots().contains(slot);
+    scene.expect(0, "WB.MOVE START 0 1 SLOT", "OK")?;
+    assert!(scene.world.run_until(10 * SECOND, |it| !owns(it, 0))?);
+    let before = scene.world.copy_shard(1);
+    assert!(scene.world.run_until(SECOND, |it| owns(it, 1))?);
+    scene.world.stop_shard(0);
+    scene.world.run_for(SECOND / 2)?;
+    let after = scene.world.copy_shard(1);
+    scene.restart_with(1, before);
+    scene.world.start_shard(0);
+    let is_back = |it: &World| it.freshest(0).unwrap().is_serving() && owns(it, 0);
+    assert!(scene.world.run_until(10 * SECOND, is_back)?);
+    scene.world.run_for(SECOND / 5)?;
+    scene.restart_with(1, after);
+    let has_ended = |it: &World| it.freshest(0).unwrap().departure().unwrap().has_ended();
+    assert!(scene.world.run_until(15 * SECOND, has_ended)?, "the move does not end");
+    scene.expect(0, "LLEN LIST", "2")?;
+    scene.expect(1, "LLEN LIST", "2")?;
+    assert!(scene.owns(0) && !scene.owns(1));
+    Ok(())
+}

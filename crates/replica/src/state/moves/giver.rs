@@ -303,6 +303,9 @@ impl State {
             // A taker that says anything else has gone back to before *take*.
             (Ok(Stage::Finished | Stage::Refused), Phase::Draining) => Phase::Done,
             (Ok(Stage::Refused), Phase::Copying | Phase::Given) => Phase::Cancelled,
+            // The taker went back, declined, and has come forward again. The slots are here, with the
+            // higher epoch. After *give* this is only the word of a driver that is behind.
+            (Ok(Stage::Taken), Phase::Copying) => Phase::Cancelled,
             (Ok(Stage::Full), Phase::Copying | Phase::Given) => Phase::NoRoom,
             _ => return,
         };
