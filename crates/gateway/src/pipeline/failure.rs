@@ -75,8 +75,8 @@ impl Failure {
             }
             Failure::Overloaded => "not applied: this node is overloaded",
             Failure::Overtaken => {
-                "not applied: a replica failed, and later commands of this pipeline have already \
-                 taken effect"
+                "not applied: a replica failed or was too busy, and later commands of this \
+                 pipeline have already taken effect"
             }
             Failure::BehindFailedWrite => {
                 "not applied: an earlier write of this pipeline to the same slot failed"
