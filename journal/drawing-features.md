@@ -55,6 +55,10 @@ In the system:
   invites a repeat could never be got past. This was found by reading, to see what the model should expect.
 - **A script passed a write that had got `OOM`** and left a hole, because its grant dated from before the shard was full. Making every
   script count as growing would have stopped workers from draining a full shard. Only those that were told of room are refused.
+- **A write passed a script that had got `OOM`**, if the shard had room again by then. The judge first excused this as the script's own error, but
+  `OOM` means "not applied, send it again", so it is a hole. It seemed that everything behind a script would have to wait for its reply. But the gateway
+  knows which scripts it has told that the shard is full, and only writes that their `OOM` would refuse wait for those. A shard with room pays nothing.
+  Stalling the session in the shard instead would cost all of a node's workers a commit for each refused script, just when they must drain it.
 - **A slot that had moved to a node was refused there** for as long as the connection got `MOVED` for any slot of its old shard. The
   stricter judge showed this in 4 seeds of 100.
 - **One client's costly script let a new pop pass one that was waiting**, since it used up the envelope's time for waking. Waking now has
@@ -87,8 +91,8 @@ ship. What is left has no single large part: the nodes' invariants, which are ch
 - No sweep of 20,000 seeds has passed yet. The last 2,000 were run while their causes were being fixed, and 12 of them failed.
 - Seed 21916 with `--only --resizing --pubsub --schedulers --sets --uploads`: with no fault, a `KEYS` that is under way while a shard is closed and
   removed gets `TRYAGAIN` after 1.4 s. It is not traced further.
-- An `OOM` that a script meets while it runs does not cut its pipeline. If the shard gets room in that very moment, a later write of the
-  pipeline can succeed. The gateway learns of that error only with the reply, so it would have to hold back all that follows a script.
+- An `OOM` that the gateway cannot foresee does not cut its pipeline: that of a request which would pass the hard limit, of a `WB.ONCE` with no room
+  for its reply, or of a script inside `MULTI`, whose other commands have run.
 - A removed node that still runs gets no new links. If a node that stays restarts meanwhile, the removed one's clients can get errors, and
   jobs that it has delivered can be listed as in doubt. The judge counts that node as cut off. Stopping removed nodes first is no way out, since
   the others go on counting them as part of the cluster until they reload.

@@ -125,11 +125,20 @@ impl Work {
 pub enum Growth {
     #[default]
     None,
+    /// It has a script whose grant says that the shard is full. It passes like a pop, but may get `OOM`.
+    Denied,
     /// It has a script whose grant says that there is room. So it is refused behind an `OOM`, where
     /// it could leave a hole.
     Granted,
     /// It is also refused whenever memory is full.
     Likely,
+}
+
+impl Growth {
+    /// Whether the write is refused behind one that got `OOM`.
+    pub fn needs_room(self) -> bool {
+        matches!(self, Growth::Granted | Growth::Likely)
+    }
 }
 
 /// What a write may change.

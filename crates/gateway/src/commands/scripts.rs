@@ -115,8 +115,9 @@ impl Needs {
                     if grant.is_confined { slot.map(fingerprint_of_slot) } else { Some(ANY_KEY) };
                 self.areas.extend(area.filter(|_| !eval.is_read_only));
                 self.may_write |= !eval.is_read_only;
-                if !eval.is_read_only && !grant.is_full {
-                    self.growth = Growth::Granted;
+                if !eval.is_read_only {
+                    let growth = if grant.is_full { Growth::Denied } else { Growth::Granted };
+                    self.growth = self.growth.max(growth);
                 }
                 if let Code::Source(source) = eval.code {
                     self.add_text(call, source, false);

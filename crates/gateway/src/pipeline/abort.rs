@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::failure::Failure;
 use super::report::{Report, Traffic};
-use crate::plan::{Change, Growth};
+use crate::plan::Change;
 
 /// Silence that counts as the end of a pipeline.
 pub const PAUSE: Duration = Duration::from_millis(20);
@@ -96,7 +96,7 @@ impl Abort {
         } else if self.failed.has_failed_by(change.slot, number) {
             Some(Failure::BehindFailedWrite)
         } else {
-            (change.growth != Growth::None && self.full.has_failed_by(change.slot, number))
+            (change.growth.needs_room() && self.full.has_failed_by(change.slot, number))
                 .then_some(Failure::Full)
         }
     }

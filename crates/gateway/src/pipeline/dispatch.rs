@@ -297,6 +297,12 @@ impl Pipeline {
         if !self.reads.is_idle(self.queue.head()) || number >= self.queue.writes_end() {
             return Err(Wait::Results);
         }
+        if let Some(change) = &self.queue.at(number).plan().change
+            && self.full_scripts.hold_up(number, change, self.policy.is_strict, self.queue.head())
+            && self.rules.keeps(Rule::WritesAwaitFullScripts)
+        {
+            return Err(Wait::Results);
+        }
         self.await_quota(now, shards, pacer)?;
         let command = self.queue.at(number);
         let target = command.plan().work.only_shard(shards.map());
@@ -335,6 +341,9 @@ impl Pipeline {
                     shards.get_mut(shard).want_time_bound(seq);
                 }
             }
+        }
+        if let Some(change) = &self.queue.at(number).plan().change {
+            self.full_scripts.note_logged(number, change, self.queue.head());
         }
         self.quota.spend();
         self.last_logged = now;

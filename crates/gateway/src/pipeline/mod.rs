@@ -12,6 +12,7 @@
 //! following    a read that waits for a stream to grow
 //! write_order  writes that span shards
 //! abort        what follows a failed write
+//! full_scripts scripts that may get `OOM`
 //! redirects    what follows a `MOVED`
 //! moves        slots that change hands
 //! throttle     writes to slots whose move has a brake
@@ -27,6 +28,7 @@ mod deadlines;
 mod dispatch;
 mod failure;
 mod following;
+mod full_scripts;
 mod moves;
 mod pacing;
 mod queue;
@@ -57,6 +59,7 @@ pub use command::{Arrival, Command, Interruption, Parts, Stage};
 use deadlines::Extension;
 pub use dispatch::Wait;
 pub use failure::Failure;
+use full_scripts::FullScripts;
 pub use pacing::Pacer;
 use pacing::Quota;
 use queue::Queue;
@@ -102,6 +105,7 @@ pub struct Pipeline {
     /// The slot map's epoch when no logged command was last in flight.
     write_epoch: u32,
     abort: Option<Box<Abort>>,
+    full_scripts: FullScripts,
     redirects: Redirects,
     quota: Quota,
     throttle: Throttle,
@@ -136,6 +140,7 @@ impl Pipeline {
             writes: WriteOrder::default(),
             write_epoch: 0,
             abort: None,
+            full_scripts: FullScripts::default(),
             redirects: Redirects::default(),
             quota: Quota::default(),
             throttle: Throttle::default(),
@@ -295,6 +300,10 @@ impl Pipeline {
             ShardResult::Answered(answer) if is_read => self.reads.note_answer(answer.reply.len()),
             _ => {}
         }
+        let change = command.plan().change.as_ref().filter(|_| part < FIRST_CLAIM);
+        if change.is_some_and(|change| self.full_scripts.note_result(now, change, &result)) {
+            self.abort_behind(now, number, Failure::Full);
+        }
         let patience = self.patience();
         let taken = self.queue.update(number, |it| it.take_result(now, patience, part, result));
         if let Err(failure) = taken {
@@ -367,6 +376,8 @@ impl Pipeline {
                 matches!(self.queue.at(head).stage(), Stage::Failed { .. })
                     && !self.holds_error_back(now, traffic)
             }
+            // It may be a script that has got `OOM`.
+            Stage::Applied(_) if self.is_aborting() => !self.holds_error_back(now, traffic),
             _ => command.is_answered(),
         }
     }
@@ -440,7 +451,8 @@ impl Pipeline {
     pub fn next_timeout(&self, now: Duration) -> Duration {
         let head = self.queue.get(self.queue.head());
         let awaits_pause = self.abort.as_ref().is_some_and(|abort| abort.awaits_pause())
-            || head.is_some_and(|head| matches!(head.stage(), Stage::Failed { .. }));
+            || head.is_some_and(|head| matches!(head.stage(), Stage::Failed { .. }))
+            || self.is_head_cause_of_abort();
         let unsent_write = head.filter(|head| head.is_unsent() && head.plan().is_write());
         let timeouts = [
             awaits_pause.then(|| now + PAUSE / 2),
@@ -541,10 +553,16 @@ impl Pipeline {
     /// Whether the oldest command's error must wait for the rest of its pipeline to arrive.
     fn holds_error_back(&self, now: Duration, traffic: &Traffic) -> bool {
         let head = self.queue.at(self.queue.head());
-        let Stage::Failed { at, .. } = *head.stage() else { return false };
-        let matters = self.may_provoke_retry(head)
-            || self.abort.as_ref().is_some_and(|abort| abort.is_cause(self.queue.head()));
+        let at = match *head.stage() {
+            Stage::Failed { at, .. } => at,
+            _ => self.full_scripts.refused_at(),
+        };
+        let matters = self.may_provoke_retry(head) || self.is_head_cause_of_abort();
         matters && now < at + HOLD_ERROR_FOR && !traffic.has_paused
+    }
+
+    fn is_head_cause_of_abort(&self) -> bool {
+        self.abort.as_ref().is_some_and(|abort| abort.is_cause(self.queue.head()))
     }
 
     /// The failure of a command that could not be sent or answered in time.
@@ -568,6 +586,11 @@ impl Pipeline {
     fn fail(&mut self, now: Duration, number: u64, failure: Failure, shards: &mut Shards) {
         self.abandon(number, shards);
         let failure = self.queue.update(number, |command| command.fail(now, failure));
+        self.abort_behind(now, number, failure);
+    }
+
+    /// Makes the writes behind this command fail too, if it was a write.
+    fn abort_behind(&mut self, now: Duration, number: u64, failure: Failure) {
         if let Some(change) = &self.queue.at(number).plan().change
             && failure != Failure::Moved
         {
