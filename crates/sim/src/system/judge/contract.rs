@@ -47,6 +47,9 @@ fn check_errors(history: &History, model: &Model, plan: &Plan) -> Verdict {
         if call.ask.begins_strict_pipeline() {
             is_stopped.insert(call.connection, false);
         }
+        if call.error_code() == Some("OOM") {
+            is_stopped.entry(call.connection).and_modify(|is_stopped| *is_stopped = true);
+        }
         if let Some(is_stopped) = is_stopped.get_mut(&call.connection)
             && call.error_code() == Some("TRYAGAIN")
         {
@@ -169,7 +172,7 @@ fn check_holes(history: &History, model: &Model, plan: &Plan) -> Verdict {
                 if database.is_undivided() { database.slots().start } else { plan.slot_of(&key) };
             let failed = failed.entry((call.connection, slot)).or_default();
             if model.effect_of(id).is_none() {
-                failed.extend((call.success().is_none() && !model.is_starved(id)).then_some(id));
+                failed.extend(call.success().is_none().then_some(id));
             } else if model.is_sole(id) {
                 failed
                     .drain(..)
@@ -191,7 +194,9 @@ fn check_passing(history: &History, model: &Model, earlier_id: CallId, id: CallI
     let grows = !is_aborted && applied.any(|command| grows(command));
     // An error that was never read may have been an OOM, or have left long before.
     let is_unsure = earlier.answer.is_none() && earlier.pipeline != call.pipeline;
-    let may_pass = !grows && matches!(earlier.error_code(), Some("OOM") | None);
+    let was_full =
+        matches!(earlier.error_code(), Some("OOM") | None) || model.is_starved(earlier_id);
+    let may_pass = !grows && was_full;
     let (first, second) = (|| history.describe(earlier_id), || history.describe(id));
     let is_fine = !is_pipelined(earlier, call)
         || is_unsure
@@ -237,7 +242,6 @@ fn check_strict_pipelines(history: &History, model: &Model) -> Verdict {
         if model.effect_of(id).is_none() {
             let is_missing = !call.ask.writes().is_empty()
                 && call.success().is_none()
-                && !model.is_starved(id)
                 && !model.is_left_out(history, id);
             *missing = missing.or(is_missing.then_some(id));
         } else if let Some(missing) = missing.filter(|_| model.is_sole(id)) {

@@ -200,7 +200,7 @@ impl Model {
         self.write_of.get(&call).is_some_and(|write| self.revoked.contains(write))
     }
 
-    /// Whether the call's script ran and met a full shard. That is its own error, and cuts no pipeline.
+    /// Whether the call's script ran and met a full shard.
     pub fn is_starved(&self, call: CallId) -> bool {
         self.write_of.get(&call).is_some_and(|write| self.starved.contains(write))
     }
