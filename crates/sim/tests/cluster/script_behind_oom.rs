@@ -1,11 +1,12 @@
-//! A shard fills up while a pipeline waits, whose scripts have been told that there is room.
+//! A shard fills up, or gets room again, while a pipeline with scripts is under way.
 //!
-//! `tests/mutations.rs` plays it too, without the rule that refuses them.
+//! `tests/mutations.rs` plays both too, each without the rule that prevents its hole.
 
 use std::time::Duration;
 
 use waybill_sim::system::history::{Ask, Reads};
 use waybill_sim::system::judge::judge;
+use waybill_sim::system::workload::scripted;
 use waybill_sim::system::{Plan, Verdict, World};
 
 pub fn play(plan: Plan) -> Verdict {
@@ -27,6 +28,40 @@ pub fn play(plan: Plan) -> Verdict {
     }
     world.wind_down()?;
     judge(&world).map(drop)
+}
+
+/// The shard gets room while scripts that were told of none are still unanswered.
+pub fn play_emptying(plan: Plan, is_strict: bool) -> Verdict {
+    let tag = plan.tags(0).next().unwrap();
+    let mut world = World::new(Plan { max_memory: 16 << 10, has_scripts: true, ..plan }, 1);
+    world.wait_until_whole()?;
+    let filler = world.connect(0, Reads::Linearizable, Duration::ZERO);
+    let clients = [0; 40].map(|node| world.connect(node, Reads::Linearizable, Duration::ZERO));
+    world.run_for(Duration::from_secs(1))?;
+    world.send(filler, vec![Ask::Write(format!("RPUSH {tag}q {:020000}", 0))]);
+    for client in clients.into_iter().filter(|_| is_strict) {
+        world.send(client, vec![Ask::begin_strict_pipeline()]);
+    }
+    world.run_for(Duration::from_secs(1))?;
+    world.send(filler, vec![Ask::Write(format!("LPOP {tag}q"))]);
+    let is_script = |command: &String| scripted::wrap(command, true).contains(&"EVAL");
+    let mut scripts = (0..).map(|it| format!("APPEND {tag}a {it},")).filter(is_script);
+    // The node hears of the room between one client's two scripts.
+    for pair in clients.windows(2) {
+        world.run_for(Duration::from_millis(10))?;
+        for (&client, script) in pair.iter().zip(&mut scripts) {
+            world.send(client, vec![Ask::Write(script)]);
+        }
+    }
+    world.wind_down()?;
+    judge(&world).map(drop)
+}
+
+#[test]
+fn no_write_adds_data_behind_a_script_that_got_oom() {
+    for is_strict in [false, true] {
+        play_emptying(Plan::new(2, 4), is_strict).unwrap();
+    }
 }
 
 #[test]
