@@ -69,10 +69,10 @@ fn no_script_adds_data_behind_a_write_that_got_oom() {
     play(Plan::new(2, 4)).unwrap();
 }
 
-/// Seed 2195 of `--resizing --pubsub`. A script's own `OOM` is a reply from its shard, so it gives the
-/// write behind it more time, as a success does. The judge did not allow that.
+/// Seed 2195 of `--resizing --pubsub`. A script's `OOM` is a failure like any other, so it gives the
+/// write behind it no more time.
 #[test]
-fn a_write_may_be_answered_late_behind_a_script_that_found_no_room() -> Verdict {
+fn a_write_is_answered_in_time_behind_a_script_that_found_no_room() -> Verdict {
     let plan = Plan { max_memory: 2 << 10, has_scripts: true, ..Plan::new(2, 4) };
     let [full, stalled] = [0, 1].map(|shard| plan.tags(shard).next().unwrap());
     let mut world = World::new(plan, 1);
@@ -82,7 +82,7 @@ fn a_write_may_be_answered_late_behind_a_script_that_found_no_room() -> Verdict 
     // Every shard gets the scripts now, so that no later write waits for that.
     world.send(client, (0..20).map(|it| Ask::Write(format!("APPEND {full}a {it},"))).collect());
     world.run_for(Duration::from_secs(2))?;
-    let mut ends_late = false;
+    let mut has_met_oom = false;
     // Their text decides that these go in scripts.
     for round in 0..2 {
         (0..4).for_each(|lane| world.stall_disk(4 + lane, Duration::from_secs(2)));
@@ -92,10 +92,12 @@ fn a_write_may_be_answered_late_behind_a_script_that_found_no_room() -> Verdict 
             world.send(client, vec![large, Ask::Write(format!("APPEND {stalled}a {round},"))]);
         world.run_for(Duration::from_secs(4))?;
         let [first, second] = [calls.start, calls.start + 1].map(|it| &world.history.calls[it]);
-        ends_late |= first.error_code() == Some("OOM")
-            && second.answered() > second.sent + Duration::from_millis(1550);
+        if first.error_code() == Some("OOM") {
+            has_met_oom = true;
+            assert!(second.answered() <= second.sent + Duration::from_millis(1500));
+        }
     }
-    assert!(ends_late);
+    assert!(has_met_oom);
     world.wind_down()?;
     judge(&world).map(drop)
 }

@@ -24,7 +24,7 @@ pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     check_errors(history, model, plan)?;
     check_holes(history, model, plan)?;
     check_strict_pipelines(history, model)?;
-    check_waits(history, model)?;
+    check_waits(history)?;
     check_holds(history, model)?;
     check_retries(history, model)?;
     let is_quiet = !history.has_faults && history.connections.iter().all(|it| !it.is_torn);
@@ -280,7 +280,7 @@ fn check_holds(history: &History, model: &Model) -> Verdict {
 
 /// A write is answered in time after it is taken up, or after the last reply ahead of it. A failure
 /// gives it no more time.
-fn check_waits(history: &History, model: &Model) -> Verdict {
+fn check_waits(history: &History) -> Verdict {
     let mut last_replies = vec![Duration::ZERO; history.connections.len()];
     // By connection, the size of each large write and when it was answered.
     let mut large_writes = vec![Vec::<(usize, Duration)>::new(); history.connections.len()];
@@ -314,7 +314,7 @@ fn check_waits(history: &History, model: &Model) -> Verdict {
         };
         let from_last_reply = timeout.unwrap_or_default() + ANSWER_WITHIN + paused;
         let is_late = is_late && end > last_replies[call.connection] + from_last_reply;
-        if call.success().is_some() || call.error_code() == Some("ERR") || model.is_starved(id) {
+        if call.success().is_some() || call.error_code() == Some("ERR") {
             last_replies[call.connection] = end;
         }
         promise!("answer time", !is_late, "{}, taken up at {began:?}", history.describe(id));
