@@ -525,7 +525,6 @@ or looser only as the promises now say. These were not.
 | A scheduler's pool is kept on one node | Its jobs can be lost unlisted if the pool spans two nodes, as in seed 3115. The workload was changed, and the system was not |
 | A removed node that still runs may give errors | It gets no new links, so a polite restart of another node can fail its clients |
 | A scene's writers have at most 40 commands unanswered | [A brake can refuse writes with no fault](short-hand-overs.md) |
-| An `OOM` inside a script cuts no pipeline | Later writes to its slot can succeed, on a strict connection too |
 
 ### Excuses that were wider than their cause, and are now narrow
 
