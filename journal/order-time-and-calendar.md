@@ -75,6 +75,36 @@ includes a sound clock. With fewer, we first let a short stop go uncounted. A no
 A disk's time counts once its replica has been witnessed, which also confirms its founding. Counting a time that most disks have reached needs no
 help from the order, but with three replicas and one old disk allowed it comes to the highest of all.
 
+## Suspensions
+
+A machine whose monotonic clock stood still votes for its old time. Starting nodes took that time, and sound ones followed it back (cluster seeds 10373, 10401 and 20340). For a while the judge
+allowed a suspension's length for that. The allowance is gone.
+
+| Option | Why, or why not |
+|---|---|
+| A node drops its proof when its wall clock leaps ahead | Every step of all wall clocks would cost every node its proof, and it shows nothing if both clocks stood still. Not built. |
+| A starting node follows most wall clocks against a few voters | It cannot tell their suspension from a step of the wall clocks, which would then end every key. Not built. |
+| **Voters that trail most wall clocks yield, but only to another voter or a disk** | Built. Each voter sends its own calendar, since a starting node's may be old. |
+
+That alone left seed 10401 failing, and our guess that starting nodes caused it was wrong. A *running* sound node lost a tie. It heard four wall clocks of six, two of them through the
+suspended node, and the time that "most have reached" was then the old one. That is only a lower bound. A node now works out both bounds, and a wide tie stays open if they leave it in doubt.
+
+The scenes and seeds found two more faults. A sound node that had been paused gave up its right clock because the only voter disagreed. And a node that waited on trailing voters looked to its peers
+like one that heard none, so they started cold (clock seed 14). It now says that it is joining.
+
+## Short jumps
+
+We measured what a jump of 350 ms cost, with a lease that had 100 to 340 ms left. On other nodes it never ended early. On the node that jumped, `SETNX` took it up to 326 ms early, so two clients held it.
+The wall clock now shows such a jump, which is treated as a skip. The first version took a wall clock that had stopped for endless jumps, and its node never had a proof (the scene of the year 2200). So a wall clock that
+has been slow for three periods is no witness. The judge now allows only for jumps of up to 21 ms.
+
+## Two waits that were too short
+
+- Clock seed 313. A node had searched for seconds while cut off. When its links came back, the first peer to answer had no time either, the two made half of the cluster, and it started cold
+  at once, a day ahead. The wait now counts from when that many wall clocks were first heard.
+- Cluster seed 1000267. At a cold start a node heard two regions of three, and wall clocks that were 5 s behind held down the time that most had reached. A disk that was a few seconds ahead thus seemed
+  far ahead, and after the shorter wait the clock started at its time, 0.5 s early. Any wall clock that is about to pass the disk now calls for the longer wait.
+
 ## Four seeds
 
 All were faults of the system, and each has a scene in `sim/tests/cluster/timekeeping.rs`.
@@ -89,16 +119,15 @@ That check dated from when the order was given wall clocks. After a jump its old
 
 ## What is still known
 
-- A jump of a monotonic clock by under half a second is not noticed, and its node can see a key expire early by as much.
-- A suspended machine can answer stale reads as it wakes, as before. It also votes for its old time until its peers correct it, and nodes that restart
-  and hear only it take that time. In cluster seed 10401 most of a cluster thus fell 2.7 s behind, and a sound node's date was 1.7 s ahead for a moment. The judge
-  allows a suspension's length for that. A starting node now prefers a voter that its wall clock bears out, which helps only if it hears one. A long one could fence the sound replicas off for as long. The machine's wall clock could reveal a suspension, but then
-  every step of a wall clock would cost a round trip without a proof. That was not tried.
+- If both clocks of a machine jump alike by under half a second, or its monotonic clock by under 20 ms, that node can end a lease early by as much. It looks just like a stall.
+  A local read can also come between any jump and the node's next turn.
+- A suspended machine can answer stale reads as it wakes, as before. If every voter in touch was suspended, starting nodes take their time after 2.5 s, since that cannot be told from a
+  step of most wall clocks. A whole shard that was suspended also goes on at its old time until it hears another. Keys written meanwhile age by the difference when they catch up
+  with a sound voter. The cluster simulator's judge no longer excuses starting nodes that do so, so a seed may show it. It does not count the stamps of the suspended nodes themselves.
 - A large jump times out that node's writes and holds at once. Their deadlines become floors, which delayed other nodes' writes by 0.64 s in the simulator, and by 1.06 s
   with three failed pops in one run of `waybill check` at a load of about 80 on 32 cores.
 - A cold start on congested links can begin as far behind as they are slow (cluster seeds 2551 and 2693). Keys then live that much longer, and the calendar makes up the date.
-- A node that hears half of the cluster but none of its voters starts cold, though the cluster runs. If most wall clocks have stepped ahead since its shard's calendar last did, it starts
-  that far ahead. Seed 313 of the clock's simulator shows this and fails (`CLOCK_SEEDS=400`; the usual 100 pass). The node then rejoins, with a disk that would
-  fence it off. If it has half of the cluster on its side, all may follow it.
+- Half of a cluster that restarts, and stays cut off from the other half, starts cold though the cluster runs. If most wall clocks have stepped ahead since its calendars last did, it starts
+  that far ahead.
 - Wall clocks that are mostly set ahead while the whole cluster is down cannot be told from a longer stop.
 - Without stated round trips, nodes that all start on a congested link still have shifted bounds. One that is stated too low widens them.

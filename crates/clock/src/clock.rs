@@ -13,6 +13,7 @@ use crate::span::Span;
 use crate::start::{Found, Search, Surroundings, Wait};
 use crate::steady::Steady;
 use crate::view::{Group, Member};
+use crate::wall_watch::WallWatch;
 use crate::{
     Calendar, FAR, MICROSECOND, MILLISECOND, Nanos, Rule, SECOND, Time, nanos, to_nanos, to_time,
 };
@@ -27,7 +28,6 @@ const REGION_PING_GAP: Nanos = 80 * MILLISECOND;
 pub(crate) const SHARD_VOTE_LIFE: Nanos = 2 * SECOND;
 /// The longest time between two calls of `advance`.
 const TICK: Nanos = 125 * MILLISECOND;
-
 /// A clock that is certainly further than this from where it should be is moved, not trimmed.
 const MOVE_BEYOND: Nanos = 500 * MICROSECOND;
 /// Nodes know each other's clocks late, so without this rest two groups could swap places for ever.
@@ -91,6 +91,7 @@ pub struct Clock {
     peers: BTreeMap<usize, Peer>,
     now: Nanos,
     wall: Nanos,
+    wall_watch: WallWatch,
     is_founder: bool,
     keeping: Keeping,
     /// The offset of the calendar, as a hosted replica last had it.
@@ -98,7 +99,9 @@ pub struct Clock {
     /// See [`Group::wall_offsets`].
     wall_offsets: Option<Span>,
     /// See [`Voter::walls_ahead`].
-    walls_ahead: Option<Nanos>,
+    walls_ahead: Option<Span>,
+    /// What most of the cluster's wall clocks have reached, less the monotonic clock.
+    date_less_mono: Option<Nanos>,
     has_region: bool,
     next_wake: Nanos,
     outbox: VecDeque<(usize, Vec<u8>)>,
@@ -138,11 +141,13 @@ impl Clock {
             replicas: Vec::new(),
             now,
             wall: plausible(wall),
+            wall_watch: WallWatch::new(now, plausible(wall)),
             is_founder: config.is_founder,
             keeping: Keeping::Searching(Search::new(now, plausible(saved))),
             offset: None,
             wall_offsets: None,
             walls_ahead: None,
+            date_less_mono: None,
             has_region: false,
             next_wake: now,
             outbox: VecDeque::new(),
@@ -274,6 +279,7 @@ impl Clock {
         // Peers would go on using the votes of a clock that stands still.
         assert!(nanos(mono) + SECOND > self.now, "this machine's monotonic clock has gone back");
         self.run_to(mono, wall);
+        self.read_walls();
         self.search();
         if self.steady().is_some() && Rule::Steering.is_kept() {
             self.steer();
@@ -292,6 +298,12 @@ impl Clock {
     /// When [`Clock::advance`] must be called next. Input makes that at once.
     pub fn next_wake(&self) -> Duration {
         Duration::from_nanos(self.next_wake as u64)
+    }
+
+    /// Whether [`Clock::advance`] must be called before a proof is used: its time has come, or the
+    /// monotonic clock has jumped.
+    pub fn is_due(&self, mono: Duration, wall: Time) -> bool {
+        mono >= self.next_wake() || self.has_outrun_wall(mono, wall)
     }
 
     /// The proof for a hosted shard's replica.
@@ -342,10 +354,15 @@ impl Clock {
         now - self.now > PROOF_LIFE
     }
 
+    fn has_outrun_wall(&self, mono: Duration, wall: Time) -> bool {
+        self.wall_watch.shows_jump(nanos(mono), plausible(wall))
+    }
+
     fn run_to(&mut self, mono: Duration, wall: Time) {
-        let has_skipped = self.has_skipped(nanos(mono));
+        let has_skipped = self.has_skipped(nanos(mono)) || self.has_outrun_wall(mono, wall);
         self.now = self.now.max(nanos(mono));
         self.wall = plausible(wall);
+        self.wall_watch.note(self.now, self.wall);
         if has_skipped {
             self.handle_skip();
         }
@@ -360,6 +377,7 @@ impl Clock {
     fn handle_skip(&mut self) {
         let now = self.now;
         self.life = self.life.wrapping_add(1 << 32);
+        self.date_less_mono = None;
         for peer in self.peers.values_mut() {
             peer.contact.iter_mut().for_each(Contact::forget_offset);
             peer.next_ping = now;
@@ -404,6 +422,7 @@ impl Clock {
                 shard_vote: vote,
                 has_region: false,
                 walls_ahead: self.walls_ahead,
+                offset: self.offset,
             }
         });
         let alone = Pong {
@@ -412,6 +431,7 @@ impl Clock {
             wall: self.wall,
             unconfirmed: self.searching().map_or(0, Search::unconfirmed),
             confirmed: self.searching().and_then(Search::confirmed),
+            is_joining: self.searching().is_some_and(Search::is_joining),
             voter,
             roster: self.region.claim(self.now),
             ..Pong::default()
@@ -448,7 +468,8 @@ impl Clock {
             let reading = peer.contact.as_ref()?.read(self.now, life, peer.route)?;
             Some(Member { reading, region_size: peer.region_size })
         };
-        Group { members: nodes.len(), heard: nodes.iter().filter_map(member).collect() }
+        let date = self.date_less_mono.map(|it| it + self.now);
+        Group { members: nodes.len(), heard: nodes.iter().filter_map(member).collect(), date }
     }
 
     /// Between two pings to a peer that shares only the region.
@@ -463,6 +484,11 @@ impl Clock {
     /// The longest that a vote can count: in a neighbour's shard vote, then in a proof made of that.
     fn notice(&self) -> Nanos {
         self.region_vote_life() + SHARD_VOTE_LIFE + PROOF_LIFE + 10 * MILLISECOND
+    }
+
+    fn read_walls(&mut self) {
+        let walls = self.shard(&self.replicas, &self.pong()).wall_of_majority();
+        self.date_less_mono = walls.map(|it| it.low - self.now);
     }
 
     fn search(&mut self) {
@@ -508,11 +534,16 @@ impl Clock {
         let time = own.voter.expect("the clock has started").time;
         let replicas = self.shard(&self.replicas, &own);
         let median = replicas.median(|voter| voter.region_time).expect("we vote");
+        let stands_firm = replicas.may_ignore(median, time, self.walls_ahead);
+        let median = if stands_firm { Span::point(time) } else { median };
         let target = median.nearest(time);
-        let ahead = |wall: Span| Some((wall.middle() - time).saturating_sub(self.offset?));
-        let pull = ahead(replicas.wall_of_those_heard()).unwrap_or(0).clamp(-WALL_PULL, WALL_PULL);
+        let ahead = |wall: Nanos| Some((wall - time).saturating_sub(self.offset?));
+        let pull = ahead(replicas.wall_of_those_heard().middle());
+        let pull = pull.unwrap_or(0).clamp(-WALL_PULL, WALL_PULL);
         let gap = median.middle() - time + pull;
-        let walls_ahead = replicas.wall_of_majority().and_then(ahead).or(self.walls_ahead);
+        let walls_ahead = (replicas.median_wall())
+            .and_then(|wall| Some(Span { low: ahead(wall.low)?, high: ahead(wall.high)? }))
+            .or(self.walls_ahead);
         if std::mem::replace(&mut self.walls_ahead, walls_ahead).is_none() && walls_ahead.is_some()
         {
             // That median may have been a tie, which this node could not yet break.

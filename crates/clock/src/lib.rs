@@ -36,6 +36,7 @@ mod span;
 mod start;
 mod steady;
 mod view;
+mod wall_watch;
 
 use std::time::Duration;
 
@@ -94,10 +95,22 @@ enum Rule {
     RosterSettles,
     /// After a skip of the monotonic clock, the steady clock is used only once others bear it out.
     SkipsNeedWitnesses,
+    /// A monotonic clock that outruns the wall clock has skipped, however little time has passed.
+    WallRevealsJumps,
     /// Half of the clocks that are ahead are followed only if the wall clocks side with them.
     WallsBreakTies,
+    /// A minority of voters that trails most of the wall clocks sets no other clock back.
+    TrailingVotersYield,
     /// A shard that was added to a cluster starts no clock of its own.
     FoundersStart,
+    /// A cold start listens for voters anew once it hears enough wall clocks.
+    ColdStartsListen,
+    /// A cold start waits for the time on the disks if any wall clock is about to pass it.
+    AnyWallDelays,
+    /// A minority of the members moves a clock far back only if the wall clocks side with it.
+    MinoritiesSetNothingBack,
+    /// A wide tie stays open while the wall clocks in touch could favour either half.
+    DoubtfulTiesStay,
     StartLessCalendar,
     DisksAreConfirmed,
     /// A one-way trip is taken for half of the least RTT ever measured or stated.

@@ -73,6 +73,9 @@ pub struct Pong {
     pub least_rtt: Option<Nanos>,
     #[prost(message, required, tag = "9")]
     pub roster: RosterClaim,
+    /// It has no steady clock yet, but hears a voter and a majority of its shard.
+    #[prost(bool, tag = "11")]
+    pub is_joining: bool,
 }
 
 /// A time at or above all that a shard has applied, and the offset of the shard's calendar.
@@ -111,9 +114,12 @@ pub struct Voter {
     /// Whether a majority of its region cast those votes.
     #[prost(bool, tag = "5")]
     pub has_region: bool,
-    /// How far most wall clocks, less its shard's calendar, are ahead of its steady clock.
-    #[prost(sint64, optional, tag = "6")]
-    pub walls_ahead: Option<Nanos>,
+    /// Where the median wall clock, less its shard's calendar, may lie ahead of its steady clock.
+    #[prost(message, optional, tag = "6")]
+    pub walls_ahead: Option<Span>,
+    /// The offset of its shard's calendar, once it has had one.
+    #[prost(sint64, optional, tag = "7")]
+    pub offset: Option<Nanos>,
 }
 
 impl Message {
@@ -131,6 +137,7 @@ impl Pong {
         let is_span = |it: &Span| is_time(&it.low) && is_time(&it.high) && it.low <= it.high;
         let is_voter = |it: Voter| {
             [Span::point(it.time), it.vote, it.region_time, it.shard_vote].iter().all(is_span)
+                && it.offset.as_ref().is_none_or(is_offset)
         };
         is_mono(self.mono)
             && self.least_rtt.is_none_or(is_mono)

@@ -4,6 +4,8 @@ use crate::{DRIFT_PPM, MICROSECOND, MILLISECOND, Nanos, Rule, TRIM_PPM, parts_pe
 
 /// The most that the losing half of a tie can shift a median.
 const TIE_PULL: Nanos = 200 * MICROSECOND;
+/// A tie between halves that are closer than this is always broken.
+const NARROW_TIE: Nanos = 100 * MILLISECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
 pub struct Span {
@@ -112,19 +114,25 @@ impl Tally {
 }
 
 /// A clock, and how far its node finds most wall clocks, less the calendar, to be ahead of it.
-pub type Candidate = (Span, Option<Nanos>);
+pub type Candidate = (Span, Option<Span>);
 
 /// Where the median of these clocks lies, if each span holds one value.
 ///
 /// In a tie it stays with the half that the wall clocks are nearer to. The upper half is asked about
 /// that, so all nodes get one answer though their shards' calendars may differ. Without an answer the
 /// lower half wins, since keys expire early if the cluster follows a clock that is ahead.
+/// If the wall clocks in touch could favour either, the result covers both halves, and neither moves.
 pub fn median(mut clocks: Vec<Candidate>) -> Option<Span> {
     let (lower, upper) = (clocks.len().checked_sub(1)? / 2, clocks.len() / 2);
     clocks.sort_unstable_by_key(|(span, _)| span.middle());
     let gap = clocks[upper].0.middle() - clocks[lower].0.middle();
+    let is_doubtful = |walls_ahead: Span| (walls_ahead.low..walls_ahead.high).contains(&(-gap / 2));
+    let stays_open = gap > NARROW_TIE && clocks[upper].1.is_some_and(is_doubtful);
+    if stays_open && Rule::DoubtfulTiesStay.is_kept() {
+        return Some(clocks[lower].0.cover(clocks[upper].0));
+    }
     let upper_wins = match Rule::WallsBreakTies.is_kept() {
-        true => clocks[upper].1.is_some_and(|walls_ahead| walls_ahead >= -gap / 2),
+        true => clocks[upper].1.is_some_and(|walls_ahead| walls_ahead.low >= -gap / 2),
         false => true,
     };
     let middle = |ends: &[Nanos]| match (ends[lower].midpoint(ends[upper]), upper_wins) {

@@ -75,9 +75,19 @@ enum Verdict {
     Unfounded,
 }
 
+/// How many of the cluster's wall clocks are heard.
+#[derive(Clone, Copy, PartialEq)]
+enum Walls {
+    Fewer,
+    Half,
+    Most,
+}
+
 /// What a search times its waits by.
 pub struct Progress {
     hears_majority: bool,
+    hears_voter: bool,
+    walls: Walls,
     confirmed: Nanos,
 }
 
@@ -86,6 +96,9 @@ pub struct Search {
     began: Nanos,
     /// Since when a majority of some shard has been heard.
     listening_since: Option<Nanos>,
+    /// How many wall clocks are heard, and since when.
+    walls: (Walls, Nanos),
+    is_joining: bool,
     /// The steady clock, if the search began because the monotonic clock skipped.
     former: Option<Steady>,
     /// Whether this node may have voted before.
@@ -110,6 +123,8 @@ impl Search {
         Search {
             began: now,
             listening_since: None,
+            walls: (Walls::Fewer, now),
+            is_joining: false,
             former,
             has_voted: true,
             unconfirmed: 0,
@@ -126,6 +141,7 @@ impl Search {
     /// The monotonic clock has skipped during the search, so no wait has provably passed.
     pub fn begin_waits_again(&mut self, now: Nanos) {
         (self.began, self.listening_since, self.last_disk.1) = (now, None, now);
+        self.walls.1 = now;
     }
 
     pub fn take_former(&mut self) -> Option<Steady> {
@@ -134,6 +150,10 @@ impl Search {
 
     pub fn wait(&self) -> Wait {
         self.wait
+    }
+
+    pub fn is_joining(&self) -> bool {
+        self.is_joining
     }
 
     pub fn unconfirmed(&self) -> Nanos {
@@ -157,6 +177,9 @@ impl Search {
         let groups = around.shards.iter().chain([&around.region]);
         let bounds = groups.filter_map(|it| it.tally(|voter| voter.vote).first_vote(it.members));
         let others = bounds.reduce(Span::cover);
+        if self.is_former_the_only_timely_clock(around) {
+            return Ok(Found::Former);
+        }
         if others.is_some_and(|others| others.width() > FAR) {
             return self.take_sides(around).ok_or(Wait::Agreement);
         }
@@ -175,13 +198,21 @@ impl Search {
             return Err(Wait::Peers);
         }
         match others {
+            Some(others) if around.timely_clocks().next().is_none() => {
+                self.join_trailing(around, others, listened)
+            }
             Some(others) => join(around, others, listened),
+            None if self.may_soon_hear_voters(around) => Err(Wait::Walls),
             None => self.start_cold(around, listened),
         }
     }
 
     pub fn note(&mut self, now: Nanos, progress: Progress, wait: Wait) {
         self.listening_since = progress.hears_majority.then(|| self.listening_since.unwrap_or(now));
+        self.is_joining = progress.hears_majority && progress.hears_voter;
+        if progress.walls != self.walls.0 {
+            self.walls = (progress.walls, now);
+        }
         if progress.confirmed > self.last_disk.0 {
             self.last_disk = (progress.confirmed, now);
         }
@@ -192,6 +223,19 @@ impl Search {
     /// out of touch may still be using. It cannot if enough others vote to stand in for those.
     pub fn may_contradict(&self, group: &Group) -> bool {
         self.has_voted && !group.meets_every_majority() && group.heard.len() < group.members
+    }
+
+    /// When links come back, the first to answer may be nodes that have no time either. So the wait for
+    /// a voter counts from when enough wall clocks were heard, however long the search had lasted. Nor does
+    /// a clock start beside a peer that is about to take the time from a voter.
+    fn may_soon_hear_voters(&self, around: &Surroundings) -> bool {
+        let (walls, since) = self.walls;
+        let listened = if around.walls() == walls { around.now - since } else { 0 };
+        let is_all_heard =
+            [&around.region, &around.replicas].iter().all(|it| it.heard.len() == it.members);
+        let wait = if around.walls() == Walls::Most { LISTEN } else { VOTES_EXPIRE };
+        let has_joiner = around.region.has_joiner() || around.replicas.has_joiner();
+        (has_joiner || listened < wait && !is_all_heard) && Rule::ColdStartsListen.is_kept()
     }
 
     /// Voters that are far apart may need this node's vote to settle it. So once its former votes have
@@ -206,6 +250,16 @@ impl Search {
         let nearest = clocks.min_by_key(|clock| clock.nearest(wall).abs_diff(wall))?;
         let time = nearest.cautious_guess(wall);
         Some(Found::Anew { time, others: Some(nearest), offset: Some(offset) })
+    }
+
+    /// Voters that trail the wall clocks do not refute a clock that has skipped to just where those are.
+    fn is_former_the_only_timely_clock(&self, around: &Surroundings) -> bool {
+        let is_timely = |((former, offset), date): ((&Steady, Nanos), Nanos)| {
+            former.time().saturating_add(offset).abs_diff(date) <= WITNESSED_WITHIN as u64
+        };
+        self.former.as_ref().zip(around.offset).zip(around.replicas.date).is_some_and(is_timely)
+            && around.hears_voter()
+            && around.timely_clocks().next().is_none()
     }
 
     /// A skip is usually a pause, across which the clock has kept running. Voters can bear that out.
@@ -240,6 +294,34 @@ impl Search {
         }
     }
 
+    /// Every voter in touch trails the wall clocks. If it has been suspended, a sound voter may soon
+    /// correct it, and if the wall clocks have stepped, its calendar may soon follow. Failing both, the
+    /// voters are believed, unless a disk shows that the cluster's clock has been where they are not yet.
+    fn join_trailing(
+        &self,
+        around: &Surroundings,
+        others: Span,
+        listened: Nanos,
+    ) -> Result<Found, Wait> {
+        if listened < VOTES_EXPIRE {
+            return Err(Wait::Walls);
+        }
+        let refutes_voters = |(disk, date): (Saved, Nanos)| {
+            let reached = disk.time - DISK_LEAD_MAX;
+            others.high < reached && reached <= date.saturating_sub(disk.offset)
+        };
+        let are_minority = !around.shards.iter().all(Group::meets_every_majority);
+        if !are_minority || !around.saved().0.zip(around.replicas.date).is_some_and(refutes_voters)
+        {
+            return join(around, others, listened);
+        }
+        let mut found = self.start_cold(around, listened)?;
+        if let Found::Anew { others: covered, .. } = &mut found {
+            *covered = Some(others);
+        }
+        Ok(found)
+    }
+
     /// Starts at what most of the wall clocks read, less the calendar, and above the disks.
     fn start_cold(&self, around: &Surroundings, listened: Nanos) -> Result<Found, Wait> {
         self.confirmed().ok_or(Wait::Disks)?;
@@ -270,8 +352,12 @@ impl Search {
         // get the time to confirm it.
         let (last, since) = self.last_disk;
         let waited = if around.progress().confirmed > last { 0 } else { around.now - since };
-        let patience =
-            |disk| if is_about_to_pass(time, disk) { DISK_LEAD_MAX } else { VOTES_EXPIRE };
+        // Some of those heard may be behind, so one wall clock is enough to make it a quick restart.
+        let is_near = |disk| {
+            let walls = around.replicas.all_walls().filter(|_| Rule::AnyWallDelays.is_kept());
+            walls.map(order_time).chain([time]).any(|wall| is_about_to_pass(wall, disk))
+        };
+        let patience = |disk| if is_near(disk) { DISK_LEAD_MAX } else { VOTES_EXPIRE };
         let must_wait =
             |disk| disk > time && waited < patience(disk) && Rule::StartAboveDisks.is_kept();
         if must_wait(saved) || must_wait(unconfirmed) {
@@ -284,7 +370,29 @@ impl Search {
 impl Surroundings<'_> {
     pub fn progress(&self) -> Progress {
         let confirmed = self.saved().0.map_or(0, |saved| saved.time);
-        Progress { hears_majority: self.hears_majority(), confirmed }
+        let hears_voter = self.hears_voter();
+        Progress {
+            hears_majority: self.hears_majority(),
+            hears_voter,
+            walls: self.walls(),
+            confirmed,
+        }
+    }
+
+    fn walls(&self) -> Walls {
+        match (self.replicas.wall_of_majority(), self.replicas.wall_of_half()) {
+            (Some(_), _) => Walls::Most,
+            (None, Some(_)) => Walls::Half,
+            (None, None) => Walls::Fewer,
+        }
+    }
+
+    fn timely_clocks(&self) -> impl Iterator<Item = Span> {
+        self.region.timely_clocks().chain(self.replicas.timely_clocks())
+    }
+
+    fn hears_voter(&self) -> bool {
+        self.region.clocks().chain(self.replicas.clocks()).next().is_some()
     }
 
     fn hears_majority(&self) -> bool {
@@ -312,7 +420,9 @@ fn join(around: &Surroundings, others: Span, listened: Nanos) -> Result<Found, W
     // A voter that has been suspended is behind, so those that the wall clock bears out come first.
     let is_odd = |clock: &Span| clock.nearest(wall).abs_diff(wall) > WITNESSED_WITHIN as u64;
     let clocks = around.region.clocks().chain(around.replicas.clocks());
-    let clearest = clocks.min_by_key(|clock| (is_odd(clock), clock.width())).unwrap_or(others);
+    let rank = |clock: &Span| (is_odd(clock), clock.width());
+    let clearest = around.timely_clocks().min_by_key(rank).or_else(|| clocks.min_by_key(rank));
+    let clearest = clearest.unwrap_or(others);
     // The answer may have waited out a pause, and the next will then be clearer.
     if clearest.width() > CLEAR_WITHIN && listened < VOTES_EXPIRE {
         return Err(Wait::Peers);

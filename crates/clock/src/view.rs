@@ -7,6 +7,9 @@ use crate::{MILLISECOND, Nanos, Rule};
 
 /// Without a majority of its region, a node assumes that it is this close to those it cannot hear.
 const UNHEARD_WITHIN: Nanos = MILLISECOND;
+/// A voter *trails* if its date is further than this behind most of the wall clocks. Either it has been
+/// suspended, or they have stepped and its calendar has yet to follow.
+const TRAILS_BEYOND: Nanos = 100 * MILLISECOND;
 /// What one replica's region weighs among wall clocks. Any small count of nodes divides it.
 const REGION_WEIGHT: u64 = 720_720;
 
@@ -14,6 +17,8 @@ const REGION_WEIGHT: u64 = 720_720;
 pub struct Group<'a> {
     pub members: usize,
     pub heard: Vec<Member<'a>>,
+    /// A date that most of the cluster's wall clocks have reached, if enough of them are heard.
+    pub date: Option<Nanos>,
 }
 
 #[derive(Clone, Copy)]
@@ -37,6 +42,11 @@ impl Group<'_> {
     /// Whether every majority includes one of the voters in touch.
     pub fn meets_every_majority(&self) -> bool {
         2 * self.tally(|voter| voter.vote).len() >= self.members
+    }
+
+    /// Whether a member is about to take the time from a voter.
+    pub fn has_joiner(&self) -> bool {
+        self.readings().any(|it| it.pong.is_joining)
     }
 
     /// One span from each member that votes, brought up to date.
@@ -72,12 +82,42 @@ impl Group<'_> {
         self.readings().filter_map(|it| Some(Span::point(it.pong.voter?.time).plus(it.gained)))
     }
 
-    /// The median of one clock from each member that votes.
+    /// The same, without those that trail the wall clocks.
+    pub fn timely_clocks(&self) -> impl Iterator<Item = Span> {
+        self.readings().filter_map(|it| {
+            let clock = Span::point(it.pong.voter?.time).plus(it.gained);
+            (!self.trails(clock, it.pong.voter?)).then_some(clock)
+        })
+    }
+
+    fn trails(&self, clock: Span, voter: Voter) -> bool {
+        let is_behind = |(date, offset)| clock.high.saturating_add(offset) < date - TRAILS_BEYOND;
+        self.date.zip(voter.offset).is_some_and(is_behind) && Rule::TrailingVotersYield.is_kept()
+    }
+
+    /// The median of one clock from each member that votes. Those that trail the wall clocks count only
+    /// if they are at least half of the members, or the only voters.
     pub fn median(&self, clock: impl Fn(Voter) -> Span) -> Option<Span> {
-        let candidate = |it: Reading| {
-            it.pong.voter.map(|voter| (clock(voter).plus(it.gained), voter.walls_ahead))
-        };
-        median(self.readings().filter_map(candidate).collect())
+        let candidate =
+            |it: Reading| it.pong.voter.map(|voter| (clock(voter).plus(it.gained), voter));
+        let mut voters = Vec::from_iter(self.readings().filter_map(candidate));
+        let trailing = voters.iter().filter(|&&(clock, voter)| self.trails(clock, voter)).count();
+        if trailing < voters.len() && 2 * trailing < self.members {
+            voters.retain(|&(clock, voter)| !self.trails(clock, voter));
+        }
+        median(voters.into_iter().map(|(clock, voter)| (clock, voter.walls_ahead)).collect())
+    }
+
+    /// Whether a clock that reads `time` should stay there though the `median` is well behind. It should
+    /// if no majority of the members is, and the wall clocks may be nearer to it.
+    pub fn may_ignore(&self, median: Span, time: Nanos, walls_ahead: Option<Span>) -> bool {
+        let is_behind = |clock: Span| clock.high < time - TRAILS_BEYOND;
+        let region_time = |it: Reading| Some(it.pong.voter?.region_time.plus(it.gained));
+        let behind = self.readings().filter_map(region_time).filter(|&it| is_behind(it)).count();
+        is_behind(median)
+            && 2 * behind < self.members
+            && walls_ahead.is_some_and(|it| it.high >= (median.high - time) / 2)
+            && Rule::MinoritiesSetNothingBack.is_kept()
     }
 
     /// The last confirmed order time on any member's disk, and the last unconfirmed one.
@@ -107,6 +147,22 @@ impl Group<'_> {
     /// The last time that most of the cluster's wall clocks are known to have reached.
     pub fn wall_of_majority(&self) -> Option<Span> {
         reached_by(self.region_walls(|member| member.region_size, gained), self.half_of_walls())
+    }
+
+    /// From the last time that most of the cluster's wall clocks have reached, to the first that most
+    /// have not passed. The fewer are heard, the further a wrong one can put these apart.
+    pub fn median_wall(&self) -> Option<Span> {
+        let walls = self.region_walls(|member| member.region_size, gained);
+        let negated = walls.iter().map(|&(it, weight)| (it.negated(), weight));
+        let high = -reached_by(negated.collect(), self.half_of_walls())?.middle();
+        let low = reached_by(walls, self.half_of_walls())?.middle();
+        Some(Span { low, high: high.max(low) })
+    }
+
+    /// The least that each wall clock in the members' regions can read.
+    pub fn all_walls(&self) -> impl Iterator<Item = Nanos> {
+        let walls = self.region_walls(|member| member.region_size, gained);
+        walls.into_iter().map(|(wall, _)| wall.low)
     }
 
     /// The last time that at least half of the cluster's wall clocks are known to have reached.

@@ -233,3 +233,129 @@ fn a_node_that_is_cut_off_stops_using_votes_before_the_others_start_cold() {
         widest(&mut world, 1..3).map(drop)
     });
 }
+
+/// The node wakes with its monotonic clock where it was.
+fn suspend(world: &mut World, node: usize, length: Nanos) {
+    world.nodes[node].paused_until = world.now + length;
+    world.jump_monotonic(node, -length);
+}
+
+/// For the next while, these nodes have the right time or none.
+fn keep_time(world: &mut World, nodes: &[usize], span: Nanos) -> Verdict {
+    for _ in 0..span / (10 * MILLISECOND) {
+        world.run(10 * MILLISECOND)?;
+        let is_behind = |node: &&usize| world.ahead(**node).is_some_and(|it| it < -SECOND / 10);
+        if let Some(node) = nodes.iter().find(is_behind) {
+            return Err(format!("node {node} has fallen behind"));
+        }
+    }
+    Ok(())
+}
+
+/// Cluster seeds 10373 and 20340. The sound voter is out of touch when the others start.
+#[test]
+fn a_starting_node_does_not_take_the_time_of_one_that_was_suspended() {
+    assert_needs(Rule::TrailingVotersYield, "fallen behind", || {
+        let mut world = running(5, 1)?;
+        world.is_judged = |node| node != 0;
+        suspend(&mut world, 0, 2 * SECOND);
+        world.run(2 * SECOND)?;
+        world.nodes[4].paused_until = world.now + 2 * SECOND;
+        (1..4).for_each(|node| world.nodes[node].clock = None);
+        world.run(SECOND / 2)?;
+        (1..4).for_each(|node| world.start(node));
+        keep_time(&mut world, &[1, 2, 3], 8 * SECOND)?;
+        assert_dates(&world, 0);
+        Ok(())
+    });
+}
+
+/// Had they taken its time, their own disks would have fenced them off.
+#[test]
+fn disks_and_wall_clocks_outweigh_the_only_voter_after_a_long_suspension() {
+    assert_needs(Rule::TrailingVotersYield, "below an `earliest`", || {
+        let mut world = running(3, 1)?;
+        world.is_judged = |node| node != 0;
+        world.run(60 * SECOND)?;
+        suspend(&mut world, 0, 60 * SECOND);
+        world.run(59 * SECOND)?;
+        (1..3).for_each(|node| world.nodes[node].clock = None);
+        world.run(2 * SECOND)?;
+        (1..3).for_each(|node| world.start(node));
+        keep_time(&mut world, &[1, 2], 15 * SECOND)?;
+        assert_dates(&world, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn two_voters_of_five_that_were_suspended_do_not_outvote_one_that_was_not() {
+    assert_needs(Rule::MinoritiesSetNothingBack, "ahead of the right date", || {
+        let mut world = running(5, 2)?;
+        world.is_judged = |node| node >= 4;
+        (0..4).for_each(|node| suspend(&mut world, node, 2 * SECOND));
+        (6..10).for_each(|node| world.nodes[node].clock = None);
+        keep_time(&mut world, &[4, 5], 8 * SECOND)
+    });
+}
+
+/// Cluster seed 10401. Only two wall clocks are in touch, and one has stood still too.
+#[test]
+fn a_sound_voter_is_not_set_back_in_a_tie_that_the_wall_clocks_cannot_break() {
+    assert_needs(Rule::DoubtfulTiesStay, "fallen behind", || {
+        let mut world = running(1, 3)?;
+        world.is_judged = |node| node != 0;
+        suspend(&mut world, 0, 2 * SECOND);
+        world.nodes[0].wall_error = -2 * SECOND;
+        world.nodes[2].clock = None;
+        keep_time(&mut world, &[1], 6 * SECOND)?;
+        world.start(2);
+        world.run(12 * SECOND)?;
+        keep_time(&mut world, &[0, 1, 2], SECOND)
+    });
+}
+
+/// Seed 313. The first peer that the node hears, after a long search, has no time either.
+#[test]
+fn a_node_whose_links_come_back_listens_for_voters_before_it_starts_cold() {
+    assert_needs(Rule::ColdStartsListen, "ahead of the right time", || {
+        let mut world = running(1, 4)?;
+        world.nodes[0].side = 1;
+        world.start(0);
+        world.run(6 * SECOND)?;
+        set_walls(&mut world, DAY);
+        world.nodes[3].side = 1;
+        world.start(3);
+        world.run(SECOND)?;
+        world.nodes.iter_mut().for_each(|node| node.side = 0);
+        world.run(6 * SECOND)?;
+        widest(&mut world, 0..4).map(drop)
+    });
+}
+
+/// Cluster seed 1000267. Too few wall clocks are heard to outvote one that is behind.
+#[test]
+fn a_wall_clock_that_is_behind_does_not_make_a_cold_start_leap_to_the_disks() {
+    assert_needs(Rule::AnyWallDelays, "ahead of the right time", || {
+        let mut world = running(3, 1)?;
+        world.nodes.iter_mut().for_each(|node| node.clock = None);
+        world.nodes[1].disk = to_time(EPOCH + world.now + 4 * SECOND);
+        world.nodes[0].wall_error = -8 * SECOND;
+        (0..2).for_each(|node| world.start(node));
+        world.run(10 * SECOND)?;
+        widest(&mut world, 0..2).map(drop)
+    });
+}
+
+#[test]
+fn a_short_jump_of_a_monotonic_clock_shows_against_the_wall_clock() {
+    assert_needs(Rule::WallRevealsJumps, "ahead of the right time", || {
+        let mut world = running(3, 1)?;
+        // Until its next turn, nothing can tell the node.
+        world.is_judged = |node| node != 0;
+        world.jump_monotonic(0, 300 * MILLISECOND);
+        world.run(60 * MILLISECOND)?;
+        world.is_judged = |_| true;
+        world.run(6 * SECOND)
+    });
+}

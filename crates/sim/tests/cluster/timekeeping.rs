@@ -1,6 +1,8 @@
 //! No machine's clock moves order time, and the calendar follows the wall clocks both ways. The
 //! simulator itself objects if order time gains on the true time.
 
+use std::time::Duration;
+
 use waybill_sim::system::history::{Ask, ConnectionId};
 use waybill_sim::system::{Crash, Plan, World};
 
@@ -252,4 +254,25 @@ fn a_node_that_started_on_a_lopsided_link_sets_no_other_clock_back() {
     let is_off = |world: &World| world.date_error(6).is_some_and(|error| error > millis(10));
     assert!(!script.run_until(millis(3000), is_off).unwrap());
     script.end();
+}
+
+/// How long before its time node 0 takes a lease for ended, if its monotonic clock jumps past that time.
+fn lease_ends_early_by(question: &str, answer: &str) -> Duration {
+    let mut script = Script::new(Plan { distance: 0.1, ..Plan::new(1, 3) });
+    let [holder, rival] = [2, 0].map(|node| script.client(node));
+    let end = script.now() + millis(2000);
+    ask(&mut script, holder, "SET lease 1 PX 2000");
+    script.wait((end - script.now()).as_millis() as u64 - 300);
+    script.jump_monotonic(0, millis(350));
+    script.wait(2);
+    while ask(&mut script, rival, question) != answer {
+        script.wait(2);
+    }
+    end.saturating_sub(script.now())
+}
+
+#[test]
+fn a_small_jump_of_one_monotonic_clock_ends_no_lease_early() {
+    assert_eq!(lease_ends_early_by("EXISTS lease", "0"), Duration::ZERO);
+    assert_eq!(lease_ends_early_by("SETNX lease 2", "1"), Duration::ZERO);
 }
