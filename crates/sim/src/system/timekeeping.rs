@@ -10,6 +10,8 @@ use super::{Verdict, World, promise};
 
 /// What trimming and drift can add up to in a run, with the doubt of a starting clock.
 const GAIN_MAX: Duration = Duration::from_millis(40);
+/// A node cannot see a jump of its monotonic clock that is no longer than this.
+const UNSEEN_JUMP: Duration = Duration::from_millis(21);
 /// The calendar steps only when it is 50 ms off.
 const CALENDAR_WITHIN: Duration = Duration::from_millis(60);
 const CALENDAR_RIGHT_AFTER: Duration = Duration::from_secs(60);
@@ -20,10 +22,9 @@ const CALENDAR_RIGHT_AFTER: Duration = Duration::from_secs(60);
 pub struct Timekeeping {
     /// The least by which a write can have been stamped ahead of the true time, in nanoseconds.
     least_lead: Option<i64>,
-    /// The nodes whose monotonic clocks have stood still, or jumped too little to be noticed.
-    disturbed: BTreeMap<usize, Disturbance>,
-    /// The most that one node had been suspended when another had to ask for the time.
-    taken_over: Duration,
+    /// The nodes whose monotonic clocks have stood still, or jumped a little. Each has the sum of the
+    /// jumps that it could not see.
+    disturbed: BTreeMap<usize, Duration>,
     were_walls_mostly_wrong: bool,
     /// The longest lag during each cold start. A clock starts by the least that the wall clocks can
     /// read, so it may start that much behind, and nothing moves order time forward afterwards.
@@ -33,29 +34,18 @@ pub struct Timekeeping {
     is_excused: bool,
 }
 
-/// The sums of one monotonic clock's errors.
-#[derive(Default)]
-struct Disturbance {
-    jumped: Duration,
-    suspended: Duration,
-}
-
 impl Timekeeping {
     pub fn note_small_jump(&mut self, node: usize, by: Duration) {
-        self.disturbed.entry(node).or_default().jumped += by;
+        let unseen = if by <= UNSEEN_JUMP { by } else { Duration::ZERO };
+        *self.disturbed.entry(node).or_default() += unseen;
     }
 
-    pub fn note_suspension(&mut self, node: usize, length: Duration) {
-        self.disturbed.entry(node).or_default().suspended += length;
-    }
-
-    /// A node without the time may take it from one that was suspended.
-    fn note_node_without_time(&mut self) {
-        self.taken_over = self.disturbed.values().map(|it| it.suspended).max().unwrap_or_default();
+    pub fn note_suspension(&mut self, node: usize) {
+        self.disturbed.entry(node).or_default();
     }
 
     fn allowed_gain(&self) -> Duration {
-        self.disturbed.values().map(|it| it.jumped).max().unwrap_or_default() + self.taken_over
+        self.disturbed.values().copied().max().unwrap_or_default()
     }
 
     pub fn note_walls_mostly_wrong(&mut self) {
@@ -92,9 +82,6 @@ impl World {
     pub(super) fn judge_timekeeping(&mut self, machine: usize) -> Verdict {
         if self.timekeeping.is_starting_cold || self.time_on(machine).is_none() {
             self.excuse_cold_start();
-        }
-        if self.time_on(machine).is_none() {
-            self.timekeeping.note_node_without_time();
         }
         let slack = self.doubt_of_clocks() + self.timekeeping.allowed_gain();
         let (now, judge) = (self.net.now, &mut self.timekeeping);

@@ -392,7 +392,7 @@ impl World {
         self.history.false_timers.push((node, now, now + length));
         self.history.suspensions.push((node, now, now + length));
         self.disturb(node);
-        self.timekeeping.note_suspension(node, length);
+        self.timekeeping.note_suspension(node);
     }
 
     fn disturb(&mut self, node: usize) {
