@@ -75,6 +75,26 @@ includes a sound clock. With fewer, we first let a short stop go uncounted. A no
 A disk's time counts once its replica has been witnessed, which also confirms its founding. Counting a time that most disks have reached needs no
 help from the order, but with three replicas and one old disk allowed it comes to the highest of all.
 
+### An old calendar
+
+A cold start used the calendar of the last *confirmed* disk. An independent check on real processes stopped one shard, set all wall clocks a day ahead, stopped the rest, and
+started that shard first. Every key with a TTL was gone, in all shards, and `WB.ONCE` ran again. So it was after a shard had been restored from a backup with an old calendar. Neither
+simulator had objected: the cluster's excuses any cold start after a step of the wall clocks, and the clock's allows a leap by the *least* calendar. There were three causes.
+
+| Cause | Now |
+|---|---|
+| The old shard's disks were confirmed first. The others' wall clocks then made up the majority, while their calendars did not count yet. | A wall clock comes with its node's calendar, confirmed or not, and the greatest offset counts. |
+| One shard of two started alone on half of the wall clocks, and never heard of the later calendar. | Half will do only for a shard that is cleared. Any other could not have served alone, so the wait costs it nothing. |
+| With one shard of two down, no majority of wall clocks was heard, so no calendar stepped at all. | The calendar follows half, if they all agree. |
+
+Half of the nodes thus see each step, and most are heard at a cold start, so one node is in both.
+
+We did not take the *newest* calendar. That would count the stop exactly, but it needs the disk's time, which a stray disk can have wrong and which a replica raises before it has caught up. The
+greatest offset needs no trust, since a wrong one can only make the start earlier, and never earlier than the confirmed disks. Nor did we let half start at its disks' time and leave the stop uncounted, which is what went wrong in seed 5125.
+Neither was built.
+
+Following half has a price. If *all* the wall clocks of one shard of two are wrong while the other shard is out of reach, its dates are wrong until those clocks are put right, and `EXPIREAT` goes by them.
+
 ## Suspensions
 
 A machine whose monotonic clock stood still votes for its old time. Starting nodes took that time, and sound ones followed it back (cluster seeds 10373, 10401 and 20340). For a while the judge
@@ -127,7 +147,8 @@ That check dated from when the order was given wall clocks. After a jump its old
 - A large jump times out that node's writes and holds at once. Their deadlines become floors, which delayed other nodes' writes by 0.64 s in the simulator, and by 1.06 s
   with three failed pops in one run of `waybill check` at a load of about 80 on 32 cores.
 - A cold start on congested links can begin as far behind as they are slow (cluster seeds 2551 and 2693). Keys then live that much longer, and the calendar makes up the date.
-- Half of a cluster that restarts, and stays cut off from the other half, starts cold though the cluster runs. If most wall clocks have stepped ahead since its calendars last did, it starts
+- Half of a cluster that is cleared, loses the time, and stays cut off from the other half, starts cold though the cluster runs. If most wall clocks have stepped ahead since its calendars last did, it starts
   that far ahead.
-- Wall clocks that are mostly set ahead while the whole cluster is down cannot be told from a longer stop.
+- Wall clocks that are mostly set ahead while more than half of the cluster is down cannot be told from a longer stop, if the rest stops before those nodes are back.
+- If an old calendar makes a cold start too early, the clock starts at the confirmed disks. A shard that ran on for longer than those, and starts late, is then fenced off for the difference.
 - Without stated round trips, nodes that all start on a congested link still have shifted bounds. One that is stated too low widens them.

@@ -96,6 +96,10 @@ pub struct Clock {
     keeping: Keeping,
     /// The offset of the calendar, as a hosted replica last had it.
     offset: Option<Nanos>,
+    /// The greatest offset on this node's disk when it started.
+    logged_offset: Option<Nanos>,
+    /// See [`Clock::handle_cleared`].
+    is_cleared: bool,
     /// See [`Group::wall_offsets`].
     wall_offsets: Option<Span>,
     /// See [`Voter::walls_ahead`].
@@ -145,6 +149,8 @@ impl Clock {
             is_founder: config.is_founder,
             keeping: Keeping::Searching(Search::new(now, plausible(saved))),
             offset: None,
+            logged_offset: None,
+            is_cleared: false,
             wall_offsets: None,
             walls_ahead: None,
             date_less_mono: None,
@@ -217,6 +223,17 @@ impl Clock {
         }
     }
 
+    /// A hosted replica's disk has this calendar, which may be old. Call it before the first message.
+    pub fn handle_logged_calendar(&mut self, calendar: Calendar) {
+        self.logged_offset = self.logged_offset.max(Some(offset_of(calendar)));
+    }
+
+    /// A hosted shard may serve without hearing from the others: it has not been down as a whole since
+    /// it did hear from them, or an operator has vouched for its disks.
+    pub fn handle_cleared(&mut self) {
+        self.is_cleared = true;
+    }
+
     /// A hosted replica that is up to date has this calendar.
     pub fn handle_calendar(&mut self, calendar: Calendar) {
         self.offset = Some(offset_of(calendar));
@@ -224,7 +241,7 @@ impl Clock {
 
     /// What a shard's calendar should be stepped to, if most of the cluster's wall clocks are ahead
     /// of it, or most are behind. Any two majorities share a wall clock, so nodes that hear different
-    /// ones do not undo each other's steps.
+    /// ones do not undo each other's steps. If only half are heard, they must all be on one side.
     pub fn calendar_for(&self, present: Calendar) -> Option<Calendar> {
         let present = offset_of(present);
         let nearest = self.wall_offsets?.nearest(present);
@@ -434,6 +451,7 @@ impl Clock {
             is_joining: self.searching().is_some_and(Search::is_joining),
             voter,
             roster: self.region.claim(self.now),
+            last_offset: self.offset.or(self.logged_offset),
             ..Pong::default()
         };
         let region = self.region(&alone);
@@ -444,7 +462,8 @@ impl Clock {
             Voter { region_time, shard_vote: own.vote.cover(bounds), has_region, ..own }
         });
         let region_walls = region.walls();
-        Pong { voter, region_walls, ..alone }
+        let region_offset = region.greatest_offset(|it| it.last_offset);
+        Pong { voter, region_walls, region_offset, ..alone }
     }
 
     fn region<'a>(&'a self, own: &'a Pong) -> Group<'a> {
@@ -499,6 +518,7 @@ impl Clock {
             wall: self.wall,
             offset: self.offset,
             is_founder: self.is_founder,
+            is_cleared: self.is_cleared,
             is_alone: self.peers.is_empty(),
             region: self.region(&own),
             shards: self.shards.values().map(|it| self.shard(&it.hosts, &own)).collect(),

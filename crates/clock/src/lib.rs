@@ -112,6 +112,12 @@ enum Rule {
     /// A wide tie stays open while the wall clocks in touch could favour either half.
     DoubtfulTiesStay,
     StartLessCalendar,
+    /// A cold start goes by the calendar that makes it earliest, of all whose wall clocks it counts.
+    EarliestCalendar,
+    /// Half of the wall clocks start a clock only for a shard that may serve without the other half.
+    HalfStartsIfCleared,
+    /// While only half of the wall clocks are heard, the calendar follows those.
+    CalendarFollowsHalf,
     DisksAreConfirmed,
     /// A one-way trip is taken for half of the least RTT ever measured or stated.
     LeastRoundTripEver,

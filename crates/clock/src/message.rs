@@ -76,6 +76,12 @@ pub struct Pong {
     /// It has no steady clock yet, but hears a voter and a majority of its shard.
     #[prost(bool, tag = "11")]
     pub is_joining: bool,
+    /// The offset of the last calendar that it has had. Absent if its disk was empty.
+    #[prost(sint64, optional, tag = "14")]
+    pub last_offset: Option<Nanos>,
+    /// The greatest `last_offset` of the nodes that `region_walls` are from.
+    #[prost(sint64, optional, tag = "15")]
+    pub region_offset: Option<Nanos>,
 }
 
 /// A time at or above all that a shard has applied, and the offset of the shard's calendar.
@@ -143,6 +149,7 @@ impl Pong {
             && self.least_rtt.is_none_or(is_mono)
             && [self.wall, self.unconfirmed].iter().chain(&self.region_walls).all(is_time)
             && self.confirmed.is_none_or(|it| is_time(&it.time) && is_offset(&it.offset))
+            && self.last_offset.iter().chain(&self.region_offset).all(is_offset)
             && self.voter.is_none_or(is_voter)
     }
 }

@@ -52,6 +52,8 @@ pub struct Surroundings<'a> {
     /// The calendar's offset, if this node has had it from a replica that served.
     pub offset: Option<Nanos>,
     pub is_founder: bool,
+    /// See [`crate::Clock::handle_cleared`].
+    pub is_cleared: bool,
     /// The cluster has no other node.
     pub is_alone: bool,
     pub region: Group<'a>,
@@ -330,11 +332,19 @@ impl Search {
         if saved == 0 && !around.is_founder && Rule::FoundersStart.is_kept() {
             return Err(Wait::RunningCluster);
         }
+        // A disk may have missed a step of the calendar. Too early a start only lets keys live longer,
+        // and too late a one ends them. So the greatest offset counts, even from an unconfirmed disk.
+        let greatest = around.replicas.greatest_offset(|it| it.region_offset);
+        let greatest = greatest.filter(|_| Rule::EarliestCalendar.is_kept());
+        let offset = greatest.map_or(offset, |greatest| greatest.max(offset));
         let less = if Rule::StartLessCalendar.is_kept() { offset } else { 0 };
         let order_time = |wall: Nanos| wall.saturating_sub(less).min(START_MAX);
         // A few wall clocks that are far ahead look just like a long stop. If most do not answer, half
-        // will do, since they include a sound one.
-        let half = || around.replicas.wall_of_half().filter(|_| listened >= VOTES_EXPIRE);
+        // will do, since they include a sound one. But the other half may have a later calendar, so it
+        // is awaited unless the shard would serve without it.
+        let may_go_alone = around.is_cleared || !Rule::HalfStartsIfCleared.is_kept();
+        let half =
+            || around.replicas.wall_of_half().filter(|_| may_go_alone && listened >= VOTES_EXPIRE);
         let most =
             order_time(around.replicas.wall_of_majority().or_else(half).ok_or(Wait::Walls)?.high);
         let heard = order_time(around.replicas.wall_of_those_heard().cautious_guess(around.wall));

@@ -126,6 +126,11 @@ impl Group<'_> {
         (confirmed, self.readings().map(|it| it.pong.unconfirmed).max().unwrap_or_default())
     }
 
+    /// The greatest of one calendar's offset from each member.
+    pub fn greatest_offset(&self, offset: impl Fn(&Pong) -> Option<Nanos>) -> Option<Nanos> {
+        self.readings().filter_map(|it| offset(it.pong)).max()
+    }
+
     /// The least that each member's wall clock can read.
     pub fn walls(&self) -> Vec<Nanos> {
         self.readings().map(|it| it.pong.wall + it.gained.low).collect()
@@ -168,21 +173,33 @@ impl Group<'_> {
     /// The last time that at least half of the cluster's wall clocks are known to have reached.
     pub fn wall_of_half(&self) -> Option<Span> {
         let walls = self.region_walls(|member| member.region_size, gained);
-        // A region's shares are rounded down, so they can fall short of its weight by one each.
-        let rounding = walls.len() as u64;
-        reached_by(walls, self.half_of_walls().saturating_sub(rounding))
+        let weight = self.just_under_half(&walls);
+        reached_by(walls, weight)
     }
 
     /// From the offset from the cluster's clock that most of the cluster's wall clocks have reached,
     /// to the one that most have not passed. Each is measured against its own region's median, so
     /// no far link's delay enters into it, and no single node's steady clock.
+    ///
+    /// If only half are heard, it spans them all, and so includes a sound one. A step of the wall
+    /// clocks that no calendar has taken up would count as time at the next cold start.
     pub fn wall_offsets(&self) -> Option<Span> {
         let less_its_time = |it: Reading| Some(it.pong.voter?.region_time.negated());
         let offsets = self.region_walls(|member| member.region_size, less_its_time);
-        let negated = offsets.iter().map(|&(it, weight)| (it.negated(), weight));
-        let high = -reached_by(negated.collect(), self.half_of_walls())?.low;
-        let low = reached_by(offsets, self.half_of_walls())?.low;
-        Some(Span { low, high: high.max(low) })
+        let span = |weight| {
+            let negated = offsets.iter().map(|&(it, weight)| (it.negated(), weight));
+            let high = -reached_by(negated.collect(), weight)?.low;
+            let low = reached_by(offsets.clone(), weight)?.low;
+            Some(Span { low, high: high.max(low) })
+        };
+        let half_will_do = self.is_majority_heard() && Rule::CalendarFollowsHalf.is_kept();
+        span(self.half_of_walls())
+            .or_else(|| span(self.just_under_half(&offsets)).filter(|_| half_will_do))
+    }
+
+    /// A region's shares are rounded down, so they can fall short of its weight by one each.
+    fn just_under_half(&self, walls: &[(Span, u64)]) -> u64 {
+        self.half_of_walls().saturating_sub(walls.len() as u64)
     }
 
     fn half_of_walls(&self) -> u64 {

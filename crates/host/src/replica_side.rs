@@ -104,7 +104,10 @@ impl<H: HostedReplica> ReplicaSide<H> {
         let unknown = crate::time_unknown(machine.mono);
         let on_disk = |hosted: &H| hosted.replica().order().clock(unknown);
         let saved = hosted.iter().map(on_disk).max().unwrap_or_default();
-        let clock = Clock::new(clock, machine.mono, machine.wall, saved);
+        let mut clock = Clock::new(clock, machine.mono, machine.wall, saved);
+        for used in hosted.iter().filter(|it| on_disk(it) > order::Time::ZERO) {
+            clock.handle_logged_calendar(used.replica().logged_calendar());
+        }
         let now = cluster_time(&clock, machine.mono);
         ReplicaSide {
             hosted,
@@ -240,6 +243,9 @@ impl<H: HostedReplica> ReplicaSide<H> {
             {
                 self.clock.handle_saved(hosted.shard().0, time, calendar);
             }
+        }
+        if self.replicas().any(|it| it.order().is_cleared()) {
+            self.clock.handle_cleared();
         }
         let is_current = |it: &&Replica| it.order().is_caught_up();
         let calendar = self.replicas().find(is_current).map(Replica::calendar);

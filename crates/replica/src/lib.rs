@@ -246,15 +246,19 @@ impl Replica {
     }
 
     /// A time at or above all that the shard has applied, and the last calendar in its log. Absent
-    /// until the peers have confirmed this disk's founding. It reads through the unapplied envelopes.
+    /// until the peers have confirmed this disk's founding.
     pub fn saved_time(&self) -> Option<(Time, Calendar)> {
-        let time = self.order.confirmed_time()?;
+        Some((self.order.confirmed_time()?, self.logged_calendar()))
+    }
+
+    /// The last calendar in this replica's log. It reads through the unapplied envelopes.
+    pub fn logged_calendar(&self) -> Calendar {
         let step = |it: &order::Envelope| Some((it.time, payload::calendar_step(it.ops.clone())?));
         let mut steps =
             Vec::from_iter(self.order.unapplied(Time::ZERO, Time::MAX).filter_map(step));
         steps.sort_by_key(|&(time, _)| time);
         let applied = self.state.tables.calendar;
-        Some((time, steps.into_iter().fold(applied, |it, (time, step)| it.after(step, time)).get()))
+        steps.into_iter().fold(applied, |it, (time, step)| it.after(step, time)).get()
     }
 
     /// The size of each owned slot that holds anything.

@@ -165,6 +165,48 @@ fn a_cold_start_takes_the_calendar_off_the_walls() {
     });
 }
 
+/// All wall clocks step a day ahead while shard 1 is down. The others stop too, and it starts first.
+fn start_the_shard_that_missed_a_step_first(shards: usize) -> Verdict {
+    let mut world = running(3, shards)?;
+    let (stale, others): (Vec<_>, Vec<_>) = (0..3 * shards).partition(|node| node % shards == 1);
+    stale.iter().for_each(|&node| world.nodes[node].clock = None);
+    set_walls(&mut world, DAY);
+    world.run(4 * SECOND)?;
+    others.iter().for_each(|&node| world.nodes[node].clock = None);
+    stale.iter().for_each(|&node| world.start(node));
+    world.run(8 * SECOND)?;
+    // One node is too few for its shard to confirm its disk, and enough for most of the wall clocks.
+    for nodes in [&others[..1], &others[1..]] {
+        nodes.iter().for_each(|&node| world.start(node));
+        world.run(6 * SECOND)?;
+    }
+    assert!(world.ahead(1).unwrap().abs() < 200 * MILLISECOND, "the stop counts");
+    assert_dates(&world, DAY);
+    Ok(())
+}
+
+#[test]
+fn a_calendar_that_missed_a_step_does_not_move_a_cold_start() {
+    start_the_shard_that_missed_a_step_first(3).unwrap();
+    for rule in [Rule::EarliestCalendar, Rule::HalfStartsIfCleared, Rule::CalendarFollowsHalf] {
+        TAKEN_OUT.set(None);
+        let scene = || start_the_shard_that_missed_a_step_first(2);
+        assert_needs(rule, "ahead of the right time", scene);
+    }
+}
+
+#[test]
+fn half_of_the_cluster_starts_a_clock_once_an_operator_has_vouched_for_it() -> Verdict {
+    let mut world = running(3, 2)?;
+    world.nodes.iter_mut().for_each(|node| node.clock = None);
+    [0, 2, 4].into_iter().for_each(|node| world.start(node));
+    world.run(6 * SECOND)?;
+    assert_eq!(wait_of(&world, 0), Some(Wait::Walls));
+    world.nodes[0].clock.as_mut().unwrap().handle_cleared();
+    world.run(2 * SECOND)?;
+    widest(&mut world, [0, 2, 4].into_iter()).map(drop)
+}
+
 #[test]
 fn a_node_that_restarts_cut_off_from_most_starts_no_clock() -> Verdict {
     let mut world = running(1, 4)?;

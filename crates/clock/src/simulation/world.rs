@@ -165,7 +165,11 @@ impl World {
         node.earliest = Time::ZERO;
         node.claims = Default::default();
         node.paused_until = 0;
-        node.clock = Some(Clock::new(config, Duration::ZERO, node.wall(self.now), node.disk));
+        let mut clock = Clock::new(config, Duration::ZERO, node.wall(self.now), node.disk);
+        if node.disk > Time::ZERO {
+            clock.handle_logged_calendar(self.calendars[node.shard]);
+        }
+        node.clock = Some(clock);
         self.advance(me);
     }
 
@@ -251,6 +255,7 @@ impl World {
             clock.handle_saved(node.shard, saved, *calendar);
         }
         if has_proof {
+            clock.handle_cleared();
             *calendar = clock.calendar_for(*calendar).unwrap_or(*calendar);
             clock.handle_calendar(*calendar);
         }

@@ -82,6 +82,69 @@ fn a_cold_start_counts_the_stop_and_not_the_error_that_the_calendar_has_taken_up
     }
 }
 
+/// Gives shard 0 a key with an hour to live and a `WB.ONCE` record. The `scene` leaves shard 1 stopped
+/// with an old calendar. Then the others stop, and it starts well before them. The judge excuses a
+/// cold start after wall clocks have stepped, so this asks for both itself.
+fn assert_old_calendar_ends_nothing(shards: usize, scene: impl Fn(&mut Script)) {
+    let mut script = Script::new(Plan::new(shards, 3));
+    let (client, tag) = (script.client(0), script.tag(0));
+    let once = format!("WB.ONCE {tag}1 RPUSH {tag}jobs a");
+    ask(&mut script, client, &format!("SET {tag}key 1 EX 3600"));
+    assert_eq!(ask(&mut script, client, &once), "1");
+    let written = script.now();
+    scene(&mut script);
+
+    let others = || (0..shards).filter(|&shard| shard != 1);
+    others().for_each(|shard| script.stop_shard(shard));
+    script.start_shard(1);
+    script.wait(8000);
+    others().for_each(|shard| script.start_shard(shard));
+    await_lanes(&mut script);
+    script.wait(4000);
+    let client = script.client(0);
+    assert_eq!(ask(&mut script, client, &format!("EXISTS {tag}key")), "1");
+    let left = 3600 - (script.now() - written).as_secs() as i64;
+    assert!(number(&mut script, client, &format!("TTL {tag}key")) >= left - 2);
+    assert_eq!(ask(&mut script, client, &once), "1");
+}
+
+fn step_walls(script: &mut Script, error: i64) {
+    script.step_all_walls(error);
+    script.wait(4000);
+}
+
+#[test]
+fn a_shard_that_missed_a_step_of_the_walls_ends_nothing_at_a_cold_start() {
+    for shards in [2, 3] {
+        assert_old_calendar_ends_nothing(shards, |script| {
+            script.stop_shard(1);
+            step_walls(script, DAY as i64);
+        });
+    }
+}
+
+#[test]
+fn a_shard_that_was_down_while_the_walls_were_put_right_ends_nothing_at_a_cold_start() {
+    assert_old_calendar_ends_nothing(2, |script| {
+        step_walls(script, -(DAY as i64));
+        script.stop_shard(1);
+        step_walls(script, 0);
+    });
+}
+
+#[test]
+fn a_shard_restored_from_when_the_walls_were_behind_ends_nothing_at_a_cold_start() {
+    assert_old_calendar_ends_nothing(2, |script| {
+        step_walls(script, -(DAY as i64));
+        let backup = script.save(&[0, 1]).unwrap().unwrap();
+        step_walls(script, 0);
+        script.stop_shard(1);
+        let running = script.save(&[0]).unwrap().unwrap();
+        let disks = script.restored(1, &backup, Some(&running));
+        script.put_in(disks);
+    });
+}
+
 #[test]
 fn writes_take_no_longer_with_one_wall_clock_a_day_off() {
     let slowest = |skews| {
