@@ -93,6 +93,8 @@ We did not take the *newest* calendar. That would count the stop exactly, but it
 greatest offset needs no trust, since a wrong one can only make the start earlier, and never earlier than the confirmed disks. Nor did we let half start at its disks' time and leave the stop uncounted, which is what went wrong in seed 5125.
 Neither was built.
 
+At first the longer wait hid the `unchecked` finding, which is what tells an operator of `trust-disk`, because `status` ignored replicas that had not caught up. A test on real processes showed it.
+
 Following half has a price. If *all* the wall clocks of one shard of two are wrong while the other shard is out of reach, its dates are wrong until those clocks are put right, and `EXPIREAT` goes by them.
 
 ## Suspensions

@@ -116,8 +116,8 @@ impl Kind {
                 "Each waits until the cluster's clock gets there. Give a single one an empty disk. For a whole \
                  shard, see \"A replica that is fenced off\" in docs/clocks.md."),
             Kind::NoTime => ("The time is not known on",
-                "Their replicas do not serve. After the whole cluster has been down, at least half of its \
-                 nodes must run, and their wall clocks must agree."),
+                "Their replicas do not serve. After the whole cluster has been down, most of its nodes must run \
+                 (or half, after `waybill trust-disk`), and their wall clocks must agree."),
             Kind::CutOff => ("Out of touch with a majority:",
                 "Writes there are refused or held, and only stale reads are answered. Check the network."),
             Kind::Starting => ("Starting:",
@@ -182,7 +182,10 @@ pub fn examine(config: &Config, answers: &[Answer], shards: &[Shard]) -> Vec<Fin
             examiner.disk(member);
         }
     }
-    for (kind, shard, detail) in slots::check(shards) {
+    let wait_of = |member: &Member| answers[member.node].as_ref().ok()?.clock?.waits_for;
+    let awaits_walls =
+        |shard: &Shard| shard.members.iter().any(|it| wait_of(it) == Some(ClockWait::WallClocks));
+    for (kind, shard, detail) in slots::check(shards, awaits_walls) {
         examiner.note(kind, Subject::Shard(shard), 0.0, detail);
     }
     for node in config.node_ids() {

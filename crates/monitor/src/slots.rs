@@ -13,14 +13,16 @@ use crate::words;
 /// What is wrong, and in which shard.
 pub type Fault = (Kind, ShardId, String);
 
-pub fn check(shards: &[Shard]) -> Vec<Fault> {
+/// A shard that `awaits_walls` cannot catch up before others start, so its reports count though they are behind.
+pub fn check(shards: &[Shard], awaits_walls: impl Fn(&Shard) -> bool) -> Vec<Fault> {
     let mut faults = Vec::new();
     let mut serving = Vec::new();
     for shard in shards {
         let current = || shard.replicas().filter(|it| !it.is_behind()).map(|it| &it.ownership);
+        let stuck = shard.replicas().filter(|_| awaits_walls(shard)).map(|it| &it.ownership);
         if let Some(slots) = current().find(|it| it.is_serving) {
             serving.push((shard.id, slots));
-        } else if let Some(slots) = current().max_by_key(|it| it.awaited.len()) {
+        } else if let Some(slots) = current().chain(stuck).max_by_key(|it| it.awaited.len()) {
             let detail = format!("has not heard from {}", words::shards(&slots.awaited));
             faults.extend((!slots.awaited.is_empty()).then_some((
                 Kind::Unchecked,

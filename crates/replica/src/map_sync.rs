@@ -264,9 +264,10 @@ impl Replica {
     pub fn slots_report(&self) -> SlotsReport {
         let (sync, moves) = (&self.map_sync, &self.state.tables.moves);
         let map = moves.owners().map();
-        let is_asking = matches!(sync.phase, Phase::Asking { .. });
+        let must_ask = matches!(sync.phase, Phase::Starting | Phase::Asking { .. })
+            && !self.order.is_cleared();
         let mut awaited = Vec::from_iter(sync.silent(map).chain(sync.awaited_taker(map)));
-        awaited.retain(|_| is_asking);
+        awaited.retain(|_| must_ask);
         awaited.sort_unstable();
         awaited.dedup();
         let known = sync.others.keys().copied().chain([sync.me]);
