@@ -368,6 +368,10 @@ fn a_node_whose_links_come_back_listens_for_voters_before_it_starts_cold() {
         set_walls(&mut world, DAY);
         world.nodes[3].side = 1;
         world.start(3);
+        // Otherwise half of the cluster would not start a clock at all.
+        for node in [0, 3] {
+            world.nodes[node].clock.as_mut().unwrap().handle_cleared();
+        }
         world.run(SECOND)?;
         world.nodes.iter_mut().for_each(|node| node.side = 0);
         world.run(6 * SECOND)?;
