@@ -38,6 +38,9 @@ It still failed by 84 KB with 400 KB in flight. Some condition of that kind is u
 be larger than `log_size`. The guide asks for under an eighth, and the test now keeps to that. Without the
 limit it is over by 1.1 MB.
 
+**Still known.** With under an eighth in flight, that test was once over the bound by 25 KB, at a load of over 100 on 32 cores. In 24 further runs under
+such a load it stayed 34 to 325 KB under. The cause has not been traced.
+
 ## The restart
 Four nodes pinned to two cores each, `mixed --keys 660000`, and one killed just after the load, with 2.3 to
 3.9 GB of log. One run each.
