@@ -286,3 +286,21 @@ fn a_shard_that_is_in_the_file_and_not_started_holds_up_no_subscriber() -> Verdi
     assert_eq!(scene.end()?, Fate::GotAll);
     Ok(())
 }
+
+/// Seed 21916: the read waited for a replica of the removed shard, and got `TRYAGAIN`.
+#[test]
+fn a_read_of_all_keys_outlasts_a_shard_that_is_removed_under_it() -> Verdict {
+    let mut scene = Scene::new(plan(2))?;
+    assert_eq!(scene.call(0, &format!("SET {}key 1", scene.channel(1)))?, Reply::OK);
+    scene.move_slots(1, 0, scene.world.freshest(1).unwrap().owned_slots().clone())?;
+    scene.cut_off(0);
+    let reader = scene.world.connect_raw(0);
+    scene.world.send_raw(reader, &["DBSIZE".into()]);
+    assert_eq!(scene.call(1, "WB.MOVE CLOSE 1")?, Reply::OK);
+    scene.wait_until(|it| it.replicas().all(|(_, it)| it.can_spare(ShardId(1))))?;
+    assert_eq!(scene.world.unanswered(reader), 1);
+    scene.world.remove_shard(1);
+    assert!(scene.world.reload(0));
+    assert_eq!(scene.await_reply(reader)?, Reply::Integer(1));
+    Ok(())
+}
