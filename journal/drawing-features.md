@@ -69,6 +69,11 @@ In the system:
   outbox of 30 bytes. Steps no longer need room there.
 - **A valid script got `CROSSSLOT` just after a cluster had grown from one shard**, since its gateway had granted it every slot. If its keys
   are in one slot, the shard now confines it to that, as the gateway would have a moment later.
+- **`KEYS` got `TRYAGAIN` while a shard was removed** (seed 21916). One of its parts waited for a replica of that shard. A removed shard's
+  reads are now turned away, as after a move. [Seed 2173](one-owner.md) had the same cause.
+- **A move never ended** (seed 22046). Its taker took the slots, was restored, declined them, and then had the restore undone. It answered
+  "taken" to a giver that was copying again, and the driver took that for news that the giver had yet to apply. A giver whose log is still
+  at the copy now ends the move on that answer. The step does nothing after *give*, so a replica that is merely behind can do no harm.
 
 In the judge, each a documented limit that no workload had reached:
 
@@ -89,8 +94,6 @@ ship. What is left has no single large part: the nodes' invariants, which are ch
 ## Still open
 
 - No sweep of 20,000 seeds has passed yet. The last 2,000 were run while their causes were being fixed, and 12 of them failed.
-- Seed 21916 with `--only --resizing --pubsub --schedulers --sets --uploads`: with no fault, a `KEYS` that is under way while a shard is closed and
-  removed gets `TRYAGAIN` after 1.4 s. It is not traced further.
 - An `OOM` that the gateway cannot foresee does not cut its pipeline: that of a request which would pass the hard limit, of a `WB.ONCE` with no room
   for its reply, or of a script inside `MULTI`, whose other commands have run.
 - A removed node that still runs gets no new links. If a node that stays restarts meanwhile, the removed one's clients can get errors, and
