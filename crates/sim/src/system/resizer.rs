@@ -65,6 +65,7 @@ impl Resizer {
         world.end_holdups();
         while !matches!(self.step, Step::Rest | Step::Drain(..)) {
             promise!("progress", world.now() < deadline, "resizing is stuck at {:?}", self.step);
+            retire_stopped(world);
             world.heal();
             self.poll(world);
             world.run_for(Duration::from_millis(20))?;
@@ -193,6 +194,15 @@ impl Resizer {
             world.leave(node);
         }
         Step::Remove
+    }
+}
+
+/// Keeps a removed node from being started again once it has stopped, as `systemctl disable` does.
+fn retire_stopped(world: &mut World) {
+    let behind = behind(world);
+    if behind.iter().all(|&node| !world.file().has_node(node)) {
+        let stopped = Vec::from_iter(behind.into_iter().filter(|&node| !world.is_up(node)));
+        stopped.into_iter().for_each(|node| world.install_file(node));
     }
 }
 

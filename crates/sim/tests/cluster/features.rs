@@ -70,6 +70,7 @@ fn seeds_that_once_failed_pass() {
         (10_253, None, &[Scripts, Redirects, Resizing, Database, Schedulers, Sets, Clocks]),
         (10_360, None, &[Resizing, Sets, Streams, LargeValues]),
         (20_851, None, &[Redirects, Resizing, Restores, Database, Pubsub, Schedulers, Streams]),
+        (1_000_186, None, &[Moves, Scripts, Resizing, Restores, Pubsub, Sets]),
     ];
     let run = |place| {
         let (seed, weather, features) = seeds[place as usize];
