@@ -71,9 +71,6 @@ In the system:
   are in one slot, the shard now confines it to that, as the gateway would have a moment later.
 - **`KEYS` got `TRYAGAIN` while a shard was removed** (seed 21916). One of its parts waited for a replica of that shard. A removed shard's
   reads are now turned away, as after a move. [Seed 2173](one-owner.md) had the same cause.
-- **A move never ended** (seed 22046). Its taker took the slots, was restored, declined them, and then had the restore undone. It answered
-  "taken" to a giver that was copying again, and the driver took that for news that the giver had yet to apply. A giver whose log is still
-  at the copy now ends the move on that answer. The step does nothing after *give*, so a replica that is merely behind can do no harm.
 
 In the judge, each a documented limit that no workload had reached:
 

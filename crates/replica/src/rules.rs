@@ -58,6 +58,8 @@ pub enum Rule {
     HigherEpochWins,
     /// It also gives up one that it hears has left and come back since its own state.
     ReturnedSlotsAreLost,
+    /// A taker numbers an attempt by its order time, so that no other disks have the same one.
+    AttemptsAreDated,
     /// No slot is given to a closed shard, and it takes none.
     ClosedTakesNone,
     /// A shard that has no slots publishes no messages.

@@ -257,6 +257,14 @@ fn a_slot_has_two_owners_or_none_without_any_one_rule_of_the_map() {
 }
 
 #[test]
+fn a_move_loses_a_job_if_its_taker_only_counts_attempts() {
+    use old_disks::*;
+    let plan = Plan { replica_without: Some(replica::Rule::AttemptsAreDated), ..plan(2) };
+    let violation = taker_returns_to_an_earlier_copy(plan).unwrap_err();
+    assert!(violation.to_string().contains("LLEN"), "{violation}");
+}
+
+#[test]
 fn a_subscriber_misses_messages_in_silence_without_any_one_rule_of_the_feed() {
     use gateway::Rule::*;
     use resized_feeds::*;

@@ -164,6 +164,29 @@ pub fn taker_is_put_back_to_when_it_had_the_slot(plan: Plan) -> Verdict {
     scene.end("1")
 }
 
+/// Seed 1001682. The taker goes back to before the move and gets a new copy. Then it returns to the
+/// first, which has had more parcels, and lacks a job that the giver has taken in since.
+pub fn taker_returns_to_an_earlier_copy(plan: Plan) -> Verdict {
+    let mut scene = Scene::new(plan)?;
+    let before_move = scene.world.copy_shard(1);
+    scene.expect(0, "WB.MOVE START 0 1 SLOT", "OK")?;
+    let is_warned = |it: &World| it.freshest(0).unwrap().departure().unwrap().give_at.is_some();
+    assert!(scene.world.run_until(10 * SECOND, is_warned)?);
+    scene.world.run_for(SECOND / 2)?;
+    let first_copy = scene.world.copy_shard(1);
+    scene.restart_with(1, before_move);
+    let is_staging =
+        |it: &World| it.freshest(1).is_some_and(|it| !it.slots_report().in_motion.is_empty());
+    assert!(scene.world.run_until(10 * SECOND, is_staging)?);
+    scene.expect(0, "RPUSH LIST c", "3")?;
+    scene.world.run_for(SECOND / 10)?;
+    assert!(!scene.owns(1));
+    scene.restart_with(1, first_copy);
+    scene.await_take(20 * SECOND)?;
+    assert!(scene.owns(1));
+    scene.end("3")
+}
+
 /// A second operator fills a shard that the first has closed and is removing.
 pub fn move_to_a_closed_shard(plan: Plan) -> Verdict {
     let mut scene = Scene::new(plan)?;

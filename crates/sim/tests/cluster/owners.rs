@@ -27,6 +27,11 @@ fn a_shard_that_goes_back_serves_no_slot_that_it_has_given_away() {
 }
 
 #[test]
+fn a_move_loses_no_job_though_its_taker_is_restored_and_that_is_undone() {
+    taker_returns_to_an_earlier_copy(plan(2)).unwrap();
+}
+
+#[test]
 fn a_closed_shard_takes_no_slot() {
     move_to_a_closed_shard(plan(2)).unwrap();
 }

@@ -247,6 +247,7 @@ pub enum Stage {
 pub struct Standing {
     #[prost(enumeration = "Stage", tag = "1")]
     pub stage: i32,
+    /// Names its latest attempt at the copy. It is about the order time at which that began.
     #[prost(uint64, tag = "2")]
     pub attempt: u64,
     /// How many parcels of that attempt it has applied.
