@@ -62,6 +62,9 @@ its holdings twice, and any special care for a copy that a cancelled move leaves
 - **A move lost jobs that only its giver had served** (seed 1001682). The taker was restored during the copy, and that was undone during the next. It numbered
   its attempts from 1 in both pasts. So the old copy, with 40 parcels, passed for the new one, which had 12, and the driver took 28 more for applied.
   An attempt is now numbered by the order time at which it begins. Refusing a count above the driver's own would have missed two copies of equal length.
+- **A giver freed its copy for a *take* of an earlier *give*** (`--clocks`, seed 40). The taker took the slots, was restored, and declined them. Its restore was undone
+  just as the giver gave them again, and it answered "taken". Its copy lacked two seconds of writes, and was set aside. The move then hung in its draining, which is how we knew.
+  A taker now says which *give* it took, and the giver takes the slots back if that was an earlier one.
 - **A stopping node waited out its time** for a replica that a reload had founded after the others were told to leave (`--resizing --pubsub --weather rolling`, seeds 2106 and 2117).
 - **`MGET` got `CROSSSLOT`** (`--resizing`, seed 36). It was planned as one op while the cluster had one active shard, and waited in its pipeline until
   its keys had parted. It is now split as soon as the file lists a second shard.
@@ -81,7 +84,7 @@ its holdings twice, and any special care for a copy that a cancelled move leaves
 
 `crates/sim/tests/mutations.rs` plays a scene of `cluster/old_disks.rs` without each. Without the check at a restart, the wait for the taker, the wait
 for all, the announcement, the higher epoch, or the loss of a slot that came back, two shards serve one slot. If a closed shard may be given slots, they are gone once it is removed.
-If attempts are only counted, a move loses a job.
+If attempts are only counted, or a *take* does not name its *give*, a move loses jobs.
 
 ## What is still weak
 

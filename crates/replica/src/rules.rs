@@ -60,6 +60,8 @@ pub enum Rule {
     ReturnedSlotsAreLost,
     /// A taker numbers an attempt by its order time, so that no other disks have the same one.
     AttemptsAreDated,
+    /// A giver frees its copy only for a *take* that followed its last *give*.
+    TakeNamesItsGive,
     /// No slot is given to a closed shard, and it takes none.
     ClosedTakesNone,
     /// A shard that has no slots publishes no messages.

@@ -257,11 +257,17 @@ fn a_slot_has_two_owners_or_none_without_any_one_rule_of_the_map() {
 }
 
 #[test]
-fn a_move_loses_a_job_if_its_taker_only_counts_attempts() {
+fn a_move_loses_jobs_if_its_taker_does_not_date_its_attempts_or_its_take() {
     use old_disks::*;
-    let plan = Plan { replica_without: Some(replica::Rule::AttemptsAreDated), ..plan(2) };
-    let violation = taker_returns_to_an_earlier_copy(plan).unwrap_err();
-    assert!(violation.to_string().contains("LLEN"), "{violation}");
+    use replica::Rule::*;
+    let without = |rule| Plan { replica_without: Some(rule), ..plan(2) };
+    let verdicts = [
+        taker_returns_to_an_earlier_copy(without(AttemptsAreDated)),
+        taker_returns_to_an_earlier_take(without(TakeNamesItsGive)),
+    ];
+    for violation in verdicts.map(Result::unwrap_err) {
+        assert!(violation.to_string().contains("LLEN"), "{violation}");
+    }
 }
 
 #[test]

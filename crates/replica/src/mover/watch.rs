@@ -33,7 +33,13 @@ impl Watch {
             return;
         }
         let (given_at, is_due) = (departure.given_at, Some(view.clock) >= departure.take_by);
+        // A taker that has been given other disks may speak of a *give* that it declined on the last
+        // ones. Its copy lacks what was written since, and it will take no other.
+        let is_outdated = self.standing.took_before(given_at)
+            && departure.take_by.is_some()
+            && rules.keeps(Rule::TakeNamesItsGive);
         let action = match self.standing.stage() {
+            Stage::Taken if is_outdated => Action::TakeBack(given_at),
             Stage::Taken | Stage::Finished => Action::Release(()),
             stage @ (Stage::Refused | Stage::Full) => Action::End(stage as i32),
             _ if !rules.keeps(Rule::ReleaseAfterTake) => Action::Release(()),

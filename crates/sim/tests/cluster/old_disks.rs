@@ -187,6 +187,32 @@ pub fn taker_returns_to_an_earlier_copy(plan: Plan) -> Verdict {
     scene.end("3")
 }
 
+/// The taker goes back to before *take*, so the giver takes the slot back, and gains a job. At the
+/// next *give*, the taker returns to the disks on which it took the first.
+pub fn taker_returns_to_an_earlier_take(plan: Plan) -> Verdict {
+    let mut scene = Scene::new(plan)?;
+    let slot = scene.slot;
+    let owns = |it: &World, shard| it.freshest(shard).unwrap().owned_slots().contains(slot);
+    scene.expect(0, "WB.MOVE START 0 1 SLOT", "OK")?;
+    assert!(scene.world.run_until(10 * SECOND, |it| !owns(it, 0))?);
+    let before_take = scene.world.copy_shard(1);
+    scene.await_take(SECOND)?;
+    scene.world.stop_shard(0);
+    scene.world.run_for(SECOND / 2)?;
+    let after_take = scene.world.copy_shard(1);
+    scene.restart_with(1, before_take);
+    scene.world.start_shard(0);
+    let is_back = |it: &World| it.freshest(0).unwrap().is_serving() && owns(it, 0);
+    assert!(scene.world.run_until(10 * SECOND, is_back)?);
+    scene.expect(0, "RPUSH LIST c", "3")?;
+    assert!(scene.world.run_until(10 * SECOND, |it| !owns(it, 0))?);
+    scene.restart_with(1, after_take);
+    scene.world.run_for(8 * SECOND)?;
+    scene.expect(0, "LLEN LIST", "3")?;
+    assert!(scene.world.freshest(0).unwrap().departure().unwrap().has_ended());
+    scene.end("3")
+}
+
 /// A second operator fills a shard that the first has closed and is removing.
 pub fn move_to_a_closed_shard(plan: Plan) -> Verdict {
     let mut scene = Scene::new(plan)?;

@@ -29,6 +29,7 @@ fn a_shard_that_goes_back_serves_no_slot_that_it_has_given_away() {
 #[test]
 fn a_move_loses_no_job_though_its_taker_is_restored_and_that_is_undone() {
     taker_returns_to_an_earlier_copy(plan(2)).unwrap();
+    taker_returns_to_an_earlier_take(plan(2)).unwrap();
 }
 
 #[test]

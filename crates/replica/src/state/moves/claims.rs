@@ -59,6 +59,7 @@ impl Claims {
         self.arrivals.iter().any(|it| {
             (it.giver, it.id) == (departure.giver, departure.id)
                 && matches!(it.standing.stage(), Stage::Taken | Stage::Finished)
+                && !it.standing.took_before(departure.given_at)
         })
     }
 }

@@ -266,4 +266,14 @@ pub struct Standing {
     pub part_id: u64,
     #[prost(uint64, tag = "8")]
     pub part_bytes: u64,
+    /// The time of the *give* after which it has taken the slots, if it has.
+    #[prost(message, optional, tag = "9")]
+    pub taken: Option<Time>,
+}
+
+impl Standing {
+    /// Whether its *take* followed an earlier *give* than the one of this time.
+    pub fn took_before(&self, given_at: Time) -> bool {
+        self.taken.is_some_and(|it| it < given_at)
+    }
 }

@@ -113,14 +113,15 @@ impl Arrival {
     /// A move as it stands just after *take*.
     pub fn taken(departure: &Departure) -> Arrival {
         let Departure { giver, id, last_ledger_id: ledger_through, .. } = *departure;
-        let standing =
-            Standing { stage: Stage::Taken as i32, ledger_through, ..Standing::default() };
+        let (stage, taken) = (Stage::Taken as i32, Some(departure.given_at));
+        let standing = Standing { stage, taken, ledger_through, ..Standing::default() };
         Arrival { giver, id, slots: departure.slots.clone(), standing, ..Arrival::default() }
     }
 
     pub fn has_taken(&self, departure: &Departure) -> bool {
         (self.giver, self.id) == (departure.giver, departure.id)
             && matches!(self.standing.stage(), Stage::Taken | Stage::Finished)
+            && !self.standing.took_before(departure.given_at)
     }
 
     /// Adds to `ledger` those of the giver's entries that this shard does not have yet.
@@ -286,7 +287,7 @@ impl State {
             take.given_at > standing.declined || !self.rules.keeps(Rule::DeclinedTakeIsVoid)
         };
         if let Some(take) = take.filter(stands) {
-            self.take(position, take.last_ledger_id);
+            self.take(position, take);
         }
         self.tables.moves.arrivals[position].standing
     }
@@ -413,9 +414,10 @@ impl State {
         Ok(())
     }
 
-    fn take(&mut self, position: usize, last_ledger_id: u64) {
+    fn take(&mut self, position: usize, Take { given_at, last_ledger_id }: Take) {
         let arrival = &mut self.tables.moves.arrivals[position];
         arrival.standing.set_stage(Stage::Taken);
+        arrival.standing.taken = Some(given_at);
         arrival.standing.ledger_through = last_ledger_id;
         // Clients name entries by their ids. So those stay, and none is used again for the same list.
         let ledger = &mut self.tables.ledger;
