@@ -50,6 +50,12 @@ and 842 after.
   sent again halves the window.
 - **It would let us remove the order's own pieces.** It does not: a pipeline still makes envelopes of over 1 MiB.
 
+## A baseline that was never renewed
+
+In seed 1003139 a 4.5 MB write got `TRYAGAIN` with no fault. Its fragments took a steady 180 ms, and yet the window shrank from nine to one. They were
+measured against the quickest commit since nothing was in flight, and short fragments of other writes had been in flight all along. The baseline is now
+renewed whenever less than a full fragment is. A unit test of the window keeps the case. The seed itself had taken another path before this fix.
+
 ## What is left
 
 - The first 60 MiB on a cluster still held a writer in eu for about 100 ms. We have not found out why.

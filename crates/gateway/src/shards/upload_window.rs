@@ -40,8 +40,8 @@ const MEMORY: Duration = Duration::from_secs(10);
 pub struct UploadWindow {
     turns: UploadTurns,
     limit: f64,
-    /// The quickest commit since nothing was last in flight. What the shard's other load adds to a
-    /// commit is thus not taken for the fragments' own queue.
+    /// The quickest commit since less than a full fragment was last in flight. What the shard's other
+    /// load adds to a commit is thus not taken for the fragments' own queue.
     quickest: Duration,
     is_quickest_stale: bool,
     is_hurried: bool,
@@ -72,11 +72,9 @@ impl UploadWindow {
         applicant: Applicant,
         in_flight_bytes: usize,
     ) -> Result<(), Duration> {
-        if in_flight_bytes == 0 {
-            self.is_quickest_stale = true;
-            if now >= self.next_send + MEMORY {
-                *self = UploadWindow::default();
-            }
+        self.is_quickest_stale |= in_flight_bytes < FRAGMENT_BYTES;
+        if in_flight_bytes == 0 && now >= self.next_send + MEMORY {
+            *self = UploadWindow::default();
         }
         if now >= self.next_send && weight(in_flight_bytes) >= self.limit.floor() {
             self.next_send = now + SLACK / 2;
@@ -150,4 +148,29 @@ impl UploadWindow {
 /// So many bytes, in full-sized fragments.
 fn weight(bytes: usize) -> f64 {
     bytes as f64 / FRAGMENT_BYTES as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Seed 1003139. Commits got slower between two large writes, and short fragments were always in
+    /// flight. So the second write was measured against the first, and its window shrank to one.
+    #[test]
+    fn short_fragments_keep_no_old_commit_time_in_force() {
+        let (mut window, mut now) = (UploadWindow::default(), Duration::ZERO);
+        for took in [140, 180].map(Duration::from_millis) {
+            let applicant = Applicant {
+                client: 0,
+                since: now,
+                fragment_bytes: FRAGMENT_BYTES,
+                unsent_bytes: FRAGMENT_BYTES,
+                time_left: Duration::from_secs(1),
+            };
+            window.admit(now, applicant, 100).unwrap();
+            window.note_commit(FRAGMENT_BYTES, FRAGMENT_BYTES + 100, now, now + took, true);
+            now += Duration::from_secs(1);
+        }
+        assert!(window.limit >= FIRST);
+    }
 }
