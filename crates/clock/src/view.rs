@@ -160,8 +160,11 @@ impl Group<'_> {
         let walls = self.region_walls(|member| member.region_size, gained);
         let negated = walls.iter().map(|&(it, weight)| (it.negated(), weight));
         let high = -reached_by(negated.collect(), self.half_of_walls())?.middle();
+        // With all of them heard, waiting would show no more. Shares are rounded down by under one each.
+        let weight: u64 = walls.iter().map(|&(_, weight)| weight + 1).sum();
+        let are_all_heard = weight >= self.members as u64 * REGION_WEIGHT;
         let low = reached_by(walls, self.half_of_walls())?.middle();
-        Some(Span { low, high: high.max(low) })
+        Some(Span { low, high: if are_all_heard { low } else { high.max(low) } })
     }
 
     /// The least that each wall clock in the members' regions can read.

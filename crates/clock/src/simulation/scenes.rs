@@ -405,3 +405,16 @@ fn a_short_jump_of_a_monotonic_clock_shows_against_the_wall_clock() {
         world.run(6 * SECOND)
     });
 }
+
+#[test]
+fn a_tie_is_broken_once_every_wall_clock_is_heard_though_they_are_split_too() -> Verdict {
+    let mut world = running(1, 4)?;
+    world.is_judged = |_| false;
+    for node in 0..2 {
+        suspend(&mut world, node, 5 * SECOND);
+        world.nodes[node].wall_error = -5 * SECOND;
+    }
+    world.run(20 * SECOND)?;
+    assert!(widest(&mut world, 0..4)? < 2 * MILLISECOND);
+    Ok(())
+}
