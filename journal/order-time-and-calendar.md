@@ -109,7 +109,7 @@ allowed a suspension's length for that. The allowance is gone.
 | **Voters that trail most wall clocks yield, but only to another voter or a disk** | Built. Each voter sends its own calendar, since a starting node's may be old. |
 
 That alone left seed 10401 failing, and our guess that starting nodes caused it was wrong. A *running* sound node lost a tie. It heard four wall clocks of six, two of them through the
-suspended node, and the time that "most have reached" was then the old one. That is only a lower bound. A node now works out both bounds, and a wide tie stays open if they leave it in doubt.
+suspended node, and the time that "most have reached" was then the old one. That is only a lower bound. A node now works out both bounds, and a wide tie stays open if they leave it in doubt and some wall clock is not heard.
 
 The scenes and seeds found two more faults. A sound node that had been paused gave up its right clock because the only voter disagreed. And a node that waited on trailing voters looked to its peers
 like one that heard none, so they started cold (clock seed 14). It now says that it is joining.
@@ -119,6 +119,9 @@ like one that heard none, so they started cold (clock seed 14). It now says that
 We measured what a jump of 350 ms cost, with a lease that had 100 to 340 ms left. On other nodes it never ended early. On the node that jumped, `SETNX` took it up to 326 ms early, so two clients held it.
 The wall clock now shows such a jump, which is treated as a skip. The first version took a wall clock that had stopped for endless jumps, and its node never had a proof (the scene of the year 2200). So a wall clock that
 has been slow for three periods is no witness. The judge now allows only for jumps of up to 21 ms.
+
+That stricter judge failed cluster seed 3017 (`--only --clocks --weather stormy`). Three nodes jumped by 118 ms and took their clocks up again, and each then won the tie with its only neighbour,
+by its old word that the wall clocks agreed with it. That word is now dropped at such a jump.
 
 ## Two waits that were too short
 
@@ -149,6 +152,12 @@ That check dated from when the order was given wall clocks. After a jump its old
 - A large jump times out that node's writes and holds at once. Their deadlines become floors, which delayed other nodes' writes by 0.64 s in the simulator, and by 1.06 s
   with three failed pops in one run of `waybill check` at a load of about 80 on 32 cores.
 - A cold start on congested links can begin as far behind as they are slow (cluster seeds 2551 and 2693). Keys then live that much longer, and the calendar makes up the date.
+- Two parts of a cluster can start cold apart, since each goes by the least that its wall clocks can read. With a slow link that gave a stale read across shards (cluster seed 1002742, 200 ms apart,
+  with all clocks right) and a date that was ahead for a moment (clock seed 907). With only half heard, a wall clock that is behind does the same (clock seed 605). Keys written in the part that
+  is behind age by the difference when it catches up.
+- A node can leave and rejoin for ever if it and a voter far ahead have different calendars, because it takes sides by its own and steers by the voter's. Cluster seed 52134
+  (`--only --resizing --clocks --weather stormy`) shows this, with most wall clocks wrong.
+- In clock seed 626 a cold start waits 5 s for its disks, and the simulator allows 4. Of that simulator's first 1,000 seeds, 605, 626 and 907 fail. Before the work on suspensions, 313 and 907 did.
 - Half of a cluster that is cleared, loses the time, and stays cut off from the other half, starts cold though the cluster runs. If most wall clocks have stepped ahead since its calendars last did, it starts
   that far ahead.
 - Wall clocks that are mostly set ahead while more than half of the cluster is down cannot be told from a longer stop, if the rest stops before those nodes are back.

@@ -376,7 +376,12 @@ impl Clock {
     }
 
     fn run_to(&mut self, mono: Duration, wall: Time) {
-        let has_skipped = self.has_skipped(nanos(mono)) || self.has_outrun_wall(mono, wall);
+        let has_outrun_wall = self.has_outrun_wall(mono, wall);
+        let has_skipped = self.has_skipped(nanos(mono)) || has_outrun_wall;
+        if has_outrun_wall {
+            // It was measured against a steady clock that has now jumped, and would win it a tie.
+            self.walls_ahead = None;
+        }
         self.now = self.now.max(nanos(mono));
         self.wall = plausible(wall);
         self.wall_watch.note(self.now, self.wall);

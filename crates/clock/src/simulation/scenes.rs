@@ -418,3 +418,16 @@ fn a_tie_is_broken_once_every_wall_clock_is_heard_though_they_are_split_too() ->
     assert!(widest(&mut world, 0..4)? < 2 * MILLISECOND);
     Ok(())
 }
+
+/// Cluster seed 3017. Each of the three is tied with its only neighbour.
+#[test]
+fn a_clock_that_has_jumped_wins_no_tie_by_what_the_wall_clocks_said_before() -> Verdict {
+    for delay in 0..10 {
+        let mut world = running(4, 2)?;
+        world.run(delay * 25 * MILLISECOND)?;
+        world.is_judged = |node| ![0, 2, 4].contains(&node);
+        [0, 2, 4].into_iter().for_each(|node| world.jump_monotonic(node, 150 * MILLISECOND));
+        world.run(4 * SECOND)?;
+    }
+    Ok(())
+}
