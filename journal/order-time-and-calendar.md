@@ -157,8 +157,8 @@ That check dated from when the order was given wall clocks. After a jump its old
   is behind age by the difference when it catches up.
 - A node can leave and rejoin for ever if it and a voter far ahead have different calendars, because it takes sides by its own and steers by the voter's. Cluster seed 52134
   (`--only --resizing --clocks --weather stormy`) shows this, with most wall clocks wrong.
-- If both clocks of *most* nodes jump alike, the sound ones seem to have been suspended, and keys age by the jump. That is the price of letting a paused node keep its clock against a
-  suspended voter. Cluster seed 72103 (`--scripts --weather stormy`) fails so. The simulator means to strike a minority, but counts nodes that have yet to join, and there it struck four founders of five.
+- If both clocks of *most* nodes jump alike, that passes for a pause, even against a sound voter, which then seems to have been suspended. Keys age by the jump.
+  Cluster seed 72103 (`--scripts --weather stormy`) has such a jump and fails, as it did before the work on suspensions. It was not traced further. The simulator means to strike a minority, but counts nodes that have yet to join, and there it struck four founders of five.
 - In clock seed 626 a cold start waits 5 s for its disks, and the simulator allows 4. Of that simulator's first 1,000 seeds, 605, 626 and 907 fail. Before the work on suspensions, 313 and 907 did.
 - Half of a cluster that is cleared, loses the time, and stays cut off from the other half, starts cold though the cluster runs. If most wall clocks have stepped ahead since its calendars last did, it starts
   that far ahead.
