@@ -81,6 +81,9 @@ replica a way to accept the loss, with no new flag.
 What is left: a power cut can leave the watermark behind by as long as the kernel keeps a dirty page, which is 30 s by default. If the
 log's end is lost as well, those writes go unnoticed. So does a whole folder that is put back.
 
+On four VMs, the power was cut six times under `waybill check record`, four of them everywhere at once. No start reported damage, and
+none of 87,493 acknowledged pushes was lost. No cut happened to tear a frame, so only the simulated disk has tried that case.
+
 Two tests had imitated a torn write by cutting off synced bytes, which is now the bug's own case. They put the earlier watermark back too.
 
 ## A failed sync, then a restart

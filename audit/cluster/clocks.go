@@ -32,8 +32,8 @@ var clockFaults = faults{
 	WrongClocks:   func(s *strand) { s.holdClocks(s.nodesOf(Regions...), time.Minute) },
 }
 
-// WrongClocks puts every wall clock a minute ahead, which the cluster must follow. It is there to
-// show that the audit's wrong clocks are felt, since keys then expire early.
+// WrongClocks puts every wall clock a minute ahead, which the cluster's calendar must follow. No key
+// may expire early for it.
 const WrongClocks = "wrong-clocks"
 
 // wrapProgram returns a program that runs a node with a wall clock that the audit can shift.

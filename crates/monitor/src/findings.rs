@@ -98,7 +98,8 @@ impl Kind {
                 "All their replicas have restarted, so they serve nothing until others confirm their slots. \
                  Start those, or see `waybill trust-disk`."),
             Kind::SetAside => ("Keys of lost slots are kept in",
-                "No client sees them. Save them with `waybill export --set-aside`, then free them with WB.MOVE DISCARD."),
+                "No client sees them. If a slot has no owner, they may be its last copy, so settle that first. \
+                 Save them with `waybill export --set-aside`, then free them with WB.MOVE DISCARD."),
             Kind::NotFormed => ("`waybill form` has not been run for",
                 "If the cluster is new, stop each node, run `waybill form` for it, and start it again. \
                  If it ever held data, do not: bring back the nodes that have it, or see `waybill restore`."),
