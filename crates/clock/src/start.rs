@@ -10,7 +10,7 @@ use crate::message::{START_MAX, Saved};
 use crate::proof::PROOF_LIFE;
 use crate::span::Span;
 use crate::steady::Steady;
-use crate::view::Group;
+use crate::view::{Group, UNHEARD_WITHIN};
 use crate::{FAR, MILLISECOND, Nanos, Rule, SECOND};
 
 /// Once it hears a majority of a shard, a starting node listens this long for its other peers.
@@ -65,7 +65,7 @@ pub struct Surroundings<'a> {
 pub enum Found {
     /// The clock that skipped is right after all.
     Former,
-    /// A new clock starts at `time`. Its vote must cover what the `others` vote.
+    /// A new clock starts at `time`. Its vote must cover what the `others` vote, or may be about to.
     Anew { time: Nanos, others: Option<Span>, offset: Option<Nanos> },
 }
 
@@ -319,7 +319,7 @@ impl Search {
         }
         let mut found = self.start_cold(around, listened)?;
         if let Found::Anew { others: covered, .. } = &mut found {
-            *covered = Some(others);
+            *covered = Some(covered.map_or(others, |it| it.cover(others)));
         }
         Ok(found)
     }
@@ -373,7 +373,13 @@ impl Search {
         if must_wait(saved) || must_wait(unconfirmed) {
             return Err(Wait::Disks);
         }
-        Ok(Found::Anew { time: time.max(saved), others: None, offset: Some(offset) })
+        let time = time.max(saved);
+        // A neighbour's wall clock counts by the least that it can read, so a late answer makes this start
+        // early. That neighbour may be starting too, at the right time, and the vote must cover that.
+        let high = order_time(around.wall).min(heard.min(most) + around.region.widest_reading());
+        let is_early = high > time + UNHEARD_WITHIN && Rule::ColdVotesCoverDelay.is_kept();
+        let others = is_early.then_some(Span { low: time, high });
+        Ok(Found::Anew { time, others, offset: Some(offset) })
     }
 }
 

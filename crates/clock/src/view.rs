@@ -6,7 +6,7 @@ use crate::span::{Span, Tally, median, reached_by};
 use crate::{MILLISECOND, Nanos, Rule};
 
 /// Without a majority of its region, a node assumes that it is this close to those it cannot hear.
-const UNHEARD_WITHIN: Nanos = MILLISECOND;
+pub const UNHEARD_WITHIN: Nanos = MILLISECOND;
 /// A voter *trails* if its date is further than this behind most of the wall clocks. Either it has been
 /// suspended, or they have stepped and its calendar has yet to follow.
 const TRAILS_BEYOND: Nanos = 100 * MILLISECOND;
@@ -134,6 +134,11 @@ impl Group<'_> {
     /// The least that each member's wall clock can read.
     pub fn walls(&self) -> Vec<Nanos> {
         self.readings().map(|it| it.pong.wall + it.gained.low).collect()
+    }
+
+    /// The most by which one of [`Group::walls`] can be too low.
+    pub fn widest_reading(&self) -> Nanos {
+        self.readings().map(|it| it.gained.width()).max().unwrap_or_default()
     }
 
     /// The last time that most of the wall clocks in touch have reached, whether they are counted

@@ -431,3 +431,25 @@ fn a_clock_that_has_jumped_wins_no_tie_by_what_the_wall_clocks_said_before() -> 
     }
     Ok(())
 }
+
+/// Cluster seed 1002742. Both nodes start cold before either hears the other's vote.
+#[test]
+fn neighbours_that_start_cold_over_a_slow_link_keep_the_order_across_shards() {
+    assert_needs(Rule::ColdVotesCoverDelay, "is below", || {
+        let mut world = running(1, 2)?;
+        world.nodes.iter_mut().for_each(|node| (node.clock, node.drift_ppm) = (None, 0));
+        set_walls(&mut world, 0);
+        world.run(60 * SECOND)?;
+        world.nodes[1].slowness = 200 * MILLISECOND;
+        (0..2).for_each(|node| world.start(node));
+        for _ in 0..2000 {
+            world.run(5 * MILLISECOND)?;
+            for (node, other) in [(0, 1), (1, 0)] {
+                if world.bounds(node).latest.is_some_and(|it| it < world.bounds(other).earliest) {
+                    return Err(format!("node {node}'s `latest` is below {other}'s `earliest`"));
+                }
+            }
+        }
+        widest(&mut world, 0..2).map(drop)
+    });
+}
