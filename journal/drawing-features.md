@@ -71,6 +71,8 @@ In the system:
   are in one slot, the shard now confines it to that, as the gateway would have a moment later.
 - **`KEYS` got `TRYAGAIN` while a shard was removed** (seed 21916). One of its parts waited for a replica of that shard. A removed shard's
   reads are now turned away, as after a move. [Seed 2173](one-owner.md) had the same cause.
+- **A read in one shard missed an earlier write in another** (seed 1002742), with all clocks right. Both nodes of the cluster started cold at once, and one
+  began 200 ms behind, since it heard the other that late. [Its vote now covers that delay](order-time-and-calendar.md#two-starts-at-once).
 
 In the judge, each a documented limit that no workload had reached:
 
@@ -93,10 +95,6 @@ ship. What is left has no single large part: the nodes' invariants, which are ch
 - No sweep of 20,000 seeds has passed yet. The last 2,000 were run while their causes were being fixed, and 12 of them failed.
 - An `OOM` that the gateway cannot foresee does not cut its pipeline: that of a request which would pass the hard limit, of a `WB.ONCE` with no room
   for its reply, or of a script inside `MULTI`, whose other commands have run.
-- Seed 1002742 with `--only --scripts --redirects --resizing --database --streams --large-values`: a read in one shard is ordered before an earlier
-  write in another, though all wall clocks are right. Only two nodes of the one region run, which is no majority, so each assumes that it is within 1 ms of
-  those whose votes it lacks. After a cold start, one began its clock 200 ms behind the wall clocks, and the other at their time. The likely reason is that a
-  region's wall clocks count by the least that they can read, and that one answer was 200 ms late. The clocks' messages have not been traced to confirm it.
 - A removed node that still runs gets no new links. If a node that stays restarts meanwhile, the removed one's clients can get errors, and
   jobs that it has delivered can be listed as in doubt. The judge counts that node as cut off. Stopping removed nodes first is no way out, since
   the others go on counting them as part of the cluster until they reload.

@@ -75,6 +75,18 @@ includes a sound clock. With fewer, we first let a short stop go uncounted. A no
 A disk's time counts once its replica has been witnessed, which also confirms its founding. Counting a time that most disks have reached needs no
 help from the order, but with three replicas and one old disk allowed it comes to the highest of all.
 
+### Two starts at once
+
+In cluster seed 1002742 a read in one shard missed an earlier write in another, with all clocks right. The cluster had two nodes, and both started cold. One heard everything 200 ms late.
+It counted its neighbour's wall clock by the least that this could read, and so began 200 ms behind. The neighbour began at the right time 0.1 s later, before it had heard that vote.
+Each then had one vote of two, and assumed that the other was within 1 ms. We had first taken the region to have four nodes with half of them down, but the other two were spares that never ran.
+
+| Option | Why, or why not |
+|---|---|
+| Wait for a clearer answer | A link can stay slow for longer than any wait. Not built. |
+| Count a late answer by the reading that is nearest to the node's own wall clock | One wall clock that is ahead could then age every key by the delay. Not built. |
+| **Start as early as before, but let the vote reach up to the node's own wall clock, as far as the delay explains** | Built. With right wall clocks the vote includes the right time. It costs wider bounds for a few seconds, and only if an answer was over 1 ms late. |
+
 ### An old calendar
 
 A cold start used the calendar of the last *confirmed* disk. An independent check on real processes stopped one shard, set all wall clocks a day ahead, stopped the rest, and
@@ -152,14 +164,18 @@ That check dated from when the order was given wall clocks. After a jump its old
 - A large jump times out that node's writes and holds at once. Their deadlines become floors, which delayed other nodes' writes by 0.64 s in the simulator, and by 1.06 s
   with three failed pops in one run of `waybill check` at a load of about 80 on 32 cores.
 - A cold start on congested links can begin as far behind as they are slow (cluster seeds 2551 and 2693). Keys then live that much longer, and the calendar makes up the date.
-- Two parts of a cluster can start cold apart, since each goes by the least that its wall clocks can read. With a slow link that gave a stale read across shards (cluster seed 1002742, 200 ms apart,
-  with all clocks right) and a date that was ahead for a moment (clock seed 907). With only half heard, a wall clock that is behind does the same (clock seed 605). Keys written in the part that
-  is behind age by the difference when it catches up.
+- Two parts of a cluster can start cold apart, since each goes by the least that its wall clocks can read. Keys written in the part that is behind age by the difference when it
+  catches up, and a date can be ahead for a moment (clock seed 907, by 274 ms). A starting vote covers only the delays within its own region, and only up to its own wall clock.
+  So a late answer within *another* region, or a wall clock that is behind, can still part two starts that do not hear each other's votes.
+- A jump of under 200 ms that the wall clock has revealed can still be taken up, since a clock that has skipped is believed within that much of its witnesses. In cluster seed 40 (`--clocks`),
+  amid partitions, two nodes of six jumped by 47 ms and then by 30 ms. One of them took its clock up again each time, a sound node followed it within 0.1 s of the first jump, and two more followed after the second.
+  Keys ended 46 ms early. Why the sound node followed was not traced. The seed fails at "Record that the disk once passed its bound by 25 KB under load" and has passed since, though nothing has mended this.
 - A node can leave and rejoin for ever if it and a voter far ahead have different calendars, because it takes sides by its own and steers by the voter's. Cluster seed 52134
   (`--only --resizing --clocks --weather stormy`) shows this, with most wall clocks wrong.
 - If both clocks of *most* nodes jump alike, that passes for a pause, even against a sound voter, which then seems to have been suspended. Keys age by the jump.
   Cluster seed 72103 (`--scripts --weather stormy`) has such a jump and fails, as it did before the work on suspensions. It was not traced further. The simulator means to strike a minority, but counts nodes that have yet to join, and there it struck four founders of five.
-- In clock seed 626 a cold start waits 5 s for its disks, and the simulator allows 4. Of that simulator's first 1,000 seeds, 605, 626 and 907 fail. Before the work on suspensions, 313 and 907 did.
+- In clock seed 626 a cold start waits 5 s for its disks, and the simulator allows 4. Of that simulator's first 1,000 seeds, 626 and 907 fail. Before the work on suspensions, 313 and 907 did.
+  Seed 605, where half of a cluster started 190 ms behind, has passed since starting votes cover late answers. It was not traced, so that may be luck.
 - Half of a cluster that is cleared, loses the time, and stays cut off from the other half, starts cold though the cluster runs. If most wall clocks have stepped ahead since its calendars last did, it starts
   that far ahead.
 - Wall clocks that are mostly set ahead while more than half of the cluster is down cannot be told from a longer stop, if the rest stops before those nodes are back.
