@@ -161,8 +161,6 @@ pub struct History {
     pub pauses: Vec<(usize, Duration, Duration)>,
     /// Each node whose monotonic clock jumped or stood still, from when to when.
     pub false_timers: Vec<(usize, Duration, Duration)>,
-    /// Each node whose monotonic clock jumped, when, and by how much.
-    pub jumps: Vec<(usize, Duration, Duration)>,
     /// Those of them that stood still.
     pub suspensions: Vec<(usize, Duration, Duration)>,
     /// Each shard that was taken out of the cluster file, and when.
@@ -217,13 +215,6 @@ impl History {
     /// Whether the call's node could not tell how long it took, so that timeouts ended early or late.
     pub fn had_false_timers(&self, call: &Call) -> bool {
         self.overlaps(call, &self.false_timers)
-    }
-
-    /// How far a node's monotonic clock jumped between two times.
-    pub fn jumped(&self, node: usize, from: Duration, to: Duration) -> Duration {
-        let jumps =
-            self.jumps.iter().filter(|jump| jump.0 == node && (from..=to).contains(&jump.1));
-        jumps.map(|&(_, _, by)| by).sum()
     }
 
     /// Whether the call's node was suspended meanwhile, and so could not tell that the reply was late.

@@ -369,7 +369,6 @@ impl World {
         let Some(process) = &mut self.nodes[node].process else { return };
         process.jump_monotonic(by);
         self.clock_jumps += 1;
-        self.history.jumps.push((node, self.net.now, by));
         self.history.false_timers.push((
             node,
             self.net.now,

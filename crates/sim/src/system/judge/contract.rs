@@ -211,8 +211,7 @@ pub fn is_pipelined(earlier: &Call, later: &Call) -> bool {
     earlier.pipeline == later.pipeline || later.sent + CROSSING < earlier.answered()
 }
 
-/// A connection that never pauses is not refused for ever: a cut ends a second after its cause, by
-/// its node's clock.
+/// A connection that never pauses is not refused for ever: a cut ends a second after its cause.
 pub fn has_lapsed(history: &History, refused: CallId, later: &Call) -> bool {
     let error = |call: &Call| match &call.answer {
         Some((at, Answer::Error(text))) if call.connection == later.connection => {
@@ -227,10 +226,9 @@ pub fn has_lapsed(history: &History, refused: CallId, later: &Call) -> bool {
     // An OOM that is a cause looks like one that is a consequence.
     let cause = errors().rfind(|&(at, is_consequence)| !is_consequence && at <= later.sent);
     let cause = cause.or_else(|| errors().next());
-    let is_over =
-        |at, done| done + history.jumped(history.node_of(later), at, done) >= at + CUT_LASTS;
     error(&history.calls[refused]).is_some_and(|(_, is_consequence)| is_consequence)
-        && cause.is_some_and(|(at, _)| later.success().is_none_or(|(done, _)| is_over(at, done)))
+        && cause
+            .is_some_and(|(at, _)| later.success().is_none_or(|(done, _)| done >= at + CUT_LASTS))
 }
 
 /// After a write that did not apply, no later one of a strict pipeline does, in any shard.
