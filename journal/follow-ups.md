@@ -81,7 +81,7 @@ Four million pipelined `LPOP`s on one node took a median of 1,274 ns of user tim
 
 - An entry does not say whether its item was pushed before the fault, so requeueing all of a batch runs some jobs twice.
 - A follow-up is not seen if it begins more than 2 s late, goes to another node, or fails in a proxy.
-- A move of the slot lists a follow-up's items after 5 s, even if they are then all pushed.
+- A move of the slot lists a follow-up's items after 60 s, even if they are then all pushed.
 - A lone pop's receipt still ends with its delivery. A worker that needs a write before it runs its job, as Huey's does, can lose that job if its node is killed just then.
 - Entries of streams get no receipts.
 - For a few seconds a stopping node accepts a worker's connection and then closes it at its pop. A client that fails over only when it is refused waits that much longer.

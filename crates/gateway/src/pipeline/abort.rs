@@ -21,6 +21,10 @@ pub const PAUSE: Duration = Duration::from_millis(20);
 pub const HOLD_ERROR_FOR: Duration = Duration::from_millis(40);
 const OUTLAST_ERROR_BY: Duration = Duration::from_secs(1);
 
+/// Input that never pauses has the abort reviewed all the time. A longer gap than this between two
+/// reviews may be a jump of the node's clock, which gave the client no time to read its error.
+const REVIEW_GAP_MAX: Duration = Duration::from_millis(100);
+
 /// Hash slots, each with the number of its first failed write. `None` stands for all slots.
 #[derive(Default)]
 struct Slots(FxHashMap<Option<u16>, u64>);
@@ -53,6 +57,9 @@ pub struct Abort {
     cause: u64,
     /// How far the error of that command has got.
     report: Report,
+    reviewed_at: Duration,
+    /// The time since that error was written that fell in long gaps between reviews.
+    skipped: Duration,
     /// Once the pipeline has ended, the number of the first command that is not affected.
     end: Option<u64>,
     /// The commands between that end and a later failure, which has reopened the abort.
@@ -70,6 +77,8 @@ impl Abort {
             last: number,
             cause: number,
             report: Report::Queued,
+            reviewed_at: Duration::ZERO,
+            skipped: Duration::ZERO,
             end: None,
             spared: 0..0,
         };
@@ -106,6 +115,7 @@ impl Abort {
         if self.stops(number, change) != Some(failure) {
             self.cause = self.cause.max(number);
             self.report = Report::Queued;
+            self.skipped = Duration::ZERO;
         }
         // Whatever arrives before this error has left must be refused in its turn.
         if !self.has_outlasted_error(now)
@@ -121,6 +131,10 @@ impl Abort {
 
     /// Looks for the end of the pipeline. Returns whether no queued command is affected any more.
     pub fn review(&mut self, now: Duration, traffic: &Traffic, head: u64, tail: u64) -> bool {
+        if self.report.written_at().is_some() && now > self.reviewed_at + REVIEW_GAP_MAX {
+            self.skipped += now - self.reviewed_at;
+        }
+        self.reviewed_at = now;
         self.report.advance(now, traffic, self.cause < head);
         if self.is_strict || self.report.written_at().is_none() {
             return false;
@@ -142,6 +156,6 @@ impl Abort {
     }
 
     fn has_outlasted_error(&self, now: Duration) -> bool {
-        matches!(self.report, Report::Written { at } if now >= at + OUTLAST_ERROR_BY)
+        matches!(self.report, Report::Written { at } if now >= at + self.skipped + OUTLAST_ERROR_BY)
     }
 }

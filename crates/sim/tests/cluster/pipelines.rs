@@ -177,3 +177,29 @@ fn a_write_that_costly_commands_crowd_out_is_refused_safely_unless_it_is_strict(
         script.end();
     }
 }
+
+/// Seed 228 with `--only --clocks`. The jump used up most of the second for which a cut lasts.
+#[test]
+fn a_cut_lapses_no_sooner_if_its_nodes_clock_jumps() {
+    let mut script = Script::new(Plan::new(2, 3));
+    let (client, [healthy, cut]) = (script.client(0), [0, 1].map(|shard| script.tag(shard)));
+    (3..6).for_each(|node| script.stall_disk(node, millis(1450)));
+    let cause = script.send(client, vec![write(format!("APPEND {cut}a 1000,"))]).start;
+    script.wait(1380);
+    // The connection never pauses, and each refusal waits behind a commit of the healthy shard.
+    let mut behind = Vec::new();
+    for round in 0..150 {
+        script.wait(10);
+        if round == 20 {
+            script.jump_monotonic(0, millis(700));
+        }
+        let asks = [&healthy, &cut].map(|tag| write(format!("APPEND {tag}b {round},")));
+        behind.push(script.send(client, asks.into()).start + 1);
+    }
+    script.wait(1000);
+    let calls = &script.history.calls;
+    let mut from_cut = behind.iter().map(|&it| calls[it].success()).skip_while(Option::is_some);
+    let (passed, _) = from_cut.find_map(|success| success).unwrap();
+    assert!(calls[cause].success().is_none() && passed >= calls[cause].answered() + millis(1000));
+    script.end();
+}
