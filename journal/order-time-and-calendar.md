@@ -126,6 +126,13 @@ suspended node, and the time that "most have reached" was then the old one. That
 The scenes and seeds found two more faults. A sound node that had been paused gave up its right clock because the only voter disagreed. And a node that waited on trailing voters looked to its peers
 like one that heard none, so they started cold (clock seed 14). It now says that it is joining.
 
+Two later cluster seeds stepped the calendar after a suspension. Both are pinned in `sim/tests/cluster/features.rs`, and neither has a scripted scene.
+
+- In 3001705, five nodes that had just restarted followed a sixth back by 0.68 s. They had no calendar yet, without which a voter can neither be seen to trail nor stand firm.
+  A joining node now takes the voters' calendar with their time. If they have none either, it still has none until its replica is up to date.
+- In 3001272, a node woke with one fresh and one stale reading of its neighbours. Its region's median was its own old time, so it stepped the calendar by 1,440 ms.
+  A node now proposes no step while a neighbour's clock is more than 50 ms ahead of that median. Other regions still use the median that it reports.
+
 ## Short jumps
 
 We measured what a jump of 350 ms cost, with a lease that had 100 to 340 ms left. On other nodes it never ended early. On the node that jumped, `SETNX` took it up to 326 ms early, so two clients held it.

@@ -586,12 +586,19 @@ impl Clock {
         }
     }
 
+    /// Whether a neighbour's clock is well ahead of the region's median. After a suspension, this node's
+    /// clock and its old readings make up that median, and the wall clocks would seem to have stepped.
+    fn may_have_slept(&self, voter: Voter, own: &Pong) -> bool {
+        self.region(own).clocks().any(|it| it.low > voter.region_time.high + STEP_BEYOND)
+    }
+
     fn prove(&mut self) {
         let own = self.pong();
         let region = own.voter.map(|_| self.region_bounds(&self.region(&own)));
         let shards = self.shards.values().map(|it| self.shard(&it.hosts, &own).shard_bounds());
         let shards: Vec<_> = shards.collect();
-        self.wall_offsets = own.voter.and_then(|_| self.shard(&self.replicas, &own).wall_offsets());
+        self.wall_offsets = (own.voter.filter(|&it| !self.may_have_slept(it, &own)))
+            .and_then(|_| self.shard(&self.replicas, &own).wall_offsets());
         self.has_region = region.is_some_and(|(_, has_region)| has_region);
         for (shard, bounds) in self.shards.values_mut().zip(shards) {
             let votes = bounds.zip(region).map(|((bounds, has_regions), (region, has_region))| {

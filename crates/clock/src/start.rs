@@ -444,7 +444,10 @@ fn join(around: &Surroundings, others: Span, listened: Nanos) -> Result<Found, W
         return Err(Wait::Peers);
     }
     let guess = clearest.cautious_guess(wall);
-    Ok(Found::Anew { time: others.nearest(guess), others: Some(others), offset: around.offset })
+    // Without a calendar, this node could neither be seen to trail nor stand firm against one that does.
+    let of_voters = |group: &Group| group.greatest_offset(|it| it.voter?.offset);
+    let offset = around.offset.or(of_voters(&around.replicas)).or(of_voters(&around.region));
+    Ok(Found::Anew { time: others.nearest(guess), others: Some(others), offset })
 }
 
 fn is_about_to_pass(time: Nanos, disk: Nanos) -> bool {
