@@ -520,8 +520,8 @@ or looser only as the promises now say. These were not.
 | Excuse | What it covers |
 |---|---|
 | A late reply need not be in the ledger if its node was suspended | A client that has timed out and kept its socket loses the job without trace. Without the excuse, 12 of 400 stormy seeds with `--only --clocks --schedulers` failed, the first of them 50040. [edge-cases.md](../docs/edge-cases.md) now says so |
-| Order time may gain the length of a suspension | Keys expire early because of a minority's clocks |
-| Once most wall clocks have been wrong, any cold start ends the check of expiry for the run. Storms step them by 20 s at most, and `waybill check` never steps them around a cold start | Neither can find a cold start that takes a stale calendar, even if the clocks are right again by then |
+| Order time may gain the length of a suspension | Keys expired early because of a minority's clocks. The excuse has since gone, though a suspended node's own stamps are not judged |
+| Once most wall clocks have been wrong, any cold start ends the check of expiry for the run. Storms step them by 20 s at most, and `waybill check` never steps them around a cold start | Neither can find a cold start that takes a stale calendar, even if the clocks are right again by then. That bug is fixed, and only scenes guard it |
 | A scheduler's pool is kept on one node | Its jobs can be lost unlisted if the pool spans two nodes, as in seed 3115. The workload was changed, and the system was not |
 | A removed node that still runs may give errors | It gets no new links, so a polite restart of another node can fail its clients |
 | A scene's writers have at most 40 commands unanswered | [A brake can refuse writes with no fault](short-hand-overs.md) |
@@ -543,4 +543,31 @@ No seed failed for these narrower rules, in 150 stormy ones with `--clocks --res
 In seeds 50339, 51095 and 52118, nodes waited for ever for voters that a suspension had left seconds apart, which has been fixed. Two were still open:
 
 - In `--only --resizing --clocks --weather stormy --replay 52134`, the founding shards end 13 s ahead of an added one, which never serves. One of two founders has a clock that jumps.
-- In default seed 53222, the simulated operator seems to restart a removed node each time before it can give it the new cluster file.
+- In default seed 53222, the simulated operator seems to restart a removed node each time before it can give it the new cluster file. It did, and no longer does.
+
+A second check read the changes that followed. It rejected one, which let a jump of a node's clock shorten the cut of a pipeline. That was
+taken back, and [the gateway was fixed](waiting-writes.md).
+
+## An independent record of the same changes
+
+Someone who wrote none of this code listed the promises from the documents, and wrote a recorder and a checker for them. It covers jobs and the ledger,
+schedulers, expiry, `WB.ONCE`, reads, pipelines, subscribers and large writes, and caught all 20 errors that were planted in a record. Its first 11 runs had 1.86 million commands,
+48 kills, 46 cuts, 25 pauses, 12 wiped disks, 23 polite stops, 140 jumps of clocks, 79 moves and 4 resizes. They broke no promise. Two alarms were the recorder's
+own fault, and one more run was torn down before its verdict. Aimed attacks found two bugs, which are fixed:
+
+- A cold start could take the calendar of a shard that had missed a step of the wall clocks. Every key with a TTL then expired, and `WB.ONCE` repeated.
+- Four of 37 ways to remove and return an item gave it no receipt.
+
+It did not test time bounds, hostile scripts or subscribers, added regions or TLS.
+
+## What these changes cost
+
+`22c94c3` and `5097ed4` took turns, three times each, in `scripts/measure local` on a 32-core VM. The peak and `mixed` ran for 10 s. Each figure is the worst region's
+p99 in ms. The host was unsteady, so these show no slowdown and cannot rule out a small one.
+
+| | Before | After |
+|---|---|---|
+| `open`, pops | 155, 158, 158 | 155, 156, 155 |
+| `peak`, pops | 929, 866, 182; the first two refused some | 281, 658, 180 |
+| `mixed`, reads | 11, 33, 11 | 48, 12, 3.1 |
+| `mixed`, cores that the host withheld | 3.8, 4.4, 3.7 | 8.3, 0.2, 0.5 |

@@ -92,7 +92,7 @@ ship. What is left has no single large part: the nodes' invariants, which are ch
 
 ## Still open
 
-- No sweep of 20,000 seeds has passed yet. The last 2,000 were run while their causes were being fixed, and 12 of them failed.
+- No sweep of 20,000 seeds has passed yet. [known-bugs.md](known-bugs.md#how-often-default-seeds-fail) has the last sweeps.
 - An `OOM` that the gateway cannot foresee does not cut its pipeline: that of a request which would pass the hard limit, of a `WB.ONCE` with no room
   for its reply, or of a script inside `MULTI`, whose other commands have run.
 - A removed node that still runs gets no new links. If a node that stays restarts meanwhile, the removed one's clients can get errors, and
