@@ -161,8 +161,16 @@ All were faults of the system, and each has a scene in `sim/tests/cluster/timeke
 
 That check dated from when the order was given wall clocks. After a jump its old readings would all have been a day ahead, so it is gone.
 
+## A slow wall clock is still a witness
+
+In cluster seed 3001997 a node's wall clock ran 10% slow, and its monotonic clock then jumped by 259 ms. The node moved its bounds ahead by as much, because we ignored
+a slow wall clock altogether, lest it keep its node from having a proof. Now a slow one is allowed its worst loss of the last three periods, and a gain of 20 ms beyond that is a jump.
+A stopped one explains any gain, and so still shows nothing.
+
 ## What is still known
 
+- In cluster seed 3000447 a monotonic clock jumped by 140 ms while the replicas' thread was stalled. The old proof ran that far ahead, so a local read could take a key for expired. The seed is not mended.
+  `read_local` could decline when the wall clock shows a jump, but the gateway's side is given no wall clock. One reading for each of its turns would do, and has not been tried.
 - If both clocks of a machine jump alike by under half a second, or its monotonic clock by under 20 ms, that node can end a lease early by as much. It looks just like a stall.
   A local read can also come between any jump and the node's next turn.
 - A suspended machine can answer stale reads as it wakes, as before. If every voter in touch was suspended, starting nodes take their time after 2.5 s, since that cannot be told from a

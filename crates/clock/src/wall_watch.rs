@@ -8,7 +8,9 @@ const JUMP_BEYOND: Nanos = 20 * MILLISECOND;
 /// The wall clock's pace is judged over periods of at least this length.
 const PERIOD: Nanos = 100 * MILLISECOND;
 /// A wall clock that loses a twentieth in this many periods in a row is slow, or has stopped.
-const SLOW_PERIODS: u32 = 3;
+const SLOW_PERIODS: usize = 3;
+/// The loss of a wall clock that has stopped. Losses are in thousandths of the time that passed.
+const WHOLE: Nanos = 1000;
 
 #[derive(Clone, Copy)]
 struct Readings {
@@ -26,30 +28,68 @@ impl Readings {
 pub struct WallWatch {
     last: Readings,
     period_began: Readings,
-    slow_periods: u32,
+    /// The wall clock's loss in each of the last periods.
+    losses: [Nanos; SLOW_PERIODS],
 }
 
 impl WallWatch {
     pub fn new(mono: Nanos, wall: Nanos) -> WallWatch {
         let last = Readings { mono, wall };
-        WallWatch { last, period_began: last, slow_periods: 0 }
+        WallWatch { last, period_began: last, losses: [0; SLOW_PERIODS] }
     }
 
-    /// Since the last note. A wall clock that has gone back or is slow says nothing, so that a wrong one
-    /// cannot keep its node from having a proof.
+    /// Since the last note. A wall clock that has gone back says nothing, and a slow one is judged by its
+    /// recent pace, so that a wrong one cannot keep its node from having a proof.
     pub fn shows_jump(&self, mono: Nanos, wall: Nanos) -> bool {
-        let is_witness = wall >= self.last.wall && self.slow_periods < SLOW_PERIODS;
-        let has_gained = Readings { mono, wall }.gain_since(self.last) > JUMP_BEYOND;
+        let is_witness = wall >= self.last.wall;
+        let gain = Readings { mono, wall }.gain_since(self.last);
+        let has_gained =
+            gain > JUMP_BEYOND && gain - JUMP_BEYOND > self.usual_gain(mono - self.last.mono);
         is_witness && has_gained && Rule::WallRevealsJumps.is_kept()
+    }
+
+    /// What a slow wall clock explains. It may lose a whole period's worth at once.
+    fn usual_gain(&self, elapsed: Nanos) -> Nanos {
+        let is_slow = self.losses.iter().all(|&loss| loss > WHOLE / 20);
+        let worst = self.losses.into_iter().fold(0, Nanos::max);
+        if is_slow { elapsed.max(PERIOD) / WHOLE * worst } else { 0 }
     }
 
     pub fn note(&mut self, mono: Nanos, wall: Nanos) {
         self.last = Readings { mono, wall };
         let length = mono - self.period_began.mono;
         if length >= PERIOD {
-            let was_slow = self.last.gain_since(self.period_began) > length / 20;
-            self.slow_periods = if was_slow { self.slow_periods.saturating_add(1) } else { 0 };
+            let loss = self.last.gain_since(self.period_began) / (length / WHOLE);
+            self.losses.rotate_right(1);
+            self.losses[0] = loss.min(WHOLE);
             self.period_began = self.last;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a jump shows after a second in which the wall clock ran at `percent` of the right pace.
+    fn shows(percent: Nanos, stall_ms: Nanos, jump_ms: Nanos) -> bool {
+        let wall_at = |ms: Nanos| ms * MILLISECOND * percent / 100;
+        let mut watch = WallWatch::new(0, 0);
+        (1..=100).for_each(|turn| watch.note(turn * 10 * MILLISECOND, wall_at(turn * 10)));
+        watch.shows_jump((1000 + stall_ms + jump_ms) * MILLISECOND, wall_at(1000 + stall_ms))
+    }
+
+    #[test]
+    fn a_slow_wall_clock_shows_a_jump() {
+        assert!(shows(90, 10, 259));
+        assert!(shows(90, 10, 35));
+        assert!(shows(50, 10, 259));
+    }
+
+    #[test]
+    fn a_slow_or_stopped_wall_clock_takes_no_stall_for_a_jump() {
+        for percent in [0, 10, 50, 90, 100] {
+            assert!(!shows(percent, 400, 0), "at {percent}%");
         }
     }
 }
