@@ -13,6 +13,7 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 ## Wrong answers
 
 - **A minority's monotonic clocks can still end a key or lease early**, by under a second in the cases that we have seen. [The clock's entry](order-time-and-calendar.md#what-is-still-known) lists them.
+  Seed 3000447 still fails: a clock jumped by 140 ms while its replicas' thread was stalled, and local reads use the old proof meanwhile.
   Two seeds of the clock's own simulator fail beyond the 100 that CI runs: 626 and 907.
 - **Two shards can serve one slot** in [four cases](../docs/owners.md#what-the-rules-do-not-cover), all of which begin with old disks.
 - **A pipeline can have a hole** behind an `OOM` that the gateway cannot foresee, or on a connection that sends on for a second after an error without a pause.
@@ -43,4 +44,4 @@ No sweep of 20,000 has passed. Fixes landed between these two, and the judge of 
 | Commit | Seeds | Failed | |
 |---|---|---|---|
 | `c61e7a3` | 4,000 from 1000000 | 8 | One lost a job after an undone restore, and one gave a stale read after a cold start. Both are fixed |
-| `82b572e` | 3,000 from 3000000 | 7 | All drew clock faults. Four could end lives early, two refused a read, and one stalled a lane |
+| `82b572e` | 3,000 from 3000000 | 7 | All drew clock faults. Four could end lives early, and three of those are fixed. Two refused a read, and one stalled a lane |
