@@ -558,7 +558,7 @@ own fault, and one more run was torn down before its verdict. Aimed attacks foun
 - A cold start could take the calendar of a shard that had missed a step of the wall clocks. Every key with a TTL then expired, and `WB.ONCE` repeated.
 - Four of 37 ways to remove and return an item gave it no receipt.
 
-It did not test time bounds, hostile scripts or subscribers, added regions or TLS.
+It was repeated at `2bb0fac`, after the last fix, and every promise held. It did not test time bounds, hostile scripts or subscribers, added regions or TLS.
 
 ## What these changes cost
 

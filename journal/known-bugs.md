@@ -3,6 +3,15 @@
 This is the list of what is known to be wrong today, worst first. The linked entries have the details and some lesser limits.
 A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is named.
 
+## Failing seeds that are not yet traced
+
+These default seeds fail at `2bb0fac`. Any of them may be the fault of the system or of the simulator.
+
+- **4001144 stops a node** with "invalid seal: it ends before an applied envelope". That happens as all of a shard's nodes are killed, given other disks and started
+  at one instant, so a message from before may be involved. It also ends a sweep.
+- **4000119 breaks `accounting`.** A plain client's `ZMPOP` got a member, and the client then hung up. The judge expected the member to be written again or listed.
+- **4001044 breaks `progress`.** In a run with restores and clock faults, a move stays in its copy.
+
 ## A job can be lost without a ledger entry
 
 - **A suspended machine cannot tell that its reply is late.** A client that has timed out and kept its socket then loses the job. The
@@ -39,9 +48,10 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 
 ## How often default seeds fail
 
-No sweep of 20,000 has passed. Fixes landed between these two, and the judge of clocks became stricter.
+No sweep of 20,000 has passed. Fixes landed between these, and the judge of clocks became stricter.
 
 | Commit | Seeds | Failed | |
 |---|---|---|---|
 | `c61e7a3` | 4,000 from 1000000 | 8 | One lost a job after an undone restore, and one gave a stale read after a cold start. Both are fixed |
 | `82b572e` | 3,000 from 3000000 | 7 | All drew clock faults. Four could end lives early, and three of those are fixed. Two refused a read, and one stalled a lane |
+| `2bb0fac` | About 1,150 from 4000000 | 3 | They are at the top of this page. The last one ended the sweep |
