@@ -57,7 +57,7 @@ Those two rested on argument for a while, since no seed needed them. The first w
 cut link. It never lagged, because acknowledgements come in the same heartbeats that move its horizon. The gap is inside one turn: a replica
 that wakes holds *give* and the horizon at once, and looks at its reads before it applies.
 
-Three more need timings that are hard to script in a whole cluster. `replica/src/state/tests/moving.rs` gives the two shards those steps
+Three more need timings that are hard to script in a whole cluster. `machine/src/state/tests/moving.rs` gives the two shards those steps
 directly, with and without the rule.
 
 | Without this rule | The test finds |

@@ -13,7 +13,7 @@ use order::{Now, Order, Time};
 use prost::Message;
 use wire::{Malformed, OwnerMap, RESERVATION_LIFE, Reserve, Submit};
 
-use crate::payload::{Payload, check_batch};
+use crate::payload::{Payload, check_batch, memory_limit};
 use crate::state::{Announcement, CalendarStep};
 use crate::{Config, LinkId};
 
@@ -23,10 +23,6 @@ const ENVELOPE_BYTES: usize = 1 << 20;
 /// An envelope of this size is worth an fsync of its own, so it waits for a shorter interval.
 const HURRY_BYTES: usize = 4 << 10;
 
-/// How far, beyond an eighth, the state may exceed `max_memory`. It leaves room for the writes that
-/// are in flight when a shard becomes full.
-const MEMORY_SLACK: usize = 32 << 20;
-
 const MAX_LEAD: Duration = Duration::from_secs(1);
 
 /// How soon to try again while the clock ceiling is on its way to disk.
@@ -35,11 +31,6 @@ const CEILING_WAIT: Duration = Duration::from_millis(1);
 struct Reservation {
     time: Time,
     expires: Duration,
-}
-
-/// The `max_memory` from which [`Intake::new`] has made this [`Payload::memory_limit`].
-pub fn max_memory_behind(memory_limit: usize) -> usize {
-    memory_limit.saturating_sub(MEMORY_SLACK) / 9 * 8
 }
 
 pub struct Intake {
@@ -64,10 +55,9 @@ pub struct Intake {
 
 impl Intake {
     pub fn new(config: &Config) -> Intake {
-        let slack = config.max_memory / 8 + MEMORY_SLACK;
         Intake {
             interval: config.batch_interval,
-            memory_limit: config.max_memory.checked_add(slack).map(|limit| limit as u64),
+            memory_limit: memory_limit(config.max_memory),
             outbox_limit: config.max_outbox_bytes as u64,
             unstamped: None,
             unstamped_bytes: 0,

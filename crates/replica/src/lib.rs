@@ -4,9 +4,8 @@
 //!
 //! 1. `intake` gives a gateway's batch a time and appends it to this replica's lane.
 //! 2. The `order` crate agrees with the other replicas on one sequence of envelopes.
-//! 3. `state` applies each envelope once the cluster's clock has reached its time: the *commit
-//!    wait*. Everything in that folder is replicated. It depends on nothing but the envelopes, and
-//!    is the same on every replica at the same position.
+//! 3. The `machine` crate applies each envelope once the cluster's clock has reached its time: the
+//!    *commit wait*. That crate is replicated, and nothing in this one is.
 //! 4. `links` sends the outcomes to the gateway, if it is attached here.
 //!
 //! `reads` gives linearizable answers from the state, with no message to a peer.
@@ -20,16 +19,12 @@ pub mod checkpoint;
 mod consent;
 mod followers;
 mod intake;
-mod layout;
 mod links;
 mod map_sync;
 mod mover;
 mod moving;
-mod payload;
 mod reads;
-mod rules;
 mod salvage;
-mod state;
 mod tail;
 mod timed_snapshots;
 pub mod transfer;
@@ -45,15 +40,14 @@ use wire::{Found, Malformed, Question, Request, Reservation, Response, Status, T
 
 pub use consent::Consent;
 use intake::Intake;
-pub use layout::{Layout, Share, merged_map};
 use links::Links;
+pub use machine::{Layout, Payload, Rule, Rules, Share, Stats, merged_map};
+use machine::{payload, state};
 use map_sync::MapSync;
 pub use map_sync::SlotsReport;
 use moving::Moving;
-pub use payload::Payload;
 pub use reads::ReadWaits;
 use reads::{Reads, View};
-pub use rules::{Rule, Rules};
 pub use salvage::{Backup, Salvaged};
 pub use state::moves::Claims;
 pub use state::moves::{Departure, Phase as MovePhase};
@@ -65,6 +59,8 @@ use timed_snapshots::TimedSnapshots;
 /// Names a gateway's link. The caller must give each link a higher number than those opened before
 /// it.
 pub type LinkId = u64;
+
+const _: () = assert!(order::MAX_REPLICAS <= machine::LANES_MAX);
 
 /// The most that one `advance` applies, so that a backlog cannot delay this replica's heartbeats.
 const APPLY_OPS: u64 = 4096;
@@ -136,27 +132,6 @@ pub struct Snapshot {
     pub cut: Cut,
     pub keyspace: Keyspace,
     pub tables: Tables,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Stats {
-    pub keys: usize,
-    pub by_database: [keyspace::KeyCounts; cluster::DATABASES],
-    pub used_bytes: usize,
-    pub sessions: usize,
-    /// Outcomes that their gateways have not acknowledged.
-    pub uncollected: usize,
-    /// The pops whose delivery may yet be confirmed. Those of one `Outcomes` count as one, and each
-    /// overdue item counts singly.
-    pub unconfirmed: usize,
-    pub waiters: usize,
-    pub unclaimed: usize,
-    pub once_ids: usize,
-    /// The part of `used_bytes` that `WB.ONCE` ids and their replies take.
-    pub once_bytes: usize,
-    pub waiting_reads: usize,
-    pub read_waits: ReadWaits,
-    pub ops_applied: u64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -437,8 +412,15 @@ impl Replica {
     }
 
     pub fn stats(&self) -> Stats {
-        let read_waits = self.reads.waits();
-        Stats { waiting_reads: self.reads.waiting(), read_waits, ..self.state.stats() }
+        self.state.stats()
+    }
+
+    pub fn waiting_reads(&self) -> usize {
+        self.reads.waiting()
+    }
+
+    pub fn read_waits(&self) -> ReadWaits {
+        self.reads.waits()
     }
 
     /// The lists that have unclaimed items, in the order of their keys.

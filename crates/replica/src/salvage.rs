@@ -1,10 +1,11 @@
 //! Founds a shard on a saved state. That is a backup or, as a last resort, what the disk of the
 //! only surviving replica holds.
 
+use cluster::{ShardId, SlotSet};
 use order::{Envelope, Time};
 
 use crate::checkpoint::Capture;
-use crate::{Replica, Snapshot};
+use crate::{Replica, Share, Snapshot};
 
 /// What a survivor held.
 pub struct Salvaged {
@@ -39,6 +40,22 @@ pub struct Backup {
 }
 
 impl Backup {
+    /// The backup of a restored shard. The arguments are those of [`Share::assemble`].
+    pub fn of_share<E>(
+        share: &Share,
+        time: Time,
+        mut read: impl FnMut(ShardId, &SlotSet) -> Result<Snapshot, E>,
+    ) -> Result<Backup, E> {
+        let mut cut = None;
+        let (time, keyspace, tables) = share.assemble(time, |source, slots| {
+            let snapshot = read(source, slots)?;
+            cut = Some(snapshot.cut);
+            Ok((snapshot.keyspace, snapshot.tables))
+        })?;
+        let cut = cut.expect("a backup has a shard");
+        Ok(Backup { shard: share.shard.0, time, snapshot: Snapshot { cut, keyspace, tables } })
+    }
+
     /// The first checkpoint of a disk that is to found the shard anew, and whose empty log ends at
     /// `log_position`. `token` must be random.
     pub fn into_founding(

@@ -71,8 +71,9 @@ impl Restore<'_> {
                 share.lost,
                 self.from.display()
             );
-            let backup = (share.assemble(saved.time, |source, slots| saved.read(source, slots)))
-                .with_context(|| format!("cannot restore from {}", self.from.display()))?;
+            let backup =
+                Backup::of_share(&share, saved.time, |source, slots| saved.read(source, slots))
+                    .with_context(|| format!("cannot restore from {}", self.from.display()))?;
             let keyspace = &backup.snapshot.keyspace;
             let (keys, bytes) = (keyspace.key_count(), keyspace.used_bytes());
             let date = backup.snapshot.tables.calendar().date(backup.time);

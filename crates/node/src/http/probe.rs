@@ -82,7 +82,7 @@ impl Sample {
             }),
         });
         for hosted in hosted {
-            let waits = hosted.replica.stats().read_waits;
+            let waits = hosted.replica.read_waits();
             self.report.total.read_waits.add(&ReadWaits {
                 answered: waits.answered,
                 waited: waits.waited,

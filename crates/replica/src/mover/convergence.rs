@@ -13,7 +13,9 @@ use cluster::{Database, SlotSet};
 use wire::Brake;
 
 use super::driver::GIVE_EVERY;
-use super::window::{PARCEL_BYTES, QUEUEING};
+use machine::export::PARCEL_BYTES;
+
+use super::window::QUEUEING;
 
 /// The first brake allows a quarter of the copy's own rate, and each further one a quarter of the last.
 /// Below this many bytes a second, it allows nothing.

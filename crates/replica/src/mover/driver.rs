@@ -5,11 +5,11 @@
 
 use std::time::Duration;
 
+use machine::late::late_entries;
 use order::Time;
 
 use super::View;
 use super::errands::{Errands, Pending};
-use super::late::late_entries;
 use super::stream::Stream;
 use crate::Rules;
 use crate::state::moves::{Action, Drive, GIVE_WINDOW, Phase, Stage, Standing};

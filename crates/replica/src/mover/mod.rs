@@ -6,10 +6,9 @@
 //! ```text
 //! driver       copies the slots and gives them. One replica at a time does this, under a lease
 //!   stream       one attempt at the copy: its passes, in parcels
-//!   export       what a pass has to send
+//!   (`machine::export` says what a pass has to send, and `machine::late` what follows give)
 //!   window       how many parcels may be on their way
 //!   convergence  whether the passes are short enough for give, and the brake that makes them so
-//!   late         the entries that the ledger gains after give
 //! watch        ends a hand-over, one way or the other. Every replica does this
 //! errands      the steps that are on their way
 //! ```
@@ -17,8 +16,6 @@
 mod convergence;
 mod driver;
 mod errands;
-mod export;
-mod late;
 mod stream;
 mod watch;
 mod window;
@@ -36,8 +33,6 @@ use crate::state::moves::{Action, Departure, Drive, Standing};
 use driver::Driver;
 use errands::{Errands, Pending};
 use watch::Watch;
-#[cfg(test)]
-pub(crate) use {export::Exporter, late::late_entries};
 
 /// How often a mover looks whether time has made a step due.
 const TICK: Duration = Duration::from_millis(10);

@@ -4,14 +4,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use machine::export::{Exporter, PARCEL_BYTES};
 use order::Time;
 use prost::Message;
 use wire::Brake;
 
 use super::convergence::{Convergence, Finished, is_short};
 use super::errands::Errands;
-use super::export::Exporter;
-use super::window::{PARCEL_BYTES, Window};
+use super::window::Window;
 use super::{TICK, View};
 use crate::state::moves::{Action, Departure, Parcel, Phase, Stage, Standing};
 use crate::{Rule, Rules};

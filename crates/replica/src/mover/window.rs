@@ -6,10 +6,9 @@
 
 use std::time::Duration;
 
-use super::TICK;
+use machine::export::PARCEL_BYTES;
 
-/// The most that one parcel carries.
-pub const PARCEL_BYTES: usize = 128 << 10;
+use super::TICK;
 
 /// The delay that parcels may add to a commit. The window grows while they add less than a third.
 pub const QUEUEING: Duration = Duration::from_millis(75);

@@ -114,7 +114,7 @@ impl World {
         };
         let read =
             |source, _: &SlotSet| Ok::<_, std::convert::Infallible>(backup.shards[&source].clone());
-        let Ok(assembled) = share.assemble(backup.time, read);
+        let Ok(assembled) = replica::Backup::of_share(&share, backup.time, read);
         // To its order, every simulated shard is number 0.
         let assembled = replica::Backup { shard: 0, ..assembled };
         let lanes = self.file.hosts(shard).len();

@@ -236,8 +236,8 @@ impl World {
     /// Sessions and ids go when the order's clock says so, so all machines sleep for days until they do.
     fn expect_drained(&mut self) -> Verdict {
         let leftover = |world: &World| {
-            let mut stats = world.replicas().map(|(_, replica)| replica.stats());
-            stats.find(|it| it.sessions + it.waiters + it.once_ids + it.waiting_reads > 0)
+            let mut stats = world.replicas().map(|(_, it)| (it.stats(), it.waiting_reads()));
+            stats.find(|(it, reads)| it.sessions + it.waiters + it.once_ids + reads > 0)
         };
         for _ in 0..12 {
             let times = self.replicas().map(|(_, replica)| replica.order().applied_time());

@@ -1,0 +1,76 @@
+//! The contents of an envelope, and the checks on them.
+//!
+//! Once an envelope has committed, every replica has to apply it, and again at each replay of its
+//! log. So a replica checks it before holding it.
+
+use bytes::Bytes;
+use prost::Message;
+use wire::{Batch, OwnerMap};
+
+use crate::state::{Announcement, CalendarStep};
+
+/// The most that a batch may grow when its ops' shared prefixes are restored. A gateway's batches
+/// stay far below this.
+const REPEATED_BYTES_MAX: usize = 4 << 20;
+
+/// How far, beyond an eighth, the state may exceed `max_memory`. It leaves room for the writes that
+/// are in flight when a shard becomes full.
+const MEMORY_SLACK: usize = 32 << 20;
+
+#[derive(Message)]
+pub struct Payload {
+    #[prost(message, repeated, tag = "1")]
+    pub batches: Vec<Batch>,
+    /// The size of the state above which ops that add data are void. Gateways refuse such ops well
+    /// below it, but they learn of a full shard late, and a short command can add megabytes. The
+    /// limit travels in the envelope so that all replicas use the same one.
+    #[prost(uint64, optional, tag = "2")]
+    pub memory_limit: Option<u64>,
+    /// The author's `max_outbox_bytes`, which all replicas must agree on too.
+    #[prost(uint64, optional, tag = "3")]
+    pub outbox_limit: Option<u64>,
+    /// Present if the author finds the shard's calendar wrong.
+    #[prost(message, optional, tag = "14")]
+    pub calendar_step: Option<CalendarStep>,
+    /// Present if the shard has yet to learn which release the author runs.
+    #[prost(message, optional, tag = "15")]
+    pub announcement: Option<Announcement>,
+    /// Present if the author knows more about who owns the slots than the shard has logged.
+    #[prost(message, optional, tag = "30")]
+    pub owners: Option<OwnerMap>,
+}
+
+/// The [`Payload::memory_limit`] for a shard with this `max_memory`.
+pub fn memory_limit(max_memory: usize) -> Option<u64> {
+    max_memory.checked_add(max_memory / 8 + MEMORY_SLACK).map(|limit| limit as u64)
+}
+
+/// The `max_memory` from which [`memory_limit`] has made this limit.
+pub fn max_memory_behind(memory_limit: usize) -> usize {
+    memory_limit.saturating_sub(MEMORY_SLACK) / 9 * 8
+}
+
+/// The step of the calendar that a payload proposes. This skips over its batches.
+pub fn calendar_step(payload: Bytes) -> Option<CalendarStep> {
+    #[derive(Message)]
+    struct StepOnly(#[prost(message, optional, tag = "14")] Option<CalendarStep>);
+    StepOnly::decode(payload).ok()?.0
+}
+
+/// Checks a batch that a gateway has sent.
+pub fn check_batch(batch: &Batch) -> Result<(), &'static str> {
+    let is_modest = batch.repeated_bytes() <= REPEATED_BYTES_MAX;
+    is_modest.then_some(()).ok_or("a batch that expands beyond reason")
+}
+
+/// Checks the contents of an envelope that a peer has sent.
+pub fn check(payload: Bytes) -> Result<(), &'static str> {
+    let payload = Payload::decode(payload).or(Err("something other than batches"))?;
+    if payload.announcement.is_some_and(|it| !it.is_sound()) {
+        return Err("an announcement for a lane that cannot exist");
+    }
+    if payload.owners.is_some_and(|it| !it.is_sound()) {
+        return Err("a damaged map of owners");
+    }
+    payload.batches.iter().try_for_each(check_batch)
+}

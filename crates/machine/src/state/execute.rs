@@ -1,0 +1,312 @@
+//! Runs one op against the state. Every request passes through here, and gets the [`Meter`] that
+//! limits its work and memory.
+
+use bytes::Bytes;
+use cluster::Database;
+use keyspace::{Access, Command, Excess, Group, Level, Meter, Origin, Reading};
+use resp::{Protocol, Reply};
+use smallvec::SmallVec;
+use timestamp::Time;
+use wire::{LedgerCommand, Malformed, MoveCommand, Op, Outcome, fingerprint};
+
+use super::blocking::Parking;
+use super::outcomes::OutcomesBuilder;
+use super::placement::Placement;
+use super::{State, ledger, qualified};
+
+/// A gateway sends only the commands that it knows, so one that a shard lacks is of a later release.
+const NOT_EVERYWHERE: Reply = keyspace::errors::error(
+    "ERR this command is refused until every node of its shard has been upgraded",
+);
+
+/// What a read depends on.
+pub enum Footprint {
+    /// The fingerprints of some keys.
+    Keys(SmallVec<[u32; 4]>),
+    Everything,
+}
+
+enum Target<'a> {
+    Keyspace(&'static Command),
+    Ledger(LedgerCommand<'a>),
+}
+
+type Decoded = Result<(Op, Protocol), Malformed>;
+
+/// Whether the op may add data.
+pub fn grows(level: Level, op: &Decoded) -> bool {
+    let command_grows = |args: &[Bytes]| level.lookup(&args[0]).is_some_and(|it| it.grows);
+    match op {
+        Ok((Op::Command(args) | Op::Once(_, args), _)) => command_grows(args),
+        Ok((Op::Transaction { commands, .. }, _)) => commands.iter().any(|it| command_grows(it)),
+        _ => false,
+    }
+}
+
+impl State {
+    /// As [`State::read`], or `None` if the read belongs in another shard.
+    #[inline]
+    pub fn read_if_owned(
+        &self,
+        database: Database,
+        op: &Op,
+        time: Time,
+        salt: u64,
+    ) -> Option<Reading> {
+        let reading = self.read(database, op, time, salt);
+        let is_doubtful = reading.reply.is_error() || self.must_place_first(database, op);
+        (!is_doubtful || self.place(database, op) != Placement::Elsewhere).then_some(reading)
+    }
+
+    /// Runs a read as of `time`. `salt` varies the answers of commands that pick at random.
+    pub fn read(&self, database: Database, op: &Op, time: Time, salt: u64) -> Reading {
+        let plain = |reply, stamp| Reading {
+            reply,
+            stamp,
+            expires: Time::MAX,
+            is_repeatable: false,
+            work: 0,
+        };
+        let args = match op {
+            Op::Command(args) => args,
+            Op::Stamp(key) if self.owns(database, key) => {
+                return plain(Reply::OK, self.keyspace.stamp(&database.qualify(key), time));
+            }
+            Op::Move(command) if **command == MoveCommand::Describe(()) => {
+                return plain(self.describe_moves(), self.tables.stamp);
+            }
+            _ => return plain(Reply::error("ERR not a read"), Time::ZERO),
+        };
+        match self.resolve(database, args) {
+            Ok(Target::Keyspace(command)) if command.group == keyspace::Group::PubSub => {
+                let meter = Meter::default();
+                let reply = self.tables.audience.read(command, args, &meter);
+                let reply = reply.unwrap_or(Reply::error("ERR not a read"));
+                Reading { work: meter.work(), ..plain(reply, self.tables.stamp) }
+            }
+            Ok(Target::Keyspace(command)) if command.group == Group::Scripting => {
+                self.read_script_command(args, (database, time.max(self.tables.stamp)), salt)
+            }
+            Ok(Target::Keyspace(command)) if command.access == Access::Read => self
+                .keyspace
+                .read_salted(database, command, args, time.max(self.tables.stamp), salt),
+            Ok(Target::Ledger(command)) if !command.is_write() => {
+                let meter = Meter::default();
+                let reply = self.read_ledger(database, command, &meter);
+                Reading { work: meter.work(), ..plain(reply, self.tables.stamp) }
+            }
+            Ok(_) => plain(Reply::error("ERR not a read"), Time::ZERO),
+            Err(reply) => plain(reply, Time::ZERO),
+        }
+    }
+
+    pub fn footprint(&self, database: Database, op: &Op) -> Footprint {
+        let keys = match op {
+            Op::Stamp(key) => [key].into_iter().collect(),
+            Op::Command(args) => match keyspace::lookup(&args[0]) {
+                Some(command) if matches!(command.group, Group::PubSub | Group::Scripting) => {
+                    return Footprint::Everything;
+                }
+                Some(command) if command.scope.is_keyed() => command.keys(args),
+                _ => return Footprint::Everything,
+            },
+            _ => return Footprint::Everything,
+        };
+        // A push to another key can wake a parked move, which then changes its destination. And
+        // while pops wait to be woken, any envelope can wake them.
+        let is_destination =
+            |key: &&Bytes| self.tables.waiters.is_destination(&database.qualify(key));
+        if keys.iter().any(is_destination) || self.has_wake_backlog() {
+            return Footprint::Everything;
+        }
+        Footprint::Keys(keys.iter().map(|key| fingerprint(key)).collect())
+    }
+
+    /// What stands for the hash slots of a read's keys, among the writes of scripts.
+    pub fn slot_fingerprints(op: &Op) -> impl Iterator<Item = u32> {
+        let keys = match op {
+            Op::Stamp(key) => [key].into_iter().collect(),
+            Op::Command(args) => {
+                keyspace::lookup(&args[0]).map(|it| it.keys(args)).unwrap_or_default()
+            }
+            _ => SmallVec::new(),
+        };
+        keys.into_iter().map(|key| wire::fingerprint_of_slot(cluster::slot_of(key)))
+    }
+
+    /// Runs one op, and adds exactly one outcome to `out`. Returns false if the op belongs in another
+    /// shard, and so is void.
+    pub(super) fn run_op(
+        &mut self,
+        session: u64,
+        encoded: &[u8],
+        decoded: &Decoded,
+        parking: &Parking,
+        out: &mut OutcomesBuilder,
+    ) -> bool {
+        let mark = out.mark();
+        let (op, protocol) = match decoded {
+            Ok((op, protocol)) => (op, *protocol),
+            Err(error) => {
+                Reply::error(format!("ERR {error}")).encode(Protocol::Resp2, &mut out.replies);
+                out.push_reply(mark);
+                return true;
+            }
+        };
+        let database = Op::database_of(encoded);
+        self.effects.database = database;
+        let used_bytes = self.used_bytes();
+        let room = self.budget.room(used_bytes, encoded.len());
+        self.effects.meter = match op {
+            Op::Transaction { .. } => Meter::for_transaction(room, encoded.len()),
+            _ => Meter::new(room),
+        };
+        let mut once_id = None;
+        let mut placement = if self.must_place_first(database, op) {
+            self.place(database, op)
+        } else {
+            Placement::Here
+        };
+        let reply = match op {
+            _ if placement != Placement::Here => keyspace::errors::OTHER_SHARD,
+            Op::Command(args) => {
+                // On a full shard, what a command stores is known only once it has run.
+                let attempt = self.begin(self.budget.is_full(used_bytes));
+                let mut reply = self.run_lone_command(args, encoded.len());
+                if let Err(excess) = self.finish(attempt) {
+                    reply = excess.reply();
+                }
+                if reply.is_error() {
+                    placement = self.place(database, op);
+                }
+                reply
+            }
+            Op::Transaction { watches, commands } => self.run_transaction(watches, commands),
+            Op::Once(once, args) => {
+                let (reply, id) = self.run_once(session, once, args, encoded.len(), out);
+                once_id = Some(id);
+                reply
+            }
+            Op::Claim(once) => self.claim(once),
+            Op::Census(census) => self.take_census(session, census),
+            Op::Script { source, is_pinned } => self.keep_script(source, *is_pinned),
+            Op::Stamp(_) | Op::Fragment(_) | Op::Uploaded(_) => Reply::error("ERR not a write"),
+            Op::Move(command) => self.run_move_command(command),
+            Op::MoveStep(step) => self.run_move_step(step),
+        };
+        self.budget.charge_op(self.effects.meter.work(), encoded.len());
+        if placement == Placement::Elsewhere {
+            out.push_silent(Outcome::Void);
+            return false;
+        } else if !self.effects.blocked_on.is_empty() {
+            self.park(session, encoded, op, parking, out);
+            return true;
+        }
+        reply.encode(protocol, &mut out.replies);
+        for (key, item, origin) in self.effects.taken.iter() {
+            out.add_receipt(
+                &database.qualify(key),
+                item,
+                origin.code(),
+                once_id.as_ref().map_or(&[], |id| id),
+            );
+        }
+        self.effects.taken.clear();
+        let has_items = out.mark().receipts > mark.receipts;
+        if has_items && op.is_compound() {
+            out.push_removal(mark);
+        } else {
+            out.push_reply(mark);
+        }
+        out.must_post_early |= once_id.is_some() && has_items;
+        true
+    }
+
+    #[inline]
+    pub(super) fn run_command(&mut self, args: &[Bytes]) -> Reply {
+        let database = self.effects.database;
+        match self.resolve(database, args) {
+            Ok(Target::Keyspace(command)) if command.group == Group::Scripting => {
+                self.run_script_command(args).unwrap_or_else(|error| error)
+            }
+            Ok(Target::Keyspace(command)) => {
+                self.keyspace.execute(command, args, self.tables.stamp, &mut self.effects)
+            }
+            Ok(Target::Ledger(LedgerCommand::Drop { key, id })) => self.settle_entry(key, id, None),
+            Ok(Target::Ledger(LedgerCommand::Requeue { key, id, left })) => {
+                self.settle_entry(key, id, Some(left))
+            }
+            Ok(Target::Ledger(command)) => self.read_ledger(database, command, &self.effects.meter),
+            Err(reply) => reply,
+        }
+    }
+
+    fn read_ledger(&self, database: Database, command: LedgerCommand, meter: &Meter) -> Reply {
+        let reply = match command {
+            LedgerCommand::List { key, count, after } => self.tables.ledger.list(
+                &qualified(database, key),
+                count,
+                after,
+                self.tables.calendar(),
+            ),
+            LedgerCommand::Keys => self.tables.ledger.list_keys(database, self.keyspace.owned()),
+            _ => unreachable!("the caller runs the writes"),
+        };
+        meter.charge_reply(&reply);
+        meter.check().map_or_else(Excess::reply, |()| reply)
+    }
+
+    /// Takes an entry off the ledger. With `requeue_left`, its item goes back where it came from.
+    fn settle_entry(&mut self, key: &Bytes, id: u64, requeue_left: Option<bool>) -> Reply {
+        let listed = &qualified(self.effects.database, key);
+        let Some(entry) = self.tables.ledger.get(listed, id).cloned() else {
+            return Reply::Integer(0);
+        };
+        self.effects.meter.charge_request(2 * ledger::ENTRY_COST + key.len());
+        if let Some(left) = requeue_left {
+            self.effects.meter.resize(entry.bytes(), 0);
+            let origin = Origin::from_code(entry.origin);
+            let reply = self.run_command(&origin.put_back(key.clone(), entry.item.clone(), left));
+            if reply.is_error() {
+                return reply;
+            }
+        }
+        self.prepare_ledger_change();
+        self.tables.ledger.remove(listed, id);
+        self.revoke_reply(&entry);
+        Reply::Integer(1)
+    }
+
+    /// Finds the code that runs a command, and checks a ledger command's arguments and slot. The
+    /// keyspace checks its own commands. The gateway has checked all this already, but a panic here
+    /// would stop every replica at once, and again at each restart.
+    #[inline(always)]
+    fn resolve<'a>(&self, database: Database, args: &'a [Bytes]) -> Result<Target<'a>, Reply> {
+        if let Some(command) = self.level().lookup(&args[0]) {
+            return Ok(Target::Keyspace(command));
+        }
+        self.resolve_ledger(database, args)
+    }
+
+    fn resolve_ledger<'a>(
+        &self,
+        database: Database,
+        args: &'a [Bytes],
+    ) -> Result<Target<'a>, Reply> {
+        let command = LedgerCommand::parse(args).ok_or(NOT_EVERYWHERE)??;
+        if command.key().is_none_or(|key| self.owns(database, key)) {
+            Ok(Target::Ledger(command))
+        } else {
+            Err(keyspace::errors::OTHER_SHARD)
+        }
+    }
+
+    #[inline]
+    pub(super) fn level(&self) -> Level {
+        self.tables.levels.in_force()
+    }
+
+    pub(super) fn owns(&self, database: Database, key: &[u8]) -> bool {
+        self.keyspace.owns(database.slot_of(key))
+    }
+}

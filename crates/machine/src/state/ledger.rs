@@ -1,0 +1,278 @@
+//! Popped items that may not have reached anyone. They stay until a client requeues or drops
+//! them, or their gateway confirms the delivery after all.
+
+use bytes::Bytes;
+use cluster::{Database, SlotSet, slot_of_qualified};
+use imbl::OrdMap;
+use imbl::ordmap::DiffItem;
+use keyspace::{Kind, Origin};
+use prost::Message;
+use resp::Reply;
+use timestamp::{Calendar, Time};
+
+use super::once::OnceId;
+use super::receipts::Receipt;
+
+/// Roughly the memory that an entry takes, apart from its strings.
+const ENTRY_BYTES: usize = 256;
+
+/// A longer listing is cut off here. A client can ask for the entries after the last one.
+const LISTING_BYTES: usize = 8 << 20;
+const LISTING_ENTRIES: usize = 25_000;
+const LISTING_KEYS: usize = 1000;
+
+/// The work of adding or removing an entry, in estimated nanoseconds.
+pub const ENTRY_COST: usize = 1200;
+
+/// The work of making an entry from a receipt, which includes copying its strings.
+pub fn entry_cost(receipt: &Receipt) -> usize {
+    ENTRY_COST + receipt.key.len() + receipt.item.len() / 2
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Unclaimed {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+    #[prost(bytes = "bytes", tag = "2")]
+    pub key: Bytes,
+    #[prost(bytes = "bytes", tag = "3")]
+    pub item: Bytes,
+    #[prost(message, required, tag = "4")]
+    pub popped_at: Time,
+    #[prost(bytes = "bytes", tag = "5")]
+    pub node: Bytes,
+    /// The reply was certainly never sent. This is always false under `WB.ONCE`, where a repeat may
+    /// have sent it or may yet do so.
+    #[prost(bool, tag = "6")]
+    pub undelivered: bool,
+    #[prost(bytes = "bytes", tag = "7")]
+    pub once: Bytes,
+    /// The code of the item's [`Origin`].
+    #[prost(fixed64, tag = "8")]
+    pub origin: u64,
+}
+
+impl Unclaimed {
+    /// Makes an entry from a receipt. The strings are copied, or they would keep whole envelopes in
+    /// memory.
+    pub fn new(receipt: &Receipt, popped_at: Time, node: &Bytes, undelivered: bool) -> Unclaimed {
+        Unclaimed {
+            id: 0,
+            key: Bytes::copy_from_slice(&receipt.key),
+            item: Bytes::copy_from_slice(&receipt.item),
+            popped_at,
+            node: node.clone(),
+            undelivered: undelivered && receipt.once.is_empty(),
+            once: Bytes::copy_from_slice(&receipt.once),
+            origin: receipt.origin,
+        }
+    }
+
+    /// A copy that keeps no envelope in memory.
+    pub fn detached(&self) -> Unclaimed {
+        let [key, item, node, once] =
+            [&self.key, &self.item, &self.node, &self.once].map(|it| Bytes::copy_from_slice(it));
+        let undelivered = self.undelivered && once.is_empty();
+        Unclaimed { key, item, node, once, undelivered, ..self.clone() }
+    }
+
+    /// Enough of it to find it by.
+    pub fn without_item(&self) -> Unclaimed {
+        Unclaimed { id: self.id, key: self.key.clone(), ..Unclaimed::default() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        ENTRY_BYTES + self.key.len() + self.item.len()
+    }
+
+    fn describe(&self, calendar: Calendar) -> Reply {
+        let origin = Origin::from_code(self.origin);
+        let (name, value) = origin.split(&self.item);
+        let mut fields = vec![
+            Reply::Integer(self.id as i64),
+            Reply::Bulk(value),
+            Reply::Integer((calendar.date(self.popped_at).nanos() / 1_000_000) as i64),
+            Reply::Bulk(self.node.clone()),
+            Reply::bulk(if self.undelivered { "undelivered" } else { "in-doubt" }),
+        ];
+        match origin {
+            Origin::List => {}
+            Origin::String => fields.push(Reply::bulk(Kind::String.name())),
+            Origin::Field(_) => fields.extend([Reply::bulk(Kind::Hash.name()), Reply::Bulk(name)]),
+            Origin::Set => fields.push(Reply::bulk(Kind::Set.name())),
+            Origin::SortedSet(score) => {
+                fields.extend([Reply::bulk(Kind::SortedSet.name()), Reply::Double(score.text())]);
+            }
+        }
+        Reply::Array(fields)
+    }
+}
+
+/// One list's part of the ledger, without its key or its items.
+#[derive(Clone, Debug)]
+pub struct UnclaimedList {
+    pub database: Database,
+    pub entries: usize,
+    /// When the first entry was popped, and through which node.
+    pub first_popped_at: Time,
+    pub first_node: Bytes,
+}
+
+#[derive(Clone, Default)]
+pub struct Ledger {
+    entries: OrdMap<(Bytes, u64), Unclaimed>,
+    /// An index of the entries that a repeated `WB.ONCE` would take back. It maps the `WB.ONCE` id
+    /// and the entry's id to the entry's key.
+    by_once: OrdMap<(Bytes, u64), Bytes>,
+    /// How many entries each key has.
+    counts: OrdMap<Bytes, usize>,
+    pub last_id: u64,
+    bytes: usize,
+}
+
+impl Ledger {
+    /// Gives the entry an id, and returns that.
+    pub fn add(&mut self, entry: Unclaimed) -> u64 {
+        self.last_id += 1;
+        self.restore(Unclaimed { id: self.last_id, ..entry });
+        self.last_id
+    }
+
+    pub fn restore(&mut self, entry: Unclaimed) {
+        self.bytes += entry.bytes();
+        *self.counts.entry(entry.key.clone()).or_default() += 1;
+        if !entry.once.is_empty() {
+            self.by_once.insert((entry.once.clone(), entry.id), entry.key.clone());
+        }
+        self.entries.insert((entry.key.clone(), entry.id), entry);
+    }
+
+    pub fn get(&self, key: &Bytes, id: u64) -> Option<&Unclaimed> {
+        self.entries.get(&(key.clone(), id))
+    }
+
+    pub fn remove(&mut self, key: &Bytes, id: u64) -> Option<Unclaimed> {
+        let entry = self.entries.remove(&(key.clone(), id))?;
+        self.by_once.remove(&(entry.once.clone(), id));
+        self.bytes -= entry.bytes();
+        match self.counts.get_mut(key).expect("every entry is counted") {
+            1 => drop(self.counts.remove(key)),
+            count => *count -= 1,
+        }
+        Some(entry)
+    }
+
+    /// Removes one entry for the same item of the same `WB.ONCE` pop, and says whether there was one.
+    pub fn remove_alike(&mut self, entry: &Unclaimed) -> bool {
+        let once = &entry.once;
+        let ids = self.by_once.range((once.clone(), 0)..=(once.clone(), u64::MAX));
+        let is_alike = |it: &&Unclaimed| it.popped_at == entry.popped_at && it.item == entry.item;
+        let found = ids.filter_map(|((_, id), _)| self.get(&entry.key, *id)).find(is_alike);
+        found.map(|it| it.id).and_then(|id| self.remove(&entry.key, id)).is_some()
+    }
+
+    pub fn mark_undelivered(&mut self, key: &Bytes, id: u64) {
+        if let Some(entry) = self.entries.get_mut(&(key.clone(), id)) {
+            entry.undelivered = entry.once.is_empty();
+        }
+    }
+
+    /// Removes and returns the items of the `WB.ONCE` pop that was last answered at `time`.
+    pub fn withdraw(&mut self, once: &OnceId, time: Time) -> Vec<Receipt> {
+        let once = Bytes::copy_from_slice(once);
+        let candidates = self.by_once.range((once.clone(), 0)..=(once, u64::MAX));
+        let entries: Vec<(Bytes, u64)> = candidates
+            .filter(|((_, id), key)| self.get(key, *id).is_some_and(|e| e.popped_at == time))
+            .map(|((_, id), key)| (key.clone(), *id))
+            .collect();
+        let removed = entries.iter().filter_map(|(key, id)| self.remove(key, *id));
+        let receipt = |Unclaimed { key, item, once, origin, .. }| Receipt {
+            key,
+            item,
+            once,
+            origin,
+            ..Receipt::default()
+        };
+        removed.map(receipt).collect()
+    }
+
+    /// The reply to `WB.UNCLAIMED`: the entries with ids above `after`, oldest first.
+    pub fn list(&self, key: &Bytes, count: usize, after: u64, calendar: Calendar) -> Reply {
+        let mut bytes = 0;
+        let entries = self.entries.range((key.clone(), after + 1)..=(key.clone(), u64::MAX));
+        let fitting = entries.take(count.min(LISTING_ENTRIES)).take_while(|(_, entry)| {
+            let fits = bytes < LISTING_BYTES;
+            bytes += entry.item.len() + entry.node.len();
+            if let Origin::SortedSet(score) = Origin::from_code(entry.origin) {
+                // Writing a score can take as long as copying some kilobytes.
+                bytes += score.text_cost();
+            }
+            fits
+        });
+        Reply::Array(fitting.map(|(_, entry)| entry.describe(calendar)).collect())
+    }
+
+    /// The reply to `WB.UNCLAIMED` with no key: pairs of a key and its number of entries.
+    pub fn list_keys(&self, database: Database, owned: &SlotSet) -> Reply {
+        let mut bytes = 0;
+        // A database's qualified keys are neighbours, and database 0's come first.
+        let from_first = self.counts.range(super::qualified(database, b"")..);
+        let own = from_first.take_while(|(key, _)| Database::of_qualified(key).0 == database);
+        let own = own.filter(|(key, _)| owned.contains(slot_of_qualified(key)));
+        let fitting = own.take(LISTING_KEYS).take_while(|(key, _)| {
+            let fits = bytes < LISTING_BYTES;
+            bytes += key.len();
+            fits
+        });
+        let pair = |(key, &count): (&Bytes, &usize)| {
+            let plain = key.slice_ref(Database::of_qualified(key).1);
+            Reply::Array(vec![Reply::Bulk(plain), Reply::Integer(count as i64)])
+        };
+        Reply::Array(fitting.map(pair).collect())
+    }
+
+    pub fn lists(&self) -> impl ExactSizeIterator<Item = UnclaimedList> {
+        self.counts.iter().map(|(key, &entries)| {
+            let (_, first) = self.entries.get_next(&(key.clone(), 0)).expect("the key has entries");
+            UnclaimedList {
+                database: Database::of_qualified(key).0,
+                entries,
+                first_popped_at: first.popped_at,
+                first_node: first.node.clone(),
+            }
+        })
+    }
+
+    pub fn check_invariants(&self) {
+        assert_eq!(self.bytes, self.iter().map(Unclaimed::bytes).sum());
+        assert_eq!(self.len(), self.counts.values().sum());
+        assert_eq!(self.by_once.len(), self.iter().filter(|it| !it.once.is_empty()).count());
+        assert!(self.iter().all(|entry| entry.id <= self.last_id));
+        assert!(self.iter().all(|entry| !entry.undelivered || entry.once.is_empty()));
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Unclaimed> {
+        self.entries.values()
+    }
+
+    /// The entries that differ in an earlier clone, each with whether it is still there. Parts that
+    /// the two share are not looked at.
+    pub fn changes_since<'a>(
+        &'a self,
+        earlier: &'a Ledger,
+    ) -> impl Iterator<Item = (&'a Unclaimed, bool)> {
+        earlier.entries.diff(&self.entries).map(|change| match change {
+            DiffItem::Add(_, entry) | DiffItem::Update { new: (_, entry), .. } => (entry, true),
+            DiffItem::Remove(_, entry) => (entry, false),
+        })
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+}

@@ -1,0 +1,279 @@
+//! The steps of a move, as they are logged, and what a taker answers.
+
+use bytes::Bytes;
+use cluster::SlotSet;
+use prost::{Enumeration, Message, Oneof};
+use timestamp::Time;
+use wire::Brake;
+
+use crate::state::ledger::Unclaimed;
+
+#[derive(Clone, Message)]
+pub struct Step {
+    /// Names the move among those of its giver. It is the order time of its start.
+    #[prost(message, required, tag = "1")]
+    pub id: Time,
+    #[prost(uint32, tag = "2")]
+    pub giver: u32,
+    #[prost(oneof = "Action", tags = "3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13")]
+    pub action: Option<Action>,
+}
+
+#[derive(Clone, Oneof)]
+pub enum Action {
+    // In the giver's log.
+    #[prost(message, tag = "3")]
+    Drive(Drive),
+    /// Tells the gateways to hold back writes that would be ordered after this time.
+    #[prost(message, tag = "4")]
+    Warn(Time),
+    /// *Take* is due so many milliseconds later.
+    #[prost(uint32, tag = "5")]
+    Give(u32),
+    /// The taker has committed that it declines the *give* of this time. The copy goes on.
+    #[prost(message, tag = "12")]
+    TakeBack(Time),
+    /// The taker has committed *take*.
+    #[prost(message, tag = "6")]
+    Release(()),
+    /// The taker has committed this last stage.
+    #[prost(enumeration = "Stage", tag = "7")]
+    End(i32),
+
+    // In the taker's log.
+    /// Begins an attempt at copying these slots, and ends any earlier one.
+    #[prost(message, tag = "8")]
+    Open(SlotSet),
+    #[prost(message, tag = "9")]
+    Parcel(Parcel),
+    /// Makes sure that the slots are never taken, unless they have been.
+    #[prost(message, tag = "10")]
+    Refuse(()),
+    #[prost(message, tag = "11")]
+    Late(Late),
+    #[prost(message, tag = "13")]
+    Decline(Decline),
+}
+
+impl Action {
+    pub fn is_for_taker(&self) -> bool {
+        use Action::{Decline, Late, Open, Parcel, Refuse};
+        matches!(self, Open(_) | Parcel(_) | Refuse(()) | Late(_) | Decline(_))
+    }
+}
+
+/// Makes sure that no *take* follows the *give* of this time, unless one has. The copy is kept.
+#[derive(Clone, Message)]
+pub struct Decline {
+    #[prost(message, required, tag = "1")]
+    pub given_at: Time,
+    /// For a taker that was restored, and does not know the move.
+    #[prost(message, required, tag = "2")]
+    pub slots: SlotSet,
+}
+
+/// Makes a replica the move's driver, or says that the driver is still getting somewhere.
+#[derive(Clone, PartialEq, Message)]
+pub struct Drive {
+    #[prost(uint32, tag = "1")]
+    pub lane: u32,
+    /// The slots below this one have been copied at least once.
+    #[prost(uint32, tag = "2")]
+    pub copied_below: u32,
+    #[prost(message, optional, tag = "3")]
+    pub brake: Option<Brake>,
+}
+
+/// A piece of an encoded [`Shipment`]. It is small, so that no value delays the taker's own writes.
+#[derive(Clone, Message)]
+pub struct Parcel {
+    #[prost(uint64, tag = "1")]
+    pub attempt: u64,
+    /// Its number in its attempt, from 0.
+    #[prost(uint64, tag = "2")]
+    pub number: u64,
+    #[prost(bytes = "bytes", tag = "3")]
+    pub bytes: Bytes,
+    #[prost(bool, tag = "4")]
+    pub ends_shipment: bool,
+}
+
+/// A part of a pass, which the taker applies in one step.
+#[derive(Clone, Message)]
+pub struct Shipment {
+    #[prost(message, repeated, tag = "3")]
+    pub chunks: Vec<SlotChunk>,
+    /// `WB.ONCE` records, as [`crate::state::once::OnceTable::export`] makes them.
+    #[prost(bytes = "bytes", repeated, tag = "4")]
+    pub records: Vec<Bytes>,
+    #[prost(message, repeated, tag = "5")]
+    pub entries: Vec<MovedEntry>,
+    /// How far the copy has got once this shipment is applied.
+    #[prost(message, required, tag = "7")]
+    pub progress: Progress,
+    /// Present at the end of the last pass.
+    #[prost(message, optional, tag = "8")]
+    pub take: Option<Take>,
+    /// A shard that was added to the cluster lacks the scripts that came before it.
+    #[prost(message, repeated, tag = "9")]
+    pub scripts: Vec<MovedScript>,
+}
+
+/// The time of the *give* that it follows, and the giver's last ledger id then.
+#[derive(Clone, Copy, Message)]
+pub struct Take {
+    #[prost(message, required, tag = "1")]
+    pub given_at: Time,
+    #[prost(uint64, tag = "2")]
+    pub last_ledger_id: u64,
+}
+
+#[derive(Clone, Message)]
+pub struct MovedEntry {
+    #[prost(oneof = "EntryChange", tags = "1, 2, 3, 4")]
+    pub change: Option<EntryChange>,
+}
+
+/// What has become of a popped item since the last pass.
+#[derive(Clone, Oneof)]
+pub enum EntryChange {
+    /// The ledger has this entry.
+    #[prost(message, tag = "1")]
+    Listed(Unclaimed),
+    /// It no longer has the entry with this key and id.
+    #[prost(message, tag = "2")]
+    Unlisted(Unclaimed),
+    /// It was popped under `WB.ONCE`, and the giver has yet to hear of its delivery.
+    #[prost(message, tag = "3")]
+    Unsettled(Unclaimed),
+    /// That is no longer so for the items with this `WB.ONCE` id and time.
+    #[prost(message, tag = "4")]
+    Settled(Unclaimed),
+}
+
+impl From<EntryChange> for MovedEntry {
+    fn from(change: EntryChange) -> MovedEntry {
+        MovedEntry { change: Some(change) }
+    }
+}
+
+#[derive(Clone, Message)]
+pub struct MovedScript {
+    #[prost(bytes = "bytes", tag = "1")]
+    pub source: Bytes,
+    #[prost(bool, tag = "2")]
+    pub is_pinned: bool,
+}
+
+#[derive(Clone, Message)]
+pub struct SlotChunk {
+    #[prost(uint32, tag = "1")]
+    pub slot: u32,
+    #[prost(bytes = "bytes", tag = "2")]
+    pub chunk: Bytes,
+    /// It is its slot's last chunk, and the fields below say what the chunks together are.
+    #[prost(bool, tag = "3")]
+    pub is_last: bool,
+    /// They are the keys of a [`keyspace::Patch`], and not the whole slot.
+    #[prost(bool, tag = "4")]
+    pub is_patch: bool,
+    #[prost(bytes = "bytes", repeated, tag = "5")]
+    pub removed: Vec<Bytes>,
+}
+
+/// Lets any replica of the giver go on with a copy that another began. Its times are the giver's.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Progress {
+    /// The slots below `below` have every change up to `through`.
+    #[prost(message, required, tag = "1")]
+    pub through: Time,
+    #[prost(uint32, tag = "2")]
+    pub below: u32,
+    /// Nothing in the copy is newer than this.
+    #[prost(message, required, tag = "3")]
+    pub newest: Time,
+}
+
+impl Progress {
+    /// The value of `below` that covers all slots, and the `WB.ONCE` records too.
+    pub const ALL: u32 = u32::MAX;
+}
+
+/// Entries that the giver's ledger gained after *give*, from pops that came before it.
+#[derive(Clone, Message)]
+pub struct Late {
+    /// These are all such entries whose ids are above `after`, and at most `through`.
+    #[prost(uint64, tag = "1")]
+    pub after: u64,
+    #[prost(uint64, tag = "2")]
+    pub through: u64,
+    #[prost(message, repeated, tag = "3")]
+    pub entries: Vec<Unclaimed>,
+    /// There will be no more.
+    #[prost(bool, tag = "4")]
+    pub is_last: bool,
+    /// Of the first entry above `after`, if its item is too large to go whole.
+    #[prost(message, optional, tag = "5")]
+    pub part: Option<ItemPart>,
+}
+
+/// An entry with only those bytes of its item that begin at `offset`.
+#[derive(Clone, Message)]
+pub struct ItemPart {
+    #[prost(message, required, tag = "1")]
+    pub entry: Unclaimed,
+    #[prost(uint64, tag = "2")]
+    pub offset: u64,
+    #[prost(uint64, tag = "3")]
+    pub total: u64,
+}
+
+/// How far a move has got in its taker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
+pub enum Stage {
+    /// The taker does not know the move.
+    Unknown = 0,
+    Staging = 1,
+    Taken = 2,
+    /// It has the last of the late entries too.
+    Finished = 3,
+    /// It has not taken the slots, and never will.
+    Refused = 4,
+    /// Likewise, for lack of memory.
+    Full = 5,
+}
+
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Standing {
+    #[prost(enumeration = "Stage", tag = "1")]
+    pub stage: i32,
+    /// Names its latest attempt at the copy. It is about the order time at which that began.
+    #[prost(uint64, tag = "2")]
+    pub attempt: u64,
+    /// How many parcels of that attempt it has applied.
+    #[prost(uint64, tag = "3")]
+    pub parcels: u64,
+    #[prost(message, required, tag = "4")]
+    pub progress: Progress,
+    /// It has the giver's ledger entries up to this id.
+    #[prost(uint64, tag = "5")]
+    pub ledger_through: u64,
+    /// It takes the slots after no *give* up to this time.
+    #[prost(message, required, tag = "6")]
+    pub declined: Time,
+    /// It has so many bytes of the item of the late entry with this id.
+    #[prost(uint64, tag = "7")]
+    pub part_id: u64,
+    #[prost(uint64, tag = "8")]
+    pub part_bytes: u64,
+    /// The time of the *give* after which it has taken the slots, if it has.
+    #[prost(message, optional, tag = "9")]
+    pub taken: Option<Time>,
+}
+
+impl Standing {
+    /// Whether its *take* followed an earlier *give* than the one of this time.
+    pub fn took_before(&self, given_at: Time) -> bool {
+        self.taken.is_some_and(|it| it < given_at)
+    }
+}

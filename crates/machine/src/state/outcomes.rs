@@ -1,0 +1,133 @@
+//! Gathers the replies and receipts of a batch's ops as they run.
+
+use std::mem::take;
+
+use bytes::Bytes;
+use timestamp::Time;
+use wire::{OpId, Outcome, Outcomes};
+
+use super::receipts::{self, Receipts};
+
+/// A new `Outcomes` is begun after this many bytes of replies, so that a frame exceeds this by at
+/// most one reply.
+const OUTCOMES_BYTES: usize = 1 << 20;
+
+/// A new one is also begun after this many bytes of receipts, since the receipts of one `Outcomes`
+/// go to the ledger in a single step.
+const RECEIPTS_BYTES: usize = 128 << 10;
+
+/// Outcomes that are still being written.
+#[derive(Default)]
+pub struct OutcomesBuilder {
+    pub first: OpId,
+    codes: Vec<u64>,
+    pub replies: Vec<u8>,
+    receipts: Vec<u8>,
+    /// How many receipts have ever been added, and how many each [`Outcome::Removed`] has.
+    items: u64,
+    removed: Vec<u32>,
+    /// The total size of the items that receipts refer to in `replies`, rather than copy.
+    shared_bytes: usize,
+    /// One of its ops is parked, or has popped under `WB.ONCE`. A later op of the batch may affect
+    /// that op, and these outcomes must be posted before it does.
+    pub must_post_early: bool,
+}
+
+/// Where an op's reply and receipts begin in an [`OutcomesBuilder`].
+#[derive(Clone, Copy)]
+pub struct Mark {
+    pub replies: usize,
+    pub receipts: usize,
+    items: u64,
+}
+
+impl OutcomesBuilder {
+    pub fn new(first: OpId) -> OutcomesBuilder {
+        OutcomesBuilder { first, ..OutcomesBuilder::default() }
+    }
+
+    pub fn next_op(&self) -> OpId {
+        OpId { seq: self.first.seq, index: self.first.index + self.position() }
+    }
+
+    /// Adds a receipt to the op in progress. A lone pop's item ends the reply that was just
+    /// written, so it need not be kept twice.
+    pub fn add_receipt(&mut self, key: &[u8], mut item: &[u8], origin: u64, once: &[u8]) {
+        let (end, mut span) = (self.replies.len().saturating_sub(b"\r\n".len()), 0..0);
+        if let Ok(item_end) = u32::try_from(end)
+            && self.replies[..end].ends_with(item)
+        {
+            span = item_end - item.len() as u32..item_end;
+            self.shared_bytes += take(&mut item).len();
+        }
+        self.items += 1;
+        receipts::pack(self.position(), [key, item, once], origin, span, &mut self.receipts);
+    }
+
+    fn position(&self) -> u32 {
+        self.codes.len() as u32
+    }
+
+    pub fn mark(&self) -> Mark {
+        Mark { replies: self.replies.len(), receipts: self.receipts.len(), items: self.items }
+    }
+
+    /// Ends an op whose reply and receipts were added since `mark`.
+    pub fn push_reply(&mut self, mark: Mark) {
+        let took = self.receipts.len() > mark.receipts;
+        let outcome = if took { Outcome::Took } else { Outcome::Replied };
+        self.codes.push(outcome.code(self.replies.len() - mark.replies));
+    }
+
+    /// As [`OutcomesBuilder::push_reply`], for a script or transaction that has added receipts.
+    pub fn push_removal(&mut self, mark: Mark) {
+        self.removed.push((self.items - mark.items) as u32);
+        self.codes.push(Outcome::Removed.code(self.replies.len() - mark.replies));
+    }
+
+    pub fn push_silent(&mut self, outcome: Outcome) {
+        self.codes.push(outcome.code(0));
+    }
+
+    pub fn is_large(&self) -> bool {
+        self.replies.len() >= OUTCOMES_BYTES || self.receipts.len() >= RECEIPTS_BYTES
+    }
+
+    /// Takes the outcomes so far, if there are any, and goes on with the next op.
+    pub fn finish(&mut self, number: u64, time: Time) -> Option<(Outcomes, Option<Receipts>)> {
+        let first = self.first;
+        self.first = self.next_op();
+        self.must_post_early = false;
+        let codes = drain(&mut self.codes);
+        let (replies, packed) = (drain(&mut self.replies), drain(&mut self.receipts));
+        if codes.is_empty() {
+            return None;
+        }
+        let replies = Bytes::from(replies);
+        let receipts = (!packed.is_empty()).then(|| {
+            let mut receipts = Receipts::new(number, time, packed.into(), replies.clone());
+            if take(&mut self.shared_bytes) < replies.len() / 2 {
+                // The items are a small part of the replies, so the receipts get copies. Referring
+                // to the replies would keep all of those in memory.
+                receipts.retain(|_| true);
+            }
+            receipts
+        });
+        let removed = take(&mut self.removed);
+        Some((
+            Outcomes { number, first, time, codes, replies, removed, is_restart: false },
+            receipts,
+        ))
+    }
+}
+
+/// Empties `buffer` into a vector of exactly the right size. The buffer keeps its capacity for the
+/// next batch, unless it is huge, since growing a new one each time costs more than the copy.
+fn drain<T: Copy>(buffer: &mut Vec<T>) -> Vec<T> {
+    if buffer.capacity() > OUTCOMES_BYTES {
+        return take(buffer);
+    }
+    let exact = buffer.to_vec();
+    buffer.clear();
+    exact
+}

@@ -1,0 +1,105 @@
+//! The replicated side of publish and subscribe: the gateways' reports of their subscribers, and
+//! the messages that an envelope publishes.
+
+use keyspace::limits::cost;
+use keyspace::{Audience, Listener, Topic, TopicKind};
+use prost::Message;
+use resp::Reply;
+use timestamp::Time;
+use wire::{Batch, CENSUS_LIFE, CENSUS_TOPICS_MAX, Census, Publication, TopicCount};
+
+use super::State;
+
+/// One gateway's subscribers in a checkpoint.
+#[derive(Message)]
+pub struct SavedListener {
+    #[prost(fixed64, tag = "1")]
+    session: u64,
+    #[prost(message, required, tag = "2")]
+    until: Time,
+    #[prost(message, repeated, tag = "3")]
+    topics: Vec<TopicCount>,
+    #[prost(bool, tag = "4")]
+    is_partial: bool,
+}
+
+pub fn save(audience: &Audience) -> Vec<SavedListener> {
+    let save_listener = |(session, listener): (u64, &Listener)| {
+        let topics = TopicKind::ALL.into_iter().flat_map(|kind| {
+            listener.counts(kind).map(move |(name, subscribers)| TopicCount {
+                kind: kind as u32,
+                name: name.clone(),
+                subscribers,
+            })
+        });
+        let (until, is_partial) = (listener.until(), listener.is_partial());
+        SavedListener { session, until, topics: topics.collect(), is_partial }
+    };
+    audience.iter().map(save_listener).collect()
+}
+
+pub fn load(saved: Vec<SavedListener>) -> Audience {
+    let mut audience = Audience::default();
+    for SavedListener { session, until, topics, is_partial } in saved {
+        audience.insert(session, Listener::restore(until, is_partial, counts(&topics)));
+    }
+    audience
+}
+
+fn counts(topics: &[TopicCount]) -> impl Iterator<Item = (Topic, u32)> {
+    topics.iter().filter_map(|topic| {
+        let kind = *TopicKind::ALL.get(topic.kind as usize)?;
+        Some((Topic { kind, name: topic.name.clone() }, topic.subscribers))
+    })
+}
+
+impl State {
+    /// The messages of the last envelope. The caller gives them its time.
+    pub fn take_publications(&mut self) -> impl Iterator<Item = Publication> {
+        self.publications.drain(..)
+    }
+
+    /// Keeps what the op with this index has published, now that it cannot be rolled back.
+    pub(super) fn keep_published(&mut self, batch: &Batch, index: u32) {
+        let found = batch.ranks.binary_search_by_key(&index, |rank| rank.index);
+        let rank = found.map_or(0, |position| batch.ranks[position].rank);
+        self.publications.extend(self.effects.published.drain(..).map(|it| Publication {
+            rank,
+            is_sharded: it.is_sharded,
+            channel: it.channel,
+            payload: it.payload,
+            ..Publication::default()
+        }));
+    }
+
+    pub(super) fn take_census(&mut self, session: u64, census: &Census) -> Reply {
+        if census.topics.len() > CENSUS_TOPICS_MAX {
+            return Reply::error("ERR a census with too many topics");
+        }
+        self.effects.meter.charge_request(2 * cost::LOOKUP * census.topics.len());
+        let audience = &mut self.tables.audience;
+        if census.starts_over {
+            audience.forget(session);
+        } else if audience.wants_all_of(session) {
+            return Reply::Integer(0);
+        }
+        audience.update(session, self.tables.stamp + CENSUS_LIFE, counts(&census.topics));
+        self.show_audience();
+        Reply::Integer(1)
+    }
+
+    /// Stops counting the subscribers of a gateway that has fallen silent.
+    pub(super) fn forget_lapsed_listener(&mut self) {
+        if let Some((until, session)) = self.tables.audience.next_lapse()
+            && until <= self.tables.stamp
+        {
+            self.tables.audience.forget(session);
+            self.show_audience();
+        }
+    }
+
+    /// Lets commands see the audience as it is now.
+    fn show_audience(&mut self) {
+        self.effects.audience = self.tables.audience.clone();
+    }
+}

@@ -1,0 +1,148 @@
+//! A shard's copies of popped items, kept in case their replies never arrive.
+
+use std::mem::take;
+use std::ops::Range;
+
+use bytes::Bytes;
+use prost::Message;
+use prost::encoding::WireType;
+use timestamp::Time;
+use wire::put_varint;
+
+/// A popped item, kept until its client is known to have it.
+#[derive(Clone, Message)]
+pub struct Receipt {
+    /// The position of the pop's reply in its `Outcomes`.
+    #[prost(uint32, tag = "1")]
+    pub position: u32,
+    #[prost(bytes = "bytes", tag = "2")]
+    pub key: Bytes,
+    #[prost(bytes = "bytes", tag = "3")]
+    pub item: Bytes,
+    /// The hashed `WB.ONCE` id of the pop, or empty. A repeat of it takes the item over.
+    #[prost(bytes = "bytes", tag = "4")]
+    pub once: Bytes,
+    /// The code of the item's [`keyspace::Origin`].
+    #[prost(fixed64, tag = "5")]
+    pub origin: u64,
+    /// A packed receipt may leave `item` empty, and give the item's range in [`Receipts::replies`]
+    /// instead.
+    #[prost(uint32, tag = "6")]
+    pub item_start: u32,
+    #[prost(uint32, tag = "7")]
+    pub item_end: u32,
+}
+
+/// The receipts of one [`wire::Outcomes`].
+#[derive(Clone, Message)]
+pub struct Receipts {
+    #[prost(uint64, tag = "1")]
+    pub number: u64,
+    #[prost(message, required, tag = "2")]
+    pub time: Time,
+    /// The receipts, encoded end to end. Nearly all are dropped unread, and one string is far
+    /// cheaper to keep and to free than two for each pop.
+    #[prost(bytes = "bytes", tag = "3")]
+    packed: Bytes,
+    /// The replies of the `Outcomes`, if the popped items make up most of them. Otherwise this is
+    /// empty.
+    #[prost(bytes = "bytes", tag = "4")]
+    replies: Bytes,
+    /// When the gateway last said that a client is still at work on all these items, if it has.
+    #[prost(message, optional, tag = "5")]
+    pub renewed: Option<Time>,
+}
+
+impl Receipts {
+    pub fn new(number: u64, time: Time, packed: Bytes, replies: Bytes) -> Receipts {
+        Receipts { number, time, packed, replies, renewed: None }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.packed.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Receipt> + use<> {
+        let (mut packed, replies) = (self.packed.clone(), self.replies.clone());
+        std::iter::from_fn(move || {
+            let mut receipt = Receipt::decode_length_delimited(&mut packed).ok()?;
+            let span = take(&mut receipt.item_start) as usize..take(&mut receipt.item_end) as usize;
+            if !span.is_empty() {
+                receipt.item = replies.slice_ref(replies.get(span)?);
+            }
+            Some(receipt)
+        })
+    }
+
+    /// Drops the receipts that fail `keep`. The others get their own copies of their items, so that
+    /// the replies can be freed.
+    pub fn retain(&mut self, keep: impl FnMut(&Receipt) -> bool) {
+        let mut packed = Vec::new();
+        for Receipt { position, key, item, once, origin, .. } in self.iter().filter(keep) {
+            pack(position, [&key, &item, &once], origin, 0..0, &mut packed);
+        }
+        self.packed = packed.into();
+        self.replies = Bytes::new();
+    }
+}
+
+/// Appends what a length-delimited [`Receipt`] encodes to, without making one for each pop.
+/// The strings are its key, item and `WB.ONCE` id.
+#[inline]
+pub fn pack(
+    position: u32,
+    strings: [&[u8]; 3],
+    origin: u64,
+    item_span: Range<u32>,
+    packed: &mut Vec<u8>,
+) {
+    let put_number = |tag: u8, number: u32, out: &mut Vec<u8>| {
+        if number != 0 {
+            out.push(tag << 3);
+            put_varint(number as usize, out);
+        }
+    };
+    let start = packed.len();
+    packed.push(0);
+    put_number(1, position, packed);
+    for (tag, string) in (2..).zip(strings).filter(|(_, string)| !string.is_empty()) {
+        packed.push(tag << 3 | WireType::LengthDelimited as u8);
+        put_varint(string.len(), packed);
+        packed.extend_from_slice(string);
+    }
+    if origin != 0 {
+        packed.push(5 << 3 | WireType::SixtyFourBit as u8);
+        packed.extend_from_slice(&origin.to_le_bytes());
+    }
+    put_number(6, item_span.start, packed);
+    put_number(7, item_span.end, packed);
+    match packed.len() - start - 1 {
+        short @ ..0x80 => packed[start] = short as u8,
+        long => {
+            let mut length = Vec::new();
+            put_varint(long, &mut length);
+            packed.splice(start..=start, length);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn packing_is_the_receipts_own_encoding() {
+        let strings = [0, 1, 60, 127, 128, 20_000].map(|length| Bytes::from(vec![7; length]));
+        for (key, item) in strings.iter().flat_map(|a| strings.iter().map(move |b| (a, b))) {
+            for (number, once) in [(0, ""), (127, "id"), (128, ""), (u32::MAX, "id")] {
+                let (key, item, once) = (key.clone(), item.clone(), Bytes::from(once));
+                let mut packed = vec![9];
+                let origin = u64::from(number) << 20;
+                pack(number, [&key, &item, &once], origin, number / 2..number, &mut packed);
+                let (position, item_start, item_end) = (number, number / 2, number);
+                let receipt = Receipt { position, key, item, once, origin, item_start, item_end };
+                assert_eq!(packed[1..], receipt.encode_length_delimited_to_vec());
+            }
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! Decides which commands a script may run. Every `redis.call` passes through [`Gate::call`].
+
+use bytes::Bytes;
+use cluster::{Database, slot_of};
+use keyspace::errors::NOT_INTEGER;
+use keyspace::limits::cost;
+use keyspace::{Access, Command, Group, Guard, Level, Listing, Meter};
+use resp::Reply;
+use script::{Flags, Host};
+use timestamp::{Calendar, Time};
+use wire::{Eval, Grant};
+
+pub const FULL: &str = "OOM command not allowed when used memory > 'maxmemory'.";
+const FORBIDDEN: &str = "ERR This Redis command is not allowed from script";
+const WRONG_ARITY: &str = "ERR Wrong number of args calling Redis command from script";
+/// The others may be on other shards, and their reads do not wait for the script.
+const ONE_DATABASE: &str = "ERR a script can use only the database of its connection";
+const CONFINED: &str = "CROSSSLOT Script attempted to access a key outside the hash slot of its \
+    declared keys; declare one, and give them a common {tag}, or use a database other than 0";
+
+/// Commands that a script can run though no shard has them.
+const EMULATED: [&str; 4] = ["echo", "ping", "select", "time"];
+
+/// Commands of a connection or a node, which scripts lack, and the pops that Redis 7.0 refuses too.
+#[rustfmt::skip]
+const REFUSED: &[&str] = &[
+    "acl", "asking", "auth", "blmove", "blpop", "brpop", "brpoplpush", "bzpopmax", "bzpopmin",
+    "client", "cluster", "command", "config", "discard", "exec", "function", "hello", "info",
+    "multi", "psubscribe", "punsubscribe", "quit", "readonly", "readwrite", "reset", "slowlog",
+    "ssubscribe", "subscribe", "sunsubscribe", "unsubscribe", "unwatch", "wait", "watch",
+];
+
+/// The data that a script's commands run on.
+pub trait Data {
+    fn run(&mut self, command: &'static Command, args: &[Bytes]) -> Reply;
+    fn meter(&self) -> &Meter;
+    fn level(&self) -> Level;
+    fn calendar(&self) -> Calendar;
+}
+
+pub struct Gate<'a> {
+    data: &'a mut dyn Data,
+    grant: Grant,
+    time: Time,
+    database: Database,
+    /// The script has selected another database, which may be on another shard.
+    has_left_database: bool,
+    declared_slot: Option<u16>,
+    is_read_only: bool,
+    /// As in Redis, a full shard refuses to add data only until the script's first write, so that
+    /// workers can go on taking jobs.
+    refuses_growth: bool,
+}
+
+impl<'a> Gate<'a> {
+    /// Fails with the script's reply, if it may not run at all.
+    pub fn new(
+        data: &'a mut dyn Data,
+        (eval, flags): (&Eval, Option<Flags>),
+        grant: Grant,
+        (database, time): (Database, Time),
+    ) -> Result<Gate<'a>, Reply> {
+        if let Some(Flags { is_read_only: false, allows_oom }) = flags {
+            if eval.is_read_only {
+                return Err(Reply::error(
+                    "ERR Can not execute a script with write flag using *_ro command.",
+                ));
+            }
+            if grant.is_full && !allows_oom {
+                return Err(Reply::error(FULL));
+            }
+        }
+        Ok(Gate {
+            data,
+            time,
+            database,
+            has_left_database: false,
+            declared_slot: eval.keys.first().map(|key| slot_of(key)),
+            is_read_only: eval.is_read_only || flags.is_some_and(|flags| flags.is_read_only),
+            refuses_growth: grant.is_full && flags.is_none(),
+            grant,
+        })
+    }
+
+    fn check(&self, command: &Command, args: &[Bytes]) -> Result<(), &'static str> {
+        let is_write = command.access == Access::Write;
+        if !keyspace::fits_arity(command.arity, args) {
+            Err(WRONG_ARITY)
+        } else if command.group == Group::Scripting || command.blocking && is_refused(&args[0]) {
+            Err(FORBIDDEN)
+        } else if command.name == "xread" && asks_to_block(args) {
+            Err("ERR xread command is not allowed with BLOCK option from scripts")
+        } else if !self.is_permitted(command, args) {
+            Err("NOPERM The user executing the script can't run this command with these arguments")
+        } else if is_write && self.is_read_only {
+            Err("ERR Write commands are not allowed from read-only scripts.")
+        } else if command.spans_databases() {
+            Err(ONE_DATABASE)
+        } else if command.grows && self.refuses_growth {
+            Err(FULL)
+        } else if self.has_left_database {
+            Err(ONE_DATABASE)
+        } else if self.grant.is_confined && !self.stays_in_slot(command, args) {
+            Err(CONFINED)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn is_permitted(&self, command: &Command, args: &[Bytes]) -> bool {
+        let has_role =
+            self.grant.is_admin || command.access == Access::Read || command.scope.is_keyed();
+        has_role && self.guard().is_none_or(|it| it.check(self.database, command, args).is_ok())
+    }
+
+    fn guard(&self) -> Option<Guard<'_>> {
+        Some(Guard::new(self.grant.permissions.as_ref()?, self.data.meter()))
+    }
+
+    fn stays_in_slot(&self, command: &Command, args: &[Bytes]) -> bool {
+        let is_in_slot = |key: &&Bytes| {
+            self.data.meter().charge(key.len()) && Some(slot_of(key)) == self.declared_slot
+        };
+        command.scope.is_keyed() && command.keys(args).iter().all(is_in_slot)
+    }
+
+    /// Answers a command that is not in the keyspace's table.
+    fn emulate(&mut self, args: &[Bytes]) -> Reply {
+        let name = EMULATED.into_iter().find(|name| is(&args[0], name));
+        match (name, &args[1..]) {
+            (Some("ping"), []) => Reply::simple("PONG"),
+            (Some("ping" | "echo"), [message]) => Reply::Bulk(message.clone()),
+            (Some("select"), [number]) => match resp::parse_integer(number).map(Database::new) {
+                Some(Some(database)) => {
+                    self.has_left_database = database != self.database;
+                    Reply::OK
+                }
+                Some(None) => Reply::error("ERR DB index is out of range"),
+                None => NOT_INTEGER,
+            },
+            (Some("time"), []) => {
+                let micros = self.data.calendar().date(self.time).nanos() / 1000;
+                let parts = [micros / 1_000_000, micros % 1_000_000];
+                Reply::Array(parts.map(|part| Reply::bulk(part.to_string())).into())
+            }
+            (Some("ping"), _) => keyspace::errors::arity("ping"),
+            (Some(_), _) => Reply::error(WRONG_ARITY),
+            (None, _) if is_refused(&args[0]) => Reply::error(FORBIDDEN),
+            (None, _) => Reply::error("ERR Unknown Redis command called from script"),
+        }
+    }
+}
+
+impl Host for Gate<'_> {
+    fn call(&mut self, args: &[Bytes]) -> Reply {
+        self.data.meter().charge(cost::ARGUMENT);
+        let Some(command) = self.data.level().lookup(&args[0]) else { return self.emulate(args) };
+        if let Err(refusal) = self.check(command, args) {
+            return Reply::error(refusal);
+        }
+        self.refuses_growth &= command.access == Access::Read;
+        let mut reply = self.data.run(command, args);
+        if let Some(guard) = self.guard()
+            && let Some(listing) = Listing::of(command, args)
+        {
+            guard.conceal(listing, &mut reply);
+        }
+        reply
+    }
+
+    fn permits(&self, args: &[Bytes]) -> Option<bool> {
+        match self.data.level().lookup(&args[0]) {
+            Some(command) => Some(self.is_permitted(command, args)),
+            None if is_refused(&args[0]) => Some(false),
+            None => EMULATED.iter().any(|name| is(&args[0], name)).then_some(true),
+        }
+    }
+
+    fn charge(&mut self, work: usize) -> Option<usize> {
+        let meter = self.data.meter();
+        meter.charge(work).then(|| meter.work_left())
+    }
+}
+
+fn asks_to_block(xread: &[Bytes]) -> bool {
+    xread.iter().take_while(|word| !is(word, "streams")).any(|word| is(word, "block"))
+}
+
+fn is_refused(name: &[u8]) -> bool {
+    REFUSED.iter().any(|refused| is(name, refused)) || name.get(..3).is_some_and(|it| is(it, "wb."))
+}
+
+fn is(word: &[u8], name: &str) -> bool {
+    word.eq_ignore_ascii_case(name.as_bytes())
+}

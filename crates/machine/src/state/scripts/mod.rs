@@ -1,0 +1,307 @@
+//! Runs the commands of the group `scripting`.
+//!
+//! The log has the call and not its effects, so every replica runs the script. The crate `script`
+//! makes that deterministic. Here a script is one request, with one meter and one undo log: if it
+//! is stopped, nothing has changed. An error of its own undoes nothing, as in Redis.
+
+mod cache;
+mod gate;
+mod oversight;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cluster::{Database, ScriptCall};
+use keyspace::errors::error;
+use keyspace::limits::cost;
+use keyspace::{Command, Excess, Level, Meter, Reading, UndoLog};
+use resp::Reply;
+use script::{Input, Script, Sha};
+use timestamp::Time;
+use wire::{Code, Eval, Grant, ScriptCommand};
+
+use super::State;
+use super::moves::MovedScript;
+pub use cache::{SavedScripts, ScriptCache};
+use gate::{Data, Gate};
+pub use oversight::{Oversight, Witness};
+
+const NO_SCRIPT: Reply = error("NOSCRIPT No matching script. Please use EVAL.");
+const STOPPED: Reply = error("ERR the operator has stopped this shard's scripts, so nothing ran");
+const CACHE_FULL: Reply = error("OOM the loaded scripts take all their room; see SCRIPT FLUSH");
+
+/// A script is never seen running, since its replica does nothing else meanwhile.
+const NOT_BUSY: Reply = error("NOTBUSY No scripts in execution right now.");
+
+const HELP: [&str; 5] = [
+    "SCRIPT <subcommand> [<arg> ...]. Subcommands are:",
+    "LOAD script",
+    "EXISTS sha1 [sha1 ...]",
+    "FLUSH [SYNC | ASYNC]",
+    "KILL",
+];
+
+/// The script that a command names or brings.
+enum Found<'a> {
+    Cached(Arc<Script>),
+    New(Sha, &'a Bytes),
+}
+
+impl Found<'_> {
+    fn sha(&self) -> Sha {
+        match self {
+            Found::Cached(script) => script.sha(),
+            Found::New(sha, _) => *sha,
+        }
+    }
+
+    /// Compiling is charged only for a script that is new to the shard. One that a replica has
+    /// loaded from a checkpoint is compiled again for free, since its peers did no such work.
+    fn compile(self, meter: &Meter) -> Result<Arc<Script>, Reply> {
+        match self {
+            Found::Cached(script) => Ok(script),
+            Found::New(_, source) => Script::compile(source, |it| charge(meter, it)).map(Arc::new),
+        }
+    }
+}
+
+fn charge(meter: &Meter, work: usize) -> Result<(), Reply> {
+    meter.charge(work).then_some(()).ok_or(Excess::Script.reply())
+}
+
+/// The keys as a read outside the log sees them, and what that read has depended on so far.
+struct Reader<'a> {
+    state: &'a State,
+    meter: &'a Meter,
+    at: (Database, Time),
+    salt: u64,
+    stamp: Time,
+    expires: Time,
+}
+
+impl Data for Reader<'_> {
+    fn run(&mut self, command: &'static Command, args: &[Bytes]) -> Reply {
+        if let Some(reply) = self.state.tables.audience.read(command, args, self.meter) {
+            return reply;
+        }
+        let (database, time) = self.at;
+        let reading =
+            self.state.keyspace.read_metered(database, command, args, time, self.salt, self.meter);
+        self.stamp = self.stamp.max(reading.stamp);
+        self.expires = self.expires.min(reading.expires);
+        reading.reply
+    }
+
+    fn meter(&self) -> &Meter {
+        self.meter
+    }
+
+    fn calendar(&self) -> timestamp::Calendar {
+        self.state.keyspace.calendar()
+    }
+
+    fn level(&self) -> Level {
+        self.state.level()
+    }
+}
+
+impl Data for State {
+    fn run(&mut self, _: &'static Command, args: &[Bytes]) -> Reply {
+        let reply = self.run_command(args);
+        // Nothing blocks in a script.
+        self.effects.blocked_on.clear();
+        reply
+    }
+
+    fn meter(&self) -> &Meter {
+        &self.effects.meter
+    }
+
+    fn calendar(&self) -> timestamp::Calendar {
+        self.keyspace.calendar()
+    }
+
+    fn level(&self) -> Level {
+        self.tables.levels.in_force()
+    }
+}
+
+impl State {
+    /// Runs a logged command, within a request that has begun.
+    #[inline(never)]
+    pub(super) fn run_script_command(&mut self, args: &[Bytes]) -> Result<Reply, Reply> {
+        let (grant, command) = parse(args)?;
+        let grant = self.confine(grant, self.effects.database);
+        self.effects.meter.admit_script();
+        match command {
+            ScriptCommand::Eval(eval) => {
+                let found = self.find_script(eval.code, &self.effects.meter)?;
+                self.oversee(found.sha(), |state, call| {
+                    let (script, time) = (found.compile(&state.effects.meter)?, state.tables.stamp);
+                    // A script that the cache has no room for can still run.
+                    _ = state.tables.scripts.keep(&script, false, time);
+                    if state.effects.undo.is_none() {
+                        state.effects.undo = Some(UndoLog::default());
+                        state.effects.unshared_string = None;
+                    }
+                    state.effects.removals.get_or_insert_default();
+                    let at = (state.effects.database, time);
+                    let is_repeat = state.last_script.replace(script.sha()) == Some(script.sha());
+                    run(&script, &eval, grant, state, at, call.number, is_repeat)
+                })
+            }
+            ScriptCommand::Load(source) => {
+                let script = self.compile_script(source)?;
+                self.tables.scripts.keep(&script, true, self.tables.stamp).or(Err(CACHE_FULL))?;
+                Ok(Reply::bulk(script.sha().to_string()))
+            }
+            ScriptCommand::Flush => {
+                self.tables.scripts.flush(self.tables.stamp);
+                Ok(Reply::OK)
+            }
+            other => self.describe_scripts(other, &self.effects.meter),
+        }
+    }
+
+    /// Runs a read-only command outside the log.
+    #[inline(never)]
+    pub(super) fn read_script_command(
+        &self,
+        args: &[Bytes],
+        at: (Database, Time),
+        salt: u64,
+    ) -> Reading {
+        let mut meter = Meter::default();
+        meter.admit_script();
+        let stamp = self.tables.stamp;
+        let mut reader = Reader { state: self, meter: &meter, at, salt, stamp, expires: Time::MAX };
+        let (Ok(reply) | Err(reply)) = parse(args).and_then(|(grant, command)| match command {
+            ScriptCommand::Eval(eval) if eval.is_read_only => {
+                let found = self.find_script(eval.code, &meter)?;
+                self.oversight.note_beginning(found.sha(), None);
+                let reply = found.compile(&meter).and_then(|script| {
+                    run(&script, &eval, self.confine(grant, at.0), &mut reader, at, salt, false)
+                });
+                self.oversight.note_end();
+                reply
+            }
+            other => self.describe_scripts(other, &meter),
+        });
+        let Reader { stamp, expires, .. } = reader;
+        Reading { reply, stamp, expires, is_repeatable: false, work: meter.work() }
+    }
+
+    /// Takes a script that a client has given to another shard. If it does not compile, that shard
+    /// says so.
+    pub(super) fn keep_script(&mut self, source: &Bytes, pins: bool) -> Reply {
+        self.effects.meter.admit_script();
+        let script = self.compile_script(source);
+        match script.map(|script| self.tables.scripts.keep(&script, pins, self.tables.stamp)) {
+            Ok(Err(_)) if pins => CACHE_FULL,
+            _ => Reply::OK,
+        }
+    }
+
+    /// Takes the scripts that a giver had at `time`, unless `SCRIPT FLUSH` has run here since.
+    pub(super) fn import_scripts(&mut self, scripts: &[MovedScript], time: Time) {
+        if time < self.tables.scripts.flushed_at() {
+            return;
+        }
+        let own_meter = std::mem::take(&mut self.effects.meter);
+        for moved in scripts {
+            // Its parcel's size bounds the work, and no script may be left out for lack of budget.
+            self.effects.meter = Meter::default();
+            self.keep_script(&moved.source, moved.is_pinned);
+        }
+        self.effects.meter = own_meter;
+    }
+
+    /// Fails if the command is an `EVALSHA` of a script that this shard lacks.
+    pub(super) fn check_script_is_known(&self, args: &[Bytes]) -> Result<(), Reply> {
+        match args {
+            [name, sha, ..] if name.eq_ignore_ascii_case(b"evalsha") => {
+                self.find_script(Code::Sha(sha), &self.effects.meter).map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Numbers some logged work of the interpreter, and does it unless the operator has stopped it.
+    fn oversee<T>(
+        &mut self,
+        script: Sha,
+        work: impl FnOnce(&mut State, ScriptCall) -> Result<T, Reply>,
+    ) -> Result<T, Reply> {
+        let number = self.tables.scripts.count_call();
+        let call = ScriptCall { number, nanos: self.tables.stamp.nanos() };
+        self.oversight.note_beginning(script, Some(call));
+        let result = if self.oversight.has_stopped(call) { Err(STOPPED) } else { work(self, call) };
+        self.oversight.note_end();
+        result
+    }
+
+    fn compile_script(&mut self, source: &Bytes) -> Result<Arc<Script>, Reply> {
+        match self.find_script(Code::Source(source), &self.effects.meter)? {
+            Found::Cached(script) => Ok(script),
+            new => self.oversee(new.sha(), |state, _| new.compile(&state.effects.meter)),
+        }
+    }
+
+    fn find_script<'a>(&self, code: Code<'a>, meter: &Meter) -> Result<Found<'a>, Reply> {
+        let cached = |sha| self.tables.scripts.get(sha).cloned().map(Found::Cached);
+        match code {
+            Code::Sha(digits) => Sha::parse(digits).and_then(cached).ok_or(NO_SCRIPT),
+            Code::Source(source) => {
+                Script::check_length(source)?;
+                charge(meter, 2 * source.len())?;
+                let sha = Sha::of(source);
+                Ok(cached(sha).unwrap_or(Found::New(sha, source)))
+            }
+        }
+    }
+
+    fn describe_scripts(&self, command: ScriptCommand, meter: &Meter) -> Result<Reply, Reply> {
+        match command {
+            ScriptCommand::Exists(names) => {
+                meter.charge(names.len() * cost::NEXT_ENTRY);
+                let exists = |name| Sha::parse(name).and_then(|sha| self.tables.scripts.get(sha));
+                let flags = names.iter().map(|name| Reply::Integer(exists(name).is_some().into()));
+                Ok(Reply::Array(flags.collect()))
+            }
+            ScriptCommand::Kill => Err(NOT_BUSY),
+            ScriptCommand::Help => Ok(Reply::Array(HELP.map(Reply::simple).into())),
+            _ => Err(Reply::error("ERR not a read")),
+        }
+    }
+}
+
+/// Whether a script has ended with the error that its commands get on a full shard.
+pub fn has_met_full_shard(reply: &Reply) -> bool {
+    matches!(reply, Reply::Error(text) if text.starts_with(gate::FULL))
+}
+
+fn parse(args: &[Bytes]) -> Result<(Grant, ScriptCommand<'_>), Reply> {
+    let (grant, sent) =
+        Grant::split_off(args).ok_or(Reply::error("ERR the script has no grant"))?;
+    Ok((grant, ScriptCommand::parse(sent)?))
+}
+
+fn run(
+    script: &Script,
+    eval: &Eval,
+    grant: Grant,
+    data: &mut dyn Data,
+    at: (Database, Time),
+    salt: u64,
+    is_repeat: bool,
+) -> Result<Reply, Reply> {
+    let seed = wire::fingerprint([at.1.nanos(), salt].map(u64::to_le_bytes).as_flattened());
+    let input = Input {
+        keys: eval.keys,
+        arguments: eval.arguments,
+        seed: u64::from(seed) << 16,
+        is_repeat,
+    };
+    let mut gate = Gate::new(data, (eval, script.flags()), grant, at)?;
+    script::run(script, &input, &mut gate).map_err(|_| data.meter().stop_script().reply())
+}

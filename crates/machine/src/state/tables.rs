@@ -1,0 +1,199 @@
+//! The replicated state beside the keys, and its form in a checkpoint.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use prost::Message;
+use timestamp::{Calendar, Time};
+use wire::{Malformed, Op, Outcomes, Settlement};
+
+use super::calendar::ShardCalendar;
+use super::ledger::{Ledger, Unclaimed};
+use super::levels::Levels;
+use super::moves::{Moves, SavedMoves};
+use super::once::{OnceTable, SavedOnceTable};
+use super::pubsub;
+use super::receipts::Receipts;
+use super::scripts::{SavedScripts, ScriptCache};
+use super::session::{Counters, Overdue, Session};
+use super::uploads::{SavedUpload, Uploads};
+use super::waiters::{Waiter, Waiters};
+
+/// Cloning is cheap: the large parts are shared until they change.
+#[derive(Clone, Default)]
+pub struct Tables {
+    /// The stamp that the last applied envelope gave to the keys that it wrote.
+    pub stamp: Time,
+    pub(super) next_chores: Time,
+    pub calendar: ShardCalendar,
+    pub(super) sessions: BTreeMap<u64, Session>,
+    pub(super) waiters: Waiters,
+    /// Lists that may have items for blocked pops, which no envelope has yet had the budget to
+    /// wake.
+    pub(super) wake_backlog: VecDeque<Bytes>,
+    pub(super) ledger: Ledger,
+    pub(super) once: OnceTable,
+    pub moves: Moves,
+    pub(super) audience: keyspace::Audience,
+    pub(super) counting_debt: keyspace::CountingDebt,
+    pub(crate) scripts: ScriptCache,
+    pub levels: Levels,
+    pub(super) uploads: Uploads,
+}
+
+#[derive(Message)]
+struct SavedTables {
+    #[prost(message, required, tag = "1")]
+    stamp: Time,
+    #[prost(message, required, tag = "2")]
+    next_chores: Time,
+    #[prost(message, required, tag = "57")]
+    calendar: ShardCalendar,
+    #[prost(message, repeated, tag = "3")]
+    sessions: Vec<SavedSession>,
+    #[prost(message, repeated, tag = "4")]
+    waiters: Vec<Waiter>,
+    #[prost(uint64, tag = "5")]
+    last_ticket: u64,
+    #[prost(message, repeated, tag = "6")]
+    ledger: Vec<Unclaimed>,
+    #[prost(uint64, tag = "7")]
+    last_ledger_id: u64,
+    #[prost(message, required, tag = "8")]
+    once: SavedOnceTable,
+    #[prost(bytes = "bytes", repeated, tag = "9")]
+    wake_backlog: Vec<Bytes>,
+    #[prost(message, required, tag = "10")]
+    moves: SavedMoves,
+    #[prost(message, repeated, tag = "18")]
+    audience: Vec<pubsub::SavedListener>,
+    #[prost(uint64, tag = "41")]
+    counting_debt: u64,
+    #[prost(message, required, tag = "25")]
+    scripts: SavedScripts,
+    #[prost(message, required, tag = "15")]
+    levels: Levels,
+    #[prost(message, repeated, tag = "13")]
+    uploads: Vec<SavedUpload>,
+}
+
+#[derive(Message)]
+struct SavedSession {
+    #[prost(fixed64, tag = "1")]
+    id: u64,
+    #[prost(bytes = "bytes", tag = "2")]
+    node: Bytes,
+    #[prost(message, required, tag = "3")]
+    last_heard: Time,
+    #[prost(message, required, tag = "4")]
+    counters: Counters,
+    #[prost(message, repeated, tag = "5")]
+    outbox: Vec<Outcomes>,
+    #[prost(message, repeated, tag = "6")]
+    receipts: Vec<Receipts>,
+    #[prost(message, repeated, tag = "7")]
+    overdue: Vec<Overdue>,
+    #[prost(message, optional, tag = "8")]
+    settling: Option<Settlement>,
+}
+
+impl Tables {
+    /// Encodes the tables. Replicas at the same position produce the same bytes.
+    pub fn encode(&self) -> Vec<u8> {
+        let sessions = self.sessions.iter().map(|(&id, session)| SavedSession {
+            id,
+            node: session.node.clone(),
+            last_heard: session.last_heard,
+            counters: session.counters,
+            outbox: session.outbox.iter().map(|each| Outcomes::clone(each)).collect(),
+            receipts: session.receipts.clone().into(),
+            overdue: session.overdue.to_vec(),
+            settling: session.settling.clone(),
+        });
+        let saved = SavedTables {
+            stamp: self.stamp,
+            next_chores: self.next_chores,
+            calendar: self.calendar,
+            sessions: sessions.collect(),
+            waiters: self.waiters.iter().cloned().collect(),
+            last_ticket: self.waiters.last_ticket,
+            ledger: self.ledger.iter().cloned().collect(),
+            last_ledger_id: self.ledger.last_id,
+            once: self.once.save(),
+            scripts: self.scripts.save(),
+            levels: self.levels.clone(),
+            uploads: self.uploads.save(),
+            wake_backlog: self.wake_backlog.clone().into(),
+            moves: self.moves.save(),
+            audience: pubsub::save(&self.audience),
+            counting_debt: self.counting_debt.0,
+        };
+        saved.encode_to_vec()
+    }
+
+    pub fn decode(bytes: Bytes) -> Result<Tables, Malformed> {
+        // Decoding from a slice copies each string, so that none keeps the whole input in memory.
+        let saved = SavedTables::decode(&bytes[..])?;
+        let mut tables =
+            Tables { stamp: saved.stamp, next_chores: saved.next_chores, ..Tables::default() };
+        for session in saved.sessions {
+            let restored = Session {
+                node: session.node,
+                last_heard: session.last_heard.min(saved.stamp),
+                counters: session.counters,
+                outbox_bytes: session.outbox.iter().map(|each| each.replies.len()).sum(),
+                outbox: session.outbox.into_iter().map(Arc::new).collect(),
+                receipts: session.receipts.into(),
+                overdue: Arc::new(session.overdue),
+                settling: session.settling,
+            };
+            tables.sessions.insert(session.id, restored);
+        }
+        for waiter in saved.waiters {
+            Op::decode(waiter.op.clone())?;
+            if !tables.sessions.contains_key(&waiter.session) {
+                return Err(Malformed::Content("a waiter without its session"));
+            }
+            tables.waiters.restore(waiter);
+        }
+        tables.waiters.last_ticket = saved.last_ticket;
+        saved.ledger.into_iter().for_each(|entry| tables.ledger.restore(entry));
+        tables.ledger.last_id = saved.last_ledger_id;
+        tables.scripts = ScriptCache::load(saved.scripts)?;
+        tables.calendar = saved.calendar;
+        tables.levels = saved.levels;
+        tables.uploads = Uploads::load(saved.uploads);
+        tables.once = OnceTable::load(saved.once)?;
+        tables.wake_backlog = saved.wake_backlog.into();
+        tables.moves = Moves::load(saved.moves)?;
+        tables.audience = pubsub::load(saved.audience);
+        tables.counting_debt = keyspace::CountingDebt(saved.counting_debt);
+        Ok(tables)
+    }
+
+    pub fn calendar(&self) -> Calendar {
+        self.calendar.get()
+    }
+
+    /// The memory taken by the tables that writers can make grow. The audience has a limit of its
+    /// own, so that subscribers cannot get writes refused.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.ledger.bytes() + self.once.bytes() + self.waiters.bytes() + self.uploads.bytes()
+    }
+
+    pub(super) fn check_invariants(&self) {
+        self.sessions.values().for_each(|session| session.check_invariants(self.stamp));
+        assert!(self.waiters.iter().all(|waiter| self.sessions.contains_key(&waiter.session)));
+        self.waiters.check_invariants();
+        self.ledger.check_invariants();
+        self.once.check_invariants();
+        self.uploads.check_invariants();
+        self.moves.check_invariants();
+    }
+
+    pub fn outcomes_after(&self, session: u64, number: u64) -> impl Iterator<Item = &Outcomes> {
+        self.sessions.get(&session).into_iter().flat_map(move |it| it.outcomes_after(number))
+    }
+}

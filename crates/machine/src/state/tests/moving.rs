@@ -1,0 +1,259 @@
+//! A giver and a taker, whose steps come in orders that a cluster seldom produces. Where a test is for
+//! a rule, it also shows the harm that is done without it.
+
+use cluster::{ShardId, founding_slots};
+use wire::{MoveCommand, StartMove};
+
+use super::*;
+use crate::export::Exporter;
+use crate::state::moves::{Action, Decline, Departure, Parcel, Progress, Stage, Standing, Step};
+
+/// The slot of `{b}`.
+const SLOT: u16 = 3300;
+
+struct Move {
+    giver: Rig,
+    taker: Rig,
+    exporter: Exporter,
+    attempt: u64,
+    next_number: u64,
+}
+
+impl Move {
+    fn start(without: Option<Rule>) -> Move {
+        let [mut giver, taker] = [0, 1].map(|shard| {
+            let slots = founding_slots(ShardId(shard), 2);
+            let mut state = State::new(slots.clone(), Keyspace::new(slots), Tables::default());
+            state.rules = Rules::without(without);
+            Rig { state, ..Rig::new() }
+        });
+        let slots = SlotSet::from(SLOT..SLOT + 1);
+        let start = StartMove { giver: 0, taker: 1, slots: slots.clone(), pace: 0 };
+        giver.run_op(Op::Move(Box::new(MoveCommand::Start(start))));
+        let exporter = Exporter::new(slots.clone(), Progress::default(), Rules::default());
+        let mut it = Move { giver, taker, exporter, attempt: 0, next_number: 0 };
+        it.attempt = it.step(Action::Open(slots)).attempt;
+        it
+    }
+
+    fn departure(&self) -> Departure {
+        self.giver.state.tables.moves.departure().unwrap().clone()
+    }
+
+    /// Runs a step in the log that it belongs in, after a restart from a checkpoint.
+    fn step(&mut self, action: Action) -> Standing {
+        let time = self.giver.time.max(self.taker.time);
+        let (id, is_for_taker) = (self.departure().id, action.is_for_taker());
+        let rig = if is_for_taker { &mut self.taker } else { &mut self.giver };
+        rig.time = time;
+        rig.restart();
+        let step = Step { id, giver: 0, action: Some(action) };
+        match rig.run_op(Op::MoveStep(step.encode_to_vec().into())) {
+            Reply::Bulk(standing) => Standing::decode(standing).unwrap(),
+            _ => Standing::default(),
+        }
+    }
+
+    /// The parcels of the next pass, one for each shipment.
+    fn pass(&mut self) -> Vec<Parcel> {
+        self.exporter.begin_pass(&self.giver.state, &self.departure());
+        let mut parcels = Vec::new();
+        while self.exporter.is_in_pass() {
+            let bytes = self.exporter.next_shipment().encode_to_vec().into();
+            let (attempt, number) = (self.attempt, self.next_number);
+            parcels.push(Parcel { attempt, number, bytes, ends_shipment: true });
+            self.next_number += 1;
+        }
+        parcels
+    }
+
+    /// Sends a pass, and returns its size.
+    fn copy(&mut self) -> usize {
+        let parcels = self.pass();
+        let bytes = parcels.iter().map(|it| it.bytes.len()).sum();
+        parcels.into_iter().for_each(|parcel| _ = self.step(Action::Parcel(parcel)));
+        bytes
+    }
+
+    fn give(&mut self) {
+        self.step(Action::Warn(self.giver.time));
+        self.step(Action::Give(0));
+    }
+
+    fn take_back(&mut self) {
+        let Departure { given_at, slots, .. } = self.departure();
+        assert_eq!(self.step(Action::Decline(Decline { given_at, slots })).declined, given_at);
+        self.step(Action::TakeBack(given_at));
+    }
+
+    fn owners(&self) -> [bool; 2] {
+        [&self.giver, &self.taker].map(|rig| rig.state.keyspace.owns(SLOT))
+    }
+}
+
+#[test]
+fn a_take_does_not_pass_a_parcel_that_was_lost() {
+    let read_after_the_move = |without| {
+        let mut it = Move::start(without);
+        it.copy();
+        it.giver.run("SET {b}key acknowledged");
+        let lost = it.pass();
+        it.give();
+        let last = it.pass();
+        for parcel in last.iter().chain(&lost).chain(&last) {
+            it.step(Action::Parcel(parcel.clone()));
+        }
+        assert_eq!(it.owners(), [false, true]);
+        it.taker.read("GET {b}key")
+    };
+    let expected = [Reply::bulk("acknowledged"), Reply::Nil];
+    assert_eq!([None, Some(Rule::ParcelsInOrder)].map(read_after_the_move), expected);
+}
+
+/// `FLUSHALL` runs in both shards between *give* and *take*.
+#[test]
+fn no_key_outlives_a_flush_that_both_shards_have_answered() {
+    let is_missed = |without| {
+        let mut it = Move::start(without);
+        it.giver.run("SET {b}key old");
+        it.give();
+        let outcomes =
+            [&mut it.giver, &mut it.taker].map(|rig| rig.send(2, &[command("FLUSHALL")]));
+        it.copy();
+        let is_answered = outcomes.iter().all(|outcomes| outcomes[0].0 == Outcome::Replied);
+        is_answered && it.taker.read("GET {b}key") != Reply::Nil
+    };
+    assert_eq!([None, Some(Rule::KeylessWaitsForTake)].map(is_missed), [false, true]);
+}
+
+/// Two writes of one pipeline are on their way. The slot leaves before the first and is back before
+/// the second.
+#[test]
+fn a_write_does_not_pass_one_that_was_turned_away() {
+    let list_after = |without| {
+        let mut it = Move::start(without);
+        let [first, second] =
+            ["RPUSH {b}q 1", "RPUSH {b}q 2"].map(|line| it.giver.batch(2, &[command(line)]));
+        it.give();
+        assert_eq!(it.giver.apply(2, vec![first])[0].0, Outcome::Void);
+        it.take_back();
+        it.giver.apply(2, vec![second]);
+        it.giver.read("LINDEX {b}q 0")
+    };
+    let expected = [Reply::Nil, Reply::bulk("2")];
+    assert_eq!([None, Some(Rule::BounceStallsSession)].map(list_after), expected);
+}
+
+#[test]
+fn the_steps_that_ended_one_hand_over_do_not_disturb_the_next() {
+    let mut it = Move::start(None);
+    it.give();
+    let (Departure { given_at, slots, .. }, late_take) = (it.departure(), it.pass());
+    it.take_back();
+    it.giver.run("SET {b}key between");
+    it.give();
+    it.step(Action::TakeBack(given_at));
+    it.step(Action::Decline(Decline { given_at, slots }));
+    assert_eq!(it.step(Action::Parcel(late_take[0].clone())).stage(), Stage::Staging);
+    assert_eq!(it.owners(), [false, false]);
+    it.copy();
+    assert_eq!(it.owners(), [false, true]);
+    assert_eq!(it.taker.read("GET {b}key"), Reply::bulk("between"));
+}
+
+#[test]
+fn a_large_ledger_is_copied_before_give_and_only_its_changes_after() {
+    let mut it = Move::start(None);
+    it.giver.run(&format!("RPUSH {{b}}q{}", numbered("job", 6000)));
+    it.giver.send(2, &[command("LPOP {b}q 3000")]);
+    it.giver.doubt(2, 1);
+    it.giver.send(3, &[once("settled", "LPOP {b}q 10")]);
+    it.giver.send(4, &[once("unsettled", "LPOP {b}q 2000")]);
+    let first = it.copy();
+    (1..3000).step_by(100).for_each(|id| _ = it.giver.run(&format!("WB.DROP {{b}}q {id}")));
+    it.giver.doubt(3, 1);
+    it.give();
+    assert!(it.copy() < first / 50);
+    let ledger = |rig: &Rig| Vec::from_iter(rig.state.ledger().iter().cloned());
+    assert_eq!(ledger(&it.taker).len(), 2980);
+    assert_eq!(ledger(&it.taker), ledger(&it.giver));
+
+    // Repeats take each item over once, from the ledger or from among the unsettled.
+    for (id, count) in [("settled", 10), ("unsettled", 2000)] {
+        it.taker.send(5, &[once(id, &format!("LPOP {{b}}q {count}"))]);
+        it.taker.doubt(5, 1);
+    }
+    assert_eq!(ledger(&it.taker).len(), 4980);
+}
+
+#[test]
+fn a_late_entry_with_a_large_item_comes_in_parts() {
+    let mut it = Move::start(None);
+    it.giver.run("RPUSH {b}q small x:1000000 last");
+    it.giver.send(2, &[command("LPOP {b}q 3")]);
+    it.give();
+    it.copy();
+    let mut standing = it.step(Action::Refuse(()));
+    it.step(Action::Release(()));
+    it.giver.doubt(2, 1);
+    while standing.stage() == Stage::Taken {
+        let late = crate::late::late_entries(&it.giver.state, &it.departure(), &standing);
+        assert!(late.encoded_len() < 300_000);
+        it.step(Action::Late(late.clone()));
+        standing = it.step(Action::Late(late));
+    }
+    let items = |rig: &Rig| Vec::from_iter(rig.state.ledger().iter().map(|it| it.item.clone()));
+    assert!(items(&it.taker) == items(&it.giver) && items(&it.taker).len() == 3);
+}
+
+#[test]
+fn a_receipt_that_is_renewed_without_end_holds_up_its_own_slots_move_for_a_minute() {
+    let mut it = Move::start(None);
+    it.giver.run("RPUSH {b}q moves");
+    it.giver.run("RPUSH {c}q stays");
+    it.giver.send(2, &[multi(["LPOP {b}q"]), multi(["LPOP {c}q"])]);
+    it.give();
+    it.copy();
+    let standing = it.step(Action::Refuse(()));
+    it.step(Action::Release(()));
+    let mut seconds = 0;
+    let late = loop {
+        let late = crate::late::late_entries(&it.giver.state, &it.departure(), &standing);
+        if late.is_last || seconds > 100 {
+            break late;
+        }
+        (seconds, it.giver.time) = (seconds + 1, it.giver.time + SECOND);
+        let settlement = Some(Settlement { through: 1, renewed: vec![1], ..Settlement::default() });
+        let batch = Batch { settlement, ..it.giver.batch(2, &[]) };
+        it.giver.apply(2, vec![batch]);
+    };
+    assert_eq!((seconds, it.giver.state.ledger().len()), (60, 1));
+    assert_eq!((&late.entries[0].item[..], late.entries[0].undelivered), (&b"moves"[..], false));
+}
+
+#[test]
+fn a_cancel_does_not_make_a_declined_hand_over_any_longer() {
+    let mut it = Move::start(None);
+    it.give();
+    it.giver.run_op(Op::Move(Box::new(MoveCommand::Cancel(()))));
+    it.take_back();
+    it.copy();
+    assert!(it.departure().has_ended() && it.owners() == [true, false]);
+}
+
+/// A move is named by the time of its start, and the map of owners would take a second move with the
+/// same name to have ended. The giver would then take its slots back without asking the taker.
+#[test]
+fn two_moves_that_start_in_one_envelope_do_not_share_a_name() {
+    let mut rig = Rig::new();
+    let start = |taker| {
+        let start = StartMove { giver: 0, taker, slots: SlotSet::from(SLOT..SLOT + 1), pace: 0 };
+        Op::Move(Box::new(MoveCommand::Start(start)))
+    };
+    let cancel = Op::Move(Box::new(MoveCommand::Cancel(())));
+    let (_, second) = rig.send(1, &[start(1), cancel, start(2)]).remove(2);
+    assert_eq!(rig.run_op(start(2)), Reply::OK);
+    let last = rig.state.tables.moves.owners().map().last_move(ShardId(0)).unwrap();
+    assert_eq!((last.taker, last.state()), (2, wire::MoveState::Begun));
+    assert_error(second, "BUSY");
+}

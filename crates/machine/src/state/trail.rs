@@ -1,0 +1,50 @@
+//! A record of the ops that a replica ran, for a checker to compare with what clients saw.
+
+use bytes::Bytes;
+use timestamp::Time;
+
+/// One thing that an envelope did, on a client's behalf.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Step {
+    /// The stamp of the envelope that did it.
+    pub stamp: Time,
+    /// An encoded [`wire::Op`].
+    pub op: Bytes,
+    pub kind: StepKind,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum StepKind {
+    /// It ran, and had this reply.
+    Ran(Bytes),
+    /// It took its place in line as one that has waited since this time.
+    Parked(Time),
+    /// It was parked, and has taken an item.
+    Woken,
+    TimedOut,
+    /// It was parked, and its client has gone or its lease has lapsed.
+    Withdrawn,
+    /// No client asked for this, and it has no op. The shard owns these slots from here on.
+    Owns(cluster::SlotSet),
+}
+
+/// A list of steps. It records nothing until [`Trail::take`] is first called.
+#[derive(Default)]
+pub struct Trail {
+    steps: Option<Vec<Step>>,
+}
+
+impl Trail {
+    /// Returns the steps since the last call.
+    pub fn take(&mut self) -> Vec<Step> {
+        self.steps.replace(Vec::new()).unwrap_or_default()
+    }
+
+    /// Calls `kind` only if steps are being recorded.
+    #[inline]
+    pub fn record(&mut self, stamp: Time, op: &[u8], kind: impl FnOnce() -> StepKind) {
+        if let Some(steps) = &mut self.steps {
+            steps.push(Step { stamp, op: Bytes::copy_from_slice(op), kind: kind() });
+        }
+    }
+}
